@@ -1,0 +1,1 @@
+//! The stand-in chain: transactions, coins, signatures, blocks and forks.

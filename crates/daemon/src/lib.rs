@@ -1,0 +1,1 @@
+//! A node with sockets, a disk and JSON-RPC.

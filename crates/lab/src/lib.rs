@@ -1,0 +1,1 @@
+//! Workloads, attackers, measurements and the network launcher.

@@ -1,0 +1,1 @@
+//! Optimal ordering of dependent transactions by feerate.

@@ -1,0 +1,1 @@
+//! One node as a state machine: inputs in, outputs out.

@@ -1,0 +1,1 @@
+//! A cluster pool: admission, replacement, eviction and templates.

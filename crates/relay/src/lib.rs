@@ -1,0 +1,1 @@
+//! The peer protocol, without sockets: links, gossip, blocks and the courier.

@@ -1,0 +1,1 @@
+//! The chain and the saved packages, on disk.
