@@ -1,0 +1,5 @@
+//! Spreads packages from pool to pool.
+
+mod message;
+
+pub use message::GossipMessage;

@@ -1,0 +1,81 @@
+//! What the parts of the protocol want done with links.
+
+use std::collections::VecDeque;
+
+use crate::wire::Message;
+use crate::{CloseReason, Contact, LinkId, Moment};
+
+/// Collects [`LinkAction`]s in order. The node empties it after every input.
+#[derive(Debug, Default)]
+pub struct Outbox {
+    actions: VecDeque<LinkAction>,
+    links_named: u64,
+}
+
+impl Outbox {
+    /// Names a new link, for a connection that is being accepted.
+    pub fn new_link(&mut self) -> LinkId {
+        self.links_named += 1;
+        LinkId(self.links_named)
+    }
+
+    /// Opens a link.
+    pub fn dial(&mut self, contact: Contact) -> LinkId {
+        let link = self.new_link();
+        self.actions.push_back(LinkAction::Dial { link, contact });
+        link
+    }
+
+    /// Sends a message.
+    pub fn send(&mut self, link: LinkId, message: impl Into<Message>) {
+        self.actions.push_back(LinkAction::Send { link, message: message.into() });
+    }
+
+    /// Stops reading from a link for a while.
+    pub fn pause(&mut self, link: LinkId, until: Moment) {
+        self.actions.push_back(LinkAction::Pause { link, until });
+    }
+
+    /// Ends a link. Every part hears that it is down before the node takes another input.
+    pub fn close(&mut self, link: LinkId, reason: CloseReason) {
+        self.actions.push_back(LinkAction::Close { link, reason });
+    }
+
+    /// Takes the oldest action.
+    pub fn poll(&mut self) -> Option<LinkAction> {
+        self.actions.pop_front()
+    }
+}
+
+/// One thing for the transport to do. An action on a link that is gone is ignored.
+#[derive(Clone, Debug)]
+pub enum LinkAction {
+    /// Connect, and report the link as up or down.
+    Dial {
+        /// The name of the new link.
+        link: LinkId,
+        /// Whom to call.
+        contact: Contact,
+    },
+    /// Send a message, after all earlier ones of its lane.
+    Send {
+        /// Where.
+        link: LinkId,
+        /// What.
+        message: Message,
+    },
+    /// Read nothing from the link for a while, so that the sender bears the cost of its flood.
+    Pause {
+        /// Which link.
+        link: LinkId,
+        /// When to read again.
+        until: Moment,
+    },
+    /// Send what is queued if that is quick, and hang up. The link need not be reported as down.
+    Close {
+        /// Which link.
+        link: LinkId,
+        /// Why.
+        reason: CloseReason,
+    },
+}

@@ -1,0 +1,110 @@
+//! Messages and their bytes. `docs/wire.md` is the reference.
+//!
+//! A message starts with one byte for its family and one for its kind. The transport frames it.
+
+mod codec;
+
+pub use codec::{Reader, WireError, Writer};
+
+use crate::blocks::BlockMessage;
+use crate::courier::CourierMessage;
+use crate::gossip::GossipMessage;
+use crate::peers::PeerMessage;
+
+/// The version of the wire format, which both ends state in their greeting.
+pub const VERSION: u16 = 1;
+
+/// No message is longer. This holds the heaviest package, and bounds what one frame can make a
+/// node buffer.
+pub const MAX_MESSAGE_BYTES: usize = 512 * 1024;
+
+/// Anything that one node says to another.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Message {
+    /// Greetings, pings and addresses.
+    Peer(PeerMessage),
+    /// Packages, from pool to pool.
+    Gossip(GossipMessage),
+    /// Headers and blocks.
+    Block(BlockMessage),
+    /// Packages for a builder, and its receipts.
+    Courier(CourierMessage),
+}
+
+impl Message {
+    /// Reads a message that takes up all of `bytes`.
+    pub fn decode(bytes: &[u8]) -> Result<Self, WireError> {
+        let mut reader = Reader::new(bytes);
+        let message = match reader.u8()? {
+            0 => Self::Peer(PeerMessage::read(&mut reader)?),
+            1 => Self::Gossip(GossipMessage::read(&mut reader)?),
+            2 => Self::Block(BlockMessage::read(&mut reader)?),
+            3 => Self::Courier(CourierMessage::read(&mut reader)?),
+            family => return Err(WireError::UnknownKind(family)),
+        };
+        reader.finish()?;
+        Ok(message)
+    }
+
+    /// Appends the message to `bytes`.
+    pub fn encode(&self, bytes: &mut Vec<u8>) {
+        self.write(bytes);
+    }
+
+    /// How many bytes [`encode`](Self::encode) would append.
+    pub fn encoded_len(&self) -> usize {
+        let mut counter = codec::ByteCounter(0);
+        self.write(&mut counter);
+        counter.0
+    }
+
+    /// The lane that it travels in.
+    pub fn lane(&self) -> Lane {
+        match self {
+            Self::Block(message) => message.lane(),
+            Self::Peer(_) | Self::Gossip(_) | Self::Courier(_) => Lane::Urgent,
+        }
+    }
+
+    fn write(&self, writer: &mut impl Writer) {
+        match self {
+            Self::Peer(message) => message.write(writer.u8(0)),
+            Self::Gossip(message) => message.write(writer.u8(1)),
+            Self::Block(message) => message.write(writer.u8(2)),
+            Self::Courier(message) => message.write(writer.u8(3)),
+        }
+    }
+}
+
+/// A link keeps messages in order within a lane, and lets urgent ones overtake bulk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// Packages, and everything small.
+    Urgent,
+    /// The contents of blocks.
+    Bulk,
+}
+
+impl From<PeerMessage> for Message {
+    fn from(message: PeerMessage) -> Self {
+        Self::Peer(message)
+    }
+}
+
+impl From<GossipMessage> for Message {
+    fn from(message: GossipMessage) -> Self {
+        Self::Gossip(message)
+    }
+}
+
+impl From<BlockMessage> for Message {
+    fn from(message: BlockMessage) -> Self {
+        Self::Block(message)
+    }
+}
+
+impl From<CourierMessage> for Message {
+    fn from(message: CourierMessage) -> Self {
+        Self::Courier(message)
+    }
+}
