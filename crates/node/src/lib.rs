@@ -1,1 +1,20 @@
 //! One node as a state machine: inputs in, outputs out.
+//!
+//! A [`Node`] holds the pool, the chain, the saved packages and the peer protocol, and has no
+//! socket, file, clock or thread of its own. Whoever drives it (the daemon, or the simulator)
+//! repeats three steps:
+//!
+//! 1. give it what happened, with [`Node::handle`];
+//! 2. carry out what it wants, from [`Node::poll_output`], until that returns `None`;
+//! 3. wait for the next thing to happen, or until [`Node::poll_timeout`].
+//!
+//! Between inputs the pool and the tip are in step, so whatever is read then describes one moment.
+
+mod api;
+mod links;
+mod node;
+mod settings;
+
+pub use api::{Call, CallId, Input, Job, JobOutcome, Output, Reply, StorageError, Write, WriteId};
+pub use node::{Disk, Node};
+pub use settings::Settings;

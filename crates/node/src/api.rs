@@ -1,0 +1,103 @@
+//! What goes into a node, and what comes out.
+
+use std::net::SocketAddr;
+
+use ferro_relay::wire::{Message, WireError};
+use ferro_relay::{Contact, LinkAction, LinkId, NodeId};
+
+/// Something that happened.
+#[derive(Debug)]
+pub enum Input {
+    /// The moment that [`Node::poll_timeout`](crate::Node::poll_timeout) named has come.
+    Timer,
+    /// A connection finished its handshake: one that the node dialled, or an inbound one named by
+    /// [`Node::new_link`](crate::Node::new_link).
+    LinkUp {
+        /// The link.
+        link: LinkId,
+        /// The identity that the other end proved.
+        peer: NodeId,
+        /// The other end of the connection.
+        address: SocketAddr,
+    },
+    /// A connection ended, or a dial failed.
+    LinkDown(LinkId),
+    /// A message arrived.
+    Message(LinkId, Message),
+    /// Bytes arrived that are not a message.
+    Malformed(LinkId, WireError),
+    /// A local client wants something changed. It gets exactly one [`Output::Reply`].
+    Call(CallId, Call),
+    /// A [`Job`] has been run.
+    JobDone(JobOutcome),
+    /// A [`Write`] is synced to disk, or failed and left no trace. Writes finish in order.
+    Written(WriteId, Result<(), StorageError>),
+}
+
+/// Something for the driver to do.
+#[derive(Debug)]
+pub enum Output {
+    /// Dial, send, pause or hang up.
+    Link(LinkAction),
+    /// Answer a [`Call`].
+    Reply(CallId, Reply),
+    /// Run this, on any thread, and report [`Input::JobDone`].
+    Job(Job),
+    /// Change the saved packages on disk, and report [`Input::Written`].
+    Write(Write),
+    /// Keep these contacts for the next start. Losing them only costs time.
+    RememberContacts(Vec<Contact>),
+}
+
+/// Ties a [`Reply`] to its [`Call`]. The driver chooses it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CallId(pub u64);
+
+/// A change that a local client asks for.
+#[derive(Debug)]
+pub enum Call {
+    /// Turn gossip and the courier on or off, until the next restart.
+    SetNetworkActive(bool),
+}
+
+/// The answer to a [`Call`].
+#[derive(Debug)]
+pub enum Reply {
+    /// It is done, and there is nothing more to say.
+    Done,
+    /// The node has not caught up with the chain yet, so it did nothing.
+    NotReady,
+}
+
+/// Work too long for the main loop.
+#[derive(Debug)]
+pub enum Job {}
+
+impl Job {
+    /// Does the work. Jobs may run at the same time, and finish in any order.
+    pub fn run(self) -> JobOutcome {
+        match self {}
+    }
+}
+
+/// What a [`Job`] found.
+#[derive(Debug)]
+pub enum JobOutcome {}
+
+/// Ties an [`Input::Written`] to its [`Write`]. The node chooses it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct WriteId(pub u64);
+
+/// Changes to the saved records, to be made together or not at all, after all earlier ones.
+#[derive(Debug)]
+pub struct Write {
+    /// Names this write when it is done.
+    pub id: WriteId,
+    /// Each record's key, with its new bytes, or `None` to delete it.
+    pub changes: Vec<(u64, Option<Vec<u8>>)>,
+}
+
+/// Why a [`Write`] failed, in words for the operator.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct StorageError(pub String);

@@ -1,0 +1,87 @@
+//! The node itself: hands each input to the part that it concerns, then lets the parts react to
+//! each other until all is still.
+
+use std::collections::VecDeque;
+
+use ferro_relay::{Clock, CloseReason, Contact, LinkAction, LinkId, Moment, Outbox};
+
+use crate::{Call, CallId, Input, Output, Reply, Settings};
+
+/// One node. See the [crate documentation](crate) for how to drive it.
+pub struct Node {
+    pub(crate) clock: Clock,
+    pub(crate) outbox: Outbox,
+    pub(crate) outputs: VecDeque<Output>,
+}
+
+/// What a node finds on its disk when it starts.
+pub struct Disk {
+    /// The records of saved packages, in the order of their keys.
+    pub saved: Vec<(u64, Vec<u8>)>,
+    /// The contacts that it last asked to have remembered.
+    pub contacts: Vec<Contact>,
+}
+
+impl Node {
+    /// Starts a node. `seed` must be secret: it keys the hash tables and salts the short ids.
+    pub fn new(_settings: Settings, _disk: Disk, _seed: [u8; 32], clock: Clock) -> Self {
+        Self { clock, outbox: Outbox::default(), outputs: VecDeque::new() }
+    }
+
+    /// Takes one input.
+    pub fn handle(&mut self, clock: Clock, input: Input) {
+        self.clock = clock;
+        match input {
+            Input::Timer => self.handle_timeout(),
+            Input::LinkUp { link, peer, address } => self.handle_link_up(link, peer, address),
+            Input::LinkDown(link) => self.handle_link_down(link, None),
+            Input::Message(link, message) => self.handle_message(link, message),
+            Input::Malformed(link, _) => {
+                self.outbox.close(link, CloseReason::Misbehaved("malformed message"));
+            }
+            Input::Call(id, call) => self.handle_call(id, call),
+            Input::JobDone(outcome) => match outcome {},
+            Input::Written(..) => {}
+        }
+        self.settle();
+    }
+
+    /// Takes the oldest output.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    /// When the node next wants an [`Input::Timer`]. A moment that has passed means that it has
+    /// work left, and is only giving other inputs a turn.
+    pub fn poll_timeout(&self) -> Moment {
+        Moment::NEVER
+    }
+
+    /// Names a link for an inbound connection.
+    pub fn new_link(&mut self) -> LinkId {
+        self.outbox.new_link()
+    }
+
+    fn handle_timeout(&mut self) {}
+
+    fn handle_call(&mut self, id: CallId, call: Call) {
+        match call {
+            Call::SetNetworkActive(_) => self.reply(id, Reply::Done),
+        }
+    }
+
+    pub(crate) fn reply(&mut self, id: CallId, reply: Reply) {
+        self.outputs.push_back(Output::Reply(id, reply));
+    }
+
+    /// Passes on what the input caused: the pool's changes to the parts that watch it, and the
+    /// parts' actions to the driver.
+    fn settle(&mut self) {
+        while let Some(action) = self.outbox.poll() {
+            if let LinkAction::Close { link, reason } = action {
+                self.handle_link_down(link, Some(reason));
+            }
+            self.outputs.push_back(Output::Link(action));
+        }
+    }
+}
