@@ -1,1 +1,3 @@
 //! Workloads, attackers, measurements and the network launcher.
+
+pub mod client;

@@ -1,0 +1,198 @@
+//! An asynchronous JSON-RPC client for one node.
+//!
+//! Connections are kept alive and opened on demand, so concurrent calls never wait for each other.
+
+use std::error::Error as _;
+use std::time::Duration;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
+use http_body_util::{BodyExt, Full};
+use hyper::body::Bytes;
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
+use hyper::{Request, StatusCode, Uri};
+use hyper_util::client::legacy::{self, connect::HttpConnector};
+use hyper_util::rt::{TokioExecutor, TokioTimer};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use serde_json::value::RawValue;
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+/// Short, so that we close an idle connection before the node does and no call races the close.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A handle on one node's RPC port. Clones share their connections.
+#[derive(Clone, Debug)]
+pub struct Client {
+    http: legacy::Client<HttpConnector, Full<Bytes>>,
+    url: Uri,
+    authorization: HeaderValue,
+    timeout: Duration,
+}
+
+impl Client {
+    /// A client for `url` (`http://host:port`) that logs in as `auth` (`user:password`).
+    pub fn new(url: &str, auth: &str) -> Result<Self, CallError> {
+        let mut connector = HttpConnector::new();
+        connector.set_nodelay(true);
+        let http = legacy::Client::builder(TokioExecutor::new())
+            .pool_idle_timeout(IDLE_TIMEOUT)
+            .pool_timer(TokioTimer::new())
+            .build(connector);
+        let authorization = HeaderValue::try_from(format!("Basic {}", BASE64.encode(auth)))
+            .expect("base64 is a valid header value");
+        let url = url.parse().map_err(|_| CallError::BadUrl(url.to_owned()))?;
+        Ok(Self { http, url, authorization, timeout: DEFAULT_TIMEOUT })
+    }
+
+    /// The same client, giving up on each call after `timeout` instead of 30 seconds.
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
+    }
+
+    /// Calls `method`. `params` is anything that serializes to an array or an object, or `()`.
+    pub async fn call<T: DeserializeOwned>(
+        &self,
+        method: &str,
+        params: impl Serialize,
+    ) -> Result<T, CallError> {
+        let body = serde_json::to_vec(&Call::new(0, method, params)?)?;
+        serde_json::from_slice::<Reply>(&self.post(body).await?)?.parse()
+    }
+
+    /// Sends `calls` as one request, and returns their replies in the same order.
+    pub async fn batch<'a, P: Serialize>(
+        &self,
+        calls: impl IntoIterator<Item = (&'a str, P)>,
+    ) -> Result<Vec<Reply>, CallError> {
+        let calls = calls.into_iter().enumerate();
+        let calls = calls.map(|(id, (method, params))| Call::new(id, method, params));
+        let calls = calls.collect::<Result<Vec<_>, _>>()?;
+        if calls.is_empty() {
+            return Ok(Vec::new());
+        }
+        let body = self.post(serde_json::to_vec(&calls)?).await?;
+        let mut replies: Vec<Reply> = serde_json::from_slice(&body)?;
+        replies.sort_by_key(|reply| reply.id);
+        if !replies.iter().map(|reply| reply.id).eq((0..calls.len()).map(Some)) {
+            return Err(CallError::Malformed("the replies do not match the calls".to_owned()));
+        }
+        Ok(replies)
+    }
+
+    async fn post(&self, body: Vec<u8>) -> Result<Bytes, CallError> {
+        let request = Request::post(self.url.clone())
+            .header(AUTHORIZATION, self.authorization.clone())
+            .header(CONTENT_TYPE, HeaderValue::from_static("application/json"))
+            .body(Full::from(body))
+            .expect("every part of the request was parsed before");
+        let exchange = async {
+            let response = self.http.request(request).await.map_err(|error| {
+                let cause = error.source().map_or(error.to_string(), |cause| cause.to_string());
+                CallError::Unreachable(cause)
+            })?;
+            let status = response.status();
+            let body = response.into_body().collect().await;
+            let body = body.map_err(|error| CallError::Unreachable(error.to_string()))?.to_bytes();
+            // An RPC error may come with any status, but always with a JSON body.
+            if status.is_success() || body.starts_with(b"{") {
+                Ok(body)
+            } else {
+                Err(CallError::Http(status))
+            }
+        };
+        tokio::time::timeout(self.timeout, exchange).await.map_err(|_| CallError::TimedOut)?
+    }
+}
+
+#[derive(Serialize)]
+struct Call<'a> {
+    jsonrpc: &'static str,
+    id: usize,
+    method: &'a str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    params: Option<Box<RawValue>>,
+}
+
+impl<'a> Call<'a> {
+    fn new(id: usize, method: &'a str, params: impl Serialize) -> Result<Self, CallError> {
+        let params = Some(serde_json::value::to_raw_value(&params)?);
+        Ok(Self { jsonrpc: "2.0", id, method, params: params.filter(|raw| raw.get() != "null") })
+    }
+}
+
+/// The reply to one call of a batch.
+#[derive(Debug, Deserialize)]
+pub struct Reply {
+    id: Option<usize>,
+    result: Option<Box<RawValue>>,
+    error: Option<RpcError>,
+}
+
+impl Reply {
+    /// The call's result, or the node's error.
+    pub fn parse<T: DeserializeOwned>(self) -> Result<T, CallError> {
+        match self.error {
+            Some(error) => Err(CallError::Rpc(error)),
+            None => Ok(serde_json::from_str(self.result.as_deref().map_or("null", RawValue::get))?),
+        }
+    }
+}
+
+/// An error object, as the node sent it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+#[error("error {code}: {message}")]
+pub struct RpcError {
+    /// Bitcoin Core's code for this error.
+    pub code: i32,
+    /// What was wrong, in words.
+    pub message: String,
+    /// The refusal, when `sendrawtransaction` was refused.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub data: Option<Value>,
+}
+
+impl RpcError {
+    /// The code of a node that is still catching up with the chain.
+    pub const WARMING_UP: i32 = -28;
+}
+
+/// Why a call has no result.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum CallError {
+    /// The node answered with an error.
+    #[error(transparent)]
+    Rpc(RpcError),
+    /// The connection could not be made, or broke. The call may or may not have taken effect.
+    #[error("the node cannot be reached: {0}")]
+    Unreachable(String),
+    /// No answer came in time. The call may or may not have taken effect.
+    #[error("the node did not answer in time")]
+    TimedOut,
+    /// The request was turned away before it was read, for example for wrong credentials.
+    #[error("the node answered HTTP {0}")]
+    Http(StatusCode),
+    /// The reply was not the JSON that the caller expected.
+    #[error("unexpected JSON: {0}")]
+    Malformed(String),
+    /// The node's address does not parse.
+    #[error("`{0}` is not a URL")]
+    BadUrl(String),
+}
+
+impl CallError {
+    /// Whether the node is dead or still starting, as opposed to slow or wrong.
+    pub fn node_is_down(&self) -> bool {
+        matches!(
+            self,
+            Self::Unreachable(_) | Self::Rpc(RpcError { code: RpcError::WARMING_UP, .. })
+        )
+    }
+}
+
+impl From<serde_json::Error> for CallError {
+    fn from(error: serde_json::Error) -> Self {
+        Self::Malformed(error.to_string())
+    }
+}
