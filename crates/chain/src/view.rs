@@ -1,0 +1,116 @@
+//! What the pool may ask of the chain.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bitcoin::hashes::Hash;
+use bitcoin::{BlockHash, OutPoint, Txid};
+
+use crate::hashing::sha256d;
+use crate::{Coin, GENESIS_TXID, Tx};
+
+/// The last block of a chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Tip {
+    /// Its hash.
+    pub hash: BlockHash,
+    /// Its height. The genesis block has 0.
+    pub height: u32,
+    /// The median timestamp of it and the ten blocks before it, in Unix seconds.
+    pub median_time: u32,
+}
+
+/// One chain at one tip. Every answer describes the same moment.
+pub trait ChainView {
+    /// The last block.
+    fn tip(&self) -> Tip;
+
+    /// The coin at `outpoint`, if it is confirmed and unspent. Genesis coins count.
+    fn coin(&self, outpoint: &OutPoint) -> Option<Coin>;
+
+    /// The height of the block that holds `txid`, even if all its outputs are spent.
+    fn confirmed_height(&self, txid: &Txid) -> Option<u32>;
+
+    /// The median time of the block at `height`, which is at most the tip's.
+    fn median_time_at(&self, height: u32) -> u32;
+}
+
+/// A chain without blocks or validation, for tests and benchmarks of what stands on a chain.
+#[derive(Clone, Debug)]
+pub struct MemoryView {
+    /// One for each height, from genesis.
+    blocks: Vec<(Tip, Vec<Tx>)>,
+    confirmed: BTreeMap<Txid, (Tx, u32)>,
+    spent: BTreeSet<OutPoint>,
+}
+
+impl MemoryView {
+    /// How far the median time moves with each block.
+    pub const BLOCK_INTERVAL_S: u32 = 60;
+
+    /// A chain at the regtest genesis block, with every genesis coin unspent.
+    pub fn new() -> Self {
+        let header = bitcoin::constants::genesis_block(bitcoin::Network::Regtest).header;
+        let tip = Tip { hash: header.block_hash(), height: 0, median_time: header.time };
+        Self { blocks: vec![(tip, Vec::new())], confirmed: BTreeMap::new(), spent: BTreeSet::new() }
+    }
+
+    /// Adds a block of `txs`, which the caller knows to be valid.
+    pub fn connect(&mut self, txs: &[Tx]) {
+        let Tip { hash, height, median_time } = self.tip();
+        let mut hash = sha256d(&[hash.as_ref()]);
+        for tx in txs {
+            hash = sha256d(&[&hash, tx.wtxid().as_ref()]);
+            self.spent.extend(tx.outpoints());
+            self.confirmed.insert(tx.txid(), (tx.clone(), height + 1));
+        }
+        let tip = Tip {
+            hash: BlockHash::from_byte_array(hash),
+            height: height + 1,
+            median_time: median_time + Self::BLOCK_INTERVAL_S,
+        };
+        self.blocks.push((tip, txs.to_vec()));
+    }
+
+    /// Undoes the last block and returns its transactions, or `None` at genesis.
+    pub fn disconnect(&mut self) -> Option<Vec<Tx>> {
+        let (_, txs) = self.blocks.pop_if(|(tip, _)| tip.height > 0)?;
+        for tx in &txs {
+            self.confirmed.remove(&tx.txid());
+            for outpoint in tx.outpoints() {
+                self.spent.remove(&outpoint);
+            }
+        }
+        Some(txs)
+    }
+}
+
+impl Default for MemoryView {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
+impl ChainView for MemoryView {
+    fn tip(&self) -> Tip {
+        self.blocks.last().expect("genesis is never disconnected").0
+    }
+
+    fn coin(&self, outpoint: &OutPoint) -> Option<Coin> {
+        if self.spent.contains(outpoint) {
+            return None;
+        }
+        if outpoint.txid == *GENESIS_TXID {
+            return Some(Coin::genesis());
+        }
+        let (tx, height) = self.confirmed.get(&outpoint.txid)?;
+        tx.coin(outpoint.vout, *height)
+    }
+
+    fn confirmed_height(&self, txid: &Txid) -> Option<u32> {
+        self.confirmed.get(txid).map(|(_, height)| *height)
+    }
+
+    fn median_time_at(&self, height: u32) -> u32 {
+        self.blocks[height as usize].0.median_time
+    }
+}
