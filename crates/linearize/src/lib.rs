@@ -1,1 +1,20 @@
-//! Optimal ordering of dependent transactions by feerate.
+#![doc = include_str!("../README.md")]
+
+mod chunk;
+mod diagram;
+mod feerate;
+mod forest;
+mod graph;
+mod linearizer;
+mod set;
+pub mod shapes;
+
+pub use chunk::{Chunk, chunk_order};
+pub use diagram::compare_diagrams;
+pub use feerate::FeeRate;
+pub use graph::{Graph, GraphError};
+pub use linearizer::{Linearization, Linearizer};
+pub use set::TxSet;
+
+/// The most transactions that a [`Graph`] holds: one for each bit of a [`TxSet`].
+pub const MAX_TXS: usize = 64;
