@@ -6,6 +6,7 @@
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 
+use crate::walk::{Edge, Walk};
 use crate::{Chunk, Graph, MAX_TXS, TxSet};
 
 /// After this many cuts in a row that split nothing, one is chosen at random. Always taking the
@@ -55,7 +56,7 @@ impl Forest {
             roots: TxSet::EMPTY,
             unproven: TxSet::EMPTY,
             tied: TxSet::EMPTY,
-            walk: Walk { branches: [Branch::default(); MAX_TXS], len: 0 },
+            walk: Walk::new(),
             rng: SmallRng::seed_from_u64(seed),
             cost_ops: 0,
         }
@@ -112,8 +113,7 @@ impl Forest {
     /// An edge whose parent side beats its child side. If there is none, the tree is proven.
     fn choose_cut(&mut self, graph: &Graph, root: usize) -> Option<Edge> {
         self.walk_tree(graph, root);
-        let gains = (1..self.walk.len).map(|at| (at, self.walk.gain(graph, at)));
-        let (mut at, gain) = gains.clone().max_by_key(|&(_, gain)| gain)?;
+        let (mut branch, gain) = self.walk.gains().max_by_key(|&(_, gain)| gain)?;
         if gain <= 0 {
             self.unproven.remove(root);
             if gain == 0 {
@@ -123,10 +123,11 @@ impl Forest {
         }
         if self.trees[root].stalls == STALLS_BEFORE_RANDOM_CUT {
             self.trees[root].stalls = 0;
-            let paying = gains.filter(|&(_, gain)| gain > 0).map(|(at, _)| at).collect();
-            at = self.pick(paying);
+            let paying = self.walk.gains().filter(|&(_, gain)| gain > 0);
+            let paying = paying.map(|(branch, _)| branch).collect();
+            branch = self.pick(paying);
         }
-        Some(self.walk.edge(graph, at))
+        Some(self.walk.edge(branch))
     }
 
     fn cut(&mut self, graph: &Graph, root: usize, edge: Edge) {
@@ -242,8 +243,8 @@ impl Forest {
     fn split_ties(&mut self, graph: &Graph, root: usize, write: &mut impl FnMut(Chunk)) {
         self.walk_tree(graph, root);
         let mut subsidies = [TxSet::EMPTY; MAX_TXS];
-        for at in (1..self.walk.len).filter(|&at| self.walk.gain(graph, at) < 0) {
-            let Edge { parent, child, .. } = self.walk.edge(graph, at);
+        for (branch, _) in self.walk.gains().filter(|&(_, gain)| gain < 0) {
+            let Edge { parent, child, .. } = self.walk.edge(branch);
             subsidies[parent].insert(child);
             subsidies[child].insert(parent);
         }
@@ -258,83 +259,12 @@ impl Forest {
     }
 
     fn walk_tree(&mut self, graph: &Graph, root: usize) {
-        self.walk.measure(graph, &self.active, root);
-        self.cost_ops += self.walk.len as u64;
+        self.cost_ops += self.walk.measure(graph, &self.active, root) as u64;
     }
 
     /// A random member of a set that has one. Members after a gap are likelier, which is harmless.
     fn pick(&mut self, set: TxSet) -> usize {
         let start = self.rng.next_u32() as usize % MAX_TXS;
         set.next_from(start).expect("there is something to choose from")
-    }
-}
-
-/// One tree, listed outwards from its root, with the totals of every branch.
-#[derive(Clone)]
-struct Walk {
-    branches: [Branch; MAX_TXS],
-    len: usize,
-}
-
-/// A transaction and all that lies beyond it, seen from the root.
-#[derive(Clone, Copy, Default)]
-struct Branch {
-    tx: u8,
-    /// The position in the walk of the branch that this one grows from.
-    stem: u8,
-    chunk: Chunk,
-}
-
-/// An active dependency.
-#[derive(Clone, Copy)]
-struct Edge {
-    parent: usize,
-    child: usize,
-    /// What stays joined to the parent if the edge is cut.
-    top: TxSet,
-}
-
-impl Walk {
-    fn measure(&mut self, graph: &Graph, active: &[TxSet; MAX_TXS], root: usize) {
-        self.branches[0] = Branch { tx: root as u8, stem: 0, chunk: Chunk::single(graph, root) };
-        let mut seen = TxSet::single(root);
-        let (mut stem, mut len) = (0, 1);
-        while stem < len {
-            let neighbours = active[usize::from(self.branches[stem].tx)];
-            for tx in (neighbours - seen).iter() {
-                let chunk = Chunk::single(graph, tx);
-                self.branches[len] = Branch { tx: tx as u8, stem: stem as u8, chunk };
-                len += 1;
-            }
-            seen |= neighbours;
-            stem += 1;
-        }
-        for at in (1..len).rev() {
-            let Branch { stem, chunk, .. } = self.branches[at];
-            self.branches[usize::from(stem)].chunk.absorb(chunk);
-        }
-        self.len = len;
-    }
-
-    /// How far the parent side leads the child side, for the edge that holds the branch `at`.
-    fn gain(&self, graph: &Graph, at: usize) -> i128 {
-        let lead = self.branches[at].chunk.feerate.lead_over(self.branches[0].chunk.feerate);
-        if self.hangs_by_parent(graph, at) { lead } else { -lead }
-    }
-
-    fn edge(&self, graph: &Graph, at: usize) -> Edge {
-        let Branch { tx, stem, chunk } = self.branches[at];
-        let (outer, inner) = (tx.into(), self.branches[usize::from(stem)].tx.into());
-        if self.hangs_by_parent(graph, at) {
-            Edge { parent: outer, child: inner, top: chunk.txs }
-        } else {
-            Edge { parent: inner, child: outer, top: self.branches[0].chunk.txs - chunk.txs }
-        }
-    }
-
-    /// Whether the branch `at` is the parent side of the edge that holds it.
-    fn hangs_by_parent(&self, graph: &Graph, at: usize) -> bool {
-        let Branch { tx, stem, .. } = self.branches[at];
-        graph.children(tx.into()).contains(self.branches[usize::from(stem)].tx.into())
     }
 }

@@ -8,6 +8,7 @@ mod graph;
 mod linearizer;
 mod set;
 pub mod shapes;
+mod walk;
 
 pub use chunk::{Chunk, chunk_order};
 pub use diagram::compare_diagrams;
