@@ -8,12 +8,13 @@ use std::hint::black_box;
 use std::time::Instant;
 
 use ferro_linearize::shapes::{Fees, Shape};
-use ferro_linearize::{Graph, Linearizer, MAX_TXS};
-use rand::SeedableRng;
+use ferro_linearize::{Graph, Linearizer, MAX_TXS, TxSet};
 use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 const GRAPHS_PER_KIND: usize = 1_000;
 const PASSES: usize = 3;
+const GENERATIONS: usize = 3_000;
 
 fn main() {
     let seed = std::env::var("FERRO_SEED").map_or(1, |text| text.parse().expect("a number"));
@@ -28,6 +29,7 @@ fn main() {
         }
     }
     report("64, all but chains and trees", &hard);
+    report("64, bred to be slow", &breed_and_measure(seed));
     for count in [1, 2, 3, 4, 5, 8, 16, 32] {
         report(&format!("{count}, all shapes"), &measure(&Shape::ALL, count, seed));
     }
@@ -41,18 +43,63 @@ struct Sample {
 
 fn measure(shapes: &[Shape], count: usize, seed: u64) -> Vec<Sample> {
     let total = shapes.len() * Fees::ALL.len() * GRAPHS_PER_KIND;
-    let mut samples = vec![Sample { nanos: u64::MAX, ops: 0 }; total];
-    for _ in 0..PASSES {
+    least_of_passes(|| {
         let mut rng = SmallRng::seed_from_u64(seed);
         let mut linearizer = Linearizer::new(seed);
-        for (index, sample) in samples.iter_mut().enumerate() {
+        let sample = |index: usize| {
             let fees = Fees::ALL[index / shapes.len() % Fees::ALL.len()];
-            let graph = shapes[index % shapes.len()].generate(count, fees, &mut rng);
-            let Sample { nanos, ops } = solve(&mut linearizer, &graph);
-            *sample = Sample { nanos: nanos.min(sample.nanos), ops };
+            solve(&mut linearizer, &shapes[index % shapes.len()].generate(count, fees, &mut rng))
+        };
+        (0..total).map(sample).collect()
+    })
+}
+
+fn least_of_passes(pass: impl Fn() -> Vec<Sample>) -> Vec<Sample> {
+    let mut samples = pass();
+    for _ in 1..PASSES {
+        for (sample, again) in samples.iter_mut().zip(pass()) {
+            sample.nanos = sample.nanos.min(again.nanos);
         }
     }
     samples
+}
+
+/// An attacker who does not know the seed keeps every small change that costs more operations under
+/// eight seeds of its own. Its slowest graph is then timed under a thousand others.
+fn breed_and_measure(seed: u64) -> Vec<Sample> {
+    let mut rng = SmallRng::seed_from_u64(seed);
+    let ops_under = |graph: &Graph, seeds: std::ops::Range<u64>| -> u64 {
+        seeds.map(|seed| solve(&mut Linearizer::new(seed), graph).ops).sum()
+    };
+    let bred = [Shape::Dense, Shape::CompleteBipartite, Shape::Staircase].map(|shape| {
+        let mut slowest = (0, shape.generate(MAX_TXS, Fees::Rising, &mut rng));
+        for _ in 0..GENERATIONS {
+            let mutant = mutate(&slowest.1, &mut rng);
+            let ops = ops_under(&mutant, 0..8);
+            if ops >= slowest.0 {
+                slowest = (ops, mutant);
+            }
+        }
+        slowest.1
+    });
+    let graph = bred.iter().max_by_key(|graph| ops_under(graph, 8..100)).expect("three graphs");
+    least_of_passes(|| (100..1_100).map(|seed| solve(&mut Linearizer::new(seed), graph)).collect())
+}
+
+/// `graph` with one fee or one edge changed.
+fn mutate(graph: &Graph, rng: &mut SmallRng) -> Graph {
+    let changed = rng.random_range(1..graph.len());
+    let mut mutant = Graph::new();
+    for tx in 0..graph.len() {
+        let (mut feerate, mut parents) = (graph.feerate(tx), graph.parents(tx));
+        if tx == changed && rng.random_bool(0.7) {
+            feerate.fee = rng.random_range(0..=100 * i64::from(feerate.size));
+        } else if tx == changed {
+            parents = TxSet(parents.0 ^ 1 << rng.random_range(0..tx));
+        }
+        mutant.push(feerate, parents).expect("within the limits");
+    }
+    mutant
 }
 
 fn solve(linearizer: &mut Linearizer, graph: &Graph) -> Sample {

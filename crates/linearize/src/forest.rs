@@ -262,9 +262,9 @@ impl Forest {
         self.cost_ops += self.walk.measure(graph, &self.active, root) as u64;
     }
 
-    /// A random member of a set that has one. Members after a gap are likelier, which is harmless.
+    /// A random member of a set that has one.
     fn pick(&mut self, set: TxSet) -> usize {
-        let start = self.rng.next_u32() as usize % MAX_TXS;
-        set.next_from(start).expect("there is something to choose from")
+        let index = (u64::from(self.rng.next_u32()) * set.len() as u64) >> 32;
+        set.iter().nth(index as usize).expect("there is something to choose from")
     }
 }
