@@ -5,13 +5,23 @@
 //! them now, and a [`Verifier`] whether its witnesses are good. The pool and block validation share
 //! all of these. [`wallet`] makes transactions for tests and workloads.
 //!
+//! A builder turns a [`Draft`] into a [`Block`] and signs its header. A block travels as an
+//! [`Outline`] and pages of transactions, each of which is checked against the header as it
+//! arrives. [`Chain`] keeps the tree of headers and follows its best branch. It does no long work
+//! itself: validating blocks and saving them to the [`ChainStore`] are [`ChainJob`]s, which the
+//! caller runs on any thread and hands back.
+//!
 //! Nothing here reads a file, a clock or ambient randomness.
 
+mod block;
 mod coin;
 pub mod hashing;
+mod memory_store;
 pub mod rules;
 mod script;
 mod spend;
+mod state;
+mod store;
 pub mod table;
 mod tx;
 mod view;
@@ -19,8 +29,20 @@ pub mod wallet;
 
 pub use bitcoin::{BlockHash, OutPoint, Txid, Wtxid};
 
+pub use block::{
+    BITS, Block, BlockError, BuilderKey, ChainParams, Draft, MAX_BLOCK_TXS, Outline, PAGE_TXS,
+    SignedHeader, subsidy_sat, witness_commitment_script,
+};
 pub use coin::{COIN_SAT, Coin, GENESIS_TXID, genesis_outpoint};
+pub use memory_store::{BlockLibrary, MemoryStore};
 pub use script::{FAUCET_KEY, Script, ScriptKind, dust_threshold_sat};
 pub use spend::{AcceptAllVerifier, SpendError, SpendFault, StandInVerifier, Verifier};
+pub use state::{
+    BlockReader, Chain, ChainEvent, ChainJob, ChainOutcome, HeaderEntry, HeaderId, HeaderTree,
+    InvalidateError, TipChange,
+};
+pub use store::{
+    ChainStore, Commit, Direction, HeaderRecord, Place, Step, StoreError, StoredChain, StoredOutput,
+};
 pub use tx::{DecodeError, Input, Output, Tx, Witness};
 pub use view::{ChainView, MemoryView, Tip};

@@ -1,0 +1,200 @@
+//! Blocks: what they are, how they are made, and why one is refused.
+
+mod draft;
+mod error;
+mod header;
+mod index;
+mod merkle;
+mod outline;
+
+use std::fmt;
+use std::sync::{Arc, LazyLock, OnceLock};
+
+use bitcoin::block::Header;
+use bitcoin::consensus::{deserialize_partial, serialize};
+use bitcoin::hashes::Hash;
+use bitcoin::{BlockHash, OutPoint, Txid, VarInt};
+
+pub(crate) use draft::height_script;
+pub use draft::{Draft, witness_commitment_script};
+pub use error::BlockError;
+pub use header::{BITS, BuilderKey, SignedHeader};
+use index::BlockIndex;
+pub use outline::{MAX_BLOCK_TXS, Outline, PAGE_TXS};
+
+use crate::{COIN_SAT, Coin, Tx};
+
+/// A signed header and the transactions that it commits to. It may still break the rules.
+pub struct Block {
+    outline: Arc<Outline>,
+    txs: Vec<Tx>,
+    size: u64,
+    weight: u64,
+    index: OnceLock<BlockIndex>,
+}
+
+impl Block {
+    /// The block of `header`, if `txs` is the body that it commits to.
+    pub fn new(header: SignedHeader, txs: Vec<Tx>) -> Result<Self, BlockError> {
+        Ok(Self::from_pages(Arc::new(Outline::new(header, &txs)?), txs))
+    }
+
+    /// Joins pages that have each passed [`Outline::is_page`].
+    pub fn from_pages(outline: Arc<Outline>, txs: Vec<Tx>) -> Self {
+        let framing = (Header::SIZE + VarInt::from(txs.len()).size()) as u64;
+        let (size, weight) = txs.iter().fold((framing, 4 * framing), |(size, weight), tx| {
+            (size + u64::from(tx.size()), weight + u64::from(tx.weight()))
+        });
+        Self { outline, txs, size, weight, index: OnceLock::new() }
+    }
+
+    /// Reads a block in Bitcoin's encoding, and signs it. As in Bitcoin Core's `submitblock`, a
+    /// coinbase that commits to witnesses but has none itself is given the usual one.
+    pub fn decode_and_sign(bytes: &[u8], key: &BuilderKey) -> Result<Self, BlockError> {
+        let ((header, VarInt(count)), used) =
+            deserialize_partial::<(Header, VarInt)>(bytes).map_err(|_| BlockError::Encoding)?;
+        let (mut rest, mut txs) = (&bytes[used..], Vec::new());
+        for _ in 0..count {
+            let (tx, used) = Tx::decode_prefix(rest).map_err(|_| BlockError::Encoding)?;
+            txs.push(tx);
+            rest = &rest[used..];
+        }
+        let coinbase = txs.first_mut().filter(|_| rest.is_empty()).ok_or(BlockError::Encoding)?;
+        if coinbase.is_coinbase() && !coinbase.has_witness() {
+            let committed = outline::commitment(coinbase).map(|_| coinbase.to_bitcoin());
+            *coinbase = committed.map_or_else(|| coinbase.clone(), draft::with_witness_nonce);
+        }
+        if !header::meets_target(header.block_hash()) {
+            return Err(BlockError::ProofOfWork);
+        }
+        Self::new(key.sign(header), txs)
+    }
+
+    /// Regtest's genesis block.
+    pub fn genesis() -> Arc<Self> {
+        static GENESIS: LazyLock<Arc<Block>> = LazyLock::new(|| {
+            let outline = Outline::genesis();
+            let txs = vec![outline.coinbase().clone()];
+            Arc::new(Block::from_pages(Arc::new(outline), txs))
+        });
+        GENESIS.clone()
+    }
+
+    /// Its hash.
+    pub fn hash(&self) -> BlockHash {
+        self.outline.hash()
+    }
+
+    /// Its header.
+    pub fn header(&self) -> &SignedHeader {
+        self.outline.header()
+    }
+
+    /// Its table of contents.
+    pub fn outline(&self) -> &Arc<Outline> {
+        &self.outline
+    }
+
+    /// Its transactions, the coinbase first.
+    pub fn txs(&self) -> &[Tx] {
+        &self.txs
+    }
+
+    /// Its length in Bitcoin's encoding.
+    pub fn size(&self) -> u64 {
+        self.size
+    }
+
+    /// Its weight, header included.
+    pub fn weight(&self) -> u64 {
+        self.weight
+    }
+
+    /// Bitcoin's encoding, which has no place for the builder's signature.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = serialize(&(self.header().header(), VarInt::from(self.txs.len())));
+        bytes.reserve_exact(self.size as usize - bytes.len());
+        self.txs.iter().for_each(|tx| bytes.extend_from_slice(tx.bytes()));
+        bytes
+    }
+
+    /// Where `txid` is in the block. The first lookup of any kind indexes the whole block.
+    pub fn position(&self, txid: &Txid) -> Option<u32> {
+        self.index().position(&self.txs, txid)
+    }
+
+    /// Whether the block spends `outpoint`.
+    pub fn spends(&self, outpoint: &OutPoint) -> bool {
+        self.index().spends(&self.txs, outpoint)
+    }
+
+    /// The coin that output `vout` of the transaction at `position` becomes at `height`.
+    pub(crate) fn coin(&self, position: u32, vout: u32, height: u32) -> Option<Coin> {
+        self.txs[position as usize].coin(vout, height)
+    }
+
+    /// Whether two inputs spend the same output. A repeated transaction is a case of that.
+    pub(crate) fn has_double_spend(&self) -> bool {
+        self.index().has_double_spend
+    }
+
+    /// Whether the header's merkle root is that of the txids. The outline vouches only for the
+    /// wtxids, and a builder could commit to two trees that disagree.
+    pub(crate) fn matches_merkle_root(&self) -> bool {
+        outline::txid_tree(&self.txs).0 == self.header().header().merkle_root.to_byte_array()
+    }
+
+    /// Whether the promise made to [`from_pages`](Self::from_pages) holds.
+    pub(crate) fn matches_outline(&self) -> bool {
+        let mut pages = (0..).zip(self.txs.chunks(PAGE_TXS as usize));
+        self.txs.len() == self.outline.tx_count() as usize
+            && pages.all(|(page, txs)| self.outline.is_page(page, txs))
+    }
+
+    pub(crate) fn build_index(&self) {
+        self.index();
+    }
+
+    fn index(&self) -> &BlockIndex {
+        self.index.get_or_init(|| BlockIndex::new(self.hash(), &self.txs))
+    }
+}
+
+impl fmt::Debug for Block {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Block({}, {} transactions)", self.hash(), self.txs.len())
+    }
+}
+
+/// What all nodes of a network agree on about its chain.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ChainParams {
+    /// The builders' ed25519 public keys, in the order of their turns.
+    pub builders: Arc<[[u8; 32]]>,
+    /// The size of the largest block, header and coinbase included.
+    pub block_vbytes: u64,
+    /// The time between blocks. With 0, they are made only on request.
+    pub block_interval_s: u32,
+}
+
+impl ChainParams {
+    /// What a template leaves free for the header and the coinbase.
+    const RESERVED_VBYTES: u64 = 300;
+
+    /// The most that a template may hold.
+    pub fn template_vbytes(&self) -> u64 {
+        self.block_vbytes.saturating_sub(Self::RESERVED_VBYTES)
+    }
+}
+
+impl Default for ChainParams {
+    /// Ample blocks, one a minute, and nobody to build them yet.
+    fn default() -> Self {
+        Self { builders: Arc::default(), block_vbytes: 30_000_000, block_interval_s: 60 }
+    }
+}
+
+/// What the coinbase at `height` may pay beyond the fees. It halves as regtest's does.
+pub fn subsidy_sat(height: u32) -> u64 {
+    (50 * COIN_SAT).checked_shr(height / 150).unwrap_or(0)
+}

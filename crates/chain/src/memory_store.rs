@@ -1,0 +1,129 @@
+//! A [`ChainStore`] in memory, for the simulator and for tests.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use bitcoin::{BlockHash, OutPoint, Txid};
+
+use crate::{
+    Block, ChainStore, Coin, Commit, Direction, GENESIS_TXID, HeaderRecord, Outline, Place,
+    StoreError, StoredChain, StoredOutput, Tx,
+};
+
+/// Keeps no coins of its own: it asks each block of the active chain in turn. That suits short
+/// chains on many nodes, which then cost a few pointers a block each.
+#[derive(Debug, Default)]
+pub struct MemoryStore {
+    library: BlockLibrary,
+    state: Mutex<State>,
+}
+
+#[derive(Debug, Default)]
+struct State {
+    headers: BTreeMap<BlockHash, HeaderRecord>,
+    bodies: BTreeMap<BlockHash, Arc<Block>>,
+    /// From height 1 up.
+    active: Vec<Arc<Block>>,
+    tip: Option<BlockHash>,
+    is_full: bool,
+}
+
+/// One copy of each block, for all the stores that share the library.
+#[derive(Clone, Debug, Default)]
+pub struct BlockLibrary(Arc<Mutex<BTreeMap<BlockHash, Arc<Block>>>>);
+
+impl BlockLibrary {
+    fn share(&self, block: &Arc<Block>) -> Arc<Block> {
+        lock(&self.0).entry(block.hash()).or_insert_with(|| block.clone()).clone()
+    }
+}
+
+impl MemoryStore {
+    /// An empty store whose blocks are kept in `library`.
+    pub fn sharing(library: &BlockLibrary) -> Self {
+        Self { library: library.clone(), state: Mutex::default() }
+    }
+
+    /// Makes commits fail as on a full disk, or work again.
+    pub fn set_full(&self, is_full: bool) {
+        lock(&self.state).is_full = is_full;
+    }
+
+    fn body(&self, hash: &BlockHash) -> Result<Arc<Block>, StoreError> {
+        lock(&self.state).bodies.get(hash).cloned().ok_or(StoreError::MissingBlock(*hash))
+    }
+}
+
+impl State {
+    fn locate(&self, txid: &Txid) -> Option<Place> {
+        self.active.iter().enumerate().rev().find_map(|(below, block)| {
+            Some(Place { height: below as u32 + 1, index: block.position(txid)? })
+        })
+    }
+
+    fn coin(&self, outpoint: &OutPoint) -> Option<Coin> {
+        if outpoint.txid == *GENESIS_TXID {
+            return Some(Coin::genesis());
+        }
+        let Place { height, index } = self.locate(&outpoint.txid)?;
+        self.active[height as usize - 1].coin(index, outpoint.vout, height)
+    }
+}
+
+impl ChainStore for MemoryStore {
+    fn load(&self) -> Result<StoredChain, StoreError> {
+        let state = lock(&self.state);
+        Ok(StoredChain { headers: state.headers.values().cloned().collect(), tip: state.tip })
+    }
+
+    fn output(&self, outpoint: &OutPoint) -> Result<Option<StoredOutput>, StoreError> {
+        let state = lock(&self.state);
+        Ok(state.coin(outpoint).map(|coin| {
+            let since = &state.active[coin.height.saturating_sub(1) as usize..];
+            StoredOutput { coin, is_spent: since.iter().any(|block| block.spends(outpoint)) }
+        }))
+    }
+
+    fn locate(&self, txid: &Txid) -> Result<Option<Place>, StoreError> {
+        Ok(lock(&self.state).locate(txid))
+    }
+
+    fn outline(&self, hash: &BlockHash) -> Result<Arc<Outline>, StoreError> {
+        Ok(self.body(hash)?.outline().clone())
+    }
+
+    fn transactions(&self, hash: &BlockHash, indexes: Range<u32>) -> Result<Vec<Tx>, StoreError> {
+        Ok(self.body(hash)?.txs()[indexes.start as usize..indexes.end as usize].to_vec())
+    }
+
+    fn commit(&self, commit: &Commit) -> Result<(), StoreError> {
+        let mut state = lock(&self.state);
+        if state.is_full {
+            return Err(StoreError::Io("no space left".into()));
+        }
+        let records = commit.headers.iter().map(|record| (record.header.hash(), record.clone()));
+        state.headers.extend(records);
+        let bodies = commit.blocks.iter().map(|block| (block.hash(), self.library.share(block)));
+        state.bodies.extend(bodies);
+        for step in &commit.steps {
+            match step.direction {
+                Direction::Connect => state.active.push(self.library.share(&step.block)),
+                Direction::Disconnect => _ = state.active.pop(),
+            }
+        }
+        for hash in &commit.pruned {
+            state.bodies.remove(hash);
+        }
+        state.tip = Some(commit.tip);
+        Ok(())
+    }
+
+    fn size_bytes(&self) -> u64 {
+        lock(&self.state).bodies.values().map(|block| block.size()).sum()
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,0 +1,50 @@
+//! The coins at the tip: the store, seen through the steps that it has not yet committed.
+
+use std::sync::Arc;
+
+use bitcoin::{OutPoint, Txid};
+
+use crate::{ChainStore, Coin, Direction, Place, Step, StoreError, StoredOutput};
+
+/// An unsaved step is no more than its block and the block's index, so moving the tip copies no
+/// coins. For any key the newest step that mentions it has the answer, and the store is asked only
+/// about the others. That is why a commit, finished or not, never changes what this says.
+#[derive(Clone)]
+pub(super) struct Coins {
+    pub(super) store: Arc<dyn ChainStore>,
+    /// Oldest first.
+    pub(super) unsaved: Vec<Step>,
+}
+
+impl Coins {
+    /// The coin at `outpoint`, if it is confirmed and unspent.
+    pub(super) fn coin(&self, outpoint: &OutPoint) -> Result<Option<Coin>, StoreError> {
+        let mut is_restored = false;
+        for Step { direction, height, block } in self.unsaved.iter().rev() {
+            if !is_restored && block.spends(outpoint) {
+                if *direction == Direction::Connect {
+                    return Ok(None);
+                }
+                is_restored = true;
+            }
+            if let Some(position) = block.position(&outpoint.txid) {
+                let coin = block.coin(position, outpoint.vout, *height);
+                return Ok(coin.filter(|_| *direction == Direction::Connect));
+            }
+        }
+        let stored = self.store.output(outpoint)?;
+        Ok(stored
+            .and_then(|StoredOutput { coin, is_spent }| (is_restored || !is_spent).then_some(coin)))
+    }
+
+    /// Where `txid` is, if it is confirmed.
+    pub(super) fn locate(&self, txid: &Txid) -> Result<Option<Place>, StoreError> {
+        for Step { direction, height, block } in self.unsaved.iter().rev() {
+            if let Some(index) = block.position(txid) {
+                let place = Place { height: *height, index };
+                return Ok((*direction == Direction::Connect).then_some(place));
+            }
+        }
+        self.store.locate(txid)
+    }
+}

@@ -1,0 +1,137 @@
+//! The chain's long work, as values that any thread can run.
+
+use std::fmt;
+use std::sync::Arc;
+
+use super::coins::Coins;
+use super::reader::BlockReader;
+use super::tree::HeaderId;
+use super::validate::{Failure, Validator};
+use crate::{Block, BlockError, ChainStore, Commit, Direction, Step, StoreError, Tip, Verifier};
+
+/// Work that is too long for the main loop. Run it, and give the outcome to
+/// [`Chain::finish`](super::Chain::finish). Jobs may run at the same time and finish in any order.
+pub struct ChainJob(pub(super) Work);
+
+pub(super) enum Work {
+    Move(Box<Move>),
+    Save(Arc<dyn ChainStore>, Commit),
+    /// Freeing 180,000 transactions takes long enough to be noticed.
+    Free(Vec<Arc<Block>>),
+}
+
+/// What a [`ChainJob`] found.
+#[derive(Debug)]
+pub struct ChainOutcome(pub(super) Done);
+
+#[derive(Debug)]
+pub(super) enum Done {
+    Moved { steps: Vec<Step>, tip: HeaderId },
+    FoundInvalid(HeaderId, BlockError),
+    CouldNotRead(StoreError),
+    Saved(Result<(), StoreError>),
+    Freed,
+}
+
+impl ChainJob {
+    /// Does the work.
+    pub fn run(self) -> ChainOutcome {
+        ChainOutcome(match self.0 {
+            Work::Move(plan) => plan.run().unwrap_or_else(Done::CouldNotRead),
+            Work::Save(store, commit) => Done::Saved(store.commit(&commit)),
+            Work::Free(blocks) => {
+                drop(blocks);
+                Done::Freed
+            }
+        })
+    }
+
+    /// How many transactions the job goes through, for a caller that models its time.
+    pub fn tx_count(&self) -> u64 {
+        match &self.0 {
+            Work::Move(plan) => {
+                let arriving = plan.connect.iter().map(|arrival| &arrival.reader);
+                plan.disconnect.iter().chain(arriving).map(|body| u64::from(body.tx_count)).sum()
+            }
+            Work::Save(_, commit) => {
+                commit.steps.iter().map(|step| step.block.txs().len() as u64).sum()
+            }
+            Work::Free(_) => 0,
+        }
+    }
+}
+
+impl fmt::Debug for ChainJob {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self.0 {
+            Work::Move(_) => "ChainJob::Move",
+            Work::Save(..) => "ChainJob::Save",
+            Work::Free(_) => "ChainJob::Free",
+        })
+    }
+}
+
+/// A way from the present tip to a better one, to be tried on a copy of the coins.
+pub(super) struct Move {
+    pub(super) coins: Coins,
+    /// From the tip down.
+    pub(super) disconnect: Vec<BlockReader>,
+    /// The block that is left on top after that.
+    pub(super) base: Tip,
+    /// By height, up to `base`.
+    pub(super) median_times: Vec<u32>,
+    /// From `base` up.
+    pub(super) connect: Vec<Arrival>,
+    pub(super) destination: HeaderId,
+    pub(super) block_vbytes: u64,
+    pub(super) verifier: Arc<dyn Verifier>,
+}
+
+/// A block to connect.
+pub(super) struct Arrival {
+    pub(super) id: HeaderId,
+    /// The tip once it is connected.
+    pub(super) tip: Tip,
+    pub(super) reader: BlockReader,
+    pub(super) verified: Vec<bool>,
+}
+
+impl Move {
+    fn run(mut self) -> Result<Done, StoreError> {
+        let first_step = self.coins.unsaved.len();
+        let top = self.base.height + self.disconnect.len() as u32;
+        for (below, reader) in (0..).zip(&self.disconnect) {
+            let block = reader.block()?;
+            // Index it here, or the main loop's first lookup would.
+            block.build_index();
+            let step = Step { direction: Direction::Disconnect, height: top - below, block };
+            self.coins.unsaved.push(step);
+        }
+        let mut tip = self.base;
+        for arrival in &self.connect {
+            let block = arrival.reader.block()?;
+            let validator = Validator {
+                coins: &self.coins,
+                tip,
+                median_times: &self.median_times,
+                block_vbytes: self.block_vbytes,
+                verifier: &*self.verifier,
+            };
+            match validator.check(&block, &arrival.verified) {
+                Ok(()) => {}
+                Err(Failure::Store(error)) => return Err(error),
+                Err(Failure::Invalid(error)) if block.matches_outline() => {
+                    return Ok(Done::FoundInvalid(arrival.id, error));
+                }
+                Err(Failure::Invalid(_)) => {
+                    return Err(StoreError::Damaged(format!("the body of {}", block.hash())));
+                }
+            }
+            tip = arrival.tip;
+            self.median_times.push(tip.median_time);
+            let step = Step { direction: Direction::Connect, height: tip.height, block };
+            self.coins.unsaved.push(step);
+        }
+        Ok(Done::Moved { steps: self.coins.unsaved.split_off(first_step), tip: self.destination })
+    }
+}

@@ -1,0 +1,365 @@
+//! The chain that a node follows.
+
+mod coins;
+mod job;
+mod moving;
+mod reader;
+mod saving;
+mod tree;
+mod validate;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bitcoin::{BlockHash, OutPoint, Txid};
+
+use coins::Coins;
+pub use job::{ChainJob, ChainOutcome};
+use job::{Done, Work};
+pub use reader::BlockReader;
+use reader::Source;
+use saving::Saving;
+pub use tree::{HeaderEntry, HeaderId, HeaderTree};
+
+use crate::{
+    Block, BlockError, ChainParams, ChainStore, ChainView, Coin, Place, SignedHeader, StoreError,
+    Tip, Verifier,
+};
+
+/// The header tree, and the coins at the tip of its best valid branch.
+///
+/// Give it headers and blocks, run what [`poll_job`](Self::poll_job) returns, and hand each outcome
+/// to [`finish`](Self::finish). Only `finish` moves the tip, and it takes microseconds. Call
+/// [`tick`](Self::tick) every few seconds while [`needs_tick`](Self::needs_tick).
+///
+/// The tip moves first and the store follows. While the store cannot be written, the chain carries
+/// on in memory up to a bound, and then waits at the tip that it has reached.
+pub struct Chain {
+    params: ChainParams,
+    verifier: Arc<dyn Verifier>,
+    tree: HeaderTree,
+    /// By height, from genesis to the tip.
+    active: Vec<HeaderId>,
+    /// Where the tip is heading: the best complete block that is not known to be invalid.
+    best: HeaderId,
+    best_header: HeaderId,
+    coins: Coins,
+    held: BTreeMap<HeaderId, HeldBody>,
+    /// Bodies on their way to a job that frees them.
+    released: Vec<Arc<Block>>,
+    mover: Worker,
+    /// Whether the latest move that was planned disconnects blocks and is not yet made.
+    is_reorganizing: bool,
+    saving: Saving,
+}
+
+/// A body in memory: unsaved, or so recent that peers are likely to ask for it.
+struct HeldBody {
+    block: Arc<Block>,
+    verified: Vec<bool>,
+    is_saved: bool,
+    age_ticks: u32,
+}
+
+/// The state of a kind of job, of which one runs at a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Worker {
+    Idle,
+    Busy,
+    /// The store failed it. It tries again after the next tick.
+    Resting,
+}
+
+/// What the outcome of a job meant.
+#[derive(Debug)]
+pub enum ChainEvent {
+    /// The tip moved.
+    TipChanged(TipChange),
+    /// A block broke a rule. It and its descendants are now marked invalid.
+    Invalid(BlockHash, BlockError),
+    /// The store failed. Nothing is lost, and the chain will try again.
+    StoreFailed(StoreError),
+}
+
+/// One move of the tip. A reorganization is one move, unless it is too large to hold in memory.
+#[derive(Clone, Debug)]
+pub struct TipChange {
+    /// The blocks that left the chain, lowest first.
+    pub disconnected: Vec<Arc<Block>>,
+    /// The blocks that joined it, lowest first.
+    pub connected: Vec<Arc<Block>>,
+}
+
+/// Why the operator may not invalidate a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum InvalidateError {
+    /// No such header is known.
+    #[error("Block not found")]
+    Unknown,
+    /// It is the genesis block, or is pruned.
+    #[error("the block cannot be disconnected")]
+    Irreversible,
+}
+
+impl Chain {
+    /// Picks up where `store` left off. With `keep_blocks`, older bodies are deleted.
+    pub fn open(
+        params: ChainParams,
+        store: Arc<dyn ChainStore>,
+        verifier: Arc<dyn Verifier>,
+        keep_blocks: Option<u32>,
+    ) -> Result<Self, StoreError> {
+        let stored = store.load()?;
+        let tree = HeaderTree::from_records(stored.headers)?;
+        let tip = stored.tip.map_or(Some(HeaderId::GENESIS), |hash| tree.find(&hash));
+        let tip = tip
+            .filter(|tip| tree[*tip].is_complete())
+            .ok_or_else(|| StoreError::Damaged("the tip is not among the blocks".into()))?;
+        let mut active = vec![HeaderId::GENESIS];
+        active.extend(tree.path(HeaderId::GENESIS, tip));
+        let pruned_height = active.iter().rposition(|id| !tree[*id].has_body()).unwrap_or(0);
+        let mut chain = Self {
+            params,
+            verifier,
+            tree,
+            active,
+            best: tip,
+            best_header: tip,
+            coins: Coins { store, unsaved: Vec::new() },
+            held: BTreeMap::new(),
+            released: Vec::new(),
+            mover: Worker::Idle,
+            is_reorganizing: false,
+            saving: Saving::new(keep_blocks, pruned_height as u32),
+        };
+        chain.choose_best();
+        Ok(chain)
+    }
+
+    /// Checks a header and adds it to the tree, unless it is there.
+    ///
+    /// No rule here reads this node's clock, so skewed clocks cannot split the network.
+    pub fn add_header(&mut self, header: &SignedHeader) -> Result<HeaderId, BlockError> {
+        if let Some(id) = self.tree.find(&header.hash()) {
+            return Ok(id);
+        }
+        header.verify(&self.params)?;
+        let parent = self.tree.find(&header.parent()).ok_or(BlockError::UnknownParent)?;
+        if header.header().time <= self.tree[parent].median_time() {
+            return Err(BlockError::TimeTooOld);
+        }
+        let id = self.tree.insert(header.clone(), parent);
+        if !self.tree[id].is_invalid() && self.height_of(id) > self.height_of(self.best_header) {
+            self.best_header = id;
+        }
+        Ok(id)
+    }
+
+    /// Takes a block, to be validated once it is on the way to the best tip. `verified` marks, by
+    /// position, transactions whose witnesses this node has already checked; it may be empty.
+    pub fn add_block(
+        &mut self,
+        block: Arc<Block>,
+        verified: Vec<bool>,
+    ) -> Result<HeaderId, BlockError> {
+        let id = self.add_header(block.header())?;
+        if self.tree[self.tree[id].parent()].is_invalid() {
+            return Err(BlockError::InvalidParent);
+        }
+        if self.tree[id].tx_count() > 0 {
+            return Ok(id);
+        }
+        let size_bytes = u32::try_from(block.size()).map_err(|_| BlockError::Weight)?;
+        for completed in self.tree.add_body(id, block.outline().tx_count(), size_bytes) {
+            self.consider(completed);
+        }
+        self.held.insert(id, HeldBody { block, verified, is_saved: false, age_ticks: 0 });
+        Ok(id)
+    }
+
+    /// Rules out a block and its descendants on this node, for good. If it is in the active chain,
+    /// jobs follow that move the tip.
+    pub fn invalidate(&mut self, hash: &BlockHash) -> Result<(), InvalidateError> {
+        let id = self.tree.find(hash).ok_or(InvalidateError::Unknown)?;
+        if self.is_active(id) && self.height_of(id) <= self.pruned_height() {
+            return Err(InvalidateError::Irreversible);
+        }
+        self.tree.invalidate(id);
+        self.choose_best();
+        Ok(())
+    }
+
+    /// The next piece of work, if any can start.
+    pub fn poll_job(&mut self) -> Option<ChainJob> {
+        let work = self.plan_move().or_else(|| self.plan_save()).or_else(|| {
+            (!self.released.is_empty()).then(|| Work::Free(std::mem::take(&mut self.released)))
+        });
+        work.map(ChainJob)
+    }
+
+    /// Takes the outcome of a job.
+    pub fn finish(&mut self, outcome: ChainOutcome) -> Option<ChainEvent> {
+        match outcome.0 {
+            Done::Moved { steps, tip } => {
+                self.mover = Worker::Idle;
+                Some(ChainEvent::TipChanged(self.finish_move(steps, tip)))
+            }
+            Done::FoundInvalid(id, error) => {
+                self.mover = Worker::Idle;
+                self.tree.invalidate(id);
+                self.choose_best();
+                Some(ChainEvent::Invalid(self.tree[id].hash(), error))
+            }
+            Done::CouldNotRead(error) => {
+                self.mover = Worker::Resting;
+                Some(ChainEvent::StoreFailed(error))
+            }
+            Done::Saved(result) => self.finish_save(result).err().map(ChainEvent::StoreFailed),
+            Done::Freed => None,
+        }
+    }
+
+    /// Lets time pass: retries what the store failed, and frees bodies that are no longer new.
+    pub fn tick(&mut self) {
+        for worker in [&mut self.mover, &mut self.saving.worker] {
+            if *worker == Worker::Resting {
+                *worker = Worker::Idle;
+            }
+        }
+        self.held.values_mut().for_each(|body| body.age_ticks += 1);
+        self.release_bodies();
+    }
+
+    /// Whether [`tick`](Self::tick) has anything to do.
+    pub fn needs_tick(&self) -> bool {
+        !self.held.is_empty() || [self.mover, self.saving.worker].contains(&Worker::Resting)
+    }
+
+    /// The network's parameters.
+    pub fn params(&self) -> &ChainParams {
+        &self.params
+    }
+
+    /// Every known header.
+    pub fn tree(&self) -> &HeaderTree {
+        &self.tree
+    }
+
+    /// The tip of the active chain.
+    pub fn tip_id(&self) -> HeaderId {
+        self.active[self.active.len() - 1]
+    }
+
+    /// The best block that has arrived with all before it, and has not been found invalid. The tip
+    /// is there or is on its way.
+    pub fn best_block(&self) -> HeaderId {
+        self.best
+    }
+
+    /// The highest header that is not known to be invalid.
+    pub fn best_header(&self) -> HeaderId {
+        self.best_header
+    }
+
+    /// Whether every block that could move the tip has been judged.
+    pub fn is_settled(&self) -> bool {
+        self.best == self.tip_id() && self.mover != Worker::Busy
+    }
+
+    /// The block at `height` in the active chain.
+    pub fn active_at(&self, height: u32) -> Option<HeaderId> {
+        self.active.get(height as usize).copied()
+    }
+
+    /// Whether a block is in the active chain.
+    pub fn is_active(&self, id: HeaderId) -> bool {
+        self.active_at(self.height_of(id)) == Some(id)
+    }
+
+    /// 1 for the tip and more below it, or `None` for a block that is not in the active chain.
+    pub fn confirmations(&self, id: HeaderId) -> Option<u32> {
+        self.is_active(id).then(|| self.active.len() as u32 - self.height_of(id))
+    }
+
+    /// Whether the tip could move to `id`: nothing on the way is known to be invalid, and no pruned
+    /// block would have to be disconnected.
+    pub fn can_reach(&self, id: HeaderId) -> bool {
+        let last_pruned = self.active[self.pruned_height() as usize];
+        !self.tree[id].is_invalid() && self.tree.leads_to(last_pruned, id)
+    }
+
+    /// A handle on a block's body, active or stale, if the node has it.
+    pub fn reader(&self, id: HeaderId) -> Option<BlockReader> {
+        let entry = Some(&self.tree[id]).filter(|entry| entry.has_body())?;
+        let source = match self.held.get(&id) {
+            Some(body) => Source::Memory(body.block.clone()),
+            None if id == HeaderId::GENESIS => Source::Memory(Block::genesis()),
+            None => Source::Store(self.coins.store.clone()),
+        };
+        Some(BlockReader { hash: entry.hash(), tx_count: entry.tx_count(), source })
+    }
+
+    /// Where a confirmed transaction is. Panics as [`coin`](ChainView::coin) does.
+    pub fn locate(&self, txid: &Txid) -> Option<Place> {
+        self.coins.locate(txid).unwrap_or_else(stop)
+    }
+
+    /// Roughly how much room the chain takes in its store.
+    pub fn size_on_disk(&self) -> u64 {
+        self.coins.store.size_bytes()
+    }
+
+    fn height_of(&self, id: HeaderId) -> u32 {
+        self.tree[id].height()
+    }
+
+    fn tip_at(&self, id: HeaderId) -> Tip {
+        let entry = &self.tree[id];
+        Tip { hash: entry.hash(), height: entry.height(), median_time: entry.median_time() }
+    }
+
+    /// Makes a complete block the best, if it is. On a tie, the first seen stays.
+    fn consider(&mut self, id: HeaderId) {
+        if self.height_of(id) > self.height_of(self.best) && self.can_reach(id) {
+            self.best = id;
+        }
+    }
+
+    /// Looks through the whole tree, which is needed only when blocks were ruled out.
+    fn choose_best(&mut self) {
+        let tree = &self.tree;
+        let valid = || tree.newest_first().filter(|id| !tree[*id].is_invalid());
+        let highest = valid().max_by_key(|id| tree[*id].height());
+        let complete = valid().filter(|id| tree[*id].is_complete() && self.can_reach(*id));
+        let best = complete
+            .max_by_key(|id| (self.height_of(*id), self.is_active(*id), tree.earliness(*id)));
+        self.best_header = highest.unwrap_or(HeaderId::GENESIS);
+        self.best = best.expect("the last pruned block, or else genesis, is always reachable");
+    }
+}
+
+/// # Panics
+///
+/// If the store cannot be read. A view has no way to say "unknown", and to stop is better than to
+/// call a coin missing that is not.
+impl ChainView for Chain {
+    fn tip(&self) -> Tip {
+        self.tip_at(self.tip_id())
+    }
+
+    fn coin(&self, outpoint: &OutPoint) -> Option<Coin> {
+        self.coins.coin(outpoint).unwrap_or_else(stop)
+    }
+
+    fn confirmed_height(&self, txid: &Txid) -> Option<u32> {
+        self.locate(txid).map(|place| place.height)
+    }
+
+    fn median_time_at(&self, height: u32) -> u32 {
+        self.tree[self.active[height as usize]].median_time()
+    }
+}
+
+fn stop<T>(error: StoreError) -> T {
+    panic!("stopping rather than answer without the chain: {error}")
+}

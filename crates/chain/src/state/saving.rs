@@ -1,0 +1,167 @@
+//! Bringing the store up to date, pruning it, and letting go of what it now holds.
+
+use std::sync::Arc;
+
+use bitcoin::BlockHash;
+
+use super::job::Work;
+use super::{Chain, HeaderId, Worker};
+use crate::{Block, Commit, StoreError};
+
+/// Bounds the bodies, and likewise the steps, that wait for the store. It stops a slow or full disk
+/// from taking the memory too.
+const MAX_UNSAVED_BYTES: u64 = 192 << 20;
+/// Every lookup of a coin passes through each unsaved step.
+const MAX_UNSAVED_STEPS: usize = 256;
+/// A saved body stays in memory for this many ticks, while the block spreads.
+const HOLD_TICKS: u32 = 3;
+/// Bounds those bodies when blocks come in a rush. The newest one always stays.
+const MAX_HELD_BYTES: u64 = 32 << 20;
+/// Pruning keeps at least this many blocks, whatever is asked: a reorganization needs their bodies.
+const MIN_KEEP_BLOCKS: u32 = 24;
+
+pub(super) struct Saving {
+    pub(super) worker: Worker,
+    /// What the running commit covers.
+    headers: Vec<HeaderId>,
+    bodies: Vec<HeaderId>,
+    steps: usize,
+    /// Bodies that are pruned in the tree and not yet in the store.
+    to_delete: Vec<BlockHash>,
+    has_failed: bool,
+    keep_blocks: Option<u32>,
+    pruned_height: u32,
+}
+
+impl Saving {
+    pub(super) fn new(keep_blocks: Option<u32>, pruned_height: u32) -> Self {
+        Self {
+            worker: Worker::Idle,
+            headers: Vec::new(),
+            bodies: Vec::new(),
+            steps: 0,
+            to_delete: Vec::new(),
+            has_failed: false,
+            keep_blocks: keep_blocks.map(|keep| keep.max(MIN_KEEP_BLOCKS)),
+            pruned_height,
+        }
+    }
+}
+
+impl Chain {
+    /// Whether a restart would find the chain as it is now.
+    pub fn is_saved(&self) -> bool {
+        self.saving.worker != Worker::Busy && !self.tree.has_news() && self.coins.unsaved.is_empty()
+    }
+
+    /// Whether the latest attempt to write or read the store failed.
+    pub fn is_store_failing(&self) -> bool {
+        self.saving.has_failed || self.mover == Worker::Resting
+    }
+
+    /// Whether more bodies are welcome now. They are not while many wait for the store.
+    pub fn has_room(&self) -> bool {
+        let unsaved = self.held.values().filter(|body| !body.is_saved);
+        unsaved.map(|body| body.block.size()).sum::<u64>() < MAX_UNSAVED_BYTES
+    }
+
+    /// Whether old bodies are deleted.
+    pub fn is_pruning(&self) -> bool {
+        self.saving.keep_blocks.is_some()
+    }
+
+    /// The height of the last block whose body was deleted, or 0.
+    pub fn pruned_height(&self) -> u32 {
+        self.saving.pruned_height
+    }
+
+    pub(super) fn has_room_to_move(&self) -> bool {
+        let steps = &self.coins.unsaved;
+        steps.len() < MAX_UNSAVED_STEPS
+            && steps.iter().map(|step| step.block.size()).sum::<u64>() < MAX_UNSAVED_BYTES
+    }
+
+    pub(super) fn plan_save(&mut self) -> Option<Work> {
+        // A block that is being validated waits for its step, so that it costs one sync, not two.
+        let has_steps = !self.coins.unsaved.is_empty();
+        let is_worthwhile =
+            has_steps || (self.tree.has_news() && (self.mover != Worker::Busy || !self.has_room()));
+        if self.saving.worker != Worker::Idle || !is_worthwhile {
+            return None;
+        }
+        self.prune();
+        let headers = self.tree.take_changed();
+        let unsaved = || self.held.iter().filter(|(_, body)| !body.is_saved);
+        let commit = Commit {
+            headers: headers.iter().map(|id| self.tree[*id].record().clone()).collect(),
+            blocks: unsaved().map(|(_, body)| body.block.clone()).collect(),
+            steps: self.coins.unsaved.clone(),
+            pruned: self.saving.to_delete.clone(),
+            tip: self.tree[self.tip_id()].hash(),
+        };
+        self.saving.bodies = unsaved().map(|(id, _)| *id).collect();
+        self.saving.headers = headers;
+        self.saving.steps = commit.steps.len();
+        self.saving.worker = Worker::Busy;
+        Some(Work::Save(self.coins.store.clone(), commit))
+    }
+
+    pub(super) fn finish_save(&mut self, result: Result<(), StoreError>) -> Result<(), StoreError> {
+        let headers = std::mem::take(&mut self.saving.headers);
+        self.saving.has_failed = result.is_err();
+        if result.is_err() {
+            self.saving.worker = Worker::Resting;
+            self.tree.restore_changed(headers);
+            return result;
+        }
+        self.saving.worker = Worker::Idle;
+        self.saving.to_delete.clear();
+        for id in std::mem::take(&mut self.saving.bodies) {
+            self.held.entry(id).and_modify(|body| body.is_saved = true);
+        }
+        let saved = self.coins.unsaved.drain(..self.saving.steps).map(|step| step.block);
+        self.released.extend(saved.filter(is_worth_a_job));
+        self.release_bodies();
+        Ok(())
+    }
+
+    pub(super) fn release_bodies(&mut self) {
+        let mut newer_bytes = 0;
+        let mut old = Vec::new();
+        for (id, body) in self.held.iter().rev().filter(|(_, body)| body.is_saved) {
+            if body.age_ticks >= HOLD_TICKS || newer_bytes >= MAX_HELD_BYTES {
+                old.push(*id);
+            }
+            newer_bytes += body.block.size();
+        }
+        let old = old.iter().filter_map(|id| self.held.remove(id)).map(|body| body.block);
+        self.released.extend(old.filter(is_worth_a_job));
+    }
+
+    /// Gives up the oldest bodies, and the stale branches that could be reached only through them.
+    fn prune(&mut self) {
+        let Some(keep_blocks) = self.saving.keep_blocks else { return };
+        let tip = self.tip_id();
+        // A reorganization, running or due, may need any body that is left.
+        if self.is_reorganizing || !self.tree.leads_to(tip, self.best) {
+            return;
+        }
+        while self.saving.pruned_height + keep_blocks < self.height_of(tip) {
+            let below = self.active[self.saving.pruned_height as usize];
+            self.saving.pruned_height += 1;
+            let oldest = self.active[self.saving.pruned_height as usize];
+            let rivals = self.tree.children(below).filter(|id| *id != oldest);
+            let stale = rivals.flat_map(|rival| self.tree.subtree(rival, |_| true));
+            let doomed = stale.chain([oldest]).filter(|id| self.tree[*id].has_body());
+            for id in doomed.collect::<Vec<_>>() {
+                self.tree.prune(id);
+                self.saving.to_delete.push(self.tree[id].hash());
+            }
+        }
+    }
+}
+
+/// Whether dropping this reference frees so much that the main loop should not be the one to.
+fn is_worth_a_job(block: &Arc<Block>) -> bool {
+    block.txs().len() > 1_000 && Arc::strong_count(block) == 1
+}

@@ -1,0 +1,106 @@
+//! The rules for a block's contents.
+
+use smallvec::SmallVec;
+
+use super::coins::Coins;
+use crate::block::height_script;
+use crate::{Block, BlockError, Coin, StoreError, Tip, Tx, Verifier, rules, subsidy_sat};
+
+/// No transaction in a block is longer, so that each fits in one message. It is the most that a
+/// transaction of the pool's 100,000 vbytes can have.
+const MAX_TX_BYTES: u32 = 400_000;
+
+/// The chain that a block is to extend.
+pub(super) struct Validator<'a> {
+    pub(super) coins: &'a Coins,
+    pub(super) tip: Tip,
+    /// By height, up to the tip.
+    pub(super) median_times: &'a [u32],
+    pub(super) block_vbytes: u64,
+    pub(super) verifier: &'a dyn Verifier,
+}
+
+/// Why a block was not connected.
+pub(super) enum Failure {
+    Invalid(BlockError),
+    /// We could not tell. That is never held against the block.
+    Store(StoreError),
+}
+
+impl From<BlockError> for Failure {
+    fn from(error: BlockError) -> Self {
+        Self::Invalid(error)
+    }
+}
+
+impl Validator<'_> {
+    /// Checks everything but the witnesses of transactions that are marked in `verified`.
+    ///
+    /// A witness is good or bad whatever the chain, because an outpoint fixes the coin that it
+    /// names. So that one check, the dearest, is safe to take from the pool. No other is taken.
+    pub(super) fn check(&self, block: &Block, verified: &[bool]) -> Result<(), Failure> {
+        if block.weight() > self.block_vbytes.saturating_mul(4) {
+            return Err(BlockError::Weight.into());
+        }
+        if !block.matches_merkle_root() {
+            return Err(BlockError::MerkleRoot.into());
+        }
+        if block.has_double_spend() {
+            return Err(BlockError::DoubleSpend.into());
+        }
+        let mut fee_sat: u64 = 0;
+        let mut spent = SmallVec::<[Coin; 4]>::new();
+        for (position, tx) in (0..).zip(block.txs()).skip(1) {
+            check_alone(tx)?;
+            spent.clear();
+            for outpoint in tx.outpoints() {
+                let coin = match block.position(&outpoint.txid) {
+                    Some(parent) if parent >= position => None,
+                    Some(parent) => block.coin(parent, outpoint.vout, self.tip.height + 1),
+                    None => self.coins.coin(&outpoint).map_err(Failure::Store)?,
+                };
+                spent.push(coin.ok_or_else(|| BlockError::MissingInput(tx.txid()))?);
+            }
+            let is_verified = verified.get(position as usize) == Some(&true);
+            fee_sat = fee_sat.saturating_add(self.check_spends(tx, &spent, is_verified)?);
+        }
+        Ok(self.check_coinbase(block.outline().coinbase(), fee_sat)?)
+    }
+
+    /// Returns the fee.
+    fn check_spends(&self, tx: &Tx, spent: &[Coin], is_verified: bool) -> Result<u64, BlockError> {
+        let fee_sat = rules::check_locks(tx, spent, &self.tip, |at| self.median_times[at as usize])
+            .and_then(|()| rules::fee_sat(tx, spent))
+            .map_err(|error| BlockError::Transaction(tx.txid(), error))?;
+        if !is_verified {
+            self.verifier.verify(tx, spent).map_err(|e| BlockError::Witness(tx.txid(), e))?;
+        }
+        Ok(fee_sat)
+    }
+
+    fn check_coinbase(&self, coinbase: &Tx, fee_sat: u64) -> Result<(), BlockError> {
+        let height = self.tip.height + 1;
+        let paid_sat = rules::check_tx(coinbase)
+            .and_then(|()| rules::check_final(coinbase, &self.tip))
+            .and_then(|()| rules::output_total_sat(coinbase))
+            .map_err(|error| BlockError::Transaction(coinbase.txid(), error))?;
+        let prefix = height_script(height);
+        if !coinbase.inputs().all(|input| input.script_sig.starts_with(prefix.as_bytes())) {
+            return Err(BlockError::CoinbaseHeight);
+        }
+        if paid_sat > subsidy_sat(height).saturating_add(fee_sat) {
+            return Err(BlockError::CoinbaseAmount);
+        }
+        Ok(())
+    }
+}
+
+fn check_alone(tx: &Tx) -> Result<(), BlockError> {
+    if tx.is_coinbase() {
+        return Err(BlockError::CoinbaseMultiple);
+    }
+    if tx.size() > MAX_TX_BYTES {
+        return Err(BlockError::OversizedTransaction(tx.txid()));
+    }
+    rules::check_tx(tx).map_err(|error| BlockError::Transaction(tx.txid(), error))
+}

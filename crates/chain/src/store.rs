@@ -1,0 +1,165 @@
+//! What the chain needs of a disk.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bitcoin::{BlockHash, OutPoint, Txid};
+
+use crate::{Block, Coin, Outline, SignedHeader, Tx};
+
+/// Keeps headers, blocks and coins. The daemon provides a disk and the simulator provides memory.
+///
+/// The trait says what is asked, not how it is laid out. There is no separate undo data: a store
+/// remembers outputs after they are spent, so disconnecting a block needs only the block.
+///
+/// Reads come from several threads, the main loop among them, and must not wait for a running
+/// [`commit`](Self::commit). They need no isolation from it either. Until a commit has succeeded,
+/// the chain answers from memory for every transaction that its steps hold and ignores `is_spent`
+/// for every output that they spend. Everything else must read as it did before, also after a
+/// commit has failed.
+pub trait ChainStore: Send + Sync {
+    /// The state as of the last commit.
+    fn load(&self) -> Result<StoredChain, StoreError>;
+
+    /// An output of a transaction in the active chain, or a genesis coin, spent or not.
+    ///
+    /// An output may be forgotten once the block that spent it is pruned.
+    fn output(&self, outpoint: &OutPoint) -> Result<Option<StoredOutput>, StoreError>;
+
+    /// Where a transaction is in the active chain, even if its block is pruned.
+    fn locate(&self, txid: &Txid) -> Result<Option<Place>, StoreError>;
+
+    /// The outline of a stored block.
+    fn outline(&self, hash: &BlockHash) -> Result<Arc<Outline>, StoreError>;
+
+    /// The transactions of a stored block at `indexes`, which the caller keeps within the block.
+    fn transactions(&self, hash: &BlockHash, indexes: Range<u32>) -> Result<Vec<Tx>, StoreError>;
+
+    /// Writes and syncs `commit`. After a crash, all of it is there or none of it.
+    ///
+    /// Commits never overlap. After a failure, the next commit repeats the steps of the failed
+    /// one, and may add more.
+    fn commit(&self, commit: &Commit) -> Result<(), StoreError>;
+
+    /// Roughly how much room the store takes.
+    fn size_bytes(&self) -> u64;
+}
+
+/// What a node finds when it starts.
+#[derive(Clone, Debug, Default)]
+pub struct StoredChain {
+    /// The latest record of every header, in any order.
+    pub headers: Vec<HeaderRecord>,
+    /// The block that the coins are as of. `None` if nothing was ever committed.
+    pub tip: Option<BlockHash>,
+}
+
+/// One atomic write, applied in the order of its fields.
+#[derive(Clone, Debug)]
+pub struct Commit {
+    /// New and changed headers. A record replaces any earlier one with the same hash.
+    pub headers: Vec<HeaderRecord>,
+    /// Bodies to keep, whether or not they are in the active chain.
+    pub blocks: Vec<Arc<Block>>,
+    /// The way from the stored tip to `tip`. Each body is in `blocks` or was stored earlier.
+    pub steps: Vec<Step>,
+    /// Bodies to delete. They will never be read or disconnected again.
+    pub pruned: Vec<BlockHash>,
+    /// The tip after `steps`.
+    pub tip: BlockHash,
+}
+
+/// One block joining or leaving the active chain.
+#[derive(Clone, Debug)]
+pub struct Step {
+    /// Which of the two.
+    pub direction: Direction,
+    /// The block's height.
+    pub height: u32,
+    /// The block.
+    pub block: Arc<Block>,
+}
+
+/// Whether a block joins the active chain or leaves it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    /// Its transactions become confirmed, and the outputs that they spend become spent.
+    Connect,
+    /// Its transactions are forgotten, and the older outputs that they spent are unspent again.
+    Disconnect,
+}
+
+/// A confirmed output.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoredOutput {
+    /// Its value, script and origin.
+    pub coin: Coin,
+    /// Whether the active chain spends it.
+    pub is_spent: bool,
+}
+
+/// Where a confirmed transaction is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Place {
+    /// The height of its block.
+    pub height: u32,
+    /// Its position in that block. The coinbase is at 0.
+    pub index: u32,
+}
+
+/// A header, and what this node knows about its block.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct HeaderRecord {
+    /// The header.
+    pub header: SignedHeader,
+    /// Its height.
+    pub height: u32,
+    /// How many transactions the block has, or 0 if its body was never stored.
+    pub tx_count: u32,
+    /// The length of the block in Bitcoin's encoding, or 0 likewise.
+    pub size_bytes: u32,
+    /// Whether the body was stored and then deleted.
+    pub is_pruned: bool,
+    /// Whether the block broke a rule or was ruled out by the operator.
+    pub is_invalid: bool,
+}
+
+impl HeaderRecord {
+    /// The length of an encoded record.
+    pub const LEN: usize = SignedHeader::LEN + 13;
+
+    /// The record's bytes on a disk.
+    pub fn encode(&self) -> Vec<u8> {
+        let flags = u8::from(self.is_pruned) | u8::from(self.is_invalid) << 1;
+        let numbers = [self.height, self.tx_count, self.size_bytes].map(u32::to_le_bytes);
+        [&self.header.encode()[..], numbers.as_flattened(), &[flags]].concat()
+    }
+
+    /// Reads what [`encode`](Self::encode) wrote.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (header, rest) = bytes.split_first_chunk()?;
+        let ([height, tx_count, size_bytes], &[flags]) = rest.as_chunks() else { return None };
+        Some(Self {
+            header: SignedHeader::decode(header),
+            height: u32::from_le_bytes(*height),
+            tx_count: u32::from_le_bytes(*tx_count),
+            size_bytes: u32::from_le_bytes(*size_bytes),
+            is_pruned: flags & 1 != 0,
+            is_invalid: flags & 2 != 0,
+        })
+    }
+}
+
+/// Why a store could not do what was asked.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    /// The block was never stored, or has been pruned.
+    #[error("block {0} is not stored")]
+    MissingBlock(BlockHash),
+    /// The disk is full or failing. Trying again later may work.
+    #[error("the chain's disk failed: {0}")]
+    Io(String),
+    /// What was read is not what was written.
+    #[error("the chain's data is damaged: {0}")]
+    Damaged(String),
+}
