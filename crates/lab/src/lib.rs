@@ -1,3 +1,5 @@
 //! Workloads, attackers, measurements and the network launcher.
 
 pub mod client;
+pub mod measure;
+pub mod workload;

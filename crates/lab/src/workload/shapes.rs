@@ -1,0 +1,208 @@
+//! The transactions themselves: payments, packages of three shapes, and rescues.
+
+use std::ops::Range;
+
+use ferro_chain::wallet::{TxBuilder, Utxo, WITNESS_SCRIPT};
+use ferro_chain::{Script, Tx};
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+
+use super::market::Market;
+
+/// The share of all parents that pay less than the minimum relay feerate.
+const UNDER_FLOOR_SHARE: f64 = 0.3;
+const PAYMENT_SAT: u64 = 20_000;
+/// What a transaction keeps as change at the least: enough to split forty ways without dust.
+const MIN_CHANGE_SAT: u64 = 100_000;
+
+/// What an ordinary submission looks like. A package knows how many transactions it has.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Shape {
+    Payment,
+    Bump,
+    NoFee,
+    BadSignature,
+    Chain(usize),
+    FanOut(usize),
+    ManyParents(usize),
+}
+
+impl Shape {
+    pub(super) fn draw(rng: &mut impl Rng) -> Self {
+        match rng.random_range(0..1_000) {
+            0..2 => Self::NoFee,
+            2..4 => Self::BadSignature,
+            4..24 => Self::Bump,
+            24..104 => Self::Chain(1 + heavy_tailed(rng, 2.0, 24)),
+            104..116 => Self::FanOut(2 + heavy_tailed(rng, 1.3, 39)),
+            116..128 => Self::ManyParents(2 + heavy_tailed(rng, 1.3, 39)),
+            _ => Self::Payment,
+        }
+    }
+
+    pub(super) fn tx_count(self) -> usize {
+        match self {
+            Self::Chain(count) | Self::FanOut(count) | Self::ManyParents(count) => count,
+            _ => 1,
+        }
+    }
+}
+
+/// A number from 1 to `max` that reaches `n` with probability `n` to the power of `-alpha`.
+fn heavy_tailed(rng: &mut impl Rng, alpha: f64, max: usize) -> usize {
+    ((1.0 - rng.random::<f64>()).powf(-1.0 / alpha) as usize).min(max)
+}
+
+/// A single transaction before it is signed, so that it can be signed again at a higher fee.
+#[derive(Clone, Debug)]
+pub(super) struct Draft {
+    pub(super) unpriced: TxBuilder,
+    pub(super) fee_sat: u64,
+}
+
+impl Draft {
+    pub(super) fn build(&self) -> Tx {
+        self.unpriced.clone().fee_sat(self.fee_sat).build()
+    }
+}
+
+/// Transactions, parents first, and a feerate that each of their chunks reaches.
+#[derive(Debug)]
+pub(super) struct Built {
+    pub(super) txs: Vec<Tx>,
+    pub(super) feerate: f64,
+}
+
+/// Makes transactions out of a range of genesis coins. Output 0 of each is its change.
+#[derive(Debug)]
+pub(super) struct Mint {
+    pub(super) rng: ChaCha8Rng,
+    pub(super) market: Market,
+    coins: Range<u32>,
+    parents: u64,
+    parents_under_floor: u64,
+}
+
+impl Mint {
+    pub(super) fn new(market: Market, coins: Range<u32>, rng: ChaCha8Rng) -> Self {
+        Self { rng, market, coins, parents: 0, parents_under_floor: 0 }
+    }
+
+    /// Whether there are coins enough for the largest package.
+    pub(super) fn has_coins(&self) -> bool {
+        self.coins.len() >= 1_000
+    }
+
+    /// Notes that a transaction that paid its own way has become a parent.
+    pub(super) fn count_parent(&mut self) {
+        self.parents += 1;
+    }
+
+    /// Usually one input and two outputs; now and then a sweep, a batch or a large witness.
+    pub(super) fn payment(&mut self, funds: Option<Utxo>, feerate: f64) -> Draft {
+        let mut inputs = vec![funds.unwrap_or_else(|| self.fresh())];
+        let extra_inputs = heavy_tailed(&mut self.rng, 2.5, 50) - 1;
+        inputs.extend((0..extra_inputs).map(|_| self.fresh()));
+        let payees = heavy_tailed(&mut self.rng, 2.2, 200);
+        let witness_bytes = 200 * (heavy_tailed(&mut self.rng, 3.0, 40) - 1);
+        self.fund(inputs, feerate, 0, |builder| pay(builder, payees).witness_pad(witness_bytes))
+    }
+
+    /// A package in which every parent under the floor has descendants that pay for it.
+    pub(super) fn package(&mut self, shape: Shape, funds: Option<Utxo>) -> Built {
+        let mut built = Built { txs: Vec::new(), feerate: f64::INFINITY };
+        let mut funds = vec![funds.unwrap_or_else(|| self.fresh())];
+        let others = shape.tx_count() - 1;
+        match shape {
+            Shape::FanOut(_) => {
+                let unpaid = self.parent(&mut built, funds, others, 0).div_ceil(others as u32);
+                for vout in 0..others as u32 {
+                    let share = vec![Utxo::of(&built.txs[0], vout)];
+                    self.payer(&mut built, share, 1, unpaid);
+                }
+            }
+            Shape::ManyParents(_) => {
+                funds.extend((1..others).map(|_| self.fresh()));
+                let parents =
+                    funds.into_iter().map(|utxo| self.parent(&mut built, vec![utxo], 1, 0));
+                let unpaid = parents.sum();
+                let changes = built.txs.iter().map(|tx| Utxo::of(tx, 0)).collect();
+                self.payer(&mut built, changes, 1, unpaid);
+            }
+            _ => {
+                let mut unpaid = 0;
+                for link in 0..others {
+                    unpaid = self.parent(&mut built, funds, 1, unpaid);
+                    funds = vec![Utxo::of(&built.txs[link], 0)];
+                }
+                self.payer(&mut built, funds, 1, unpaid);
+            }
+        }
+        built
+    }
+
+    /// A zero-fee version 3 commitment, usually without HTLCs, and the child on its anchor.
+    pub(super) fn rescue(&mut self) -> Built {
+        let htlcs = heavy_tailed(&mut self.rng, 1.8, 221) - 1;
+        let commitment = TxBuilder::new([self.fresh()]).version(3).outputs(2).anchor();
+        let add_htlc = |tx: TxBuilder, _| tx.pay(PAYMENT_SAT, Script::p2wsh(WITNESS_SCRIPT));
+        let parent = (0..htlcs).fold(commitment, add_htlc).build();
+        let feerate = self.market.rescue_feerate(&mut self.rng);
+        let inputs = vec![Utxo::anchor_of(&parent), self.fresh()];
+        let child = self.fund(inputs, feerate, parent.vsize(), |child| child.version(3)).build();
+        Built { txs: vec![parent, child], feerate }
+    }
+
+    /// Adds a parent, and returns how many vbytes its children must pay for besides their own.
+    fn parent(&mut self, built: &mut Built, inputs: Vec<Utxo>, shares: usize, unpaid: u32) -> u32 {
+        self.parents += 1;
+        if self.parents_under_floor as f64 >= UNDER_FLOOR_SHARE * self.parents as f64 {
+            self.payer(built, inputs, shares, unpaid);
+            return 0;
+        }
+        self.parents_under_floor += 1;
+        let feerate = if self.rng.random() { 0.0 } else { self.rng.random_range(0.0..0.9) };
+        let tx = self.fund(inputs, feerate, 0, |tx| pay(tx.outputs(shares), 1)).build();
+        let vsize = tx.vsize();
+        built.txs.push(tx);
+        unpaid + vsize
+    }
+
+    /// Adds a transaction that pays an ordinary feerate on itself and on `unpaid` vbytes more.
+    fn payer(&mut self, built: &mut Built, inputs: Vec<Utxo>, shares: usize, unpaid: u32) {
+        let feerate = self.market.ordinary_feerate(&mut self.rng);
+        let payees = heavy_tailed(&mut self.rng, 2.2, 16);
+        let draft = self.fund(inputs, feerate, unpaid, |tx| pay(tx.outputs(shares), payees));
+        built.txs.push(draft.build());
+        built.feerate = built.feerate.min(feerate);
+    }
+
+    /// Prices a transaction, adding coins until it could pay its fee twice, as a bump may need.
+    fn fund(
+        &mut self,
+        mut inputs: Vec<Utxo>,
+        feerate: f64,
+        unpaid_vbytes: u32,
+        finish: impl Fn(TxBuilder) -> TxBuilder,
+    ) -> Draft {
+        loop {
+            let unpriced = finish(TxBuilder::new(inputs.iter().cloned()));
+            let vsize = unpriced.vsize();
+            let fee_sat = (feerate * f64::from(vsize + unpaid_vbytes)).ceil() as u64;
+            // No output is under 31 vbytes, which bounds what the payees take.
+            let needed_sat = 2 * fee_sat + u64::from(vsize / 31) * PAYMENT_SAT + MIN_CHANGE_SAT;
+            if inputs.iter().map(|utxo| utxo.value_sat).sum::<u64>() >= needed_sat {
+                return Draft { unpriced, fee_sat };
+            }
+            inputs.push(self.fresh());
+        }
+    }
+
+    fn fresh(&mut self) -> Utxo {
+        Utxo::genesis(self.coins.next().expect("`has_coins` is checked before each submission"))
+    }
+}
+
+fn pay(builder: TxBuilder, payees: usize) -> TxBuilder {
+    (0..payees).fold(builder, |builder, _| builder.pay(PAYMENT_SAT, Script::faucet()))
+}
