@@ -1,0 +1,50 @@
+//! The bytes of one lane: each message is a four-byte length and then that many bytes.
+
+use ferro_relay::wire::{MAX_MESSAGE_BYTES, Message, WireError};
+
+const PREFIX_BYTES: usize = size_of::<u32>();
+
+/// Bytes in order, which own no memory while there are none.
+#[derive(Debug, Default)]
+pub(crate) struct Frames {
+    bytes: Vec<u8>,
+    taken: usize,
+}
+
+impl Frames {
+    /// Appends one frame, with whatever `write` appends as its body.
+    pub(crate) fn push(&mut self, write: impl FnOnce(&mut Vec<u8>)) {
+        let start = self.bytes.len();
+        self.extend(&[0; PREFIX_BYTES]);
+        write(&mut self.bytes);
+        let len = u32::try_from(self.bytes.len() - start - PREFIX_BYTES).unwrap_or(u32::MAX);
+        self.bytes[start..start + PREFIX_BYTES].copy_from_slice(&len.to_le_bytes());
+    }
+
+    /// Takes the first frame, if it is whole. One that is too long is refused by its prefix.
+    pub(crate) fn pop(&mut self) -> Option<Result<Message, WireError>> {
+        let (prefix, rest) = self.waiting().split_first_chunk()?;
+        let len = u32::from_le_bytes(*prefix) as usize;
+        if len > MAX_MESSAGE_BYTES {
+            return Some(Err(WireError::Invalid("frame length")));
+        }
+        let message = Message::decode(rest.get(..len)?);
+        self.consume(PREFIX_BYTES + len);
+        Some(message)
+    }
+
+    pub(crate) fn extend(&mut self, bytes: &[u8]) {
+        self.bytes.extend_from_slice(bytes);
+    }
+
+    pub(crate) fn waiting(&self) -> &[u8] {
+        &self.bytes[self.taken..]
+    }
+
+    pub(crate) fn consume(&mut self, len: usize) {
+        self.taken += len;
+        if self.taken >= self.bytes.len() - self.taken {
+            *self = Self { bytes: self.waiting().to_vec(), taken: 0 };
+        }
+    }
+}

@@ -1,0 +1,40 @@
+//! The secret key behind a node's name.
+
+use std::fmt;
+
+use ferro_relay::NodeId;
+use libp2p_identity::{Keypair, PeerId, PublicKey, ed25519};
+
+/// An ed25519 key. Its public half is the [`NodeId`].
+#[derive(Clone)]
+pub struct Identity(ed25519::Keypair);
+
+impl Identity {
+    /// The identity with this secret. Any 32 bytes will do.
+    pub fn from_secret(secret: [u8; 32]) -> Self {
+        let secret = ed25519::SecretKey::try_from_bytes(secret).expect("the length is right");
+        Self(secret.into())
+    }
+
+    /// The name that peers know this node by.
+    pub fn id(&self) -> NodeId {
+        NodeId(self.0.public().to_bytes())
+    }
+
+    pub(crate) fn keypair(&self) -> Keypair {
+        self.0.clone().into()
+    }
+}
+
+impl fmt::Debug for Identity {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Identity").field(&self.id()).finish()
+    }
+}
+
+/// The key inside a libp2p peer id, if it is an ed25519 key: those are short enough to be held
+/// whole instead of hashed.
+pub(crate) fn node_id(peer: PeerId) -> Option<NodeId> {
+    let key = PublicKey::try_decode_protobuf(peer.as_ref().digest()).ok()?;
+    Some(NodeId(key.try_into_ed25519().ok()?.to_bytes()))
+}

@@ -1,0 +1,212 @@
+//! One connection, from its handshake to its hang-up.
+
+use std::io;
+use std::net::SocketAddr;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker, ready};
+use std::time::Duration;
+
+use ferro_relay::wire::{Message, WireError};
+use ferro_relay::{Direction, NodeId};
+use tokio::time::{Instant, Sleep, sleep_until};
+
+use crate::handshake::Handshake;
+use crate::lanes::Lanes;
+use crate::ready::Ticket;
+use crate::socket::Meter;
+
+/// How long a closed link may take to deliver its last messages.
+const LINGER: Duration = Duration::from_secs(1);
+
+/// Why a link failed, or never came up.
+#[derive(Debug, thiserror::Error)]
+pub enum LinkError {
+    /// The connection was refused, reset or ended, or its bytes did not decrypt.
+    #[error("{0}")]
+    Io(#[from] io::Error),
+    /// The other end does not speak this protocol.
+    #[error("the handshake failed: {0}")]
+    Handshake(#[from] libp2p_noise::Error),
+    /// The handshake took too long.
+    #[error("the handshake timed out")]
+    TimedOut,
+    /// Somebody else answered at that address.
+    #[error("the peer is not who was dialled")]
+    WrongIdentity,
+    /// The peer reads too slowly, or left too much half sent.
+    #[error("too many bytes are buffered for the peer")]
+    Overflow,
+}
+
+pub(crate) struct Link {
+    pub(crate) address: SocketAddr,
+    pub(crate) direction: Direction,
+    pub(crate) meter: Arc<Meter>,
+    /// Bytes queued or half received, as last added to the transport's total.
+    pub(crate) counted_bytes: usize,
+    /// Whether it is on the transport's list of links to flush.
+    pub(crate) is_unflushed: bool,
+    stage: Stage,
+    /// The end of the handshake's patience, of a pause, or of lingering, by stage.
+    timer: Option<Pin<Box<Sleep>>>,
+    ticket: Arc<Ticket>,
+}
+
+enum Stage {
+    Handshaking(Handshake),
+    Open { lanes: Box<Lanes>, phase: Phase },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Talking,
+    /// Closed by us, and sending what was queued.
+    Finishing,
+    /// Reading until the peer hangs up too. Dropping a socket with unread bytes resets it, and the
+    /// peer could lose our last words.
+    Draining,
+}
+
+/// What came of a link's turn.
+pub(crate) enum Step {
+    /// It read part of a message.
+    Progress,
+    Connected(NodeId),
+    Received(Result<Message, WireError>),
+}
+
+impl Link {
+    pub(crate) fn new(
+        (address, direction): (SocketAddr, Direction),
+        meter: Arc<Meter>,
+        handshake: Handshake,
+        deadline: Instant,
+        ticket: Arc<Ticket>,
+    ) -> Self {
+        Self {
+            address,
+            direction,
+            meter,
+            counted_bytes: 0,
+            is_unflushed: false,
+            stage: Stage::Handshaking(handshake),
+            timer: Some(Box::pin(sleep_until(deadline))),
+            ticket,
+        }
+    }
+
+    /// Does one bounded piece of work. If there may be more, the link queues for another turn.
+    pub(crate) fn take_turn(&mut self) -> Poll<Result<Step, LinkError>> {
+        self.ticket.redeem();
+        let waker = self.waker();
+        let step = ready!(self.poll_step(&mut Context::from_waker(&waker)))?;
+        if !matches!(step, Step::Connected(_)) {
+            waker.wake();
+        }
+        Poll::Ready(Ok(step))
+    }
+
+    /// Moves the link from the queue of handshakes to that of open links.
+    pub(crate) fn replace_ticket(&mut self, ticket: Arc<Ticket>) {
+        self.ticket = ticket;
+    }
+
+    /// Writes as much as the socket takes. The rest goes out in the link's turns, and so does news
+    /// of a failure.
+    pub(crate) fn flush(&mut self) {
+        self.is_unflushed = false;
+        let waker = self.waker();
+        if let Some(lanes) = self.lanes()
+            && let Poll::Ready(Err(_)) = lanes.poll_send(&mut Context::from_waker(&waker))
+        {
+            waker.wake();
+        }
+    }
+
+    pub(crate) fn pause(&mut self, until: Instant) {
+        if self.lanes().is_some() {
+            self.timer = Some(Box::pin(sleep_until(until)));
+            self.waker().wake();
+        }
+    }
+
+    /// Starts to wind down an open link.
+    pub(crate) fn close(&mut self) {
+        if let Stage::Open { phase: phase @ Phase::Talking, .. } = &mut self.stage {
+            *phase = Phase::Finishing;
+            self.timer = Some(Box::pin(sleep_until(Instant::now() + LINGER)));
+            self.waker().wake();
+        }
+    }
+
+    pub(crate) fn is_handshaking(&self) -> bool {
+        matches!(self.stage, Stage::Handshaking(_))
+    }
+
+    /// The lanes, while the link is open.
+    pub(crate) fn lanes(&mut self) -> Option<&mut Lanes> {
+        match &mut self.stage {
+            Stage::Open { lanes, phase: Phase::Talking } => Some(lanes),
+            _ => None,
+        }
+    }
+
+    /// Whether the transport's user knows of the link, and so must hear of its end.
+    pub(crate) fn is_known(&self) -> bool {
+        match self.stage {
+            Stage::Handshaking(_) => self.direction == Direction::Outbound,
+            Stage::Open { phase, .. } => phase == Phase::Talking,
+        }
+    }
+
+    pub(crate) fn buffered_bytes(&self) -> usize {
+        match &self.stage {
+            Stage::Handshaking(_) => 0,
+            Stage::Open { lanes, .. } => lanes.unsent_bytes() + lanes.unread_bytes(),
+        }
+    }
+
+    fn poll_step(&mut self, cx: &mut Context<'_>) -> Poll<Result<Step, LinkError>> {
+        if self.timer.as_mut().is_some_and(|timer| timer.as_mut().poll(cx).is_ready()) {
+            self.timer = None;
+        }
+        match &mut self.stage {
+            Stage::Open { lanes, phase: Phase::Talking } => {
+                let is_paused = self.timer.is_some();
+                if !is_paused && let Some(message) = lanes.pop() {
+                    return Poll::Ready(Ok(Step::Received(message)));
+                }
+                // What was queued since the last flush waits for the next, to share its write.
+                let sent = if self.is_unflushed { Poll::Pending } else { lanes.poll_send(cx) };
+                if !is_paused && lanes.poll_receive(cx)?.is_ready() {
+                    return Poll::Ready(Ok(lanes.pop().map_or(Step::Progress, Step::Received)));
+                }
+                // A failed write counts only once the peer's last words have been read.
+                ready!(sent)?;
+                Poll::Pending
+            }
+            _ if self.timer.is_none() => Poll::Ready(Err(LinkError::TimedOut)),
+            Stage::Handshaking(handshake) => {
+                let (id, channel) = ready!(handshake.as_mut().poll(cx))?;
+                let lanes = Box::new(Lanes::new(channel, self.direction));
+                self.stage = Stage::Open { lanes, phase: Phase::Talking };
+                self.timer = None;
+                Poll::Ready(Ok(Step::Connected(id)))
+            }
+            Stage::Open { lanes, phase } => {
+                if *phase == Phase::Finishing {
+                    ready!(lanes.poll_close(cx))?;
+                    *phase = Phase::Draining;
+                }
+                ready!(lanes.poll_receive(cx))?;
+                lanes.discard_unread();
+                Poll::Ready(Ok(Step::Progress))
+            }
+        }
+    }
+
+    fn waker(&self) -> Waker {
+        Arc::clone(&self.ticket).into()
+    }
+}
