@@ -2,18 +2,71 @@
 
 use std::net::SocketAddr;
 
+use ferro_relay::peers::Peers;
 use ferro_relay::wire::Message;
-use ferro_relay::{CloseReason, LinkId, NodeId};
+use ferro_relay::{CloseReason, Contact, LinkAction, LinkId, NodeId, Peer};
 
-use crate::Node;
+use crate::{Node, Output};
 
 impl Node {
-    pub(crate) fn handle_link_up(&mut self, _link: LinkId, _peer: NodeId, _address: SocketAddr) {}
+    /// The links, and who is on them.
+    pub fn peers(&self) -> &Peers {
+        &self.peers
+    }
+
+    pub(crate) fn handle_link_up(&mut self, link: LinkId, id: NodeId, address: SocketAddr) {
+        let remote = Contact { id, address };
+        if let Some(peer) =
+            self.peers.handle_link_up(&mut self.outbox, self.clock.now, link, remote)
+        {
+            self.handle_peer_up(&peer);
+        }
+    }
 
     /// Tells every part that a link is gone. `reason` is present if we ended it.
-    pub(crate) fn handle_link_down(&mut self, _link: LinkId, _reason: Option<CloseReason>) {}
-
-    pub(crate) fn handle_message(&mut self, _link: LinkId, message: Message) {
-        match message {}
+    pub(crate) fn handle_link_down(&mut self, link: LinkId, reason: Option<CloseReason>) {
+        if let Some(peer) = self.peers.handle_link_down(self.clock.now, link, reason) {
+            self.handle_peer_down(&peer);
+        }
     }
+
+    pub(crate) fn handle_message(&mut self, link: LinkId, message: Message) {
+        let now = self.clock.now;
+        if let Message::Peer(message) = message {
+            if let Some(peer) = self.peers.handle_message(&mut self.outbox, now, link, message) {
+                self.handle_peer_up(&peer);
+            }
+            return;
+        }
+        let Some(peer) = self.peers.handle_traffic(now, link) else { return };
+        match (message, peer.purpose) {
+            _ => self
+                .outbox
+                .close(link, CloseReason::Misbehaved("a message for another kind of link")),
+        }
+    }
+
+    pub(crate) fn handle_peers_timeout(&mut self) {
+        self.peers.handle_timeout(&mut self.outbox, self.clock.now, |_| 0);
+        self.outputs.extend(self.peers.poll_contacts(self.clock.now).map(Output::RememberContacts));
+    }
+
+    /// Passes an action on to the driver, once the parts that it concerns have seen it.
+    pub(crate) fn handle_link_action(&mut self, action: LinkAction) {
+        match action {
+            LinkAction::Dial { link, contact } => {
+                self.peers.handle_dial(&mut self.outbox, self.clock.now, link, contact);
+            }
+            LinkAction::Pause { link, until } => self.peers.handle_pause(link, until),
+            LinkAction::Close { link, reason } => self.handle_link_down(link, Some(reason)),
+            LinkAction::Send { .. } => {}
+        }
+        self.outputs.push_back(Output::Link(action));
+    }
+
+    /// A link has been greeted, and the parts that serve its purpose may use it.
+    fn handle_peer_up(&mut self, _peer: &Peer) {}
+
+    /// A link that was up is gone, or the courier's dial failed.
+    fn handle_peer_down(&mut self, _peer: &Peer) {}
 }

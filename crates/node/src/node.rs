@@ -3,7 +3,10 @@
 
 use std::collections::VecDeque;
 
-use ferro_relay::{Clock, CloseReason, Contact, LinkAction, LinkId, Moment, Outbox};
+use ferro_relay::peers::Peers;
+use ferro_relay::{Clock, CloseReason, Contact, LinkId, Moment, Outbox};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::{Call, CallId, Input, Output, Reply, Settings};
 
@@ -12,6 +15,7 @@ pub struct Node {
     pub(crate) clock: Clock,
     pub(crate) outbox: Outbox,
     pub(crate) outputs: VecDeque<Output>,
+    pub(crate) peers: Peers,
 }
 
 /// What a node finds on its disk when it starts.
@@ -24,8 +28,16 @@ pub struct Disk {
 
 impl Node {
     /// Starts a node. `seed` must be secret: it keys the hash tables and salts the short ids.
-    pub fn new(_settings: Settings, _disk: Disk, _seed: [u8; 32], clock: Clock) -> Self {
-        Self { clock, outbox: Outbox::default(), outputs: VecDeque::new() }
+    pub fn new(settings: Settings, disk: Disk, seed: [u8; 32], clock: Clock) -> Self {
+        let mut seeds = ChaCha8Rng::from_seed(seed);
+        let peers = Peers::new(
+            settings.peers,
+            settings.membership,
+            &disk.contacts,
+            seeds.random(),
+            clock.now,
+        );
+        Self { clock, outbox: Outbox::default(), outputs: VecDeque::new(), peers }
     }
 
     /// Takes one input.
@@ -54,7 +66,7 @@ impl Node {
     /// When the node next wants an [`Input::Timer`]. A moment that has passed means that it has
     /// work left, and is only giving other inputs a turn.
     pub fn poll_timeout(&self) -> Moment {
-        Moment::NEVER
+        self.peers.poll_timeout()
     }
 
     /// Names a link for an inbound connection.
@@ -62,11 +74,16 @@ impl Node {
         self.outbox.new_link()
     }
 
-    fn handle_timeout(&mut self) {}
+    fn handle_timeout(&mut self) {
+        self.handle_peers_timeout();
+    }
 
     fn handle_call(&mut self, id: CallId, call: Call) {
         match call {
-            Call::SetNetworkActive(_) => self.reply(id, Reply::Done),
+            Call::SetNetworkActive(is_active) => {
+                self.peers.set_active(&mut self.outbox, is_active);
+                self.reply(id, Reply::Done);
+            }
         }
     }
 
@@ -78,10 +95,7 @@ impl Node {
     /// parts' actions to the driver.
     fn settle(&mut self) {
         while let Some(action) = self.outbox.poll() {
-            if let LinkAction::Close { link, reason } = action {
-                self.handle_link_down(link, Some(reason));
-            }
-            self.outputs.push_back(Output::Link(action));
+            self.handle_link_action(action);
         }
     }
 }

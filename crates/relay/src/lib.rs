@@ -21,6 +21,6 @@ pub mod peers;
 mod time;
 pub mod wire;
 
-pub use link::{CloseReason, Contact, Direction, LinkId, NodeId, Peer, Purpose};
+pub use link::{CloseReason, Contact, Direction, LinkId, NodeId, ParseNameError, Peer, Purpose};
 pub use outbox::{LinkAction, Outbox};
 pub use time::{Clock, Moment};

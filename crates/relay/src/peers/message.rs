@@ -1,17 +1,143 @@
-//! This part's messages and their bytes.
+//! Greetings, pings and addresses, and their bytes.
+
+use std::net::{IpAddr, SocketAddr};
 
 use crate::wire::{Reader, WireError, Writer};
+use crate::{Contact, NodeId, Purpose};
 
-/// A message of this family.
+/// The most contacts in one message, and so the most that one answer can put in an address book.
+pub const MAX_CONTACTS: usize = 24;
+
+/// A message about the link itself, or about whom else to link to.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum PeerMessage {}
+pub enum PeerMessage {
+    /// The dialler's first message, and the other end's way of accepting it.
+    Hello(Hello),
+    /// The link is about to be closed on purpose, and should not be restored.
+    Goodbye(Farewell),
+    /// Asks for a [`Pong`](Self::Pong) with the same number.
+    Ping(u32),
+    /// Answers a [`Ping`](Self::Ping).
+    Pong(u32),
+    /// Asks for [`Contacts`](Self::Contacts). A gossip dialler's `Hello` does so too.
+    WantContacts,
+    /// Nodes that the sender has itself been in touch with.
+    Contacts(Vec<Contact>),
+}
+
+/// Who is speaking, and why.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Hello {
+    /// The sender's [`VERSION`](crate::wire::VERSION).
+    pub version: u16,
+    /// The sender's [`Network::id`](super::Network::id).
+    pub network: u64,
+    /// What the link is for.
+    pub purpose: Purpose,
+    /// Where the sender takes connections, or 0 if it takes none.
+    pub listen_port: u16,
+    /// The dialler has been sent on often enough, and wants a slot even at a busy node.
+    pub insists: bool,
+}
+
+/// Why a link is closed on purpose.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Farewell {
+    /// The sender has enough links: try its contacts.
+    Busy = 0,
+    /// The two nodes have another gossip link.
+    Duplicate = 1,
+    /// Another version or network, a courier at a node that is no builder, or a ban.
+    Refused = 2,
+}
 
 impl PeerMessage {
     pub(crate) fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
-        Err(WireError::UnknownKind(reader.u8()?))
+        Ok(match reader.u8()? {
+            0 => Self::Hello(Hello {
+                version: reader.u16()?,
+                network: reader.u64()?,
+                purpose: if reader.flag()? { Purpose::Courier } else { Purpose::Gossip },
+                listen_port: reader.u16()?,
+                insists: reader.flag()?,
+            }),
+            1 => Self::Goodbye(match reader.u8()? {
+                0 => Farewell::Busy,
+                1 => Farewell::Duplicate,
+                2 => Farewell::Refused,
+                _ => return Err(WireError::Invalid("farewell")),
+            }),
+            2 => Self::Ping(reader.u32()?),
+            3 => Self::Pong(reader.u32()?),
+            4 => Self::WantContacts,
+            5 => Self::Contacts(reader.list(MAX_CONTACTS, read_contact)?),
+            kind => return Err(WireError::UnknownKind(kind)),
+        })
     }
 
-    pub(crate) fn write(&self, _writer: &mut impl Writer) {
-        match *self {}
+    pub(crate) fn write(&self, writer: &mut impl Writer) {
+        match self {
+            Self::Hello(hello) => {
+                writer.u8(0).u16(hello.version).u64(hello.network);
+                writer.flag(hello.purpose == Purpose::Courier);
+                writer.u16(hello.listen_port).flag(hello.insists)
+            }
+            Self::Goodbye(farewell) => writer.u8(1).u8(*farewell as u8),
+            Self::Ping(nonce) => writer.u8(2).u32(*nonce),
+            Self::Pong(nonce) => writer.u8(3).u32(*nonce),
+            Self::WantContacts => writer.u8(4),
+            Self::Contacts(contacts) => writer.u8(5).list(contacts, write_contact),
+        };
+    }
+}
+
+fn read_contact(reader: &mut Reader<'_>) -> Result<Contact, WireError> {
+    let id = NodeId(reader.array()?);
+    let ip = match reader.u8()? {
+        4 => IpAddr::from(reader.array::<4>()?),
+        6 => IpAddr::from(reader.array::<16>()?),
+        _ => return Err(WireError::Invalid("address family")),
+    };
+    Ok(Contact { id, address: SocketAddr::new(ip, reader.u16()?) })
+}
+
+fn write_contact<'w, W: Writer>(writer: &'w mut W, contact: &Contact) -> &'w mut W {
+    writer.bytes(&contact.id.0);
+    match contact.address.ip() {
+        IpAddr::V4(ip) => writer.u8(4).bytes(&ip.octets()),
+        IpAddr::V6(ip) => writer.u8(6).bytes(&ip.octets()),
+    }
+    .u16(contact.address.port())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::Message;
+
+    #[test]
+    fn messages_survive_the_wire_and_no_prefix_of_one_decodes() {
+        let contacts = ["10.1.2.3:4", "[2001:db8::1]:65535"]
+            .map(|address| Contact { id: NodeId([7; 32]), address: address.parse().unwrap() });
+        let purpose = Purpose::Courier;
+        for message in [
+            PeerMessage::Hello(Hello {
+                version: 1,
+                network: 2,
+                purpose,
+                listen_port: 3,
+                insists: true,
+            }),
+            PeerMessage::Goodbye(Farewell::Duplicate),
+            PeerMessage::Ping(5),
+            PeerMessage::Pong(u32::MAX),
+            PeerMessage::WantContacts,
+            PeerMessage::Contacts(contacts.to_vec()),
+        ] {
+            let (message, mut bytes) = (Message::from(message), Vec::new());
+            message.encode(&mut bytes);
+            assert_eq!(Message::decode(&bytes), Ok(message));
+            assert!((0..bytes.len()).all(|len| Message::decode(&bytes[..len]).is_err()));
+        }
     }
 }

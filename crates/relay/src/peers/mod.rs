@@ -1,5 +1,337 @@
 //! Finds other nodes, and opens, greets and closes links.
+//!
+//! [`Peers`] sees every link first. The dialler says [`Hello`]; the other end either says it back,
+//! or hands over some contacts and says goodbye. Only then do the other parts of the protocol hear
+//! of the [`Peer`]. A courier link that we dialled is the exception: it is up as soon as the
+//! handshake is, because a rescue is waiting.
+//!
+//! - `outbound` keeps the node's own slots filled, spread over address `group`s, from the `book`.
+//! - `inbound` caps the links that others open, and evicts from the most crowded group.
+//! - `link` pings, and notices a peer that is paused or cut off.
 
+mod backoff;
+mod bans;
+mod book;
+mod greeting;
+mod group;
+mod inbound;
+mod link;
 mod message;
+mod outbound;
+mod settings;
+mod table;
+#[cfg(test)]
+mod tests;
 
-pub use message::PeerMessage;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use self::bans::Bans;
+use self::book::{Book, Evidence};
+pub use self::link::PeerInfo;
+use self::link::{Link, Pulse, Role, Stage};
+pub use self::message::{Farewell, Hello, MAX_CONTACTS, PeerMessage};
+use self::outbound::Dialer;
+pub use self::settings::{MAX_GOSSIP_LINKS, MAX_OUTBOUND, Membership, Network, Settings};
+use self::table::Table;
+use crate::{CloseReason, Contact, Direction, LinkId, Moment, Outbox, Peer, Purpose};
+
+const TICK: Duration = Duration::from_secs(1);
+
+/// How often outbound peers are judged.
+const REVIEW_EVERY: Duration = Duration::from_secs(60);
+
+/// The least time between two requests to remember contacts, which cost a write each.
+const REMEMBER_EVERY: Duration = Duration::from_secs(5);
+
+/// A node's links, and its knowledge of other nodes.
+///
+/// Its owner must show it every dial, pause and close in the [`Outbox`], whichever part asked:
+/// see [`handle_dial`](Self::handle_dial), [`handle_pause`](Self::handle_pause) and
+/// [`handle_link_down`](Self::handle_link_down).
+#[derive(Debug)]
+pub struct Peers {
+    settings: Settings,
+    me: Membership,
+    is_active: bool,
+    links: Table,
+    book: Book,
+    dialer: Dialer,
+    bans: Bans,
+    stats: Stats,
+    rng: ChaCha8Rng,
+    next_tick: Moment,
+    last_review: Moment,
+    contacts_changed: bool,
+    next_remember: Moment,
+}
+
+/// Totals since the node started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stats {
+    /// Links that were greeted.
+    pub greeted: u64,
+    /// Links closed on purpose, or turned away: to make room, as duplicates, or as unwelcome.
+    pub dismissed: u64,
+    /// Links closed because the peer fell silent.
+    pub timed_out: u64,
+    /// Links closed because the peer misbehaved.
+    pub banned: u64,
+}
+
+impl Peers {
+    /// Starts with no links. `remembered` is what [`poll_contacts`](Self::poll_contacts) last gave.
+    pub fn new(
+        mut settings: Settings,
+        me: Membership,
+        remembered: &[Contact],
+        seed: [u8; 32],
+        now: Moment,
+    ) -> Self {
+        settings.outbound = settings.outbound.min(MAX_OUTBOUND);
+        let mut peers = Self {
+            dialer: Dialer::new(&settings, &me, remembered),
+            settings,
+            me,
+            is_active: true,
+            links: Table::default(),
+            book: Book::default(),
+            bans: Bans::default(),
+            stats: Stats::default(),
+            rng: ChaCha8Rng::from_seed(seed),
+            next_tick: now + TICK,
+            last_review: now,
+            contacts_changed: false,
+            next_remember: now + TICK,
+        };
+        for contact in remembered {
+            peers.learn(now, *contact, Evidence::Reached, contact.address);
+        }
+        peers
+    }
+
+    /// Notes a dial. One that another part asked for is the courier's.
+    pub fn handle_dial(&mut self, out: &mut Outbox, now: Moment, link: LinkId, contact: Contact) {
+        if self.links.link(link).is_none() {
+            let peer = self.peer(link, contact, Direction::Outbound, Purpose::Courier);
+            self.links.insert(Box::new(Link::new(peer, Stage::Dialling, Role::Courier, now)));
+        }
+        if !self.is_active {
+            out.close(link, CloseReason::Unwanted("the network is turned off"));
+        }
+    }
+
+    /// Notes that a link will not be read for a while, so its silence is not the peer's fault.
+    pub fn handle_pause(&mut self, link: LinkId, until: Moment) {
+        if let Some(link) = self.links.link_mut(link) {
+            link.paused_until = until;
+        }
+    }
+
+    /// Notes a message for another part, and says who sent it if the link is up.
+    pub fn handle_traffic(&mut self, now: Moment, link: LinkId) -> Option<&Peer> {
+        let link = self.links.link_mut(link).filter(|link| link.stage == Stage::Up)?;
+        link.hear();
+        link.last_used = now;
+        Some(&link.info.peer)
+    }
+
+    /// Takes a message of this family. Returns the peer if that brought the link up.
+    pub fn handle_message(
+        &mut self,
+        out: &mut Outbox,
+        now: Moment,
+        id: LinkId,
+        message: PeerMessage,
+    ) -> Option<Peer> {
+        let link = self.links.link_mut(id)?;
+        let (peer, is_up) = (link.info.peer, link.stage == Stage::Up);
+        if is_up {
+            link.hear();
+        }
+        match message {
+            PeerMessage::Hello(hello) => return self.handle_hello(out, now, id, hello),
+            PeerMessage::Goodbye(farewell) => {
+                link.is_dismissed = true;
+                out.close(id, CloseReason::Unwanted("the peer said goodbye"));
+                if link.role == Role::Chosen {
+                    self.handle_farewell(now, peer.contact(), farewell);
+                }
+            }
+            PeerMessage::Ping(nonce) if is_up && link.may_answer() => {
+                out.send(id, PeerMessage::Pong(nonce));
+            }
+            PeerMessage::Pong(nonce) => link.handle_pong(now, nonce),
+            PeerMessage::WantContacts if is_up && link.may_answer() => {
+                out.send(id, PeerMessage::Contacts(self.book.sample(&mut self.rng)));
+            }
+            PeerMessage::Contacts(contacts) if std::mem::take(&mut link.owes_contacts) => {
+                for contact in contacts {
+                    self.learn(now, contact, Evidence::Hearsay, peer.address);
+                }
+            }
+            PeerMessage::Ping(_) | PeerMessage::WantContacts | PeerMessage::Contacts(_) => {}
+        }
+        None
+    }
+
+    /// Forgets a link that ended or never came up; `reason` is present if we ended it. Returns its
+    /// other end if another part may know of it: it was up, or the courier dialled it.
+    pub fn handle_link_down(
+        &mut self,
+        now: Moment,
+        id: LinkId,
+        reason: Option<CloseReason>,
+    ) -> Option<Peer> {
+        let mut link = self.links.remove(id)?;
+        let peer = link.info.peer;
+        if let Some(CloseReason::Misbehaved(what)) = reason {
+            tracing::debug!(peer = ?peer.id, address = %peer.address, what, "peer misbehaved");
+            self.stats.banned += 1;
+            link.is_dismissed = true;
+            // A builder is needed again as soon as it behaves.
+            if !peer.is_builder {
+                self.bans.add(peer.id, now);
+                self.book.forget(peer.id);
+            }
+        }
+        if !matches!(link.role, Role::Courier | Role::Stranger) {
+            self.handle_gossip_down(now, &link);
+        }
+        (link.stage == Stage::Up || link.role == Role::Courier).then_some(peer)
+    }
+
+    /// Does what is due. `usefulness` counts all that a gossip link has brought that was new.
+    pub fn handle_timeout(
+        &mut self,
+        out: &mut Outbox,
+        now: Moment,
+        usefulness: impl Fn(LinkId) -> u64,
+    ) {
+        if now >= self.next_tick {
+            self.next_tick = now + TICK;
+            self.dialer.next_look = now;
+            self.tick(out, now, usefulness);
+        }
+        if self.is_active && now >= self.dialer.next_look {
+            self.dial_missing(out, now);
+        }
+    }
+
+    /// When [`handle_timeout`](Self::handle_timeout) is next due.
+    pub fn poll_timeout(&self) -> Moment {
+        if self.is_active { self.next_tick.min(self.dialer.next_look) } else { self.next_tick }
+    }
+
+    /// Contacts to keep for the next start, when they have changed: our outbound peers first.
+    pub fn poll_contacts(&mut self, now: Moment) -> Option<Vec<Contact>> {
+        if !self.contacts_changed || !self.is_active || now < self.next_remember {
+            return None;
+        }
+        (self.contacts_changed, self.next_remember) = (false, now + REMEMBER_EVERY);
+        let chosen = self.links.with_role(Role::Chosen).filter(|link| link.stage == Stage::Up);
+        let mut contacts: Vec<Contact> = chosen.map(|link| link.info.peer.contact()).collect();
+        let others: Vec<Contact> =
+            self.book.reached().filter(|it| !contacts.contains(it)).collect();
+        contacts.extend(others);
+        Some(contacts)
+    }
+
+    /// Turns all links off, or on again. Both ends treat the links as broken, and so restore them.
+    pub fn set_active(&mut self, out: &mut Outbox, is_active: bool) {
+        self.is_active = is_active;
+        if is_active {
+            self.dialer.forgive();
+            return;
+        }
+        for link in self.links.iter() {
+            out.close(link.info.peer.link, CloseReason::Unwanted("the network is turned off"));
+        }
+    }
+
+    /// Whether links are allowed.
+    pub fn is_active(&self) -> bool {
+        self.is_active
+    }
+
+    /// Whether the node was told of anyone to dial. If not, it has nobody to wait for.
+    pub fn has_configured_peers(&self) -> bool {
+        self.dialer.has_configured_peers()
+    }
+
+    /// This node, and its network.
+    pub fn membership(&self) -> &Membership {
+        &self.me
+    }
+
+    /// The links that are up, oldest first.
+    pub fn iter(&self) -> impl Iterator<Item = &PeerInfo> {
+        self.links.iter().filter(|link| link.stage == Stage::Up).map(|link| &link.info)
+    }
+
+    /// One link, if it is up.
+    pub fn info(&self, link: LinkId) -> Option<&PeerInfo> {
+        self.links.link(link).filter(|link| link.stage == Stage::Up).map(|link| &link.info)
+    }
+
+    /// Totals since the start.
+    pub fn stats(&self) -> Stats {
+        self.stats
+    }
+
+    fn tick(&mut self, out: &mut Outbox, now: Moment, usefulness: impl Fn(LinkId) -> u64) {
+        for link in self.links.iter_mut() {
+            let Peer { link: id, purpose, .. } = link.info.peer;
+            if link.stage == Stage::Up && purpose == Purpose::Gossip {
+                link.usefulness = usefulness(id);
+            }
+            match link.tick(now, &mut self.rng) {
+                Pulse::Fine => {}
+                Pulse::Send(message) => out.send(id, message),
+                Pulse::Dead => {
+                    self.stats.timed_out += 1;
+                    out.close(id, CloseReason::Unwanted("the peer is silent"));
+                }
+            }
+        }
+        self.settle_lost(now);
+        if self.settings.rotate_outbound && now - self.last_review >= REVIEW_EVERY {
+            let since = std::mem::replace(&mut self.last_review, now);
+            self.review_outbound(since);
+        }
+    }
+
+    fn learn(&mut self, now: Moment, contact: Contact, evidence: Evidence, teller: SocketAddr) {
+        if contact.id != self.me.id
+            && group::is_plausible(contact.address, teller)
+            && !self.bans.contains(contact.id, now)
+        {
+            self.book.add(contact, evidence, teller, &mut self.rng);
+            self.dialer.next_look = now;
+        }
+    }
+
+    /// Closes a link on purpose, and tells the peer so that it does not try to restore it.
+    fn dismiss(&mut self, out: &mut Outbox, id: LinkId, farewell: Farewell) {
+        let Some(link) = self.links.link_mut(id) else { return };
+        link.is_dismissed = true;
+        self.stats.dismissed += 1;
+        if link.stage != Stage::Dialling {
+            out.send(id, PeerMessage::Goodbye(farewell));
+        }
+        let reason = match farewell {
+            Farewell::Busy => "no room",
+            Farewell::Duplicate => "a second link to the same node",
+            Farewell::Refused => "not welcome",
+        };
+        out.close(id, CloseReason::Unwanted(reason));
+    }
+
+    fn peer(&self, link: LinkId, remote: Contact, direction: Direction, purpose: Purpose) -> Peer {
+        let is_builder = self.me.network.is_builder(remote.id);
+        Peer { link, id: remote.id, address: remote.address, direction, purpose, is_builder }
+    }
+}

@@ -1,0 +1,94 @@
+//! From a finished handshake to a link that is up.
+
+use super::book::Evidence;
+use super::link::{Link, Role, Stage};
+use super::{Farewell, Hello, PeerMessage, Peers};
+use crate::{CloseReason, Contact, Direction, LinkId, Moment, Outbox, Peer, Purpose, wire};
+
+/// Connections that have shaken hands and not greeted. An honest greeting comes with the end of
+/// the handshake, so the oldest of these is an attacker's.
+const MAX_STRANGERS: usize = 256;
+
+impl Peers {
+    /// A handshake is done. Returns the peer if the link is up already.
+    pub fn handle_link_up(
+        &mut self,
+        out: &mut Outbox,
+        now: Moment,
+        id: LinkId,
+        remote: Contact,
+    ) -> Option<Peer> {
+        let Some(link) = self.links.link_mut(id) else {
+            self.handle_stranger(out, now, id, remote);
+            return None;
+        };
+        let peer = link.info.peer;
+        let is_courier = link.role == Role::Courier;
+        link.stage = if is_courier { Stage::Up } else { Stage::Greeting };
+        link.owes_contacts = !is_courier;
+        link.hear();
+        out.send(id, self.hello(peer.purpose, self.dialer.insists(peer.id)));
+        self.stats.greeted += u64::from(is_courier);
+        is_courier.then_some(peer)
+    }
+
+    pub(super) fn handle_hello(
+        &mut self,
+        out: &mut Outbox,
+        now: Moment,
+        id: LinkId,
+        hello: Hello,
+    ) -> Option<Peer> {
+        let link = self.links.link(id).filter(|link| link.stage == Stage::Greeting)?;
+        let (peer, role) = (link.info.peer, link.role);
+        let verdict = if hello.version != wire::VERSION
+            || hello.network != self.me.network.id
+            || peer.id == self.me.id
+            || self.bans.contains(peer.id, now)
+        {
+            self.book.forget(peer.id);
+            Err(Farewell::Refused)
+        } else if role == Role::Stranger {
+            let role = self.admit(out, now, peer, hello);
+            role.inspect(|_| out.send(id, self.hello(hello.purpose, false)))
+        } else {
+            self.learn(now, peer.contact(), Evidence::Reached, peer.address);
+            let is_seated = role == Role::Colleague || self.seat_chosen(out, peer.contact());
+            if is_seated { Ok(role) } else { Err(Farewell::Busy) }
+        };
+        let role = verdict.inspect_err(|farewell| self.dismiss(out, id, *farewell)).ok()?;
+
+        let mut link = self.links.remove(id)?;
+        (link.stage, link.role) = (Stage::Up, role);
+        link.hear();
+        link.info.since = now;
+        link.info.listen_port = hello.listen_port;
+        if role == Role::Courier {
+            link.info.peer.purpose = Purpose::Courier;
+        } else {
+            out.send(id, link.ping(now, &mut self.rng));
+        }
+        let peer = link.info.peer;
+        self.links.insert(link);
+        self.stats.greeted += 1;
+        Some(peer)
+    }
+
+    fn handle_stranger(&mut self, out: &mut Outbox, now: Moment, id: LinkId, remote: Contact) {
+        if !self.is_active {
+            return out.close(id, CloseReason::Unwanted("the network is turned off"));
+        }
+        if self.links.count(Role::Stranger) >= MAX_STRANGERS
+            && let Some(oldest) = self.links.with_role(Role::Stranger).next()
+        {
+            out.close(oldest.info.peer.link, CloseReason::Unwanted("it did not greet"));
+        }
+        let peer = self.peer(id, remote, Direction::Inbound, Purpose::Gossip);
+        self.links.insert(Box::new(Link::new(peer, Stage::Greeting, Role::Stranger, now)));
+    }
+
+    fn hello(&self, purpose: Purpose, insists: bool) -> PeerMessage {
+        let (network, listen_port) = (self.me.network.id, self.me.listen_port);
+        PeerMessage::Hello(Hello { version: wire::VERSION, network, purpose, listen_port, insists })
+    }
+}

@@ -1,0 +1,119 @@
+//! Whom to let in, and whom to put out to make room.
+
+use std::time::Duration;
+
+use rand::seq::IndexedRandom;
+
+use super::book::Evidence;
+use super::group::Group;
+use super::link::{Link, Role, Stage};
+use super::{Farewell, Hello, MAX_GOSSIP_LINKS, PeerMessage, Peers};
+use crate::{Contact, Direction, LinkId, Moment, Outbox, Peer, Purpose};
+
+/// Two dials between the same nodes crossed if they are closer together than this.
+const CROSSING: Duration = Duration::from_secs(2);
+
+impl Peers {
+    /// Judges a stranger's greeting, makes room if need be, and says what the link will be.
+    pub(super) fn admit(
+        &mut self,
+        out: &mut Outbox,
+        now: Moment,
+        peer: Peer,
+        hello: Hello,
+    ) -> Result<Role, Farewell> {
+        if hello.purpose == Purpose::Courier {
+            return self.admit_courier(out, peer).map(|()| Role::Courier);
+        }
+        let mut contacts = self.book.sample(&mut self.rng);
+        contacts.retain(|contact| contact.id != peer.id);
+        out.send(peer.link, PeerMessage::Contacts(contacts));
+        if hello.listen_port != 0 {
+            let address = (peer.address.ip(), hello.listen_port).into();
+            self.learn(now, Contact { id: peer.id, address }, Evidence::Called, address);
+        }
+
+        let role = if self.me.is_colleague(peer.id) { Role::Colleague } else { Role::Guest };
+        let twin = self.links.gossip_with(peer.id);
+        if twin.is_some_and(|twin| self.outranks_newcomer(twin, now)) {
+            return Err(Farewell::Duplicate);
+        }
+        let twin = twin.map(|twin| (twin.info.peer.link, twin.role));
+        if role == Role::Guest && twin.is_none_or(|(_, role)| role != Role::Guest) {
+            self.admit_guest(out, peer, hello.insists || twin.is_some())?;
+        }
+        if let Some((twin, _)) = twin {
+            self.dismiss(out, twin, Farewell::Duplicate);
+        }
+        Ok(role)
+    }
+
+    /// A node that dials us again has lost its end of the old link, unless two dials crossed. Then
+    /// both ends keep the one that the lower identity dialled.
+    fn outranks_newcomer(&self, twin: &Link, now: Moment) -> bool {
+        let crossed = match twin.stage {
+            Stage::Dialling => false,
+            Stage::Greeting => true,
+            Stage::Up => now - twin.info.since < CROSSING,
+        };
+        crossed && twin.info.peer.direction == Direction::Outbound && self.me.id < twin.info.peer.id
+    }
+
+    fn admit_guest(&mut self, out: &mut Outbox, peer: Peer, insists: bool) -> Result<(), Farewell> {
+        let guests = self.links.count(Role::Guest);
+        // Sending the patient on keeps well-known nodes from becoming hubs.
+        if !insists && guests >= (3 * self.settings.outbound / 2).max(4) {
+            return Err(Farewell::Busy);
+        }
+        if guests >= self.guest_limit() {
+            let victim = self.guest_to_evict(peer).filter(|_| self.settings.evict_inbound);
+            self.dismiss(out, victim.ok_or(Farewell::Busy)?, Farewell::Busy);
+        }
+        Ok(())
+    }
+
+    fn guest_limit(&self) -> usize {
+        // A link comes up an instant before the one or two that it displaces go down.
+        let reserved = self.settings.outbound + self.dialer.colleague_count + 2;
+        self.settings.max_inbound.min(MAX_GOSSIP_LINKS.saturating_sub(reserved))
+    }
+
+    /// The most useful quarter and then the oldest quarter are safe, since an attacker can only get
+    /// among those by serving us or by having come first. Of the rest, one of the most crowded
+    /// group goes: any one, so that an honest newcomer is not always the next.
+    fn guest_to_evict(&mut self, newcomer: Peer) -> Option<LinkId> {
+        let mut guests: Vec<&Link> = self.links.with_role(Role::Guest).collect();
+        let quarter = guests.len() / 4;
+        guests.sort_by_key(|guest| std::cmp::Reverse(guest.usefulness));
+        guests.drain(..quarter);
+        guests.sort_by_key(|guest| guest.info.since);
+        guests.drain(..quarter);
+        let crowd = most_crowded(guests, newcomer);
+        crowd.choose(&mut self.rng).map(|guest| guest.info.peer.link)
+    }
+
+    fn admit_courier(&mut self, out: &mut Outbox, peer: Peer) -> Result<(), Farewell> {
+        if !self.me.network.is_builder(self.me.id) {
+            return Err(Farewell::Refused);
+        }
+        if self.links.count(Role::Courier) < self.settings.max_couriers {
+            return Ok(());
+        }
+        let couriers = self.links.with_role(Role::Courier);
+        let inbound = couriers.filter(|link| link.info.peer.direction == Direction::Inbound);
+        let idlest =
+            most_crowded(inbound.collect(), peer).into_iter().min_by_key(|it| it.last_used);
+        let victim = idlest.filter(|_| self.settings.evict_inbound).ok_or(Farewell::Busy)?;
+        self.dismiss(out, victim.info.peer.link, Farewell::Busy);
+        Ok(())
+    }
+}
+
+/// The links of the group that has the most, counting the newcomer.
+fn most_crowded(mut links: Vec<&Link>, newcomer: Peer) -> Vec<&Link> {
+    let group = |link: &Link| Group::of(link.info.peer.address);
+    let groups = links.iter().map(|link| group(link));
+    let crowded = Group::most_crowded([Group::of(newcomer.address)].into_iter().chain(groups));
+    links.retain(|link| Some(group(link)) == crowded);
+    links
+}

@@ -1,0 +1,157 @@
+//! What is known about one link, and whether it is still alive.
+
+use std::time::Duration;
+
+use rand::Rng;
+
+use super::PeerMessage;
+use crate::{Moment, Peer, Purpose};
+
+// Silence is counted in ticks and not on the clock, so that a node that was itself paused or
+// stalled does not blame its peers.
+
+/// Ticks of silence before a ping. A builder holds thousands of courier links, so those wait longer.
+const GOSSIP_QUIET_TICKS: u8 = 2;
+const COURIER_QUIET_TICKS: u8 = 15;
+/// Further ticks of silence before the link counts as dead.
+const ANSWER_TICKS: u8 = 5;
+/// Ticks that a connection may take to greet. Stops sockets that shake hands and then idle.
+const GREETING_TICKS: u8 = 5;
+/// How often the round trip of a busy link is measured.
+const MEASURE_EVERY: Duration = Duration::from_secs(30);
+/// Pings and requests for contacts answered in a tick. Stops cheap requests for costly answers.
+const ANSWERS_PER_TICK: u8 = 4;
+
+/// A greeted link, as an operator sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PeerInfo {
+    /// Who is there.
+    pub peer: Peer,
+    /// When the link was greeted.
+    pub since: Moment,
+    /// The latest round trip measured.
+    pub round_trip: Option<Duration>,
+    /// Where the peer says that it takes connections, or 0.
+    pub listen_port: u16,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Stage {
+    /// We dialled, and the handshake is not done.
+    Dialling,
+    /// We wait for their `Hello`.
+    Greeting,
+    /// The other parts of the protocol may use it.
+    Up,
+}
+
+/// Why a link exists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Role {
+    /// Outbound gossip, in one of the slots that we fill ourselves.
+    Chosen,
+    /// Gossip between builders, whoever dialled.
+    Colleague,
+    /// Inbound gossip.
+    Guest,
+    /// Inbound, and has not said what for.
+    Stranger,
+    /// A courier's, ours or theirs.
+    Courier,
+}
+
+#[derive(Debug)]
+pub(super) struct Link {
+    pub(super) info: PeerInfo,
+    pub(super) stage: Stage,
+    pub(super) role: Role,
+    /// When the peer last sent anything but upkeep.
+    pub(super) last_used: Moment,
+    pub(super) paused_until: Moment,
+    /// What it has brought that was new to us, ever and as of the last review.
+    pub(super) usefulness: u64,
+    pub(super) reviewed_usefulness: u64,
+    /// It keeps its slot only until another takes it.
+    pub(super) is_useless: bool,
+    /// We asked for contacts, and will take one answer.
+    pub(super) owes_contacts: bool,
+    /// One end is closing it on purpose.
+    pub(super) is_dismissed: bool,
+    silent_ticks: u8,
+    answers: u8,
+    ping: Option<(u32, Moment)>,
+    next_measurement: Moment,
+}
+
+/// What a link needs at a tick.
+pub(super) enum Pulse {
+    Fine,
+    Send(PeerMessage),
+    Dead,
+}
+
+impl Link {
+    pub(super) fn new(peer: Peer, stage: Stage, role: Role, now: Moment) -> Self {
+        Self {
+            info: PeerInfo { peer, since: now, round_trip: None, listen_port: 0 },
+            stage,
+            role,
+            last_used: now,
+            paused_until: Moment::START,
+            usefulness: 0,
+            reviewed_usefulness: 0,
+            is_useless: false,
+            owes_contacts: false,
+            is_dismissed: false,
+            silent_ticks: 0,
+            answers: 0,
+            ping: None,
+            next_measurement: now,
+        }
+    }
+
+    pub(super) fn hear(&mut self) {
+        self.silent_ticks = 0;
+    }
+
+    pub(super) fn may_answer(&mut self) -> bool {
+        self.answers = self.answers.saturating_add(1);
+        self.answers <= ANSWERS_PER_TICK
+    }
+
+    pub(super) fn ping(&mut self, now: Moment, rng: &mut impl Rng) -> PeerMessage {
+        let nonce = rng.random();
+        self.ping = Some((nonce, now));
+        self.next_measurement = now + MEASURE_EVERY;
+        PeerMessage::Ping(nonce)
+    }
+
+    pub(super) fn handle_pong(&mut self, now: Moment, nonce: u32) {
+        if let Some((_, sent)) = self.ping.take_if(|(expected, _)| *expected == nonce) {
+            self.info.round_trip = Some(now - sent);
+        }
+    }
+
+    pub(super) fn tick(&mut self, now: Moment, rng: &mut impl Rng) -> Pulse {
+        self.answers = 0;
+        if self.paused_until > now {
+            // We are not reading its pings, so it must hear from us some other way.
+            return Pulse::Send(self.ping(now, rng));
+        }
+        self.silent_ticks = self.silent_ticks.saturating_add(1);
+        let quiet = match self.info.peer.purpose {
+            Purpose::Gossip => GOSSIP_QUIET_TICKS,
+            Purpose::Courier => COURIER_QUIET_TICKS,
+        };
+        match self.stage {
+            // The transport ends a dial that takes too long.
+            Stage::Dialling => Pulse::Fine,
+            Stage::Greeting if self.silent_ticks > GREETING_TICKS => Pulse::Dead,
+            Stage::Up if self.silent_ticks > quiet + ANSWER_TICKS => Pulse::Dead,
+            Stage::Up if self.silent_ticks == quiet + 1 || self.next_measurement <= now => {
+                Pulse::Send(self.ping(now, rng))
+            }
+            Stage::Greeting | Stage::Up => Pulse::Fine,
+        }
+    }
+}

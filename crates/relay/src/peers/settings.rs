@@ -1,0 +1,85 @@
+//! What a node is told about itself and its network.
+
+use std::sync::Arc;
+
+use serde::Deserialize;
+
+use crate::{Contact, NodeId};
+
+/// The most gossip links that a node ever has at once, of all kinds.
+pub const MAX_GOSSIP_LINKS: usize = 128;
+
+/// The most links that a node may open to peers of its own choice.
+pub const MAX_OUTBOUND: usize = 48;
+
+/// How many links a node opens and takes.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// A few nodes to learn the rest from.
+    pub bootstrap: Vec<Contact>,
+    /// Gossip links that the node opens, besides those between builders.
+    pub outbound: usize,
+    /// Gossip links that the node takes. It takes fewer if [`MAX_GOSSIP_LINKS`] would be passed.
+    pub max_inbound: usize,
+    /// Courier links that a builder takes.
+    pub max_couriers: usize,
+    /// Whether a full node makes room for a newcomer. Off, whoever fills the slots keeps them.
+    pub evict_inbound: bool,
+    /// Whether an outbound peer that brings nothing is replaced.
+    pub rotate_outbound: bool,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            bootstrap: Vec::new(),
+            outbound: 8,
+            max_inbound: 100,
+            max_couriers: 16_000,
+            evict_inbound: true,
+            rotate_outbound: true,
+        }
+    }
+}
+
+/// This node, and the network that it belongs to.
+#[derive(Clone, Debug)]
+pub struct Membership {
+    /// This node's identity.
+    pub id: NodeId,
+    /// Where it takes connections, or 0 if it takes none.
+    pub listen_port: u16,
+    /// The network.
+    pub network: Arc<Network>,
+}
+
+/// What every node of one network knows alike.
+#[derive(Clone, Debug, Default)]
+pub struct Network {
+    /// Tells networks apart, so that a node with the wrong file is turned away at the greeting.
+    pub id: u64,
+    /// The identities of the builders' nodes.
+    pub builders: Vec<NodeId>,
+    /// The builders that publish an address.
+    pub published: Vec<Contact>,
+}
+
+impl Network {
+    /// Whether this is a builder's node.
+    pub fn is_builder(&self, id: NodeId) -> bool {
+        self.builders.contains(&id)
+    }
+}
+
+impl Membership {
+    /// Whether we always keep a link to this node. Builders do to each other: to all while there
+    /// are up to 65, and beyond that to the 32 on either side in the network's list.
+    pub(super) fn is_colleague(&self, other: NodeId) -> bool {
+        let builders = &self.network.builders;
+        let place = |id| builders.iter().position(|builder| *builder == id);
+        place(self.id)
+            .and_then(|ours| Some(ours.abs_diff(place(other)?)))
+            .is_some_and(|apart| (1..=32).contains(&apart.min(builders.len() - apart)))
+    }
+}

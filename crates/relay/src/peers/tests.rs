@@ -1,0 +1,1 @@
+//! Whole networks of [`Peers`](super::Peers), in virtual time.
