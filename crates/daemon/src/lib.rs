@@ -1,1 +1,23 @@
 //! A node with sockets, a disk and JSON-RPC.
+//!
+//! [`run`] reads the disk, starts the threads, and drives a [`ferro_node::Node`] until it is told
+//! to stop. The threads are few, because waking one costs more than most of the work:
+//!
+//! - the **main loop** owns the node and every link, so a message goes from its socket through the
+//!   pool and out to other sockets without leaving the thread;
+//! - **workers** run the node's long jobs, such as checking a block;
+//! - the **saved** store syncs packages in groups;
+//! - **RPC** parses HTTP and JSON, and reaches the node through a [`NodeHandle`].
+//!
+//! [`config`] reads the node's file, the network's file and the key.
+
+pub mod config;
+mod handle;
+mod logs;
+mod main_loop;
+mod start;
+mod storage;
+
+pub use handle::{NodeHandle, Stopped};
+pub use main_loop::{Gauges, TurnTimes};
+pub use start::{StartError, run};

@@ -1,0 +1,65 @@
+//! A node's three files: its own settings, its network's, and its key.
+//!
+//! `docs/node.toml` explains every setting. Whatever is wrong is refused here, before the node
+//! touches a port or its data, with the line at fault and what to write instead.
+
+mod network;
+mod node;
+mod secret;
+mod source;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use ferro_relay::NodeId;
+use ferro_relay::peers::Membership;
+
+pub use self::network::{Builder, NetworkFile};
+pub use self::node::{NodeFile, RpcSection};
+pub use self::secret::Secret;
+use self::source::Source;
+pub use self::source::{ConfigError, Override};
+
+/// Everything that a node is told.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Its own file, with the paths made absolute.
+    pub node: NodeFile,
+    /// Its network's file.
+    pub network: NetworkFile,
+    /// Its key.
+    pub secret: Secret,
+}
+
+impl Config {
+    /// Reads the node file at `path`, applies `overrides`, and reads the files that it names. A key
+    /// file that does not exist is created.
+    pub fn load(path: &Path, overrides: &[Override]) -> Result<Self, ConfigError> {
+        let node = NodeFile::load(path, overrides)?;
+        let network = NetworkFile::load(&node.network)?;
+        Ok(Self { secret: Secret::load_or_create(&node.key_file)?, node, network })
+    }
+
+    /// The node's identity.
+    pub fn id(&self) -> NodeId {
+        self.secret.id()
+    }
+
+    /// Whether the network file lists this node's key as a builder's.
+    pub fn is_builder(&self) -> bool {
+        let id = self.id();
+        self.network.builders.iter().any(|builder| builder.id == id)
+    }
+
+    pub(crate) fn settings(&self, listen_port: u16) -> ferro_node::Settings {
+        let network = Arc::new(self.network.network());
+        let mut peers = self.node.peers.clone();
+        if peers.bootstrap.is_empty() {
+            peers.bootstrap.clone_from(&self.network.bootstrap);
+        }
+        ferro_node::Settings {
+            membership: Membership { id: self.id(), listen_port, network },
+            peers,
+        }
+    }
+}

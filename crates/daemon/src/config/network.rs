@@ -1,0 +1,82 @@
+//! The network file, which every node of a network has a copy of.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::path::Path;
+
+use ferro_chain::ChainParams;
+use ferro_chain::hashing::sha256;
+use ferro_relay::peers::Network;
+use ferro_relay::{Contact, NodeId};
+use ferro_transport::Latency;
+use serde::{Deserialize, Serialize};
+
+use super::{ConfigError, Source};
+
+/// What all nodes of a network agree on, and where to find some of them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NetworkFile {
+    /// The size of the largest block.
+    pub block_vbytes: u64,
+    /// The time between blocks. With 0, they are made only on request.
+    pub block_interval_s: u32,
+    /// Delay that nodes add to their links, for networks that are not really spread out.
+    pub latency: Latency,
+    /// A few nodes to learn the rest from.
+    pub bootstrap: Vec<Contact>,
+    /// The builders, in the order of their turns.
+    pub builders: Vec<Builder>,
+}
+
+/// A node that makes blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Builder {
+    /// Its public key, which names its node and checks its blocks.
+    pub id: NodeId,
+    /// Where couriers and other builders reach it, if it publishes that.
+    pub address: Option<SocketAddr>,
+}
+
+impl NetworkFile {
+    /// Reads and checks the file.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let source = Source::read(path, &[])?;
+        let file: Self = source.parse()?;
+        let ids: BTreeSet<NodeId> = file.builders.iter().map(|builder| builder.id).collect();
+        source.require(!ids.is_empty(), "builders", "is empty: add a [[builders]] with an `id`")?;
+        source.require(ids.len() == file.builders.len(), "builders", "must not repeat an `id`")?;
+        let fits = (1_000..=1_000_000_000).contains(&file.block_vbytes);
+        source.require(fits, "block_vbytes", "must be from 1000 to 1000000000")?;
+        Ok(file)
+    }
+
+    /// The rules of its chain.
+    pub fn chain_params(&self) -> ChainParams {
+        ChainParams {
+            builders: self.builders.iter().map(|builder| builder.id.0).collect(),
+            block_vbytes: self.block_vbytes,
+            block_interval_s: self.block_interval_s,
+        }
+    }
+
+    /// What the peer protocol needs. The id covers what decides which blocks are valid, and no
+    /// address, so that builders can move.
+    pub fn network(&self) -> Network {
+        let builders: Vec<NodeId> = self.builders.iter().map(|builder| builder.id).collect();
+        let mut rules = self.block_vbytes.to_le_bytes().to_vec();
+        rules.extend(builders.iter().flat_map(|id| id.0));
+        let id = u64::from_le_bytes(*sha256(&[&rules]).first_chunk().expect("a hash is longer"));
+        let contact = |it: &Builder| Some(Contact { id: it.id, address: it.address? });
+        Network { id, builders, published: self.builders.iter().filter_map(contact).collect() }
+    }
+}
+
+impl Default for NetworkFile {
+    fn default() -> Self {
+        let ChainParams { block_vbytes, block_interval_s, .. } = ChainParams::default();
+        let (bootstrap, builders) = (Vec::new(), Vec::new());
+        Self { block_vbytes, block_interval_s, latency: Latency::None, bootstrap, builders }
+    }
+}

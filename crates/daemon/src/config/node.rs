@@ -1,0 +1,92 @@
+//! The node file. `docs/node.toml` is its reference.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{self, Path, PathBuf};
+
+use ferro_relay::peers::{self, MAX_OUTBOUND};
+use serde::Deserialize;
+
+use super::{ConfigError, Override, Source};
+
+/// One node's own settings.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NodeFile {
+    /// The network file.
+    pub network: PathBuf,
+    /// The key file.
+    pub key_file: PathBuf,
+    /// Where the chain and the saved packages are kept.
+    pub datadir: PathBuf,
+    /// Where peers connect.
+    pub listen: SocketAddr,
+    /// Which events are logged: a level, or a list such as `warn,ferro_relay=debug`.
+    pub log: String,
+    /// Whether each event is logged as a line of JSON.
+    pub log_json: bool,
+    /// Where clients connect.
+    pub rpc: RpcSection,
+    /// How many links the node opens and takes.
+    pub peers: peers::Settings,
+}
+
+/// The `[rpc]` section.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RpcSection {
+    /// Where clients connect.
+    pub listen: SocketAddr,
+    /// `user:password`. Without it, a fresh password goes into `.cookie` in the data directory.
+    pub auth: Option<String>,
+}
+
+impl NodeFile {
+    /// Reads and checks the file. Its relative paths start at its own directory.
+    pub fn load(path: &Path, overrides: &[Override]) -> Result<Self, ConfigError> {
+        let source = Source::read(path, overrides)?;
+        let mut file: Self = source.parse()?;
+        file.check(&source)?;
+        let path = path::absolute(path).map_err(|error| ConfigError::in_file(path, error))?;
+        for relative in [&mut file.network, &mut file.key_file, &mut file.datadir] {
+            *relative = path.parent().unwrap_or(&path).join(&relative);
+        }
+        Ok(file)
+    }
+
+    fn check(&self, source: &Source<'_>) -> Result<(), ConfigError> {
+        let auth = self.rpc.auth.as_deref().unwrap_or("user:password").split_once(':');
+        let has_password = auth.is_some_and(|(_, password)| !password.is_empty());
+        source.require(has_password, "rpc.auth", "must be \"user:password\"")?;
+        let is_apart = self.rpc.listen != self.listen || self.listen.port() == 0;
+        source.require(is_apart, "rpc.listen", "must differ from `listen`")?;
+        let is_filter = self
+            .log
+            .parse::<tracing_subscriber::filter::Targets>()
+            .is_ok_and(|it| it.default_level().is_some());
+        let levels = "must start with one of off, error, warn, info, debug or trace";
+        source.require(is_filter, "log", levels)?;
+        let at_most = format!("must be at most {MAX_OUTBOUND}");
+        source.require(self.peers.outbound <= MAX_OUTBOUND, "peers.outbound", &at_most)
+    }
+}
+
+impl Default for NodeFile {
+    fn default() -> Self {
+        Self {
+            network: "network.toml".into(),
+            key_file: "node.key".into(),
+            datadir: "data".into(),
+            listen: (Ipv4Addr::UNSPECIFIED, 18_644).into(),
+            log: "info".to_owned(),
+            log_json: false,
+            rpc: RpcSection::default(),
+            peers: peers::Settings::default(),
+        }
+    }
+}
+
+impl Default for RpcSection {
+    fn default() -> Self {
+        Self { listen: (Ipv4Addr::LOCALHOST, 18_643).into(), auth: None }
+    }
+}

@@ -1,0 +1,123 @@
+//! A TOML file that can point at its own lines, and the flags that override it.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+
+use serde::de::DeserializeOwned;
+use toml::de::DeTable;
+use toml::{Table, Value};
+
+/// What is wrong with a setting, and where.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{place}: {problem}")]
+pub struct ConfigError {
+    /// A file and line, or a flag.
+    pub place: String,
+    /// What is wrong there, and what would be right.
+    pub problem: String,
+}
+
+impl ConfigError {
+    pub(super) fn in_file(path: &Path, problem: impl ToString) -> Self {
+        Self { place: path.display().to_string(), problem: problem.to_string() }
+    }
+}
+
+/// One setting given outside the file, written `section.name=value`. The value is TOML, or else
+/// taken as a string.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Override {
+    /// The dotted name.
+    pub key: String,
+    /// The value.
+    pub value: Value,
+}
+
+impl Override {
+    /// Sets `key` to `value`.
+    pub fn new(key: &str, value: impl Into<Value>) -> Self {
+        Self { key: key.to_owned(), value: value.into() }
+    }
+
+    /// Puts the setting into a parsed file.
+    pub fn apply(&self, mut table: &mut Table) -> Result<(), ConfigError> {
+        let mut names = self.key.split('.');
+        let last = names.next_back().unwrap_or_default();
+        for name in names {
+            let section = table.entry(name).or_insert_with(|| Table::new().into()).as_table_mut();
+            table = section.ok_or_else(|| self.error(format!("`{name}` is not a section")))?;
+        }
+        table.insert(last.to_owned(), self.value.clone());
+        Ok(())
+    }
+
+    fn error(&self, problem: impl ToString) -> ConfigError {
+        let place = format!("the flag that sets {} = {}", self.key, self.value);
+        ConfigError { place, problem: problem.to_string() }
+    }
+}
+
+impl FromStr for Override {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (key, value) = text.split_once('=').ok_or("write it as section.name=value")?;
+        let value = value.trim();
+        Ok(Self::new(key.trim(), value.parse().unwrap_or_else(|_| Value::from(value))))
+    }
+}
+
+pub(super) struct Source<'a> {
+    path: PathBuf,
+    text: String,
+    overrides: &'a [Override],
+}
+
+impl<'a> Source<'a> {
+    pub(super) fn read(path: &Path, overrides: &'a [Override]) -> Result<Self, ConfigError> {
+        let text = fs::read_to_string(path).map_err(|error| ConfigError::in_file(path, error))?;
+        Ok(Self { path: path.to_owned(), text, overrides })
+    }
+
+    /// The file is judged alone, and then again after each override, so that the blame is exact.
+    pub(super) fn parse<T: DeserializeOwned>(&self) -> Result<T, ConfigError> {
+        let at_span = |error: toml::de::Error| {
+            self.error_at(error.span().map(|span| span.start), error.message())
+        };
+        let mut parsed = toml::from_str(&self.text).map_err(at_span)?;
+        let mut table: Table = toml::from_str(&self.text).map_err(at_span)?;
+        for flag in self.overrides {
+            flag.apply(&mut table)?;
+            parsed = T::deserialize(table.clone()).map_err(|error| flag.error(error.message()))?;
+        }
+        Ok(parsed)
+    }
+
+    /// Blames the flag or line that set the dotted `key`, unless `holds`.
+    pub(super) fn require(&self, holds: bool, key: &str, fix: &str) -> Result<(), ConfigError> {
+        if holds {
+            return Ok(());
+        }
+        let problem = format!("`{key}` {fix}");
+        Err(match self.overrides.iter().rfind(|flag| flag.key == key) {
+            Some(flag) => flag.error(problem),
+            None => self.error_at(self.offset_of(key), &problem),
+        })
+    }
+
+    fn offset_of(&self, key: &str) -> Option<usize> {
+        let root = DeTable::parse(&self.text).ok()?;
+        let mut names = key.split('.');
+        let top = root.get_ref().get(names.next()?)?;
+        Some(names.try_fold(top, |section, name| section.get_ref().get(name))?.span().start)
+    }
+
+    fn error_at(&self, offset: Option<usize>, problem: &str) -> ConfigError {
+        let Some(before) = offset.and_then(|offset| self.text.get(..offset)) else {
+            return ConfigError::in_file(&self.path, problem);
+        };
+        let place = format!("{}, line {}", self.path.display(), before.matches('\n').count() + 1);
+        ConfigError { place, problem: problem.to_owned() }
+    }
+}

@@ -1,0 +1,226 @@
+//! The one thread that owns the node and its links.
+//!
+//! A *turn* takes everything that is ready, from links and from other threads alternately, then
+//! fires the node's timer if it is due, and only then writes to the sockets. So all that a turn
+//! says to one peer leaves in one write, and a busy node makes fewer system calls for each message
+//! than an idle one.
+
+use std::collections::HashMap;
+use std::future::poll_fn;
+use std::ops::ControlFlow;
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll};
+use std::time::{Duration, SystemTime};
+
+use ferro_node::{CallId, Input, Node, Output, Reply};
+use ferro_relay::{Clock, LinkAction, Moment};
+use ferro_transport::{Event, Transport};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::coop::unconstrained;
+use tokio::task::spawn_blocking;
+use tokio::time::{Sleep, sleep};
+use tracing::debug;
+
+use crate::NodeHandle;
+use crate::handle::Request;
+use crate::storage::Storage;
+
+/// A turn takes no new input after this long, so that replies leave and new arrivals are noticed.
+const TURN: Duration = Duration::from_millis(2);
+
+pub(crate) struct MainLoop {
+    node: Node,
+    transport: Transport,
+    storage: Storage,
+    handle: NodeHandle,
+    requests: mpsc::UnboundedReceiver<Request>,
+    callers: HashMap<CallId, oneshot::Sender<Reply>>,
+    calls_made: u64,
+    /// What the timer is set for.
+    alarm: Moment,
+    turns: TurnTimes,
+}
+
+/// What the daemon measures around the node.
+#[derive(Clone, Copy)]
+pub struct Gauges<'a> {
+    /// The links, for their byte counts and the clock.
+    pub transport: &'a Transport,
+    /// How long the main loop has kept others waiting.
+    pub turns: TurnTimes,
+}
+
+/// The lengths of the main loop's turns since the start.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TurnTimes {
+    /// How many there were.
+    pub count: u64,
+    /// How many took more than 10 ms.
+    pub over_10_ms: u64,
+    /// How many took more than 100 ms.
+    pub over_100_ms: u64,
+    /// All of them together.
+    pub total: Duration,
+    /// The longest.
+    pub longest: Duration,
+}
+
+impl MainLoop {
+    pub(crate) fn new(
+        node: Node,
+        transport: Transport,
+        storage: Storage,
+        (handle, requests): (NodeHandle, mpsc::UnboundedReceiver<Request>),
+    ) -> Self {
+        Self {
+            node,
+            transport,
+            storage,
+            handle,
+            requests,
+            callers: HashMap::new(),
+            calls_made: 0,
+            alarm: Moment::START,
+            turns: TurnTimes::default(),
+        }
+    }
+
+    /// Runs until asked to stop.
+    pub(crate) async fn run(&mut self) {
+        self.carry_out();
+        let mut timer = pin!(sleep(Duration::ZERO));
+        // Turns bound themselves, so tokio need not ration them.
+        unconstrained(poll_fn(|cx| self.poll_turn(cx, timer.as_mut()))).await;
+    }
+
+    /// Hangs up on peers and callers, and waits for the writes that are under way.
+    pub(crate) fn finish(self) {
+        drop((self.transport, self.requests, self.callers));
+        drop(self.storage);
+        // Freeing a million transactions one by one would only delay the exit.
+        std::mem::forget(self.node);
+    }
+
+    fn poll_turn(&mut self, cx: &mut Context<'_>, mut timer: Pin<&mut Sleep>) -> Poll<()> {
+        let started = self.transport.now();
+        let ControlFlow::Continue(has_more) = self.take_inputs(cx, started + TURN) else {
+            return Poll::Ready(());
+        };
+        if self.node.poll_timeout() <= self.transport.now() {
+            self.feed(Input::Timer);
+        }
+        self.transport.flush();
+
+        let (now, due) = (self.transport.now(), self.node.poll_timeout());
+        self.turns.record(now - started);
+        if due > now && (due != self.alarm || timer.is_elapsed()) {
+            self.alarm = due;
+            timer.as_mut().reset(self.transport.instant(due));
+        }
+        if has_more || due <= now || timer.poll(cx).is_ready() {
+            cx.waker().wake_by_ref();
+        }
+        Poll::Pending
+    }
+
+    /// Breaks if the node must stop, and otherwise says whether inputs may be left.
+    fn take_inputs(&mut self, cx: &mut Context<'_>, until: Moment) -> ControlFlow<(), bool> {
+        loop {
+            let mut is_idle = true;
+            if let Poll::Ready(Some(request)) = self.requests.poll_recv(cx) {
+                self.handle_request(request)?;
+                is_idle = false;
+            }
+            if let Poll::Ready(event) = self.transport.poll_event(cx) {
+                self.handle_event(event);
+                is_idle = false;
+            }
+            if is_idle || self.transport.now() >= until {
+                return ControlFlow::Continue(!is_idle);
+            }
+        }
+    }
+
+    fn handle_request(&mut self, request: Request) -> ControlFlow<()> {
+        match request {
+            Request::Read(read) => {
+                read(&self.node, Gauges { transport: &self.transport, turns: self.turns });
+            }
+            Request::Call(call, caller) => {
+                self.calls_made += 1;
+                let id = CallId(self.calls_made);
+                self.callers.insert(id, caller);
+                self.feed(Input::Call(id, call));
+            }
+            Request::Input(input) => self.feed(input),
+            Request::Stop => return ControlFlow::Break(()),
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        match event {
+            Event::Incoming(incoming) => {
+                if self.node.peers().is_active() {
+                    self.transport.accept(self.node.new_link(), incoming);
+                }
+            }
+            Event::Up { link, remote, direction } => {
+                debug!(link = link.0, peer = ?remote.id, address = %remote.address, ?direction, "link up");
+                self.feed(Input::LinkUp { link, peer: remote.id, address: remote.address });
+            }
+            Event::Message { link, message } => self.feed(Input::Message(link, message)),
+            Event::Malformed { link, error } => self.feed(Input::Malformed(link, error)),
+            Event::Down { link, error } => {
+                debug!(link = link.0, %error, "link down");
+                self.feed(Input::LinkDown(link));
+            }
+        }
+    }
+
+    fn feed(&mut self, input: Input) {
+        self.node.handle(read_clock(&self.transport), input);
+        self.carry_out();
+    }
+
+    fn carry_out(&mut self) {
+        while let Some(output) = self.node.poll_output() {
+            match output {
+                Output::Link(action) => {
+                    if let LinkAction::Close { link, reason } = &action {
+                        debug!(link = link.0, ?reason, "link closed");
+                    }
+                    self.transport.apply(action);
+                }
+                Output::Reply(id, reply) => {
+                    if let Some(caller) = self.callers.remove(&id) {
+                        drop(caller.send(reply));
+                    }
+                }
+                Output::Job(job) => {
+                    let handle = self.handle.clone();
+                    spawn_blocking(move || {
+                        handle.request(Request::Input(Input::JobDone(job.run())))
+                    });
+                }
+                Output::Write(write) => self.storage.write(write, self.handle.clone()),
+                Output::RememberContacts(contacts) => self.storage.remember(contacts),
+            }
+        }
+    }
+}
+
+impl TurnTimes {
+    fn record(&mut self, turn: Duration) {
+        self.count += 1;
+        self.over_10_ms += u64::from(turn > Duration::from_millis(10));
+        self.over_100_ms += u64::from(turn > Duration::from_millis(100));
+        self.total += turn;
+        self.longest = self.longest.max(turn);
+    }
+}
+
+pub(crate) fn read_clock(transport: &Transport) -> Clock {
+    let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    Clock { now: transport.now(), unix_ms: unix.as_millis() as u64 }
+}

@@ -1,0 +1,116 @@
+//! Puts a node together, runs it, and takes it apart.
+
+use std::io;
+use std::net::SocketAddr;
+
+use ferro_node::Node;
+use ferro_store::{LockError, SavedError};
+use ferro_transport::{Identity, Transport};
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing::{info, warn};
+
+use crate::config::Config;
+use crate::main_loop::{MainLoop, read_clock};
+use crate::storage::Storage;
+use crate::{NodeHandle, logs};
+
+/// Threads for the node's jobs. They start when needed, and end when idle.
+const MAX_WORKERS: usize = 4;
+
+/// File descriptors kept from couriers, for gossip, handshakes, RPC clients and the disk.
+const RESERVED_FILES: u64 = 2_500;
+
+/// Why a node could not start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// The data directory is taken, or cannot be made.
+    #[error(transparent)]
+    DataDir(#[from] LockError),
+    /// The saved packages cannot be read.
+    #[error(transparent)]
+    Saved(#[from] SavedError),
+    /// A port is taken, or the address is not this machine's.
+    #[error("cannot listen on {address}: {error}. Choose another with `{setting}`")]
+    Listen {
+        /// The setting that names the address.
+        setting: &'static str,
+        /// The address.
+        address: SocketAddr,
+        /// What the system said.
+        error: io::Error,
+    },
+    /// The system refused a thread, a signal handler or randomness.
+    #[error("cannot start: {0}")]
+    System(#[from] io::Error),
+}
+
+/// Runs a node on this thread until SIGTERM, SIGINT or the `stop` call. The process should exit
+/// afterwards: the pool's memory is left for the system to reclaim.
+pub fn run(config: Config) -> Result<(), StartError> {
+    logs::start(&config.node);
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .max_blocking_threads(MAX_WORKERS)
+        .thread_name("worker")
+        .build()?;
+    runtime.block_on(serve(config))
+}
+
+async fn serve(config: Config) -> Result<(), StartError> {
+    let (handle, requests) = NodeHandle::new();
+    handle_signals(&handle)?;
+    let (storage, disk) = Storage::open(&config.node.datadir)?;
+
+    let identity = Identity::from_secret(config.secret.0);
+    let latency = config.network.latency;
+    let address = config.node.listen;
+    let source = Some(address.ip()).filter(|ip| !ip.is_unspecified());
+    let mut transport = Transport::new(
+        &identity,
+        ferro_transport::Config { latency, source, ..Default::default() },
+    );
+    let listening = transport.listen(address);
+    let address =
+        listening.map_err(|error| StartError::Listen { setting: "listen", address, error })?;
+
+    let mut settings = config.settings(address.port());
+    let couriers = &mut settings.peers.max_couriers;
+    *couriers = couriers_that_fit(*couriers, config.is_builder());
+    let mut seed = [0; 32];
+    getrandom::fill(&mut seed).map_err(|error| io::Error::other(error.to_string()))?;
+    let node = Node::new(settings, disk, seed, read_clock(&transport));
+
+    info!(id = %identity.id(), %address, is_builder = config.is_builder(), "started");
+    let mut main_loop = MainLoop::new(node, transport, storage, (handle, requests));
+    main_loop.run().await;
+    main_loop.finish();
+    info!("stopped");
+    Ok(())
+}
+
+fn handle_signals(handle: &NodeHandle) -> io::Result<()> {
+    // Caught and ignored, so that a file size limit makes a write fail instead of killing us.
+    drop(signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?);
+    for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
+        let (mut signals, handle) = (signal(kind)?, handle.clone());
+        tokio::spawn(async move {
+            signals.recv().await;
+            handle.stop();
+        });
+    }
+    Ok(())
+}
+
+/// Raises the limit on open files as far as is allowed, and keeps couriers from using them all.
+fn couriers_that_fit(wanted: usize, is_builder: bool) -> usize {
+    let limit = getrlimit(Resource::Nofile);
+    let raised = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+    let files = if raised.is_ok() { limit.maximum } else { limit.current }.unwrap_or(u64::MAX);
+    let room = files.saturating_sub(RESERVED_FILES).max(files / 4);
+    let fit = usize::try_from(room).map_or(wanted, |room| room.min(wanted));
+    if is_builder && fit < wanted {
+        warn!(files, couriers = fit, "the open-file limit caps courier links: raise `ulimit -n`");
+    }
+    fit
+}

@@ -1,0 +1,49 @@
+//! The data directory, as the main loop uses it.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use ferro_node::{Disk, Input, StorageError, Write};
+use ferro_relay::Contact;
+use ferro_store::{DataDir, SavedStore};
+
+use crate::handle::Request;
+use crate::{NodeHandle, StartError};
+
+const CONTACTS_FILE: &str = "contacts";
+
+pub(crate) struct Storage {
+    saved: SavedStore,
+    /// Declared last, so that the lock outlasts the writes.
+    dir: Arc<DataDir>,
+}
+
+impl Storage {
+    /// Locks the directory, and reads what a node starts from.
+    pub(crate) fn open(path: &Path) -> Result<(Self, Disk), StartError> {
+        let dir = DataDir::lock(path)?;
+        let (saved, records) = SavedStore::open(&path.join("saved"))?;
+        let contacts = dir.recall(CONTACTS_FILE).unwrap_or_default();
+        let contacts = String::from_utf8_lossy(&contacts);
+        let contacts = contacts.lines().filter_map(|line| line.parse().ok()).collect();
+        Ok((Self { saved, dir: Arc::new(dir) }, Disk { saved: records, contacts }))
+    }
+
+    /// Starts a write, and tells the node when it is synced or has failed.
+    pub(crate) fn write(&self, write: Write, node: NodeHandle) {
+        self.saved.write(write.changes, move |result| {
+            let result = result.map_err(|error| StorageError(error.to_string()));
+            node.request(Request::Input(Input::Written(write.id, result)));
+        });
+    }
+
+    pub(crate) fn remember(&self, contacts: Vec<Contact>) {
+        let dir = Arc::clone(&self.dir);
+        tokio::task::spawn_blocking(move || {
+            let lines: String = contacts.iter().map(|contact| format!("{contact}\n")).collect();
+            if let Err(error) = dir.remember(CONTACTS_FILE, lines.as_bytes()) {
+                tracing::warn!(%error, "cannot remember peers for the next start");
+            }
+        });
+    }
+}

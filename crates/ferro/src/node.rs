@@ -1,0 +1,65 @@
+//! `ferro node`: runs one node.
+
+use std::net::SocketAddr;
+use std::path::{self, PathBuf};
+use std::process::ExitCode;
+
+use ferro_daemon::config::{Config, Override};
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The node's settings; docs/node.toml explains them. The other flags override this file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Where the chain and the saved packages are kept
+    #[arg(long, value_name = "DIR")]
+    datadir: Option<PathBuf>,
+    /// Where peers connect
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// Where clients connect
+    #[arg(long, value_name = "IP:PORT")]
+    rpc_listen: Option<SocketAddr>,
+    /// Which events are logged, such as `debug` or `warn,ferro_relay=debug`
+    #[arg(long, value_name = "FILTER")]
+    log: Option<String>,
+    /// Any other setting, such as `peers.outbound=12`; may be repeated
+    #[arg(long = "set", value_name = "NAME=VALUE")]
+    overrides: Vec<Override>,
+    /// Check the settings, print the node's id, and exit
+    #[arg(long)]
+    check: bool,
+    /// The launcher that started this node. The node dies with it
+    #[arg(long, env = "FERRO_LAUNCHER_PID", hide = true)]
+    launcher_pid: Option<i32>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    if let Some(pid) = args.launcher_pid {
+        die_with(pid)?;
+    }
+    let datadir = args.datadir.map(path::absolute).transpose()?;
+    let flags = [
+        ("datadir", datadir.map(|dir| dir.display().to_string())),
+        ("listen", args.listen.map(|address| address.to_string())),
+        ("rpc.listen", args.rpc_listen.map(|address| address.to_string())),
+        ("log", args.log),
+    ];
+    let flags = flags.into_iter().filter_map(|(key, value)| Some(Override::new(key, value?)));
+    let config = Config::load(&args.config, &flags.chain(args.overrides).collect::<Vec<_>>())?;
+    if args.check {
+        println!("{}", config.id());
+    } else {
+        ferro_daemon::run(config)?;
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// A launcher stops its nodes itself. This covers its being killed outright, where Linux can.
+fn die_with(launcher_pid: i32) -> anyhow::Result<()> {
+    #[cfg(target_os = "linux")]
+    rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
+    let parent = rustix::process::getppid().map(|pid| pid.as_raw_pid());
+    anyhow::ensure!(parent == Some(launcher_pid), "the launcher has gone");
+    Ok(())
+}
