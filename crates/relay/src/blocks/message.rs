@@ -1,21 +1,192 @@
 //! This part's messages and their bytes.
 
+use std::ops::Range;
+use std::sync::Arc;
+
+use bitcoin::hashes::Hash;
+use ferro_chain::{BlockHash, MAX_BLOCK_TXS, Outline, SignedHeader, Tx};
+
+use super::short_id::ShortId;
 use crate::wire::{Lane, Reader, WireError, Writer};
 
-/// A message of this family.
+/// Hashes in a locator: enough to double its steps back through any chain.
+pub(super) const MAX_LOCATOR_HASHES: usize = 48;
+/// Headers in one response. Checking their signatures takes the main loop about 5 ms.
+pub(super) const MAX_HEADERS: usize = 128;
+/// Short ids in one response: 48 KiB.
+pub(super) const IDS_PER_BATCH: u32 = 8192;
+/// Transactions named by one request.
+pub(super) const MAX_REQUESTED_TXS: usize = 128;
+/// A response stops after the transaction that takes it to this length, so that an urgent message
+/// is never behind much more.
+pub(super) const FULL_RESPONSE_BYTES: usize = 48 * 1024;
+
+/// A message about blocks.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum BlockMessage {}
+pub enum BlockMessage {
+    /// The best block that the sender can serve. It may not have validated it yet.
+    Tip {
+        /// The block's header.
+        header: Box<SignedHeader>,
+        /// The sender has no bodies at or below this height.
+        pruned_height: u32,
+    },
+    /// A question. Each gets exactly one response, in order.
+    Request(BlockRequest),
+    /// The answer to the oldest unanswered request.
+    Response(BlockResponse),
+}
+
+/// What a node may ask about the blocks that its peer has announced.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum BlockRequest {
+    /// The next headers on the way to `target`, after the highest of `locator` that is on it.
+    Headers {
+        /// Blocks whose headers the asker has.
+        locator: Vec<BlockHash>,
+        /// A block that the peer announced.
+        target: BlockHash,
+    },
+    /// A block's outline.
+    Outline(BlockHash),
+    /// One batch of the short ids of a block's transactions.
+    ShortIds {
+        /// The block.
+        block: BlockHash,
+        /// Which batch, from 0.
+        batch: u16,
+    },
+    /// Some of a block's transactions.
+    Transactions {
+        /// The block.
+        block: BlockHash,
+        /// Their positions in it, ascending.
+        positions: Vec<u32>,
+    },
+}
+
+/// The answer to a [`BlockRequest`] of the same name.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum BlockResponse {
+    /// Consecutive headers, lowest first.
+    Headers(Vec<SignedHeader>),
+    /// The outline.
+    Outline(Arc<Outline>),
+    /// The whole batch.
+    ShortIds(Vec<ShortId>),
+    /// All that were asked for, or the first few if they are large.
+    Transactions(Vec<Tx>),
+    /// The body is pruned, or cannot be read.
+    Unavailable,
+}
 
 impl BlockMessage {
     pub(crate) fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
-        Err(WireError::UnknownKind(reader.u8()?))
+        let hash = |reader: &mut Reader<'_>| reader.array().map(BlockHash::from_byte_array);
+        let header = |reader: &mut Reader<'_>| Ok(SignedHeader::decode(&reader.array()?));
+        Ok(match reader.u8()? {
+            0 => Self::Tip { header: Box::new(header(reader)?), pruned_height: reader.u32()? },
+            1 => Self::Request(BlockRequest::Headers {
+                locator: reader.list(MAX_LOCATOR_HASHES, hash)?,
+                target: hash(reader)?,
+            }),
+            2 => Self::Request(BlockRequest::Outline(hash(reader)?)),
+            3 => {
+                Self::Request(BlockRequest::ShortIds { block: hash(reader)?, batch: reader.u16()? })
+            }
+            4 => Self::Request(BlockRequest::Transactions {
+                block: hash(reader)?,
+                positions: read_positions(reader)?,
+            }),
+            5 => Self::Response(BlockResponse::Headers(reader.list(MAX_HEADERS, header)?)),
+            6 => {
+                let outline = Outline::decode(read_sized(reader)?);
+                let outline = outline.map_err(|_| WireError::Invalid("outline"))?;
+                Self::Response(BlockResponse::Outline(Arc::new(outline)))
+            }
+            7 => Self::Response(BlockResponse::ShortIds(
+                reader.list(IDS_PER_BATCH as usize, |reader| reader.array().map(ShortId))?,
+            )),
+            8 => Self::Response(BlockResponse::Transactions(reader.list(
+                MAX_REQUESTED_TXS,
+                |reader| {
+                    Tx::decode(read_sized(reader)?).map_err(|_| WireError::Invalid("transaction"))
+                },
+            )?)),
+            9 => Self::Response(BlockResponse::Unavailable),
+            kind => return Err(WireError::UnknownKind(kind)),
+        })
     }
 
-    pub(crate) fn write(&self, _writer: &mut impl Writer) {
-        match *self {}
+    pub(crate) fn write(&self, writer: &mut impl Writer) {
+        match self {
+            Self::Tip { header, pruned_height } => {
+                writer.u8(0).bytes(&header.encode()).u32(*pruned_height)
+            }
+            Self::Request(BlockRequest::Headers { locator, target }) => writer
+                .u8(1)
+                .list(locator, |writer, hash| writer.bytes(hash.as_ref()))
+                .bytes(target.as_ref()),
+            Self::Request(BlockRequest::Outline(block)) => writer.u8(2).bytes(block.as_ref()),
+            Self::Request(BlockRequest::ShortIds { block, batch }) => {
+                writer.u8(3).bytes(block.as_ref()).u16(*batch)
+            }
+            Self::Request(BlockRequest::Transactions { block, positions }) => {
+                let mut next = 0;
+                writer.u8(4).bytes(block.as_ref()).list(positions, |writer, position| {
+                    let gap = position - std::mem::replace(&mut next, position + 1);
+                    writer.varint(gap.into())
+                })
+            }
+            Self::Response(BlockResponse::Headers(headers)) => {
+                writer.u8(5).list(headers, |writer, header| writer.bytes(&header.encode()))
+            }
+            Self::Response(BlockResponse::Outline(outline)) => {
+                write_sized(writer.u8(6), &outline.encode())
+            }
+            Self::Response(BlockResponse::ShortIds(ids)) => {
+                writer.u8(7).list(ids, |writer, id| writer.bytes(&id.0))
+            }
+            Self::Response(BlockResponse::Transactions(txs)) => {
+                writer.u8(8).list(txs, |writer, tx| write_sized(writer, tx.bytes()))
+            }
+            Self::Response(BlockResponse::Unavailable) => writer.u8(9),
+        };
     }
 
+    /// Responses share one lane, small ones too, because they must stay in order.
     pub(crate) fn lane(&self) -> Lane {
-        match *self {}
+        match self {
+            Self::Tip { .. } | Self::Request(_) => Lane::Urgent,
+            Self::Response(_) => Lane::Bulk,
+        }
     }
+}
+
+/// The positions that a batch of short ids covers, in a block of `tx_count` transactions.
+pub(super) fn batch_range(batch: u16, tx_count: u32) -> Range<u32> {
+    let start = u32::from(batch) * IDS_PER_BATCH;
+    start.min(tx_count)..(start + IDS_PER_BATCH).min(tx_count)
+}
+
+/// Each position is written as the number of positions skipped since the one before.
+fn read_positions(reader: &mut Reader<'_>) -> Result<Vec<u32>, WireError> {
+    let mut next: u64 = 0;
+    reader.list(MAX_REQUESTED_TXS, |reader| {
+        let position = next.saturating_add(reader.varint()?);
+        if position >= MAX_BLOCK_TXS.into() {
+            return Err(WireError::Invalid("position"));
+        }
+        next = position + 1;
+        Ok(position as u32)
+    })
+}
+
+fn read_sized<'a>(reader: &mut Reader<'a>) -> Result<&'a [u8], WireError> {
+    let len = reader.varint()?;
+    reader.bytes(usize::try_from(len).map_err(|_| WireError::Truncated)?)
+}
+
+fn write_sized<'w, W: Writer>(writer: &'w mut W, bytes: &[u8]) -> &'w mut W {
+    writer.varint(bytes.len() as u64).bytes(bytes)
 }

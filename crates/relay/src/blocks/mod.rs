@@ -1,5 +1,272 @@
 //! Spreads blocks and catches up with the chain.
+//!
+//! A node announces its best block by its signed header. Everything else is pulled, in small
+//! pieces, from one peer at a time:
+//!
+//! 1. the headers in between, if the parent is unknown (`headers`);
+//! 2. the block's [`Outline`](ferro_chain::Outline), which the header proves;
+//! 3. the short ids of its transactions, which a job looks for in the pool and in rival blocks
+//!    (`matching`). A node that is far behind has nothing to find, and skips this;
+//! 4. the transactions that are still missing (`download`).
+//!
+//! Each page of 256 transactions is checked against the outline as soon as it is full. So a
+//! collision costs one page, a liar is known by its first page, and another peer can take over
+//! without anything being fetched twice (`fetching`). A whole block is announced at once, before it
+//! is validated: its builder vouches for it, so nobody is blamed for passing on an invalid one.
+//!
+//! `serving` is the other side of all this, and `readiness` says when a node has caught up.
 
+mod download;
+mod fetching;
+mod headers;
+mod matching;
 mod message;
+mod neighbour;
+mod readiness;
+mod serving;
+mod short_id;
 
-pub use message::BlockMessage;
+use std::collections::{BTreeMap, VecDeque};
+use std::fmt;
+use std::time::Duration;
+
+use ferro_chain::hashing::KeyedHasher;
+use ferro_chain::{Chain, HeaderId, Tx};
+
+use fetching::Fetch;
+use matching::{Matches, Matching};
+pub use message::{BlockMessage, BlockRequest, BlockResponse};
+use neighbour::Neighbour;
+use serving::{Answer, Pace, Task};
+pub use short_id::ShortId;
+
+use crate::{CloseReason, LinkId, Moment, Outbox, Peer};
+
+/// A link that leaves a request unanswered for this long is given up, to make room for a better.
+const DEAD_AFTER: Duration = Duration::from_secs(60);
+
+/// The block protocol of one node, over all its gossip links.
+pub struct Blocks {
+    neighbours: BTreeMap<LinkId, Neighbour>,
+    /// Parents come before their children.
+    fetches: BTreeMap<HeaderId, Fetch>,
+    is_matching: bool,
+    hasher: KeyedHasher,
+    announced: HeaderId,
+    announce_at: Moment,
+    inbound_pace: Pace,
+    serving_jobs: usize,
+    jobs: VecDeque<BlockJob>,
+    has_heard: bool,
+    /// When a new piece of the chain last arrived.
+    progress_at: Moment,
+    wake_at: Moment,
+    stats: BlockStats,
+}
+
+/// The rest of the node, as this part needs it.
+pub struct Context<'a> {
+    /// Takes the headers and blocks that arrive.
+    pub chain: &'a mut Chain,
+    /// How many transactions the pool holds.
+    pub pooled_txs: usize,
+    /// Takes the messages.
+    pub outbox: &'a mut Outbox,
+    /// The time.
+    pub now: Moment,
+}
+
+/// Totals since the node started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct BlockStats {
+    /// Blocks that came from peers.
+    pub blocks_fetched: u64,
+    /// Their transactions that the node already had.
+    pub transactions_matched: u64,
+    /// Their transactions that peers sent, repeats included.
+    pub transactions_fetched: u64,
+    /// The times that a peer was too slow, and its requests moved on.
+    pub timeouts: u64,
+}
+
+/// What a peer did that no honest one does.
+struct Misbehaviour(&'static str);
+
+impl Blocks {
+    /// Starts with no peers. `seed` must be secret.
+    pub fn new(chain: &Chain, seed: u64) -> Self {
+        Self {
+            neighbours: BTreeMap::new(),
+            fetches: BTreeMap::new(),
+            is_matching: false,
+            hasher: KeyedHasher::new(seed),
+            announced: chain.tip_id(),
+            announce_at: Moment::NEVER,
+            inbound_pace: Pace::default(),
+            serving_jobs: 0,
+            jobs: VecDeque::new(),
+            has_heard: false,
+            progress_at: Moment::START,
+            wake_at: Moment::NEVER,
+            stats: BlockStats::default(),
+        }
+    }
+
+    /// Takes a gossip link that has been greeted.
+    pub fn handle_peer_up(&mut self, peer: &Peer, context: &mut Context<'_>) {
+        self.neighbours.insert(peer.link, Neighbour::new(peer, context.now));
+        self.send_tip(peer.link, context);
+    }
+
+    /// Forgets a link, and asks others for what it owed.
+    pub fn handle_peer_down(&mut self, link: LinkId, context: &mut Context<'_>) {
+        if let Some(mut neighbour) = self.neighbours.remove(&link) {
+            neighbour.asked.iter_mut().for_each(|ask| Self::release(&mut self.fetches, ask));
+            self.advance(context);
+        }
+    }
+
+    /// Takes a message.
+    pub fn handle_message(
+        &mut self,
+        link: LinkId,
+        message: BlockMessage,
+        context: &mut Context<'_>,
+    ) {
+        let Some(neighbour) = self.neighbours.get_mut(&link) else { return };
+        let result = match message {
+            BlockMessage::Tip { header, pruned_height } => {
+                neighbour.pruned_height = pruned_height;
+                self.handle_tip(link, *header, context)
+            }
+            BlockMessage::Request(request) => self.handle_request(link, request),
+            BlockMessage::Response(response) => self.handle_response(link, response, context),
+        };
+        match result {
+            Ok(()) => self.advance(context),
+            Err(Misbehaviour(what)) => context.outbox.close(link, CloseReason::Misbehaved(what)),
+        }
+    }
+
+    /// The next piece of long work, if any. `pooled` lists the pool's transactions, and is called
+    /// only when a block is to be matched against them.
+    pub fn poll_job(
+        &mut self,
+        chain: &Chain,
+        pooled: impl FnOnce() -> Vec<Tx>,
+    ) -> Option<BlockJob> {
+        self.jobs.pop_front().or_else(|| {
+            let (id, matching) = self.plan_matching(chain, pooled)?;
+            Some(BlockJob(Work::Match(id, Box::new(matching))))
+        })
+    }
+
+    /// Takes the outcome of a job.
+    pub fn finish(&mut self, outcome: BlockOutcome, context: &mut Context<'_>) {
+        match outcome.0 {
+            Done::Matched(id, found) => self.finish_matching(id, found, context),
+            Done::Served(link, answers) => {
+                self.serving_jobs -= 1;
+                self.send_answers(link, answers, context);
+            }
+        }
+        self.advance(context);
+    }
+
+    /// Does all that is due. Call it at [`poll_timeout`](Self::poll_timeout), and whenever
+    /// something else has changed the chain.
+    pub fn advance(&mut self, context: &mut Context<'_>) {
+        let now = context.now;
+        if !context.chain.has_room() {
+            self.progress_at = now;
+        }
+        self.expire_requests(context);
+        self.choose_downloads(context.chain);
+        self.send_requests(context);
+        self.send_announcements(context);
+        self.serve(context);
+
+        let timers = self.neighbours.values().flat_map(|neighbour| {
+            let dead_at = neighbour.asked.front().map(|_| neighbour.awaited_since + DEAD_AFTER);
+            [neighbour.due_at(), neighbour.resting_until, dead_at.unwrap_or(Moment::NEVER)]
+        });
+        let timers = timers.chain([self.announce_at]).chain(self.next_client().map(|(at, _)| at));
+        self.wake_at = timers.filter(|at| *at > now).min().unwrap_or(Moment::NEVER);
+    }
+
+    /// When [`advance`](Self::advance) is next due.
+    pub fn poll_timeout(&self) -> Moment {
+        self.wake_at
+    }
+
+    /// The best block that the peer on `link` has announced.
+    pub fn peer_tip(&self, link: LinkId) -> Option<HeaderId> {
+        self.neighbours.get(&link)?.claim
+    }
+
+    /// Totals since the node started.
+    pub fn stats(&self) -> BlockStats {
+        self.stats
+    }
+
+    fn expire_requests(&mut self, context: &mut Context<'_>) {
+        for (link, neighbour) in &mut self.neighbours {
+            if neighbour.due_at() <= context.now {
+                neighbour.asked.iter_mut().for_each(|ask| Self::release(&mut self.fetches, ask));
+                neighbour.strike();
+                self.stats.timeouts += 1;
+            }
+            if !neighbour.asked.is_empty() && neighbour.awaited_since + DEAD_AFTER <= context.now {
+                context.outbox.close(*link, CloseReason::Unwanted("does not serve its blocks"));
+            }
+        }
+    }
+}
+
+/// Work that is too long for the main loop. Run it, and give the outcome to [`Blocks::finish`].
+pub struct BlockJob(Work);
+
+enum Work {
+    Match(HeaderId, Box<Matching>),
+    Serve(LinkId, Vec<Task>),
+}
+
+/// What a [`BlockJob`] found.
+pub struct BlockOutcome(Done);
+
+enum Done {
+    Matched(HeaderId, Matches),
+    Served(LinkId, Vec<Answer>),
+}
+
+impl BlockJob {
+    /// Does the work.
+    pub fn run(self) -> BlockOutcome {
+        BlockOutcome(match self.0 {
+            Work::Match(id, matching) => Done::Matched(id, matching.run()),
+            Work::Serve(link, tasks) => {
+                Done::Served(link, tasks.into_iter().map(Task::run).collect())
+            }
+        })
+    }
+
+    /// How many transactions the job hashes or reads, for a caller that models its time.
+    pub fn tx_count(&self) -> u64 {
+        match &self.0 {
+            Work::Match(_, matching) => (matching.pooled.len() + matching.ids.len()) as u64,
+            Work::Serve(_, tasks) => tasks.iter().map(|task| task.tx_count() as u64).sum(),
+        }
+    }
+}
+
+impl fmt::Debug for BlockJob {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("BlockJob").finish_non_exhaustive()
+    }
+}
+
+impl fmt::Debug for BlockOutcome {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("BlockOutcome").finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,267 @@
+//! Which bodies to fetch, from whom, and what to do with the answers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use ferro_chain::{BlockReader, Chain, HeaderId, Outline, Tx};
+
+use super::download::{Body, Download, IdList, Lie};
+use super::matching::{Matches, Matching};
+use super::message::{BlockMessage, BlockRequest, BlockResponse, FULL_RESPONSE_BYTES};
+use super::neighbour::Ask;
+use super::{Blocks, Context, Misbehaviour};
+use crate::{CloseReason, Direction, LinkId, Moment};
+
+/// Blocks fetched at once toward one tip, so that many small ones share each round trip.
+const MAX_BLOCKS_AHEAD: u32 = 64;
+/// Later blocks wait while earlier ones add up to this, so a gap cannot fill the memory.
+const MAX_TXS_AHEAD: u32 = 200_000;
+const MAX_BYTES_AHEAD: u64 = 64 << 20;
+/// A block moves on to another peer after this long, if there is one. Nothing is lost by the move,
+/// and it defeats a peer that answers just in time.
+const TURN: Duration = Duration::from_secs(4);
+/// A block this many times smaller than the pool is cheaper to download than to look for.
+const TOO_SMALL_TO_MATCH: usize = 2_000;
+/// A block this many times larger than all that we hold is not worth its list of short ids.
+const TOO_LARGE_TO_MATCH: usize = 16;
+/// Blocks of other branches that are searched for one block's transactions.
+const MAX_RIVALS: usize = 8;
+/// Stale ones are looked for among this many recent headers, and this far below the block.
+const RIVAL_HORIZON: u32 = 32;
+
+/// A download, and the peer that is asked for it.
+pub(super) struct Fetch {
+    pub(super) download: Download,
+    source: Option<LinkId>,
+    turn_ends_at: Moment,
+}
+
+impl Blocks {
+    /// Starts the downloads that the peers' tips call for, and ends those that nobody's does.
+    pub(super) fn choose_downloads(&mut self, chain: &Chain) {
+        let tree = chain.tree();
+        let tips: BTreeSet<_> =
+            self.neighbours.values().filter_map(|peer| peer.better_block(chain)).collect();
+        self.fetches.retain(|id, _| {
+            tree[*id].tx_count() == 0 && tips.iter().any(|tip| tree.leads_to(*id, *tip))
+        });
+        for tip in tips {
+            let base = tree.last_ancestor(tip, |id| tree[id].is_complete());
+            let horizon = tree.ancestor(tip, tree[base].height() + MAX_BLOCKS_AHEAD);
+            for id in tree.path(base, horizon).into_iter().filter(|id| tree[*id].tx_count() == 0) {
+                let (download, turn_ends_at) = (Download::NEW, Moment::START);
+                self.fetches.entry(id).or_insert(Fetch { download, source: None, turn_ends_at });
+            }
+        }
+    }
+
+    /// Fills the windows of the peers that are asked, earliest blocks first.
+    pub(super) fn send_requests(&mut self, context: &mut Context<'_>) {
+        let (chain, now) = (&*context.chain, context.now);
+        if self.fetches.is_empty() || !chain.has_room() {
+            return;
+        }
+        let (mut txs_ahead, mut bytes_ahead) = (0, 0);
+        for (&id, fetch) in &mut self.fetches {
+            let is_next = chain.tree()[chain.tree()[id].parent()].is_complete();
+            if !is_next && (txs_ahead >= MAX_TXS_AHEAD || bytes_ahead >= MAX_BYTES_AHEAD) {
+                continue;
+            }
+            txs_ahead += fetch.download.tx_count();
+            bytes_ahead += fetch.download.received_bytes();
+
+            let able = self.neighbours.iter_mut();
+            let able = able.filter(|(_, peer)| peer.is_usable(now) && peer.has(id, chain));
+            let is_turn_over = now >= fetch.turn_ends_at;
+            let Some((&link, neighbour)) = able.min_by_key(|(link, peer)| {
+                let is_second_choice = (fetch.source == Some(**link)) == is_turn_over;
+                let is_inbound = peer.direction == Direction::Inbound;
+                (is_second_choice, is_inbound, peer.strikes, peer.asked.len())
+            }) else {
+                continue;
+            };
+            if fetch.source.replace(link) != Some(link) || is_turn_over {
+                fetch.turn_ends_at = now + TURN;
+            }
+            while neighbour.has_window()
+                && let Some(request) = fetch.download.next_request(chain.tree()[id].hash())
+            {
+                context.outbox.send(link, BlockMessage::Request(request.clone()));
+                neighbour.note_ask(request, Some(id), now);
+            }
+        }
+    }
+
+    /// Stops counting on a request.
+    pub(super) fn release(fetches: &mut BTreeMap<HeaderId, Fetch>, ask: &mut Ask) {
+        if !std::mem::replace(&mut ask.is_overdue, true)
+            && let Some(fetch) = ask.block.and_then(|block| fetches.get_mut(&block))
+        {
+            fetch.download.release(&ask.request);
+        }
+    }
+
+    pub(super) fn handle_response(
+        &mut self,
+        link: LinkId,
+        response: BlockResponse,
+        context: &mut Context<'_>,
+    ) -> Result<(), Misbehaviour> {
+        let Some(neighbour) = self.neighbours.get_mut(&link) else { return Ok(()) };
+        let mut ask = neighbour.asked.pop_front().ok_or(Misbehaviour("unrequested block data"))?;
+        let is_available = response != BlockResponse::Unavailable;
+        neighbour.awaited_since = context.now;
+        neighbour.has_reneged = false;
+        neighbour.strikes =
+            neighbour.strikes.saturating_sub((is_available && !ask.is_overdue).into());
+        Self::release(&mut self.fetches, &mut ask);
+        match (ask.request, ask.block, response) {
+            (BlockRequest::Headers { .. }, _, BlockResponse::Headers(headers)) => {
+                return self.handle_headers(link, &headers, context);
+            }
+            (_, Some(_), BlockResponse::Unavailable) => neighbour.renege(context.now),
+            (BlockRequest::Outline(hash), Some(id), BlockResponse::Outline(outline))
+                if outline.hash() == hash =>
+            {
+                self.handle_outline(id, outline, context);
+            }
+            (BlockRequest::ShortIds { batch, .. }, Some(id), BlockResponse::ShortIds(ids)) => {
+                if let Some(Download::Ids(list)) = self.download(id) {
+                    list.add(batch, &ids, link).map_err(|_| Misbehaviour("false short ids"))?;
+                }
+            }
+            (
+                BlockRequest::Transactions { positions, .. },
+                Some(id),
+                BlockResponse::Transactions(txs),
+            ) if is_full_answer(&positions, &txs) => {
+                self.handle_transactions(link, id, &positions, txs, context);
+            }
+            _ => return Err(Misbehaviour("block data that was not asked for")),
+        }
+        Ok(())
+    }
+
+    fn handle_outline(&mut self, id: HeaderId, outline: Arc<Outline>, context: &mut Context<'_>) {
+        let Some(download @ Download::Outline { .. }) = self.download(id) else { return };
+        let rival_txs: usize =
+            rivals(context.chain, id).iter().map(|r| r.tx_count() as usize).sum();
+        let wanted = outline.tx_count() as usize - 1;
+        let is_worth_matching = wanted > 0
+            && wanted * TOO_SMALL_TO_MATCH >= context.pooled_txs
+            && wanted <= (context.pooled_txs + rival_txs) * TOO_LARGE_TO_MATCH;
+        *download = if is_worth_matching {
+            Download::Ids(IdList::new(outline))
+        } else {
+            let found = Matches::none(&outline);
+            Download::Body(Body::new(outline, None, found))
+        };
+        self.progress_at = context.now;
+        self.deliver_if_whole(id, context);
+    }
+
+    fn handle_transactions(
+        &mut self,
+        link: LinkId,
+        id: HeaderId,
+        positions: &[u32],
+        txs: Vec<Tx>,
+        context: &mut Context<'_>,
+    ) {
+        self.stats.transactions_fetched += txs.len() as u64;
+        let Some(Fetch { download, .. }) = self.fetches.get_mut(&id) else { return };
+        let Download::Body(body) = download else { return };
+        match body.add(positions, txs, link) {
+            Ok(()) => self.progress_at = context.now,
+            Err(Lie::Page(liar)) => {
+                context.outbox.close(liar, CloseReason::Misbehaved("forged block contents"));
+            }
+            Err(Lie::ShortIds(liar)) => {
+                context.outbox.close(liar, CloseReason::Misbehaved("false short ids"));
+                *download = Download::NEW;
+            }
+        }
+        // Junk that never fills a page is never checked, but no block is this long.
+        if download.received_bytes() > context.chain.params().block_vbytes.saturating_mul(4) {
+            *download = Download::NEW;
+            self.neighbours.entry(link).and_modify(|neighbour| neighbour.renege(context.now));
+        }
+        self.deliver_if_whole(id, context);
+    }
+
+    /// Starts looking for the transactions of the earliest block that is ready for it.
+    pub(super) fn plan_matching(
+        &mut self,
+        chain: &Chain,
+        pooled: impl FnOnce() -> Vec<Tx>,
+    ) -> Option<(HeaderId, Matching)> {
+        if self.is_matching {
+            return None;
+        }
+        let (id, IdList { outline, ids, .. }) =
+            self.fetches.iter_mut().find_map(|(id, fetch)| {
+                let Download::Ids(list) = &fetch.download else { return None };
+                let list = list.is_whole().then(|| list.clone())?;
+                fetch.download = Download::Matching(list.clone());
+                Some((*id, list))
+            })?;
+        self.is_matching = true;
+        let (hasher, rivals) = (self.hasher.clone(), rivals(chain, id));
+        Some((id, Matching { outline, ids, hasher, pooled: pooled(), rivals }))
+    }
+
+    pub(super) fn finish_matching(
+        &mut self,
+        id: HeaderId,
+        found: Matches,
+        context: &mut Context<'_>,
+    ) {
+        self.is_matching = false;
+        self.progress_at = context.now;
+        self.stats.transactions_matched += found.slots.iter().flatten().count() as u64 - 1;
+        let Some(download) = self.download(id) else { return };
+        let Download::Matching(list) = download else { return };
+        *download = Download::Body(Body::new(list.outline.clone(), Some(list.clone()), found));
+        self.deliver_if_whole(id, context);
+    }
+
+    fn deliver_if_whole(&mut self, id: HeaderId, context: &mut Context<'_>) {
+        if matches!(self.download(id), Some(Download::Body(body)) if body.is_whole())
+            && let Some(Fetch { download: Download::Body(body), .. }) = self.fetches.remove(&id)
+        {
+            let (block, verified) = body.into_block();
+            self.stats.blocks_fetched += 1;
+            // The header is in the tree, so only an ancestor's fault can have it refused.
+            if let Err(error) = context.chain.add_block(Arc::new(block), verified) {
+                tracing::debug!(%error, "dropped a block that was on its way");
+            }
+        }
+    }
+
+    fn download(&mut self, id: HeaderId) -> Option<&mut Download> {
+        self.fetches.get_mut(&id).map(|fetch| &mut fetch.download)
+    }
+}
+
+/// Whether a response holds as much as an honest one does. Dripping would waste our window.
+fn is_full_answer(positions: &[u32], txs: &[Tx]) -> bool {
+    let bytes: usize = txs.iter().map(|tx| tx.bytes().len()).sum();
+    txs.len() == positions.len() || (txs.len() < positions.len() && bytes >= FULL_RESPONSE_BYTES)
+}
+
+/// The blocks that `block` competes with, nearest in height first: those that following it would
+/// disconnect, and recent stale ones.
+fn rivals(chain: &Chain, block: HeaderId) -> Vec<BlockReader> {
+    let (tree, tip) = (chain.tree(), chain.tip_id());
+    let height = tree[block].height();
+    let lowest = tree[tree.fork(tip, block)].height().max(height.saturating_sub(RIVAL_HORIZON));
+    let mut ids = tree.path(tree.ancestor(tip, lowest), tree.ancestor(tip, height + RIVAL_HORIZON));
+    ids.extend(tree.newest_first().take(RIVAL_HORIZON as usize).filter(|id| {
+        let is_related = tree.leads_to(*id, block) || tree.leads_to(block, *id);
+        !is_related && !chain.is_active(*id) && tree[*id].height() + RIVAL_HORIZON > height
+    }));
+    ids.sort_by_key(|id| tree[*id].height().abs_diff(height));
+    let with_contents = ids.into_iter().filter(|id| tree[*id].tx_count() > 1);
+    with_contents.filter_map(|id| chain.reader(id)).take(MAX_RIVALS).collect()
+}

@@ -1,0 +1,108 @@
+//! Finding a block's transactions among those that the node already has.
+
+use std::sync::Arc;
+
+use ferro_chain::hashing::KeyedHasher;
+use ferro_chain::{BlockReader, Outline, PAGE_TXS, Tx};
+use hashbrown::HashTable;
+
+use super::short_id::ShortId;
+
+/// Other blocks are searched, which may mean reading them, only while more than one transaction in
+/// this many is missing.
+const WORTH_A_SEARCH: usize = 100;
+
+/// A job: hash every candidate, and check each page that is then full.
+pub(super) struct Matching {
+    pub(super) outline: Arc<Outline>,
+    pub(super) ids: Arc<[ShortId]>,
+    /// Keys the table of ids, which a peer chose.
+    pub(super) hasher: KeyedHasher,
+    pub(super) pooled: Vec<Tx>,
+    /// Blocks of other branches, the likeliest first.
+    pub(super) rivals: Vec<BlockReader>,
+}
+
+/// The body as far as it was found. Every page that is full has been checked.
+pub(super) struct Matches {
+    pub(super) slots: Vec<Option<Tx>>,
+    /// By position: whether it came from the pool, which has checked its witnesses.
+    pub(super) verified: Vec<bool>,
+}
+
+impl Matches {
+    /// Nothing but the coinbase.
+    pub(super) fn none(outline: &Outline) -> Self {
+        let mut slots = vec![None; outline.tx_count() as usize];
+        slots[0] = Some(outline.coinbase().clone());
+        Self { verified: vec![false; slots.len()], slots }
+    }
+
+    /// Forgets a page that failed its check.
+    pub(super) fn clear_page(&mut self, outline: &Outline, page: u32) {
+        for position in outline.page_range(page).filter(|position| *position > 0) {
+            self.slots[position as usize] = None;
+            self.verified[position as usize] = false;
+        }
+    }
+
+    pub(super) fn page(&self, outline: &Outline, page: u32) -> &[Option<Tx>] {
+        let range = outline.page_range(page);
+        &self.slots[range.start as usize..range.end as usize]
+    }
+}
+
+impl Matching {
+    pub(super) fn run(mut self) -> Matches {
+        let pooled = std::mem::take(&mut self.pooled);
+        let positions = self.index();
+        let mut found = Matches::none(&self.outline);
+        let mut missing = found.slots.len() - 1;
+        for tx in pooled {
+            if let Some(position) = self.place(&positions, &mut found, tx) {
+                found.verified[position] = true;
+                missing -= 1;
+            }
+        }
+        for rival in &self.rivals {
+            for start in (0..rival.tx_count()).step_by(PAGE_TXS as usize) {
+                if missing * WORTH_A_SEARCH < found.slots.len() {
+                    break;
+                }
+                // What cannot be read is downloaded instead.
+                for tx in rival.transactions(start..start + PAGE_TXS).unwrap_or_default() {
+                    missing -= usize::from(self.place(&positions, &mut found, tx).is_some());
+                }
+            }
+        }
+        for page in 0..self.outline.page_count() {
+            let slots = found.page(&self.outline, page);
+            let is_full = slots.iter().all(Option::is_some);
+            if is_full && !self.outline.is_page(page, slots.iter().flatten()) {
+                found.clear_page(&self.outline, page);
+            }
+        }
+        found
+    }
+
+    /// Finds positions by short id. Of equal ids only the first is kept.
+    fn index(&self) -> HashTable<u32> {
+        let mut positions = HashTable::with_capacity(self.ids.len());
+        let rehash = |position: &u32| self.hasher.hash(&self.ids[*position as usize]);
+        for (position, id) in (0..).zip(self.ids.iter()).skip(1) {
+            let is_same = |other: &u32| self.ids[*other as usize] == *id;
+            positions.entry(self.hasher.hash(id), is_same, rehash).or_insert(position);
+        }
+        positions
+    }
+
+    /// Puts `tx` in the empty slot that has its short id, if there is one.
+    fn place(&self, positions: &HashTable<u32>, found: &mut Matches, tx: Tx) -> Option<usize> {
+        let id = ShortId::new(&self.outline.hash(), &tx);
+        let is_same = |position: &u32| self.ids[*position as usize] == id;
+        let position = *positions.find(self.hasher.hash(&id), is_same)? as usize;
+        let slot = &mut found.slots[position];
+        slot.is_none().then(|| *slot = Some(tx))?;
+        Some(position)
+    }
+}

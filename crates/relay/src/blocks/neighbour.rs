@@ -1,0 +1,122 @@
+//! What is known about one peer's chain, and what we are waiting to hear from it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use ferro_chain::{Chain, HeaderId, SignedHeader};
+
+use super::message::BlockRequest;
+use super::serving::Client;
+use crate::{Direction, Moment, Peer};
+
+/// Unanswered requests on a link. About a megabyte can then be in flight, which is a whole list of
+/// short ids. A peer that sends more is flooding.
+pub(super) const WINDOW: usize = 24;
+/// After this long a request goes to another peer too, and this one is asked nothing more until it
+/// has caught up. A late answer is still used, so a slow link is slow and no worse.
+pub(super) const PATIENCE: Duration = Duration::from_secs(2);
+/// How long a peer that could not serve is left alone, for each of its strikes.
+const REST: Duration = Duration::from_millis(500);
+const MAX_STRIKES: u32 = 20;
+
+pub(super) struct Neighbour {
+    pub(super) direction: Direction,
+    /// The last tip that it announced, among those that we could place in the tree.
+    pub(super) claim: Option<HeaderId>,
+    pub(super) pruned_height: u32,
+    pub(super) search: Option<HeaderSearch>,
+    /// Oldest first, which is the order of the responses.
+    pub(super) asked: VecDeque<Ask>,
+    /// When it last answered, or was first asked after that. At first, when the link came up.
+    pub(super) awaited_since: Moment,
+    /// Recent failures. Each good answer takes one away.
+    pub(super) strikes: u32,
+    pub(super) resting_until: Moment,
+    /// Whether its last answer was that it cannot serve what it announced.
+    pub(super) has_reneged: bool,
+    pub(super) needs_our_tip: bool,
+    pub(super) client: Client,
+}
+
+/// A walk along a peer's headers, toward a signed tip whose parent we lack.
+pub(super) struct HeaderSearch {
+    pub(super) target: SignedHeader,
+    /// The last header that the peer sent. Each response must end higher.
+    pub(super) reached: HeaderId,
+    /// What it has announced since. Not checking it yet keeps a flood of tips cheap.
+    pub(super) newer: Option<SignedHeader>,
+}
+
+pub(super) struct Ask {
+    pub(super) request: BlockRequest,
+    /// The download that it serves, unless it asks for headers.
+    pub(super) block: Option<HeaderId>,
+    pub(super) at: Moment,
+    /// Whether we have stopped counting on it.
+    pub(super) is_overdue: bool,
+}
+
+impl Neighbour {
+    pub(super) fn new(peer: &Peer, now: Moment) -> Self {
+        Self {
+            direction: peer.direction,
+            claim: None,
+            pruned_height: 0,
+            search: None,
+            asked: VecDeque::new(),
+            awaited_since: now,
+            strikes: 0,
+            resting_until: Moment::START,
+            has_reneged: false,
+            needs_our_tip: false,
+            client: Client::default(),
+        }
+    }
+
+    /// The best block that it has shown and we could follow, if that beats all that we have.
+    pub(super) fn better_block(&self, chain: &Chain) -> Option<HeaderId> {
+        let tree = chain.tree();
+        let valid = tree.last_ancestor(self.claim?, |id| !tree[id].is_invalid());
+        let is_better = tree[valid].height() > tree[chain.best_block()].height();
+        (is_better && chain.can_reach(valid)).then_some(valid)
+    }
+
+    /// Whether it has said that it can serve `block`.
+    pub(super) fn has(&self, block: HeaderId, chain: &Chain) -> bool {
+        chain.tree()[block].height() > self.pruned_height
+            && self.claim.is_some_and(|claim| chain.tree().leads_to(block, claim))
+    }
+
+    pub(super) fn is_usable(&self, now: Moment) -> bool {
+        now >= self.resting_until && !self.asked.front().is_some_and(|ask| ask.is_overdue)
+    }
+
+    /// Whether there is room for a request about a body. One place is kept for headers.
+    pub(super) fn has_window(&self) -> bool {
+        self.asked.len() + 1 < WINDOW
+    }
+
+    pub(super) fn note_ask(&mut self, request: BlockRequest, block: Option<HeaderId>, now: Moment) {
+        if self.asked.is_empty() {
+            self.awaited_since = now;
+        }
+        self.asked.push_back(Ask { request, block, at: now, is_overdue: false });
+    }
+
+    /// When the oldest request that we still count on becomes overdue.
+    pub(super) fn due_at(&self) -> Moment {
+        let awaited = self.asked.iter().find(|ask| !ask.is_overdue);
+        awaited.map_or(Moment::NEVER, |ask| ask.at + PATIENCE)
+    }
+
+    pub(super) fn strike(&mut self) {
+        self.strikes = (self.strikes + 1).min(MAX_STRIKES);
+    }
+
+    /// Notes that it did not deliver what it announced.
+    pub(super) fn renege(&mut self, now: Moment) {
+        self.strike();
+        self.has_reneged = true;
+        self.resting_until = now + REST * self.strikes;
+    }
+}

@@ -1,0 +1,63 @@
+//! Whether the node has the blocks that its peers have shown.
+
+use std::time::Duration;
+
+use ferro_chain::Chain;
+
+use super::Blocks;
+use super::neighbour::Neighbour;
+use crate::{Direction, Moment};
+
+/// How long a starting node waits for the first word from a link that is up.
+const GREETING_WAIT: Duration = Duration::from_secs(1);
+/// A peer that leaves a request unanswered for this long has not shown what it announced.
+const SILENCE: Duration = Duration::from_secs(6);
+/// How long inbound peers' claims count while nothing at all arrives. Anyone can open link after
+/// link to repeat a header whose body is withheld.
+const INBOUND_WAIT: Duration = Duration::from_secs(10);
+/// The same for outbound peers. It is the time for finding an unpruned peer, if they are pruned.
+const OUTBOUND_WAIT: Duration = Duration::from_secs(60);
+
+impl Blocks {
+    /// Whether any peer has told us its tip.
+    pub fn has_heard(&self) -> bool {
+        self.has_heard
+    }
+
+    /// Until when a new link is expected to tell us its tip, if that is after `now`.
+    pub fn awaits_greeting_until(&self, now: Moment) -> Option<Moment> {
+        let mute = self.neighbours.values().filter(|n| n.claim.is_none() && n.search.is_none());
+        let wait_ends = mute.map(|neighbour| neighbour.awaited_since + GREETING_WAIT).max()?;
+        Some(wait_ends.min(self.progress_at + GREETING_WAIT)).filter(|until| *until > now)
+    }
+
+    /// Until when a better chain is worth waiting for if no more of it arrives, or `None` if the
+    /// node has all that its peers have shown. Only a builder's signature can start such a wait.
+    pub fn awaits_blocks_until(&self, chain: &Chain, now: Moment) -> Option<Moment> {
+        let ahead = self.neighbours.values().filter(|neighbour| {
+            neighbour.search.is_some() || neighbour.better_block(chain).is_some()
+        });
+        let until = ahead.map(|neighbour| self.credit_ends_at(neighbour)).max()?;
+        // If it is our own disk or job that holds things up, the peers are not to be doubted.
+        let is_our_delay = self.is_matching || !chain.has_room();
+        Some(if is_our_delay { Moment::NEVER } else { until }).filter(|until| *until > now)
+    }
+
+    /// Whether the next block that we need is one that every peer who knows it has pruned.
+    pub fn needs_unpruned_peer(&self, chain: &Chain) -> bool {
+        let first = self.fetches.keys().next();
+        first.is_some_and(|id| !self.neighbours.values().any(|peer| peer.has(*id, chain)))
+    }
+
+    fn credit_ends_at(&self, neighbour: &Neighbour) -> Moment {
+        let is_inbound = neighbour.direction == Direction::Inbound;
+        let stalled_at = self.progress_at + if is_inbound { INBOUND_WAIT } else { OUTBOUND_WAIT };
+        if neighbour.has_reneged {
+            stalled_at.min(self.progress_at + SILENCE)
+        } else if neighbour.asked.is_empty() {
+            stalled_at
+        } else {
+            stalled_at.min(neighbour.awaited_since + SILENCE)
+        }
+    }
+}

@@ -1,0 +1,229 @@
+//! Answering peers' requests: in order, at a bounded rate, and off the main loop if it takes long.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use ferro_chain::{BlockHash, BlockReader, Chain, HeaderId, SignedHeader, StoreError};
+
+use super::message::{
+    BlockMessage, BlockRequest, BlockResponse, FULL_RESPONSE_BYTES, MAX_HEADERS, batch_range,
+};
+use super::neighbour::WINDOW;
+use super::short_id::ShortId;
+use super::{BlockJob, Blocks, Context, Misbehaviour, Work};
+use crate::wire::Message;
+use crate::{Direction, LinkId, Moment};
+
+/// What one peer may make us send, so that asking for old blocks in a loop gains it little.
+const PEER_BYTES_PER_S: u64 = 32 << 20;
+/// What all inbound peers together may, however many links an attacker opens.
+const INBOUND_BYTES_PER_S: u64 = 96 << 20;
+/// Unused allowance is kept for this long.
+const BURST: Duration = Duration::from_millis(100);
+/// What any answer counts as, so that tiny ones are not free.
+const BASE_COST_BYTES: u64 = 2_048;
+/// Bytes that are read from the disk only to be hashed count for this much less.
+const READ_DISCOUNT: u64 = 8;
+/// Jobs that serve peers at one time, so that they cannot take every thread.
+const MAX_JOBS: usize = 2;
+const REQUESTS_PER_JOB: usize = 8;
+/// Transactions read at a time, each of which may be 400 kB.
+const TXS_PER_READ: usize = 32;
+
+/// A peer, as one who asks.
+#[derive(Default)]
+pub(super) struct Client {
+    requests: VecDeque<BlockRequest>,
+    /// Whether a job has its oldest requests.
+    is_waiting: bool,
+    pace: Pace,
+}
+
+/// The moment from which a rate allows more.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Pace(Moment);
+
+impl Pace {
+    fn charge(&mut self, bytes: u64, bytes_per_s: u64, now: Moment) {
+        let idle = (now - self.0).saturating_sub(BURST);
+        self.0 += idle + Duration::from_micros(bytes * 1_000_000 / bytes_per_s);
+    }
+}
+
+/// A request, with all that it takes to answer it on any thread.
+pub(super) enum Task {
+    Answered(BlockResponse),
+    Outline(BlockReader),
+    ShortIds(BlockReader, u16),
+    Transactions(BlockReader, Vec<u32>),
+}
+
+/// A response, and what it counts as against the rates.
+pub(super) struct Answer {
+    message: Message,
+    cost_bytes: u64,
+}
+
+impl Blocks {
+    pub(super) fn handle_request(
+        &mut self,
+        link: LinkId,
+        request: BlockRequest,
+    ) -> Result<(), Misbehaviour> {
+        let Some(neighbour) = self.neighbours.get_mut(&link) else { return Ok(()) };
+        if neighbour.client.requests.len() >= WINDOW {
+            return Err(Misbehaviour("too many block requests"));
+        }
+        neighbour.client.requests.push_back(request);
+        Ok(())
+    }
+
+    /// The peer that has been served least, among those with requests, and when it may be.
+    pub(super) fn next_client(&self) -> Option<(Moment, LinkId)> {
+        let waiting = self.neighbours.iter().filter(|(_, neighbour)| {
+            !neighbour.client.requests.is_empty() && !neighbour.client.is_waiting
+        });
+        let turns = waiting.map(|(link, neighbour)| {
+            let own = neighbour.client.pace.0;
+            let is_inbound = neighbour.direction == Direction::Inbound;
+            (if is_inbound { own.max(self.inbound_pace.0) } else { own }, own, *link)
+        });
+        turns.min().filter(|_| self.serving_jobs < MAX_JOBS).map(|(at, _, link)| (at, link))
+    }
+
+    pub(super) fn serve(&mut self, context: &mut Context<'_>) {
+        while let Some((_, link)) = self.next_client().filter(|(at, _)| *at <= context.now) {
+            let Some(neighbour) = self.neighbours.get_mut(&link) else { return };
+            let requests = &mut neighbour.client.requests;
+            let mut tasks =
+                std::iter::from_fn(|| Some(Task::new(requests.pop_front()?, context.chain)));
+            let Some(first) = tasks.next() else { return };
+            if first.is_quick() {
+                self.send_answers(link, vec![first.run()], context);
+                continue;
+            }
+            let tasks = std::iter::once(first).chain(tasks).take(REQUESTS_PER_JOB).collect();
+            neighbour.client.is_waiting = true;
+            self.serving_jobs += 1;
+            self.jobs.push_back(BlockJob(Work::Serve(link, tasks)));
+        }
+    }
+
+    pub(super) fn send_answers(
+        &mut self,
+        link: LinkId,
+        answers: Vec<Answer>,
+        context: &mut Context<'_>,
+    ) {
+        let Some(neighbour) = self.neighbours.get_mut(&link) else { return };
+        neighbour.client.is_waiting = false;
+        for Answer { message, cost_bytes } in answers {
+            neighbour.client.pace.charge(cost_bytes, PEER_BYTES_PER_S, context.now);
+            if neighbour.direction == Direction::Inbound {
+                self.inbound_pace.charge(cost_bytes, INBOUND_BYTES_PER_S, context.now);
+            }
+            context.outbox.send(link, message);
+        }
+    }
+}
+
+impl Task {
+    fn new(request: BlockRequest, chain: &Chain) -> Self {
+        let reader = |hash| chain.reader(chain.tree().find(&hash)?);
+        let task = match request {
+            BlockRequest::Headers { locator, target } => {
+                let headers = chain.tree().find(&target).map(|id| headers(chain, &locator, id));
+                headers.map(|headers| Self::Answered(BlockResponse::Headers(headers)))
+            }
+            BlockRequest::Outline(block) => reader(block).map(Self::Outline),
+            BlockRequest::ShortIds { block, batch } => {
+                reader(block).map(|reader| Self::ShortIds(reader, batch))
+            }
+            BlockRequest::Transactions { block, positions } => {
+                reader(block).map(|reader| Self::Transactions(reader, positions))
+            }
+        };
+        task.unwrap_or(Self::Answered(BlockResponse::Unavailable))
+    }
+
+    /// Whether it needs neither the disk nor much hashing.
+    fn is_quick(&self) -> bool {
+        match self {
+            Self::Answered(_) => true,
+            Self::ShortIds(reader, _) if reader.tx_count() > 1_000 => false,
+            Self::Outline(reader) | Self::ShortIds(reader, _) | Self::Transactions(reader, _) => {
+                reader.in_memory().is_some()
+            }
+        }
+    }
+
+    /// How many transactions it goes through.
+    pub(super) fn tx_count(&self) -> usize {
+        match self {
+            Self::Answered(_) | Self::Outline(_) => 0,
+            Self::ShortIds(reader, batch) => batch_range(*batch, reader.tx_count()).len(),
+            Self::Transactions(_, positions) => positions.len(),
+        }
+    }
+
+    pub(super) fn run(self) -> Answer {
+        let mut read_bytes = 0;
+        let response = match self {
+            Self::Answered(response) => Ok(response),
+            Self::Outline(reader) => reader.outline().map(BlockResponse::Outline),
+            Self::ShortIds(reader, batch) => short_ids(&reader, batch, &mut read_bytes),
+            Self::Transactions(reader, positions) => transactions(&reader, &positions),
+        };
+        let response = response.unwrap_or_else(|error| {
+            tracing::warn!(%error, "could not read a block for a peer");
+            BlockResponse::Unavailable
+        });
+        let message = Message::from(BlockMessage::Response(response));
+        let cost_bytes =
+            BASE_COST_BYTES + message.encoded_len() as u64 + read_bytes / READ_DISCOUNT;
+        Answer { message, cost_bytes }
+    }
+}
+
+fn headers(chain: &Chain, locator: &[BlockHash], target: HeaderId) -> Vec<SignedHeader> {
+    let tree = chain.tree();
+    let shared = locator.iter().filter_map(|hash| tree.find(hash));
+    let base = shared.filter(|id| tree.leads_to(*id, target)).max().unwrap_or(HeaderId::GENESIS);
+    let last = tree.ancestor(target, tree[base].height() + MAX_HEADERS as u32);
+    tree.path(base, last).into_iter().map(|id| tree[id].header().clone()).collect()
+}
+
+fn short_ids(
+    reader: &BlockReader,
+    batch: u16,
+    read_bytes: &mut u64,
+) -> Result<BlockResponse, StoreError> {
+    let (block, range) = (reader.hash(), batch_range(batch, reader.tx_count()));
+    let mut ids = Vec::with_capacity(range.len());
+    if let Some(body) = reader.in_memory() {
+        let txs = &body.txs()[range.start as usize..range.end as usize];
+        ids.extend(txs.iter().map(|tx| ShortId::new(&block, tx)));
+    } else {
+        for start in range.step_by(TXS_PER_READ) {
+            let txs = reader.transactions(start..start + TXS_PER_READ as u32)?;
+            *read_bytes += txs.iter().map(|tx| u64::from(tx.size())).sum::<u64>();
+            ids.extend(txs.iter().map(|tx| ShortId::new(&block, tx)));
+        }
+    }
+    Ok(BlockResponse::ShortIds(ids))
+}
+
+fn transactions(reader: &BlockReader, positions: &[u32]) -> Result<BlockResponse, StoreError> {
+    let (mut txs, mut bytes) = (Vec::new(), 0);
+    let runs = positions.chunk_by(|one, next| one + 1 == *next);
+    for run in runs.flat_map(|run| run.chunks(TXS_PER_READ)) {
+        for tx in reader.transactions(run[0]..run[0] + run.len() as u32)? {
+            bytes += tx.bytes().len();
+            txs.push(tx);
+            if bytes >= FULL_RESPONSE_BYTES {
+                return Ok(BlockResponse::Transactions(txs));
+            }
+        }
+    }
+    Ok(BlockResponse::Transactions(txs))
+}
