@@ -195,10 +195,10 @@ pub fn check_maturity(spent: &[Coin], tip: &Tip) -> Result<(), TxError> {
     Ok(())
 }
 
-/// Whether `tx`, valid now, could fail [`check_locks`] on a shorter or older chain. Most cannot.
-pub fn has_locks(tx: &Tx, spent: &[Coin]) -> bool {
+/// Whether `tx`, valid now, could fail [`check_sequences`] or [`check_maturity`] on another chain.
+/// Most cannot.
+pub fn depends_on_coin_age(tx: &Tx, spent: &[Coin]) -> bool {
     let is_relative = |sequence| sequence & SEQUENCE_DISABLED == 0 && sequence & SEQUENCE_MASK != 0;
-    tx.lock_time() != 0
-        || spent.iter().any(|coin| coin.is_coinbase)
+    spent.iter().any(|coin| coin.is_coinbase)
         || (tx.version() >= 2 && tx.sequences().any(is_relative))
 }

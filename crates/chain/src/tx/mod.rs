@@ -152,6 +152,19 @@ impl Tx {
         self.bare_inputs().map(|input| input.outpoint)
     }
 
+    /// What input `index` spends, in constant time if no input has a signature script.
+    #[inline]
+    pub fn outpoint(&self, index: u32) -> Option<OutPoint> {
+        const BARE_INPUT_BYTES: u32 = 41;
+        let Layout { input_count, output_count, inputs_at, outputs_at, .. } = *self.layout();
+        let inputs_end = outputs_at - bitcoin::VarInt::from(output_count).size() as u32;
+        if index >= input_count || inputs_end - inputs_at != input_count * BARE_INPUT_BYTES {
+            return self.outpoints().nth(index as usize);
+        }
+        let mut reader = self.reader_at(inputs_at + index * BARE_INPUT_BYTES);
+        Some(reader.input().expect(CHECKED).outpoint)
+    }
+
     /// Each input's sequence field.
     #[inline]
     pub fn sequences(&self) -> impl ExactSizeIterator<Item = u32> + Clone {

@@ -1,0 +1,144 @@
+//! The answer to a package that is let in.
+
+use ferro_chain::{Tx, Wtxid};
+use ferro_linearize::{FeeRate, TxSet};
+use smallvec::SmallVec;
+
+use super::fees::new_fee_sat;
+use super::inputs::Resolved;
+use super::package::Package;
+use super::proposal::Proposal;
+use crate::Pool;
+
+/// What accepting a package did, or in a dry run would do.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Accepted {
+    /// One for each transaction, in the order submitted.
+    pub members: Vec<Member>,
+    /// The transactions that it displaced, parents first.
+    pub replaced: Vec<Tx>,
+    /// Present if it displaced anything or swapped a witness.
+    pub replacement: Option<Replacement>,
+}
+
+/// What became of one transaction of an accepted package.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Member {
+    /// Whether it was new.
+    pub standing: Standing,
+    /// Its fee, or 0 if it is confirmed.
+    pub fee_sat: u64,
+    /// Its size, with the witness that the pool holds.
+    pub vsize: u32,
+    /// The feerate of its chunk, unless it is not in the pool afterwards.
+    pub chunk_feerate: Option<FeeRate>,
+    /// For a transaction that was added or swapped in, the positions in the package of all such
+    /// transactions in its chunk.
+    pub chunk_mates: TxSet,
+}
+
+/// How a member of a package stood to the pool and the chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// It is new to the pool.
+    Added,
+    /// It took the place of a twin with a heavier witness.
+    Swapped,
+    /// It was pooled already.
+    Pooled,
+    /// The pool keeps its twin, which has this wtxid.
+    OtherWtxid(Wtxid),
+    /// It is in the chain.
+    Confirmed,
+}
+
+/// The two sides of the promise that replacements pay for their relay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Replacement {
+    /// By how much the pool's fees rose.
+    pub fee_gain_sat: u64,
+    /// The serialized bytes of what was added or swapped in.
+    pub bytes: u64,
+}
+
+impl Accepted {
+    /// Whether the pool gained a transaction.
+    pub fn has_added(&self) -> bool {
+        self.members.iter().any(|member| member.standing == Standing::Added)
+    }
+
+    /// Describes a solved proposal that is not yet committed. There is none if nothing is new.
+    pub(super) fn new(
+        pool: &Pool,
+        package: &Package,
+        resolved: &Resolved,
+        proposal: Option<&Proposal>,
+    ) -> Self {
+        let skipped = |tx: &Tx| Member {
+            standing: Standing::Confirmed,
+            fee_sat: 0,
+            vsize: tx.vsize(),
+            chunk_feerate: None,
+            chunk_mates: TxSet::EMPTY,
+        };
+        let members = package.txs.iter().map(skipped).collect();
+        let mut accepted = Self { members, replaced: Vec::new(), replacement: None };
+        for twin in &resolved.pooled {
+            let pooled = pool.tx_at(twin.slot);
+            let is_same = pooled == twin.tx;
+            accepted.members[twin.position] = Member {
+                standing: if is_same {
+                    Standing::Pooled
+                } else {
+                    Standing::OtherWtxid(pooled.wtxid())
+                },
+                fee_sat: pool.fee_at(twin.slot),
+                chunk_feerate: Some(pool.graph.chunk_key(twin.slot).feerate()),
+                ..skipped(pooled)
+            };
+        }
+        if let Some(proposal) = proposal {
+            accepted.add_proposal(pool, resolved, proposal);
+        }
+        accepted
+    }
+
+    fn add_proposal(&mut self, pool: &Pool, resolved: &Resolved, proposal: &Proposal) {
+        let stage = &proposal.stage;
+        // The node and the position of each member that is staged.
+        let mut staged = SmallVec::<[(usize, usize); 4]>::new();
+        let mut entering = TxSet::EMPTY;
+        for (node, new) in (proposal.first_new..).zip(&resolved.newcomers) {
+            let member = &mut self.members[new.position];
+            (member.standing, member.fee_sat) = (Standing::Added, new.fee_sat);
+            entering.insert(new.position);
+            staged.push((node, new.position));
+        }
+        for twin in &resolved.lighter[..proposal.swaps] {
+            let member = &mut self.members[twin.position];
+            (member.standing, member.vsize) = (Standing::Swapped, twin.tx.vsize());
+            entering.insert(twin.position);
+        }
+        for twin in &resolved.pooled {
+            if let Some(node) = stage.node_of(&pool.graph, twin.slot) {
+                self.members[twin.position].chunk_feerate = None;
+                staged.push((node, twin.position));
+            }
+        }
+        for chunk in stage.chunks() {
+            let inside = staged.iter().filter(|(node, _)| chunk.nodes.contains(node));
+            let inside: TxSet = inside.map(|&(_, position)| position).collect();
+            for position in inside.iter() {
+                self.members[position].chunk_feerate = Some(chunk.feerate);
+                if entering.contains(position) {
+                    self.members[position].chunk_mates = inside & entering;
+                }
+            }
+        }
+        self.replaced = stage.removed().map(|slot| pool.tx_at(slot).clone()).collect();
+        self.replacement = proposal.is_replacement().then(|| Replacement {
+            fee_gain_sat: new_fee_sat(proposal) - proposal.conflict_fee_sat,
+            bytes: proposal.bytes,
+        });
+    }
+}

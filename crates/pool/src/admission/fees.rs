@@ -1,0 +1,164 @@
+//! The floor and the replacement rules (rules 2 and 5), and the quote that follows from them.
+
+use std::cmp::Ordering;
+
+use ferro_linearize::{FeeRate, compare_diagrams};
+
+use super::proposal::Proposal;
+use crate::eviction::Outlook;
+use crate::graph::{ChunkIndex, Solver};
+use crate::{Limits, Reason};
+
+/// No fee that is needed comes near this, and a cluster's total still fits with it added.
+const MAX_SHORTFALL_SAT: u64 = 1 << 62;
+
+/// What a proposal's fees are measured against.
+pub struct FeeJudge<'a> {
+    pub limits: &'a Limits,
+    pub outlook: Outlook,
+    pub index: &'a ChunkIndex,
+    pub solver: &'a mut Solver,
+}
+
+/// The first fee rule that a proposal breaks.
+#[derive(Clone, Copy)]
+pub struct Underpaid {
+    pub reason: Reason,
+    /// The worst chunk with a newcomer in it.
+    pub feerate: FeeRate,
+}
+
+impl FeeJudge<'_> {
+    /// Applies the rules in the order of the specification. On success the stage is solved.
+    pub fn check(&mut self, proposal: &mut Proposal) -> Result<(), Underpaid> {
+        proposal.stage.solve_new(self.solver);
+        let feerate = worst_new_chunk(proposal);
+        let underpaid = |reason| Err(Underpaid { reason, feerate });
+        if feerate.cmp_rate(self.limits.min_relay_feerate()).is_lt() {
+            return underpaid(Reason::MinRelayFee);
+        }
+        if feerate.cmp_rate(self.outlook.floor).is_lt() {
+            return underpaid(Reason::MempoolMinFee);
+        }
+        if !proposal.is_replacement() {
+            let stays = self.has_room(proposal, feerate);
+            return if stays { Ok(()) } else { underpaid(Reason::MempoolMinFee) };
+        }
+        if self.unpaid_sat(proposal) > 0 {
+            return underpaid(Reason::InsufficientFee);
+        }
+        // Only now, when they are paid for, are the remains of up to 100 clusters linearized.
+        proposal.stage.solve_all(self.solver);
+        self.solver.spent_ops += proposal.stage.nodes().len() as u64;
+        match compare_diagrams(proposal.stage.new_diagram(), proposal.stage.old_diagram()) {
+            Some(Ordering::Greater) => Ok(()),
+            _ => underpaid(Reason::ReplacementFailed),
+        }
+    }
+
+    /// What a replacement lacks to pay for its conflicts and its own bytes.
+    pub fn unpaid_sat(&self, proposal: &Proposal) -> u64 {
+        if !proposal.is_replacement() {
+            return 0;
+        }
+        let relay_sat = proposal.bytes * u64::from(self.limits.incremental_sat_per_byte);
+        (proposal.conflict_fee_sat + relay_sat).saturating_sub(new_fee_sat(proposal))
+    }
+
+    /// The least that `payer`, a node, must add for a refused proposal to pass, if that is at most
+    /// `most_sat`.
+    ///
+    /// More fee never breaks a rule: it lowers no transaction's optimal chunk feerate, lowers no
+    /// point of the diagram, and changes no conflict. So the answer is found by bisection, asking
+    /// [`check`](Self::check) itself, and cannot disagree with it.
+    pub fn shortfall_sat(
+        &mut self,
+        proposal: &mut Proposal,
+        payer: usize,
+        most_sat: Option<u64>,
+    ) -> Option<u64> {
+        let mut too_little = self.unpaid_sat(proposal).saturating_sub(1);
+        let most_sat = most_sat.unwrap_or(MAX_SHORTFALL_SAT);
+        let offered = proposal.stage.nodes()[payer].feerate;
+        let mut is_enough = |extra_sat: u64| {
+            proposal.stage.set_feerate(payer, offered + FeeRate::new(extra_sat.cast_signed(), 0));
+            self.check(proposal).is_ok()
+        };
+        if !is_enough(most_sat) {
+            return None;
+        }
+        // The rule on total fees is usually the one that decides, so look near it first.
+        let mut enough = most_sat;
+        let mut stride = 1_u64;
+        while enough - too_little > 1 {
+            let probe = too_little + stride.min((enough - too_little) / 2);
+            if is_enough(probe) {
+                enough = probe;
+            } else {
+                too_little = probe;
+                stride = stride.saturating_mul(16);
+            }
+        }
+        Some(enough)
+    }
+
+    /// Says what `underpaid` means, with the numbers.
+    pub fn describe(&self, proposal: &Proposal, underpaid: Underpaid) -> String {
+        let FeeRate { fee, size } = underpaid.feerate;
+        let under = |what: &str, rate: FeeRate| {
+            let sat_per_vbyte = rate.fee as f64 / f64::from(rate.size);
+            format!(
+                "a chunk pays {fee} sat for {size} vbytes, under {what} of {sat_per_vbyte:.3} sat/vB"
+            )
+        };
+        match underpaid.reason {
+            Reason::MinRelayFee => under("the minimum", self.limits.min_relay_feerate()),
+            Reason::MempoolMinFee if underpaid.feerate.cmp_rate(self.outlook.floor).is_lt() => {
+                under("the floor", self.outlook.floor)
+            }
+            Reason::MempoolMinFee => {
+                format!("a chunk pays {fee} sat for {size} vbytes, and would be evicted at once")
+            }
+            Reason::InsufficientFee => format!(
+                "it pays {} sat, which must cover its conflicts' {} sat and its own {} bytes",
+                new_fee_sat(proposal),
+                proposal.conflict_fee_sat,
+                proposal.bytes
+            ),
+            _ => "it does not improve the feerate diagram".to_owned(),
+        }
+    }
+
+    /// Whether evicting only chunks under `feerate` would bring the pool within its cap. On a tie
+    /// the pooled chunk stays.
+    fn has_room(&self, proposal: &Proposal, feerate: FeeRate) -> bool {
+        let mut excess_vbytes = proposal.pool_vbytes.saturating_sub(self.limits.max_vbytes);
+        if excess_vbytes == 0 {
+            return true;
+        }
+        let is_worse = |other: &FeeRate| other.cmp_rate(feerate).is_lt();
+        let staged = proposal.stage.chunks().map(|chunk| chunk.feerate).filter(is_worse);
+        let untouched = (self.index.worst_first())
+            .skip_while(|key| self.outlook.horizon.is_some_and(|horizon| *key >= horizon))
+            .filter(|key| !proposal.stage.has_copied(key))
+            .map(|key| key.feerate())
+            .take_while(is_worse);
+        staged.chain(untouched).any(|chunk| {
+            excess_vbytes = excess_vbytes.saturating_sub(chunk.size.into());
+            excess_vbytes == 0
+        })
+    }
+}
+
+pub fn new_fee_sat(proposal: &Proposal) -> u64 {
+    let newcomers = &proposal.stage.nodes()[proposal.first_new..];
+    newcomers.iter().map(|node| node.feerate.fee.cast_unsigned()).sum()
+}
+
+fn worst_new_chunk(proposal: &Proposal) -> FeeRate {
+    (proposal.stage.chunks())
+        .filter(|chunk| chunk.nodes.iter().any(|&node| node >= proposal.first_new))
+        .map(|chunk| chunk.feerate)
+        .min_by(|a, b| a.cmp_rate(*b))
+        .expect("a proposal has a newcomer")
+}

@@ -1,0 +1,167 @@
+//! Sorts a package's members into new and known, and finds what the new ones spend.
+
+use ferro_chain::{ChainView, Coin, OutPoint, Tip, Tx, Txid};
+use ferro_linearize::{FeeRate, TxSet};
+use smallvec::SmallVec;
+
+use super::package::Package;
+use crate::commit::feerate_of;
+use crate::eviction::Outlook;
+use crate::graph::Slot;
+use crate::{Pool, Reason, Refusal, policy};
+
+/// A package whose new members are each valid by themselves, signatures apart.
+#[derive(Default)]
+pub struct Resolved<'a> {
+    /// Parents first.
+    pub newcomers: SmallVec<[Newcomer<'a>; 1]>,
+    /// The members that are pooled already, with any witness.
+    pub pooled: SmallVec<[Twin<'a>; 2]>,
+    /// Those of them that have a valid, lighter witness than the pool's, fewest bytes first.
+    pub lighter: Vec<Twin<'a>>,
+    /// The pooled transactions that spend the same outputs as a newcomer.
+    pub rivals: SmallVec<[Slot; 4]>,
+}
+
+pub struct Newcomer<'a> {
+    pub tx: &'a Tx,
+    /// Where it is in the package.
+    pub position: usize,
+    pub fee_sat: u64,
+    pub sources: Sources,
+}
+
+/// Where a transaction's inputs come from.
+#[derive(Default)]
+pub struct Sources {
+    pub coins: SmallVec<[Coin; 2]>,
+    pub pooled_parents: SmallVec<[Slot; 4]>,
+    /// Indexes into the newcomers.
+    pub new_parents: TxSet,
+}
+
+#[derive(Clone, Copy)]
+pub struct Twin<'a> {
+    pub tx: &'a Tx,
+    pub position: usize,
+    pub slot: Slot,
+}
+
+/// The pool, as far as an outlook sees it, on top of the chain.
+pub struct Resolver<'a> {
+    pub pool: &'a Pool,
+    pub outlook: Outlook,
+    pub chain: &'a dyn ChainView,
+    pub tip: Tip,
+}
+
+impl Resolver<'_> {
+    pub fn resolve<'a>(&self, package: &Package<'a>) -> Result<Resolved<'a>, Refusal> {
+        let mut resolved = Resolved::default();
+        for &position in &package.order {
+            let tx = &package.txs[position];
+            if let Some(slot) = self.pooled(&tx.txid()) {
+                resolved.pooled.push(Twin { tx, position, slot });
+                continue;
+            }
+            match self.check(tx, &resolved.newcomers) {
+                Ok((fee_sat, sources)) => {
+                    let rivals = tx.outpoints().filter_map(|outpoint| self.spender(&outpoint));
+                    resolved.rivals.extend(rivals);
+                    resolved.newcomers.push(Newcomer { tx, position, fee_sat, sources });
+                }
+                // A confirmed transaction always fails, if only because its inputs are spent. So
+                // the chain, which may have to read the disk, need not be asked about any other.
+                Err(_) if self.chain.confirmed_height(&tx.txid()).is_some() => {}
+                Err(refusal) => return Err(refusal),
+            }
+        }
+        if self.pool.limits.defences.witness_swap && !resolved.newcomers.is_empty() {
+            resolved.lighter.extend(resolved.pooled.iter().filter(|twin| self.may_swap(twin)));
+            resolved.lighter.sort_by_key(|twin| twin.tx.size());
+        }
+        Ok(resolved)
+    }
+
+    fn check(&self, tx: &Tx, earlier: &[Newcomer]) -> Result<(u64, Sources), Refusal> {
+        policy::check_alone(tx, &self.pool.limits, &self.tip)?;
+        let sources = self.sources(tx, earlier)?;
+        Ok((policy::check_spends(tx, &sources.coins, self.chain, &self.tip)?, sources))
+    }
+
+    /// The witness is always checked here: an earlier dry run may have passed without it.
+    fn may_swap(&self, twin: &Twin) -> bool {
+        let is_valid =
+            |sources: Sources| self.pool.verifier.verify(twin.tx, &sources.coins).is_ok();
+        twin.tx.weight() < self.pool.tx_at(twin.slot).weight()
+            && self.sources(twin.tx, &[]).is_ok_and(is_valid)
+    }
+
+    fn sources(&self, tx: &Tx, earlier: &[Newcomer]) -> Result<Sources, Refusal> {
+        let mut sources = Sources::default();
+        let mut missing = Vec::new();
+        let next_height = self.tip.height + 1;
+        for outpoint in tx.outpoints() {
+            let OutPoint { txid, vout } = outpoint;
+            let coin = if let Some(at) = earlier.iter().position(|new| new.tx.txid() == txid) {
+                sources.new_parents.insert(at);
+                earlier[at].tx.coin(vout, next_height)
+            } else if let Some(slot) = self.pooled(&txid) {
+                sources.pooled_parents.push(slot);
+                self.pool.tx_at(slot).coin(vout, next_height)
+            } else {
+                self.chain.coin(&outpoint)
+            };
+            match coin {
+                Some(coin) => sources.coins.push(coin),
+                None => missing.push(outpoint),
+            }
+        }
+        let Some(first) = missing.first() else { return Ok(sources) };
+        let refusal =
+            Refusal::of(tx, Reason::MissingInputs, format!("{first} is unknown or spent"));
+        Err(Refusal { missing, ..refusal })
+    }
+
+    fn pooled(&self, txid: &Txid) -> Option<Slot> {
+        self.pool.slot_of(txid).filter(|&slot| self.sees(slot))
+    }
+
+    fn spender(&self, outpoint: &OutPoint) -> Option<Slot> {
+        self.pool.spender_of(outpoint).filter(|&slot| self.sees(slot))
+    }
+
+    fn sees(&self, slot: Slot) -> bool {
+        self.outlook.horizon.is_none_or(|horizon| self.pool.graph.chunk_key(slot) < horizon)
+    }
+}
+
+impl Resolved<'_> {
+    pub fn check_signatures(&self, pool: &Pool) -> Result<(), Refusal> {
+        self.newcomers.iter().try_for_each(|new| {
+            let verdict = pool.verifier.verify(new.tx, &new.sources.coins);
+            verdict.map_err(|error| Refusal::of(new.tx, Reason::ScriptFailed, error))
+        })
+    }
+
+    pub fn check_max_feerate(&self, max: FeeRate) -> Result<(), Refusal> {
+        let Some(new) = self.newcomers.iter().find(|new| new.feerate().cmp_rate(max).is_gt())
+        else {
+            return Ok(());
+        };
+        let detail = format!("it pays {} sat for {} vbytes", new.fee_sat, new.tx.vsize());
+        Err(Refusal::of(new.tx, Reason::MaxFeeExceeded, detail))
+    }
+
+    /// A member of every cluster that the package could change.
+    pub fn touched(&self) -> impl Iterator<Item = Slot> {
+        let parents = self.newcomers.iter().flat_map(|new| &new.sources.pooled_parents);
+        parents.chain(&self.rivals).copied().chain(self.lighter.iter().map(|twin| twin.slot))
+    }
+}
+
+impl Newcomer<'_> {
+    pub fn feerate(&self) -> FeeRate {
+        feerate_of(self.tx, self.fee_sat)
+    }
+}

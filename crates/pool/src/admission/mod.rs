@@ -1,0 +1,255 @@
+//! Judging a package, and letting it in. The crate's tour lists the steps.
+
+mod accepted;
+mod fees;
+mod inputs;
+mod package;
+mod proposal;
+pub(crate) mod truc;
+
+use ferro_chain::{ChainView, Tx};
+use ferro_linearize::FeeRate;
+use smallvec::SmallVec;
+
+pub use accepted::{Accepted, Member, Replacement, Standing};
+use fees::{FeeJudge, new_fee_sat};
+use inputs::{Resolved, Resolver};
+use package::Package;
+use proposal::{Proposal, conflict_txids};
+
+use crate::eviction::Outlook;
+use crate::pool::{Locks, Stored};
+use crate::{AddCause, Pool, Refusal, RemoveCause};
+
+/// How to judge one package. The default suits a package from a peer.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options {
+    /// The time of arrival, which is only recorded.
+    pub unix_s: u64,
+    /// Refuse a new transaction that by itself pays more than this.
+    pub max_feerate: Option<FeeRate>,
+    /// Work out [`Refusal::shortfall_sat`]. Since that says that only fee is lacking, signatures
+    /// are then checked before fees. Otherwise they are checked last, so that junk costs least.
+    pub quote: bool,
+    /// These very transactions have passed a dry run, so their signatures need no second check.
+    pub skip_signatures: bool,
+}
+
+/// A package that has passed.
+struct Plan<'a> {
+    resolved: Resolved<'a>,
+    /// `None` if no member is new.
+    proposal: Option<Proposal>,
+    /// Whether it was judged against the pool as it will be once its headroom is drained.
+    needs_drain: bool,
+}
+
+impl Pool {
+    /// Judges a package of any shape, in any order, and lets all of it in or none.
+    pub fn submit(
+        &mut self,
+        txs: &[Tx],
+        chain: &dyn ChainView,
+        options: Options,
+    ) -> Result<Accepted, Refusal> {
+        self.admit(txs, chain, options, AddCause::Submitted)
+    }
+
+    /// Answers as [`submit`](Self::submit) would, and adds and removes nothing.
+    pub fn test(
+        &mut self,
+        txs: &[Tx],
+        chain: &dyn ChainView,
+        options: Options,
+    ) -> Result<Accepted, Refusal> {
+        let package = Package::new(txs, &self.limits)?;
+        let plan = self.judge(&package, chain, options, self.present())?;
+        Ok(Accepted::new(self, &package, &plan.resolved, plan.proposal.as_ref()))
+    }
+
+    /// The fee of each transaction of a package, or 0 for one that is confirmed. It may be one that
+    /// the pool would refuse for its signatures, its place in a cluster, or its fees.
+    pub fn fees_sat(&self, txs: &[Tx], chain: &dyn ChainView) -> Result<Vec<u64>, Refusal> {
+        let package = Package::new(txs, &self.limits)?;
+        let resolved = self.resolve(&package, chain, self.present())?;
+        let mut fees_sat = vec![0; txs.len()];
+        resolved.newcomers.iter().for_each(|new| fees_sat[new.position] = new.fee_sat);
+        resolved.pooled.iter().for_each(|twin| fees_sat[twin.position] = self.fee_at(twin.slot));
+        Ok(fees_sat)
+    }
+
+    pub(crate) fn admit(
+        &mut self,
+        txs: &[Tx],
+        chain: &dyn ChainView,
+        options: Options,
+        cause: AddCause,
+    ) -> Result<Accepted, Refusal> {
+        let package = Package::new(txs, &self.limits)?;
+        let plan = self.judge(&package, chain, options, self.present())?;
+        if plan.needs_drain {
+            self.drain();
+            return self.admit(txs, chain, Options { skip_signatures: true, ..options }, cause);
+        }
+        let accepted = Accepted::new(self, &package, &plan.resolved, plan.proposal.as_ref());
+        let Some(proposal) = plan.proposal else { return Ok(accepted) };
+        self.commit(&plan.resolved, proposal, options.unix_s, chain.tip().height, cause);
+        match accepted.replacement {
+            Some(Replacement { fee_gain_sat, bytes }) => {
+                self.tally.replacements += 1;
+                self.tally.replacement_gain_sat += fee_gain_sat;
+                self.tally.replacement_bytes += bytes;
+            }
+            None => self.drain(),
+        }
+        Ok(accepted)
+    }
+
+    fn judge<'a>(
+        &mut self,
+        package: &Package<'a>,
+        chain: &dyn ChainView,
+        options: Options,
+        outlook: Outlook,
+    ) -> Result<Plan<'a>, Refusal> {
+        let resolved = self.resolve(package, chain, outlook)?;
+        let needs_drain = outlook.horizon.is_some();
+        if resolved.newcomers.is_empty() {
+            return Ok(Plan { resolved, proposal: None, needs_drain });
+        }
+        if options.quote && !options.skip_signatures {
+            resolved.check_signatures(self)?;
+        }
+        self.optimize_for(package, &resolved);
+        let mut proposals = self.propose(&resolved, outlook)?;
+
+        // A replacement that the headroom cannot hold waits for a drain. It is judged as if that had
+        // happened, so that a refusal still changes nothing and a quote still holds.
+        let ceiling_vbytes = self.limits.ceiling_vbytes();
+        if outlook.vbytes > self.limits.max_vbytes
+            && proposals.iter().any(|way| way.is_replacement() && way.pool_vbytes > ceiling_vbytes)
+        {
+            return self.judge(package, chain, options, self.drained());
+        }
+
+        if let Some(max) = options.max_feerate {
+            resolved.check_max_feerate(max)?;
+        }
+        let payer = package.only_childless().filter(|_| options.quote);
+        let payer = resolved.newcomers.iter().position(|new| Some(new.position) == payer);
+        let chosen = self.choose(&mut proposals, outlook, payer)?;
+        if !options.quote && !options.skip_signatures {
+            resolved.check_signatures(self)?;
+        }
+        Ok(Plan { resolved, proposal: Some(proposals.swap_remove(chosen)), needs_drain })
+    }
+
+    fn resolve<'a>(
+        &self,
+        package: &Package<'a>,
+        chain: &dyn ChainView,
+        outlook: Outlook,
+    ) -> Result<Resolved<'a>, Refusal> {
+        Resolver { pool: self, outlook, chain, tip: chain.tip() }.resolve(package)
+    }
+
+    /// Finishes whatever linearizing the verdict could depend on. There is no budget here: one that
+    /// an attacker could use up would let him decide the verdict.
+    fn optimize_for(&mut self, package: &Package, resolved: &Resolved) {
+        if self.is_optimal() {
+            return;
+        }
+        if self.vbytes() + package.vbytes() > self.limits.max_vbytes {
+            self.improve(u64::MAX);
+        }
+        resolved.touched().for_each(|slot| self.graph.optimize(slot, &mut self.solver));
+    }
+
+    /// The ways in which the package could enter, from swapping every lighter witness to swapping
+    /// none (rule 9). Nearly always there is just one.
+    fn propose(
+        &mut self,
+        resolved: &Resolved,
+        outlook: Outlook,
+    ) -> Result<SmallVec<[Proposal; 1]>, Refusal> {
+        let mut proposals = SmallVec::<[Proposal; 1]>::new();
+        for swaps in (0..=resolved.lighter.len()).rev() {
+            match Proposal::new(self, outlook, resolved, swaps) {
+                Ok(proposal) => {
+                    self.solver.spent_ops += proposal.stage.nodes().len() as u64;
+                    proposals.push(proposal);
+                }
+                Err(refusal) if swaps == 0 && proposals.is_empty() => return Err(refusal),
+                Err(_) => {}
+            }
+        }
+        Ok(proposals)
+    }
+
+    /// The first proposal that pays enough. If none does, `payer` is the newcomer to quote for.
+    fn choose(
+        &mut self,
+        proposals: &mut [Proposal],
+        outlook: Outlook,
+        payer: Option<usize>,
+    ) -> Result<usize, Refusal> {
+        let (limits, index) = (&self.limits, self.graph.index());
+        let mut judge = FeeJudge { limits, outlook, index, solver: &mut self.solver };
+        let mut refused = None;
+        let last = proposals.len() - 1;
+        for (way, proposal) in proposals.iter_mut().enumerate() {
+            // A swap that the fees do not cover is not made, and so gives no reason to refuse.
+            if way < last && judge.unpaid_sat(proposal) > 0 {
+                continue;
+            }
+            match judge.check(proposal) {
+                Ok(()) => return Ok(way),
+                Err(underpaid) => refused = refused.or(Some((way, underpaid))),
+            }
+        }
+        let (way, underpaid) = refused.expect("the last proposal is always checked");
+        let mut refusal =
+            Refusal::new(underpaid.reason, judge.describe(&proposals[way], underpaid));
+        refusal.feerate = Some(underpaid.feerate);
+        if let Some(payer) = payer {
+            refusal.shortfall_sat = proposals.iter_mut().rev().fold(None, |cheapest, proposal| {
+                judge.shortfall_sat(proposal, proposal.first_new + payer, cheapest).or(cheapest)
+            });
+        }
+        refusal.conflicts = conflict_txids(self, &proposals[way].stage);
+        Err(refusal)
+    }
+
+    fn commit(
+        &mut self,
+        resolved: &Resolved,
+        proposal: Proposal,
+        unix_s: u64,
+        height: u32,
+        cause: AddCause,
+    ) {
+        let fee_sat = new_fee_sat(&proposal);
+        let Proposal { mut stage, first_new, swaps, conflict_fee_sat, .. } = proposal;
+        let newcomers = resolved.newcomers.iter().map(|new| new.tx);
+        let (displaced, inherited_sat) = self.worth_keeping(&stage, newcomers);
+        let credit_sat = fee_sat - conflict_fee_sat + inherited_sat;
+
+        self.begin_commit(&stage, RemoveCause::Replaced);
+        for twin in &resolved.lighter[..swaps] {
+            self.swap_witness(twin.slot, twin.tx, cause);
+        }
+        for (node, new) in (first_new..).zip(&resolved.newcomers) {
+            let share_sat = u128::from(new.fee_sat) * u128::from(credit_sat);
+            let share_sat = (share_sat / u128::from(fee_sat.max(1))) as u64;
+            let locks = Locks::of(new.tx, &new.sources.coins);
+            self.store(
+                &mut stage,
+                node,
+                Stored::new(new.tx, locks, share_sat, unix_s, height),
+                cause,
+            );
+        }
+        self.graph.attach(stage);
+        displaced.into_iter().for_each(|package| self.park(package));
+    }
+}

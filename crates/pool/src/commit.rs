@@ -1,0 +1,92 @@
+//! The only ways in which transactions enter and leave. Each keeps the graph, the lookup tables,
+//! the sums and the change log in step.
+
+use ferro_chain::Tx;
+use ferro_linearize::FeeRate;
+
+use crate::graph::{Slot, Stage};
+use crate::pool::Stored;
+use crate::{AddCause, Change, Pool, RemoveCause};
+
+impl Pool {
+    /// Removes `slots` with their descendants.
+    pub(crate) fn remove_with_descendants(
+        &mut self,
+        slots: impl IntoIterator<Item = Slot>,
+        cause: RemoveCause,
+        budget_ops: &mut u64,
+    ) {
+        let mut stage = Stage::default();
+        for slot in slots {
+            let node = stage.load(&self.graph, slot);
+            stage.remove(node);
+        }
+        stage.remove_descendants();
+        stage.split();
+        stage.solve_within(&mut self.solver, budget_ops);
+        self.begin_commit(&stage, cause);
+        self.graph.attach(stage);
+    }
+
+    /// Takes out the clusters that `stage` has copied, and drops the members that it removes. The
+    /// caller then stores the new ones, and attaches the stage.
+    pub(crate) fn begin_commit(&mut self, stage: &Stage, cause: RemoveCause) {
+        if self.displaced.len() > 0 {
+            for slot in stage.clusters_with_removals().flatten().filter_map(|node| node.slot) {
+                self.displaced.stir_around(&self.graph.payload(slot).tx);
+            }
+        }
+        self.graph.detach(stage);
+        for slot in stage.removed().rev() {
+            self.lookup.remove(&self.graph.payload(slot).tx, slot);
+            self.release(slot, cause);
+        }
+    }
+
+    /// Stores the transaction that is staged as `node`.
+    pub(crate) fn store(
+        &mut self,
+        stage: &mut Stage,
+        node: usize,
+        stored: Stored,
+        cause: AddCause,
+    ) {
+        let tx = stored.tx.clone();
+        let feerate = stage.nodes()[node].feerate;
+        let slot = self.graph.allocate(stored, feerate);
+        stage.assign(node, slot);
+        self.lookup.insert(&tx, slot);
+        self.tally.fee_sat += feerate.fee.cast_unsigned();
+        self.tally.body_bytes += tx.allocated_bytes();
+        self.log(Change::Added { key: self.graph.key(slot), tx, cause });
+    }
+
+    /// Puts `tx` in the place of its detached twin. The lookup tables see no difference.
+    pub(crate) fn swap_witness(&mut self, slot: Slot, tx: &Tx, cause: AddCause) {
+        let key = self.graph.key(slot);
+        let twin = std::mem::replace(&mut self.graph.resize(slot, tx.vsize()).tx, tx.clone());
+        self.tally.body_bytes =
+            self.tally.body_bytes + tx.allocated_bytes() - twin.allocated_bytes();
+        self.log(Change::Removed { key, tx: twin, cause: RemoveCause::WitnessSwapped });
+        self.log(Change::Added { key: self.graph.key(slot), tx: tx.clone(), cause });
+    }
+
+    /// Frees a transaction that is detached, and out of the lookup tables.
+    pub(crate) fn release(&mut self, slot: Slot, cause: RemoveCause) {
+        let key = self.graph.key(slot);
+        self.tally.fee_sat -= self.fee_at(slot);
+        let tx = self.graph.release(slot).tx;
+        self.tally.body_bytes -= tx.allocated_bytes();
+        self.log(Change::Removed { key, tx, cause });
+    }
+
+    fn log(&mut self, change: Change) {
+        self.tally.changes += 1;
+        self.changes.push(change);
+    }
+}
+
+/// The feerate of one transaction. Its fee is under the money supply, so far from overflow.
+pub(crate) fn feerate_of(tx: &Tx, fee_sat: u64) -> FeeRate {
+    FeeRate::new(fee_sat.cast_signed(), tx.vsize())
+}

@@ -1,0 +1,171 @@
+//! Every chunk of every cluster, best first.
+
+use std::cmp::Ordering;
+use std::collections::BTreeSet;
+use std::ops::Bound;
+
+use ferro_linearize::{FeeRate, MAX_TXS};
+
+use super::Slot;
+
+/// How far the mark may drift from the end of the next block, and so how far a reader walks.
+const MAX_DRIFT_VBYTES: u64 = 8_000;
+
+/// A chunk's place in the order: by falling feerate, then older clusters first, then by position
+/// in the cluster, which keeps parents ahead of children that pay the same.
+#[derive(Clone, Copy, Debug)]
+pub struct ChunkKey {
+    fee: i64,
+    size: u32,
+    /// Its first member.
+    pub slot: Slot,
+    rank: u64,
+}
+
+pub struct ChunkIndex {
+    keys: BTreeSet<ChunkKey>,
+    vbytes: u64,
+    /// No chunk is smaller, so a template with less room than this is finished.
+    least_vbytes: u32,
+    block_vbytes: u64,
+    /// A place near the end of the next block, and the size of all that is ahead of it.
+    mark: ChunkKey,
+    ahead_vbytes: u64,
+}
+
+impl ChunkKey {
+    /// Behind every real chunk.
+    pub const LAST: Self = Self { fee: -1, size: 1, slot: Slot::NONE, rank: 0 };
+
+    pub fn new(feerate: FeeRate, slot: Slot, arrival: u64, position: usize) -> Self {
+        let rank = arrival * MAX_TXS as u64 + position as u64;
+        Self { fee: feerate.fee, size: feerate.size, slot, rank }
+    }
+
+    pub fn feerate(&self) -> FeeRate {
+        FeeRate::new(self.fee, self.size)
+    }
+
+    pub fn vbytes(&self) -> u64 {
+        self.size.into()
+    }
+
+    /// The arrival number that names its cluster.
+    pub fn arrival(&self) -> u64 {
+        self.rank / MAX_TXS as u64
+    }
+
+    /// Where it starts in its cluster.
+    pub fn position(&self) -> usize {
+        self.rank as usize % MAX_TXS
+    }
+}
+
+impl Ord for ChunkKey {
+    fn cmp(&self, other: &Self) -> Ordering {
+        other.feerate().cmp_rate(self.feerate()).then(self.rank.cmp(&other.rank))
+    }
+}
+
+impl PartialOrd for ChunkKey {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for ChunkKey {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for ChunkKey {}
+
+impl ChunkIndex {
+    pub fn new(block_vbytes: u64) -> Self {
+        Self {
+            keys: BTreeSet::new(),
+            vbytes: 0,
+            least_vbytes: u32::MAX,
+            block_vbytes,
+            mark: ChunkKey::LAST,
+            ahead_vbytes: 0,
+        }
+    }
+
+    pub fn insert(&mut self, key: ChunkKey) {
+        assert!(self.keys.insert(key), "a chunk is indexed once");
+        self.vbytes += key.vbytes();
+        self.least_vbytes = self.least_vbytes.min(key.size);
+        if key < self.mark {
+            self.ahead_vbytes += key.vbytes();
+        }
+    }
+
+    pub fn remove(&mut self, key: ChunkKey) {
+        assert!(self.keys.remove(&key), "every chunk is indexed");
+        self.vbytes -= key.vbytes();
+        if key < self.mark {
+            self.ahead_vbytes -= key.vbytes();
+        }
+    }
+
+    /// The chunks behind `after`, best first.
+    pub fn iter_after(&self, after: Option<ChunkKey>) -> impl Iterator<Item = ChunkKey> {
+        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+        self.keys.range((start, Bound::Unbounded)).copied()
+    }
+
+    pub fn worst_first(&self) -> impl Iterator<Item = ChunkKey> {
+        self.keys.iter().rev().copied()
+    }
+
+    /// The best chunk that the next block has no room for.
+    pub fn first_left_out(&self) -> Option<ChunkKey> {
+        Some(self.block_end().0).filter(|&key| key != ChunkKey::LAST)
+    }
+
+    /// Moves the mark back to the end of the next block, if it has drifted.
+    pub fn follow_block_end(&mut self) {
+        if self.ahead_vbytes.abs_diff(self.vbytes.min(self.block_vbytes)) > MAX_DRIFT_VBYTES {
+            (self.mark, self.ahead_vbytes) = self.block_end();
+        }
+    }
+
+    fn block_end(&self) -> (ChunkKey, u64) {
+        if self.vbytes <= self.block_vbytes {
+            return (ChunkKey::LAST, self.vbytes);
+        }
+        let mut ahead_vbytes = self.ahead_vbytes;
+        let found = if ahead_vbytes > self.block_vbytes {
+            self.keys.range(..self.mark).rfind(|key| {
+                ahead_vbytes -= key.vbytes();
+                ahead_vbytes <= self.block_vbytes
+            })
+        } else {
+            self.keys.range(self.mark..).find(|key| {
+                let fits = ahead_vbytes + key.vbytes() <= self.block_vbytes;
+                ahead_vbytes += if fits { key.vbytes() } else { 0 };
+                !fits
+            })
+        };
+        (*found.expect("there is more than a block"), ahead_vbytes)
+    }
+
+    pub fn len(&self) -> usize {
+        self.keys.len()
+    }
+
+    pub fn vbytes(&self) -> u64 {
+        self.vbytes
+    }
+
+    pub fn least_vbytes(&self) -> u64 {
+        self.least_vbytes.into()
+    }
+
+    /// An estimate: the tree's nodes are about two thirds full.
+    pub fn allocated_bytes(&self) -> usize {
+        self.keys.len() * size_of::<ChunkKey>() * 8 / 5
+    }
+}

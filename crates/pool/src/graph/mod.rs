@@ -1,0 +1,257 @@
+//! Clusters and their chunks. This module knows fees, sizes and edges, and no txids or policy.
+//!
+//! The graph changes through a [`Stage`]: copy clusters onto it, add and remove there, linearize,
+//! and then either drop it or swap it in with [`TxGraph::detach`] and [`TxGraph::attach`].
+
+mod cluster;
+mod index;
+mod overflow;
+mod slab;
+mod solve;
+mod stage;
+
+use std::borrow::Cow;
+use std::collections::BTreeSet;
+
+use ferro_linearize::{FeeRate, TxSet};
+
+pub use cluster::Cluster;
+pub use index::{ChunkIndex, ChunkKey};
+pub use overflow::ClusterLimit;
+use slab::Slab;
+pub use solve::Solver;
+pub use stage::Stage;
+
+/// Names one pooled transaction. Once that has left, the key names nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct TxKey {
+    slot: Slot,
+    generation: u32,
+}
+
+impl TxKey {
+    /// A number that no other pooled transaction has, below the most that the pool has ever held.
+    pub fn index(self) -> usize {
+        self.slot.0 as usize
+    }
+}
+
+/// Where a transaction is stored. The pool's own indexes hold these, at half the size of a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Slot(u32);
+
+impl Slot {
+    /// Stands in for a transaction that is staged but not stored.
+    const NONE: Self = Self(u32::MAX);
+}
+
+/// Transactions, each carrying a `T` that the graph never looks at.
+pub struct TxGraph<T> {
+    nodes: Slab<Node<T>>,
+    /// Only those of two or more. Most transactions are alone, and need no cluster.
+    clusters: Slab<Cluster>,
+    /// The clusters that are not yet known to be optimal.
+    unfinished: BTreeSet<u32>,
+    index: ChunkIndex,
+    arrivals: u64,
+}
+
+struct Node<T> {
+    payload: T,
+    fee: i64,
+    size: u32,
+    cluster: u32,
+    arrival: u64,
+}
+
+/// The cluster number of a transaction that has no relatives.
+const ALONE: u32 = u32::MAX;
+
+impl<T> TxGraph<T> {
+    pub fn new(block_vbytes: u64) -> Self {
+        Self {
+            nodes: Slab::new(),
+            clusters: Slab::new(),
+            unfinished: BTreeSet::new(),
+            index: ChunkIndex::new(block_vbytes),
+            arrivals: 0,
+        }
+    }
+
+    /// Stores a transaction, which must then be attached as part of a stage.
+    pub fn allocate(&mut self, payload: T, feerate: FeeRate) -> Slot {
+        self.arrivals += 1;
+        let FeeRate { fee, size } = feerate;
+        Slot(self.nodes.insert(Node { payload, fee, size, cluster: ALONE, arrival: self.arrivals }))
+    }
+
+    /// Frees a transaction that has been detached.
+    pub fn release(&mut self, slot: Slot) -> T {
+        self.nodes.remove(slot.0).payload
+    }
+
+    /// Gives a detached transaction another size and a new key.
+    pub fn resize(&mut self, slot: Slot, size: u32) -> &mut T {
+        self.nodes.renew(slot.0);
+        let node = &mut self.nodes[slot.0];
+        node.size = size;
+        &mut node.payload
+    }
+
+    /// Takes out the clusters that `stage` has copied.
+    pub fn detach(&mut self, stage: &Stage) {
+        for slot in stage.loaded_clusters() {
+            self.detach_cluster(slot);
+        }
+    }
+
+    /// Takes out the cluster of `slot`.
+    pub fn detach_cluster(&mut self, slot: Slot) {
+        let cluster = match self.nodes[slot.0].cluster {
+            ALONE => self.lone_cluster(slot),
+            number => {
+                self.unfinished.remove(&number);
+                self.clusters.remove(number)
+            }
+        };
+        for chunk in cluster.chunks() {
+            self.index.remove(cluster.key_of(chunk));
+        }
+    }
+
+    /// Puts in the clusters of `stage`, whose transactions must all have slots by now.
+    pub fn attach(&mut self, stage: Stage) {
+        for mut cluster in stage.into_clusters() {
+            let arrivals = cluster.members.iter().map(|tx| self.nodes[tx.slot.0].arrival);
+            cluster.arrival = arrivals.min().expect("a cluster is not empty");
+            for chunk in cluster.chunks() {
+                self.index.insert(cluster.key_of(chunk));
+            }
+            if let [tx] = cluster.members[..] {
+                self.nodes[tx.slot.0].cluster = ALONE;
+                continue;
+            }
+            let number = self.clusters.insert(cluster);
+            let cluster = &self.clusters[number];
+            cluster.members.iter().for_each(|tx| self.nodes[tx.slot.0].cluster = number);
+            if !cluster.is_optimal {
+                self.unfinished.insert(number);
+            }
+        }
+        self.index.follow_block_end();
+    }
+
+    /// Takes out transactions that include all their own ancestors, as a block's do, and leaves
+    /// their descendants. They remain to be released.
+    pub fn detach_confirmed(&mut self, slots: &[Slot], solver: &mut Solver, budget_ops: &mut u64) {
+        let mut related = Vec::new();
+        for &slot in slots {
+            match self.nodes[slot.0].cluster {
+                ALONE => self.detach_cluster(slot),
+                number => related.push((number, slot)),
+            }
+        }
+        related.sort_unstable();
+        for group in related.chunk_by(|a, b| a.0 == b.0) {
+            let (number, slot) = group[0];
+            if group.len() == self.clusters[number].members.len() {
+                self.detach_cluster(slot);
+                continue;
+            }
+            let mut stage = Stage::default();
+            for &(_, slot) in group {
+                let node = stage.load(self, slot);
+                stage.remove(node);
+            }
+            self.relinearize(stage, solver, budget_ops);
+        }
+        self.index.follow_block_end();
+    }
+
+    /// Makes the cluster of `slot` optimal.
+    pub fn optimize(&mut self, slot: Slot, solver: &mut Solver) {
+        if self.unfinished.contains(&self.nodes[slot.0].cluster) {
+            let mut stage = Stage::default();
+            stage.load(self, slot);
+            self.relinearize(stage, solver, &mut { u64::MAX });
+        }
+    }
+
+    /// A member of some cluster that is not known to be optimal.
+    pub fn any_unfinished(&self) -> Option<Slot> {
+        self.unfinished.first().map(|&number| self.clusters[number].members[0].slot)
+    }
+
+    fn relinearize(&mut self, mut stage: Stage, solver: &mut Solver, budget_ops: &mut u64) {
+        stage.split();
+        stage.solve_within(solver, budget_ops);
+        self.detach(&stage);
+        self.attach(stage);
+    }
+
+    pub fn payload(&self, slot: Slot) -> &T {
+        &self.nodes[slot.0].payload
+    }
+
+    pub fn feerate(&self, slot: Slot) -> FeeRate {
+        let node = &self.nodes[slot.0];
+        FeeRate::new(node.fee, node.size)
+    }
+
+    pub fn is_alone(&self, slot: Slot) -> bool {
+        self.nodes[slot.0].cluster == ALONE
+    }
+
+    pub fn cluster(&self, slot: Slot) -> Cow<'_, Cluster> {
+        match self.nodes[slot.0].cluster {
+            ALONE => Cow::Owned(self.lone_cluster(slot)),
+            number => Cow::Borrowed(&self.clusters[number]),
+        }
+    }
+
+    fn lone_cluster(&self, slot: Slot) -> Cluster {
+        Cluster::lone(slot, self.feerate(slot), self.nodes[slot.0].arrival)
+    }
+
+    /// Those of the cluster of `slot` that `select` picks, given the position of `slot`.
+    pub fn relatives<F: FnOnce(&Cluster, usize) -> TxSet>(
+        &self,
+        slot: Slot,
+        select: F,
+    ) -> impl Iterator<Item = Slot> + use<'_, T, F> {
+        let cluster = self.cluster(slot);
+        let selected = select(&cluster, cluster.position_of(slot));
+        selected.iter().map(move |position| cluster.members[position].slot)
+    }
+
+    pub fn chunk_key(&self, slot: Slot) -> ChunkKey {
+        let cluster = self.cluster(slot);
+        cluster.key_of(cluster.chunk_at(cluster.position_of(slot)))
+    }
+
+    pub fn key(&self, slot: Slot) -> TxKey {
+        TxKey { slot, generation: self.nodes.generation(slot.0).expect("the slot is in use") }
+    }
+
+    pub fn slot(&self, key: TxKey) -> Option<Slot> {
+        (self.nodes.generation(key.slot.0) == Some(key.generation)).then_some(key.slot)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Slot, &T)> {
+        self.nodes.iter().map(|(index, node)| (Slot(index), &node.payload))
+    }
+
+    pub fn index(&self) -> &ChunkIndex {
+        &self.index
+    }
+
+    pub fn len(&self) -> usize {
+        self.nodes.len()
+    }
+
+    pub fn allocated_bytes(&self) -> usize {
+        self.nodes.allocated_bytes()
+            + self.clusters.allocated_bytes()
+            + self.index.allocated_bytes()
+    }
+}

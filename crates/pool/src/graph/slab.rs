@@ -1,0 +1,110 @@
+//! Storage addressed by small numbers.
+
+use std::ops::{Index, IndexMut};
+
+/// Growth copies at most one page, so it never stalls.
+const PAGE_LEN: usize = 1024;
+
+/// Values in numbered cells. A freed cell is used again, under a new generation.
+pub struct Slab<T> {
+    pages: Vec<Vec<Cell<T>>>,
+    free: Vec<u32>,
+    len: usize,
+}
+
+struct Cell<T> {
+    generation: u32,
+    value: Option<T>,
+}
+
+impl<T> Slab<T> {
+    pub fn new() -> Self {
+        Self { pages: Vec::new(), free: Vec::new(), len: 0 }
+    }
+
+    pub fn insert(&mut self, value: T) -> u32 {
+        self.len += 1;
+        if let Some(index) = self.free.pop() {
+            self.cell_mut(index).value = Some(value);
+            return index;
+        }
+        let index = self.len - 1;
+        if index.is_multiple_of(PAGE_LEN) {
+            // The first page grows by doubling, so that a small pool stays small.
+            self.pages.push(Vec::with_capacity(index.min(PAGE_LEN)));
+        }
+        self.pages[index / PAGE_LEN].push(Cell { generation: 0, value: Some(value) });
+        u32::try_from(index).expect("memory runs out before the numbers do")
+    }
+
+    pub fn remove(&mut self, index: u32) -> T {
+        self.len -= 1;
+        self.free.push(index);
+        self.renew(index);
+        self.cell_mut(index).value.take().expect("the cell is in use")
+    }
+
+    /// Starts a new generation of a cell.
+    pub fn renew(&mut self, index: u32) {
+        let cell = self.cell_mut(index);
+        cell.generation = cell.generation.wrapping_add(1);
+    }
+
+    /// The generation of a cell, if it is in use.
+    pub fn generation(&self, index: u32) -> Option<u32> {
+        let cell = self.pages.get(index as usize / PAGE_LEN)?.get(index as usize % PAGE_LEN)?;
+        cell.value.is_some().then_some(cell.generation)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (u32, &T)> {
+        let cells = (0..).zip(self.pages.iter().flatten());
+        cells.filter_map(|(index, cell)| Some((index, cell.value.as_ref()?)))
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn allocated_bytes(&self) -> usize {
+        let cells: usize = self.pages.iter().map(Vec::capacity).sum();
+        cells * size_of::<Cell<T>>() + self.free.capacity() * size_of::<u32>()
+    }
+
+    fn cell_mut(&mut self, index: u32) -> &mut Cell<T> {
+        &mut self.pages[index as usize / PAGE_LEN][index as usize % PAGE_LEN]
+    }
+}
+
+impl<T> Index<u32> for Slab<T> {
+    type Output = T;
+
+    fn index(&self, index: u32) -> &T {
+        let cell = &self.pages[index as usize / PAGE_LEN][index as usize % PAGE_LEN];
+        cell.value.as_ref().expect("the cell is in use")
+    }
+}
+
+impl<T> IndexMut<u32> for Slab<T> {
+    fn index_mut(&mut self, index: u32) -> &mut T {
+        self.cell_mut(index).value.as_mut().expect("the cell is in use")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_freed_cell_comes_back_under_a_new_generation() {
+        let mut slab = Slab::new();
+        for value in 0..3_000 {
+            assert_eq!(slab.insert(value), value);
+        }
+        assert_eq!(slab.remove(2_000), 2_000);
+        assert_eq!(slab.generation(2_000), None);
+        assert_eq!(slab.insert(7), 2_000);
+        assert_eq!((slab.generation(2_000), slab[2_000]), (Some(1), 7));
+        assert_eq!(slab.insert(8), 3_000);
+        assert_eq!(slab.iter().count(), slab.len());
+    }
+}

@@ -1,0 +1,102 @@
+//! Finding pooled transactions by txid, and by what they spend.
+//!
+//! The tables hold no keys. An entry is 32 bits of keyed hash and a slot, and a hit is confirmed
+//! against the transaction's own bytes, which the caller is about to read anyway.
+
+use ferro_chain::hashing::KeyedHasher;
+use ferro_chain::table::{ShardedMap, ShardedTable};
+use ferro_chain::{OutPoint, Tx, Txid};
+
+use crate::graph::{Slot, TxGraph};
+use crate::pool::Stored;
+
+pub struct Lookup {
+    hasher: KeyedHasher,
+    txids: ShardedTable<ByTxid>,
+    spends: ShardedTable<BySpend>,
+}
+
+struct ByTxid {
+    print: Fingerprint,
+    slot: Slot,
+}
+
+struct BySpend {
+    print: Fingerprint,
+    slot: Slot,
+    input: u32,
+}
+
+/// Enough of a hash to place an entry again when its table grows, without visiting the transaction.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Fingerprint(u32);
+
+impl Lookup {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            hasher: KeyedHasher::new(seed),
+            txids: ShardedTable::new(),
+            spends: ShardedTable::new(),
+        }
+    }
+
+    pub fn slot_of(&self, graph: &TxGraph<Stored>, txid: &Txid) -> Option<Slot> {
+        let print = self.fingerprint(txid);
+        let is_match =
+            |entry: &ByTxid| entry.print == print && graph.payload(entry.slot).tx.txid() == *txid;
+        self.txids.find(print.spread(), is_match).map(|entry| entry.slot)
+    }
+
+    pub fn spender(&self, graph: &TxGraph<Stored>, outpoint: &OutPoint) -> Option<Slot> {
+        let print = self.fingerprint(outpoint);
+        let is_match = |entry: &BySpend| {
+            entry.print == print
+                && graph.payload(entry.slot).tx.outpoint(entry.input) == Some(*outpoint)
+        };
+        self.spends.find(print.spread(), is_match).map(|entry| entry.slot)
+    }
+
+    pub fn insert(&mut self, tx: &Tx, slot: Slot) {
+        let print = self.fingerprint(&tx.txid());
+        self.txids.insert_unique(print.spread(), ByTxid { print, slot }, |e| e.print.spread());
+        for (input, outpoint) in (0..).zip(tx.outpoints()) {
+            let print = self.fingerprint(&outpoint);
+            let entry = BySpend { print, slot, input };
+            self.spends.insert_unique(print.spread(), entry, |e| e.print.spread());
+        }
+    }
+
+    pub fn remove(&mut self, tx: &Tx, slot: Slot) {
+        let print = self.fingerprint(&tx.txid());
+        self.txids.remove(print.spread(), |entry| entry.slot == slot);
+        for (input, outpoint) in (0..).zip(tx.outpoints()) {
+            let hash = self.fingerprint(&outpoint).spread();
+            self.spends.remove(hash, |entry| entry.slot == slot && entry.input == input);
+        }
+    }
+
+    /// An empty map by txid, under a key that is as secret as this one's.
+    pub fn scratch_map<V>(&self) -> ShardedMap<Txid, V> {
+        ShardedMap::new(self.hasher.hash("scratch"))
+    }
+
+    /// How many transactions and how many inputs it holds.
+    pub fn counts(&self) -> (usize, usize) {
+        (self.txids.len(), self.spends.len())
+    }
+
+    pub fn allocated_bytes(&self) -> usize {
+        self.txids.allocated_bytes() + self.spends.allocated_bytes()
+    }
+
+    fn fingerprint(&self, key: &impl std::hash::Hash) -> Fingerprint {
+        Fingerprint(self.hasher.hash(key) as u32)
+    }
+}
+
+impl Fingerprint {
+    /// Fills the 64 bits that a table draws on.
+    fn spread(self) -> u64 {
+        u64::from(self.0).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+    }
+}

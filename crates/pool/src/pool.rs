@@ -1,0 +1,214 @@
+//! The pool's state.
+
+use std::sync::Arc;
+
+use ferro_chain::{Coin, OutPoint, Tx, Txid, Verifier, rules};
+use ferro_linearize::FeeRate;
+
+use crate::eviction::Floor;
+use crate::graph::{ClusterLimit, Slot, Solver, TxGraph};
+use crate::lookup::Lookup;
+use crate::restoration::Displaced;
+use crate::{Change, Limits};
+
+/// Unconfirmed transactions that are valid together on top of one chain tip.
+///
+/// Its owner must:
+/// - give every call the same chain, and report each move of it to
+///   [`apply_tip_change`](Self::apply_tip_change) before anything else;
+/// - after each change, call [`restore`](Self::restore) and empty
+///   [`drain_changes`](Self::drain_changes);
+/// - call [`improve`](Self::improve) when idle, until [`is_optimal`](Self::is_optimal).
+pub struct Pool {
+    pub(crate) limits: Limits,
+    pub(crate) verifier: Arc<dyn Verifier>,
+    pub(crate) graph: TxGraph<Stored>,
+    pub(crate) lookup: Lookup,
+    pub(crate) solver: Box<Solver>,
+    pub(crate) floor: Floor,
+    pub(crate) displaced: Displaced,
+    pub(crate) changes: Vec<Change>,
+    pub(crate) tally: Tally,
+}
+
+/// What the pool keeps of a transaction besides its fee and size.
+pub(crate) struct Stored {
+    pub tx: Tx,
+    pub unix_s: u32,
+    pub height: u32,
+    /// The part of its fee that was new to the pool, and did not just stand in for the fees of what
+    /// it replaced. It is what the transaction is worth to the store of displaced ones.
+    pub credit_sat: u32,
+    pub locks: Locks,
+}
+
+/// What a reorganization must check again.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Locks {
+    None,
+    /// Only its lock time, which needs no coins.
+    Absolute,
+    /// The age of a coin.
+    Relative,
+}
+
+/// Sums that are kept as the pool changes.
+#[derive(Default)]
+pub(crate) struct Tally {
+    pub fee_sat: u64,
+    pub body_bytes: usize,
+    pub changes: u64,
+    pub replacements: u64,
+    pub replacement_gain_sat: u64,
+    pub replacement_bytes: u64,
+    pub restorations: u64,
+}
+
+/// What a pool holds, and what it has done since it was made.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Totals {
+    /// Pooled transactions.
+    pub txs: usize,
+    /// Their chunks.
+    pub chunks: usize,
+    /// Their size.
+    pub vbytes: u64,
+    /// Their fees.
+    pub fee_sat: u64,
+    /// How many [`Change`]s there have been. While it stays the same, so do the pool's contents.
+    pub changes: u64,
+    /// Accepted replacements.
+    pub replacements: u64,
+    /// By how much they raised the pool's fees.
+    pub replacement_gain_sat: u64,
+    /// The serialized bytes of what they added.
+    pub replacement_bytes: u64,
+    /// Displaced packages that are kept.
+    pub displaced_packages: usize,
+    /// Their memory.
+    pub displaced_bytes: usize,
+    /// Displaced packages that came back.
+    pub restorations: u64,
+}
+
+impl Pool {
+    /// An empty pool. `seed` keys its tables and its linearizer, and must be unknown to peers.
+    pub fn new(limits: Limits, verifier: Arc<dyn Verifier>, seed: u64) -> Self {
+        Self {
+            verifier,
+            graph: TxGraph::new(limits.block_vbytes),
+            lookup: Lookup::new(seed),
+            solver: Box::new(Solver::new(seed)),
+            floor: Floor::new(&limits),
+            displaced: Displaced::new(limits.displaced_bytes),
+            changes: Vec::new(),
+            tally: Tally::default(),
+            limits: limits.clamped(),
+        }
+    }
+
+    /// Takes the changes since the last call, in the order in which they happened.
+    pub fn drain_changes(&mut self) -> Vec<Change> {
+        std::mem::take(&mut self.changes)
+    }
+
+    /// Whether every cluster is known to be in its optimal order. Only a tip change can leave some
+    /// that are not, and no verdict is ever based on those.
+    pub fn is_optimal(&self) -> bool {
+        self.graph.any_unfinished().is_none()
+    }
+
+    /// Makes clusters optimal, one whole cluster at a time, until `budget_ops` is spent. An
+    /// operation takes about 15 ns.
+    pub fn improve(&mut self, budget_ops: u64) {
+        let end_ops = self.solver.spent_ops.saturating_add(budget_ops);
+        while self.solver.spent_ops < end_ops
+            && let Some(slot) = self.graph.any_unfinished()
+        {
+            self.graph.optimize(slot, &mut self.solver);
+        }
+    }
+
+    /// The operations spent on clusters so far. The difference across a call is what to charge the
+    /// peer that caused it, accepted or not.
+    pub fn spent_ops(&self) -> u64 {
+        self.solver.spent_ops
+    }
+
+    /// Its settings.
+    pub fn limits(&self) -> &Limits {
+        &self.limits
+    }
+
+    /// The least feerate that a new transaction's chunk must have.
+    pub fn floor(&self) -> FeeRate {
+        self.floor.feerate()
+    }
+
+    /// Its counters.
+    pub fn totals(&self) -> Totals {
+        Totals {
+            txs: self.graph.len(),
+            chunks: self.graph.index().len(),
+            vbytes: self.vbytes(),
+            fee_sat: self.tally.fee_sat,
+            changes: self.tally.changes,
+            replacements: self.tally.replacements,
+            replacement_gain_sat: self.tally.replacement_gain_sat,
+            replacement_bytes: self.tally.replacement_bytes,
+            displaced_packages: self.displaced.len(),
+            displaced_bytes: self.displaced.bytes(),
+            restorations: self.tally.restorations,
+        }
+    }
+
+    /// An estimate of its memory, transactions included.
+    pub fn allocated_bytes(&self) -> usize {
+        let indexes = self.graph.allocated_bytes() + self.lookup.allocated_bytes();
+        indexes + self.tally.body_bytes + self.displaced.bytes()
+    }
+
+    pub(crate) fn vbytes(&self) -> u64 {
+        self.graph.index().vbytes()
+    }
+
+    pub(crate) fn slot_of(&self, txid: &Txid) -> Option<Slot> {
+        self.lookup.slot_of(&self.graph, txid)
+    }
+
+    pub(crate) fn spender_of(&self, outpoint: &OutPoint) -> Option<Slot> {
+        self.lookup.spender(&self.graph, outpoint)
+    }
+
+    pub(crate) fn tx_at(&self, slot: Slot) -> &Tx {
+        &self.graph.payload(slot).tx
+    }
+
+    pub(crate) fn fee_at(&self, slot: Slot) -> u64 {
+        self.graph.feerate(slot).fee.cast_unsigned()
+    }
+
+    pub(crate) fn cluster_limit(&self) -> ClusterLimit {
+        ClusterLimit { txs: self.limits.cluster_txs, vbytes: self.limits.cluster_vbytes.into() }
+    }
+}
+
+impl Stored {
+    pub fn new(tx: &Tx, locks: Locks, credit_sat: u64, unix_s: u64, height: u32) -> Self {
+        let saturated = |value| u32::try_from(value).unwrap_or(u32::MAX);
+        let (unix_s, credit_sat) = (saturated(unix_s), saturated(credit_sat));
+        Self { tx: tx.clone(), unix_s, height, credit_sat, locks }
+    }
+}
+
+impl Locks {
+    pub fn of(tx: &Tx, spent: &[Coin]) -> Self {
+        if rules::depends_on_coin_age(tx, spent) {
+            Self::Relative
+        } else if tx.lock_time() != 0 {
+            Self::Absolute
+        } else {
+            Self::None
+        }
+    }
+}

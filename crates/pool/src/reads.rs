@@ -1,0 +1,253 @@
+//! Everything that can be asked of the pool without changing it. A key whose transaction has left
+//! gives `None`, or nothing to iterate.
+
+use std::collections::BTreeMap;
+
+use ferro_chain::{OutPoint, Tx, Txid};
+use ferro_linearize::{FeeRate, TxSet};
+
+use crate::eviction::higher;
+use crate::graph::{ChunkKey, Cluster, Slot};
+use crate::{Pool, TxKey};
+
+/// One pooled transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Entry<'a> {
+    /// Its key.
+    pub key: TxKey,
+    /// The transaction.
+    pub tx: &'a Tx,
+    /// Its own fee.
+    pub fee_sat: u64,
+    /// When it arrived.
+    pub unix_s: u64,
+    /// The height of the tip when it arrived.
+    pub height: u32,
+}
+
+/// One chunk of the pool.
+#[derive(Clone, Copy)]
+pub struct Chunk<'a> {
+    pool: &'a Pool,
+    key: ChunkKey,
+}
+
+/// A place in the order of chunks. It stays valid whatever happens to the pool: going on from it
+/// gives the chunks that are then behind it. The default is the start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ChunkCursor(Option<ChunkKey>);
+
+/// Transactions for the next block, parents first.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Template {
+    /// The transactions.
+    pub txs: Vec<Tx>,
+    /// The fee of each.
+    pub fees_sat: Vec<u64>,
+    /// Their total fee.
+    pub fee_sat: u64,
+    /// Their total size.
+    pub vbytes: u64,
+}
+
+impl Pool {
+    /// The number of pooled transactions.
+    pub fn len(&self) -> usize {
+        self.graph.len()
+    }
+
+    /// Whether nothing is pooled.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// The key of the pooled transaction with this txid.
+    pub fn key_of(&self, txid: &Txid) -> Option<TxKey> {
+        Some(self.graph.key(self.slot_of(txid)?))
+    }
+
+    /// Whether a transaction with this txid is pooled.
+    pub fn contains(&self, txid: &Txid) -> bool {
+        self.slot_of(txid).is_some()
+    }
+
+    /// The pooled transaction that spends `outpoint`.
+    pub fn spender(&self, outpoint: &OutPoint) -> Option<TxKey> {
+        Some(self.graph.key(self.spender_of(outpoint)?))
+    }
+
+    /// The transaction that `key` names.
+    pub fn tx(&self, key: TxKey) -> Option<&Tx> {
+        Some(self.tx_at(self.graph.slot(key)?))
+    }
+
+    /// The same, with what the pool knows of it.
+    pub fn entry(&self, key: TxKey) -> Option<Entry<'_>> {
+        Some(self.entry_at(self.graph.slot(key)?))
+    }
+
+    /// Every pooled transaction, in no particular order.
+    pub fn entries(&self) -> impl Iterator<Item = Entry<'_>> {
+        self.graph.iter().map(|(slot, _)| self.entry_at(slot))
+    }
+
+    /// Whether it has a pooled parent or child. This is cheap.
+    pub fn has_relatives(&self, key: TxKey) -> bool {
+        self.graph.slot(key).is_some_and(|slot| !self.graph.is_alone(slot))
+    }
+
+    /// Its pooled ancestors, without itself, parents first.
+    pub fn ancestors(&self, key: TxKey) -> impl Iterator<Item = TxKey> {
+        self.relatives(key, |cluster, at| cluster.members[at].ancestors - TxSet::single(at))
+    }
+
+    /// Its pooled descendants, without itself, parents first.
+    pub fn descendants(&self, key: TxKey) -> impl Iterator<Item = TxKey> {
+        self.relatives(key, |cluster, at| cluster.descendants(at) - TxSet::single(at))
+    }
+
+    /// Its whole cluster, in the order of the linearization.
+    pub fn cluster_of(&self, key: TxKey) -> impl Iterator<Item = TxKey> {
+        self.relatives(key, |cluster, _| cluster.all())
+    }
+
+    /// The chunks of its cluster, best first.
+    pub fn cluster_chunks(&self, key: TxKey) -> impl Iterator<Item = Chunk<'_>> {
+        self.graph.slot(key).into_iter().flat_map(|slot| {
+            let starts = self.graph.relatives(slot, |cluster, _| cluster.chunk_starts);
+            starts.map(|start| Chunk { pool: self, key: self.graph.chunk_key(start) })
+        })
+    }
+
+    /// The chunk that holds it.
+    pub fn chunk_of(&self, key: TxKey) -> Option<Chunk<'_>> {
+        Some(Chunk { pool: self, key: self.graph.chunk_key(self.graph.slot(key)?) })
+    }
+
+    /// The feerate of the chunk that holds it.
+    pub fn chunk_feerate(&self, key: TxKey) -> Option<FeeRate> {
+        self.chunk_of(key).map(|chunk| chunk.feerate())
+    }
+
+    /// Every chunk, best first, which puts parents first. Their feerates are the pool's diagram.
+    /// Those at the end may be under the minimum relay feerate, and must not be relayed.
+    pub fn chunks(&self) -> impl Iterator<Item = Chunk<'_>> {
+        self.chunks_after(ChunkCursor::default())
+    }
+
+    /// The same, from behind `cursor`.
+    pub fn chunks_after(&self, cursor: ChunkCursor) -> impl Iterator<Item = Chunk<'_>> {
+        self.graph.index().iter_after(cursor.0).map(|key| Chunk { pool: self, key })
+    }
+
+    /// The feerate of the best chunk that the next block has no room for, and at least the minimum
+    /// relay feerate. This is cheap.
+    pub fn next_block_feerate(&self) -> FeeRate {
+        let minimum = self.limits.min_relay_feerate();
+        self.graph.index().first_left_out().map_or(minimum, |key| higher(minimum, key.feerate()))
+    }
+
+    /// Takes chunks best first, skipping those that do not fit or that depend on one that did not
+    /// (rule 7).
+    pub fn template(&self, max_vbytes: u64) -> Template {
+        let index = self.graph.index();
+        let minimum = self.limits.min_relay_feerate();
+        let mut room_vbytes = max_vbytes;
+        let mut skips = Skips::default();
+        let mut taken = Vec::new();
+        for key in index.iter_after(None) {
+            if room_vbytes < index.least_vbytes() || key.feerate().cmp_rate(minimum).is_lt() {
+                break;
+            }
+            if key.vbytes() > room_vbytes {
+                skips.first.get_or_insert(key);
+            } else if skips.first.is_none() || skips.may_take(&self.graph.cluster(key.slot), key) {
+                room_vbytes -= key.vbytes();
+                taken.push(key);
+            }
+        }
+
+        let mut template = Template { vbytes: max_vbytes - room_vbytes, ..Template::default() };
+        let mut txs = Vec::with_capacity(taken.len());
+        for slot in taken.into_iter().flat_map(|key| Chunk { pool: self, key }.slots()) {
+            txs.push(self.tx_at(slot));
+            template.fees_sat.push(self.fee_at(slot));
+        }
+        template.txs = txs.into_iter().cloned().collect();
+        template.fee_sat = template.fees_sat.iter().sum();
+        template
+    }
+
+    fn entry_at(&self, slot: Slot) -> Entry<'_> {
+        let stored = self.graph.payload(slot);
+        Entry {
+            key: self.graph.key(slot),
+            tx: &stored.tx,
+            fee_sat: self.fee_at(slot),
+            unix_s: stored.unix_s.into(),
+            height: stored.height,
+        }
+    }
+
+    fn relatives(
+        &self,
+        key: TxKey,
+        select: fn(&Cluster, usize) -> TxSet,
+    ) -> impl Iterator<Item = TxKey> {
+        let slots = self.graph.slot(key).map(|slot| self.graph.relatives(slot, select));
+        slots.into_iter().flatten().map(|slot| self.graph.key(slot))
+    }
+}
+
+impl<'a> Chunk<'a> {
+    /// Its total fee and size.
+    pub fn feerate(&self) -> FeeRate {
+        self.key.feerate()
+    }
+
+    /// Its transactions, parents first.
+    pub fn keys(&self) -> impl Iterator<Item = TxKey> + use<'a> {
+        let graph = &self.pool.graph;
+        self.slots().map(|slot| graph.key(slot))
+    }
+
+    /// The same, with what the pool knows of them.
+    pub fn entries(&self) -> impl Iterator<Item = Entry<'a>> + use<'a> {
+        let pool = self.pool;
+        self.slots().map(|slot| pool.entry_at(slot))
+    }
+
+    /// The place just behind it.
+    pub fn cursor(&self) -> ChunkCursor {
+        ChunkCursor(Some(self.key))
+    }
+
+    fn slots(self) -> impl Iterator<Item = Slot> {
+        self.pool.graph.relatives(self.key.slot, |cluster, at| cluster.chunk_at(at))
+    }
+}
+
+/// What a template has passed over. It records what was taken since, which is far less.
+#[derive(Default)]
+struct Skips {
+    /// Everything ahead of this chunk was taken.
+    first: Option<ChunkKey>,
+    /// The members taken after that, by cluster.
+    taken_later: BTreeMap<u64, TxSet>,
+}
+
+impl Skips {
+    /// Whether the ancestors of this chunk are all in the template. If so, it now counts as taken.
+    fn may_take(&mut self, cluster: &Cluster, key: ChunkKey) -> bool {
+        let chunk = cluster.chunk_at(key.position());
+        let later = self.taken_later.entry(cluster.arrival).or_default();
+        let taken = (cluster.chunks())
+            .take_while(|&early| Some(cluster.key_of(early)) < self.first)
+            .fold(*later | chunk, |all, early| all | early);
+        let is_ready = chunk.iter().all(|at| cluster.members[at].ancestors.is_subset(taken));
+        if is_ready {
+            *later |= chunk;
+        }
+        is_ready
+    }
+}

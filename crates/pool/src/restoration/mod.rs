@@ -1,0 +1,200 @@
+//! Bringing displaced transactions back (rule 10), which defeats replacement cycling even while the
+//! victim is offline.
+//!
+//! A displaced package waits at *gates*: the spender of one of its inputs, the child of its
+//! version 3 parent, a full cluster. A gate has a level, such as the fees that one would have to
+//! outbid, and a package is tried again only when the level falls below both what it was and what
+//! the package pays. A bump only raises the level, so it wakes nobody, however long the loop.
+
+mod store;
+
+use ferro_chain::{ChainView, OutPoint, Tx};
+use ferro_linearize::{FeeRate, TxSet};
+use smallvec::{SmallVec, smallvec};
+
+pub(crate) use store::Displaced;
+use store::{Exile, Gate, Obstacle, Wait};
+
+use crate::admission::truc;
+use crate::graph::{Cluster, Slot, Stage};
+use crate::{AddCause, Options, Pool, Reason};
+
+/// The transactions and gates looked at in one call, so that a block which frees the whole store
+/// does not hold up the node.
+const STEPS_PER_CALL: usize = 256;
+
+impl Pool {
+    /// Admits again the displaced packages whose conflicts have gone. One call does a bounded
+    /// amount of work: while [`wants_restore`](Self::wants_restore), call again soon.
+    pub fn restore(&mut self, chain: &dyn ChainView, unix_s: u64) {
+        let options = Options { unix_s, skip_signatures: true, ..Options::default() };
+        let mut steps = 0;
+        while steps < STEPS_PER_CALL
+            && let Some(gate) = self.displaced.next_stirred()
+        {
+            steps += 1;
+            let Some(exile) = self.displaced.take_passing(gate, self.level(gate)) else { continue };
+            steps += exile.txs.len();
+            if let Some(wall) = self.wall(&exile) {
+                self.displaced.insert(exile, smallvec![wall]);
+                continue;
+            }
+            match self.admit(&exile.txs, chain, options, AddCause::Restored) {
+                Ok(accepted) => self.tally.restorations += u64::from(accepted.has_added()),
+                // A conflict of it has confirmed.
+                Err(refusal) if refusal.reason == Reason::MissingInputs => {}
+                Err(_) => self.park(exile),
+            }
+        }
+    }
+
+    /// Whether [`restore`](Self::restore) has anything to look at.
+    pub fn wants_restore(&self) -> bool {
+        self.displaced.next_stirred().is_some()
+    }
+
+    /// The packages to keep of what `stage` is about to displace, and the credit that the newcomers
+    /// inherit instead.
+    pub(crate) fn worth_keeping<'a>(
+        &self,
+        stage: &Stage,
+        mut newcomers: impl ExactSizeIterator<Item = &'a Tx>,
+    ) -> (Vec<Exile>, u64) {
+        let mut exiles = Vec::new();
+        let Some(first) = stage.removed().next().filter(|_| self.limits.defences.restoration)
+        else {
+            return (exiles, 0);
+        };
+        // A plain bump spends only what its one victim did. Whatever displaces the bump would have
+        // displaced the victim too, and it is the bump that will be worth bringing back.
+        if newcomers.len() == 1
+            && stage.removed().count() == 1
+            && newcomers.all(|bump| spends_no_more_than(bump, self.tx_at(first)))
+        {
+            return (exiles, self.graph.payload(first).credit_sat.into());
+        }
+        let threshold = self.next_block_feerate();
+        for nodes in stage.clusters_with_removals() {
+            let cluster = self.graph.cluster(nodes[0].slot.expect("it is pooled"));
+            let removed: TxSet = (0..nodes.len()).filter(|&at| nodes[at].is_removed).collect();
+            for chunk in cluster.chunks() {
+                if chunk.overlaps(removed) && cluster.total(chunk).cmp_rate(threshold).is_ge() {
+                    let groups = groups_to_keep(&cluster, chunk & removed, threshold);
+                    exiles.extend(groups.into_iter().map(|txs| self.exile(&cluster, txs)));
+                }
+            }
+        }
+        (exiles, 0)
+    }
+
+    fn exile(&self, cluster: &Cluster, txs: TxSet) -> Exile {
+        let family = txs.iter().fold(txs, |all, at| all | cluster.members[at].ancestors);
+        let credit_sat = |slot| u64::from(self.graph.payload(slot).credit_sat);
+        Exile {
+            txs: cluster.slots(family).map(|slot| self.tx_at(slot).clone()).collect(),
+            fee_sat: cluster.total(family).fee.cast_unsigned(),
+            credit_sat: cluster.slots(txs).map(credit_sat).sum(),
+        }
+    }
+
+    /// Stores `exile` at the gates that keep it out now.
+    pub(crate) fn park(&mut self, exile: Exile) {
+        let waits = match self.wall(&exile) {
+            Some(wall) => smallvec![wall],
+            None => {
+                let gates = self.conflict_gates(&exile).chain(self.crowd_gates(&exile));
+                let waits = gates.chain([Gate::Tip]).map(|gate| (gate, self.level(gate)));
+                waits.filter(|&(_, level)| level > 0).collect::<SmallVec<_>>()
+            }
+        };
+        self.displaced.insert(exile, waits);
+    }
+
+    /// A gate whose fees alone are all that `exile` pays, or more. Until it falls, no other matters.
+    fn wall(&self, exile: &Exile) -> Option<Wait> {
+        let wall = self.conflict_gates(exile).find(|&gate| self.level(gate) > exile.fee_sat)?;
+        Some((wall, exile.fee_sat + 1))
+    }
+
+    /// Where the members that are not pooled could meet a rival or a sibling.
+    fn conflict_gates(&self, exile: &Exile) -> impl Iterator<Item = Gate> {
+        self.absent(exile).flat_map(|tx| {
+            tx.outpoints().flat_map(|OutPoint { txid, vout }| {
+                let sibling = (tx.version() == truc::VERSION).then_some(Obstacle::Child);
+                let obstacles = [Some(Obstacle::Spender(vout)), sibling].into_iter().flatten();
+                obstacles.map(move |obstacle| Gate::At(txid, obstacle))
+            })
+        })
+    }
+
+    /// The limits that `exile` may break in the clusters of its pooled parents.
+    fn crowd_gates(&self, exile: &Exile) -> Vec<Gate> {
+        let outpoints = self.absent(exile).flat_map(Tx::outpoints);
+        let parents = outpoints.filter_map(|outpoint| self.slot_of(&outpoint.txid));
+        let mut parents: Vec<_> = parents.map(|slot| self.tx_at(slot).txid()).collect();
+        parents.sort_unstable();
+        parents.dedup();
+
+        let own_vbytes = self.absent(exile).map(|tx| u64::from(tx.vsize())).sum();
+        let limit = self.cluster_limit();
+        let mut gates = Vec::new();
+        for (obstacle, own, most) in [
+            (Obstacle::ClusterTxs, self.absent(exile).count() as u64, limit.txs as u64),
+            (Obstacle::ClusterVbytes, own_vbytes, limit.vbytes),
+        ] {
+            let at_parents = parents.iter().map(|&txid| Gate::At(txid, obstacle));
+            if own + at_parents.clone().map(|gate| self.level(gate)).sum::<u64>() > most {
+                gates.extend(at_parents);
+            }
+        }
+        gates
+    }
+
+    fn absent<'a>(&self, exile: &'a Exile) -> impl Iterator<Item = &'a Tx> {
+        exile.txs.iter().filter(|tx| self.slot_of(&tx.txid()).is_none())
+    }
+
+    /// How high a gate stands. It is 0 when nothing is there.
+    fn level(&self, gate: Gate) -> u64 {
+        let Gate::At(txid, obstacle) = gate else { return self.displaced.tip_level() };
+        let slot = match obstacle {
+            Obstacle::Spender(vout) => self.spender_of(&OutPoint { txid, vout }),
+            _ => self.slot_of(&txid),
+        };
+        slot.map_or(0, |slot| self.level_at(slot, obstacle))
+    }
+
+    fn level_at(&self, slot: Slot, obstacle: Obstacle) -> u64 {
+        let cluster = self.graph.cluster(slot);
+        let position = cluster.position_of(slot);
+        // One more than the fees, so that a conflict that pays nothing still counts as one.
+        let price =
+            |txs: TxSet| cluster.total(txs).fee.cast_unsigned() + u64::from(!txs.is_empty());
+        match obstacle {
+            Obstacle::Spender(_) => price(cluster.descendants(position)),
+            Obstacle::Child => price(cluster.descendants(position) - TxSet::single(position)),
+            Obstacle::ClusterTxs => cluster.members.len() as u64,
+            Obstacle::ClusterVbytes => cluster.total(cluster.all()).size.into(),
+        }
+    }
+}
+
+/// Which of a chunk's displaced transactions to keep together. Each that pays its way is kept by
+/// itself, with its ancestors: otherwise an attacker could join the victim's chunk, and bar its
+/// return by double-spending his own part. The whole is kept too where no one of those covers it.
+fn groups_to_keep(cluster: &Cluster, displaced: TxSet, threshold: FeeRate) -> Vec<TxSet> {
+    let is_last = |&at: &usize| (cluster.descendants(at) & displaced).len() == 1;
+    let pays = |&at: &usize| cluster.members[at].feerate().cmp_rate(threshold).is_ge();
+    let kept = displaced.iter().filter(|at| is_last(at) || pays(at));
+    let mut groups: Vec<_> = kept.map(TxSet::single).collect();
+    if displaced.iter().filter(is_last).count() > 1 {
+        groups.push(displaced);
+    }
+    groups
+}
+
+fn spends_no_more_than(bump: &Tx, old: &Tx) -> bool {
+    let mut spent: SmallVec<[OutPoint; 4]> = old.outpoints().collect();
+    spent.sort_unstable();
+    bump.outpoints().all(|outpoint| spent.binary_search(&outpoint).is_ok())
+}
