@@ -2,12 +2,14 @@
 //!
 //! The two have opposite needs. A saved package is a promise that nobody else can keep, so
 //! [`SavedStore`] syncs before it answers and refuses to open if anything is missing. The chain can
-//! be fetched again, so its store is built for speed, and starts over if it is damaged.
+//! be fetched again, so [`DiskChainStore`] is built for speed, and starts over if it is damaged.
 //! [`DataDir`] keeps a second node away from both.
 
+mod chain;
 mod dir;
 mod saved;
 mod seal;
 
+pub use chain::DiskChainStore;
 pub use dir::{DataDir, LockError};
 pub use saved::{Change, Record, SavedError, SavedStore};

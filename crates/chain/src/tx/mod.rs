@@ -57,6 +57,11 @@ impl Tx {
         Ok((Self(shared), bytes.len()))
     }
 
+    /// The length of the transaction at the start of `bytes`, found without hashing it.
+    pub fn prefix_len(bytes: &[u8]) -> Result<usize, DecodeError> {
+        Layout::scan(bytes, &mut Vec::new()).map(|layout| layout.size as usize)
+    }
+
     /// The id, which leaves out witnesses.
     #[inline]
     pub fn txid(&self) -> Txid {

@@ -1,0 +1,150 @@
+//! Reading and appending sealed bytes.
+
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use crate::seal::{seal, unseal};
+
+/// How much is gathered for one write. Small enough to stay in the processor's cache.
+const WRITE_BYTES: usize = 256 << 10;
+/// How much is written between syncs. A whole block flushed at once would fill the disk's queue, and
+/// a saved package's sync would wait behind it.
+const SYNC_BYTES: u64 = 1 << 20;
+
+/// Why the store could not go on.
+#[derive(Debug, thiserror::Error)]
+pub enum Fault {
+    #[error(transparent)]
+    Io(io::Error),
+    #[error("{0}")]
+    Damaged(&'static str),
+}
+
+impl From<io::Error> for Fault {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            ErrorKind::UnexpectedEof => Self::Damaged("a file is cut short"),
+            _ => Self::Io(error),
+        }
+    }
+}
+
+/// Bytes that are being taken apart. They passed a checksum, so any that are missing are damage.
+pub struct Fields<'a>(pub &'a [u8]);
+
+impl<'a> Fields<'a> {
+    /// What was sealed for `place`.
+    pub fn unseal(sealed: &'a [u8], place: u64, damage: &'static str) -> Result<Self, Fault> {
+        unseal(sealed, place).map(|(bytes, _)| Self(bytes)).ok_or(Fault::Damaged(damage))
+    }
+
+    pub fn bytes(&mut self, len: usize) -> Result<&'a [u8], Fault> {
+        self.0.split_off(..len).ok_or(Fault::Damaged("a record is too short"))
+    }
+
+    pub fn array<const N: usize>(&mut self) -> Result<[u8; N], Fault> {
+        self.bytes(N).map(|bytes| std::array::from_fn(|at| bytes[at]))
+    }
+
+    pub fn u32(&mut self) -> Result<u32, Fault> {
+        self.array().map(u32::from_le_bytes)
+    }
+
+    pub fn u64(&mut self) -> Result<u64, Fault> {
+        self.array().map(u64::from_le_bytes)
+    }
+}
+
+/// Opens a file to read and write, and creates it if need be.
+pub fn open_or_create(path: &Path) -> io::Result<File> {
+    may_fail()?;
+    File::options().read(true).write(true).create(true).truncate(false).open(path)
+}
+
+/// Creates an empty file to read and write.
+pub fn create(path: &Path) -> io::Result<File> {
+    let file = open_or_create(path)?;
+    truncate(&file, 0)?;
+    Ok(file)
+}
+
+/// Cuts off whatever follows the first `len` bytes, which must be there.
+pub fn truncate(file: &File, len: u64) -> io::Result<()> {
+    may_fail()?;
+    match file.metadata()?.len() {
+        actual if actual < len => Err(ErrorKind::UnexpectedEof.into()),
+        actual if actual > len => file.set_len(len),
+        _ => Ok(()),
+    }
+}
+
+pub fn sync(file: &File) -> io::Result<()> {
+    may_fail()?;
+    file.sync_data()
+}
+
+/// Writes a file from some offset on.
+pub struct Appender<'a> {
+    file: &'a File,
+    buffer: Vec<u8>,
+    /// Where the buffer goes.
+    written: u64,
+    synced: u64,
+}
+
+impl<'a> Appender<'a> {
+    pub fn new(file: &'a File, offset: u64) -> Self {
+        Self { file, buffer: Vec::new(), written: offset, synced: offset }
+    }
+
+    /// Where the next byte goes.
+    pub fn offset(&self) -> u64 {
+        self.written + self.buffer.len() as u64
+    }
+
+    /// Appends `bytes` with no seal.
+    pub fn raw(&mut self, bytes: &[u8]) {
+        self.buffer.extend_from_slice(bytes);
+    }
+
+    /// Appends what `fill` adds to a buffer, sealed for `place`.
+    pub fn sealed(&mut self, place: u64, fill: impl FnOnce(&mut Vec<u8>)) -> io::Result<()> {
+        let from = self.buffer.len();
+        fill(&mut self.buffer);
+        seal(&mut self.buffer, from, place);
+        if self.buffer.len() >= WRITE_BYTES {
+            self.write()?;
+            if self.written - self.synced >= SYNC_BYTES {
+                sync(self.file)?;
+                self.synced = self.written;
+            }
+        }
+        Ok(())
+    }
+
+    /// Syncs what was appended, and returns where it ends.
+    pub fn finish(mut self) -> io::Result<u64> {
+        if self.offset() > self.synced {
+            self.write()?;
+            sync(self.file)?;
+        }
+        Ok(self.written)
+    }
+
+    fn write(&mut self) -> io::Result<()> {
+        may_fail()?;
+        self.file.write_all_at(&self.buffer, self.written)?;
+        self.written = self.offset();
+        self.buffer.clear();
+        Ok(())
+    }
+}
+
+/// Where tests make the disk fail.
+fn may_fail() -> io::Result<()> {
+    #[cfg(test)]
+    super::tests::next_disk_operation()?;
+    Ok(())
+}

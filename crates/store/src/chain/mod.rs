@@ -1,0 +1,153 @@
+//! The chain on disk: headers, blocks and coins.
+//!
+//! At peak a block adds 180,000 transactions under random keys, which is the worst case for a
+//! general store. This one leans on two facts. An output never changes, except for one bit that says
+//! whether it is spent. And a txid need not be kept in order, only found.
+//!
+//! - [`ledger`] is an append-only file of every transaction's txid, place and outputs. It gives
+//!   each output the number of a *flag*. Genesis coins have flags too, and nothing else.
+//! - [`index`] maps a hash of a txid to its place in the ledger, and holds the flags, 63 to a word.
+//!   It is a few immutable [`run`]s of 16-byte entries, each searched with one read. A commit adds
+//!   a run, and [`merge`] joins them in the background.
+//! - [`body`] keeps each block in a file of its own, so pruning deletes a file.
+//! - [`log`] has one record for each commit: its headers, and which of the above count. It is
+//!   written last, so it makes the commit atomic.
+//!
+//! Nothing that a reader can reach is ever overwritten, so readers never wait for the disk on a
+//! writer's behalf. Every byte that is read is under a checksum. Apart from a fixed cache of flags,
+//! what stays in memory is the kernel's page cache.
+
+mod body;
+mod changes;
+mod file;
+mod index;
+mod ledger;
+mod log;
+mod merge;
+mod run;
+#[cfg(test)]
+mod tests;
+mod writer;
+
+use std::fs;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use ferro_chain::{
+    BlockHash, ChainStore, Coin, Commit, GENESIS_TXID, OutPoint, Outline, Place, StoreError,
+    StoredChain, StoredOutput, Tx, Txid,
+};
+
+use body::Body;
+use file::Fault;
+use index::Index;
+use writer::Writer;
+
+/// A [`ChainStore`] in a directory.
+///
+/// A commit that a crash cut short is dropped. Damage is never read as data: the call that meets it
+/// fails with [`StoreError::Damaged`], and the next [`open`](Self::open) starts from nothing, so
+/// that the node fetches the chain again.
+pub struct DiskChainStore {
+    path: PathBuf,
+    /// Locked only to copy or swap the pointer.
+    index: Mutex<Arc<Index>>,
+    writer: Mutex<Writer>,
+    size_bytes: AtomicU64,
+}
+
+impl DiskChainStore {
+    /// Opens or creates the store in the directory `path`, which it must have to itself.
+    pub fn open(path: &Path) -> Result<Self, StoreError> {
+        let opened = Writer::open(path).or_else(|fault| {
+            let Fault::Damaged(detail) = fault else { return Err(fault) };
+            tracing::warn!(?path, "the chain is damaged ({detail}), and will be fetched again");
+            fs::remove_file(path.join(log::FILE))?;
+            Writer::open(path)
+        });
+        let writer =
+            opened.map_err(|fault| StoreError::Io(format!("{}: {fault}", path.display())))?;
+        Ok(Self {
+            path: path.to_owned(),
+            index: Mutex::new(writer.index()),
+            size_bytes: AtomicU64::new(writer.size_bytes()),
+            writer: Mutex::new(writer),
+        })
+    }
+
+    fn index(&self) -> Arc<Index> {
+        lock(&self.index).clone()
+    }
+
+    fn read_output(&self, outpoint: &OutPoint) -> Result<Option<StoredOutput>, Fault> {
+        let index = self.index();
+        let found = if outpoint.txid == *GENESIS_TXID {
+            Some((Coin::genesis(), ledger::genesis_flag(outpoint.vout)))
+        } else {
+            let record = index.record(&outpoint.txid, outpoint.vout)?;
+            record.and_then(|record| record.output(outpoint.vout))
+        };
+        let Some((coin, flag)) = found else { return Ok(None) };
+        Ok(Some(StoredOutput { coin, is_spent: index.is_set(flag)? }))
+    }
+
+    fn body(&self, hash: &BlockHash) -> Result<Body, StoreError> {
+        let body = Body::open(&self.path, hash).map_err(|fault| self.report(fault))?;
+        body.ok_or(StoreError::MissingBlock(*hash))
+    }
+
+    /// Damage costs the store its log, which needs no free space, and makes the next open start over.
+    #[cold]
+    fn report(&self, fault: Fault) -> StoreError {
+        let path = self.path.display();
+        let Fault::Damaged(detail) = fault else {
+            return StoreError::Io(format!("{path}: {fault}"));
+        };
+        // It may be gone already. If it cannot be removed, the damage will be met again.
+        let _ = fs::remove_file(self.path.join(log::FILE));
+        StoreError::Damaged(format!("{detail}, in {path}. Restart to fetch the chain again"))
+    }
+}
+
+impl ChainStore for DiskChainStore {
+    fn load(&self) -> Result<StoredChain, StoreError> {
+        lock(&self.writer).load().map_err(|fault| self.report(fault))
+    }
+
+    fn output(&self, outpoint: &OutPoint) -> Result<Option<StoredOutput>, StoreError> {
+        self.read_output(outpoint).map_err(|fault| self.report(fault))
+    }
+
+    fn locate(&self, txid: &Txid) -> Result<Option<Place>, StoreError> {
+        let record = self.index().record(txid, 0).map_err(|fault| self.report(fault))?;
+        Ok(record.map(|record| record.place))
+    }
+
+    fn outline(&self, hash: &BlockHash) -> Result<Arc<Outline>, StoreError> {
+        self.body(hash)?.outline().map(Arc::new).map_err(|fault| self.report(fault))
+    }
+
+    fn transactions(&self, hash: &BlockHash, indexes: Range<u32>) -> Result<Vec<Tx>, StoreError> {
+        self.body(hash)?.transactions(indexes).map_err(|fault| self.report(fault))
+    }
+
+    fn commit(&self, commit: &Commit) -> Result<(), StoreError> {
+        let mut writer = lock(&self.writer);
+        writer.commit(commit).map_err(|fault| self.report(fault))?;
+        // Dropped outside the lock: closing a deleted run can take a while.
+        let old = std::mem::replace(&mut *lock(&self.index), writer.index());
+        drop(old);
+        self.size_bytes.store(writer.size_bytes(), Ordering::Relaxed);
+        Ok(())
+    }
+
+    fn size_bytes(&self) -> u64 {
+        self.size_bytes.load(Ordering::Relaxed)
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

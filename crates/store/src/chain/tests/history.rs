@@ -1,0 +1,181 @@
+//! A random chain, with forks that share transactions.
+
+use std::sync::Arc;
+
+use ferro_chain::wallet::{TxBuilder, Utxo};
+use ferro_chain::{
+    Block, BuilderKey, ChainParams, ChainStore, ChainView, Commit, Direction, Draft, HeaderRecord,
+    MemoryStore, MemoryView, OutPoint, Script, Step, StoreError, StoredChain, Tx, genesis_outpoint,
+};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+/// Blocks this deep are pruned, and so are never disconnected.
+const KEEP_BLOCKS: usize = 6;
+
+/// Makes commits, and remembers everything that was in them.
+pub struct History {
+    seed: u64,
+    rng: SmallRng,
+    key: BuilderKey,
+    coins: MemoryView,
+    active: Vec<Arc<Block>>,
+    pruned: usize,
+    /// Every block and every commit so far.
+    blocks: Vec<Arc<Block>>,
+    commits: Vec<Commit>,
+}
+
+impl History {
+    pub fn new(seed: u64) -> Self {
+        let builders = [BuilderKey::public_key(&[1; 32])].into();
+        let params = ChainParams { builders, block_vbytes: 1 << 30, block_interval_s: 0 };
+        Self {
+            seed,
+            rng: SmallRng::seed_from_u64(seed),
+            key: BuilderKey::new(&[1; 32], &params).unwrap(),
+            coins: MemoryView::new(),
+            active: Vec::new(),
+            pruned: 0,
+            blocks: Vec::new(),
+            commits: Vec::new(),
+        }
+    }
+
+    /// Some steps in either direction, ending with a new block.
+    pub fn next_commit(&mut self) -> Commit {
+        let tip = self.coins.tip().hash;
+        let mut commit =
+            Commit { headers: vec![], blocks: vec![], steps: vec![], pruned: vec![], tip };
+        let mut returned = Vec::new();
+        for left in (0..self.rng.random_range(1..5)).rev() {
+            if left > 0 && self.active.len() > self.pruned && self.rng.random_bool(0.5) {
+                let (height, block) = (self.active.len() as u32, self.active.pop().unwrap());
+                self.coins.disconnect();
+                returned.splice(..0, block.txs()[1..].iter().cloned());
+                commit.steps.push(Step { direction: Direction::Disconnect, height, block });
+            } else {
+                self.connect(&returned, &mut commit);
+            }
+        }
+        while self.pruned + KEEP_BLOCKS < self.active.len() {
+            commit.pruned.push(self.active[self.pruned].hash());
+            self.pruned += 1;
+        }
+        self.commits.push(commit.clone());
+        commit
+    }
+
+    pub fn unpruned_blocks(&self) -> usize {
+        self.blocks.len() - self.pruned
+    }
+
+    /// How many commits lead to `stored`, and a model that has had them.
+    pub fn model_of(&self, stored: &StoredChain) -> (usize, MemoryStore) {
+        let commits = stored.tip.map_or(0, |tip| {
+            1 + self.commits.iter().position(|commit| commit.tip == tip).expect("a past tip")
+        });
+        let model = MemoryStore::default();
+        self.commits[..commits].iter().for_each(|commit| model.commit(commit).unwrap());
+        (commits, model)
+    }
+
+    /// Asks both stores everything. Panics at a wrong answer, and returns the first error.
+    pub fn compare(&self, store: &impl ChainStore, model: &MemoryStore) -> Result<(), StoreError> {
+        let (loaded, expected) = (store.load()?, model.load()?);
+        assert_eq!((loaded.tip, loaded.headers), (expected.tip, expected.headers));
+        for block in &self.blocks {
+            let (hash, count) = (block.hash(), block.txs().len() as u32);
+            if let Err(missing) = model.outline(&hash) {
+                assert_eq!(store.outline(&hash), Err(missing));
+                continue;
+            }
+            assert_eq!(store.outline(&hash)?, *block.outline());
+            for indexes in [0..count, count / 2..count * 3 / 4, count - 1..count] {
+                let txs = store.transactions(&hash, indexes.clone())?;
+                assert_eq!(txs, model.transactions(&hash, indexes)?, "seed {}", self.seed);
+            }
+        }
+        self.compare_coins(store, model)
+    }
+
+    pub fn compare_coins(
+        &self,
+        store: &impl ChainStore,
+        model: &MemoryStore,
+    ) -> Result<(), StoreError> {
+        for tx in self.blocks.iter().flat_map(|block| block.txs()) {
+            let txid = tx.txid();
+            assert_eq!(store.locate(&txid)?, model.locate(&txid)?, "seed {}", self.seed);
+            let vouts = (0..=tx.output_count() as u32).chain([u32::MAX]);
+            for outpoint in vouts.map(|vout| OutPoint::new(txid, vout)).chain(tx.outpoints()) {
+                assert_eq!(
+                    store.output(&outpoint)?,
+                    model.output(&outpoint)?,
+                    "seed {}",
+                    self.seed
+                );
+            }
+        }
+        Ok(())
+    }
+
+    fn connect(&mut self, returned: &[Tx], commit: &mut Commit) {
+        let (parent, mut txs) = (self.coins.tip(), Vec::new());
+        for tx in returned {
+            if self.rng.random_bool(0.7)
+                && tx.outpoints().all(|outpoint| self.is_unspent(&outpoint, &txs))
+            {
+                txs.push(tx.clone());
+            }
+        }
+        for _ in 0..self.rng.random_range(0..24) {
+            let tx = self.new_tx(&txs);
+            txs.extend(tx);
+        }
+        let extra_nonce = self.blocks.len() as u64;
+        let draft =
+            Draft { parent, unix_s: 0, txs, fee_sat: 0, payout: Script::faucet(), extra_nonce };
+        let block = Arc::new(draft.assemble(&self.key).unwrap());
+        let (height, tx_count) = (parent.height + 1, block.txs().len() as u32);
+        let header = block.header().clone();
+        commit.headers.push(HeaderRecord {
+            size_bytes: block.size().try_into().unwrap(),
+            header,
+            height,
+            tx_count,
+            is_pruned: false,
+            is_invalid: false,
+        });
+        commit.steps.push(Step { direction: Direction::Connect, height, block: block.clone() });
+        commit.blocks.push(block.clone());
+        commit.tip = block.hash();
+        self.coins.connect(block.txs());
+        self.active.push(block.clone());
+        self.blocks.push(block);
+    }
+
+    /// Spends a genesis coin, and if it can, an output of this block or an earlier one.
+    fn new_tx(&mut self, txs: &[Tx]) -> Option<Tx> {
+        let index = self.rng.random_range(0..3_000);
+        let index = if self.rng.random_bool(0.2) { u32::MAX - index } else { index };
+        let mut inputs = vec![Utxo::genesis(index)];
+        let source = self.active.get(self.rng.random_range(0..=self.active.len() * 3 / 2));
+        let source = source.map_or(txs, |block| block.txs());
+        if let Some(parent) = source.get(self.rng.random_range(0..=source.len())) {
+            let utxo = Utxo::of(parent, self.rng.random_range(0..parent.output_count() as u32));
+            inputs.extend(self.is_unspent(&utxo.outpoint, txs).then_some(utxo));
+        }
+        let outputs = [1, 1, 2, 2, 3, 15, 16, 35][self.rng.random_range(0..8)];
+        let builder = TxBuilder::new(inputs).outputs(outputs).pad(self.rng.random_range(0..3) * 40);
+        let builder = builder.pay(0, Script::new(&vec![0x51; self.rng.random_range(0..60)]));
+        self.is_unspent(&genesis_outpoint(index), txs).then(|| builder.build())
+    }
+
+    /// Whether `outpoint` can be spent after `txs` in the next block.
+    fn is_unspent(&self, outpoint: &OutPoint, txs: &[Tx]) -> bool {
+        let is_made = |tx: &Tx| tx.txid() == outpoint.txid && tx.coin(outpoint.vout, 0).is_some();
+        (self.coins.coin(outpoint).is_some() || txs.iter().any(is_made))
+            && !txs.iter().flat_map(Tx::outpoints).any(|spent| spent == *outpoint)
+    }
+}

@@ -1,0 +1,191 @@
+//! Random histories against [`MemoryStore`], on disks that fill up, lose power and rot.
+
+mod history;
+
+use std::cell::Cell;
+use std::io::{self, ErrorKind};
+
+use ferro_chain::MemoryStore;
+use tempfile::TempDir;
+
+use super::*;
+use history::History;
+
+thread_local! {
+    /// How many more of this thread's disk operations succeed, and how many then fail.
+    static FAULT_PLAN: Cell<(u32, u32)> = const { Cell::new((0, 0)) };
+}
+
+pub fn next_disk_operation() -> io::Result<()> {
+    match FAULT_PLAN.get() {
+        (_, 0) => {}
+        (0, failures) => {
+            FAULT_PLAN.set((0, failures - 1));
+            return Err(ErrorKind::StorageFull.into());
+        }
+        (successes, failures) => FAULT_PLAN.set((successes - 1, failures)),
+    }
+    Ok(())
+}
+
+/// A store, and a model that has had the same commits.
+struct Fixture {
+    store: DiskChainStore,
+    dir: TempDir,
+    model: MemoryStore,
+    history: History,
+}
+
+impl Fixture {
+    fn new(seed: u64, commits: usize) -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let store = DiskChainStore::open(dir.path()).unwrap();
+        let mut fixture =
+            Self { store, dir, model: MemoryStore::default(), history: History::new(seed) };
+        (0..commits).for_each(|_| fixture.advance());
+        fixture
+    }
+
+    fn advance(&mut self) {
+        let commit = self.history.next_commit();
+        self.commit(&commit).unwrap();
+    }
+
+    fn commit(&self, commit: &Commit) -> Result<(), StoreError> {
+        self.store.commit(commit)?;
+        self.model.commit(commit)
+    }
+
+    fn reopen(mut self) -> Self {
+        drop(self.store);
+        self.store = DiskChainStore::open(self.dir.path()).unwrap();
+        self
+    }
+
+    /// The store's files, as the next process would find them if this one were killed now.
+    fn copy(&self) -> TempDir {
+        let copy = tempfile::tempdir().unwrap();
+        for entry in fs::read_dir(self.dir.path()).unwrap().map(Result::unwrap) {
+            fs::copy(entry.path(), copy.path().join(entry.file_name())).unwrap();
+        }
+        copy
+    }
+
+    fn check(&self) {
+        self.history.compare(&self.store, &self.model).unwrap();
+    }
+
+    /// Whatever was done to `dir`, the store in it must be some past commit, or say that it is
+    /// damaged and then start over. Returns how many commits it has, if it can be read.
+    fn commits_in(&self, dir: &Path) -> Option<usize> {
+        let store = DiskChainStore::open(dir).unwrap();
+        let (commits, model) = self.history.model_of(&store.load().unwrap());
+        match self.history.compare(&store, &model) {
+            Ok(()) => return Some(commits),
+            Err(error) => assert!(matches!(error, StoreError::Damaged(_)), "{error}"),
+        }
+        drop(store);
+        assert_eq!(self.commits_in(dir), Some(0));
+        None
+    }
+}
+
+#[test]
+fn the_store_agrees_with_the_model_through_forks_pruning_and_restarts() {
+    for seed in 0..4 {
+        let mut fixture = Fixture::new(seed, 0);
+        for round in 0..60 {
+            fixture.advance();
+            if round % 13 == 12 {
+                fixture = fixture.reopen();
+            }
+            if round % 4 == 0 {
+                fixture.check();
+            }
+        }
+    }
+}
+
+#[test]
+fn a_failed_commit_changes_nothing_and_can_be_repeated() {
+    for failures in [1, u32::MAX] {
+        let mut fixture = Fixture::new(7, 3);
+        for successes in 0..24 {
+            let (commit, commits) = (fixture.history.next_commit(), 3 + successes as usize);
+            FAULT_PLAN.set((successes, failures));
+            let result = fixture.commit(&commit);
+            FAULT_PLAN.set((0, 0));
+            if let Err(error) = result {
+                assert!(matches!(error, StoreError::Io(_)), "{error}");
+                let found = fixture.commits_in(fixture.copy().path()).unwrap();
+                assert!(found == commits || (failures > 1 && found == commits + 1));
+                fixture.history.compare_coins(&fixture.store, &fixture.model).unwrap();
+                fixture.commit(&commit).unwrap();
+            }
+        }
+        fixture.reopen().check();
+    }
+}
+
+#[test]
+fn a_torn_commit_is_dropped() {
+    let mut fixture = Fixture::new(8, 6).reopen();
+    let before = fixture.copy();
+    fixture.advance();
+    let fixture = fixture.reopen();
+    let log = fs::read(fixture.dir.path().join(log::FILE)).unwrap();
+    let intact = fs::read(before.path().join(log::FILE)).unwrap().len();
+    for len in (intact..log.len()).step_by(37) {
+        // Until the record is whole, nothing that it supersedes has been deleted.
+        let torn = fixture.copy();
+        for entry in fs::read_dir(before.path()).unwrap().map(Result::unwrap) {
+            if entry.file_name() != ledger::FILE {
+                fs::copy(entry.path(), torn.path().join(entry.file_name())).unwrap();
+            }
+        }
+        fs::write(torn.path().join(log::FILE), &log[..len]).unwrap();
+        assert_eq!(fixture.commits_in(torn.path()), Some(6), "with {len} bytes of log");
+    }
+}
+
+#[test]
+fn damage_never_gives_a_wrong_answer() {
+    let fixture = Fixture::new(9, 5).reopen();
+    let (mut damages, mut noticed) = (0, 0);
+    for entry in fs::read_dir(fixture.dir.path()).unwrap().map(Result::unwrap) {
+        let bytes = fs::read(entry.path()).unwrap();
+        let len = bytes.len();
+        let flipped = [0, 13, 20, len / 3, len / 2, len - 1].map(|at| {
+            let mut bytes = bytes.clone();
+            bytes[at] ^= 1 << (at % 8);
+            Some(bytes)
+        });
+        let others = [Some(bytes[..len / 2].to_vec()), Some(vec![0; len]), Some(Vec::new()), None];
+        for damaged in flipped.into_iter().chain(others) {
+            let copy = fixture.copy();
+            let path = copy.path().join(entry.file_name());
+            damaged
+                .map_or_else(|| fs::remove_file(&path), |bytes| fs::write(&path, bytes))
+                .unwrap();
+            damages += 1;
+            noticed += usize::from(fixture.commits_in(copy.path()) != Some(5));
+        }
+    }
+    // The rest fell on bytes that no read needed.
+    assert!(noticed > damages * 9 / 10, "only {noticed} of {damages} were noticed");
+}
+
+#[test]
+fn runs_stay_few_and_pruned_blocks_go() {
+    let mut fixture = Fixture::new(10, 0);
+    for _ in 0..100 {
+        fixture.advance();
+        lock(&fixture.store.writer).wait_for_merges();
+    }
+    let names = fs::read_dir(fixture.dir.path()).unwrap().map(|entry| entry.unwrap().file_name());
+    let (runs, others): (Vec<_>, Vec<_>) =
+        names.partition(|name| name.to_str().unwrap().ends_with(".run"));
+    assert!(runs.len() <= 10, "{runs:?}");
+    assert_eq!(others.len(), 2 + fixture.history.unpruned_blocks());
+    fixture.check();
+}

@@ -1,0 +1,246 @@
+//! Commits, and recovery from ones that did not finish.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::hash::{BuildHasher, RandomState};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use ferro_chain::{BlockHash, Commit, StoredChain};
+
+use super::body::Body;
+use super::changes::Changes;
+use super::file::{self, Appender, Fault};
+use super::index::{Index, Secret};
+use super::ledger::{self, Flags};
+use super::log::{self, LogRecord};
+use super::merge::Merge;
+use super::run::Run;
+use crate::dir::{create_dir, sync_dir};
+
+/// The store as of the last record in its log.
+pub struct Writer {
+    dir: PathBuf,
+    log: File,
+    log_bytes: u64,
+    ledger: Arc<File>,
+    ledger_bytes: u64,
+    next_flags: Flags,
+    /// The length of each block file.
+    bodies: BTreeMap<BlockHash, u64>,
+    index: Arc<Index>,
+    /// Oldest first. A finished merge takes effect here at once, and in the log with the next commit.
+    runs: Vec<Arc<Run>>,
+    next_run_id: u64,
+    /// Oldest first. A long merge of old runs does not hold up the short ones after it.
+    merges: Vec<Merge>,
+    /// Files to delete once the log no longer names them.
+    superseded: Vec<String>,
+    /// The files of a commit that has not succeeded, until they are cleared away.
+    unfinished: Option<Vec<String>>,
+}
+
+impl Writer {
+    /// Returns to the last intact commit in `dir`, and clears away whatever came after it.
+    pub fn open(dir: &Path) -> Result<Self, Fault> {
+        create_dir(dir)?;
+        let log = file::open_or_create(&dir.join(log::FILE))?;
+        let (mut bodies, mut last) = (BTreeMap::new(), None);
+        let log_bytes = LogRecord::replay(&log, log.metadata()?.len(), |record| {
+            update_bodies(&mut bodies, &record);
+            last = Some(record);
+        })?;
+        let (secret, ledger_bytes, next_flags, shapes) = match last {
+            Some(last) => (last.secret, last.ledger_bytes, last.next_flags, last.runs),
+            None => {
+                (Secret(RandomState::new().hash_one(())), 0, Flags(ledger::FIRST_FLAG), Vec::new())
+            }
+        };
+
+        let body_files = bodies.iter().map(|(hash, len)| (Body::name(hash), *len));
+        let run_files = shapes.iter().map(|shape| (Run::name(shape.id), shape.size_bytes()));
+        let strays = survey(dir, body_files.chain(run_files).collect())?;
+        let runs = shapes.iter().map(|shape| Run::open(dir, *shape).map(Arc::new));
+        let runs = runs.collect::<Result<Vec<_>, _>>()?;
+        let ledger = Arc::new(file::open_or_create(&dir.join(ledger::FILE))?);
+        let mut writer = Self {
+            dir: dir.to_owned(),
+            log,
+            log_bytes,
+            index: Arc::new(Index::new(secret, ledger.clone(), runs.clone())),
+            ledger,
+            ledger_bytes,
+            next_flags,
+            bodies,
+            next_run_id: shapes.iter().map(|shape| shape.id + 1).max().unwrap_or(0),
+            runs,
+            merges: Vec::new(),
+            superseded: Vec::new(),
+            unfinished: Some(strays),
+        };
+        writer.clear_unfinished()?;
+        Ok(writer)
+    }
+
+    /// The coins as of the last commit.
+    pub fn index(&self) -> Arc<Index> {
+        self.index.clone()
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        let runs = self.runs.iter().map(|run| run.shape.size_bytes());
+        self.log_bytes + self.ledger_bytes + self.bodies.values().copied().chain(runs).sum::<u64>()
+    }
+
+    /// The latest record of each header, and the tip.
+    pub fn load(&self) -> Result<StoredChain, Fault> {
+        let (mut headers, mut tip) = (BTreeMap::new(), None);
+        let end = LogRecord::replay(&self.log, self.log_bytes, |record| {
+            headers.extend(record.headers.into_iter().map(|record| (record.header.hash(), record)));
+            tip = Some(record.tip);
+        })?;
+        if end != self.log_bytes {
+            return Err(Fault::Damaged("the log fails its checksum"));
+        }
+        Ok(StoredChain { headers: headers.into_values().collect(), tip })
+    }
+
+    /// Writes and syncs `commit`. If that fails, it gives back the room that it took.
+    pub fn commit(&mut self, commit: &Commit) -> Result<(), Fault> {
+        self.clear_unfinished()?;
+        self.finish_merges()?;
+        if let Err(fault) = self.write(commit) {
+            // If this fails too, it is tried again before anything else is written.
+            let _ = self.clear_unfinished();
+            return Err(fault);
+        }
+        self.index =
+            Arc::new(Index::new(self.index.secret, self.ledger.clone(), self.runs.clone()));
+        self.superseded.extend(commit.pruned.iter().map(Body::name));
+        remove_files(&self.dir, self.superseded.drain(..));
+        self.start_merge();
+        Ok(())
+    }
+
+    /// Writes everything that the log record will name, and then the record.
+    fn write(&mut self, commit: &Commit) -> Result<(), Fault> {
+        let created = self.unfinished.insert(Vec::new());
+        let mut bodies = Vec::new();
+        for block in commit.blocks.iter().filter(|block| !self.bodies.contains_key(&block.hash())) {
+            created.push(Body::name(&block.hash()));
+            bodies.push((block.hash(), Body::write(&self.dir, block)?));
+        }
+        bodies.extend(commit.pruned.iter().map(|hash| (*hash, 0)));
+
+        let mut ledger = Appender::new(&self.ledger, self.ledger_bytes);
+        let (entries, next_flags) =
+            Changes::of(&commit.steps, &self.index, self.next_flags, &mut ledger)?;
+        let ledger_bytes = ledger.finish()?;
+        let mut runs = self.runs.clone();
+        if !entries.is_empty() {
+            let (id, count) = (self.next_run_id, entries.len() as u64);
+            self.next_run_id += 1;
+            created.push(Run::name(id));
+            runs.push(Arc::new(Run::write(&self.dir, id, count, entries.into_iter().map(Ok))?));
+        }
+        sync_dir(&self.dir)?;
+
+        let record = LogRecord {
+            secret: self.index.secret,
+            tip: commit.tip,
+            ledger_bytes,
+            next_flags,
+            runs: runs.iter().map(|run| run.shape).collect(),
+            headers: commit.headers.clone(),
+            bodies,
+        };
+        self.log_bytes = record.append(&self.log, self.log_bytes)?;
+        update_bodies(&mut self.bodies, &record);
+        (self.ledger_bytes, self.next_flags, self.runs) = (ledger_bytes, next_flags, runs);
+        self.unfinished = None;
+        Ok(())
+    }
+
+    /// The log goes first: a record whose sync failed may be there all the same, and must not
+    /// outlive what it names.
+    fn clear_unfinished(&mut self) -> Result<(), Fault> {
+        if self.unfinished.is_some() {
+            file::truncate(&self.log, self.log_bytes)?;
+            file::sync(&self.log)?;
+            file::truncate(&self.ledger, self.ledger_bytes)?;
+            remove_files(&self.dir, self.unfinished.take().into_iter().flatten());
+        }
+        Ok(())
+    }
+
+    fn finish_merges(&mut self) -> Result<(), Fault> {
+        while let Some(at) = self.merges.iter().position(Merge::is_finished) {
+            let mut merge = self.merges.remove(at);
+            match merge.finish() {
+                Ok(run) => {
+                    let first = self.position(&merge.inputs[0]);
+                    let inputs =
+                        self.runs.splice(first..first + merge.inputs.len(), [Arc::new(run)]);
+                    self.superseded.extend(inputs.map(|input| Run::name(input.shape.id)));
+                }
+                Err(Fault::Io(error)) => tracing::warn!(%error, "cannot merge the chain's index"),
+                Err(damage) => return Err(damage),
+            }
+        }
+        Ok(())
+    }
+
+    fn start_merge(&mut self) {
+        let busy = self.merges.last().and_then(|merge| merge.inputs.last());
+        let free = busy.map_or(0, |run| self.position(run) + 1);
+        let Some(inputs) = Merge::due(&self.runs[free..]) else { return };
+        match Merge::start(&self.dir, self.next_run_id, inputs) {
+            Ok(merge) => self.merges.push(merge),
+            Err(error) => tracing::warn!(%error, "cannot start to merge the chain's index"),
+        }
+        self.next_run_id += 1;
+    }
+
+    #[cfg(test)]
+    pub fn wait_for_merges(&self) {
+        while !self.merges.iter().all(Merge::is_finished) {
+            std::thread::yield_now();
+        }
+    }
+
+    fn position(&self, run: &Run) -> usize {
+        let position = self.runs.iter().position(|other| other.shape.id == run.shape.id);
+        position.expect("a run stays until its merge is finished")
+    }
+}
+
+fn update_bodies(bodies: &mut BTreeMap<BlockHash, u64>, record: &LogRecord) {
+    for &(hash, len) in &record.bodies {
+        match len {
+            0 => bodies.remove(&hash),
+            _ => bodies.insert(hash, len),
+        };
+    }
+}
+
+/// Checks that the `expected` files are there in full, and returns the other blocks and runs.
+fn survey(dir: &Path, mut expected: BTreeMap<String, u64>) -> Result<Vec<String>, Fault> {
+    let mut strays = Vec::new();
+    for entry in fs::read_dir(dir)? {
+        let entry = entry?;
+        let name = entry.file_name().to_string_lossy().into_owned();
+        match expected.remove(&name) {
+            Some(len) if entry.metadata()?.len() < len => {
+                return Err(Fault::Damaged("a file is cut short"));
+            }
+            None if name.ends_with(".block") || name.ends_with(".run") => strays.push(name),
+            _ => {}
+        }
+    }
+    if expected.is_empty() { Ok(strays) } else { Err(Fault::Damaged("a file is missing")) }
+}
+
+/// One that cannot be removed only takes room, until the next open tries again.
+fn remove_files(dir: &Path, names: impl Iterator<Item = String>) {
+    names.for_each(|name| _ = fs::remove_file(dir.join(name)));
+}
