@@ -1,5 +1,6 @@
 //! The `ferro` program. Each subcommand has a file of its own, with its `Args` and its `run`.
 
+mod net;
 mod node;
 
 use std::process::ExitCode;
@@ -12,11 +13,15 @@ use clap::Parser;
 enum Command {
     /// Run one node
     Node(node::Args),
+    /// Run a network on this machine
+    #[command(subcommand)]
+    Net(net::Args),
 }
 
 fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Node(args) => node::run(args),
+        Command::Net(args) => net::run(args),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

@@ -2,4 +2,5 @@
 
 pub mod client;
 pub mod measure;
+pub mod network;
 pub mod workload;

@@ -1,0 +1,198 @@
+//! A network's keys and settings, on disk.
+//!
+//! ```text
+//! network.toml           builders, block size and interval, bootstrap addresses
+//! nodes.json             the running nodes
+//! NAME/node.toml         one node's settings
+//! NAME/node.key          its key
+//! NAME/node.log          its log
+//! NAME/data/             its chain and saved packages: all that may be lost
+//! ```
+
+use std::fs::{self, File, OpenOptions, TryLockError};
+use std::io::{self, Write};
+use std::net::SocketAddr;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{self, Path, PathBuf};
+
+use bitcoin::hex::DisplayHex;
+use ferro_daemon::config::{Builder, Config, NetworkFile, Override, Secret};
+use ferro_relay::Contact;
+use ferro_transport::Region;
+
+use super::{NetworkError, NodeEntry, Options, at};
+
+/// The first nodes are everyone's bootstrap addresses.
+pub(super) const BOOTSTRAP_NODES: usize = 3;
+
+/// The directory of a network, which need not be running.
+#[derive(Clone, Debug)]
+pub struct Directory {
+    path: PathBuf,
+}
+
+/// Where one node is to listen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Placement {
+    /// For peers.
+    pub listen: SocketAddr,
+    /// For clients.
+    pub rpc: SocketAddr,
+}
+
+impl Directory {
+    /// Refers to the network at `path`.
+    pub fn new(path: &Path) -> Result<Self, NetworkError> {
+        Ok(Self { path: path::absolute(path).map_err(at(path))? })
+    }
+
+    /// Where it is.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Writes the files of a network with one node at each placement, builders first, and returns
+    /// their names. If the same nodes are there already they keep their keys and data.
+    pub fn create(
+        &self,
+        options: &Options,
+        placements: &[Placement],
+    ) -> Result<Vec<String>, NetworkError> {
+        options.check()?;
+        self.check_continues(options)?;
+        let mut network = NetworkFile {
+            block_vbytes: options.block_vbytes,
+            block_interval_s: options.block_interval_s,
+            latency: options.latency,
+            ..NetworkFile::default()
+        };
+        let mut names = Vec::new();
+        for (index, placement) in placements.iter().enumerate() {
+            let is_builder = index < options.builders;
+            let name = format!("{}-{index}", if is_builder { "builder" } else { "relay" });
+            let home = self.path.join(&name);
+            fs::create_dir_all(&home).map_err(at(&home))?;
+            let id = key_in(&home, Region::ALL[index % Region::ALL.len()])?.id();
+            write_node_file(&self.config_path(&name), *placement, options, is_builder)?;
+            if is_builder {
+                network.builders.push(Builder { id, address: Some(placement.listen) });
+            }
+            if index < BOOTSTRAP_NODES {
+                network.bootstrap.push(Contact { id, address: placement.listen });
+            }
+            names.push(name);
+        }
+        let text = toml::to_string_pretty(&network).map_err(io::Error::other)?;
+        let about = "# What every node of this network agrees on. See docs/network.toml.";
+        let path = self.network_path();
+        fs::write(&path, format!("{about}\n{text}")).map_err(at(&path))?;
+        Ok(names)
+    }
+
+    /// The network file, which is all that a newcomer needs to join.
+    pub fn network_file(&self) -> Result<NetworkFile, NetworkError> {
+        Ok(NetworkFile::load(&self.network_path())?)
+    }
+
+    /// One node's settings.
+    pub fn config(&self, name: &str) -> Result<Config, NetworkError> {
+        Ok(Config::load(&self.config_path(name), &[])?)
+    }
+
+    /// Where each running node takes peers, in the order of `nodes.json`.
+    pub fn contacts(&self) -> Result<Vec<Contact>, NetworkError> {
+        let contact = |config: Config| Contact { id: config.id(), address: config.node.listen };
+        let nodes = NodeEntry::load_all(&self.path)?;
+        nodes.iter().map(|node| self.config(&node.name).map(contact)).collect()
+    }
+
+    /// Where a node that the launcher started logs.
+    pub fn log_path(&self, name: &str) -> PathBuf {
+        self.path.join(name).join("node.log")
+    }
+
+    pub(super) fn config_path(&self, name: &str) -> PathBuf {
+        self.path.join(name).join("node.toml")
+    }
+
+    pub(super) fn listing_path(&self) -> PathBuf {
+        self.path.join("nodes.json")
+    }
+
+    pub(super) fn write_listing(&self, nodes: &[NodeEntry]) -> Result<(), NetworkError> {
+        let listing = serde_json::to_string_pretty(nodes).map_err(io::Error::from)?;
+        write_private(&self.listing_path(), &(listing + "\n"))
+    }
+
+    /// Keeps other launchers out for as long as the returned file is open.
+    pub(super) fn lock(&self) -> Result<File, NetworkError> {
+        fs::create_dir_all(&self.path).map_err(at(&self.path))?;
+        let lock = File::open(&self.path).map_err(at(&self.path))?;
+        match lock.try_lock() {
+            Ok(()) => Ok(lock),
+            Err(TryLockError::Error(error)) => Err(at(&self.path)(error)),
+            Err(TryLockError::WouldBlock) => Err(NetworkError::Options(format!(
+                "a network is already running in {}",
+                self.path.display()
+            ))),
+        }
+    }
+
+    fn network_path(&self) -> PathBuf {
+        self.path.join("network.toml")
+    }
+
+    /// A chain on disk is only valid with the builders and the block size that it was made with.
+    fn check_continues(&self, options: &Options) -> Result<(), NetworkError> {
+        let Ok(old) = self.network_file() else { return Ok(()) };
+        let (builders, vbytes) = (old.builders.len(), old.block_vbytes);
+        let has_run = self.log_path("builder-0").exists();
+        if !has_run || (builders, vbytes) == (options.builders, options.block_vbytes) {
+            return Ok(());
+        }
+        Err(NetworkError::Options(format!(
+            "{} holds a network with --builders {builders} --block-vbytes {vbytes}: \
+             repeat those, or choose another --dir",
+            self.path.display()
+        )))
+    }
+}
+
+/// The node's key. A new one is drawn until it falls in `region`, to spread the nodes evenly.
+fn key_in(home: &Path, region: Region) -> Result<Secret, NetworkError> {
+    let path = home.join("node.key");
+    if !path.exists() {
+        let mut draws = std::iter::repeat_with(Secret::random);
+        let secret = draws.find(|it| Region::of(it.id()) == region).expect("the draws never end");
+        secret.create(&path).map_err(at(&path))?;
+    }
+    Ok(Secret::load_or_create(&path)?)
+}
+
+fn write_node_file(
+    path: &Path,
+    placement: Placement,
+    options: &Options,
+    is_builder: bool,
+) -> Result<(), NetworkError> {
+    let own = [
+        Override::new("network", "../network.toml"),
+        Override::new("listen", placement.listen.to_string()),
+        Override::new("rpc.listen", placement.rpc.to_string()),
+        Override::new("rpc.auth", format!("ferro:{}", Secret::random().0[..16].as_hex())),
+    ];
+    let mut table = toml::Table::new();
+    for setting in own.into_iter().chain(options.node_settings(is_builder)) {
+        setting.apply(&mut table)?;
+    }
+    let about = "# Settings left out have their defaults. docs/node.toml explains them all.";
+    write_private(path, &format!("{about}\n{table}"))
+}
+
+/// Replaces a file that holds passwords, in one step.
+fn write_private(path: &Path, text: &str) -> Result<(), NetworkError> {
+    let draft = path.with_added_extension("new");
+    let file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft);
+    file.and_then(|mut file| file.write_all(text.as_bytes())).map_err(at(&draft))?;
+    fs::rename(draft, path).map_err(at(path))
+}

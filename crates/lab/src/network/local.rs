@@ -1,0 +1,152 @@
+//! The nodes of a network that run on this machine.
+
+use std::fs::{self, File};
+use std::ops::Range;
+use std::path::{self, Path};
+use std::process::{Command, Stdio};
+
+use super::directory::BOOTSTRAP_NODES;
+use super::keeper::Keeper;
+use super::ports::{self, Claim};
+use super::{Directory, NetworkError, NodeEntry, Options, Signal, at, readiness};
+
+/// Running nodes, one process each. Dropping it stops them. Its methods block.
+#[derive(Debug)]
+pub struct LocalNetwork {
+    /// Declared first, so that the nodes are gone before their ports and directory are let go.
+    keeper: Keeper,
+    directory: Directory,
+    nodes: Vec<NodeEntry>,
+    ports: Vec<Claim>,
+    _lock: File,
+}
+
+impl LocalNetwork {
+    /// Makes a network in `dir` and runs all of it with `program`, which is the `ferro` binary.
+    /// Returns once every node answers and is linked, and `nodes.json` is written.
+    pub fn start(program: &Path, dir: &Path, options: &Options) -> Result<Self, NetworkError> {
+        options.check()?;
+        let mut network = Self::empty(Directory::new(dir)?, ports::claim(options.nodes)?)?;
+        let placements: Vec<_> = network.ports.iter().map(|claim| claim.placement).collect();
+        let names = network.directory.create(options, &placements)?;
+        network.describe(program, &names)?;
+
+        // The bootstrap nodes link up first, so that even with one link each no island can form.
+        let first = names.len().min(BOOTSTRAP_NODES);
+        network.spawn(0..first)?;
+        network.wait(0..first, |_| usize::from(first > 1))?;
+        network.spawn(first..names.len())?;
+        network.wait(0..names.len(), |node| {
+            let colleagues = if node.builder { (options.builders - 1).min(64) } else { 0 };
+            (options.outbound + colleagues).min(options.nodes - 1)
+        })?;
+        network.directory.write_listing(&network.nodes)?;
+        Ok(network)
+    }
+
+    /// Runs the named nodes of a network that has been [made](Directory::create). Returns once
+    /// each answers and has a link, and `nodes.json` lists them.
+    pub fn start_share(program: &Path, dir: &Path, names: &[String]) -> Result<Self, NetworkError> {
+        let mut network = Self::empty(Directory::new(dir)?, Vec::new())?;
+        network.describe(program, names)?;
+        network.spawn(0..names.len())?;
+        network.wait(0..names.len(), |_| 1)?;
+        network.directory.write_listing(&network.nodes)?;
+        Ok(network)
+    }
+
+    /// The nodes, builders first.
+    pub fn nodes(&self) -> &[NodeEntry] {
+        &self.nodes
+    }
+
+    /// The network's files.
+    pub fn directory(&self) -> &Directory {
+        &self.directory
+    }
+
+    /// Whether the node's process is alive, though perhaps paused.
+    pub fn is_running(&self, index: usize) -> bool {
+        self.keeper.is_running(self.nodes[index].pid)
+    }
+
+    /// Signals a node, if it is alive: `STOP` pauses it and `CONT` resumes it.
+    pub fn signal(&self, index: usize, signal: Signal) {
+        self.keeper.signal(self.nodes[index].pid, signal);
+    }
+
+    /// Kills a node outright, and waits until it is gone.
+    pub fn kill(&self, index: usize) {
+        self.keeper.kill(self.nodes[index].pid);
+    }
+
+    /// Starts a node again, after killing it if it is alive. Does not wait for it to answer.
+    pub fn restart(&mut self, index: usize) -> Result<(), NetworkError> {
+        self.kill(index);
+        self.spawn(index..index + 1)?;
+        self.directory.write_listing(&self.nodes)
+    }
+
+    /// Waits until a node answers calls about the chain.
+    pub fn wait_for(&self, index: usize) -> Result<(), NetworkError> {
+        self.wait(index..index + 1, |_| 0)
+    }
+
+    fn empty(directory: Directory, ports: Vec<Claim>) -> Result<Self, NetworkError> {
+        let lock = directory.lock()?;
+        // A launcher that was killed leaves its listing behind.
+        drop(fs::remove_file(directory.listing_path()));
+        Ok(Self { keeper: Keeper::start()?, directory, nodes: Vec::new(), ports, _lock: lock })
+    }
+
+    /// Reads every node's settings, which finds any mistake in them before anything is started.
+    fn describe(&mut self, program: &Path, names: &[String]) -> Result<(), NetworkError> {
+        let program = path::absolute(program).map_err(at(program))?.display().to_string();
+        for name in names {
+            let config = self.directory.config(name)?;
+            let file = self.directory.config_path(name).display().to_string();
+            self.nodes.push(NodeEntry {
+                name: name.clone(),
+                builder: config.is_builder(),
+                rpc: format!("http://{}", config.node.rpc.listen),
+                auth: config.node.rpc.auth.unwrap_or_default(),
+                pid: 0,
+                datadir: config.node.datadir,
+                command: vec![program.clone(), "node".to_owned(), "--config".to_owned(), file],
+            });
+        }
+        self.nodes.sort_by_key(|node| !node.builder);
+        Ok(())
+    }
+
+    fn spawn(&mut self, indices: Range<usize>) -> Result<(), NetworkError> {
+        for node in &mut self.nodes[indices] {
+            let path = self.directory.log_path(&node.name);
+            let log = File::options().create(true).append(true).open(&path).map_err(at(&path))?;
+            let mut command = Command::new(&node.command[0]);
+            command.args(&node.command[1..]).stdin(Stdio::null()).stdout(Stdio::null()).stderr(log);
+            node.pid = self.keeper.spawn(command).map_err(at(Path::new(&node.command[0])))?;
+        }
+        Ok(())
+    }
+
+    fn wait(
+        &self,
+        indices: Range<usize>,
+        links: impl Fn(&NodeEntry) -> usize,
+    ) -> Result<(), NetworkError> {
+        let nodes: Vec<_> = self.nodes[indices].iter().map(|node| (node, links(node))).collect();
+        readiness::wait(&nodes, |pid| self.keeper.is_running(pid)).map_err(|(node, problem)| {
+            let log = fs::read_to_string(self.directory.log_path(&node.name)).unwrap_or_default();
+            let lines: Vec<&str> = log.lines().collect();
+            let log = lines[lines.len().saturating_sub(10)..].join("\n");
+            NetworkError::NotReady { name: node.name.clone(), problem, log }
+        })
+    }
+}
+
+impl Drop for LocalNetwork {
+    fn drop(&mut self) {
+        drop(fs::remove_file(self.directory.listing_path()));
+    }
+}

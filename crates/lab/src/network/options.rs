@@ -1,0 +1,99 @@
+//! The shape of a network.
+
+use clap::ArgAction;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use ferro_daemon::config::{NetworkFile, Override};
+use ferro_relay::peers;
+use ferro_transport::Latency;
+
+use super::NetworkError;
+
+/// What can be chosen about a network. These are the flags of `ferro net up`.
+#[derive(Clone, Debug, clap::Args)]
+#[group(id = "network")]
+pub struct Options {
+    /// How many nodes, builders included
+    #[arg(long, value_name = "N", default_value_t = Self::default().nodes)]
+    pub nodes: usize,
+    /// How many of the nodes make blocks
+    #[arg(long, value_name = "B", default_value_t = Self::default().builders)]
+    pub builders: usize,
+    /// The time between blocks; 0 makes blocks only on request
+    #[arg(long = "block-interval", value_name = "SECONDS")]
+    #[arg(default_value_t = Self::default().block_interval_s)]
+    pub block_interval_s: u32,
+    /// The size of the largest block; 700000 keeps the pools full
+    #[arg(long, value_name = "V", default_value_t = Self::default().block_vbytes)]
+    pub block_vbytes: u64,
+    /// The size of a relay's pool [default: 75000000]
+    #[arg(long, value_name = "V")]
+    pub pool_vbytes: Option<u64>,
+    /// The size of a builder's pool [default: 300000000]
+    #[arg(long, value_name = "V")]
+    pub builder_pool_vbytes: Option<u64>,
+    /// Gossip links that each node opens
+    #[arg(long, value_name = "K", default_value_t = Self::default().outbound)]
+    pub outbound: usize,
+    /// `world` delays every link as if the nodes sat in eight regions
+    #[arg(long, default_value = "none")]
+    #[arg(value_parser = either([("none", Latency::None), ("world", Latency::World)]))]
+    pub latency: Latency,
+    /// Whether `submitpackage` also goes straight to the builders
+    #[arg(long, default_value = "on", action = ArgAction::Set)]
+    #[arg(value_parser = either([("on", true), ("off", false)]))]
+    pub courier: bool,
+    /// A further setting for every node, such as `peers.evict_inbound=false`; may be repeated
+    #[arg(long = "set", value_name = "NAME=VALUE")]
+    pub overrides: Vec<Override>,
+}
+
+impl Options {
+    pub(super) fn check(&self) -> Result<(), NetworkError> {
+        let problem = if !(1..=self.nodes).contains(&self.builders) {
+            "--builders must be at least 1, and at most --nodes"
+        } else if self.outbound == 0 && self.builders < self.nodes {
+            "--outbound must be at least 1, or the relays would have no links"
+        } else {
+            return Ok(());
+        };
+        Err(NetworkError::Options(problem.to_owned()))
+    }
+
+    /// What these options put into the file of a builder or a relay.
+    pub(super) fn node_settings(&self, is_builder: bool) -> impl Iterator<Item = Override> {
+        let number = |value: u64| i64::try_from(value).unwrap_or(i64::MAX);
+        let pool_vbytes = if is_builder { self.builder_pool_vbytes } else { self.pool_vbytes };
+        let chosen = [
+            Some(Override::new("peers.outbound", number(self.outbound as u64))),
+            pool_vbytes.map(|vbytes| Override::new("pool.max_vbytes", number(vbytes))),
+            (!self.courier).then(|| Override::new("courier.enabled", false)),
+        ];
+        chosen.into_iter().flatten().chain(self.overrides.iter().cloned())
+    }
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        let network = NetworkFile::default();
+        Self {
+            nodes: 8,
+            builders: 1,
+            block_interval_s: network.block_interval_s,
+            block_vbytes: network.block_vbytes,
+            pool_vbytes: None,
+            builder_pool_vbytes: None,
+            outbound: peers::Settings::default().outbound,
+            latency: network.latency,
+            courier: true,
+            overrides: Vec::new(),
+        }
+    }
+}
+
+/// Parses one of two words.
+fn either<T: Copy + Send + Sync + 'static>(
+    [(word, value), (other_word, other)]: [(&'static str, T); 2],
+) -> impl TypedValueParser<Value = T> {
+    PossibleValuesParser::new([word, other_word])
+        .map(move |it| if it == word { value } else { other })
+}
