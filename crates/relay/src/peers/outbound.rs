@@ -95,6 +95,19 @@ impl Dialer {
 }
 
 impl Peers {
+    /// Gives an outbound slot to a builder, unless one is linked already. Builders keep every
+    /// block, which a node needs when all its peers have pruned what it lacks.
+    pub fn reach_a_builder(&mut self) {
+        if self.links.gossip().any(|link| link.info.peer.is_builder) {
+            return;
+        }
+        let others = self.me.network.published.iter().filter(|it| it.id != self.me.id);
+        let Some(builder) = others.choose(&mut self.rng) else { return };
+        self.dialer.lost.retain(|retry| !self.me.network.is_builder(retry.contact.id));
+        self.dialer.lost.push(Retry::new(*builder));
+        self.dialer.next_look = Moment::START;
+    }
+
     /// Dials whoever is missing and due, and decides when to look again.
     pub(super) fn dial_missing(&mut self, out: &mut Outbox, now: Moment) {
         let standing = self.dialer.colleagues.iter().chain(&self.dialer.lost);
