@@ -13,6 +13,7 @@
 //! into bytes; `docs/wire.md` describes those bytes.
 
 pub mod blocks;
+mod budget;
 pub mod courier;
 pub mod gossip;
 mod link;

@@ -1,17 +1,195 @@
-//! This part's messages and their bytes.
+//! Gossip's messages and their bytes.
 
+use ferro_chain::Tx;
+use smallvec::SmallVec;
+
+use super::{Magnitude, Salt, ShortId};
 use crate::wire::{Reader, WireError, Writer};
 
-/// A message of this family.
+/// The most offers, ids or packages in one message. It bounds the work of one turn, so that one
+/// peer's flood cannot keep the others waiting.
+pub const MAX_ITEMS: usize = 2048;
+/// The most transactions in one package.
+pub(super) const MAX_PACKAGE_TXS: usize = 64;
+/// The most digests in [`GossipMessage::Complete`]: a package, and the cluster that it would join.
+pub(super) const MAX_HAVE: usize = 128;
+
+/// Transactions that travel and are judged together.
+pub type Package = SmallVec<[Tx; 2]>;
+
+/// A message of gossip.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum GossipMessage {}
+pub enum GossipMessage {
+    /// The first message: the salt of the ids that the sender will offer.
+    Open(Salt),
+    /// The sender wants no offers under this feerate.
+    Floor {
+        /// In sat per 1,000 vbytes.
+        sat_per_kvb: u64,
+    },
+    /// What the sender has lately accepted, best first.
+    Announce {
+        /// These were offered before and have since been restored, so an earlier refusal of them
+        /// may be out of date.
+        again: bool,
+        /// One for each transaction that has no child in its chunk.
+        offers: Vec<Offer>,
+    },
+    /// Asks for offered transactions. Each id gets one package in a [`Deliver`](Self::Deliver).
+    Fetch {
+        /// Send each one's whole chunk, not only the ancestors that we are not known to have.
+        whole_chunks: bool,
+        /// As they were offered.
+        ids: Vec<ShortId>,
+    },
+    /// Asks for what else a transaction needs. It gets one package in a
+    /// [`Deliver`](Self::Deliver).
+    Complete {
+        /// The transaction, under the salt of the node that is asked.
+        id: ShortId,
+        /// Which of its relatives to send.
+        scope: Scope,
+        /// The first eight bytes of each wtxid that need not be sent.
+        have: Vec<u64>,
+    },
+    /// Answers the oldest requests, in order. An empty package says that there is nothing to send.
+    Deliver(Vec<Package>),
+    /// A package that was not asked for.
+    Push(Package),
+    /// Asks for a page of offers from the pool, best chunks first.
+    Sweep {
+        /// Start at the best chunk, instead of where the last continued page ended.
+        from_top: bool,
+        /// The most offers wanted.
+        limit: u16,
+        /// The first eight bytes of the sender's tip. Pools on different tips are not compared.
+        tip: u64,
+    },
+    /// Answers a [`Sweep`](Self::Sweep).
+    Page {
+        /// What follows this page.
+        end: PageEnd,
+        /// As in an announcement.
+        offers: Vec<Offer>,
+    },
+}
+
+/// A transaction that the sender holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Offer {
+    /// Its chunk's feerate, in sat per 1,000 vbytes.
+    pub feerate: Magnitude,
+    /// Roughly the bytes that fetching it would bring.
+    pub size: Magnitude,
+    /// Its name on this link.
+    pub id: ShortId,
+}
+
+/// Which relatives of a transaction are wanted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Scope {
+    /// Its ancestors: something that it spends is missing.
+    Ancestors,
+    /// Its whole cluster: it does not pay enough, but may with its relatives.
+    Cluster,
+}
+
+/// What follows a page of a sweep.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PageEnd {
+    /// More pages.
+    More,
+    /// Nothing: the next page starts at the top again.
+    Last,
+    /// The two nodes are on different tips, so the page is empty.
+    OtherTip,
+}
 
 impl GossipMessage {
     pub(crate) fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
-        Err(WireError::UnknownKind(reader.u8()?))
+        Ok(match reader.u8()? {
+            0 => Self::Open(Salt(reader.u64()?)),
+            1 => Self::Floor { sat_per_kvb: reader.varint()? },
+            2 => Self::Announce {
+                again: reader.flag()?,
+                offers: reader.list(MAX_ITEMS, read_offer)?,
+            },
+            3 => {
+                Self::Fetch { whole_chunks: reader.flag()?, ids: reader.list(MAX_ITEMS, read_id)? }
+            }
+            4 => Self::Complete {
+                id: read_id(reader)?,
+                scope: if reader.flag()? { Scope::Cluster } else { Scope::Ancestors },
+                have: reader.list(MAX_HAVE, Reader::u64)?,
+            },
+            5 => Self::Deliver(reader.list(MAX_ITEMS, read_package)?),
+            6 => Self::Push(read_package(reader)?),
+            7 => Self::Sweep { from_top: reader.flag()?, limit: reader.u16()?, tip: reader.u64()? },
+            8 => Self::Page {
+                end: match reader.u8()? {
+                    0 => PageEnd::More,
+                    1 => PageEnd::Last,
+                    2 => PageEnd::OtherTip,
+                    _ => return Err(WireError::Invalid("end of page")),
+                },
+                offers: reader.list(MAX_ITEMS, read_offer)?,
+            },
+            kind => return Err(WireError::UnknownKind(kind)),
+        })
     }
 
-    pub(crate) fn write(&self, _writer: &mut impl Writer) {
-        match *self {}
+    pub(crate) fn write(&self, writer: &mut impl Writer) {
+        match self {
+            Self::Open(salt) => writer.u8(0).u64(salt.0),
+            Self::Floor { sat_per_kvb } => writer.u8(1).varint(*sat_per_kvb),
+            Self::Announce { again, offers } => writer.u8(2).flag(*again).list(offers, write_offer),
+            Self::Fetch { whole_chunks, ids } => {
+                writer.u8(3).flag(*whole_chunks).list(ids, write_id)
+            }
+            Self::Complete { id, scope, have } => write_id(writer.u8(4), id)
+                .flag(*scope == Scope::Cluster)
+                .list(have, |writer, digest| writer.u64(*digest)),
+            Self::Deliver(packages) => writer.u8(5).list(packages, write_package),
+            Self::Push(package) => write_package(writer.u8(6), package),
+            Self::Sweep { from_top, limit, tip } => {
+                writer.u8(7).flag(*from_top).u16(*limit).u64(*tip)
+            }
+            Self::Page { end, offers } => writer.u8(8).u8(*end as u8).list(offers, write_offer),
+        };
     }
+}
+
+/// The serialized bytes of some transactions.
+pub(super) fn bytes_of(txs: &[Tx]) -> u64 {
+    txs.iter().map(|tx| u64::from(tx.size())).sum()
+}
+
+fn read_id(reader: &mut Reader<'_>) -> Result<ShortId, WireError> {
+    Ok(ShortId { prefix: reader.u32()?, tag: reader.u16()? })
+}
+
+fn write_id<'w, W: Writer>(writer: &'w mut W, id: &ShortId) -> &'w mut W {
+    writer.u32(id.prefix).u16(id.tag)
+}
+
+fn read_offer(reader: &mut Reader<'_>) -> Result<Offer, WireError> {
+    let id = read_id(reader)?;
+    Ok(Offer { id, feerate: Magnitude(reader.u8()?), size: Magnitude(reader.u8()?) })
+}
+
+fn write_offer<'w, W: Writer>(writer: &'w mut W, offer: &Offer) -> &'w mut W {
+    write_id(writer, &offer.id).u8(offer.feerate.0).u8(offer.size.0)
+}
+
+fn read_package(reader: &mut Reader<'_>) -> Result<Package, WireError> {
+    let count = reader.u8()?;
+    if usize::from(count) > MAX_PACKAGE_TXS {
+        return Err(WireError::TooMany { count: count.into(), max: MAX_PACKAGE_TXS });
+    }
+    (0..count).map(|_| reader.tx()).collect()
+}
+
+fn write_package<'w, W: Writer>(writer: &'w mut W, package: &Package) -> &'w mut W {
+    writer.u8(package.len() as u8);
+    package.iter().fold(writer, |writer, tx| writer.bytes(tx.bytes()))
 }

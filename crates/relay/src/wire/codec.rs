@@ -1,5 +1,7 @@
 //! The few field types that messages are made of. Integers are little-endian.
 
+use ferro_chain::Tx;
+
 /// Why some bytes are not a message.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum WireError {
@@ -93,6 +95,13 @@ impl<'a> Reader<'a> {
             }
         }
         Err(WireError::Invalid("varint"))
+    }
+
+    /// A transaction in Bitcoin's encoding, which needs no length.
+    pub fn tx(&mut self) -> Result<Tx, WireError> {
+        let (tx, len) = Tx::decode_prefix(self.rest).or(Err(WireError::Invalid("transaction")))?;
+        self.rest = &self.rest[len..];
+        Ok(tx)
     }
 
     /// A count of at most `max`, then that many items. A count that the remaining bytes cannot

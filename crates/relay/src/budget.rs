@@ -1,0 +1,62 @@
+//! A token bucket that can go into debt.
+
+use std::time::Duration;
+
+use crate::Moment;
+
+/// An allowance that refills at a steady rate. The cost of a thing is often known only once it has
+/// been paid, so spending always succeeds, and the caller acts on the [`debt`](Self::debt).
+#[derive(Clone, Debug)]
+pub(crate) struct Budget {
+    per_second: u64,
+    burst: u64,
+    /// Spent and not yet refilled, in millionths, so that short spans refill exactly.
+    spent_micro: u64,
+    as_of: Moment,
+}
+
+impl Budget {
+    /// A full budget.
+    pub(crate) fn new(per_second: u64, burst: u64, now: Moment) -> Self {
+        Self { per_second, burst, spent_micro: 0, as_of: now }
+    }
+
+    pub(crate) fn spend(&mut self, amount: u64, now: Moment) {
+        let micros = now.as_micros().saturating_sub(self.as_of.as_micros());
+        let left = self.spent_micro.saturating_sub(micros.saturating_mul(self.per_second));
+        self.spent_micro = left.saturating_add(amount.saturating_mul(1_000_000));
+        self.as_of = now;
+    }
+
+    /// Gives back `amount`, up to a full budget.
+    pub(crate) fn refund(&mut self, amount: u64) {
+        self.spent_micro = self.spent_micro.saturating_sub(amount.saturating_mul(1_000_000));
+    }
+
+    /// Whether more than half was gone at the last [`spend`](Self::spend).
+    pub(crate) fn is_low(&self) -> bool {
+        self.spent_micro > self.burst * 500_000
+    }
+
+    /// How long after the last [`spend`](Self::spend) the budget is out of debt.
+    pub(crate) fn debt(&self) -> Duration {
+        let over = self.spent_micro.saturating_sub(self.burst * 1_000_000);
+        Duration::from_micros(over / self.per_second)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn debt_is_repaid_at_the_rate() {
+        let mut budget = Budget::new(100, 1000, Moment::START);
+        budget.spend(1000, Moment::START);
+        assert_eq!(budget.debt(), Duration::ZERO);
+        budget.spend(250, Moment::START + Duration::from_secs(1));
+        assert_eq!(budget.debt(), Duration::from_millis(1500));
+        budget.spend(0, Moment::START + Duration::from_secs(60));
+        assert!(!budget.is_low());
+    }
+}

@@ -1,0 +1,148 @@
+//! What this node holds, has lately accepted, and has refused, all found by prefix.
+
+use std::time::Duration;
+
+use ferro_chain::hashing::KeyedHasher;
+use ferro_chain::table::ShardedTable;
+use ferro_pool::{Pool, TxKey};
+use hashbrown::HashTable;
+
+use super::id::Fingerprint;
+use super::neighbour::{Slot, SlotSet};
+use super::{Salt, ShortId};
+use crate::Moment;
+
+/// A transaction counts as recent for one to two of these spans: longer than it takes to cross
+/// the network, and short enough for the table to stay in the processor's cache.
+const RECENT_SPAN: Duration = Duration::from_secs(4);
+/// The entries in one generation of either table. This bounds memory under a flood.
+const GENERATION_ENTRIES: usize = 100_000;
+/// Refusals remembered for one prefix. Without it, thousands of witnesses for a victim's txid
+/// would cover the tag of the real one.
+const REFUSALS_PER_PREFIX: usize = 2;
+
+/// A transaction that is still spreading.
+#[derive(Clone, Copy)]
+pub(super) struct Recent {
+    pub(super) fingerprint: Fingerprint,
+    /// The neighbours that have it, or that we have told about it.
+    pub(super) known: SlotSet,
+    /// The prefix of the descendant that it was first offered with, if it was not offered alone.
+    pub(super) rides_with: Option<u32>,
+    /// It has been here before, so neighbours may remember refusing it.
+    pub(super) again: bool,
+}
+
+pub(super) struct Inventory {
+    hasher: KeyedHasher,
+    pooled: ShardedTable<(u32, TxKey)>,
+    /// The newer generation, then the older.
+    recent: [HashTable<Recent>; 2],
+    recent_since: Moment,
+    /// Refused or displaced since the last block, then before it.
+    refused: [HashTable<Fingerprint>; 2],
+}
+
+impl Inventory {
+    pub(super) fn new(seed: u64, now: Moment) -> Self {
+        Self {
+            hasher: KeyedHasher::new(seed),
+            pooled: ShardedTable::new(),
+            recent: Default::default(),
+            recent_since: now,
+            refused: Default::default(),
+        }
+    }
+
+    /// Whether a neighbour's offer is of nothing new. If it is of a recent transaction, this also
+    /// notes that the neighbour has it. An offer made `again` is settled only by the pool.
+    pub(super) fn settles(
+        &mut self,
+        (id, salt): (ShortId, Salt),
+        slot: Slot,
+        again: bool,
+        pool: &Pool,
+    ) -> bool {
+        let hash = self.hasher.hash(&id.prefix);
+        let is_it = |recent: &Recent| salt.shorten(recent.fingerprint) == id;
+        if let Some(recent) = self.recent.iter_mut().find_map(|table| table.find_mut(hash, is_it)) {
+            recent.known.insert(slot);
+            if !again {
+                return true;
+            }
+        }
+        let is_refused = |table: &HashTable<Fingerprint>| {
+            table.find(hash, |refused| salt.shorten(*refused) == id).is_some()
+        };
+        self.find_pooled(id, salt, pool).is_some() || !again && self.refused.iter().any(is_refused)
+    }
+
+    pub(super) fn find_pooled(&self, id: ShortId, salt: Salt, pool: &Pool) -> Option<TxKey> {
+        let is_it = |&(prefix, key): &(u32, TxKey)| {
+            prefix == id.prefix && pool.tx(key).is_some_and(|tx| salt.short_id(tx) == id)
+        };
+        self.pooled.find(self.hasher.hash(&id.prefix), is_it).map(|&(_, key)| key)
+    }
+
+    pub(super) fn insert_pooled(&mut self, prefix: u32, key: TxKey) {
+        let hasher = &self.hasher;
+        self.pooled.insert_unique(hasher.hash(&prefix), (prefix, key), |e| hasher.hash(&e.0));
+    }
+
+    pub(super) fn remove_pooled(&mut self, prefix: u32, key: TxKey) {
+        self.pooled.remove(self.hasher.hash(&prefix), |entry| entry.1 == key);
+    }
+
+    pub(super) fn recent(&mut self, fingerprint: Fingerprint) -> Option<&mut Recent> {
+        let hash = self.hasher.hash(&fingerprint.prefix);
+        let is_it = |recent: &Recent| recent.fingerprint == fingerprint;
+        self.recent.iter_mut().find_map(|table| table.find_mut(hash, is_it))
+    }
+
+    /// Makes a transaction recent, if it is not.
+    pub(super) fn touch(&mut self, fingerprint: Fingerprint) -> &mut Recent {
+        let hasher = &self.hasher;
+        let hash = hasher.hash(&fingerprint.prefix);
+        let is_it = |recent: &Recent| recent.fingerprint == fingerprint;
+        let [newer, older] = &mut self.recent;
+        if let Some(recent) = older.find_mut(hash, is_it) {
+            return recent;
+        }
+        let entry = newer.entry(hash, is_it, |recent| hasher.hash(&recent.fingerprint.prefix));
+        let known = SlotSet::default();
+        let fresh = Recent { fingerprint, known, rides_with: None, again: false };
+        entry.or_insert(fresh).into_mut()
+    }
+
+    /// Remembers, for a block or two, that fetching this exact transaction is pointless.
+    pub(super) fn refuse(&mut self, fingerprint: Fingerprint) {
+        if self.refused[0].len() >= GENERATION_ENTRIES {
+            self.age_refusals();
+        }
+        let (hasher, table) = (&self.hasher, &mut self.refused[0]);
+        let hash = hasher.hash(&fingerprint.prefix);
+        let twins = table.iter_hash(hash).filter(|other| other.prefix == fingerprint.prefix);
+        if twins.count() < REFUSALS_PER_PREFIX {
+            table.insert_unique(hash, fingerprint, |refused| hasher.hash(&refused.prefix));
+        }
+    }
+
+    pub(super) fn was_refused(&self, fingerprint: Fingerprint) -> bool {
+        let hash = self.hasher.hash(&fingerprint.prefix);
+        self.refused.iter().any(|table| table.find(hash, |other| *other == fingerprint).is_some())
+    }
+
+    /// Forgets the older refusals.
+    pub(super) fn age_refusals(&mut self) {
+        self.refused[1] = std::mem::take(&mut self.refused[0]);
+    }
+
+    /// Forgets the older generation of recent transactions, when it is time.
+    pub(super) fn age_recent(&mut self, now: Moment) {
+        let len = self.recent[0].len();
+        if now - self.recent_since >= RECENT_SPAN || len >= GENERATION_ENTRIES {
+            self.recent[1] = std::mem::replace(&mut self.recent[0], HashTable::with_capacity(len));
+            self.recent_since = now;
+        }
+    }
+}

@@ -1,0 +1,190 @@
+//! What gossip knows about each peer.
+
+use std::collections::{BTreeMap, BinaryHeap};
+use std::ops::{BitOr, BitOrAssign, Index, IndexMut};
+use std::time::Duration;
+
+use super::asks::Asks;
+use super::fetching::Want;
+use super::sweep::Sweeps;
+use super::{PeerStats, Salt};
+use crate::budget::Budget;
+use crate::{Direction, LinkId, Moment, Peer};
+
+/// The most gossip links that a node can have.
+pub const MAX_NEIGHBOURS: usize = 128;
+
+/// What a peer may waste, in bytes a second and at once, before we stop reading from it for a
+/// while. This stops floods of refused packages, duplicates and empty offers. An honest peer that
+/// loses every race of a bump loop wastes a twentieth of it.
+const WASTE_BYTES: (u64, u64) = (512 << 10, 4 << 20);
+/// What a peer may have us send, beyond what we offered it. This stops a few bytes of requests
+/// from filling our uplink, and still refills a restarted peer's pool in seconds.
+const SERVED_BYTES: (u64, u64) = (4 << 20, 8 << 20);
+
+/// One peer on a gossip link.
+pub(super) struct Neighbour {
+    pub(super) link: LinkId,
+    pub(super) direction: Direction,
+    /// The salt of the ids that we offer.
+    pub(super) our_salt: Salt,
+    /// The salt of the ids that it offers, once it has said.
+    pub(super) their_salt: Option<Salt>,
+    pub(super) floor_sat_per_kvb: u64,
+    /// Its offers that we have not yet had room to ask for.
+    pub(super) queue: BinaryHeap<Want>,
+    pub(super) asks: Asks,
+    pub(super) sweeps: Sweeps,
+    pub(super) waste: Budget,
+    pub(super) serving: Budget,
+    pub(super) stats: PeerStats,
+}
+
+impl Neighbour {
+    pub(super) fn new(peer: &Peer, our_salt: Salt, now: Moment) -> Self {
+        Self {
+            link: peer.link,
+            direction: peer.direction,
+            our_salt,
+            their_salt: None,
+            floor_sat_per_kvb: 0,
+            queue: BinaryHeap::new(),
+            asks: Asks::default(),
+            sweeps: Sweeps::new(now),
+            waste: Budget::new(WASTE_BYTES.0, WASTE_BYTES.1, now),
+            serving: Budget::new(SERVED_BYTES.0, SERVED_BYTES.1, now),
+            stats: PeerStats::default(),
+        }
+    }
+
+    /// Charges the peer for work or bytes that brought us nothing.
+    pub(super) fn charge(&mut self, bytes: u64, now: Moment) {
+        self.waste.spend(bytes, now);
+        self.stats.wasted_bytes += bytes;
+    }
+
+    /// How long until the peer is within both of its budgets.
+    pub(super) fn debt(&self) -> Duration {
+        self.waste.debt().max(self.serving.debt())
+    }
+}
+
+/// A neighbour's place in the table, and its bit in a [`SlotSet`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Slot(u8);
+
+impl Slot {
+    pub(super) const FIRST: Self = Self(0);
+}
+
+/// A set of neighbours.
+///
+/// A set can outlive a member, and then names whoever has its slot next. That costs the newcomer
+/// at most a round trip, and the sweep of a new link makes up for any offer that it missed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct SlotSet([u64; 2]);
+
+impl SlotSet {
+    pub(super) fn contains(self, slot: Slot) -> bool {
+        self.0[usize::from(slot.0 / 64)] >> (slot.0 % 64) & 1 == 1
+    }
+
+    pub(super) fn insert(&mut self, slot: Slot) {
+        self.0[usize::from(slot.0 / 64)] |= 1 << (slot.0 % 64);
+    }
+
+    /// Says whether it was there.
+    pub(super) fn remove(&mut self, slot: Slot) -> bool {
+        let was_there = self.contains(slot);
+        self.0[usize::from(slot.0 / 64)] &= !(1 << (slot.0 % 64));
+        was_there
+    }
+
+    pub(super) fn without(self, other: Self) -> Self {
+        Self([self.0[0] & !other.0[0], self.0[1] & !other.0[1]])
+    }
+
+    pub(super) fn len(self) -> u32 {
+        self.0[0].count_ones() + self.0[1].count_ones()
+    }
+
+    pub(super) fn is_empty(self) -> bool {
+        self == Self::default()
+    }
+
+    pub(super) fn iter(self) -> impl Iterator<Item = Slot> {
+        let mut bits = u128::from(self.0[1]) << 64 | u128::from(self.0[0]);
+        std::iter::from_fn(move || {
+            let slot = (bits != 0).then(|| Slot(bits.trailing_zeros() as u8))?;
+            bits &= bits - 1;
+            Some(slot)
+        })
+    }
+}
+
+impl BitOr for SlotSet {
+    type Output = Self;
+
+    fn bitor(self, other: Self) -> Self {
+        Self([self.0[0] | other.0[0], self.0[1] | other.0[1]])
+    }
+}
+
+impl BitOrAssign for SlotSet {
+    fn bitor_assign(&mut self, other: Self) {
+        *self = *self | other;
+    }
+}
+
+/// All neighbours, by slot and by link.
+#[derive(Default)]
+pub(super) struct Neighbours {
+    slots: Vec<Option<Box<Neighbour>>>,
+    by_link: BTreeMap<LinkId, Slot>,
+    present: SlotSet,
+    /// The slot after the last one given out. Slots go round, so that one is seldom reused soon.
+    next: usize,
+}
+
+impl Neighbours {
+    /// Gives the neighbour a slot, unless all are taken.
+    pub(super) fn insert(&mut self, neighbour: Neighbour) -> Option<Slot> {
+        let mut round = (0..MAX_NEIGHBOURS).map(|step| (self.next + step) % MAX_NEIGHBOURS);
+        let index = round.find(|&index| !self.present.contains(Slot(index as u8)))?;
+        let slot = Slot(index as u8);
+        self.next = index + 1;
+        self.slots.resize_with(self.slots.len().max(index + 1), || None);
+        self.by_link.insert(neighbour.link, slot);
+        self.present.insert(slot);
+        self.slots[index] = Some(Box::new(neighbour));
+        Some(slot)
+    }
+
+    pub(super) fn remove(&mut self, link: LinkId) -> Option<(Slot, Box<Neighbour>)> {
+        let slot = self.by_link.remove(&link)?;
+        self.present.remove(slot);
+        Some((slot, self.slots[usize::from(slot.0)].take()?))
+    }
+
+    pub(super) fn slot_of(&self, link: LinkId) -> Option<Slot> {
+        self.by_link.get(&link).copied()
+    }
+
+    pub(super) fn present(&self) -> SlotSet {
+        self.present
+    }
+}
+
+impl Index<Slot> for Neighbours {
+    type Output = Neighbour;
+
+    fn index(&self, slot: Slot) -> &Neighbour {
+        self.slots[usize::from(slot.0)].as_ref().expect("the slot is in use")
+    }
+}
+
+impl IndexMut<Slot> for Neighbours {
+    fn index_mut(&mut self, slot: Slot) -> &mut Neighbour {
+        self.slots[usize::from(slot.0)].as_mut().expect("the slot is in use")
+    }
+}

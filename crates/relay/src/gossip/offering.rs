@@ -1,0 +1,184 @@
+//! From the pool's changes to announcements.
+
+use std::cmp::Reverse;
+
+use ferro_chain::Tx;
+use ferro_pool::{AddCause, Change, Chunk, Pool, RemoveCause, TxKey};
+
+use super::id::{Fingerprint, sat_per_kvb};
+use super::neighbour::{Slot, SlotSet};
+use super::{Context, Gossip, GossipMessage, MAX_ITEMS, Magnitude, Offer, Salt};
+use crate::Moment;
+
+/// The most offers in one tick. A longer backlog keeps its cheaper part for the next.
+const OFFERS_PER_TICK: usize = 16_384;
+
+/// An [`Offer`] before it is salted for a link.
+#[derive(Clone, Copy)]
+pub(super) struct Listing {
+    key: TxKey,
+    fingerprint: Fingerprint,
+    pub(super) sat_per_kvb: u64,
+    feerate: Magnitude,
+    size: Magnitude,
+}
+
+impl Listing {
+    /// Lists a pooled transaction, unless its chunk may not be relayed or it has a child in that
+    /// chunk. Whoever holds the child holds the parent too, so one offer does for both.
+    pub(super) fn of(key: TxKey, pool: &Pool) -> Option<Self> {
+        let (tx, feerate) = (pool.tx(key)?, pool.chunk_feerate(key)?);
+        if feerate.cmp_rate(pool.limits().min_relay_feerate()).is_lt() {
+            return None;
+        }
+        let mut bytes = u64::from(tx.size());
+        if feerate.size != tx.vsize() {
+            let chunk: Vec<&Tx> = pool.chunk_of(key)?.entries().map(|entry| entry.tx).collect();
+            if chunk.iter().flat_map(|mate| mate.outpoints()).any(|spent| spent.txid == tx.txid()) {
+                return None;
+            }
+            bytes = chunk.iter().map(|mate| u64::from(mate.size())).sum();
+        }
+        let sat_per_kvb = sat_per_kvb(feerate);
+        let (feerate, size) = (Magnitude::of(sat_per_kvb), Magnitude::of(bytes));
+        Some(Self { key, fingerprint: Fingerprint::of(tx), sat_per_kvb, feerate, size })
+    }
+
+    pub(super) fn offer(&self, salt: Salt) -> Offer {
+        Offer { id: salt.shorten(self.fingerprint), feerate: self.feerate, size: self.size }
+    }
+}
+
+/// A listing of this tick, and who is to hear of it.
+struct Announcement {
+    listing: Listing,
+    audience: SlotSet,
+    again: bool,
+}
+
+impl Gossip {
+    /// Follows one change of the pool, whatever caused it.
+    pub fn handle_pool_change(&mut self, change: &Change, now: Moment) {
+        match *change {
+            Change::Added { key, ref tx, cause } => {
+                let fingerprint = Fingerprint::of(tx);
+                self.inventory.insert_pooled(fingerprint.prefix, key);
+                self.parking.wake(fingerprint.prefix);
+                // Whoever saw the old branch has its transactions already.
+                if cause != AddCause::Returned {
+                    let again =
+                        cause == AddCause::Restored || self.inventory.was_refused(fingerprint);
+                    self.queue_offer(key, fingerprint, again, now);
+                }
+            }
+            Change::Removed { key, ref tx, cause } => {
+                let fingerprint = Fingerprint::of(tx);
+                self.inventory.remove_pooled(fingerprint.prefix, key);
+                if cause != RemoveCause::Confirmed {
+                    self.parking.wake(fingerprint.prefix);
+                    let was_spreading = self.inventory.recent(fingerprint).is_some();
+                    if was_spreading || cause == RemoveCause::Replaced {
+                        self.inventory.refuse(fingerprint);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Offers a pooled transaction's chunk to every neighbour once more.
+    pub fn reoffer(&mut self, key: TxKey, pool: &Pool, now: Moment) {
+        for key in pool.chunk_of(key).iter().flat_map(Chunk::keys) {
+            if let Some(fingerprint) = pool.tx(key).map(Fingerprint::of) {
+                self.queue_offer(key, fingerprint, true, now);
+            }
+        }
+    }
+
+    fn queue_offer(&mut self, key: TxKey, fingerprint: Fingerprint, again: bool, now: Moment) {
+        let recent = self.inventory.touch(fingerprint);
+        if again {
+            recent.again = true;
+            recent.known = SlotSet::default();
+        }
+        self.backlog.push(key);
+        self.wake_at_next_tick(now);
+    }
+
+    /// Sends each neighbour the part of the backlog that it does not know of, best first.
+    pub(super) fn announce(&mut self, cx: &mut Context<'_>) {
+        self.announce_floor(cx);
+        let mut listings: Vec<Listing> =
+            self.backlog.drain(..).filter_map(|key| Listing::of(key, cx.pool)).collect();
+        listings.sort_by_key(|listing| Reverse(listing.sat_per_kvb));
+        self.backlog.extend(listings.iter().skip(OFFERS_PER_TICK).map(|listing| listing.key));
+        listings.truncate(OFFERS_PER_TICK);
+
+        let mut floors: Vec<(u64, Slot)> = (self.neighbours.present().iter())
+            .map(|slot| (self.neighbours[slot].floor_sat_per_kvb, slot))
+            .collect();
+        floors.sort_unstable();
+        let mut interested = self.neighbours.present();
+        let mut announcements = Vec::with_capacity(listings.len());
+        for listing in listings {
+            while let Some((_, slot)) = floors.pop_if(|(floor, _)| *floor > listing.sat_per_kvb) {
+                interested.remove(slot);
+            }
+            announcements.push(self.choose_audience(listing, interested, cx.pool));
+        }
+        for slot in self.neighbours.present().iter() {
+            for again in [false, true] {
+                self.send_offers(slot, again, &announcements, cx);
+            }
+        }
+    }
+
+    /// Marks a listing as known to all who are `interested`, and with it any ancestor that has not
+    /// been offered to them. Such an ancestor rides along when the listing is fetched.
+    fn choose_audience(
+        &mut self,
+        listing: Listing,
+        interested: SlotSet,
+        pool: &Pool,
+    ) -> Announcement {
+        let recent = self.inventory.touch(listing.fingerprint);
+        let (audience, again) = (interested.without(recent.known), recent.again);
+        recent.known |= interested;
+        let known = recent.known;
+        for tx in pool.ancestors(listing.key).filter_map(|key| pool.tx(key)) {
+            if let Some(ancestor) = self.inventory.recent(Fingerprint::of(tx)) {
+                if !audience.without(ancestor.known).is_empty() {
+                    ancestor.rides_with = Some(listing.fingerprint.prefix);
+                }
+                ancestor.known |= known;
+            }
+        }
+        Announcement { listing, audience, again }
+    }
+
+    fn send_offers(&mut self, slot: Slot, again: bool, all: &[Announcement], cx: &mut Context<'_>) {
+        let neighbour = &mut self.neighbours[slot];
+        let mut offers = (all.iter())
+            .filter(|each| each.again == again && each.audience.contains(slot))
+            .map(|each| each.listing.offer(neighbour.our_salt))
+            .peekable();
+        while offers.peek().is_some() {
+            let offers: Vec<Offer> = offers.by_ref().take(MAX_ITEMS).collect();
+            // Sizes are rounded down, and fetching what we offer must never put a peer in debt.
+            neighbour.serving.refund(offers.iter().map(|offer| offer.size.value() * 9 / 8).sum());
+            cx.outbox.send(neighbour.link, GossipMessage::Announce { again, offers });
+        }
+    }
+
+    fn announce_floor(&mut self, cx: &mut Context<'_>) {
+        let sat_per_kvb = sat_per_kvb(cx.pool.floor());
+        let old = std::mem::replace(&mut self.floor_sat_per_kvb, sat_per_kvb);
+        // A full pool's floor creeps up with every eviction, which is not worth a message each.
+        if (old..=old + old / 64).contains(&sat_per_kvb) {
+            self.floor_sat_per_kvb = old;
+            return;
+        }
+        for slot in self.neighbours.present().iter() {
+            cx.outbox.send(self.neighbours[slot].link, GossipMessage::Floor { sat_per_kvb });
+        }
+    }
+}

@@ -1,0 +1,39 @@
+//! What gossip counts.
+
+use std::collections::BTreeMap;
+
+/// Totals over all peers, since the start.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct GossipStats {
+    /// Offers received, in announcements and sweeps.
+    pub offers: u64,
+    /// Offers dropped from a full queue, to be found again by a sweep.
+    pub offers_shed: u64,
+    /// Transactions received.
+    pub bodies: u64,
+    /// Of those, the ones that the pool already held.
+    pub duplicate_bodies: u64,
+    /// Transactions from peers that the pool accepted.
+    pub accepted: u64,
+    /// Packages from peers that the pool refused, by reason.
+    pub refusals: BTreeMap<&'static str, u64>,
+    /// Requests for the relatives of a refused package.
+    pub completions: u64,
+    /// Requests that were answered with nothing.
+    pub gone: u64,
+    /// Requests that were not answered in time.
+    pub timeouts: u64,
+    /// Times that a peer in debt was not read for a while.
+    pub pauses: u64,
+}
+
+/// What one peer has brought, and cost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PeerStats {
+    /// Transactions that it was the first to bring.
+    pub accepted: u64,
+    /// Bytes, and work counted as bytes, that brought nothing.
+    pub wasted_bytes: u64,
+    /// Requests that it did not answer in time.
+    pub timeouts: u64,
+}

@@ -1,0 +1,109 @@
+use super::mesh::Mesh;
+use super::*;
+
+#[test]
+fn a_chain_under_the_floor_crosses_hops_and_each_body_arrives_once() {
+    let mut mesh = Mesh::line(6);
+    mesh.link(0, 3);
+    mesh.link(1, 4);
+    mesh.run_ms(300);
+    let first = payment(0, 0);
+    let second = child(&first, 0, 0);
+    let third = child(&second, 0, 9_000);
+    mesh.submit(0, &[&first, &second, &third]);
+    mesh.run_ms(1_000);
+    for index in 1..6 {
+        assert!(mesh.holds(index, &[&first, &second, &third]), "member {index}");
+        let stats = mesh.members[index].gossip.stats();
+        assert_eq!((stats.bodies, stats.completions), (3, 0), "member {index}");
+    }
+}
+
+#[test]
+fn children_that_only_pay_together_are_completed() {
+    let mut mesh = Mesh::line(4);
+    let parent = TxBuilder::new([Utxo::genesis(0)]).outputs(2).pad(1_000).build();
+    let children = [child(&parent, 0, 800), child(&parent, 1, 800)];
+    mesh.submit(0, &[&parent, &children[0], &children[1]]);
+    mesh.run_ms(1_500);
+    assert!(mesh.holds(3, &[&parent, &children[0], &children[1]]));
+}
+
+#[test]
+fn a_replacement_that_needs_its_whole_cluster_crosses_a_divide() {
+    let mut mesh = Mesh::line(2);
+    let pin = TxBuilder::new([Utxo::genesis(0)]).fee_sat(20_000).pad(9_000).build();
+    let parent = payment(0, 9_000);
+    let children = [child(&parent, 0, 6_500), child(&parent, 1, 6_000)];
+    mesh.submit(1, &[&pin]);
+    mesh.submit(0, &[&parent]);
+    for each in &children {
+        mesh.run_ms(400);
+        assert!(mesh.holds(1, &[&pin]));
+        mesh.submit(0, &[each]);
+    }
+    mesh.run_ms(800);
+    assert!(mesh.holds(1, &[&parent, &children[0], &children[1]]));
+    assert!(mesh.closed.is_empty());
+}
+
+#[test]
+fn a_bump_loop_is_relayed_once_a_tick_without_its_parent_and_the_best_version_arrives() {
+    let mut mesh = Mesh::line(3);
+    let parent = payment(0, 0);
+    mesh.submit(0, &[&parent, &child(&parent, 0, 1_000)]);
+    mesh.run_ms(500);
+    let versions: Vec<Tx> = (2..=100).map(|step| child(&parent, 0, step * 1_000)).collect();
+    for version in &versions {
+        mesh.submit(0, &[version]);
+        mesh.run_ms(10);
+    }
+    mesh.run_ms(500);
+    assert!(mesh.holds(2, &[&parent, &versions[98]]));
+    let stats = mesh.members[1].gossip.stats();
+    assert!(stats.offers <= 13 && stats.duplicate_bodies == 0, "{stats:?}");
+}
+
+#[test]
+fn a_new_link_reconciles_both_pools() {
+    let mut mesh = Mesh::new(2);
+    for coin in 0..5_000 {
+        let parent = payment(coin, 0);
+        mesh.submit(coin as usize % 2, &[&parent, &child(&parent, 0, 1_000 + u64::from(coin))]);
+    }
+    mesh.run_ms(200);
+    mesh.link(0, 1);
+    mesh.run_ms(3_000);
+    for member in &mesh.members {
+        assert_eq!((member.pool.len(), member.gossip.stats().bodies), (10_000, 5_000));
+    }
+}
+
+#[test]
+fn a_loser_is_accepted_without_a_second_download_when_its_rival_goes() {
+    let mut mesh = Mesh::line(2);
+    let rival = TxBuilder::new([Utxo::genesis(0), Utxo::genesis(1)]).fee_sat(5_100).build();
+    let victim = payment(0, 5_000);
+    mesh.submit(0, &[&victim]);
+    mesh.submit(1, &[&rival]);
+    mesh.run_ms(400);
+    assert!(mesh.holds(0, &[&victim]) && mesh.holds(1, &[&rival]));
+    mesh.submit(1, &[&payment(1, 9_000)]);
+    mesh.run_ms(5);
+    assert!(mesh.holds(1, &[&victim]));
+    assert_eq!(mesh.members[1].gossip.stats().bodies, 1);
+}
+
+#[test]
+fn a_lighter_witness_spreads_with_the_child_that_pays_for_it() {
+    let mut mesh = Mesh::line(3);
+    let parent = || TxBuilder::new([Utxo::genesis(0)]).fee_sat(2_000).outputs(2);
+    let (heavy, light) = (parent().witness_pad(4_000).build(), parent().build());
+    mesh.submit(2, &[&heavy]);
+    mesh.run_ms(600);
+    assert!(mesh.holds(0, &[&heavy]));
+    let paying = child(&light, 0, 9_000);
+    mesh.submit(0, &[&light, &paying]);
+    mesh.run_ms(600);
+    assert!(mesh.holds(2, &[&light, &paying]));
+}

@@ -1,0 +1,122 @@
+use smallvec::smallvec;
+
+use super::mesh::Mesh;
+use super::*;
+use crate::CloseReason;
+use crate::gossip::{GossipMessage, Magnitude, Offer, Salt, ShortId};
+
+const SALT: Salt = Salt(0x1234_5678_9abc_def1);
+
+/// Two honest members, and puppets from 2 up that have dialled member 1.
+fn with_puppets(count: usize) -> Mesh {
+    let mut mesh = Mesh::line(2);
+    for puppet in 2..2 + count {
+        mesh.link(puppet, 1);
+        mesh.say(puppet, 1, GossipMessage::Open(SALT));
+    }
+    mesh
+}
+
+fn announce(id: ShortId) -> GossipMessage {
+    let offer = Offer { id, feerate: Magnitude(200), size: Magnitude::of(300) };
+    GossipMessage::Announce { again: false, offers: vec![offer] }
+}
+
+#[test]
+fn fifty_withholders_cost_one_timeout() {
+    let mut mesh = with_puppets(50);
+    let tx = payment(0, 5_000);
+    (2..52).for_each(|puppet| mesh.say(puppet, 1, announce(SALT.short_id(&tx))));
+    mesh.submit(0, &[&tx]);
+    mesh.run_ms(1_000);
+    assert!(mesh.holds(1, &[&tx]));
+    assert_eq!(mesh.members[1].gossip.stats().timeouts, 1);
+
+    // The one that stalled is asked nothing more.
+    let next = payment(1, 5_000);
+    mesh.say(2, 1, announce(SALT.short_id(&next)));
+    mesh.submit(0, &[&next]);
+    mesh.run_ms(200);
+    assert!(mesh.holds(1, &[&next]));
+}
+
+#[test]
+fn a_package_delivered_badly_first_still_gets_in() {
+    let parent = || TxBuilder::new([Utxo::genesis(0)]);
+    let good = parent().build();
+    let paying = child(&good, 0, 400);
+    let spoilers = [Some(parent().witness_pad(2_000)), Some(parent().bad_signature()), None];
+    for spoiler in spoilers {
+        let mut mesh = with_puppets(1);
+        let mut package = smallvec![paying.clone()];
+        if let Some(twin) = spoiler {
+            package = smallvec![twin.build(), paying.clone()];
+        }
+        mesh.say(2, 1, GossipMessage::Push(package));
+        mesh.say(2, 1, GossipMessage::Deliver(vec![smallvec![]]));
+        assert!(!mesh.holds(1, &[&paying]));
+        mesh.submit(0, &[&good, &paying]);
+        mesh.run_ms(300);
+        assert!(mesh.holds(1, &[&good, &paying]));
+        assert!(mesh.closed.iter().all(|&(_, whom, _)| whom == 2));
+    }
+}
+
+#[test]
+fn another_witness_under_the_same_prefix_does_not_hide_the_real_one() {
+    let mut mesh = with_puppets(1);
+    let tx = || TxBuilder::new([Utxo::genesis(0)]).fee_sat(200);
+    for padding in 1_000..1_500 {
+        mesh.say(2, 1, GossipMessage::Push(smallvec![tx().witness_pad(padding).build()]));
+    }
+    mesh.submit(0, &[&tx().build()]);
+    mesh.run_ms(300);
+    assert!(mesh.holds(1, &[&tx().build()]));
+}
+
+#[test]
+fn an_orphan_flood_stays_in_its_quota_and_is_paid_for() {
+    let mut mesh = with_puppets(2);
+    let parent = payment(0, 5_000);
+    let orphan = child(&parent, 0, 5_000);
+    mesh.say(3, 1, GossipMessage::Push(smallvec![orphan.clone()]));
+    for coin in 1..3_000 {
+        let junk = TxBuilder::new([Utxo::of(&payment(coin, 0), 0)]).fee_sat(9_000).pad(4_000);
+        mesh.say(2, 1, GossipMessage::Push(smallvec![junk.build()]));
+    }
+    let gossip = &mesh.members[1].gossip;
+    assert!(gossip.parked_bytes() < 513 << 10 && gossip.stats().pauses > 0);
+    mesh.submit(0, &[&parent]);
+    mesh.run_ms(300);
+    assert!(mesh.holds(1, &[&parent, &orphan]));
+}
+
+#[test]
+fn a_parent_whose_child_has_gone_is_not_served() {
+    let mut mesh = with_puppets(1);
+    let parent = payment(0, 0);
+    let inputs = [Utxo::of(&parent, 0), Utxo::genesis(1)];
+    mesh.submit(1, &[&parent, &TxBuilder::new(inputs).fee_sat(2_000).build()]);
+    mesh.submit(1, &[&payment(1, 9_000)]);
+    let Some((_, GossipMessage::Open(salt))) = mesh.to_puppets.first().cloned() else { panic!() };
+    mesh.say(2, 1, GossipMessage::Fetch { whole_chunks: true, ids: vec![salt.short_id(&parent)] });
+    assert_eq!(mesh.to_puppets.last(), Some(&(2, GossipMessage::Deliver(vec![smallvec![]]))));
+    mesh.run_ms(300);
+    assert_eq!(mesh.members[0].gossip.stats().bodies, 1);
+}
+
+#[test]
+fn what_no_honest_peer_sends_ends_the_link() {
+    let forged = TxBuilder::new([Utxo::genesis(0)]).fee_sat(900).bad_signature().build();
+    let offences = [
+        GossipMessage::Open(SALT),
+        GossipMessage::Deliver(vec![smallvec![]]),
+        GossipMessage::Push(smallvec![]),
+        GossipMessage::Push(smallvec![forged]),
+    ];
+    for offence in offences {
+        let mut mesh = with_puppets(1);
+        mesh.say(2, 1, offence.clone());
+        assert!(matches!(mesh.closed[..], [(1, 2, CloseReason::Misbehaved(_))]), "{offence:?}");
+    }
+}

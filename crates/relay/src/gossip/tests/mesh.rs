@@ -1,0 +1,156 @@
+//! A few pools joined by gossip, under virtual time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use ferro_chain::{MemoryView, StandInVerifier, Tx};
+use ferro_pool::{Limits, Options, Pool};
+
+use crate::gossip::{Context, Gossip, GossipMessage, Settings};
+use crate::wire::Message;
+use crate::{
+    Clock, CloseReason, Direction, LinkAction, LinkId, Moment, NodeId, Outbox, Peer, Purpose,
+};
+
+const DELAY: Duration = Duration::from_millis(30);
+
+pub(super) struct Member {
+    pub(super) pool: Pool,
+    pub(super) gossip: Gossip,
+    view: MemoryView,
+    outbox: Outbox,
+}
+
+/// Members are numbered from zero, and the link to member `n` is `LinkId(n)` everywhere. A number
+/// past the last member is a puppet: a test speaks for it, and reads what it was sent.
+pub(super) struct Mesh {
+    pub(super) members: Vec<Member>,
+    now: Moment,
+    in_flight: BTreeMap<(Moment, u64), (usize, usize, GossipMessage)>,
+    sent: u64,
+    links: BTreeSet<(usize, usize)>,
+    pub(super) to_puppets: Vec<(usize, GossipMessage)>,
+    /// Who closed the link to whom, and why.
+    pub(super) closed: Vec<(usize, usize, CloseReason)>,
+}
+
+impl Mesh {
+    pub(super) fn new(count: u8) -> Self {
+        let member = |index| Member {
+            pool: Pool::new(Limits::default(), Arc::new(StandInVerifier::new(0)), index as u64),
+            gossip: Gossip::new(Settings::default(), [index; 32], Moment::START),
+            view: MemoryView::new(),
+            outbox: Outbox::default(),
+        };
+        Self {
+            members: (0..count).map(member).collect(),
+            now: Moment::START,
+            in_flight: BTreeMap::new(),
+            sent: 0,
+            links: BTreeSet::new(),
+            to_puppets: Vec::new(),
+            closed: Vec::new(),
+        }
+    }
+
+    /// Members in a row, with their first sweeps behind them.
+    pub(super) fn line(count: u8) -> Self {
+        let mut mesh = Self::new(count);
+        (1..usize::from(count)).for_each(|index| mesh.link(index - 1, index));
+        mesh.run_ms(300);
+        mesh
+    }
+
+    /// `from` dials `to`.
+    pub(super) fn link(&mut self, from: usize, to: usize) {
+        for (us, them, direction) in
+            [(from, to, Direction::Outbound), (to, from, Direction::Inbound)]
+        {
+            self.links.insert((us, them));
+            let peer = Peer {
+                link: LinkId(them as u64),
+                id: NodeId([them as u8; 32]),
+                address: ([127, 0, 0, 1], 1).into(),
+                direction,
+                purpose: Purpose::Gossip,
+                is_builder: false,
+            };
+            if us < self.members.len() {
+                self.drive(us, |gossip, cx| gossip.handle_peer_up(&peer, cx));
+            }
+        }
+    }
+
+    pub(super) fn submit(&mut self, index: usize, txs: &[&Tx]) {
+        let txs: Vec<Tx> = txs.iter().copied().cloned().collect();
+        self.drive(index, |_, cx| {
+            cx.pool.submit(&txs, cx.view, Options::default()).expect("the pool accepts");
+        });
+    }
+
+    /// A message reaches `to` at once.
+    pub(super) fn say(&mut self, from: usize, to: usize, message: GossipMessage) {
+        let link = LinkId(from as u64);
+        self.drive(to, |gossip, cx| gossip.handle_message(link, message, cx));
+    }
+
+    pub(super) fn holds(&self, index: usize, txs: &[&Tx]) -> bool {
+        let pool = &self.members[index].pool;
+        txs.iter().all(|&tx| pool.key_of(&tx.txid()).and_then(|key| pool.tx(key)) == Some(tx))
+    }
+
+    pub(super) fn run_ms(&mut self, millis: u64) {
+        for _ in 0..millis {
+            self.now += Duration::from_millis(1);
+            while let Some(entry) = self.in_flight.first_entry().filter(|e| e.key().0 <= self.now) {
+                let (from, to, message) = entry.remove();
+                self.say(from, to, message);
+            }
+            for index in 0..self.members.len() {
+                if self.members[index].gossip.poll_timeout() <= self.now {
+                    self.drive(index, Gossip::handle_timeout);
+                }
+            }
+        }
+    }
+
+    /// Does what a node does around each call into gossip.
+    fn drive(&mut self, index: usize, call: impl FnOnce(&mut Gossip, &mut Context<'_>)) {
+        let Member { pool, gossip, view, outbox } = &mut self.members[index];
+        let clock = Clock { now: self.now, unix_ms: 0 };
+        call(gossip, &mut Context { clock, pool, view, is_ready: true, outbox });
+        pool.restore(view, 0);
+        for change in pool.drain_changes() {
+            gossip.handle_pool_change(&change, self.now);
+        }
+        while let Some(action) = self.members[index].outbox.poll() {
+            match action {
+                LinkAction::Send { link, message } => self.carry(index, link.0 as usize, &message),
+                LinkAction::Close { link, reason } => self.close(index, link, reason),
+                LinkAction::Dial { .. } | LinkAction::Pause { .. } => {}
+            }
+        }
+    }
+
+    fn close(&mut self, index: usize, link: LinkId, reason: CloseReason) {
+        self.closed.push((index, link.0 as usize, reason));
+        self.links.remove(&(index, link.0 as usize));
+        self.drive(index, |gossip, cx| gossip.handle_peer_down(link, cx));
+    }
+
+    /// Every message goes through its bytes.
+    fn carry(&mut self, from: usize, to: usize, message: &Message) {
+        let mut bytes = Vec::new();
+        message.encode(&mut bytes);
+        assert_eq!(bytes.len(), message.encoded_len());
+        let Ok(Message::Gossip(decoded)) = Message::decode(&bytes) else { panic!("{message:?}") };
+        assert_eq!(&Message::Gossip(decoded.clone()), message);
+        self.sent += 1;
+        if to >= self.members.len() {
+            self.to_puppets.push((to, decoded));
+        } else if self.links.contains(&(from, to)) {
+            self.in_flight.insert((self.now + DELAY, self.sent), (from, to, decoded));
+        }
+    }
+}

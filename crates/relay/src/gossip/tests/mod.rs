@@ -1,0 +1,16 @@
+//! Gossip between real pools. No test here runs long enough for a routine sweep to rescue it.
+
+mod honest;
+mod hostile;
+mod mesh;
+
+use ferro_chain::Tx;
+use ferro_chain::wallet::{TxBuilder, Utxo};
+
+fn payment(coin: u32, fee_sat: u64) -> Tx {
+    TxBuilder::new([Utxo::genesis(coin)]).fee_sat(fee_sat).outputs(3).build()
+}
+
+fn child(parent: &Tx, vout: u32, fee_sat: u64) -> Tx {
+    TxBuilder::new([Utxo::of(parent, vout)]).fee_sat(fee_sat).build()
+}
