@@ -30,6 +30,12 @@ pub enum StartError {
     /// The saved packages cannot be read.
     #[error(transparent)]
     Saved(#[from] SavedError),
+    /// The chain cannot be opened.
+    #[error(transparent)]
+    Chain(#[from] ferro_chain::StoreError),
+    /// What is on the disk makes no sense to the node.
+    #[error(transparent)]
+    Disk(#[from] ferro_node::DiskError),
     /// A port is taken, or the address is not this machine's.
     #[error("cannot listen on {address}: {error}. Choose another with `{setting}`")]
     Listen {
@@ -79,7 +85,7 @@ async fn serve(config: Config) -> Result<(), StartError> {
     *couriers = couriers_that_fit(*couriers, config.is_builder());
     let mut seed = [0; 32];
     getrandom::fill(&mut seed).map_err(|error| io::Error::other(error.to_string()))?;
-    let node = Node::new(settings, disk, seed, read_clock(&transport));
+    let node = Node::new(settings, disk, seed, read_clock(&transport))?;
 
     info!(id = %identity.id(), %address, is_builder = config.is_builder(), "started");
     let mut main_loop = MainLoop::new(node, transport, storage, (handle, requests));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use ferro_node::{Disk, Input, StorageError, Write};
 use ferro_relay::Contact;
-use ferro_store::{DataDir, SavedStore};
+use ferro_store::{DataDir, DiskChainStore, SavedStore};
 
 use crate::handle::Request;
 use crate::{NodeHandle, StartError};
@@ -23,10 +23,11 @@ impl Storage {
     pub(crate) fn open(path: &Path) -> Result<(Self, Disk), StartError> {
         let dir = DataDir::lock(path)?;
         let (saved, records) = SavedStore::open(&path.join("saved"))?;
+        let chain = Arc::new(DiskChainStore::open(&path.join("chain"))?);
         let contacts = dir.recall(CONTACTS_FILE).unwrap_or_default();
         let contacts = String::from_utf8_lossy(&contacts);
         let contacts = contacts.lines().filter_map(|line| line.parse().ok()).collect();
-        Ok((Self { saved, dir: Arc::new(dir) }, Disk { saved: records, contacts }))
+        Ok((Self { saved, dir: Arc::new(dir) }, Disk { chain, saved: records, contacts }))
     }
 
     /// Starts a write, and tells the node when it is synced or has failed.

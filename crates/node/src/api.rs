@@ -1,9 +1,14 @@
 //! What goes into a node, and what comes out.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 
+use ferro_chain::{Block, BlockError, ChainJob, ChainOutcome, InvalidateError};
+use ferro_relay::blocks::{BlockJob, BlockOutcome};
 use ferro_relay::wire::{Message, WireError};
 use ferro_relay::{Contact, LinkAction, LinkId, NodeId};
+
+use crate::{Assembly, BlockCall, BlockRefusal};
 
 /// Something that happened.
 #[derive(Debug)]
@@ -56,6 +61,8 @@ pub struct CallId(pub u64);
 /// A change that a local client asks for.
 #[derive(Debug)]
 pub enum Call {
+    /// Make, add or rule out a block.
+    Block(BlockCall),
     /// Turn gossip and the courier on or off, until the next restart.
     SetNetworkActive(bool),
 }
@@ -67,22 +74,44 @@ pub enum Reply {
     Done,
     /// The node has not caught up with the chain yet, so it did nothing.
     NotReady,
+    /// The block that was made or added, or why not.
+    Block(Result<Arc<Block>, BlockRefusal>),
+    /// Whether the block is ruled out.
+    Invalidated(Result<(), InvalidateError>),
 }
 
 /// Work too long for the main loop.
 #[derive(Debug)]
-pub enum Job {}
+pub enum Job {
+    /// Validate blocks, or save them.
+    Chain(ChainJob),
+    /// Find a block's transactions in the pool, or read a block for a peer.
+    Blocks(BlockJob),
+    /// Hash and sign a new block.
+    Assemble(Box<Assembly>),
+}
 
 impl Job {
     /// Does the work. Jobs may run at the same time, and finish in any order.
     pub fn run(self) -> JobOutcome {
-        match self {}
+        match self {
+            Self::Chain(job) => JobOutcome::Chain(job.run()),
+            Self::Blocks(job) => JobOutcome::Blocks(job.run()),
+            Self::Assemble(job) => JobOutcome::Assembled(job.run()),
+        }
     }
 }
 
 /// What a [`Job`] found.
 #[derive(Debug)]
-pub enum JobOutcome {}
+pub enum JobOutcome {
+    /// Of a [`Job::Chain`].
+    Chain(ChainOutcome),
+    /// Of a [`Job::Blocks`].
+    Blocks(BlockOutcome),
+    /// Of a [`Job::Assemble`].
+    Assembled(Result<Arc<Block>, BlockError>),
+}
 
 /// Ties an [`Input::Written`] to its [`Write`]. The node chooses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -11,10 +11,13 @@
 //! Between inputs the pool and the tip are in step, so whatever is read then describes one moment.
 
 mod api;
+mod building;
+mod following;
 mod links;
 mod node;
 mod settings;
 
 pub use api::{Call, CallId, Input, Job, JobOutcome, Output, Reply, StorageError, Write, WriteId};
-pub use node::{Disk, Node};
-pub use settings::Settings;
+pub use building::{Assembly, BlockCall, BlockRefusal};
+pub use node::{Disk, DiskError, Node};
+pub use settings::{ChainSettings, Settings};

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use ferro_relay::peers::Peers;
 use ferro_relay::wire::Message;
-use ferro_relay::{CloseReason, Contact, LinkAction, LinkId, NodeId, Peer};
+use ferro_relay::{CloseReason, Contact, LinkAction, LinkId, NodeId, Peer, Purpose};
 
 use crate::{Node, Output};
 
@@ -40,6 +40,9 @@ impl Node {
         }
         let Some(peer) = self.peers.handle_traffic(now, link) else { return };
         match (message, peer.purpose) {
+            (Message::Block(message), Purpose::Gossip) => {
+                self.drive_blocks(|blocks, context| blocks.handle_message(link, message, context));
+            }
             _ => self
                 .outbox
                 .close(link, CloseReason::Misbehaved("a message for another kind of link")),
@@ -65,8 +68,16 @@ impl Node {
     }
 
     /// A link has been greeted, and the parts that serve its purpose may use it.
-    fn handle_peer_up(&mut self, _peer: &Peer) {}
+    fn handle_peer_up(&mut self, peer: &Peer) {
+        if peer.purpose == Purpose::Gossip {
+            self.drive_blocks(|blocks, context| blocks.handle_peer_up(peer, context));
+        }
+    }
 
     /// A link that was up is gone, or the courier's dial failed.
-    fn handle_peer_down(&mut self, _peer: &Peer) {}
+    fn handle_peer_down(&mut self, peer: &Peer) {
+        if peer.purpose == Purpose::Gossip {
+            self.drive_blocks(|blocks, context| blocks.handle_peer_down(peer.link, context));
+        }
+    }
 }

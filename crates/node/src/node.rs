@@ -2,13 +2,19 @@
 //! each other until all is still.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
+use ferro_chain::{Chain, ChainStore, StandInVerifier, StoreError};
+use ferro_pool::{Limits, Pool};
+use ferro_relay::blocks::Blocks;
 use ferro_relay::peers::Peers;
 use ferro_relay::{Clock, CloseReason, Contact, LinkId, Moment, Outbox};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{Call, CallId, Input, Output, Reply, Settings};
+use crate::building::Orders;
+use crate::following::Following;
+use crate::{Call, CallId, Input, JobOutcome, Output, Reply, Settings};
 
 /// One node. See the [crate documentation](crate) for how to drive it.
 pub struct Node {
@@ -16,10 +22,25 @@ pub struct Node {
     pub(crate) outbox: Outbox,
     pub(crate) outputs: VecDeque<Output>,
     pub(crate) peers: Peers,
+    pub(crate) pool: Pool,
+    pub(crate) chain: Chain,
+    pub(crate) blocks: Blocks,
+    pub(crate) following: Following,
+    pub(crate) orders: Orders,
+}
+
+/// Why a node cannot start from what is on its disk.
+#[derive(Debug, thiserror::Error)]
+pub enum DiskError {
+    /// The chain cannot be read.
+    #[error(transparent)]
+    Chain(#[from] StoreError),
 }
 
 /// What a node finds on its disk when it starts.
 pub struct Disk {
+    /// The blocks and coins.
+    pub chain: Arc<dyn ChainStore>,
     /// The records of saved packages, in the order of their keys.
     pub saved: Vec<(u64, Vec<u8>)>,
     /// The contacts that it last asked to have remembered.
@@ -28,7 +49,12 @@ pub struct Disk {
 
 impl Node {
     /// Starts a node. `seed` must be secret: it keys the hash tables and salts the short ids.
-    pub fn new(settings: Settings, disk: Disk, seed: [u8; 32], clock: Clock) -> Self {
+    pub fn new(
+        settings: Settings,
+        disk: Disk,
+        seed: [u8; 32],
+        clock: Clock,
+    ) -> Result<Self, DiskError> {
         let mut seeds = ChaCha8Rng::from_seed(seed);
         let peers = Peers::new(
             settings.peers,
@@ -37,7 +63,26 @@ impl Node {
             seeds.random(),
             clock.now,
         );
-        Self { clock, outbox: Outbox::default(), outputs: VecDeque::new(), peers }
+        let verifier = Arc::new(StandInVerifier::new(settings.chain.signature_extra_hashes));
+        let limits = Limits { block_vbytes: settings.params.template_vbytes(), ..settings.pool };
+        let pool = Pool::new(limits, verifier.clone(), seeds.random());
+        let orders = Orders::new(settings.builder_secret, &settings.params, seeds.random());
+        // Builders never prune, so that every block can be had from somewhere.
+        let keep_blocks = settings.chain.keep_blocks.filter(|_| !orders.can_sign());
+        let chain = Chain::open(settings.params, disk.chain, verifier, keep_blocks)?;
+        let mut node = Self {
+            clock,
+            outbox: Outbox::default(),
+            outputs: VecDeque::new(),
+            peers,
+            pool,
+            blocks: Blocks::new(&chain, seeds.random()),
+            chain,
+            following: Following::NEW,
+            orders,
+        };
+        node.follow();
+        Ok(node)
     }
 
     /// Takes one input.
@@ -52,7 +97,11 @@ impl Node {
                 self.outbox.close(link, CloseReason::Misbehaved("malformed message"));
             }
             Input::Call(id, call) => self.handle_call(id, call),
-            Input::JobDone(outcome) => match outcome {},
+            Input::JobDone(JobOutcome::Chain(outcome)) => self.handle_chain_outcome(outcome),
+            Input::JobDone(JobOutcome::Blocks(outcome)) => {
+                self.drive_blocks(|blocks, context| blocks.finish(outcome, context))
+            }
+            Input::JobDone(JobOutcome::Assembled(block)) => self.handle_assembled(block),
             Input::Written(..) => {}
         }
         self.settle();
@@ -66,7 +115,12 @@ impl Node {
     /// When the node next wants an [`Input::Timer`]. A moment that has passed means that it has
     /// work left, and is only giving other inputs a turn.
     pub fn poll_timeout(&self) -> Moment {
-        self.peers.poll_timeout()
+        self.peers.poll_timeout().min(self.poll_chain_timeout())
+    }
+
+    /// The pool.
+    pub fn pool(&self) -> &Pool {
+        &self.pool
     }
 
     /// Names a link for an inbound connection.
@@ -76,10 +130,12 @@ impl Node {
 
     fn handle_timeout(&mut self) {
         self.handle_peers_timeout();
+        self.handle_chain_timeout();
     }
 
     fn handle_call(&mut self, id: CallId, call: Call) {
         match call {
+            Call::Block(call) => self.handle_block_call(id, call),
             Call::SetNetworkActive(is_active) => {
                 self.peers.set_active(&mut self.outbox, is_active);
                 self.reply(id, Reply::Done);

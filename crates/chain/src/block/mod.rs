@@ -20,6 +20,7 @@ pub use draft::{Draft, witness_commitment_script};
 pub use error::BlockError;
 pub use header::{BITS, BuilderKey, SignedHeader};
 use index::BlockIndex;
+pub(crate) use outline::MAX_TX_BYTES;
 pub use outline::{MAX_BLOCK_TXS, Outline, PAGE_TXS};
 
 use crate::{COIN_SAT, Coin, Tx};

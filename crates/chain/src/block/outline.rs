@@ -13,11 +13,14 @@ use crate::Tx;
 pub const PAGE_TXS: u32 = 1 << PAGE_LEVELS;
 const PAGE_LEVELS: u32 = 8;
 
-/// No block has more transactions. With [`MAX_COINBASE_BYTES`], this keeps an outline within one
+/// No block has more transactions. With the limit on the coinbase, this keeps an outline within one
 /// message.
 pub const MAX_BLOCK_TXS: u32 = 1 << 21;
+/// No transaction in a block is longer, so that each fits in one message. It is the most that a
+/// transaction of the pool's 100,000 vbytes can have.
+pub const MAX_TX_BYTES: u32 = 400_000;
 /// No coinbase is longer.
-pub const MAX_COINBASE_BYTES: usize = 100_000;
+const MAX_COINBASE_BYTES: usize = 100_000;
 
 /// How the coinbase output that commits to the witnesses begins (BIP 141).
 pub(super) const COMMITMENT_PREFIX: [u8; 6] = [0x6a, 0x24, 0xaa, 0x21, 0xa9, 0xed];
@@ -194,6 +197,9 @@ impl WtxidTree {
     pub(super) fn new(first_leaf: Node, rest: &[Tx]) -> Result<Self, BlockError> {
         if rest.len() >= MAX_BLOCK_TXS as usize {
             return Err(BlockError::Size);
+        }
+        if let Some(tx) = rest.iter().find(|tx| tx.size() > MAX_TX_BYTES) {
+            return Err(BlockError::OversizedTransaction(tx.txid()));
         }
         let wtxids = rest.iter().map(|tx| tx.wtxid().to_byte_array());
         let mut nodes: Vec<Node> = std::iter::once(first_leaf).chain(wtxids).collect();

@@ -99,6 +99,9 @@ pub enum InvalidateError {
     /// It is the genesis block, or is pruned.
     #[error("the block cannot be disconnected")]
     Irreversible,
+    /// It is ruled out, but the tip cannot leave it until the store works again.
+    #[error("the chain's disk is failing")]
+    StorageFailed,
 }
 
 impl Chain {

@@ -59,6 +59,12 @@ impl Chain {
         self.saving.has_failed || self.mover == Worker::Resting
     }
 
+    /// Whether the tip ought to move, and cannot until the store works again.
+    pub fn is_stuck(&self) -> bool {
+        let is_out_of_room = self.saving.has_failed && !self.has_room_to_move();
+        !self.is_settled() && (is_out_of_room || self.mover == Worker::Resting)
+    }
+
     /// Whether more bodies are welcome now. They are not while many wait for the store.
     pub fn has_room(&self) -> bool {
         let unsaved = self.held.values().filter(|body| !body.is_saved);

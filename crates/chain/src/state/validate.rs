@@ -3,12 +3,9 @@
 use smallvec::SmallVec;
 
 use super::coins::Coins;
-use crate::block::height_script;
+use crate::block::{MAX_TX_BYTES, height_script};
 use crate::{Block, BlockError, Coin, StoreError, Tip, Tx, Verifier, rules, subsidy_sat};
 
-/// No transaction in a block is longer, so that each fits in one message. It is the most that a
-/// transaction of the pool's 100,000 vbytes can have.
-const MAX_TX_BYTES: u32 = 400_000;
 
 /// The chain that a block is to extend.
 pub(super) struct Validator<'a> {

@@ -60,6 +60,10 @@ impl Config {
         ferro_node::Settings {
             membership: Membership { id: self.id(), listen_port, network },
             peers,
+            params: self.network.chain_params(),
+            builder_secret: self.is_builder().then_some(self.secret.0),
+            chain: self.node.chain.clone(),
+            pool: self.node.pool.clone(),
         }
     }
 }

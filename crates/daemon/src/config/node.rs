@@ -3,6 +3,8 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{self, Path, PathBuf};
 
+use ferro_node::ChainSettings;
+use ferro_pool::Limits;
 use ferro_relay::peers::{self, MAX_OUTBOUND};
 use serde::Deserialize;
 
@@ -28,6 +30,10 @@ pub struct NodeFile {
     pub rpc: RpcSection,
     /// How many links the node opens and takes.
     pub peers: peers::Settings,
+    /// How it keeps and checks the chain.
+    pub chain: ChainSettings,
+    /// Its pool's limits.
+    pub pool: Limits,
 }
 
 /// The `[rpc]` section.
@@ -81,6 +87,8 @@ impl Default for NodeFile {
             log_json: false,
             rpc: RpcSection::default(),
             peers: peers::Settings::default(),
+            chain: ChainSettings::default(),
+            pool: Limits::default(),
         }
     }
 }

@@ -1,0 +1,236 @@
+//! Changing the chain from this node: a builder's turns, and clients' calls about blocks.
+//!
+//! Each is an order. Orders are carried out one at a time, so each starts from the tip and the pool
+//! that the one before it left.
+
+mod api;
+mod schedule;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use ferro_chain::{
+    Block, BlockError, BlockHash, BuilderKey, ChainParams, ChainView, Draft, HeaderId,
+    InvalidateError, Script, Tx,
+};
+use ferro_relay::Moment;
+
+use api::Source;
+pub use api::{Assembly, BlockCall, BlockRefusal};
+use schedule::Schedule;
+
+use crate::{CallId, Job, Node, Output, Reply};
+
+/// A builder does not sign a client's block that is dated further ahead than this.
+const MAX_FUTURE_S: u32 = 2 * 60 * 60;
+
+/// The orders, and what a builder needs to fill them.
+pub(crate) struct Orders {
+    key: Option<BuilderKey>,
+    schedule: Option<Schedule>,
+    extra_nonce: u64,
+    /// The first is being carried out. Each but a builder's own has a client waiting on it, so
+    /// the limit on clients bounds the queue.
+    queue: VecDeque<Order>,
+    stage: Stage,
+}
+
+struct Order {
+    /// `None` for a builder's own turn.
+    client: Option<CallId>,
+    call: BlockCall,
+}
+
+/// How far the first order has come.
+enum Stage {
+    Waiting,
+    Assembling,
+    Connecting { id: HeaderId, block: Arc<Block>, is_trusted: bool, error: Option<BlockError> },
+    Invalidating,
+}
+
+impl Orders {
+    pub(crate) fn new(secret: Option<[u8; 32]>, params: &ChainParams, seed: u64) -> Self {
+        let key = secret.and_then(|secret| BuilderKey::new(&secret, params));
+        Self {
+            schedule: key.as_ref().and_then(|key| Schedule::new(params, key.index())),
+            key,
+            extra_nonce: seed,
+            queue: VecDeque::new(),
+            stage: Stage::Waiting,
+        }
+    }
+
+    pub(crate) fn can_sign(&self) -> bool {
+        self.key.is_some()
+    }
+
+    /// Whether the chain holds a block that a client filled, and that may yet prove invalid.
+    pub(crate) fn has_untrusted_block(&self) -> bool {
+        matches!(self.stage, Stage::Connecting { is_trusted: false, .. })
+    }
+
+    pub(crate) fn note_invalid(&mut self, hash: BlockHash, found: BlockError) {
+        if let Stage::Connecting { block, error, .. } = &mut self.stage
+            && block.hash() == hash
+        {
+            *error = Some(found);
+        }
+    }
+}
+
+impl Node {
+    /// Whether this node can sign blocks.
+    pub fn is_builder(&self) -> bool {
+        self.orders.can_sign()
+    }
+
+    pub(crate) fn handle_block_call(&mut self, id: CallId, call: BlockCall) {
+        if !self.is_ready() {
+            return self.reply(id, Reply::NotReady);
+        }
+        self.orders.queue.push_back(Order { client: Some(id), call });
+        self.follow();
+    }
+
+    /// Takes the orders as far as they can go, and says when the schedule next needs a look.
+    /// `is_behind` means that peers have shown blocks which are still on their way.
+    pub(crate) fn advance_orders(&mut self, is_behind: bool) -> Moment {
+        let look_at = self.take_turn(is_behind);
+        while let Some(reply) = self.advance_first_order(is_behind) {
+            self.finish_order(reply);
+        }
+        look_at
+    }
+
+    pub(crate) fn handle_assembled(&mut self, block: Result<Arc<Block>, BlockError>) {
+        self.orders.stage = Stage::Waiting;
+        match block.map_err(BlockRefusal::from).and_then(|block| self.add_own_block(block)) {
+            Ok(None) => {}
+            Ok(Some(block)) => self.finish_order(Reply::Block(Ok(block))),
+            Err(refusal) => self.finish_order(Reply::Block(Err(refusal))),
+        }
+        self.follow();
+    }
+
+    fn take_turn(&mut self, is_behind: bool) -> Moment {
+        let Some(schedule) = &mut self.orders.schedule else { return Moment::NEVER };
+        let (best, unix_ms) = (&self.chain.tree()[self.chain.best_header()], self.clock.unix_ms);
+        schedule.observe(best.height(), best.header().header().time, unix_ms);
+        if schedule.wait(unix_ms).is_zero() {
+            // Whatever is in the way will bring us back here when it ends.
+            if is_behind || !self.chain.is_settled() || !self.orders.queue.is_empty() {
+                return Moment::NEVER;
+            }
+            schedule.fill(unix_ms);
+            let call = BlockCall::Generate { payout: Script::faucet(), txs: None, submit: true };
+            self.orders.queue.push_back(Order { client: None, call });
+        }
+        self.clock.now + schedule.wait(unix_ms)
+    }
+
+    /// Returns the first order's reply, once it has one.
+    fn advance_first_order(&mut self, is_behind: bool) -> Option<Reply> {
+        let chain = &self.chain;
+        let is_over = chain.is_settled() && (chain.is_saved() || chain.is_store_failing());
+        match &self.orders.stage {
+            Stage::Waiting => self.start_first_order(is_behind),
+            Stage::Assembling => None,
+            Stage::Connecting { .. } | Stage::Invalidating if !is_over && !chain.is_stuck() => None,
+            Stage::Connecting { id, block, error, .. } => Some(Reply::Block(match error {
+                Some(error) => Err(error.clone().into()),
+                None if chain.tree()[*id].is_invalid() => Err(BlockError::InvalidParent.into()),
+                None if chain.is_active(*id) => Ok(block.clone()),
+                None if is_over => Err(BlockRefusal::Inconclusive),
+                None => Err(BlockRefusal::StorageFailed),
+            })),
+            Stage::Invalidating if is_over => Some(Reply::Invalidated(Ok(()))),
+            Stage::Invalidating => Some(Reply::Invalidated(Err(InvalidateError::StorageFailed))),
+        }
+    }
+
+    fn start_first_order(&mut self, is_behind: bool) -> Option<Reply> {
+        let source = match &mut self.orders.queue.front_mut()?.call {
+            BlockCall::Invalidate(hash) => {
+                if let Err(error) = self.chain.invalidate(hash) {
+                    return Some(Reply::Invalidated(Err(error)));
+                }
+                self.orders.stage = Stage::Invalidating;
+                return self.advance_first_order(is_behind);
+            }
+            _ if self.orders.key.is_none() => {
+                return Some(Reply::Block(Err(BlockRefusal::NotABuilder)));
+            }
+            _ if self.chain.is_stuck() => {
+                return Some(Reply::Block(Err(BlockRefusal::StorageFailed)));
+            }
+            BlockCall::Submit(bytes) => Source::Bytes(std::mem::take(bytes)),
+            BlockCall::Generate { .. } if is_behind || !self.chain.is_settled() => return None,
+            BlockCall::Generate { payout, txs, .. } => {
+                let (payout, txs) = (payout.clone(), txs.clone());
+                Source::Draft(self.draft(payout, txs))
+            }
+        };
+        let key = self.orders.key.clone()?;
+        self.outputs.push_back(Output::Job(Job::Assemble(Box::new(Assembly { source, key }))));
+        self.orders.stage = Stage::Assembling;
+        None
+    }
+
+    fn draft(&mut self, payout: Script, txs: Option<Vec<Tx>>) -> Draft {
+        let (txs, fee_sat) = txs.map(|txs| (txs, 0)).unwrap_or_else(|| {
+            let template = self.pool.template(self.chain.params().template_vbytes());
+            (template.txs, template.fee_sat)
+        });
+        self.orders.extra_nonce = self.orders.extra_nonce.wrapping_add(1);
+        let (unix_s, extra_nonce) = (self.clock.unix_s(), self.orders.extra_nonce);
+        Draft { parent: self.chain.tip(), unix_s, txs, fee_sat, payout, extra_nonce }
+    }
+
+    /// Returns the block if that is all that the order wanted.
+    fn add_own_block(&mut self, block: Arc<Block>) -> Result<Option<Arc<Block>>, BlockRefusal> {
+        let Some(order) = self.orders.queue.front() else { return Ok(None) };
+        let tree = self.chain.tree();
+        let is_overtaken = block.header().parent() != tree[self.chain.best_block()].hash();
+        let is_trusted = match &order.call {
+            BlockCall::Generate { submit: false, .. } => return Ok(Some(block)),
+            BlockCall::Generate { .. } if is_overtaken && order.client.is_none() => {
+                return Err(BlockRefusal::Inconclusive);
+            }
+            // The order starts again, from the new tip.
+            BlockCall::Generate { .. } if is_overtaken => return Ok(None),
+            BlockCall::Generate { txs, .. } => txs.is_none(),
+            BlockCall::Submit(_) | BlockCall::Invalidate(_) => {
+                self.check_submitted(&block)?;
+                false
+            }
+        };
+        let verified = vec![is_trusted; block.txs().len()];
+        let id = self.chain.add_block(block.clone(), verified)?;
+        self.orders.stage = Stage::Connecting { id, block, is_trusted, error: None };
+        Ok(None)
+    }
+
+    fn check_submitted(&self, block: &Block) -> Result<(), BlockRefusal> {
+        let tree = self.chain.tree();
+        match tree.find(&block.hash()).map(|id| &tree[id]) {
+            Some(known) if known.is_invalid() => Err(BlockRefusal::DuplicateInvalid),
+            Some(known) if known.tx_count() > 0 => Err(BlockRefusal::Duplicate),
+            _ if block.header().header().time
+                > self.clock.unix_s().saturating_add(MAX_FUTURE_S) =>
+            {
+                Err(BlockError::TimeTooNew.into())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn finish_order(&mut self, reply: Reply) {
+        self.orders.stage = Stage::Waiting;
+        match (self.orders.queue.pop_front().and_then(|order| order.client), reply) {
+            (Some(id), reply) => self.reply(id, reply),
+            (None, Reply::Block(Err(refusal))) => tracing::warn!(%refusal, "lost a turn"),
+            (None, _) => {}
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! Whose turn it is to make a block.
+
+use std::time::Duration;
+
+use ferro_chain::ChainParams;
+
+/// The wall clock is cut into slots of one block interval, and slot `n` belongs to builder `n`
+/// modulo their number. If no block comes, the next builder steps in after a grace period, and the
+/// one after that a period later.
+///
+/// Whether a slot has its block is judged by when a block arrived here. Its timestamp can only say
+/// that it came a little early, so a builder whose clock is hours ahead stalls nobody.
+pub(super) struct Schedule {
+    interval_ms: u64,
+    grace_ms: u64,
+    builders: u64,
+    index: u64,
+    /// The slot of the last block. Until there is one, the slot in which the builder started.
+    filled_slot: Option<u64>,
+    height: u32,
+}
+
+impl Schedule {
+    /// The schedule of builder `index`, unless blocks are made only on request.
+    pub(super) fn new(params: &ChainParams, index: u16) -> Option<Self> {
+        let interval_ms = u64::from(params.block_interval_s) * 1000;
+        (interval_ms > 0).then_some(Self {
+            interval_ms,
+            grace_ms: (interval_ms / 6).clamp(1_000, 10_000),
+            builders: params.builders.len() as u64,
+            index: index.into(),
+            filled_slot: None,
+            height: 0,
+        })
+    }
+
+    /// Notes the height and timestamp of the best header.
+    pub(super) fn observe(&mut self, height: u32, timestamp_s: u32, unix_ms: u64) {
+        if std::mem::replace(&mut self.height, height) < height || self.filled_slot.is_none() {
+            let claimed_ms = u64::from(timestamp_s) * 1000;
+            let made_ms = claimed_ms.clamp(unix_ms, unix_ms + self.interval_ms / 2);
+            self.filled_slot = Some(made_ms / self.interval_ms);
+        }
+    }
+
+    /// Gives the present slot its block, or gives up on it.
+    pub(super) fn fill(&mut self, unix_ms: u64) {
+        self.filled_slot = Some(unix_ms / self.interval_ms);
+    }
+
+    /// How long until it is worth looking again. Zero means that a block is due.
+    pub(super) fn wait(&self, unix_ms: u64) -> Duration {
+        let (slot, elapsed_ms) = (unix_ms / self.interval_ms, unix_ms % self.interval_ms);
+        // A slot further ahead than the next was filled before the clock was set back.
+        let is_filled = self.filled_slot.is_some_and(|filled| (slot..=slot + 1).contains(&filled));
+        let rank = (self.index + self.builders - slot % self.builders) % self.builders;
+        let due_ms = if is_filled { self.interval_ms } else { rank * self.grace_ms };
+        Duration::from_millis(due_ms.min(self.interval_ms).saturating_sub(elapsed_ms))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs four builders whose clocks are off by `skews_ms` (`None` is dead) for an hour, and
+    /// returns when each block was made, and by whom.
+    fn run(skews_ms: [Option<i64>; 4]) -> Vec<(u64, usize)> {
+        const START_MS: u64 = 60_000 * 4 * 1_000_000 + 30_000;
+        let params = ChainParams { builders: [[0; 32]; 4].into(), ..ChainParams::default() };
+        let mut schedules = [0, 1, 2, 3].map(|index| Schedule::new(&params, index).unwrap());
+        let (mut blocks, mut timestamp_s) = (Vec::new(), 0);
+        for now_ms in (START_MS..START_MS + 3_600_000).step_by(250) {
+            for (index, schedule) in schedules.iter_mut().enumerate() {
+                let Some(skew_ms) = skews_ms[index] else { continue };
+                let unix_ms = now_ms.saturating_add_signed(skew_ms);
+                schedule.observe(blocks.len() as u32, timestamp_s, unix_ms);
+                if schedule.wait(unix_ms).is_zero() {
+                    schedule.fill(unix_ms);
+                    blocks.push((now_ms, index));
+                    timestamp_s = (unix_ms / 1000) as u32;
+                }
+            }
+        }
+        blocks
+    }
+
+    fn longest_gap_s(blocks: &[(u64, usize)]) -> u64 {
+        blocks.windows(2).map(|pair| (pair[1].0 - pair[0].0) / 1000).max().unwrap()
+    }
+
+    #[test]
+    fn builders_take_turns() {
+        let blocks = run([Some(0); 4]);
+        assert_eq!((blocks.len(), longest_gap_s(&blocks)), (60, 60));
+        assert!(blocks.windows(2).all(|pair| (pair[0].1 + 1) % 4 == pair[1].1));
+    }
+
+    #[test]
+    fn the_next_builder_steps_in_for_dead_ones() {
+        let blocks = run([Some(0), None, None, Some(0)]);
+        assert_eq!((blocks.len(), longest_gap_s(&blocks)), (60, 80));
+    }
+
+    #[test]
+    fn skewed_clocks_neither_stall_the_chain_nor_flood_it() {
+        for skew_ms in [-86_400_000, -7_217_000, -20_000, -300, 300, 20_000, 7_217_000] {
+            let blocks = run([Some(0), Some(skew_ms), Some(0), Some(0)]);
+            assert!((40..=80).contains(&blocks.len()), "{} blocks at {skew_ms} ms", blocks.len());
+            assert!(longest_gap_s(&blocks) <= 150, "at {skew_ms} ms");
+        }
+    }
+}

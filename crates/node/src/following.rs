@@ -1,0 +1,149 @@
+//! Following the chain: blocks from peers, the jobs that judge them, and the pool kept in step.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ferro_chain::{Block, Chain, ChainEvent, ChainOutcome, ChainView, TipChange, Tx};
+use ferro_relay::Moment;
+use ferro_relay::blocks::{Blocks, Context};
+
+use crate::{Job, Node, Output};
+
+/// The pace of [`Chain::tick`]: how soon a failed disk is tried again.
+const TICK: Duration = Duration::from_secs(2);
+
+/// What the node remembers between looks at the chain.
+pub(crate) struct Following {
+    is_ready: bool,
+    tick_at: Moment,
+    /// When a wait for blocks, or for a builder's turn, runs out.
+    look_at: Moment,
+}
+
+impl Following {
+    pub(crate) const NEW: Self =
+        Self { is_ready: false, tick_at: Moment::NEVER, look_at: Moment::NEVER };
+}
+
+impl Node {
+    /// The chain.
+    pub fn chain(&self) -> &Chain {
+        &self.chain
+    }
+
+    /// The block protocol: the peers' tips, and totals.
+    pub fn blocks(&self) -> &Blocks {
+        &self.blocks
+    }
+
+    /// Whether the node may answer about the chain and the pool: it has heard from a peer, if it
+    /// has any configured, and has caught up with what its peers have shown. Once true, it stays.
+    pub fn is_ready(&self) -> bool {
+        self.following.is_ready
+    }
+
+    /// Gives the block protocol an input, and acts on what that changed.
+    pub(crate) fn drive_blocks(&mut self, input: impl FnOnce(&mut Blocks, &mut Context<'_>)) {
+        self.with_blocks(input);
+        self.follow();
+    }
+
+    pub(crate) fn handle_chain_outcome(&mut self, outcome: ChainOutcome) {
+        match self.chain.finish(outcome) {
+            Some(ChainEvent::TipChanged(change)) => self.handle_tip_change(&change),
+            Some(ChainEvent::Invalid(hash, error)) => {
+                tracing::warn!(%hash, %error, "a builder signed an invalid block");
+                self.orders.note_invalid(hash, error);
+            }
+            Some(ChainEvent::StoreFailed(error)) => tracing::error!(%error, "will try again"),
+            None => {}
+        }
+        self.drive_blocks(Blocks::advance);
+    }
+
+    pub(crate) fn handle_chain_timeout(&mut self) {
+        if self.following.tick_at <= self.clock.now {
+            self.following.tick_at = Moment::NEVER;
+            self.chain.tick();
+        } else if self.poll_chain_timeout() > self.clock.now {
+            return;
+        }
+        self.drive_blocks(Blocks::advance);
+    }
+
+    pub(crate) fn poll_chain_timeout(&self) -> Moment {
+        self.blocks.poll_timeout().min(self.following.tick_at).min(self.following.look_at)
+    }
+
+    /// Starts whatever the state of the chain now calls for.
+    pub(crate) fn follow(&mut self) {
+        let now = self.clock.now;
+        let blocks_until = self.blocks.awaits_blocks_until(&self.chain, now);
+        let is_caught_up = blocks_until.is_none() && self.chain.is_settled();
+        let mut look_at = blocks_until.unwrap_or(Moment::NEVER);
+        if !self.following.is_ready {
+            let greeting_until = self.blocks.awaits_greeting_until(now);
+            let has_heard = self.blocks.has_heard() || !self.peers.has_configured_peers();
+            look_at = look_at.min(greeting_until.unwrap_or(Moment::NEVER));
+            if has_heard && greeting_until.is_none() && is_caught_up {
+                tracing::info!(height = self.chain.tip().height, "caught up with the chain");
+                self.following.is_ready = true;
+            }
+        }
+        if self.following.is_ready {
+            look_at = look_at.min(self.advance_orders(blocks_until.is_some()));
+        }
+        self.following.look_at = look_at;
+
+        // Peers hear of a block before it is validated, unless a local client chose its contents.
+        let is_in_doubt = self.orders.has_untrusted_block();
+        let best = if is_in_doubt { self.chain.tip_id() } else { self.chain.best_block() };
+        self.with_blocks(|blocks, context| blocks.announce(best, context));
+        if self.blocks.needs_unpruned_peer(&self.chain) {
+            self.peers.reach_a_builder();
+        }
+        self.start_chain_jobs();
+        if self.chain.needs_tick() {
+            self.following.tick_at = self.following.tick_at.min(now + TICK);
+        }
+    }
+
+    fn start_chain_jobs(&mut self) {
+        let pooled = || self.pool.entries().map(|entry| entry.tx.clone()).collect();
+        while let Some(job) = self.blocks.poll_job(&self.chain, pooled) {
+            self.outputs.push_back(Output::Job(Job::Blocks(job)));
+        }
+        while let Some(job) = self.chain.poll_job() {
+            self.outputs.push_back(Output::Job(Job::Chain(job)));
+        }
+    }
+
+    fn handle_tip_change(&mut self, change: &TipChange) {
+        fn contents(blocks: &[Arc<Block>]) -> Vec<&[Tx]> {
+            blocks.iter().map(|block| block.txs()).collect()
+        }
+        let (disconnected, connected) =
+            (contents(&change.disconnected), contents(&change.connected));
+        let unix_s = self.clock.unix_s().into();
+        self.pool.apply_tip_change(&disconnected, &connected, &self.chain, unix_s);
+        let tip = self.chain.tip();
+        tracing::info!(
+            height = tip.height,
+            hash = %tip.hash,
+            disconnected = disconnected.len(),
+            connected = connected.len(),
+            transactions = connected.iter().map(|txs| txs.len()).sum::<usize>(),
+            "new tip",
+        );
+    }
+
+    fn with_blocks(&mut self, input: impl FnOnce(&mut Blocks, &mut Context<'_>)) {
+        let mut context = Context {
+            chain: &mut self.chain,
+            pooled_txs: self.pool.len(),
+            outbox: &mut self.outbox,
+            now: self.clock.now,
+        };
+        input(&mut self.blocks, &mut context);
+    }
+}
