@@ -16,6 +16,9 @@ use crate::CloseReason;
 const REFUSAL_COST_BYTES: u64 = 1024;
 /// The same for a second try, which was our idea.
 const RETRY_COST_BYTES: u64 = 128;
+/// The pool's work on a refused package is charged too. At this rate a peer's whole budget buys
+/// about three hundredths of a core.
+const OPS_PER_BYTE: u64 = 4;
 /// What an empty answer is charged.
 const GONE_COST_BYTES: u64 = 32;
 /// The parked packages judged in one turn, so that waking thousands holds nothing else up.
@@ -110,7 +113,7 @@ impl Gossip {
     /// Submits a case to the pool, and acts on the verdict. `want` is what was asked for, if the
     /// case has just been delivered.
     fn judge(&mut self, mut case: Case, want: Option<Want>, cx: &mut Context<'_>) {
-        let bytes = bytes_of(&case.txs);
+        let (bytes, ops_before) = (bytes_of(&case.txs), cx.pool.spent_ops());
         let mut verdict = submit(&case.txs, cx);
         // Relatives that were meant to help may be the trouble.
         if let Err(refusal) = &verdict
@@ -125,7 +128,8 @@ impl Gossip {
                 *self.stats.refusals.entry(refusal.reason.as_str()).or_default() += 1;
                 let is_retry = case.retries > 0 && want.is_none();
                 let cost = if is_retry { RETRY_COST_BYTES } else { REFUSAL_COST_BYTES + bytes };
-                self.neighbours[case.owner].charge(cost, cx.clock.now);
+                let work = (cx.pool.spent_ops() - ops_before) / OPS_PER_BYTE;
+                self.neighbours[case.owner].charge(cost + work, cx.clock.now);
                 self.handle_refused(case, &refusal, want, cx);
             }
         }
