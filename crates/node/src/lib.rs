@@ -15,6 +15,7 @@ mod building;
 mod following;
 mod links;
 mod node;
+mod pooling;
 mod settings;
 
 pub use api::{Call, CallId, Input, Job, JobOutcome, Output, Reply, StorageError, Write, WriteId};

@@ -43,6 +43,9 @@ impl Node {
             (Message::Block(message), Purpose::Gossip) => {
                 self.drive_blocks(|blocks, context| blocks.handle_message(link, message, context));
             }
+            (Message::Gossip(message), Purpose::Gossip) => {
+                self.drive_gossip(|gossip, context| gossip.handle_message(link, message, context));
+            }
             _ => self
                 .outbox
                 .close(link, CloseReason::Misbehaved("a message for another kind of link")),
@@ -50,7 +53,8 @@ impl Node {
     }
 
     pub(crate) fn handle_peers_timeout(&mut self) {
-        self.peers.handle_timeout(&mut self.outbox, self.clock.now, |_| 0);
+        let usefulness = |link| self.gossip.peer_stats(link).map_or(0, |stats| stats.accepted);
+        self.peers.handle_timeout(&mut self.outbox, self.clock.now, usefulness);
         self.outputs.extend(self.peers.poll_contacts(self.clock.now).map(Output::RememberContacts));
     }
 
@@ -71,6 +75,7 @@ impl Node {
     fn handle_peer_up(&mut self, peer: &Peer) {
         if peer.purpose == Purpose::Gossip {
             self.drive_blocks(|blocks, context| blocks.handle_peer_up(peer, context));
+            self.drive_gossip(|gossip, context| gossip.handle_peer_up(peer, context));
         }
     }
 
@@ -78,6 +83,7 @@ impl Node {
     fn handle_peer_down(&mut self, peer: &Peer) {
         if peer.purpose == Purpose::Gossip {
             self.drive_blocks(|blocks, context| blocks.handle_peer_down(peer.link, context));
+            self.drive_gossip(|gossip, context| gossip.handle_peer_down(peer.link, context));
         }
     }
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use ferro_chain::{Chain, ChainStore, StandInVerifier, StoreError};
 use ferro_pool::{Limits, Pool};
 use ferro_relay::blocks::Blocks;
+use ferro_relay::gossip::Gossip;
 use ferro_relay::peers::Peers;
 use ferro_relay::{Clock, CloseReason, Contact, LinkId, Moment, Outbox};
 use rand::{Rng, SeedableRng};
@@ -23,6 +24,7 @@ pub struct Node {
     pub(crate) outputs: VecDeque<Output>,
     pub(crate) peers: Peers,
     pub(crate) pool: Pool,
+    pub(crate) gossip: Gossip,
     pub(crate) chain: Chain,
     pub(crate) blocks: Blocks,
     pub(crate) following: Following,
@@ -76,6 +78,7 @@ impl Node {
             outputs: VecDeque::new(),
             peers,
             pool,
+            gossip: Gossip::new(settings.gossip, seeds.random(), clock.now),
             blocks: Blocks::new(&chain, seeds.random()),
             chain,
             following: Following::NEW,
@@ -115,12 +118,7 @@ impl Node {
     /// When the node next wants an [`Input::Timer`]. A moment that has passed means that it has
     /// work left, and is only giving other inputs a turn.
     pub fn poll_timeout(&self) -> Moment {
-        self.peers.poll_timeout().min(self.poll_chain_timeout())
-    }
-
-    /// The pool.
-    pub fn pool(&self) -> &Pool {
-        &self.pool
+        self.peers.poll_timeout().min(self.poll_chain_timeout()).min(self.poll_pool_timeout())
     }
 
     /// Names a link for an inbound connection.
@@ -131,6 +129,7 @@ impl Node {
     fn handle_timeout(&mut self) {
         self.handle_peers_timeout();
         self.handle_chain_timeout();
+        self.handle_pool_timeout();
     }
 
     fn handle_call(&mut self, id: CallId, call: Call) {
@@ -150,6 +149,7 @@ impl Node {
     /// Passes on what the input caused: the pool's changes to the parts that watch it, and the
     /// parts' actions to the driver.
     fn settle(&mut self) {
+        self.publish_pool_changes();
         while let Some(action) = self.outbox.poll() {
             self.handle_link_action(action);
         }

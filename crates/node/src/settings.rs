@@ -2,6 +2,7 @@
 
 use ferro_chain::ChainParams;
 use ferro_pool::Limits;
+use ferro_relay::gossip;
 use ferro_relay::peers::{self, Membership};
 use serde::Deserialize;
 
@@ -20,6 +21,8 @@ pub struct Settings {
     pub chain: ChainSettings,
     /// Its pool's limits. The size of a block is taken from `params`.
     pub pool: Limits,
+    /// How it spreads packages.
+    pub gossip: gossip::Settings,
 }
 
 /// What each node chooses for itself about the chain.

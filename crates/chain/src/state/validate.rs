@@ -6,7 +6,6 @@ use super::coins::Coins;
 use crate::block::{MAX_TX_BYTES, height_script};
 use crate::{Block, BlockError, Coin, StoreError, Tip, Tx, Verifier, rules, subsidy_sat};
 
-
 /// The chain that a block is to extend.
 pub(super) struct Validator<'a> {
     pub(super) coins: &'a Coins,

@@ -64,6 +64,7 @@ impl Config {
             builder_secret: self.is_builder().then_some(self.secret.0),
             chain: self.node.chain.clone(),
             pool: self.node.pool.clone(),
+            gossip: self.node.gossip.clone(),
         }
     }
 }

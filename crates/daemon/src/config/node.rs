@@ -5,6 +5,7 @@ use std::path::{self, Path, PathBuf};
 
 use ferro_node::ChainSettings;
 use ferro_pool::Limits;
+use ferro_relay::gossip;
 use ferro_relay::peers::{self, MAX_OUTBOUND};
 use serde::Deserialize;
 
@@ -34,6 +35,8 @@ pub struct NodeFile {
     pub chain: ChainSettings,
     /// Its pool's limits.
     pub pool: Limits,
+    /// How it spreads packages.
+    pub gossip: gossip::Settings,
 }
 
 /// The `[rpc]` section.
@@ -89,6 +92,7 @@ impl Default for NodeFile {
             peers: peers::Settings::default(),
             chain: ChainSettings::default(),
             pool: Limits::default(),
+            gossip: gossip::Settings::default(),
         }
     }
 }
