@@ -45,6 +45,12 @@ impl<T> ShardedTable<T> {
         self.shards[shard].find_mut(hash, is_match)
     }
 
+    /// Every entry with this hash, and perhaps a few others.
+    #[inline]
+    pub fn candidates(&self, hash: u64) -> impl Iterator<Item = &T> {
+        self.shards[self.shard_of(hash)].iter_hash(hash)
+    }
+
     /// Adds an entry without looking for an equal one. `rehash` gives the hash of any entry.
     #[inline]
     pub fn insert_unique(&mut self, hash: u64, entry: T, rehash: impl Fn(&T) -> u64) -> &mut T {

@@ -204,6 +204,7 @@ impl MainLoop {
                     });
                 }
                 Output::Write(write) => self.storage.write(write, self.handle.clone()),
+                Output::Event(event) => debug!(?event),
                 Output::RememberContacts(contacts) => self.storage.remember(contacts),
             }
         }

@@ -3,12 +3,14 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use ferro_chain::{Block, BlockError, ChainJob, ChainOutcome, InvalidateError};
+use ferro_chain::{Block, BlockError, ChainJob, ChainOutcome, InvalidateError, Tx, Txid};
+use ferro_linearize::FeeRate;
+use ferro_pool::{Accepted, Refusal};
 use ferro_relay::blocks::{BlockJob, BlockOutcome};
 use ferro_relay::wire::{Message, WireError};
 use ferro_relay::{Contact, LinkAction, LinkId, NodeId};
 
-use crate::{Assembly, BlockCall, BlockRefusal};
+use crate::{AbandonError, Assembly, BlockCall, BlockRefusal, Event, PackageStatus, Submission};
 
 /// Something that happened.
 #[derive(Debug)]
@@ -50,6 +52,8 @@ pub enum Output {
     Job(Job),
     /// Change the saved packages on disk, and report [`Input::Written`].
     Write(Write),
+    /// Tell whoever listens what happened to a saved package.
+    Event(Event),
     /// Keep these contacts for the next start. Losing them only costs time.
     RememberContacts(Vec<Contact>),
 }
@@ -58,9 +62,22 @@ pub enum Output {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct CallId(pub u64);
 
-/// A change that a local client asks for.
+/// What a local client asks for, when reading the node is not enough.
 #[derive(Debug)]
 pub enum Call {
+    /// Save a package and broadcast it. Calls that concern the same coins take effect in order.
+    Submit(Submission),
+    /// Judge a package as `Submit` would, and change nothing.
+    Test {
+        /// Its transactions, in any order.
+        txs: Vec<Tx>,
+        /// Refuse it if a new transaction by itself pays more than this.
+        max_feerate: Option<FeeRate>,
+    },
+    /// Describe the newest saved package that holds this txid.
+    PackageStatus(Txid),
+    /// Stop saving that package. Pools keep it.
+    Abandon(Txid),
     /// Make, add or rule out a block.
     Block(BlockCall),
     /// Turn gossip and the courier on or off, until the next restart.
@@ -74,6 +91,12 @@ pub enum Reply {
     Done,
     /// The node has not caught up with the chain yet, so it did nothing.
     NotReady,
+    /// The verdict on a package. One that was submitted and accepted is on disk.
+    Judged(Result<Accepted, Refusal>),
+    /// The package's status, if one is saved.
+    PackageStatus(Option<PackageStatus>),
+    /// Whether the package is off the disk.
+    Abandoned(Result<(), AbandonError>),
     /// The block that was made or added, or why not.
     Block(Result<Arc<Block>, BlockRefusal>),
     /// Whether the block is ruled out.

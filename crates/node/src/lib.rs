@@ -16,9 +16,15 @@ mod following;
 mod links;
 mod node;
 mod pooling;
+mod saved;
 mod settings;
+mod wallets;
 
 pub use api::{Call, CallId, Input, Job, JobOutcome, Output, Reply, StorageError, Write, WriteId};
 pub use building::{Assembly, BlockCall, BlockRefusal};
 pub use node::{Disk, DiskError, Node};
+pub use saved::{
+    AbandonError, Builders, DamagedRecord, Ending, Event, EventKind, PackageState, PackageStatus,
+    SavedSettings, SavedStats, Submission,
+};
 pub use settings::{ChainSettings, Settings};

@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use ferro_chain::{Chain, ChainStore, StandInVerifier, StoreError};
+use ferro_chain::{Chain, ChainStore, ChainView, StandInVerifier, StoreError};
 use ferro_pool::{Limits, Pool};
 use ferro_relay::blocks::Blocks;
 use ferro_relay::gossip::Gossip;
@@ -15,7 +15,8 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::building::Orders;
 use crate::following::Following;
-use crate::{Call, CallId, Input, JobOutcome, Output, Reply, Settings};
+use crate::saved::{Request, Saved};
+use crate::{Call, CallId, DamagedRecord, Input, JobOutcome, Output, Reply, Settings};
 
 /// One node. See the [crate documentation](crate) for how to drive it.
 pub struct Node {
@@ -29,6 +30,7 @@ pub struct Node {
     pub(crate) blocks: Blocks,
     pub(crate) following: Following,
     pub(crate) orders: Orders,
+    pub(crate) saved: Saved,
 }
 
 /// Why a node cannot start from what is on its disk.
@@ -37,6 +39,9 @@ pub enum DiskError {
     /// The chain cannot be read.
     #[error(transparent)]
     Chain(#[from] StoreError),
+    /// A saved package cannot be read.
+    #[error(transparent)]
+    Saved(#[from] DamagedRecord),
 }
 
 /// What a node finds on its disk when it starts.
@@ -72,6 +77,7 @@ impl Node {
         // Builders never prune, so that every block can be had from somewhere.
         let keep_blocks = settings.chain.keep_blocks.filter(|_| !orders.can_sign());
         let chain = Chain::open(settings.params, disk.chain, verifier, keep_blocks)?;
+        let saved = Saved::load(settings.saved, disk.saved, chain.tip().height, seeds.random())?;
         let mut node = Self {
             clock,
             outbox: Outbox::default(),
@@ -83,6 +89,7 @@ impl Node {
             chain,
             following: Following::NEW,
             orders,
+            saved,
         };
         node.follow();
         Ok(node)
@@ -105,7 +112,9 @@ impl Node {
                 self.drive_blocks(|blocks, context| blocks.finish(outcome, context))
             }
             Input::JobDone(JobOutcome::Assembled(block)) => self.handle_assembled(block),
-            Input::Written(..) => {}
+            Input::Written(id, result) => {
+                self.drive_saved(|saved, cx| saved.handle_written(id, result, cx))
+            }
         }
         self.settle();
     }
@@ -118,7 +127,11 @@ impl Node {
     /// When the node next wants an [`Input::Timer`]. A moment that has passed means that it has
     /// work left, and is only giving other inputs a turn.
     pub fn poll_timeout(&self) -> Moment {
-        self.peers.poll_timeout().min(self.poll_chain_timeout()).min(self.poll_pool_timeout())
+        self.peers
+            .poll_timeout()
+            .min(self.poll_chain_timeout())
+            .min(self.poll_pool_timeout())
+            .min(self.saved.poll_timeout(self.is_ready()))
     }
 
     /// Names a link for an inbound connection.
@@ -130,6 +143,7 @@ impl Node {
         self.handle_peers_timeout();
         self.handle_chain_timeout();
         self.handle_pool_timeout();
+        self.drive_saved(Saved::handle_timeout);
     }
 
     fn handle_call(&mut self, id: CallId, call: Call) {
@@ -139,6 +153,11 @@ impl Node {
                 self.peers.set_active(&mut self.outbox, is_active);
                 self.reply(id, Reply::Done);
             }
+            _ if !self.is_ready() => self.reply(id, Reply::NotReady),
+            Call::Submit(submission) => self.handle_request(id, Request::Submit(submission)),
+            Call::Abandon(txid) => self.handle_request(id, Request::Abandon(txid)),
+            Call::Test { txs, max_feerate } => self.handle_test(id, &txs, max_feerate),
+            Call::PackageStatus(txid) => self.handle_status(id, &txid),
         }
     }
 
@@ -150,6 +169,7 @@ impl Node {
     /// parts' actions to the driver.
     fn settle(&mut self) {
         self.publish_pool_changes();
+        self.apply_saved_effects();
         while let Some(action) = self.outbox.poll() {
             self.handle_link_action(action);
         }

@@ -6,6 +6,8 @@ use ferro_relay::gossip;
 use ferro_relay::peers::{self, Membership};
 use serde::Deserialize;
 
+use crate::SavedSettings;
+
 /// A node's settings: one section for each part.
 #[derive(Clone)]
 pub struct Settings {
@@ -23,6 +25,8 @@ pub struct Settings {
     pub pool: Limits,
     /// How it spreads packages.
     pub gossip: gossip::Settings,
+    /// How it looks after its wallets' packages.
+    pub saved: SavedSettings,
 }
 
 /// What each node chooses for itself about the chain.

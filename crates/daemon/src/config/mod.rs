@@ -65,6 +65,7 @@ impl Config {
             chain: self.node.chain.clone(),
             pool: self.node.pool.clone(),
             gossip: self.node.gossip.clone(),
+            saved: self.node.saved.clone(),
         }
     }
 }

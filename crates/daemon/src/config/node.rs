@@ -3,7 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{self, Path, PathBuf};
 
-use ferro_node::ChainSettings;
+use ferro_node::{ChainSettings, SavedSettings};
 use ferro_pool::Limits;
 use ferro_relay::gossip;
 use ferro_relay::peers::{self, MAX_OUTBOUND};
@@ -37,6 +37,8 @@ pub struct NodeFile {
     pub pool: Limits,
     /// How it spreads packages.
     pub gossip: gossip::Settings,
+    /// How it looks after its wallets' packages.
+    pub saved: SavedSettings,
 }
 
 /// The `[rpc]` section.
@@ -93,6 +95,7 @@ impl Default for NodeFile {
             chain: ChainSettings::default(),
             pool: Limits::default(),
             gossip: gossip::Settings::default(),
+            saved: SavedSettings::default(),
         }
     }
 }

@@ -90,7 +90,7 @@ impl Resolver<'_> {
     }
 
     /// The witness is always checked here: an earlier dry run may have passed without it.
-    fn may_swap(&self, twin: &Twin) -> bool {
+    pub fn may_swap(&self, twin: &Twin) -> bool {
         let is_valid =
             |sources: Sources| self.pool.verifier.verify(twin.tx, &sources.coins).is_ok();
         twin.tx.weight() < self.pool.tx_at(twin.slot).weight()

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 
 pub use accepted::{Accepted, Member, Replacement, Standing};
 use fees::{FeeJudge, new_fee_sat};
-use inputs::{Resolved, Resolver};
+use inputs::{Resolved, Resolver, Twin};
 use package::Package;
 use proposal::{Proposal, conflict_txids};
 
@@ -76,6 +76,13 @@ impl Pool {
         resolved.newcomers.iter().for_each(|new| fees_sat[new.position] = new.fee_sat);
         resolved.pooled.iter().for_each(|twin| fees_sat[twin.position] = self.fee_at(twin.slot));
         Ok(fees_sat)
+    }
+
+    /// Whether `tx` is pooled with a heavier witness, and its own is valid.
+    pub fn has_heavier_twin(&self, tx: &Tx, chain: &dyn ChainView) -> bool {
+        let resolver = Resolver { pool: self, outlook: self.present(), chain, tip: chain.tip() };
+        let twin = self.slot_of(&tx.txid()).map(|slot| Twin { tx, position: 0, slot });
+        twin.is_some_and(|twin| resolver.may_swap(&twin))
     }
 
     pub(crate) fn admit(

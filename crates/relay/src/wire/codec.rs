@@ -170,6 +170,11 @@ pub trait Writer: Sized {
         self.u8(value as u8)
     }
 
+    /// A transaction in Bitcoin's encoding.
+    fn tx(&mut self, tx: &Tx) -> &mut Self {
+        self.bytes(tx.bytes())
+    }
+
     /// A count, then each item.
     fn list<T>(
         &mut self,

@@ -1,0 +1,80 @@
+//! Disk writes that no client waits for: notes, and deleting records that have ended.
+//!
+//! Losing one in a crash gives no wrong answer, since a restart judges every record afresh.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use ferro_relay::Moment;
+
+use super::shelf::Slot;
+use super::submit::Pending;
+use super::{Saved, format};
+
+/// Submissions share the disk with chores, so a block that ends 100,000 records is written in
+/// pieces, one at a time.
+const CHANGES_PER_WRITE: usize = 512;
+/// How long to leave a failing disk alone.
+const RETRY: Duration = Duration::from_secs(1);
+
+/// What is left to write. Each record is here once at most.
+#[derive(Debug, Default)]
+pub(super) struct Chores {
+    deletions: Vec<u64>,
+    notes: BTreeSet<Slot>,
+    /// Those of the write that is under way.
+    writing: Option<(Vec<u64>, BTreeSet<Slot>)>,
+    not_before: Moment,
+}
+
+impl Chores {
+    pub(super) fn delete(&mut self, keys: impl IntoIterator<Item = u64>) {
+        self.deletions.extend(keys);
+    }
+
+    pub(super) fn write_note(&mut self, slot: Slot) {
+        self.notes.insert(slot);
+    }
+
+    pub(super) fn cancel_note(&mut self, slot: Slot) {
+        self.notes.remove(&slot);
+        if let Some((_, notes)) = &mut self.writing {
+            notes.remove(&slot);
+        }
+    }
+
+    pub(super) fn handle_written(&mut self, succeeded: bool, now: Moment) {
+        let (deletions, notes) = self.writing.take().expect("a chore was being written");
+        if !succeeded {
+            self.deletions.extend(deletions);
+            self.notes.extend(notes);
+            self.not_before = now + RETRY;
+        }
+    }
+
+    pub(super) fn poll_timeout(&self) -> Moment {
+        let is_idle = self.writing.is_some() || self.deletions.is_empty() && self.notes.is_empty();
+        if is_idle { Moment::NEVER } else { self.not_before }
+    }
+}
+
+impl Saved {
+    pub(super) fn start_chores(&mut self, now: Moment) {
+        let chores = &mut self.chores;
+        if chores.poll_timeout() > now {
+            return;
+        }
+        let notes: BTreeSet<Slot> =
+            std::iter::from_fn(|| chores.notes.pop_first()).take(CHANGES_PER_WRITE).collect();
+        let kept = chores.deletions.len().saturating_sub(CHANGES_PER_WRITE - notes.len());
+        let deletions = chores.deletions.split_off(kept);
+        let mut changes: Vec<_> = deletions.iter().map(|key| (*key, None)).collect();
+        for slot in &notes {
+            let record = &mut self.shelf[*slot];
+            record.has_note = true;
+            changes.push((record.id.note_key(), Some(format::encode_note(record))));
+        }
+        chores.writing = Some((deletions, notes));
+        self.write(changes, Pending::Chores);
+    }
+}

@@ -1,0 +1,120 @@
+//! Records as the disk holds them.
+//!
+//! A record is written once, under the key `2 × id`, and never rewritten. What is learned later,
+//! and cannot be learned again from the chain, goes in a [`Note`] under the next key. States are
+//! not stored: a restart works them out from the chain and the pool, so they cannot be stale.
+
+use ferro_chain::Tx;
+use ferro_relay::courier::Priority;
+use ferro_relay::wire::{Reader, WireError, Writer};
+
+use super::record::{Record, RecordId, State};
+use super::shelf::{Shelf, Slot};
+
+/// The first byte of every value.
+const VERSION: u8 = 1;
+
+/// A saved record that cannot be read. The node refuses to start rather than skip it.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the saved package under key {key} is damaged, or was written by a newer version: {cause}")]
+pub struct DamagedRecord {
+    /// Its key in the store.
+    pub key: u64,
+    /// What is wrong with it.
+    pub cause: WireError,
+}
+
+/// One value of the store.
+#[derive(Debug)]
+pub(super) enum Stored {
+    Package(Record),
+    Note(RecordId, Note),
+}
+
+/// What happened to a record after it was saved.
+#[derive(Debug)]
+pub(super) struct Note {
+    /// When a conflict confirmed. The chain knows that a coin is spent, but not since when.
+    conflict_height: Option<u32>,
+    /// Its unconfirmed ancestors, which a reorganization can add to.
+    ancestors: Vec<Tx>,
+}
+
+impl RecordId {
+    pub(super) fn package_key(self) -> u64 {
+        self.0 * 2
+    }
+
+    pub(super) fn note_key(self) -> u64 {
+        self.0 * 2 + 1
+    }
+}
+
+impl Note {
+    /// Brings a record that was just loaded up to date.
+    pub(super) fn apply(self, shelf: &mut Shelf, slot: Slot) {
+        shelf[slot].has_note = true;
+        shelf[slot].state = State::Unjudged { conflict_height: self.conflict_height };
+        for tx in &self.ancestors {
+            if !shelf[slot].holds(&tx.txid()) {
+                shelf.add_tx(slot, tx);
+            }
+        }
+    }
+}
+
+impl Record {
+    /// Every key that the disk may hold it under.
+    pub(super) fn keys(&self) -> impl Iterator<Item = u64> + use<> {
+        [self.id.package_key()].into_iter().chain(self.has_note.then_some(self.id.note_key()))
+    }
+}
+
+/// Encodes a new record, whose transactions begin with all of its members.
+pub(super) fn encode_package(record: &Record) -> Vec<u8> {
+    let tx_bytes: usize = record.txs.iter().map(|tx| tx.bytes().len() + 3).sum();
+    let mut bytes = Vec::with_capacity(16 + tx_bytes);
+    bytes.u8(VERSION).flag(record.by_courier).u32(record.priority.0);
+    bytes.varint(record.members.len() as u64).list(&record.txs, Writer::tx);
+    bytes
+}
+
+pub(super) fn encode_note(record: &Record) -> Vec<u8> {
+    let ancestors: Vec<Tx> =
+        record.txs.iter().filter(|tx| !record.is_member(&tx.txid())).cloned().collect();
+    let mut bytes = Vec::new();
+    // Nothing conflicts at height 0.
+    bytes.u8(VERSION).u32(record.state.conflict_height().unwrap_or(0));
+    bytes.list(&ancestors, Writer::tx);
+    bytes
+}
+
+pub(super) fn decode(key: u64, bytes: &[u8]) -> Result<Stored, DamagedRecord> {
+    let read = || {
+        let mut reader = Reader::new(bytes);
+        if reader.u8()? != VERSION {
+            return Err(WireError::Invalid("version"));
+        }
+        let id = RecordId(key / 2);
+        let stored = if key == id.package_key() {
+            Stored::Package(read_package(id, &mut reader)?)
+        } else {
+            let conflict_height = Some(reader.u32()?).filter(|height| *height > 0);
+            let ancestors = reader.list(usize::MAX, Reader::tx)?;
+            Stored::Note(id, Note { conflict_height, ancestors })
+        };
+        reader.finish().map(|()| stored)
+    };
+    read().map_err(|cause| DamagedRecord { key, cause })
+}
+
+fn read_package(id: RecordId, reader: &mut Reader<'_>) -> Result<Record, WireError> {
+    let by_courier = reader.flag()?;
+    let priority = Priority(reader.u32()?);
+    let member_count = reader.varint()? as usize;
+    let txs = reader.list(usize::MAX, Reader::tx)?;
+    if !(1..=txs.len()).contains(&member_count) {
+        return Err(WireError::Invalid("number of members"));
+    }
+    Ok(Record::new(id, txs, member_count, priority, by_courier))
+}

@@ -1,0 +1,133 @@
+//! Keeps related calls in order while unrelated ones share a disk write.
+
+use std::collections::BTreeMap;
+
+use ferro_chain::hashing::KeyedHasher;
+use ferro_chain::table::ShardedMap;
+use ferro_chain::{Tx, Txid};
+use smallvec::SmallVec;
+
+/// The calls that have arrived and not yet taken effect.
+///
+/// A call *claims* its txids and the outpoints that it spends. It waits for the last earlier call
+/// that claims one of those, or one of its parents. So a client may send a parent, its child and a
+/// bump without waiting for replies. The line is as long as the RPC server lets calls pile up.
+#[derive(Debug)]
+pub(super) struct Line<T> {
+    hasher: KeyedHasher,
+    last_claimant: ShardedMap<u64, Ticket>,
+    places: BTreeMap<Ticket, Place<T>>,
+    tickets_issued: u64,
+}
+
+/// A call's place in the [`Line`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Ticket(u64);
+
+/// What a call touches, as hashes. A collision only makes a call wait needlessly.
+#[derive(Debug, Default)]
+pub(super) struct Footprint {
+    claims: SmallVec<[u64; 6]>,
+    parents: SmallVec<[u64; 4]>,
+}
+
+#[derive(Debug)]
+struct Place<T> {
+    claims: SmallVec<[u64; 6]>,
+    /// Present until the call may start.
+    call: Option<T>,
+    waits_for: usize,
+    followers: Vec<Ticket>,
+}
+
+impl<T> Line<T> {
+    pub(super) fn new(seed: u64) -> Self {
+        Self {
+            hasher: KeyedHasher::new(seed),
+            last_claimant: ShardedMap::new(seed),
+            places: BTreeMap::new(),
+            tickets_issued: 0,
+        }
+    }
+
+    pub(super) fn footprint<'a>(&self, txs: impl IntoIterator<Item = &'a Tx>) -> Footprint {
+        let mut footprint = Footprint::default();
+        for tx in txs {
+            footprint.claims.push(self.hasher.hash(&tx.txid()));
+            for outpoint in tx.outpoints() {
+                footprint.claims.push(self.hasher.hash(&outpoint));
+                footprint.parents.push(self.hasher.hash(&outpoint.txid));
+            }
+        }
+        footprint
+    }
+
+    pub(super) fn footprint_of_txid(&self, txid: &Txid) -> Footprint {
+        Footprint { claims: SmallVec::from_elem(self.hasher.hash(txid), 1), ..Footprint::default() }
+    }
+
+    /// Takes a place, and hands the call back if it may start at once.
+    pub(super) fn enter(&mut self, footprint: Footprint, call: T) -> Option<(Ticket, T)> {
+        self.tickets_issued += 1;
+        let ticket = Ticket(self.tickets_issued);
+        let mut waits_for = 0;
+        for hash in footprint.claims.iter().chain(&footprint.parents) {
+            let Some(earlier) = self.last_claimant.get(hash) else { continue };
+            let earlier = self.places.get_mut(earlier).expect("claims leave with their call");
+            if earlier.followers.last() != Some(&ticket) {
+                earlier.followers.push(ticket);
+                waits_for += 1;
+            }
+        }
+        for hash in &footprint.claims {
+            self.last_claimant.insert(*hash, ticket);
+        }
+        let (call, ready) = if waits_for == 0 { (None, Some(call)) } else { (Some(call), None) };
+        let place = Place { claims: footprint.claims, call, waits_for, followers: Vec::new() };
+        self.places.insert(ticket, place);
+        ready.map(|call| (ticket, call))
+    }
+
+    /// Gives up a place, and returns the calls that may start now, oldest first.
+    pub(super) fn leave(&mut self, ticket: Ticket) -> Vec<(Ticket, T)> {
+        let place = self.places.remove(&ticket).expect("a call leaves once");
+        for hash in &place.claims {
+            if self.last_claimant.get(hash) == Some(&ticket) {
+                self.last_claimant.remove(hash);
+            }
+        }
+        let release = |follower: Ticket| {
+            let place = self.places.get_mut(&follower).expect("a follower cannot have left");
+            place.waits_for -= 1;
+            Some((follower, place.call.take_if(|_| place.waits_for == 0)?))
+        };
+        place.followers.into_iter().filter_map(release).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ferro_chain::wallet::{TxBuilder, Utxo};
+
+    use super::*;
+
+    #[test]
+    fn only_related_calls_wait() {
+        let spend = |coins: &[Utxo], fee| TxBuilder::new(coins.to_vec()).fee_sat(fee).build();
+        let parent = spend(&[Utxo::genesis(0)], 500);
+        let other = spend(&[Utxo::genesis(1)], 500);
+        let child = spend(&[Utxo::of(&parent, 0), Utxo::genesis(1)], 500);
+        let mut line = Line::new(1);
+        let mut enter = |tx: &Tx, name| line.enter(line.footprint([tx]), name);
+
+        let (first, _) = enter(&parent, "parent").unwrap();
+        let (second, _) = enter(&other, "other").unwrap();
+        assert!(enter(&child, "child").is_none());
+        assert!(enter(&child, "again").is_none());
+
+        assert!(line.leave(first).is_empty());
+        let [(third, "child")] = line.leave(second)[..] else { panic!("the child is next") };
+        let [(fourth, "again")] = line.leave(third)[..] else { panic!("then its copy") };
+        assert!(line.leave(fourth).is_empty() && line.last_claimant.is_empty());
+    }
+}

@@ -1,0 +1,170 @@
+//! Saved packages between a real pool, a chain in memory and a disk that can fail.
+
+mod model;
+mod scenarios;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use ferro_chain::wallet::{TxBuilder, Utxo};
+use ferro_chain::{ChainView, MemoryView, StandInVerifier, Tx, Txid};
+use ferro_pool::{Accepted, Limits, Options, Pool, Refusal};
+use ferro_relay::{Clock, Moment};
+
+use super::{Context, Event, PackageState, PackageStatus, Request, Saved, Submission};
+use crate::{CallId, Output, Reply, StorageError, Write};
+
+/// Plays the part of the node and its driver.
+struct Rig {
+    saved: Saved,
+    pool: Pool,
+    chain: MemoryView,
+    now: Moment,
+    disk: BTreeMap<u64, Vec<u8>>,
+    is_disk_full: bool,
+    writes: VecDeque<Write>,
+    replies: BTreeMap<CallId, Reply>,
+    calls: u64,
+    events: Vec<Event>,
+}
+
+impl Rig {
+    /// The pool's own restoration is off, so whatever comes back was brought back from here.
+    fn new(mut limits: Limits) -> Self {
+        limits.defences.restoration = false;
+        Self {
+            saved: Saved::load(Default::default(), Vec::new(), 0, 1).unwrap(),
+            pool: Pool::new(limits, Arc::new(StandInVerifier::new(0)), 1),
+            chain: MemoryView::new(),
+            now: Moment::START,
+            disk: BTreeMap::new(),
+            is_disk_full: false,
+            writes: VecDeque::new(),
+            replies: BTreeMap::new(),
+            calls: 0,
+            events: Vec::new(),
+        }
+    }
+
+    /// Loses all but the disk and the chain, and does no work yet.
+    fn restart(&mut self) {
+        let stored = self.disk.clone().into_iter().collect();
+        self.saved = Saved::load(Default::default(), stored, self.chain.tip().height, 2).unwrap();
+        self.pool = Self::new(self.pool.limits().clone()).pool;
+        self.writes.clear();
+    }
+
+    fn with<T>(&mut self, act: impl FnOnce(&mut Saved, &mut Context<'_>) -> T) -> T {
+        let clock = Clock { now: self.now, unix_ms: 0 };
+        let mut cx = Context { pool: &mut self.pool, chain: &self.chain, clock, is_ready: true };
+        let result = act(&mut self.saved, &mut cx);
+        for change in self.pool.drain_changes() {
+            self.saved.handle_pool_change(&change, self.now);
+        }
+        while let Some(output) = self.saved.poll_output() {
+            match output {
+                Output::Write(write) => self.writes.push_back(write),
+                Output::Reply(id, reply) => _ = self.replies.insert(id, reply),
+                Output::Event(event) => self.events.push(event),
+                _ => {}
+            }
+        }
+        result
+    }
+
+    fn call(&mut self, request: Request) -> CallId {
+        self.calls += 1;
+        let id = CallId(self.calls);
+        self.with(|saved, cx| saved.handle_request(id, request, cx));
+        id
+    }
+
+    fn send(&mut self, txs: &[&Tx]) -> CallId {
+        let txs = txs.iter().copied().cloned().collect();
+        self.call(Request::Submit(Submission { txs, max_feerate: None, by_courier: false }))
+    }
+
+    fn verdict(&mut self, id: CallId) -> Result<Accepted, Refusal> {
+        self.sync();
+        let Some(Reply::Judged(verdict)) = self.replies.remove(&id) else { panic!("no verdict") };
+        verdict
+    }
+
+    fn submit(&mut self, txs: &[&Tx]) -> Result<Accepted, Refusal> {
+        let id = self.send(txs);
+        let verdict = self.verdict(id);
+        self.settle();
+        verdict
+    }
+
+    /// A package from a peer. Returns whether it was accepted.
+    fn relay(&mut self, txs: &[&Tx]) -> bool {
+        let txs: Vec<Tx> = txs.iter().copied().cloned().collect();
+        self.with(|_, cx| cx.pool.submit(&txs, cx.chain, Options::default()).is_ok())
+    }
+
+    /// Takes back `depth` blocks and adds `blocks`.
+    fn reorganize(&mut self, depth: usize, blocks: &[Vec<Tx>]) {
+        let mut undone: Vec<Vec<Tx>> = (0..depth).filter_map(|_| self.chain.disconnect()).collect();
+        undone.reverse();
+        blocks.iter().for_each(|block| self.chain.connect(block));
+        let undone: Vec<&[Tx]> = undone.iter().map(Vec::as_slice).collect();
+        let blocks: Vec<&[Tx]> = blocks.iter().map(Vec::as_slice).collect();
+        self.with(|saved, cx| {
+            cx.pool.apply_tip_change(&undone, &blocks, cx.chain, 0);
+            saved.handle_tip_change(&undone, &blocks, cx.chain, cx.clock.now);
+        });
+    }
+
+    fn mine(&mut self, txs: &[&Tx]) {
+        self.reorganize(0, &[txs.iter().copied().cloned().collect()]);
+        self.settle();
+    }
+
+    /// Finishes every write.
+    fn sync(&mut self) {
+        while let Some(Write { id, changes }) = self.writes.pop_front() {
+            let result = if self.is_disk_full { Err(StorageError("full".into())) } else { Ok(()) };
+            for (key, value) in changes.into_iter().filter(|_| result.is_ok()) {
+                _ = match value {
+                    Some(bytes) => self.disk.insert(key, bytes),
+                    None => self.disk.remove(&key),
+                };
+            }
+            self.with(|saved, cx| saved.handle_written(id, result, cx));
+        }
+    }
+
+    /// Runs timers and writes until `span` has passed.
+    fn run_for(&mut self, span: Duration) {
+        let end = self.now + span;
+        self.sync();
+        while self.saved.poll_timeout(true) <= end {
+            self.now = self.now.max(self.saved.poll_timeout(true));
+            self.with(Saved::handle_timeout);
+            self.sync();
+        }
+        self.now = end;
+    }
+
+    fn settle(&mut self) {
+        self.run_for(Duration::from_secs(3));
+    }
+
+    fn status(&mut self, txid: Txid) -> Option<PackageStatus> {
+        self.with(|saved, cx| saved.status(&txid, cx))
+    }
+
+    fn state(&mut self, tx: &Tx) -> Option<PackageState> {
+        self.status(tx.txid()).map(|status| status.state)
+    }
+}
+
+fn spend(coins: &[Utxo], fee_sat: u64) -> TxBuilder {
+    TxBuilder::new(coins.to_vec()).fee_sat(fee_sat)
+}
+
+fn coin(index: u32) -> Utxo {
+    Utxo::genesis(index)
+}

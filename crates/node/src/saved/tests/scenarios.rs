@@ -1,0 +1,184 @@
+//! One story for each rule.
+
+use ferro_pool::Reason;
+
+use super::*;
+use crate::saved::PackageState::{Confirmed, Conflicted, Pooled, Waiting};
+use crate::{AbandonError, EventKind};
+
+/// A zero-fee commitment, and a child that pays `fee_sat` out of genesis coin `wallet`.
+fn rescue(fee_sat: u64, wallet: u32) -> (Tx, Tx) {
+    let parent = spend(&[coin(0)], 0).version(3).outputs(2).anchor().build();
+    let child = spend(&[Utxo::anchor_of(&parent), coin(wallet)], fee_sat).version(3).build();
+    (parent, child)
+}
+
+fn rig() -> Rig {
+    Rig::new(Limits::default())
+}
+
+#[test]
+fn a_cycled_rescue_comes_back_and_says_so() {
+    let (mut rig, (parent, child)) = (rig(), rescue(10_000, 1));
+    rig.submit(&[&parent, &child]).unwrap();
+    let (_, rival) = rescue(11_000, 2);
+    assert!(rig.relay(&[&rival]));
+    rig.settle();
+    let refusal = rig.status(child.txid()).unwrap().refusal.unwrap();
+    assert_eq!(refusal.conflicts, [rival.txid()]);
+    assert_eq!(refusal.shortfall_sat, Some(1_000 + u64::from(child.size())));
+
+    assert!(rig.relay(&[&spend(&[coin(2)], 12_000).build()]));
+    rig.run_for(Duration::ZERO);
+    assert_eq!(rig.state(&child), Some(Pooled));
+    let story: Vec<_> = rig.events.iter().map(|event| event.kind.as_str()).collect();
+    assert_eq!(story, ["saved", "displaced", "waiting", "restored"]);
+}
+
+#[test]
+fn a_bump_loop_costs_few_offers_and_its_end_is_noticed() {
+    let (mut rig, (parent, child)) = (rig(), rescue(10_000, 1));
+    rig.submit(&[&parent, &child]).unwrap();
+    for bump in 1..=500 {
+        assert!(rig.relay(&[&rescue(10_000 + 300 * bump, 2).1]));
+        rig.run_for(Duration::from_millis(2));
+    }
+    let slot = rig.saved.shelf.newest(&child.txid()).unwrap();
+    assert!(rig.saved.shelf[slot].refusals <= 15);
+    assert!(rig.relay(&[&spend(&[coin(2)], 500_000).build()]));
+    rig.run_for(Duration::from_millis(100));
+    assert_eq!(rig.state(&child), Some(Pooled));
+}
+
+#[test]
+fn a_failed_write_changes_nothing() {
+    let (mut rig, (parent, child)) = (rig(), rescue(10_000, 1));
+    rig.submit(&[&parent, &child]).unwrap();
+    rig.is_disk_full = true;
+    let (_, bump) = rescue(20_000, 1);
+    assert_eq!(rig.submit(&[&bump]).unwrap_err().reason, Reason::StorageFailed);
+    let abandon = rig.call(Request::Abandon(child.txid()));
+    rig.sync();
+    assert!(matches!(rig.replies[&abandon], Reply::Abandoned(Err(AbandonError::Storage(_)))));
+    assert_eq!((rig.state(&child), rig.state(&bump)), (Some(Pooled), None));
+    assert!(rig.submit(&[&child, &parent]).is_ok(), "what is saved already needs no write");
+}
+
+#[test]
+fn a_package_that_loses_during_its_write_leaves_the_disk_before_the_reply() {
+    let (mut rig, (parent, child)) = (rig(), rescue(10_000, 1));
+    let call = rig.send(&[&parent, &child]);
+    assert!(rig.pool.is_empty() && rig.relay(&[&parent, &rescue(50_000, 2).1]));
+    assert_eq!(rig.verdict(call).unwrap_err().reason, Reason::InsufficientFee);
+    assert!(rig.disk.is_empty());
+}
+
+#[test]
+fn pipelined_calls_take_effect_in_order() {
+    let mut rig = rig();
+    let parent = spend(&[coin(0)], 1_000).build();
+    let [child, cheap, bump] = [2_000, 1_000, 9_000].map(|fee| spend(&[Utxo::of(&parent, 0)], fee));
+    let txs = [parent, child.build(), cheap.build(), bump.build(), spend(&[coin(1)], 500).build()];
+    let calls = txs.each_ref().map(|tx| rig.send(&[tx]));
+    assert_eq!(rig.writes.len(), 2, "the stranger does not wait");
+    assert_eq!(calls.map(|call| rig.verdict(call).is_ok()), [true, true, false, true, true]);
+    assert_eq!(rig.state(&txs[1]), None, "the bump superseded it");
+}
+
+#[test]
+fn only_a_bump_without_new_coins_ends_a_record() {
+    let (mut rig, (parent, child)) = (rig(), rescue(10_000, 1));
+    rig.submit(&[&parent, &child]).unwrap();
+    let (other_coin, same_coin) = (rescue(20_000, 2).1, rescue(30_000, 1).1);
+    rig.submit(&[&other_coin]).unwrap();
+    assert_eq!(rig.state(&child), Some(Waiting));
+    rig.submit(&[&parent, &same_coin]).unwrap();
+    rig.restart();
+    assert_eq!((rig.state(&child), rig.state(&other_coin)), (None, Some(Waiting)));
+}
+
+#[test]
+fn a_package_from_a_peer_is_saved_with_its_ancestors_and_a_good_witness() {
+    let (mut rig, (parent, child)) = (rig(), rescue(10_000, 1));
+    assert!(rig.relay(&[&parent, &child]));
+    let forged = spend(&[Utxo::anchor_of(&parent), coin(1)], 10_000).version(3).bad_signature();
+    rig.submit(&[&forged.build()]).unwrap();
+    rig.restart();
+    rig.settle();
+    assert!(rig.pool.contains(&parent.txid()) && rig.pool.contains(&child.txid()));
+}
+
+#[test]
+fn a_record_ends_24_blocks_after_its_conflict_even_across_restarts() {
+    let (mut rig, (parent, child)) = (rig(), rescue(10_000, 1));
+    rig.submit(&[&parent, &child]).unwrap();
+    rig.mine(&[&spend(&[coin(0)], 0).build()]);
+    for _ in 0..24 {
+        assert_eq!(rig.state(&child), Some(Conflicted));
+        rig.restart();
+        rig.mine(&[]);
+    }
+    assert!(rig.state(&child).is_none() && rig.disk.is_empty());
+}
+
+#[test]
+fn an_ancestor_that_a_reorganization_undoes_is_saved_too() {
+    let mut rig = rig();
+    let parent = spend(&[coin(0)], 1_000).build();
+    let child = spend(&[Utxo::of(&parent, 0)], 1_000).build();
+    rig.mine(&[&parent]);
+    rig.submit(&[&child]).unwrap();
+    rig.reorganize(1, &[vec![spend(&[coin(0)], 0).build()], vec![]]);
+    rig.settle();
+    rig.restart();
+    assert_eq!(rig.state(&child), Some(Conflicted));
+    rig.reorganize(2, &[vec![], vec![], vec![]]);
+    rig.settle();
+    assert_eq!(rig.state(&child), Some(Pooled));
+}
+
+#[test]
+fn a_chain_that_is_behind_makes_a_record_wait_and_nothing_worse() {
+    let mut rig = rig();
+    let parent = spend(&[coin(0)], 1_000).build();
+    let child = spend(&[Utxo::of(&parent, 0)], 1_000).lock_time(2).build();
+    rig.reorganize(0, &[vec![parent.clone()], vec![]]);
+    rig.submit(&[&child]).unwrap();
+    rig.chain = MemoryView::new();
+    rig.restart();
+    for block in [&[&parent][..], &[]] {
+        rig.settle();
+        assert_eq!(rig.state(&child), Some(Waiting));
+        rig.mine(block);
+    }
+    assert_eq!(rig.state(&child), Some(Pooled));
+    rig.mine(&[&child]);
+    assert_eq!(rig.state(&child), Some(Confirmed));
+}
+
+#[test]
+fn after_a_restart_the_best_go_first_and_the_rest_follow_as_blocks_make_room() {
+    let mut rig = rig();
+    let txs: Vec<Tx> = (0..300).map(|k| spend(&[coin(k)], 1_000 + u64::from(k)).build()).collect();
+    txs.iter().for_each(|tx| _ = rig.submit(&[tx]).unwrap());
+    rig.pool =
+        Rig::new(Limits { max_vbytes: 100 * u64::from(txs[0].vsize()), ..Limits::default() }).pool;
+    rig.restart();
+    rig.events.clear();
+    rig.settle();
+    for best in txs.rchunks(100) {
+        assert!(best.iter().all(|tx| rig.pool.contains(&tx.txid())));
+        rig.mine(&best.iter().collect::<Vec<_>>());
+    }
+    assert!(!rig.events.iter().any(|event| matches!(event.kind, EventKind::Displaced(_))));
+}
+
+#[test]
+fn a_damaged_record_stops_the_start() {
+    let (mut rig, (parent, child)) = (rig(), rescue(10_000, 1));
+    rig.submit(&[&parent, &child]).unwrap();
+    let bytes = &rig.disk[&0];
+    for len in 0..bytes.len() {
+        assert!(Saved::load(Default::default(), vec![(0, bytes[..len].to_vec())], 0, 1).is_err());
+    }
+}

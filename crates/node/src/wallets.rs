@@ -1,0 +1,68 @@
+//! What local wallets ask of the node: to judge, save and look after their packages.
+
+use ferro_chain::{Tx, Txid};
+use ferro_linearize::FeeRate;
+
+use crate::saved::{Context, Effect, Request, Saved};
+use crate::{Builders, CallId, Node, PackageState, PackageStatus, Reply, SavedStats};
+
+impl Node {
+    /// How many packages are saved, by state.
+    pub fn saved_stats(&self) -> SavedStats {
+        self.saved.stats()
+    }
+
+    /// Gives the saved packages an input.
+    pub(crate) fn drive_saved<T>(
+        &mut self,
+        input: impl FnOnce(&mut Saved, &mut Context<'_>) -> T,
+    ) -> T {
+        let is_ready = self.is_ready();
+        let mut cx =
+            Context { pool: &mut self.pool, chain: &self.chain, clock: self.clock, is_ready };
+        input(&mut self.saved, &mut cx)
+    }
+
+    pub(crate) fn handle_request(&mut self, id: CallId, request: Request) {
+        self.drive_saved(|saved, cx| saved.handle_request(id, request, cx));
+    }
+
+    pub(crate) fn handle_test(&mut self, id: CallId, txs: &[Tx], max_feerate: Option<FeeRate>) {
+        let verdict =
+            self.drive_saved(|_, cx| cx.pool.test(txs, cx.chain, cx.client_options(max_feerate)));
+        self.reply(id, Reply::Judged(verdict));
+    }
+
+    pub(crate) fn handle_status(&mut self, id: CallId, txid: &Txid) {
+        let status = self.drive_saved(|saved, cx| saved.status(txid, cx));
+        let status =
+            status.map(|status| PackageStatus { builders: self.builders(&status), ..status });
+        self.reply(id, Reply::PackageStatus(status));
+    }
+
+    /// Does what the saved packages asked for. Gossip must have seen the pool's changes.
+    pub(crate) fn apply_saved_effects(&mut self) {
+        self.outputs.extend(std::iter::from_fn(|| self.saved.poll_output()));
+        while let Some(effect) = self.saved.poll_effect() {
+            match effect {
+                Effect::Reoffer(txs) => {
+                    for key in txs.iter().filter_map(|tx| self.pool.key_of(&tx.txid())) {
+                        self.gossip.reoffer(key, &self.pool, self.clock.now);
+                    }
+                }
+            }
+        }
+    }
+
+    /// A builder's own node counts itself.
+    fn builders(&self, status: &PackageStatus) -> Builders {
+        let me = self.peers.membership();
+        let mut builders = Builders { total: me.network.builders.len(), ..Builders::default() };
+        if me.network.is_builder(me.id) {
+            let is_held = matches!(status.state, PackageState::Pooled | PackageState::Confirmed);
+            builders.holding += usize::from(is_held);
+            builders.refusing.extend(status.refusal.clone().map(|refusal| (me.id, refusal)));
+        }
+        builders
+    }
+}
