@@ -202,3 +202,87 @@ pub fn depends_on_coin_age(tx: &Tx, spent: &[Coin]) -> bool {
     spent.iter().any(|coin| coin.is_coinbase)
         || (tx.version() >= 2 && tx.sequences().any(is_relative))
 }
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::Amount;
+
+    use super::*;
+    use crate::wallet::{TxBuilder, Utxo};
+    use crate::{ChainView, MemoryView, genesis_outpoint};
+
+    const START_S: u32 = 1_000_000_000;
+
+    fn payment() -> TxBuilder {
+        TxBuilder::new([Utxo::genesis(0)])
+    }
+
+    fn paying(values: &[u64]) -> Tx {
+        let mut tx = payment().outputs(values.len()).build().to_bitcoin();
+        (tx.output.iter_mut().zip(values))
+            .for_each(|(out, value)| out.value = Amount::from_sat(*value));
+        Tx::try_from(&tx).unwrap()
+    }
+
+    /// The first tip after which `builder` may spend `coin`, where each block takes 100 seconds.
+    fn first_tip(builder: TxBuilder, coin: Coin) -> u32 {
+        let (tx, spent) = (builder.build(), [coin]);
+        let is_allowed = |&height: &u32| {
+            let tip =
+                Tip { height, median_time: START_S + 100 * height, ..MemoryView::new().tip() };
+            check_locks(&tx, &spent, &tip, |at| START_S + 100 * at).is_ok()
+        };
+        (spent[0].height.saturating_sub(1)..).find(is_allowed).unwrap()
+    }
+
+    #[test]
+    fn amounts_cannot_overflow() {
+        assert_eq!(check_tx(&paying(&[MAX_MONEY_SAT])), Ok(()));
+        assert_eq!(check_tx(&paying(&[])), Err(TxError::NoOutputs));
+        assert_eq!(check_tx(&paying(&[1, u64::MAX])), Err(TxError::NegativeOutput));
+        assert_eq!(check_tx(&paying(&[MAX_MONEY_SAT + 1])), Err(TxError::OutputTooLarge));
+        assert_eq!(check_tx(&paying(&[MAX_MONEY_SAT, 1])), Err(TxError::OutputTotalTooLarge));
+        let huge = [(); 2].map(|()| Coin { value_sat: 1 << 63, ..Coin::genesis() });
+        assert_eq!(fee_sat(&paying(&[1]), &huge), Err(TxError::InputTotalTooLarge));
+        assert_eq!(fee_sat(&paying(&[COIN_SAT - 7]), &[Coin::genesis()]), Ok(7));
+        let error = fee_sat(&paying(&[COIN_SAT, 1]), &[Coin::genesis()]).unwrap_err();
+        assert_eq!(error.reason(), "bad-txns-in-belowout");
+    }
+
+    #[test]
+    fn versions_and_inputs_are_checked() {
+        for version in [0, 4, u32::MAX] {
+            assert_eq!(
+                check_tx(&payment().version(version).build()),
+                Err(TxError::Version(version))
+            );
+        }
+        let twice = TxBuilder::new([1, 2, 1].map(Utxo::genesis)).build();
+        assert_eq!(check_tx(&twice), Err(TxError::DuplicateInput(genesis_outpoint(1))));
+        let null = Utxo { outpoint: OutPoint::null(), ..Utxo::genesis(0) };
+        assert_eq!(check_tx(&TxBuilder::new([null.clone()]).build()), Err(TxError::CoinbaseLength));
+        assert_eq!(
+            check_tx(&TxBuilder::new([Utxo::genesis(0), null]).build()),
+            Err(TxError::NullInput)
+        );
+    }
+
+    #[test]
+    fn locks_open_at_exactly_the_right_block() {
+        let at = |height| Coin { height, ..Coin::genesis() };
+        assert_eq!(first_tip(payment().lock_time(20), at(0)), 20);
+        assert_eq!(first_tip(payment().lock_time(20).sequence(SEQUENCE_FINAL), at(0)), 0);
+        assert_eq!(first_tip(payment().lock_time(START_S + 499), at(0)), 5);
+        assert_eq!(first_tip(payment().lock_time(START_S + 500), at(0)), 6);
+
+        assert_eq!(first_tip(payment().sequence(0), at(10)), 9);
+        assert_eq!(first_tip(payment().sequence(1), at(10)), 10);
+        assert_eq!(first_tip(payment().sequence(5 | 1 << 16), at(10)), 14);
+        assert_eq!(first_tip(payment().sequence(5).version(1), at(10)), 9);
+        assert_eq!(first_tip(payment().sequence(5 | SEQUENCE_DISABLED), at(10)), 9);
+        // 25 units are 128 blocks exactly, counted from the block before the coin's.
+        assert_eq!(first_tip(payment().sequence(25 | SEQUENCE_IS_TIME), at(10)), 9 + 128);
+
+        assert_eq!(first_tip(payment(), Coin { is_coinbase: true, ..at(10) }), 109);
+    }
+}

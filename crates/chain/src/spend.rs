@@ -161,3 +161,94 @@ pub(crate) fn simulated_proof(key: &[u8], txid: Txid, input: u32) -> [u8; 32] {
 fn require(holds: bool, fault: SpendFault) -> Result<(), SpendFault> {
     if holds { Ok(()) } else { Err(fault) }
 }
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::hex::FromHex;
+
+    use super::SpendFault::*;
+    use super::*;
+    use crate::wallet::{TxBuilder, Utxo, WITNESS_SCRIPT};
+    use crate::{FAUCET_KEY, Script};
+
+    /// Spends a P2WPKH, a P2WSH, an anchor and another P2WPKH.
+    fn mixed() -> (TxBuilder, [Coin; 4]) {
+        let scripts =
+            [Script::faucet(), Script::p2wsh(WITNESS_SCRIPT), Script::anchor(), Script::faucet()];
+        let coins = scripts.clone().map(|script| Coin { script, ..Coin::genesis() });
+        let utxos =
+            (0..).zip(scripts).map(|(index, script)| Utxo { script, ..Utxo::genesis(index) });
+        (TxBuilder::new(utxos), coins)
+    }
+
+    fn fault(tx: &Tx, spent: &[Coin]) -> Option<(u32, SpendFault)> {
+        StandInVerifier::new(3).verify(tx, spent).err().map(|error| (error.input, error.fault))
+    }
+
+    fn fault_after(
+        builder: TxBuilder,
+        change: impl FnOnce(&mut Transaction),
+    ) -> Option<(u32, SpendFault)> {
+        let mut tx = builder.build().to_bitcoin();
+        change(&mut tx);
+        fault(&Tx::try_from(&tx).unwrap(), &mixed().1)
+    }
+
+    #[test]
+    fn signatures_cover_the_transaction_and_the_input() {
+        for builder in [mixed().0, mixed().0.witness_pad(900), mixed().0.ecdsa()] {
+            assert_eq!(fault_after(builder.clone(), |_| {}), None);
+            let pay_less = |tx: &mut Transaction| tx.output[0].value -= Amount::ONE_SAT;
+            assert_eq!(fault_after(builder.clone(), pay_less), Some((0, BadSignature)));
+            let copy = |tx: &mut Transaction| tx.input[3].witness = tx.input[0].witness.clone();
+            assert_eq!(fault_after(builder, copy), Some((3, BadSignature)));
+        }
+        assert_eq!(fault_after(mixed().0.bad_signature(), |_| {}), Some((0, BadSignature)));
+    }
+
+    #[test]
+    fn each_bad_witness_has_its_fault() {
+        let cases: [(usize, &[&[u8]], SpendFault); 9] = [
+            (0, &[], WitnessShape),
+            (0, &[&[], &[], &FAUCET_KEY], WitnessShape),
+            (0, &[&[0; 72], &[2; 33]], ProgramMismatch),
+            (0, &[&[], &FAUCET_KEY], BadSignature),
+            (0, &[&[0; 20], &FAUCET_KEY], BadSignature),
+            (0, &[&[0x30; 71], &FAUCET_KEY], BadSignature),
+            (1, &[], WitnessShape),
+            (1, &[WITNESS_SCRIPT, &[]], ProgramMismatch),
+            (2, &[&[]], WitnessShape),
+        ];
+        for (input, items, expected) in cases {
+            let found = fault_after(mixed().0, |tx| tx.input[input].witness = items.into());
+            assert_eq!(found, Some((input as u32, expected)), "{items:?}");
+        }
+        let with_script = fault_after(mixed().0, |tx| tx.input[0].script_sig = vec![0x51].into());
+        assert_eq!(with_script, Some((0, ScriptSig)));
+        let (builder, mut coins) = mixed();
+        coins[2].script = Script::new(&[0x51]);
+        assert_eq!(fault(&builder.build(), &coins), Some((2, UnknownScript)));
+    }
+
+    /// The second input of BIP 143's native P2WPKH example, which spends six coins.
+    #[test]
+    fn the_bip_143_example_verifies_at_its_amount_only() {
+        let hex = "01000000000102fff7f7881a8099afa6940d42d1e7f6362bec38171ea3edf433541db4e4ad969f00\
+            000000494830450221008b9d1dc26ba6a9cb62127b02742fa9d754cd3bebf337f7a55d114c8e5cdd30be0220\
+            40529b194ba3f9281a99f2b1c0a19c0489bc22ede944ccf4ecbab4cc618ef3ed01eeffffffef51e1b804cc89\
+            d182d279655c3aa89e815b1b309fe287d9b2b55d57b90ec68a0100000000ffffffff02202cb2060000000019\
+            76a9148280b37df378db99f66f85c95a783a76ac7a6d5988ac9093510d000000001976a9143bde42dbee7e4d\
+            be6a21b2d50ce2f0167faa815988ac000247304402203609e17b84f6a7d30c80bfa610b5b4542f32a8a0d544\
+            7a12fb1366d7f01cc44a0220573a954c4518331561406f90300e8f3358f51928d43c212a8caed02de67eebee\
+            0121025476c2e83188368da1ff3e292e7acafcdb3566bb0ad253f62fc70f07aeee635711000000";
+        let tx = Tx::decode(&Vec::from_hex(hex).unwrap()).unwrap();
+        let input = tx.inputs().last().unwrap();
+        let verify = |value_sat| {
+            let script = Script::p2wpkh(input.witness.iter().last().unwrap());
+            let coin = Coin { value_sat, script, ..Coin::genesis() };
+            let mut spend = Spend { tx: &tx, input: 1, sighashes: None };
+            StandInVerifier::default().verify_input(&mut spend, input, &coin)
+        };
+        assert_eq!((verify(600_000_000), verify(600_000_001)), (Ok(()), Err(BadSignature)));
+    }
+}

@@ -294,3 +294,37 @@ fn write_count(bytes: &mut Vec<u8>, count: usize) {
     use bitcoin::consensus::Encodable;
     bitcoin::VarInt::from(count).consensus_encode(bytes).expect("a vector takes any bytes");
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The ids come from an independent implementation of the specification, in Python.
+    #[test]
+    fn it_builds_what_an_outside_wallet_builds() {
+        let spending = |indexes: &[u32]| TxBuilder::new(indexes.iter().copied().map(Utxo::genesis));
+        let parent = spending(&[0]).version(3).anchor();
+        let anchor = Utxo::anchor_of(&parent.build());
+        let child = TxBuilder::new([anchor.clone(), Utxo::genesis(1)]).version(3);
+        let padded = spending(&[7, u32::MAX]).fee_sat(999).pad(300).witness_pad(500);
+        let builders = [
+            parent,
+            child.fee_sat(5_001).outputs(3),
+            TxBuilder::new([anchor]),
+            padded.lock_time(9).sequence(5),
+            spending(&[2]).fee_sat(1).pad(70_000).bad_signature(),
+        ];
+        let expected = [
+            ("460353a429493c45ecf37eeb19e0ada12b6d4d8af35c7f6375dcf81cce6954c0", 123),
+            ("5c370b1437fb67276aaab6cf3a3fd25820ef5927c881e95661e1546e1b8f0288", 213),
+            ("168928a5eb6eedbd24bb196702e615abf1a9834e48268938dba69ce34cf7d3ff", 82),
+            ("6e5b656bf654d1341cfdae774fc9ecdbc2adefe1c4a76af9f1ba5818df9f231a", 603),
+            ("b35b1b3f2fa13af9e4c1359921265453ba39167a9f7ff1c142ea67ff53f2c2ab", 70_110),
+        ];
+        for (builder, (wtxid, vsize)) in builders.iter().zip(expected) {
+            let tx = builder.build();
+            assert_eq!(tx.wtxid().to_string(), wtxid);
+            assert_eq!((tx.vsize(), builder.vsize()), (vsize, vsize));
+        }
+    }
+}

@@ -1,6 +1,8 @@
 //! Transactions, kept as the bytes that they arrived in.
 
 mod layout;
+#[cfg(test)]
+mod tests;
 
 use std::fmt;
 
