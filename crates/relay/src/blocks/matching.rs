@@ -106,3 +106,37 @@ impl Matching {
         Some(position)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use ferro_chain::wallet::{TxBuilder, Utxo};
+    use ferro_chain::{BuilderKey, ChainParams, ChainView, Draft, MemoryView, Script};
+
+    use super::*;
+
+    /// Grinding 48 bits is too slow for a test, so the list is bent to fit the impostor instead.
+    #[test]
+    fn a_collision_costs_one_page() {
+        let params = ChainParams {
+            builders: [BuilderKey::public_key(&[1; 32])].into(),
+            ..ChainParams::default()
+        };
+        let pooled: Vec<Tx> =
+            (0..1_001).map(|coin| TxBuilder::new([Utxo::genesis(coin)]).build()).collect();
+        let (parent, txs) = (MemoryView::new().tip(), pooled[..1_000].to_vec());
+        let draft =
+            Draft { parent, unix_s: 0, txs, fee_sat: 0, payout: Script::faucet(), extra_nonce: 0 };
+        let block = draft.assemble(&BuilderKey::new(&[1; 32], &params).unwrap()).unwrap();
+        let mut ids: Vec<_> =
+            block.txs().iter().map(|tx| ShortId::new(&block.hash(), tx)).collect();
+        ids[300] = ShortId::new(&block.hash(), &pooled[1_000]);
+
+        let (outline, hasher) = (block.outline().clone(), KeyedHasher::new(0));
+        let found = Matching { outline, ids: ids.into(), hasher, pooled, rivals: Vec::new() }.run();
+        for position in 1..=1_000 {
+            let is_kept = !(256..512).contains(&position);
+            assert_eq!(found.slots[position].as_ref(), is_kept.then(|| &block.txs()[position]));
+            assert_eq!(found.verified[position], is_kept);
+        }
+    }
+}

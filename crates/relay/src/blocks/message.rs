@@ -100,19 +100,17 @@ impl BlockMessage {
             }),
             5 => Self::Response(BlockResponse::Headers(reader.list(MAX_HEADERS, header)?)),
             6 => {
-                let outline = Outline::decode(read_sized(reader)?);
+                let len = reader.u32()?;
+                let outline = Outline::decode(reader.bytes(len as usize)?);
                 let outline = outline.map_err(|_| WireError::Invalid("outline"))?;
                 Self::Response(BlockResponse::Outline(Arc::new(outline)))
             }
             7 => Self::Response(BlockResponse::ShortIds(
                 reader.list(IDS_PER_BATCH as usize, |reader| reader.array().map(ShortId))?,
             )),
-            8 => Self::Response(BlockResponse::Transactions(reader.list(
-                MAX_REQUESTED_TXS,
-                |reader| {
-                    Tx::decode(read_sized(reader)?).map_err(|_| WireError::Invalid("transaction"))
-                },
-            )?)),
+            8 => Self::Response(BlockResponse::Transactions(
+                reader.list(MAX_REQUESTED_TXS, Reader::tx)?,
+            )),
             9 => Self::Response(BlockResponse::Unavailable),
             kind => return Err(WireError::UnknownKind(kind)),
         })
@@ -142,13 +140,14 @@ impl BlockMessage {
                 writer.u8(5).list(headers, |writer, header| writer.bytes(&header.encode()))
             }
             Self::Response(BlockResponse::Outline(outline)) => {
-                write_sized(writer.u8(6), &outline.encode())
+                let bytes = outline.encode();
+                writer.u8(6).u32(bytes.len() as u32).bytes(&bytes)
             }
             Self::Response(BlockResponse::ShortIds(ids)) => {
                 writer.u8(7).list(ids, |writer, id| writer.bytes(&id.0))
             }
             Self::Response(BlockResponse::Transactions(txs)) => {
-                writer.u8(8).list(txs, |writer, tx| write_sized(writer, tx.bytes()))
+                writer.u8(8).list(txs, |writer, tx| writer.bytes(tx.bytes()))
             }
             Self::Response(BlockResponse::Unavailable) => writer.u8(9),
         };
@@ -180,13 +179,4 @@ fn read_positions(reader: &mut Reader<'_>) -> Result<Vec<u32>, WireError> {
         next = position + 1;
         Ok(position as u32)
     })
-}
-
-fn read_sized<'a>(reader: &mut Reader<'a>) -> Result<&'a [u8], WireError> {
-    let len = reader.varint()?;
-    reader.bytes(usize::try_from(len).map_err(|_| WireError::Truncated)?)
-}
-
-fn write_sized<'w, W: Writer>(writer: &'w mut W, bytes: &[u8]) -> &'w mut W {
-    writer.varint(bytes.len() as u64).bytes(bytes)
 }

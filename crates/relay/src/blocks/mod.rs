@@ -25,6 +25,8 @@ mod neighbour;
 mod readiness;
 mod serving;
 mod short_id;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt;

@@ -1,0 +1,89 @@
+//! Forks, pruning and a failing store.
+
+use ferro_chain::{ChainEvent, ChainView, InvalidateError, genesis_outpoint};
+
+use crate::rig::{Rig, spend};
+
+/// How many blocks each move of the tip disconnected and connected.
+fn moves(events: Vec<ChainEvent>) -> Vec<(usize, usize)> {
+    let changes = events.into_iter().filter_map(|event| match event {
+        ChainEvent::TipChanged(change) => Some((change.disconnected.len(), change.connected.len())),
+        _ => None,
+    });
+    changes.collect()
+}
+
+#[test]
+fn a_tie_stays_with_the_first_seen_and_a_reorganization_is_one_move() {
+    let mut rig = Rig::new();
+    let genesis = rig.tip();
+    rig.mine_empty(6);
+    let (first, rival) = (rig.tip(), rig.branch(genesis, 6));
+    assert_eq!(moves(rig.settle()), []);
+    rig.restart();
+    assert_eq!((moves(rig.settle()), rig.tip()), (vec![], first));
+    rig.branch(rival, 1);
+    assert_eq!(moves(rig.settle()), [(6, 7)]);
+
+    let stale = rig.chain.tree().find(&first).unwrap();
+    assert_eq!(rig.chain.confirmations(stale), None);
+    assert_eq!(rig.chain.tree()[stale].chainwork(), 14);
+    assert_eq!(rig.chain.reader(stale).unwrap().block().unwrap().hash(), first);
+}
+
+#[test]
+fn a_reorganization_too_deep_for_memory_goes_in_stages() {
+    let mut rig = Rig::new();
+    let genesis = rig.tip();
+    rig.branch(genesis, 300);
+    rig.settle();
+    let rival = rig.branch(genesis, 301);
+    let moves = moves(rig.settle());
+    assert!(moves.len() > 1 && moves.iter().all(|(down, up)| down + up <= 512), "{moves:?}");
+    assert_eq!(rig.tip(), rival);
+}
+
+#[test]
+fn pruning_keeps_the_coins_and_refuses_what_it_could_not_undo() {
+    let mut rig = Rig::keeping(Some(30));
+    let (genesis, tx) = (rig.tip(), spend(0).build());
+    let first = rig.mine(vec![tx.clone()]).unwrap().hash();
+    let stale = rig.branch(genesis, 1);
+    let blocks = rig.mine_empty(40);
+    rig.restart();
+    assert_eq!(rig.chain.pruned_height(), 11);
+    for hash in [first, stale] {
+        assert!(rig.chain.reader(rig.chain.tree().find(&hash).unwrap()).is_none());
+    }
+    assert_eq!(rig.chain.confirmed_height(&tx.txid()), Some(1));
+    assert_eq!(rig.chain.coin(&genesis_outpoint(0)), None);
+
+    rig.branch(blocks[8].hash(), 50);
+    assert_eq!(moves(rig.settle()), []);
+    assert_eq!(rig.chain.invalidate(&blocks[9].hash()), Err(InvalidateError::Irreversible));
+    assert_eq!(rig.chain.invalidate(&blocks[10].hash()), Ok(()));
+    assert_eq!(moves(rig.settle()), [(30, 0)]);
+}
+
+#[test]
+fn a_full_disk_costs_bounded_memory_and_heals() {
+    let mut rig = Rig::new();
+    rig.store.set_full(true);
+    let tx = spend(0).build();
+    rig.mine(vec![tx.clone()]).unwrap();
+    assert!(rig.chain.is_store_failing() && !rig.chain.is_stuck());
+    assert_eq!(rig.chain.confirmed_height(&tx.txid()), Some(1));
+
+    let last = rig.branch(rig.tip(), 400);
+    rig.settle();
+    assert!(rig.chain.is_stuck() && rig.chain.tip().height < 400);
+
+    rig.store.set_full(false);
+    rig.chain.tick();
+    rig.settle();
+    assert!(rig.chain.is_saved() && !rig.chain.is_store_failing());
+    (0..3).for_each(|_| rig.chain.tick());
+    assert!(!rig.chain.needs_tick(), "no body stays in memory");
+    rig.restart();
+    assert_eq!((rig.tip(), rig.chain.confirmed_height(&tx.txid())), (last, Some(1)));
+}

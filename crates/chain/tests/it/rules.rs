@@ -1,0 +1,116 @@
+//! Each rule of a block, broken once.
+
+use std::sync::Arc;
+
+use ferro_chain::wallet::{TxBuilder, Utxo};
+use ferro_chain::{Block, BlockError, BuilderKey, ChainParams, ChainView, Draft, Tx};
+
+use crate::rig::{Rig, child_of, spend};
+
+/// The reason for refusing a block of `txs`, which must leave the tip where it was.
+fn refusal(rig: &mut Rig, txs: Vec<Tx>) -> &'static str {
+    let tip = rig.tip();
+    let reason = rig.mine(txs).unwrap_err().reason();
+    assert_eq!(rig.tip(), tip);
+    reason
+}
+
+fn offer_draft(rig: &mut Rig, change: impl FnOnce(&mut Draft)) -> Result<(), BlockError> {
+    let mut draft = rig.draft(rig.tip(), Vec::new());
+    change(&mut draft);
+    rig.offer(&Arc::new(draft.assemble(&rig.key)?))
+}
+
+#[test]
+fn inputs_must_exist_once_and_come_first() {
+    let mut rig = Rig::new();
+    let parent = spend(0).build();
+    let child = child_of(&parent).build();
+    let missing = "bad-txns-inputs-missingorspent";
+    assert_eq!(refusal(&mut rig, vec![child.clone()]), missing);
+    assert_eq!(refusal(&mut rig, vec![child.clone(), parent.clone()]), missing);
+    assert_eq!(refusal(&mut rig, vec![parent.clone(), spend(0).fee_sat(5).build()]), missing);
+    assert_eq!(refusal(&mut rig, vec![parent.clone(), child.clone(), parent.clone()]), missing);
+    let twice = TxBuilder::new([Utxo::genesis(1), Utxo::genesis(1)]).build();
+    assert_eq!(refusal(&mut rig, vec![twice]), "bad-txns-inputs-duplicate");
+    rig.mine(vec![parent.clone(), child]).unwrap();
+    assert_eq!(refusal(&mut rig, vec![parent]), missing);
+}
+
+#[test]
+fn transactions_must_be_valid_and_fit() {
+    let mut rig = Rig::new();
+    let forged = spend(0).bad_signature().build();
+    assert_eq!(refusal(&mut rig, vec![forged]), "block-script-verify-flag-failed");
+    assert_eq!(refusal(&mut rig, vec![spend(0).version(4).build()]), "version");
+    let inflated = TxBuilder::new([Utxo { value_sat: 1 << 40, ..Utxo::genesis(0) }]).build();
+    assert_eq!(refusal(&mut rig, vec![inflated]), "bad-txns-in-belowout");
+    let large = (0..3).map(|coin| spend(coin).pad(70_000).build()).collect();
+    assert_eq!(refusal(&mut rig, large), "bad-blk-weight");
+    let long = spend(0).witness_pad(400_000).build();
+    let outcome = offer_draft(&mut rig, |draft| draft.txs = vec![long.clone()]);
+    assert_eq!(outcome, Err(BlockError::OversizedTransaction(long.txid())));
+    let coinbase = rig.mine_empty(1)[0].txs()[0].clone();
+    assert_eq!(refusal(&mut rig, vec![coinbase]), "bad-cb-multiple");
+}
+
+#[test]
+fn the_pools_word_is_taken_for_witnesses_alone() {
+    let mut rig = Rig::new();
+    let forged = spend(0).bad_signature().build();
+    for (tx, height) in [(forged.clone(), 1), (forged, 1)] {
+        let block = rig.build(rig.tip(), vec![tx]);
+        rig.chain.add_block(block, vec![true; 2]).unwrap();
+        rig.settle();
+        assert_eq!(rig.chain.tip().height, height);
+    }
+}
+
+#[test]
+fn locks_and_maturity_are_exact() {
+    let mut rig = Rig::new();
+    let parent = spend(0).build();
+    let coinbase = rig.mine(vec![parent.clone()]).unwrap().txs()[0].clone();
+    assert_eq!(refusal(&mut rig, vec![spend(1).lock_time(2).build()]), "bad-txns-nonfinal");
+    assert_eq!(refusal(&mut rig, vec![child_of(&parent).sequence(2).build()]), "bad-txns-nonfinal");
+    rig.mine(vec![spend(1).lock_time(1).build(), child_of(&parent).sequence(1).build()]).unwrap();
+    rig.mine_empty(97);
+    let spender = child_of(&coinbase).build();
+    assert_eq!(refusal(&mut rig, vec![spender.clone()]), "bad-txns-premature-spend-of-coinbase");
+    rig.mine_empty(1);
+    rig.mine(vec![spender]).unwrap();
+}
+
+#[test]
+fn the_coinbase_names_its_height_and_claims_no_more_than_it_may() {
+    let mut rig = Rig::new();
+    let claim = |fee_sat| {
+        move |draft: &mut Draft| (draft.txs, draft.fee_sat) = (vec![spend(0).build()], fee_sat)
+    };
+    assert_eq!(offer_draft(&mut rig, claim(1_001)), Err(BlockError::CoinbaseAmount));
+    assert_eq!(offer_draft(&mut rig, claim(1_000)), Ok(()));
+    let outcome = offer_draft(&mut rig, |draft| draft.parent.height += 1);
+    assert_eq!(outcome, Err(BlockError::CoinbaseHeight));
+}
+
+#[test]
+fn only_builders_sign_and_time_only_has_to_pass_the_median() {
+    let mut rig = Rig::new();
+    let builders = [BuilderKey::public_key(&[9; 32])].into();
+    let stranger = BuilderKey::new(&[9; 32], &ChainParams { builders, ..ChainParams::default() });
+    let forged = rig.draft(rig.tip(), Vec::new()).assemble(&stranger.unwrap()).unwrap();
+    assert_eq!(rig.offer(&Arc::new(forged)), Err(BlockError::Forged));
+
+    // A rush of blocks within one second, then a clock that is a year behind, then ten ahead.
+    rig.mine_empty(50);
+    for unix_s in [rig.unix_s - 31_000_000, rig.unix_s + 310_000_000, rig.unix_s] {
+        rig.unix_s = unix_s;
+        rig.mine_empty(3);
+    }
+    let outcome = offer_draft(&mut rig, |draft| (draft.unix_s, draft.parent.median_time) = (5, 5));
+    assert_eq!(outcome, Err(BlockError::TimeTooOld));
+    assert_eq!(
+        rig.chain.reader(rig.chain.active_at(0).unwrap()).unwrap().block().unwrap().hash(),
+        Block::genesis().hash()
+    );
+}

@@ -1,0 +1,97 @@
+//! The block protocol among honest nodes. `hostile` has the rest.
+
+mod hostile;
+mod rig;
+
+use ferro_chain::ChainView;
+use ferro_chain::wallet::{TxBuilder, Utxo};
+
+use rig::{Net, Node, ONE_WAY, payments, seconds};
+
+#[test]
+fn a_block_crosses_hops_at_six_bytes_a_transaction_from_one_peer() {
+    let (mut net, txs) = (Net::new(5), payments(0..10_000));
+    for (from, to) in [(0, 1), (0, 2), (1, 3), (2, 3), (3, 4)] {
+        net.link(from, to);
+    }
+    net.nodes.iter_mut().for_each(|node| node.pool = txs.clone());
+    net.nodes[4].pool =
+        txs.iter().enumerate().filter(|(at, _)| at % 200 > 0).map(|it| it.1.clone()).collect();
+    net.mine(&[0], txs);
+    net.run_for(seconds(1));
+    assert!((0..5).all(|node| net.height(node) == 1));
+    // One list of 60,000 bytes, though two peers offered it, and an outline.
+    assert!(net.nodes[3].received_bytes < 65_000, "{}", net.nodes[3].received_bytes);
+    assert_eq!(net.nodes[4].blocks.stats().transactions_fetched, 50);
+}
+
+#[test]
+fn an_empty_node_catches_up_in_few_round_trips_and_fetches_nothing_twice() {
+    let mut net = Net::new(3);
+    for height in 0..600 {
+        net.mine(&[0, 1], payments(height * 3..height * 3 + height % 4));
+    }
+    (0..3).for_each(|_| net.nodes.iter_mut().for_each(|node| node.chain.tick()));
+    net.link(2, 0);
+    net.link(2, 1);
+    net.run_for(3 * ONE_WAY);
+    assert!(net.is_behind(2));
+    net.run_for(seconds(4));
+    assert_eq!(net.nodes[2].chain.tip(), net.nodes[0].chain.tip());
+    assert_eq!(net.nodes[2].blocks.stats().transactions_fetched, 900);
+    assert!(!net.is_behind(2) && net.closed.is_empty());
+}
+
+#[test]
+fn the_largest_transactions_travel_one_to_a_message() {
+    let mut net = Net::new(2);
+    net.link(0, 1);
+    let large = |coin| TxBuilder::new([Utxo::genesis(coin)]).witness_pad(399_000).build();
+    net.mine(&[0], (0..8).map(large).collect());
+    net.run_for(seconds(2));
+    assert_eq!((net.height(1), net.nodes[1].blocks.stats().transactions_fetched), (1, 8));
+}
+
+#[test]
+fn a_reorganization_takes_its_transactions_from_the_blocks_that_it_replaces() {
+    let mut net = Net::new(2);
+    for start in (0..6_000).step_by(1_000) {
+        net.mine(&[0], payments(start..start + 1_000));
+    }
+    for start in (0..5_600).step_by(800).rev() {
+        net.mine(&[1], payments(start..start + 800));
+    }
+    (0..3).for_each(|_| net.nodes[0].chain.tick());
+    net.link(0, 1);
+    net.run_for(seconds(1));
+    assert_eq!(net.nodes[0].chain.tip(), net.nodes[1].chain.tip());
+    assert_eq!(net.nodes[0].blocks.stats().transactions_fetched, 0);
+    assert_eq!(net.nodes[1].blocks.stats().blocks_fetched, 0);
+}
+
+#[test]
+fn pruned_peers_keep_a_node_waiting_until_it_finds_one_that_is_not() {
+    let mut net = Net::new(3);
+    net.nodes[1] = Node::new(Some(24));
+    for _ in 0..40 {
+        net.mine(&[0, 1], Vec::new());
+    }
+    net.link(2, 1);
+    net.run_for(seconds(20));
+    assert!(net.is_behind(2) && net.nodes[2].blocks.needs_unpruned_peer(&net.nodes[2].chain));
+    net.link(2, 0);
+    net.run_for(seconds(1));
+    assert_eq!(net.height(2), 40);
+}
+
+#[test]
+fn a_link_slower_than_our_patience_still_delivers() {
+    let mut net = Net::new(2);
+    net.nodes[0].lag = seconds(3);
+    net.mine(&[0], payments(0..5_000));
+    net.link(1, 0);
+    net.run_for(seconds(5));
+    assert!(net.is_behind(1));
+    net.run_for(seconds(12));
+    assert_eq!((net.height(1), net.nodes[1].blocks.stats().transactions_fetched), (1, 5_000));
+}

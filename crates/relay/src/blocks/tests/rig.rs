@@ -1,0 +1,190 @@
+//! A few nodes that speak only the block protocol, over links with a delay, in virtual time.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ferro_chain::wallet::{TxBuilder, Utxo};
+use ferro_chain::{
+    Block, BuilderKey, Chain, ChainParams, ChainView, Draft, MemoryStore, Script, StandInVerifier,
+    Tx,
+};
+
+use crate::blocks::{BlockMessage, Blocks, Context};
+use crate::wire::{MAX_MESSAGE_BYTES, Message};
+use crate::{CloseReason, Direction, LinkAction, LinkId, Moment, NodeId, Outbox, Peer, Purpose};
+
+const SECRET: [u8; 32] = [7; 32];
+pub const ONE_WAY: Duration = Duration::from_millis(50);
+
+/// Changes or drops what a node sends.
+type Tamper = Box<dyn FnMut(BlockMessage) -> Option<BlockMessage>>;
+
+pub struct Node {
+    pub chain: Chain,
+    pub blocks: Blocks,
+    pub pool: Vec<Tx>,
+    pub received_bytes: usize,
+    pub tamper: Tamper,
+    /// How much later than usual its messages arrive.
+    pub lag: Duration,
+    outbox: Outbox,
+}
+
+pub struct Net {
+    pub nodes: Vec<Node>,
+    pub now: Moment,
+    /// Who ended a link to whom, and why.
+    pub closed: Vec<(usize, usize, CloseReason)>,
+    pub key: BuilderKey,
+    /// Both ends call a link by its index here.
+    links: Vec<Option<[usize; 2]>>,
+    in_flight: BTreeMap<(Moment, u64), (usize, LinkId, Vec<u8>)>,
+    sent: u64,
+}
+
+impl Net {
+    pub fn new(count: usize) -> Self {
+        let nodes: Vec<Node> = (0..count).map(|_| Node::new(None)).collect();
+        let key = BuilderKey::new(&SECRET, nodes[0].chain.params()).unwrap();
+        let (closed, links, in_flight) = Default::default();
+        Self { nodes, now: Moment::START, closed, key, links, in_flight, sent: 0 }
+    }
+
+    pub fn link(&mut self, from: usize, to: usize) {
+        let link = LinkId(self.links.len() as u64);
+        self.links.push(Some([from, to]));
+        for (node, direction) in [(from, Direction::Outbound), (to, Direction::Inbound)] {
+            let (id, address) = (NodeId([0; 32]), ([127, 0, 0, 1], 1).into());
+            let peer =
+                Peer { link, id, address, direction, purpose: Purpose::Gossip, is_builder: false };
+            self.drive(node, |blocks, context| blocks.handle_peer_up(&peer, context));
+        }
+    }
+
+    pub fn draft(&mut self, node: usize, txs: Vec<Tx>) -> Draft {
+        self.sent += 1;
+        let (parent, payout) = (self.nodes[node].chain.tip(), Script::faucet());
+        Draft { parent, unix_s: 1_800_000_000, txs, fee_sat: 0, payout, extra_nonce: self.sent }
+    }
+
+    /// Makes a block on the first node's tip, and gives it to all of `nodes`.
+    pub fn mine(&mut self, nodes: &[usize], txs: Vec<Tx>) -> Arc<Block> {
+        let block = Arc::new(self.draft(nodes[0], txs).assemble(&self.key).unwrap());
+        for node in nodes {
+            self.nodes[*node].chain.add_block(block.clone(), Vec::new()).unwrap();
+            self.drive(*node, Blocks::advance);
+        }
+        block
+    }
+
+    pub fn send(&mut self, from: usize, link: u64, message: BlockMessage) {
+        self.drive(from, |_, context| context.outbox.send(LinkId(link), message));
+    }
+
+    pub fn run_for(&mut self, span: Duration) {
+        let end = self.now + span;
+        loop {
+            let timers = self.nodes.iter().map(|node| node.blocks.poll_timeout());
+            let (wake_at, sleeper) = timers.zip(0..).min().unwrap();
+            let arrives_at = self.in_flight.keys().next().map_or(Moment::NEVER, |key| key.0);
+            self.now = wake_at.min(arrives_at).min(end);
+            if self.now == end {
+                return;
+            } else if wake_at < arrives_at {
+                self.drive(sleeper, Blocks::advance);
+            } else if let Some((_, (node, link, bytes))) = self.in_flight.pop_first() {
+                self.nodes[node].received_bytes += bytes.len();
+                let Ok(Message::Block(message)) = Message::decode(&bytes) else {
+                    panic!("undecodable")
+                };
+                self.drive(node, |blocks, context| blocks.handle_message(link, message, context));
+            }
+        }
+    }
+
+    pub fn height(&self, node: usize) -> u32 {
+        self.nodes[node].chain.tip().height
+    }
+
+    pub fn is_behind(&self, node: usize) -> bool {
+        let Node { blocks, chain, .. } = &self.nodes[node];
+        blocks.awaits_blocks_until(chain, self.now).is_some()
+    }
+
+    fn drive(&mut self, index: usize, input: impl FnOnce(&mut Blocks, &mut Context<'_>)) {
+        self.nodes[index].handle(self.now, input);
+        self.carry_out(index);
+    }
+
+    fn carry_out(&mut self, index: usize) {
+        while let Some(action) = self.nodes[index].outbox.poll() {
+            let (LinkAction::Send { link, .. } | LinkAction::Close { link, .. }) = action else {
+                continue;
+            };
+            let Some(ends) = self.links[link.0 as usize] else { continue };
+            let other = ends[0] + ends[1] - index;
+            if let LinkAction::Close { reason, .. } = action {
+                self.links[link.0 as usize] = None;
+                self.closed.push((index, other, reason));
+                for end in ends {
+                    self.drive(end, |blocks, context| blocks.handle_peer_down(link, context));
+                }
+            } else if let LinkAction::Send { message: Message::Block(message), .. } = action
+                && let Some(message) = (self.nodes[index].tamper)(message)
+            {
+                let mut bytes = Vec::new();
+                Message::Block(message).encode(&mut bytes);
+                assert!(bytes.len() <= MAX_MESSAGE_BYTES);
+                self.sent += 1;
+                let arrives_at = self.now + ONE_WAY + self.nodes[index].lag;
+                self.in_flight.insert((arrives_at, self.sent), (other, link, bytes));
+            }
+        }
+    }
+}
+
+impl Node {
+    pub fn new(keep_blocks: Option<u32>) -> Self {
+        let builders = [BuilderKey::public_key(&SECRET)].into();
+        let params = ChainParams { builders, block_vbytes: 3_000_000, block_interval_s: 0 };
+        let (store, verifier) =
+            (Arc::new(MemoryStore::default()), Arc::new(StandInVerifier::new(0)));
+        let chain = Chain::open(params, store, verifier, keep_blocks).unwrap();
+        Self {
+            blocks: Blocks::new(&chain, 1),
+            chain,
+            pool: Vec::new(),
+            received_bytes: 0,
+            tamper: Box::new(Some),
+            lag: Duration::ZERO,
+            outbox: Outbox::default(),
+        }
+    }
+
+    fn handle(&mut self, now: Moment, input: impl FnOnce(&mut Blocks, &mut Context<'_>)) {
+        let Self { chain, blocks, pool, outbox, .. } = self;
+        let context = &mut Context { chain, pooled_txs: pool.len(), outbox, now };
+        input(blocks, context);
+        loop {
+            blocks.announce(context.chain.best_block(), context);
+            if let Some(job) = blocks.poll_job(context.chain, || pool.clone()) {
+                blocks.finish(job.run(), context);
+            } else if let Some(job) = context.chain.poll_job() {
+                context.chain.finish(job.run());
+                blocks.advance(context);
+            } else {
+                return;
+            }
+        }
+    }
+}
+
+/// One payment from each of these genesis coins.
+pub fn payments(coins: std::ops::Range<u32>) -> Vec<Tx> {
+    coins.map(|coin| TxBuilder::new([Utxo::genesis(coin)]).fee_sat(500).build()).collect()
+}
+
+pub fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
