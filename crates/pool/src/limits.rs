@@ -56,6 +56,8 @@ pub struct Defences {
     pub witness_swap: bool,
     /// Displaced transactions come back when their conflicts go.
     pub restoration: bool,
+    /// The floor halves with each block, so that flushing the pool does not keep it high.
+    pub floor_halving: bool,
 }
 
 impl Limits {
@@ -110,6 +112,7 @@ impl Default for Defences {
             cluster_eviction: true,
             witness_swap: true,
             restoration: true,
+            floor_halving: true,
         }
     }
 }

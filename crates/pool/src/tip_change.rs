@@ -25,8 +25,8 @@ impl Pool {
         if !disconnected.is_empty() {
             self.return_unconfirmed(disconnected, connected, chain, unix_s, &mut budget_ops);
         }
-        for _ in connected {
-            self.floor = self.floor.halved();
+        if self.limits.defences.floor_halving {
+            self.floor = connected.iter().fold(self.floor, |floor, _| floor.halved());
         }
         self.drain();
         self.displaced.stir_all();
