@@ -84,7 +84,8 @@ fn hard_reorganization(seed: u64) {
 
 /// Replaces `blocks` by seven empty ones. A bump arrives after each slice of the idle work.
 fn reorganize(mut ferro: Ferro, blocks: Vec<Vec<Tx>>, label: &str) {
-    let bump = |version: u64| TxBuilder::new([Utxo::genesis(u32::MAX)]).fee_sat(500 * version).build();
+    let bump =
+        |version: u64| TxBuilder::new([Utxo::genesis(u32::MAX)]).fee_sat(500 * version).build();
     let bumps: Vec<_> = (1..=2_000).map(bump).collect();
     let old: Vec<&[Tx]> = blocks.iter().map(Vec::as_slice).collect();
     old.iter().for_each(|_| drop(ferro.chain.disconnect()));

@@ -1,0 +1,90 @@
+//! The floor, eviction and headroom (rules 2 and 6).
+
+use ferro_pool::{FeeRate, RemoveCause};
+
+use super::*;
+
+/// The size of what [`pay`] makes from one coin.
+const VBYTES: u64 = 110;
+
+/// A pool with room for just these ten, which pay 10 to 19 sat/vB. Its headroom is 1,000 vbytes.
+fn full() -> (Rig, Vec<Tx>) {
+    let mut rig =
+        Rig::with(|limits| (limits.max_vbytes, limits.cluster_vbytes) = (10 * VBYTES, 1_000));
+    let txs: Vec<_> = (10..20).map(|rate| pay([coin(rate)], u64::from(rate) * VBYTES)).collect();
+    for tx in &txs {
+        rig.accept(&[tx]);
+    }
+    (rig, txs)
+}
+
+fn assert_floor(rig: &Rig, fee: i64, size: u32) {
+    assert!(rig.pool.floor().cmp_rate(FeeRate::new(fee, size)).is_eq(), "{:?}", rig.pool.floor());
+}
+
+#[test]
+fn eviction_raises_the_floor_and_blocks_halve_it() {
+    let (mut rig, txs) = full();
+    assert_floor(&rig, 1, 1);
+    // It would be evicted at once, even at the same feerate as the worst.
+    let (_, paid_sat) = rig.haggle(Reason::MempoolMinFee, &[], &spend([coin(0)]), VBYTES);
+    assert_eq!(VBYTES + paid_sat, 10 * VBYTES + 1);
+    assert!(!rig.holds(&txs[0]));
+    assert_floor(&rig, 11, 1);
+
+    rig.mine(&[&txs[9]]);
+    assert_floor(&rig, 11, 2);
+    let (_, paid_sat) = rig.haggle(Reason::MempoolMinFee, &[], &spend([coin(1)]), VBYTES);
+    assert_eq!(2 * (VBYTES + paid_sat), 11 * VBYTES);
+    rig.reorganize(0, &[&[], &[], &[]]);
+    assert_floor(&rig, 1, 1);
+}
+
+#[test]
+fn eviction_goes_by_chunk() {
+    let (mut rig, txs) = full();
+    let parent = pay([coin(0)], 0);
+    let child = pay([Utxo::of(&parent, 0)], 31 * VBYTES);
+    rig.accept(&[&parent, &child]);
+    for index in 1..=4 {
+        rig.accept(&[&pay([coin(index)], 30 * VBYTES)]);
+    }
+    assert!(rig.holds(&parent) && rig.holds(&child) && !rig.holds(&txs[5]));
+    rig.accept(&[&pay([coin(5)], 30 * VBYTES)]);
+    assert!(!rig.holds(&parent) && !rig.holds(&child));
+}
+
+#[test]
+fn a_replacement_uses_headroom_that_the_next_admission_or_block_drains() {
+    for by_block in [false, true] {
+        let (mut rig, txs) = full();
+        let before_sat = rig.pool.totals().fee_sat;
+        let accepted = rig.accept(&[&spend([coin(19)]).pad(330).fee_sat(20_000).build()]);
+        let totals = rig.pool.totals();
+        assert_eq!(totals.fee_sat, before_sat + accepted.replacement.unwrap().fee_gain_sat);
+        assert!(totals.vbytes > 10 * VBYTES && rig.holds(&txs[0]));
+        match by_block {
+            true => rig.mine(&[]),
+            false => drop(rig.accept(&[&pay([coin(0)], 20_000)])),
+        }
+        assert!(rig.pool.totals().vbytes <= 10 * VBYTES && !rig.holds(&txs[2]));
+    }
+}
+
+#[test]
+fn spent_headroom_is_drained_first_and_only_for_a_replacement_that_passes() {
+    let (mut rig, txs) = full();
+    let large = |index| spend([coin(index)]).pad(660);
+    rig.accept(&[&large(19).fee_sat(100_000).build()]);
+    // The drain will take everything up to 15 sat/vB, so this must pay 16 already.
+    let refusal = rig.refuse(Reason::MempoolMinFee, &[&large(18).fee_sat(15 * 770).build()]);
+    assert!(refusal.shortfall_sat.is_some() && rig.holds(&txs[0]));
+
+    rig.haggle(Reason::MempoolMinFee, &[], &large(18), 15 * 770);
+    let cause = |change: &Change| match change {
+        Change::Removed { cause, .. } => Some(*cause),
+        Change::Added { .. } => None,
+    };
+    let expected = [&[Some(RemoveCause::Evicted); 6][..], &[Some(RemoveCause::Replaced), None]];
+    assert_eq!(rig.changes.iter().map(cause).collect::<Vec<_>>(), expected.concat());
+}

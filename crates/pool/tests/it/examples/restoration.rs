@@ -1,0 +1,153 @@
+//! Restoration (rule 10): every way of cycling a victim out, and of attacking the store.
+
+use super::*;
+
+/// The attacker's own coin, which he spends beside the contested one and then takes back.
+const LEVER: u32 = 99;
+
+/// A rig that holds a commitment and the child that pays 10,000 sat for it.
+fn with_rescue(edit: impl FnOnce(&mut Limits)) -> (Rig, Tx, Tx) {
+    let mut rig = Rig::with(edit);
+    let parent = commitment(0);
+    let child = anchor_child(&parent, 1).fee_sat(10_000).build();
+    rig.accept(&[&parent, &child]);
+    (rig, parent, child)
+}
+
+fn withdraw(rig: &mut Rig, fee_sat: u64) -> Tx {
+    let withdrawal = pay([coin(LEVER)], fee_sat);
+    rig.accept(&[&withdrawal]);
+    withdrawal
+}
+
+#[test]
+fn a_victim_returns_when_its_rival_or_sibling_is_withdrawn() {
+    for (vout, is_on) in [(2, true), (0, true), (2, false)] {
+        let (mut rig, parent, child) = with_rescue(|limits| limits.defences.restoration = is_on);
+        let rival = spend([Utxo::of(&parent, vout), coin(LEVER)]).version(3).fee_sat(20_000);
+        rig.accept(&[&rival.build()]);
+        assert!(!rig.holds(&child));
+        withdraw(&mut rig, 30_000);
+        assert_eq!(rig.holds(&child), is_on);
+        assert_eq!(rig.pool.totals().restorations, u64::from(is_on));
+    }
+}
+
+#[test]
+fn a_package_returns_over_a_rival_commitment_that_has_lost_its_child() {
+    let (mut rig, parent, child) = with_rescue(|_| {});
+    let rival = spend([coin(0)]).version(3).anchor().build();
+    rig.accept(&[&rival, &anchor_child(&rival, LEVER).fee_sat(20_000).build()]);
+    let withdrawal = withdraw(&mut rig, 30_000);
+    rig.assert_holds_only(&[&parent, &child, &withdrawal]);
+}
+
+#[test]
+fn a_child_brings_back_a_parent_that_was_replaced_later() {
+    let (mut rig, parent, child) = with_rescue(|_| {});
+    rig.accept(&[&anchor_child(&parent, 50).fee_sat(20_000).build()]);
+    rig.accept(&[&pay([coin(0), coin(50), coin(LEVER)], 40_000)]);
+    rig.mine(&[&pay([coin(50)], 0)]);
+    rig.assert_holds_only(&[&parent, &child]);
+}
+
+#[test]
+fn a_victim_returns_when_a_full_cluster_has_room() {
+    let mut rig = Rig::with(|limits| limits.cluster_txs = 3);
+    let parent = spend([coin(0)]).outputs(3).fee_sat(9_000).build();
+    let victim = pay([Utxo::of(&parent, 0)], 1_000);
+    rig.accept(&[&parent, &victim, &pay([Utxo::of(&parent, 1), coin(LEVER)], 5_000)]);
+    // The one that pushes it out stays, and another makes the room.
+    rig.accept(&[&pay([Utxo::of(&parent, 2)], 5_000)]);
+    assert!(!rig.holds(&victim));
+    withdraw(&mut rig, 9_000);
+    assert!(rig.holds(&victim));
+}
+
+#[test]
+fn an_attacker_in_the_victim_s_chunk_cannot_hold_it_back() {
+    let mut rig = Rig::new();
+    let victim = pay([coin(0)], 5_000);
+    rig.accept(&[&victim, &pay([Utxo::of(&victim, 0), coin(50)], 20_000)]);
+    rig.accept(&[&pay([coin(0), coin(LEVER)], 40_000)]);
+    rig.mine(&[&pay([coin(50)], 0)]);
+    withdraw(&mut rig, 50_000);
+    assert!(rig.holds(&victim));
+}
+
+#[test]
+fn a_victim_waits_out_a_high_floor() {
+    let (mut rig, parent, child) = with_rescue(|limits| limits.max_vbytes = 2_000);
+    rig.accept(&[&anchor_child(&parent, LEVER).fee_sat(11_000).build()]);
+    let flood = spend([coin(50)]).pad(1_800).fee_sat(200_000).build();
+    rig.accept(&[&flood]);
+    rig.assert_holds_only(&[&flood]);
+    rig.mine(&[&flood, &pay([coin(LEVER)], 0)]);
+    rig.assert_holds_only(&[&parent, &child]);
+}
+
+#[test]
+fn only_what_would_have_made_the_next_block_is_kept() {
+    let (mut rig, parent, child) = with_rescue(|limits| limits.block_vbytes = 200);
+    for index in 50..52 {
+        rig.accept(&[&pay([coin(index)], 50_000)]);
+    }
+    rig.accept(&[&anchor_child(&parent, LEVER).fee_sat(11_000).build()]);
+    withdraw(&mut rig, 12_000);
+    assert!(!rig.holds(&child));
+}
+
+#[test]
+fn the_store_forgets_plain_bumps_and_what_a_block_has_conflicted() {
+    let (mut rig, parent, _) = with_rescue(|_| {});
+    rig.accept(&[&anchor_child(&parent, 1).fee_sat(11_000).build()]);
+    assert_eq!(rig.pool.totals().displaced_packages, 0);
+    let rival = anchor_child(&parent, LEVER).fee_sat(12_000).build();
+    rig.accept(&[&rival]);
+    assert_eq!(rig.pool.totals().displaced_packages, 1);
+    rig.mine(&[&parent, &rival]);
+    assert_eq!(rig.pool.totals().displaced_bytes, 0);
+}
+
+#[test]
+fn a_bump_loop_neither_crowds_out_its_victim_nor_wakes_it() {
+    let (mut rig, parent, child) = with_rescue(|limits| limits.displaced_bytes = 20_000);
+    let mut costs_ops = Vec::new();
+    // Every version has a higher feerate than the victim, and together they fill the store many times.
+    for version in 0..200 {
+        let inputs = [Utxo::anchor_of(&parent), coin(LEVER), coin(100 + version)];
+        let bump = spend(inputs).version(3).fee_sat(30_000 + 500 * u64::from(version));
+        let before_ops = rig.pool.spent_ops();
+        rig.accept(&[&bump.build()]);
+        costs_ops.push(rig.pool.spent_ops() - before_ops);
+    }
+    assert_eq!(costs_ops[1], costs_ops[199]);
+    withdraw(&mut rig, 200_000);
+    assert!(rig.holds(&child));
+}
+
+#[test]
+fn flooding_the_store_takes_more_fee_for_each_byte_than_the_victim_paid() {
+    for (flood_fee_sat, survives) in [(2_000, true), (50_000, false)] {
+        let (mut rig, parent, child) = with_rescue(|limits| limits.displaced_bytes = 20_000);
+        rig.accept(&[&anchor_child(&parent, LEVER).fee_sat(11_000).build()]);
+        for index in 100..130 {
+            rig.accept(&[&pay([coin(index)], flood_fee_sat)]);
+            rig.accept(&[&pay([coin(index), coin(100 + index)], 2 * flood_fee_sat)]);
+        }
+        withdraw(&mut rig, 12_000);
+        assert_eq!(rig.holds(&child), survives);
+    }
+}
+
+#[test]
+fn each_cycle_adds_the_victim_s_whole_fee_to_the_pool() {
+    let (mut rig, parent, child) = with_rescue(|_| {});
+    for lever in 100..105 {
+        let before_sat = rig.pool.totals().fee_sat;
+        rig.accept(&[&anchor_child(&parent, lever).fee_sat(10_300).build()]);
+        rig.accept(&[&pay([coin(lever)], 10_600)]);
+        assert!(rig.holds(&child));
+        assert_eq!(rig.pool.totals().fee_sat, before_sat + 10_600);
+    }
+}
