@@ -1,40 +1,53 @@
-//! Two byte streams over one channel, as yamux streams.
+//! Two byte streams over one channel.
+//!
+//! The channel carries segments: two bytes for the lane and the length, then that many bytes of
+//! that lane's stream. Urgent segments always go first, so an urgent message waits for at most one
+//! segment of bulk. There are no windows to negotiate: TCP's own slows the sender down.
 
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use ferro_relay::Direction;
 use ferro_relay::wire::{Lane, Message, WireError};
 use futures::{AsyncRead, AsyncWrite};
-use yamux::{Connection, Mode, Stream};
 
 use crate::frames::Frames;
 use crate::handshake::Channel;
 
-const READ_BYTES: usize = 16 * 1024;
+/// The most that is encrypted and written at once. Noise keeps buffers as large as the largest
+/// record, so this also bounds what a link holds after a burst.
+const RECORD_BYTES: usize = 16 * 1024;
+const READ_BYTES: usize = 4 * 1024;
+const HEADER_BYTES: usize = size_of::<u16>();
+/// The header's top bit is the lane, and the rest is the length.
+const LANE_SHIFT: u32 = 15;
 
-/// The two lanes of a link, in both directions. Each end opens two streams, and only writes to them.
+/// The two lanes of a link, in both directions.
 pub(crate) struct Lanes {
-    connection: Connection<Channel>,
-    writers: Vec<Stream>,
-    readers: [Option<Stream>; 2],
+    channel: Channel,
     outgoing: [Frames; 2],
+    /// Segments that have left their lanes, and that the channel has not taken yet.
+    record: Frames,
     incoming: [Frames; 2],
+    reading: Reading,
+}
+
+/// What the next byte from the channel is.
+#[derive(Clone, Copy, Debug, Default)]
+enum Reading {
+    #[default]
+    Header,
+    RestOfHeader(u8),
+    Segment {
+        lane: usize,
+        left: usize,
+    },
 }
 
 impl Lanes {
-    pub(crate) fn new(channel: Channel, direction: Direction) -> Self {
-        let mode = if direction == Direction::Outbound { Mode::Client } else { Mode::Server };
-        let mut config = yamux::Config::default();
-        config.set_max_num_streams(4).set_max_connection_receive_window(Some(4 << 20));
-        Self {
-            connection: Connection::new(channel, config, mode),
-            writers: Vec::new(),
-            readers: Default::default(),
-            outgoing: Default::default(),
-            incoming: Default::default(),
-        }
+    pub(crate) fn new(channel: Channel) -> Self {
+        let (outgoing, record, incoming, reading) = Default::default();
+        Self { channel, outgoing, record, incoming, reading }
     }
 
     /// Where to put what is to be sent in a lane.
@@ -42,33 +55,35 @@ impl Lanes {
         &mut self.outgoing[lane as usize]
     }
 
-    pub(crate) fn unsent_bytes(&self) -> usize {
-        self.outgoing.iter().map(|frames| frames.waiting().len()).sum()
-    }
-
-    pub(crate) fn unread_bytes(&self) -> usize {
-        self.incoming.iter().map(|frames| frames.waiting().len()).sum()
+    /// Bytes queued, or read and not yet taken.
+    pub(crate) fn buffered_bytes(&self) -> usize {
+        self.outgoing.iter().chain(&self.incoming).map(|frames| frames.waiting().len()).sum()
     }
 
     /// Writes what is queued, urgent first. Ready once all of it is in the socket.
     pub(crate) fn poll_send(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        while self.writers.len() < 2 {
-            let stream = ready!(self.connection.poll_new_outbound(cx)).map_err(io::Error::other)?;
-            self.writers.push(stream);
-        }
-        if self.unsent_bytes() == 0 {
-            return Poll::Ready(Ok(()));
-        }
-        for (stream, frames) in self.writers.iter_mut().zip(&mut self.outgoing) {
-            while !frames.waiting().is_empty() {
-                match Pin::new(&mut *stream).poll_write(cx, frames.waiting())? {
-                    Poll::Ready(len) => frames.consume(len),
-                    Poll::Pending => break,
-                }
+        loop {
+            while let record @ [_, ..] = self.record.waiting() {
+                let len = ready!(Pin::new(&mut self.channel).poll_write(cx, record))?;
+                self.record.consume(len);
+            }
+            // The next record is chosen only when this one is gone, so that it can be an urgent one.
+            ready!(Pin::new(&mut self.channel).poll_flush(cx))?;
+            fill_record(&mut self.outgoing, &mut self.record);
+            if self.record.waiting().is_empty() {
+                return Poll::Ready(Ok(()));
             }
         }
-        self.drive(cx)?;
-        if self.unsent_bytes() == 0 { Poll::Ready(Ok(())) } else { Poll::Pending }
+    }
+
+    /// Reads a little, so that the link's turn is short.
+    pub(crate) fn poll_receive(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let mut buffer = [0; READ_BYTES];
+        match ready!(Pin::new(&mut self.channel).poll_read(cx, &mut buffer))? {
+            0 => return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into())),
+            len => self.reading.sort(&buffer[..len], &mut self.incoming),
+        }
+        Poll::Ready(Ok(()))
     }
 
     /// The next whole message that has been read, urgent first.
@@ -80,35 +95,77 @@ impl Lanes {
         self.incoming = Default::default();
     }
 
-    /// Reads a bounded amount.
-    pub(crate) fn poll_receive(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let driven = self.drive(cx);
-        let mut buffer = [0; READ_BYTES];
-        for (stream, frames) in self.readers.iter_mut().zip(&mut self.incoming) {
-            let Some(stream) = stream else { continue };
-            if let Poll::Ready(len @ 1..) = Pin::new(stream).poll_read(cx, &mut buffer)? {
-                frames.extend(&buffer[..len]);
-                return Poll::Ready(Ok(()));
-            }
-        }
-        driven?;
-        Poll::Pending
-    }
-
     /// Writes what is queued, and then tells the peer that nothing follows.
     pub(crate) fn poll_close(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        if self.unsent_bytes() > 0 {
-            ready!(self.poll_send(cx))?;
+        ready!(self.poll_send(cx))?;
+        Pin::new(&mut self.channel).poll_close(cx)
+    }
+}
+
+fn fill_record(lanes: &mut [Frames; 2], record: &mut Frames) {
+    for (lane, frames) in lanes.iter_mut().enumerate() {
+        let room = RECORD_BYTES.saturating_sub(record.waiting().len() + HEADER_BYTES);
+        let len = frames.waiting().len().min(room);
+        if len > 0 {
+            record.extend(&((lane << LANE_SHIFT | len) as u16).to_le_bytes());
+            record.extend(&frames.waiting()[..len]);
+            frames.consume(len);
         }
-        self.connection.poll_close(cx).map_err(io::Error::other)
+    }
+}
+
+impl Reading {
+    /// Sorts bytes from the channel into their lanes. Any bytes are valid segments.
+    fn sort(&mut self, mut bytes: &[u8], lanes: &mut [Frames; 2]) {
+        while let [first, rest @ ..] = bytes {
+            (*self, bytes) = match *self {
+                Self::Header => (Self::RestOfHeader(*first), rest),
+                Self::RestOfHeader(low) => {
+                    let header = usize::from(u16::from_le_bytes([low, *first]));
+                    (Self::segment(header >> LANE_SHIFT, header % (1 << LANE_SHIFT)), rest)
+                }
+                Self::Segment { lane, left } => {
+                    let (part, rest) = bytes.split_at(left.min(bytes.len()));
+                    lanes[lane].extend(part);
+                    (Self::segment(lane, left - part.len()), rest)
+                }
+            };
+        }
     }
 
-    fn drive(&mut self, cx: &mut Context<'_>) -> io::Result<()> {
-        while let Poll::Ready(next) = self.connection.poll_next_inbound(cx) {
-            let stream = next.ok_or(io::ErrorKind::UnexpectedEof)?.map_err(io::Error::other)?;
-            let lane = usize::from(stream.id().val() > 2);
-            self.readers[lane] = Some(stream);
+    fn segment(lane: usize, left: usize) -> Self {
+        if left == 0 { Self::Header } else { Self::Segment { lane, left } }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn each_lane_gets_its_own_bytes_however_the_channel_is_cut() {
+        for seed in 0..50 {
+            let mut rng = SmallRng::seed_from_u64(seed);
+            let (mut outgoing, mut incoming): ([Frames; 2], [Frames; 2]) = Default::default();
+            let (mut sent, mut wire) = ([Vec::new(), Vec::new()], Vec::new());
+            while sent[1].len() < 100_000 || outgoing.iter().any(|it| !it.waiting().is_empty()) {
+                if sent[1].len() < 100_000 {
+                    let (lane, len) = (rng.random_range(0..2), 1 << rng.random_range(0..16));
+                    let bytes: Vec<u8> = (0..len).map(|_| rng.random()).collect();
+                    outgoing[lane].extend(&bytes);
+                    sent[lane].extend(bytes);
+                }
+                let mut record = Frames::default();
+                fill_record(&mut outgoing, &mut record);
+                assert!(record.waiting().len() <= RECORD_BYTES, "seed {seed}");
+                wire.extend_from_slice(record.waiting());
+            }
+            let mut reading = Reading::default();
+            wire.chunks(1 + seed as usize).for_each(|cut| reading.sort(cut, &mut incoming));
+            assert!(incoming.iter().zip(&sent).all(|(got, it)| got.waiting() == it), "seed {seed}");
         }
-        Ok(())
     }
 }

@@ -163,7 +163,7 @@ impl Link {
     pub(crate) fn buffered_bytes(&self) -> usize {
         match &self.stage {
             Stage::Handshaking(_) => 0,
-            Stage::Open { lanes, .. } => lanes.unsent_bytes() + lanes.unread_bytes(),
+            Stage::Open { lanes, .. } => lanes.buffered_bytes(),
         }
     }
 
@@ -189,7 +189,7 @@ impl Link {
             _ if self.timer.is_none() => Poll::Ready(Err(LinkError::TimedOut)),
             Stage::Handshaking(handshake) => {
                 let (id, channel) = ready!(handshake.as_mut().poll(cx))?;
-                let lanes = Box::new(Lanes::new(channel, self.direction));
+                let lanes = Box::new(Lanes::new(channel));
                 self.stage = Stage::Open { lanes, phase: Phase::Talking };
                 self.timer = None;
                 Poll::Ready(Ok(Step::Connected(id)))
