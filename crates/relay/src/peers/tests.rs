@@ -1,1 +1,0 @@
-//! Whole networks of [`Peers`](super::Peers), in virtual time.
