@@ -54,6 +54,8 @@ pub struct Defences {
     pub cluster_eviction: bool,
     /// A lighter witness may take the place of a pooled one.
     pub witness_swap: bool,
+    /// A replacement must improve the feerate diagram, and not only pay more in all.
+    pub feerate_diagram: bool,
     /// Displaced transactions come back when their conflicts go.
     pub restoration: bool,
     /// The floor halves with each block, so that flushing the pool does not keep it high.
@@ -111,6 +113,7 @@ impl Default for Defences {
             sibling_eviction: true,
             cluster_eviction: true,
             witness_swap: true,
+            feerate_diagram: true,
             restoration: true,
             floor_halving: true,
         }

@@ -52,6 +52,7 @@ impl FeeJudge<'_> {
         self.solver.spent_ops += proposal.stage.nodes().len() as u64;
         match compare_diagrams(proposal.stage.new_diagram(), proposal.stage.old_diagram()) {
             Some(Ordering::Greater) => Ok(()),
+            _ if !self.limits.defences.feerate_diagram => Ok(()),
             _ => underpaid(Reason::ReplacementFailed),
         }
     }
