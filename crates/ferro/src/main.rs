@@ -1,7 +1,12 @@
 //! The `ferro` program. Each subcommand has a file of its own, with its `Args` and its `run`.
 
+mod bench;
+mod demo;
+mod interrupt;
+mod load;
 mod net;
 mod node;
+mod scenarios;
 
 use std::process::ExitCode;
 
@@ -11,17 +16,29 @@ use clap::Parser;
 #[derive(Debug, Parser)]
 #[command(name = "ferro", version)]
 enum Command {
+    /// Watch a rescue survive a pin and a replacement cycle, on a small network
+    Demo(demo::Args),
     /// Run one node
     Node(node::Args),
     /// Run a network on this machine
     #[command(subcommand)]
     Net(net::Args),
+    /// Send traffic and rescues to a running network, and measure rescue time
+    Load(load::Args),
+    /// Run the main benchmark: start a network, load it, and clean up
+    Bench(bench::Args),
+    /// Act out every known attack on a rescue, with and without its defence
+    Scenarios(scenarios::Args),
 }
 
 fn main() -> ExitCode {
     let outcome = match Command::parse() {
+        Command::Demo(args) => demo::run(args),
         Command::Node(args) => node::run(args),
         Command::Net(args) => net::run(args),
+        Command::Load(args) => load::run(args),
+        Command::Bench(args) => bench::run(args),
+        Command::Scenarios(args) => scenarios::run(args),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

@@ -1,6 +1,18 @@
-//! Workloads, attackers, measurements and the network launcher.
+//! Everything that stands outside a node and puts it to the test.
+//!
+//! - [`workload`] makes traffic, and [`measure`] judges what became of it. Neither does any I/O,
+//!   so real and simulated networks are loaded and judged by the same code.
+//! - [`network`] starts real nodes, one process each, and [`client`] calls them.
+//! - [`load`] runs a workload against such a network, and observes it from outside.
+//! - [`scenario`] acts out the known attacks on a rescue, and [`demo`] narrates a few.
 
 pub mod client;
+pub mod demo;
+pub mod load;
 pub mod measure;
 pub mod network;
+pub mod scenario;
 pub mod workload;
+
+/// The address of the faucet's key, to which blocks that are made on request pay.
+const FAUCET_ADDRESS: &str = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080";

@@ -69,6 +69,14 @@ impl ChainLog {
         self.spreads_us().any(|spread| at_us + LEAD_US >= *spread.start() && at_us <= *spread.end())
     }
 
+    /// Whether all running nodes are on one tip, which is `start` or a block that has been read.
+    pub(super) fn tips_agree(&self, is_running: impl Fn(usize) -> bool, start: BlockHash) -> bool {
+        let mut tips = self.tips.iter().filter(|(node, _)| is_running(**node)).map(|(_, tip)| tip);
+        tips.next().is_none_or(|first| {
+            tips.all(|tip| tip == first) && (*first == start || self.blocks.contains_key(first))
+        })
+    }
+
     /// Checks that the running nodes agree on a tip, and that its blocks hold parents before
     /// children, no transaction twice and no two rivals. With `alone`, they hold nothing foreign.
     pub(super) fn audit(

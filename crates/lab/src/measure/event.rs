@@ -73,7 +73,7 @@ pub enum Event {
         /// What it held.
         txids: Vec<Txid>,
     },
-    /// What a node that ran throughout consumed.
+    /// What a node consumed. It counts only if the node ran throughout.
     Usage(Usage),
 }
 
@@ -86,9 +86,12 @@ pub struct Setup {
     pub nodes: usize,
     /// How many of them, from the first on, are builders.
     pub builders: usize,
-    /// The height of the tip at the start.
+    /// The tip at the start.
+    pub tip: BlockHash,
+    /// Its height.
     pub height: u32,
-    /// Whether nothing else uses the network, so that blocks may hold only this run's traffic.
+    /// Whether nothing else uses or disturbs the network. If so, blocks may hold only this run's
+    /// traffic, and no node may stop.
     pub alone: bool,
     /// The workload's seed.
     pub seed: u64,

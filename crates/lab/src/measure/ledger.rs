@@ -148,6 +148,11 @@ impl Ledger {
         self.open_deadlines.values().any(|deadline| *deadline > self.height)
     }
 
+    /// Whether the running nodes are on one tip, and its blocks have been recorded.
+    pub fn tips_agree(&self) -> bool {
+        self.chain.tips_agree(|node| !self.stopped.contains(&node), self.setup.tip)
+    }
+
     /// Judges everything recorded so far. `polling_gap` is how finely arrivals were observed.
     pub fn report(&self, polling_gap: Percentiles) -> Report {
         let mut violations = Violations::default();
@@ -155,9 +160,15 @@ impl Ledger {
         let chain = self.chain.audit(is_running, self.setup.alone, &mut violations);
         let traffic = self.traffic(&chain, &mut violations);
         let delivery = self.delivery(&chain, &mut violations);
+        for node in self.ever_stopped.iter().filter(|_| self.setup.alone) {
+            violations.add(Violation::NodeStopped, || format!("node {node}"));
+        }
         let costs = |builders: bool| {
-            let of_kind = |usage: &&Usage| (usage.node < self.setup.builders) == builders;
-            Costs::new(&self.usage.iter().filter(of_kind).copied().collect::<Vec<_>>(), &traffic)
+            let usage = self.usage.iter().filter(|usage| {
+                (usage.node < self.setup.builders) == builders
+                    && !self.ever_stopped.contains(&usage.node)
+            });
+            Costs::new(&usage.copied().collect::<Vec<_>>(), &traffic)
         };
         let spreads = self.chain.spreads_us().map(|spread| seconds(spread.end() - spread.start()));
         let times = self.times();

@@ -210,6 +210,8 @@ pub enum Violation {
     ConflictInChain,
     /// Running nodes ended on different tips.
     TipsDisagree,
+    /// A node stopped, though nothing was done to it.
+    NodeStopped,
 }
 
 /// For each kind of violation that occurred: how often, and the first case.

@@ -45,8 +45,18 @@ impl History {
         let block = Block { hash, previous, height: 1, txids };
         let (unix_us, nodes, builders, height, first_coin) = (0, 2, 1, 0, 0);
         let (alone, seed) = (true, 1);
-        let setup =
-            Setup { unix_us, nodes, builders, height, alone, seed, first_coin, profile, terrain };
+        let setup = Setup {
+            unix_us,
+            nodes,
+            builders,
+            tip: previous,
+            height,
+            alone,
+            seed,
+            first_coin,
+            profile,
+            terrain,
+        };
         Self { setup, sent, answers, arrivals_us, block, relay_tip: hash }
     }
 

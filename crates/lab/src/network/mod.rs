@@ -10,6 +10,7 @@ mod local;
 mod options;
 mod ports;
 mod readiness;
+mod scratch;
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 pub use self::directory::{Directory, Placement};
 pub use self::local::LocalNetwork;
 pub use self::options::Options;
+pub use self::scratch::ScratchNetwork;
 
 /// One element of `nodes.json`: a running node, and how to reach and restart it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,0 +1,134 @@
+//! `ferro bench`: the main benchmark. Versions are compared by it, so its defaults must not change.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use clap::{ValueEnum, value_parser};
+use ferro_lab::load;
+use ferro_lab::network::{self, NodeEntry, Override, ScratchNetwork};
+use ferro_transport::Latency;
+use tokio::time::{sleep, timeout};
+
+use crate::interrupt::until_interrupted;
+use crate::load::Traffic;
+
+/// Block sizes, for a block a minute.
+const AMPLE_VBYTES: u64 = 30_000_000;
+const SCARCE_VBYTES: u64 = 700_000;
+/// With scarce blocks a relay's pool takes this much for each transaction a second and minute
+/// between blocks, and a builder's twice that. They then fill in a quarter and half an interval.
+const SCARCE_POOL_VBYTES: u64 = 3_000;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// How many nodes, builders included
+    #[arg(long, value_name = "N", default_value_t = 48)]
+    nodes: usize,
+    /// How many of the nodes make blocks
+    #[arg(long, value_name = "B", default_value_t = 8)]
+    builders: usize,
+    /// How many block intervals the traffic lasts
+    #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u32).range(1..))]
+    blocks: u32,
+    /// The time between blocks. Blocks shrink with it, so that they hold as much each second
+    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    #[arg(value_parser = value_parser!(u32).range(1..=600))]
+    block_interval: u32,
+    /// Scarce blocks, and pools so small that they are full from the first interval on
+    #[arg(long)]
+    scarce: bool,
+    /// Whether rescues also go straight to the builders
+    #[arg(long, default_value = "on")]
+    courier: Switch,
+    #[command(flatten)]
+    traffic: Traffic,
+    /// Record what was sent and what came back
+    #[arg(long, value_name = "FILE")]
+    history: Option<PathBuf>,
+    /// The `ferro` that runs the nodes, to measure another version [default: this one]
+    #[arg(long, value_name = "FILE")]
+    program: Option<PathBuf>,
+    /// A further setting for every node, such as `peers.outbound=4`; may be repeated
+    #[arg(long = "set", value_name = "NAME=VALUE")]
+    overrides: Vec<Override>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+enum Switch {
+    On,
+    Off,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let interval = Duration::from_secs(args.block_interval.into());
+    let options = load::Options {
+        alone: true,
+        mine_at_end: true,
+        history: args.history.clone(),
+        ..args.traffic.options(interval * args.blocks)
+    };
+    let shape = network_shape(&args, options.profile.tx_per_s as u64);
+    let program = args.program.map_or_else(std::env::current_exe, Ok)?;
+    until_interrupted(async {
+        eprintln!(
+            "{} nodes, {} builders, world latency, courier {}, blocks of {} vbytes every {} s",
+            shape.nodes,
+            shape.builders,
+            if shape.courier { "on" } else { "off" },
+            shape.block_vbytes,
+            shape.block_interval_s,
+        );
+        let network = ScratchNetwork::start(&program, shape).await?;
+        // Every run meets its blocks at the same moments: five sixths into each interval.
+        eprintln!("Waiting for a block, to start in step with the schedule");
+        let first_block =
+            timeout(3 * interval + Duration::from_secs(10), next_block(&network.nodes()[0]));
+        first_block.await.map_err(|_| anyhow::anyhow!("the builders make no blocks"))??;
+        sleep(interval / 6).await;
+
+        let report = load::run(network.directory(), &options).await?;
+        if !report.passed() {
+            print_logs(&network);
+        }
+        args.traffic.conclude(&report)
+    })
+}
+
+fn network_shape(args: &Args, tx_per_s: u64) -> network::Options {
+    let per_interval = |per_minute: u64| per_minute * u64::from(args.block_interval) / 60;
+    let block_vbytes = per_interval(if args.scarce { SCARCE_VBYTES } else { AMPLE_VBYTES });
+    let scarce_pool = per_interval(SCARCE_POOL_VBYTES * tx_per_s).max(3 * block_vbytes);
+    network::Options {
+        nodes: args.nodes,
+        builders: args.builders,
+        block_interval_s: args.block_interval,
+        block_vbytes,
+        pool_vbytes: Some(if args.scarce { scarce_pool } else { 75_000_000 }),
+        builder_pool_vbytes: Some(if args.scarce { 2 * scarce_pool } else { 300_000_000 }),
+        latency: Latency::World,
+        courier: args.courier == Switch::On,
+        overrides: args.overrides.clone(),
+        ..network::Options::default()
+    }
+}
+
+async fn next_block(builder: &NodeEntry) -> anyhow::Result<()> {
+    let client = builder.client()?;
+    let height = || client.call::<u32>("getblockcount", ());
+    let start = height().await?;
+    while height().await? == start {
+        sleep(Duration::from_millis(20)).await;
+    }
+    Ok(())
+}
+
+/// The logs are about to be deleted, so whatever went wrong in them is shown first.
+fn print_logs(network: &ScratchNetwork) {
+    for node in network.nodes() {
+        let log = std::fs::read_to_string(network.directory().log_path(&node.name));
+        let log = log.unwrap_or_default();
+        let remarkable = log.lines().filter(|line| !line.contains(" INFO "));
+        remarkable.take(3).for_each(|line| eprintln!("{}: {line}", node.name));
+    }
+}

@@ -1,0 +1,19 @@
+//! `ferro demo`: a narrated tour.
+
+use std::process::ExitCode;
+
+use crate::interrupt::until_interrupted;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// Afterwards, print the nodes' addresses and keep them running until Ctrl-C
+    #[arg(long)]
+    stay: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    until_interrupted(async {
+        ferro_lab::demo::run(&std::env::current_exe()?, args.stay).await?;
+        Ok(ExitCode::SUCCESS)
+    })
+}

@@ -1,0 +1,166 @@
+//! Makes each submission when it is due, and reads the answer.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bitcoin::hex::DisplayHex;
+use ferro_chain::{Tx, Txid, Wtxid};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, sleep_until};
+
+use super::Run;
+use crate::client::{CallError, RpcError};
+use crate::measure::{Answer, Event};
+use crate::workload::{Submission, Workload};
+
+/// How often the wallet of a timed package checks that its node is still there.
+const WALLET_PATIENCE: Duration = Duration::from_millis(200);
+/// Core's code for a transaction that has confirmed, as one may have before a second try.
+const ALREADY_IN_CHAIN: i32 = -27;
+
+/// What the workload's wallets learn.
+pub(super) enum Feedback {
+    Answered { id: u64, acknowledged: bool },
+    Confirmed(Vec<Txid>),
+}
+
+/// Returns once every submission is answered, and every timed one has arrived or been given up.
+pub(super) async fn send_all(
+    run: &Arc<Run>,
+    mut workload: Workload,
+    mut feedback: mpsc::UnboundedReceiver<Feedback>,
+) {
+    let mut calls = JoinSet::new();
+    while let Some(due) = workload.next_at().map(|at| run.start + at) {
+        if due <= tokio::time::Instant::now() {
+            if let Some(submission) = workload.next() {
+                calls.spawn(see_through(run.clone(), submission));
+            }
+            while calls.try_join_next().is_some() {}
+            continue;
+        }
+        tokio::select! {
+            biased;
+            () = sleep_until(due) => {}
+            Some(news) = feedback.recv() => match news {
+                Feedback::Answered { id, acknowledged } => workload.handle_answer(id, acknowledged),
+                Feedback::Confirmed(txids) => txids.iter().for_each(|id| workload.handle_confirmed(id)),
+            },
+        }
+    }
+    drop(feedback);
+    while calls.join_next().await.is_some() {}
+}
+
+/// Acts as the wallet. If its node stops before a timed package has arrived, it turns to another,
+/// and the clock keeps running.
+async fn see_through(run: Arc<Run>, submission: Submission) {
+    let id = submission.id;
+    run.recorder.record(Event::Sent { at_us: run.now_us(), submission: submission.clone() });
+    if submission.eligible {
+        run.watchlist().watch(&submission);
+    }
+    let mut node = running_node(&run, submission.entry_node);
+    let mut answer = submit(&run, node, &submission, false).await;
+    let acknowledged = answer == Answer::Accepted && node == submission.entry_node;
+    _ = run.feedback.send(Feedback::Answered { id, acknowledged });
+
+    while submission.eligible && run.watchlist().is_watching(id) {
+        if matches!(answer, Answer::Refused(_)) {
+            return run.watchlist().forget(id);
+        }
+        sleep(WALLET_PATIENCE).await;
+        if matches!(answer, Answer::None(_)) || !run.nodes[node].is_running() {
+            node = running_node(&run, node);
+            answer = submit(&run, node, &submission, true).await;
+        }
+    }
+}
+
+/// `wanted` if it runs, or else the next node that does.
+fn running_node(run: &Run, wanted: usize) -> usize {
+    let mut nodes = (wanted..run.nodes.len()).chain((0..wanted).rev());
+    nodes.find(|node| run.nodes[*node].is_running()).unwrap_or(wanted)
+}
+
+async fn submit(run: &Run, node: usize, submission: &Submission, is_retry: bool) -> Answer {
+    let target = &run.nodes[node];
+    let hex: Vec<_> = submission.txs.iter().map(|tx| tx.bytes().to_lower_hex_string()).collect();
+    let call = async {
+        // A timed package comes from a wallet with a connection of its own.
+        let _turn = if submission.eligible { None } else { target.calls.acquire().await.ok() };
+        let no_fee_cap = 0;
+        match submission.is_package() {
+            true => target.client.call("submitpackage", (&hex, no_fee_cap)).await,
+            false => target.client.call("sendrawtransaction", (&hex[0], no_fee_cap)).await,
+        }
+    };
+    let result: Result<Box<RawValue>, _> = target.unless_stopped(call).await;
+    let at_us = run.now_us();
+    let (answer, reply) = match result {
+        Ok(result) => (read_result(&result, &submission.txs), Some(result)),
+        Err(CallError::Rpc(error)) => {
+            (read_error(&error, is_retry), serde_json::value::to_raw_value(&error).ok())
+        }
+        Err(error @ (CallError::Unreachable(_) | CallError::TimedOut)) => {
+            (Answer::None(error.to_string()), None)
+        }
+        Err(error) => (Answer::Nonsense(error.to_string()), None),
+    };
+    let id = submission.id;
+    run.recorder.record(Event::Answered { at_us, id, node, answer: answer.clone(), reply });
+    answer
+}
+
+#[derive(Deserialize)]
+struct PackageResult {
+    package_msg: String,
+    #[serde(rename = "tx-results", default)]
+    members: HashMap<Wtxid, MemberResult>,
+    refusal: Option<Refusal>,
+}
+
+#[derive(Deserialize)]
+struct MemberResult {
+    txid: Txid,
+    error: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct Refusal {
+    reason: String,
+}
+
+fn read_result(result: &RawValue, txs: &[Tx]) -> Answer {
+    let verdict = match txs {
+        [tx] => (serde_json::from_str::<Txid>(result.get()).ok())
+            .and_then(|txid| (txid == tx.txid()).then_some(Answer::Accepted)),
+        _ => serde_json::from_str(result.get()).ok().and_then(|result| read_package(result, txs)),
+    };
+    verdict.unwrap_or_else(|| Answer::Nonsense(result.get().to_owned()))
+}
+
+fn read_package(result: PackageResult, txs: &[Tx]) -> Option<Answer> {
+    if let Some(Refusal { reason }) = result.refusal {
+        return (reason == result.package_msg).then_some(Answer::Refused(reason));
+    }
+    let is_acknowledged = |tx: &Tx| {
+        let member = result.members.get(&tx.wtxid());
+        member.is_some_and(|member| member.txid == tx.txid() && member.error.is_none())
+    };
+    let is_whole = result.members.len() == txs.len() && txs.iter().all(is_acknowledged);
+    (result.package_msg == "success" && is_whole).then_some(Answer::Accepted)
+}
+
+fn read_error(error: &RpcError, is_retry: bool) -> Answer {
+    match (error.code, error.data.as_ref().and_then(|data| Refusal::deserialize(data).ok())) {
+        (RpcError::WARMING_UP, _) => Answer::None(error.to_string()),
+        (ALREADY_IN_CHAIN, _) if is_retry => Answer::Accepted,
+        (_, Some(refusal)) => Answer::Refused(refusal.reason),
+        (_, None) => Answer::Nonsense(error.to_string()),
+    }
+}

@@ -1,0 +1,156 @@
+//! Every known attack on a rescue, acted out on real nodes, with and without its defence.
+//!
+//! A [`Scenario`] is a script for an attacker and a wallet. It is played on a `stage`: a fresh
+//! network whose blocks are kept full at a going feerate, so that what is underpaid really does
+//! stay unconfirmed. The stage then makes blocks until the wallet's claims confirm or the deadline
+//! passes, and reads from them what each side paid. `catalogue` lists the scripts.
+
+pub(crate) mod actor;
+mod catalogue;
+pub(crate) mod channel;
+mod displacement;
+mod free_relay;
+mod pins;
+mod stage;
+mod table;
+
+use std::path::Path;
+
+use futures_util::future::LocalBoxFuture;
+use serde::Serialize;
+
+pub use self::catalogue::SCENARIOS;
+use self::stage::Stage;
+pub use self::table::TABLE_HEADER;
+use crate::client::CallError;
+use crate::load::LoadError;
+use crate::measure::Report;
+use crate::network::NetworkError;
+
+/// One attack, and what answers it.
+#[derive(Debug)]
+pub struct Scenario {
+    /// What it is called on the command line.
+    pub name: &'static str,
+    defence: &'static str,
+    off: Off,
+    play: fn(&mut Stage) -> LocalBoxFuture<'_, Result<(), StoryError>>,
+}
+
+/// How a defence is turned off.
+#[derive(Clone, Copy, Debug)]
+enum Off {
+    /// The wallet does not use it.
+    Wallet,
+    /// Every node gets this setting.
+    Setting(&'static str),
+    /// Another defence would act first, so both runs go `without` that one.
+    LastResort { without: &'static str, off: &'static str },
+    /// It is not a separate mechanism, and there is nothing to switch.
+    Impossible,
+}
+
+impl Scenario {
+    /// Plays the scenario with its defence and without, each on a network of its own that is run
+    /// by `program`, the `ferro` binary.
+    pub async fn run(&self, program: &Path) -> Result<Trial, StoryError> {
+        let undefended = async {
+            match self.off {
+                Off::Impossible => Ok(None),
+                _ => self.play_once(program, false).await.map(Some),
+            }
+        };
+        let (defended, undefended) = tokio::try_join!(self.play_once(program, true), undefended)?;
+        Ok(Trial { name: self.name, defence: self.defence, defended, undefended })
+    }
+
+    async fn play_once(&self, program: &Path, defended: bool) -> Result<Outcome, StoryError> {
+        let settings = match (self.off, defended) {
+            (Off::LastResort { without, .. }, true) => vec![without],
+            (Off::LastResort { without, off }, false) => vec![without, off],
+            (Off::Setting(off), false) => vec![off],
+            _ => Vec::new(),
+        };
+        let parse = |setting: &str| setting.parse().expect("the catalogue's settings are valid");
+        let mut stage =
+            Stage::set(program, defended, settings.into_iter().map(parse).collect()).await?;
+        (self.play)(&mut stage).await?;
+        while stage.is_open() {
+            stage.next_block().await?;
+        }
+        Ok(stage.outcome)
+    }
+}
+
+/// A scenario's two runs.
+#[derive(Clone, Debug, Serialize)]
+pub struct Trial {
+    /// The scenario.
+    pub name: &'static str,
+    /// What answers it.
+    pub defence: &'static str,
+    /// What happened with the defence.
+    pub defended: Outcome,
+    /// What happened without, if it can be turned off.
+    pub undefended: Option<Outcome>,
+}
+
+impl Trial {
+    /// Whether the attack failed against the defence, and succeeded without it. The second half
+    /// shows that the script is a real attack.
+    pub fn passed(&self) -> bool {
+        self.defended.held() && !self.undefended.as_ref().is_some_and(Outcome::held)
+    }
+}
+
+/// How one run ended. Payments are fees in the chain by then.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Outcome {
+    /// The block with the wallet's last claim in it, unless the deadline passed first.
+    pub confirmed_in_block: Option<u32>,
+    /// Whether the attacker reached a goal other than delaying the wallet.
+    pub breached: bool,
+    /// What the wallet would have paid with no attacker.
+    pub uncontested_sat: u64,
+    /// What it paid.
+    pub defender_paid_sat: u64,
+    /// What the attacker paid.
+    pub attacker_paid_sat: u64,
+    /// The most fees that the attacker had waiting in a builder's pool at once.
+    pub attacker_staked_sat: u64,
+    /// Anything else that was counted.
+    pub remark: String,
+}
+
+impl Outcome {
+    /// Whether the attack failed.
+    pub fn held(&self) -> bool {
+        self.confirmed_in_block.is_some() && !self.breached
+    }
+}
+
+/// Why a story could not be told to its end.
+#[derive(Debug, thiserror::Error)]
+pub enum StoryError {
+    /// The network did not start.
+    #[error(transparent)]
+    Network(#[from] NetworkError),
+    /// A node did not answer, or not as the specification says.
+    #[error(transparent)]
+    Call(#[from] CallError),
+    /// The background traffic could not be run.
+    #[error(transparent)]
+    Load(#[from] LoadError),
+    /// The background traffic failed its checks.
+    #[error("the background traffic failed its checks\n{0}")]
+    Background(Box<Report>),
+    /// A node refused what it should have accepted, for this reason.
+    #[error("a package that should have been accepted was refused: {0}")]
+    Refused(String),
+    /// A node accepted what it should have refused.
+    #[error("a package that should have been refused was accepted")]
+    Accepted,
+    /// Something that should have happened did not.
+    #[error("waited in vain for {0}")]
+    Stalled(&'static str),
+}
