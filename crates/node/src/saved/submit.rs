@@ -222,7 +222,7 @@ impl Saved {
             self.judge(slot, cx.chain);
         }
         let mut dead_keys = Vec::new();
-        for old in superseded(&self.shelf, slot, &accepted.replaced) {
+        for old in superseded(&self.shelf, slot, &accepted.replaced, cx.chain) {
             dead_keys.extend(self.end(old, Ending::Superseded));
         }
         (Ok(accepted), dead_keys)
