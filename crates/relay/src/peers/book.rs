@@ -4,6 +4,7 @@
 //! each address group has an equal claim, both to space and to being picked, so a flood displaces
 //! only the flooder's own entries. Hearsay is never passed on, so a lie travels one hop.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -33,7 +34,9 @@ impl Evidence {
     /// The size of its shelf.
     fn capacity(self) -> usize {
         match self {
-            Self::Reached | Self::Called => 48,
+            Self::Reached => 48,
+            // Only a bootstrap node fills this, and newcomers see the network through it.
+            Self::Called => 512,
             Self::Hearsay => 96,
         }
     }
@@ -134,15 +137,21 @@ impl Book {
         choice.choose(rng).map(|entry| entry.retry.contact)
     }
 
-    /// First-hand contacts to hand out, one of each group before a second of any.
+    /// First-hand contacts to hand out, one of each group before a second of any. Callers come
+    /// first: every node calls about as often, while passing on those that we reached would make
+    /// the well-known better known.
     pub(super) fn sample(&self, rng: &mut impl Rng) -> Vec<Contact> {
         let is_sound = |it: &&Entry| it.evidence != Evidence::Hearsay && it.retry.failures == 0;
         let mut sound: Vec<&Entry> = self.entries.iter().filter(is_sound).collect();
         sound.shuffle(rng);
-        let rank = |i: usize| sound[..i].iter().filter(|it| it.source == sound[i].source).count();
-        let mut order: Vec<usize> = (0..sound.len()).collect();
-        order.sort_by_cached_key(|i| rank(*i));
-        order.into_iter().take(MAX_CONTACTS).map(|i| sound[i].retry.contact).collect()
+        let mut crowds = BTreeMap::<(Evidence, Group), usize>::new();
+        let mut ranked = Vec::from_iter(sound.into_iter().map(|entry| {
+            let crowd = crowds.entry((entry.evidence, entry.source)).or_default();
+            *crowd += 1;
+            ((entry.evidence == Evidence::Reached, *crowd), entry.retry.contact)
+        }));
+        ranked.sort_by_key(|(rank, _)| *rank);
+        ranked.into_iter().take(MAX_CONTACTS).map(|(_, contact)| contact).collect()
     }
 
     /// The contacts that have answered our dials.

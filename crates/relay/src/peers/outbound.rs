@@ -9,7 +9,6 @@ use std::time::Duration;
 use rand::seq::IteratorRandom;
 
 use super::backoff::Retry;
-use super::book::Evidence;
 use super::group::Group;
 use super::link::{Link, Role, Stage};
 use super::{Farewell, Membership, PeerMessage, Peers, Settings};
@@ -156,7 +155,6 @@ impl Peers {
         match farewell {
             Farewell::Busy => {
                 self.dialer.detours = self.dialer.detours.saturating_add(1);
-                self.book.add(contact, Evidence::Reached, contact.address, &mut self.rng);
                 self.book.rest(contact, now);
             }
             Farewell::Duplicate => {}

@@ -170,7 +170,7 @@ fn other_versions_other_networks_and_the_banned_are_refused() {
 #[test]
 #[ignore = "a measurement, of about a minute"]
 fn shape_at_full_size() {
-    for (seed, join_s) in [(1, 1), (2, 30), (3, 120)] {
+    let measure = |seed, join_s: u32| {
         let joining = join_s * SECOND;
         let plan = Plan { nodes: 12_000, builders: 40, per_host: 47, joining, seed };
         let mut net = Net::new(plan);
@@ -190,5 +190,10 @@ fn shape_at_full_size() {
             hops.iter().max().unwrap(),
             net.dials as f64 / 12_000.0,
         );
-    }
+    };
+    std::thread::scope(|scope| {
+        for (seed, join_s) in [(1, 1), (2, 30), (3, 120)] {
+            scope.spawn(move || measure(seed, join_s));
+        }
+    });
 }
