@@ -7,6 +7,8 @@ mod network;
 mod node;
 mod secret;
 mod source;
+#[cfg(test)]
+mod tests;
 
 use std::path::Path;
 use std::sync::Arc;

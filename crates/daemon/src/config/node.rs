@@ -76,6 +76,9 @@ impl NodeFile {
             .is_ok_and(|it| it.default_level().is_some());
         let levels = "must start with one of off, error, warn, info, debug or trace";
         source.require(is_filter, "log", levels)?;
+        source.require(self.pool.max_vbytes > 0, "pool.max_vbytes", "must be at least 1")?;
+        let is_tick = (1..=5_000).contains(&self.gossip.tick_ms);
+        source.require(is_tick, "gossip.tick_ms", "must be from 1 to 5000")?;
         let at_most = format!("must be at most {MAX_OUTBOUND}");
         source.require(self.peers.outbound <= MAX_OUTBOUND, "peers.outbound", &at_most)
     }

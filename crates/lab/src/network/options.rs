@@ -8,6 +8,9 @@ use ferro_transport::Latency;
 
 use super::NetworkError;
 
+/// Room for a million ordinary transactions, and some to spare.
+const BUILDER_POOL_VBYTES: u64 = 300_000_000;
+
 /// What can be chosen about a network. These are the flags of `ferro net up`.
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "network")]
@@ -62,7 +65,11 @@ impl Options {
     /// What these options put into the file of a builder or a relay.
     pub(super) fn node_settings(&self, is_builder: bool) -> impl Iterator<Item = Override> {
         let number = |value: u64| i64::try_from(value).unwrap_or(i64::MAX);
-        let pool_vbytes = if is_builder { self.builder_pool_vbytes } else { self.pool_vbytes };
+        let pool_vbytes = if is_builder {
+            self.builder_pool_vbytes.or(Some(BUILDER_POOL_VBYTES))
+        } else {
+            self.pool_vbytes
+        };
         let chosen = [
             Some(Override::new("peers.outbound", number(self.outbound as u64))),
             pool_vbytes.map(|vbytes| Override::new("pool.max_vbytes", number(vbytes))),

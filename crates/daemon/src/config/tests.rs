@@ -1,0 +1,55 @@
+use std::fs;
+
+use super::*;
+
+const NODE_DOCS: &str = include_str!("../../../../docs/node.toml");
+const NETWORK_DOCS: &str = include_str!("../../../../docs/network.toml");
+
+fn load(node_file: &str, flags: &[&str]) -> Result<Config, ConfigError> {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("node.toml"), node_file).unwrap();
+    fs::write(dir.path().join("network.toml"), NETWORK_DOCS).unwrap();
+    let flags: Vec<Override> = flags.iter().map(|flag| flag.parse().unwrap()).collect();
+    Config::load(&dir.path().join("node.toml"), &flags)
+}
+
+#[test]
+fn the_documented_defaults_are_the_real_ones() {
+    let is_setting = |rest: &&str| rest.starts_with(char::is_alphabetic);
+    let lines = NODE_DOCS.lines().map(|it| it.strip_prefix('#').filter(is_setting).unwrap_or(it));
+    let shown: NodeFile = toml::from_str(&lines.collect::<Vec<_>>().join("\n")).unwrap();
+    assert_eq!(format!("{shown:#?}"), format!("{:#?}", NodeFile::default()));
+}
+
+#[test]
+fn flags_override_the_file() {
+    let flags = ["peers.outbound=3", "rpc.auth=a:b", "pool.defences.restoration=false"];
+    let config = load("[peers]\noutbound = 5\nmax_inbound = 7", &flags).unwrap();
+    assert_eq!((config.node.peers.outbound, config.node.peers.max_inbound), (3, 7));
+    assert_eq!(config.node.rpc.auth.as_deref(), Some("a:b"));
+    assert!(!config.node.pool.defences.restoration && !config.is_builder());
+}
+
+#[test]
+fn a_wrong_setting_is_refused_with_its_place_and_its_fix() {
+    for (file, flags, place, fix) in [
+        ("\n[peers]\noutbond = 5", &[][..], "line 3", "expected one of `bootstrap`, `outbound`"),
+        ("[peers]\n\n\noutbound = 500", &[], "line 4", "must be at most 48"),
+        ("[peers]\nbootstrap = ['10.0.0.1:1']", &[], "line 2", "ID@IP:PORT"),
+        ("log = 'loud'", &[], "line 1", "off, error, warn"),
+        ("", &["rpc.auth=alice"], "rpc.auth = \"alice\"", "user:password"),
+        ("", &["peers.outbound=many"], "peers.outbound = \"many\"", "expected usize"),
+    ] {
+        let error = load(file, flags).unwrap_err();
+        assert!(error.place.ends_with(place) && error.problem.contains(fix), "{error}");
+    }
+}
+
+#[test]
+fn a_key_is_made_once() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("node.key");
+    assert_eq!(Secret::load_or_create(&path), Secret::load_or_create(&path));
+    fs::write(&path, "half a key").unwrap();
+    assert!(Secret::load_or_create(&path).is_err());
+}
