@@ -7,6 +7,7 @@ mod load;
 mod net;
 mod node;
 mod scenarios;
+mod sim;
 
 use std::process::ExitCode;
 
@@ -29,6 +30,8 @@ enum Command {
     Bench(bench::Args),
     /// Act out every known attack on a rescue, with and without its defence
     Scenarios(scenarios::Args),
+    /// Simulate a large network, exactly repeatably
+    Sim(sim::Args),
 }
 
 fn main() -> ExitCode {
@@ -39,6 +42,7 @@ fn main() -> ExitCode {
         Command::Load(args) => load::run(args),
         Command::Bench(args) => bench::run(args),
         Command::Scenarios(args) => scenarios::run(args),
+        Command::Sim(args) => sim::run(args),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

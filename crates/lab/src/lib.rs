@@ -6,6 +6,7 @@
 //! - [`load`] runs a workload against such a network, and observes it from outside.
 //! - [`scenario`] acts out the known attacks on a rescue, and [`demo`] narrates a few.
 
+pub mod attack;
 pub mod client;
 pub mod demo;
 pub mod load;

@@ -115,6 +115,15 @@ pub enum Job {
 }
 
 impl Job {
+    /// The transactions that it works through, which is what its cost goes by.
+    pub fn tx_count(&self) -> u64 {
+        match self {
+            Self::Chain(job) => job.tx_count(),
+            Self::Blocks(job) => job.tx_count(),
+            Self::Assemble(job) => job.tx_count(),
+        }
+    }
+
     /// Does the work. Jobs may run at the same time, and finish in any order.
     pub fn run(self) -> JobOutcome {
         match self {

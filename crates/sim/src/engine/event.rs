@@ -1,0 +1,70 @@
+//! What can happen to a host, and in which order.
+
+use std::cmp::Ordering;
+
+use ferro_node::{Input, Write};
+use ferro_relay::wire::{Message, WireError};
+use ferro_relay::{LinkId, Moment, NodeId};
+
+/// One end of a connection. A restarted process names its links afresh, hence the `life`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct End {
+    pub(crate) host: u32,
+    pub(crate) life: u32,
+    pub(crate) link: LinkId,
+}
+
+/// What a link carries.
+pub(crate) struct Frame {
+    pub(crate) content: Result<Message, WireError>,
+    pub(crate) bytes: u32,
+    /// It is the first of those that were written together, and so pays for the system call.
+    pub(crate) starts_write: bool,
+}
+
+pub(crate) enum Event {
+    /// A dial has got through its handshake.
+    Connect { from: End, expected: NodeId },
+    /// The other end took our dial.
+    Accepted { to: End, from: End },
+    /// A frame has reached the host's network card.
+    Arrived { to: End, from: End, frame: Frame },
+    /// A frame has come through the card.
+    Received { to: End, frame: Frame },
+    /// The other end hung up, or never answered.
+    Reset { to: End },
+    /// A pause on a link is over.
+    Resume { to: End },
+    /// A write has reached the disk, if the process that made it still lives.
+    Synced { life: u32, write: Write },
+    /// An input for the process of that life: a call, or a finished job.
+    Local { life: u32, input: Box<Input> },
+}
+
+/// An event with its place in the order: by time, then by who caused it and when.
+pub(crate) struct Scheduled {
+    pub(crate) at: Moment,
+    pub(crate) cause: (u32, u64),
+    pub(crate) event: Box<Event>,
+}
+
+impl Ord for Scheduled {
+    /// The earliest is the greatest, as a heap wants it.
+    fn cmp(&self, other: &Self) -> Ordering {
+        (other.at, other.cause).cmp(&(self.at, self.cause))
+    }
+}
+
+impl PartialOrd for Scheduled {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Scheduled {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Scheduled {}

@@ -1,0 +1,449 @@
+//! One machine: runs its process against its events, and carries out what the process wants.
+
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use ferro_lab::attack::Move;
+use ferro_node::{Call, CallId, Input, Node, Output, Reply};
+use ferro_relay::wire::{Lane, MAX_MESSAGE_BYTES, Message, WireError};
+use ferro_relay::{Clock, Contact, LinkAction, LinkId, Moment};
+
+use super::event::{End, Event, Frame, Scheduled};
+use super::links::{Links, Wire};
+use super::{Atlas, Mail, Process, Storage};
+
+/// The wall clock at the start of every run: 2027-01-01.
+const START_UNIX_MS: u64 = 1_798_761_600_000;
+/// One-way trips of TCP's handshake. With those of `Connect` and `Accepted`, the dialler's first
+/// message arrives two and a half round trips after the dial, as on a real link.
+const TCP_TRIPS: u32 = 2;
+/// How long a dial into a partition takes to fail.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// What the transport adds to each message, and to each write.
+const OVERHEAD_BYTES: (u32, u32) = (4, 30);
+/// A sender gives up on a link when this much is waiting for the reader.
+const UNREAD_BYTES: u32 = 16 << 20;
+
+/// One machine.
+pub struct Host {
+    index: u32,
+    /// How often a process has been started or killed here.
+    life: u32,
+    process: Option<Process>,
+    /// Its disk.
+    pub storage: Storage,
+    /// How far its wall clock is off.
+    pub skew_ms: i64,
+    queue: BinaryHeap<Scheduled>,
+    events_caused: u64,
+    links: Links,
+    /// The processor is busy, or the process frozen, until then.
+    now: Moment,
+    last_sync: Moment,
+    /// The links written to in this turn.
+    written: Vec<LinkId>,
+    usage: Usage,
+}
+
+/// What a host has consumed.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    /// Processor time, on and off the main loop.
+    pub cpu: Duration,
+    /// The longest turn of the main loop, which is the longest that a reader had to wait.
+    pub longest_turn: Duration,
+    /// Bytes read from peers.
+    pub received_bytes: u64,
+    /// A hash of the time and size of everything that it received.
+    pub digest: u64,
+}
+
+/// Something that a host's clients would see.
+#[derive(Debug)]
+pub enum Note {
+    /// A call was answered at that moment.
+    Replied(Moment, CallId, Reply),
+}
+
+/// What a running host needs of the world.
+struct Surroundings<'a> {
+    atlas: &'a Atlas,
+    mail: &'a mut Mail,
+    notes: &'a mut Vec<(usize, Note)>,
+}
+
+impl Host {
+    pub(super) fn new(index: u32) -> Self {
+        Self {
+            index,
+            life: 0,
+            process: None,
+            storage: Storage::default(),
+            skew_ms: 0,
+            queue: BinaryHeap::new(),
+            events_caused: 0,
+            links: Links::default(),
+            now: Moment::START,
+            last_sync: Moment::START,
+            written: Vec::new(),
+            usage: Usage::default(),
+        }
+    }
+
+    /// Its place in the world.
+    pub fn index(&self) -> usize {
+        self.index as usize
+    }
+
+    /// What runs here.
+    pub fn process(&self) -> Option<&Process> {
+        self.process.as_ref()
+    }
+
+    /// The honest node that runs here, if one does.
+    pub fn node(&self) -> Option<&Node> {
+        match &self.process {
+            Some(Process::Honest(node)) => Some(node),
+            _ => None,
+        }
+    }
+
+    /// What it has consumed.
+    pub fn usage(&self) -> Usage {
+        self.usage
+    }
+
+    /// Its clocks.
+    pub fn clock(&self) -> Clock {
+        let unix_ms = START_UNIX_MS + self.now.as_micros() / 1000;
+        Clock { now: self.now, unix_ms: unix_ms.saturating_add_signed(self.skew_ms) }
+    }
+
+    /// Starts a process, in place of any other.
+    pub fn start(&mut self, process: Process) {
+        self.cut_power();
+        self.process = Some(process);
+        self.schedule_input(self.now, Input::Timer);
+    }
+
+    /// Ends the process. Unsynced writes are lost, and a peer finds out when it next sends.
+    pub fn cut_power(&mut self) {
+        self.process = None;
+        self.life += 1;
+        self.links = Links::default();
+    }
+
+    /// Freezes the process.
+    pub fn freeze(&mut self, span: Duration) {
+        self.now += span;
+    }
+
+    /// Makes a local client's call reach the node at `at`.
+    pub fn call(&mut self, at: Moment, id: CallId, call: Call) {
+        self.schedule_input(at, Input::Call(id, call));
+    }
+
+    /// Breaks one connection, chosen by `draw`, as a middlebox might.
+    pub fn drop_connection(&mut self, draw: usize) {
+        let wires = &self.links.wires;
+        if let Some(&link) = wires.keys().nth(draw % wires.len().max(1)) {
+            self.schedule(self.now, Event::Reset { to: self.end(link) });
+        }
+    }
+
+    pub(super) fn advance_to(&mut self, now: Moment) -> &mut Self {
+        self.now = self.now.max(now);
+        self
+    }
+
+    pub(super) fn receive(&mut self, event: Scheduled) {
+        self.queue.push(event);
+    }
+
+    /// Runs what is due before `end`, and says when there is more.
+    pub(super) fn run_until(
+        &mut self,
+        end: Moment,
+        atlas: &Atlas,
+        mail: &mut Mail,
+        notes: &mut Vec<(usize, Note)>,
+    ) -> Moment {
+        let world = &mut Surroundings { atlas, mail, notes };
+        let mut timer_ran_last = false;
+        loop {
+            let timer = self.process.as_ref().map_or(Moment::NEVER, Process::poll_timeout);
+            let event = self.queue.peek().map_or(Moment::NEVER, |next| next.at);
+            let next = timer.min(event).max(self.now);
+            if next >= end {
+                return next;
+            }
+            self.now = next;
+            // When both are due they take turns, as they do in the daemon.
+            timer_ran_last = timer <= next && (event > next || !timer_ran_last);
+            if timer_ran_last {
+                self.feed(Input::Timer, atlas.costs.turn, world);
+            } else if let Some(scheduled) = self.queue.pop() {
+                self.handle(*scheduled.event, scheduled.at, world);
+            }
+        }
+    }
+
+    fn handle(&mut self, event: Event, at: Moment, world: &mut Surroundings<'_>) {
+        let costs = &world.atlas.costs;
+        match event {
+            Event::Connect { from, expected } => {
+                let is_expected = world.atlas.contacts[self.index()].id == expected;
+                match self.process.as_mut().filter(|_| is_expected).map(Process::new_link) {
+                    Some(link) => {
+                        self.post(
+                            from.host,
+                            self.now,
+                            Event::Accepted { to: from, from: self.end(link) },
+                            world,
+                        );
+                        self.link_up(link, from, world);
+                    }
+                    None => self.reset(from, world),
+                }
+            }
+            Event::Accepted { to, from } if self.wire(to).is_some() => {
+                self.link_up(to.link, from, world)
+            }
+            Event::Arrived { to, frame, .. } if self.wire(to).is_some() => {
+                self.arrive(to, frame, at, world)
+            }
+            Event::Accepted { from, .. } | Event::Arrived { from, .. } => self.reset(from, world),
+            Event::Received { to, frame } => self.read(to, frame, world),
+            Event::Resume { to } => self.resume(to, world),
+            Event::Reset { to } if self.wire(to).is_some() => {
+                self.links.wires.remove(&to.link);
+                self.feed(Input::LinkDown(to.link), costs.turn, world);
+            }
+            Event::Synced { life, write } if life == self.life => {
+                let written = self.storage.apply(write);
+                self.feed(written, costs.turn, world);
+            }
+            Event::Local { life, input } if life == self.life => {
+                if matches!(*input, Input::Call(..)) {
+                    self.usage.cpu += costs.call;
+                }
+                self.feed(*input, costs.turn, world);
+            }
+            Event::Reset { .. } | Event::Synced { .. } | Event::Local { .. } => {}
+        }
+    }
+
+    fn link_up(&mut self, link: LinkId, remote: End, world: &mut Surroundings<'_>) {
+        self.links.wires.insert(link, Wire::new(Some(remote)));
+        let Contact { id: peer, address } = world.atlas.contacts[remote.host as usize];
+        self.feed(Input::LinkUp { link, peer, address }, world.atlas.costs.handshake, world);
+    }
+
+    /// A frame has reached the card. On a paused link it waits at the sender, in effect.
+    fn arrive(&mut self, to: End, frame: Frame, at: Moment, world: &mut Surroundings<'_>) {
+        if self.wire(to).is_some_and(|wire| wire.paused_until > at || !wire.unread.is_empty()) {
+            return self.hold(to, frame, world);
+        }
+        let costs = &world.atlas.costs;
+        let lane = frame.content.as_ref().map_or(Lane::Urgent, Message::lane);
+        let through = self.links.downlink.pass(at, lane, |n| costs.on_the_wire(n), frame.bytes);
+        self.schedule(through, Event::Received { to, frame });
+    }
+
+    fn read(&mut self, to: End, frame: Frame, world: &mut Surroundings<'_>) {
+        let now = self.now;
+        match self.wire(to) {
+            Some(wire) if wire.paused_until > now || !wire.unread.is_empty() => {
+                self.hold(to, frame, world)
+            }
+            Some(_) => self.deliver(to.link, frame, world),
+            None => {}
+        }
+    }
+
+    fn hold(&mut self, to: End, frame: Frame, world: &mut Surroundings<'_>) {
+        let Some(wire) = self.wire(to) else { return };
+        wire.unread_bytes += frame.bytes;
+        wire.unread.push_back(frame);
+        if let Some(remote) = wire.remote.filter(|_| wire.unread_bytes > UNREAD_BYTES) {
+            self.reset(remote, world);
+            self.schedule(self.now, Event::Reset { to });
+        }
+    }
+
+    /// Reads one frame that waited, and comes back for the next when the card would have it.
+    fn resume(&mut self, to: End, world: &mut Surroundings<'_>) {
+        let now = self.now;
+        let Some(wire) = self.wire(to).filter(|wire| wire.paused_until <= now) else { return };
+        let Some(frame) = wire.unread.pop_front() else { return };
+        wire.unread_bytes -= frame.bytes;
+        self.schedule(now + world.atlas.costs.on_the_wire(frame.bytes), Event::Resume { to });
+        self.deliver(to.link, frame, world);
+    }
+
+    fn deliver(&mut self, link: LinkId, frame: Frame, world: &mut Surroundings<'_>) {
+        let costs = &world.atlas.costs;
+        let call = if frame.starts_write { costs.turn + costs.read } else { Duration::ZERO };
+        self.usage.received_bytes += u64::from(frame.bytes);
+        let mixed = self.usage.digest ^ self.now.as_micros() ^ u64::from(frame.bytes) << 40;
+        self.usage.digest = mixed.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
+        let input = match frame.content {
+            Ok(message) => Input::Message(link, message),
+            Err(error) => Input::Malformed(link, error),
+        };
+        self.feed(input, call + costs.kilobyte * frame.bytes / 1000, world);
+    }
+
+    /// One turn of the main loop.
+    fn feed(&mut self, input: Input, overhead: Duration, world: &mut Surroundings<'_>) {
+        let (started, clock) = (self.now, self.clock());
+        let Some(process) = &mut self.process else { return };
+        let work = process.handle(clock, input, &world.atlas.costs);
+        self.spend(overhead + work);
+        self.written.clear();
+        while let Some(next) = self.process.as_mut().and_then(Process::poll_move) {
+            self.carry_out(next, world);
+        }
+        // Even an attacker's turn takes a moment, or an eager timer would stop the clock.
+        self.now = self.now.max(started + Duration::from_micros(1));
+        self.usage.longest_turn = self.usage.longest_turn.max(self.now - started);
+    }
+
+    fn carry_out(&mut self, next: Move, world: &mut Surroundings<'_>) {
+        let costs = &world.atlas.costs;
+        match next {
+            Move::Output(Output::Link(action)) => self.act(action, world),
+            Move::Output(Output::Reply(id, reply)) => {
+                world.notes.push((self.index(), Note::Replied(self.now, id, reply)));
+            }
+            Move::Output(Output::Job(job)) => {
+                let took = costs.turn + costs.job_transaction * job.tx_count() as u32;
+                self.usage.cpu += took;
+                self.schedule_input(self.now + took, Input::JobDone(job.run()));
+            }
+            Move::Output(Output::Write(write)) => {
+                self.last_sync = self.last_sync.max(self.now + costs.sync + self.storage.slowness);
+                self.schedule(self.last_sync, Event::Synced { life: self.life, write });
+            }
+            Move::Output(Output::RememberContacts(contacts)) => self.storage.contacts = contacts,
+            Move::Output(Output::Event(_)) => {}
+            Move::Raw(link, bytes) if bytes.len() > MAX_MESSAGE_BYTES => {
+                self.send(link, Err(WireError::Invalid("length")), 0, world);
+            }
+            Move::Raw(link, bytes) => self.send(link, Message::decode(&bytes), bytes.len(), world),
+        }
+    }
+
+    fn act(&mut self, action: LinkAction, world: &mut Surroundings<'_>) {
+        match action {
+            LinkAction::Dial { link, contact } => {
+                self.links.wires.insert(link, Wire::new(None));
+                let from = self.end(link);
+                let host = world.atlas.by_address.get(&contact.address).copied();
+                match host.filter(|&host| world.atlas.can_reach(self.index, host)) {
+                    Some(host) => {
+                        let trips = world.atlas.one_way(self.index, host) * TCP_TRIPS;
+                        self.post(
+                            host,
+                            self.now + trips,
+                            Event::Connect { from, expected: contact.id },
+                            world,
+                        );
+                    }
+                    None => self.schedule(self.now + DIAL_TIMEOUT, Event::Reset { to: from }),
+                }
+            }
+            LinkAction::Send { link, message } => {
+                let bytes = message.encoded_len();
+                assert!(
+                    bytes <= MAX_MESSAGE_BYTES,
+                    "host {} sent {bytes} bytes at once",
+                    self.index
+                );
+                self.send(link, Ok(message), bytes, world);
+            }
+            LinkAction::Pause { link, until } => {
+                if let Some(wire) = self.links.wires.get_mut(&link) {
+                    wire.paused_until = until;
+                    self.schedule(until, Event::Resume { to: self.end(link) });
+                }
+            }
+            LinkAction::Close { link, .. } => {
+                if let Some(remote) = self.links.wires.remove(&link).and_then(|wire| wire.remote) {
+                    self.reset(remote, world);
+                }
+            }
+        }
+    }
+
+    fn send(
+        &mut self,
+        link: LinkId,
+        content: Result<Message, WireError>,
+        len: usize,
+        world: &mut Surroundings<'_>,
+    ) {
+        let (from, costs) = (self.end(link), &world.atlas.costs);
+        let Some(wire) = self.links.wires.get_mut(&link) else { return };
+        let Some(to) = wire.remote else { return };
+        if !world.atlas.can_reach(from.host, to.host) {
+            wire.is_broken = true;
+            return;
+        } else if wire.is_broken {
+            return self.schedule(self.now, Event::Reset { to: from });
+        }
+        let starts_write = self.written.last() != Some(&link) && !self.written.contains(&link);
+        let bytes = len as u32 + OVERHEAD_BYTES.0 + u32::from(starts_write) * OVERHEAD_BYTES.1;
+        if starts_write {
+            self.written.push(link);
+            self.spend(costs.write);
+        }
+        self.spend(costs.kilobyte * bytes / 1000);
+        let lane = content.as_ref().map_or(Lane::Urgent, Message::lane);
+        let leaves = self.links.uplink.pass(self.now, lane, |n| costs.on_the_wire(n), bytes);
+        let frame = Frame { content, bytes, starts_write };
+        self.post(to.host, leaves, Event::Arrived { to, from, frame }, world);
+    }
+
+    /// Tells the other end that a connection is gone, after whatever was sent on it.
+    fn reset(&mut self, to: End, world: &mut Surroundings<'_>) {
+        let leaves = self.links.uplink.idle_at().max(self.now) + Duration::from_millis(1);
+        if world.atlas.can_reach(self.index, to.host) {
+            self.post(to.host, leaves, Event::Reset { to }, world);
+        }
+    }
+
+    fn spend(&mut self, cpu: Duration) {
+        if self.node().is_some() {
+            self.now += cpu;
+            self.usage.cpu += cpu;
+        }
+    }
+
+    fn post(&mut self, host: u32, leaves: Moment, event: Event, world: &mut Surroundings<'_>) {
+        let at = leaves + world.atlas.one_way(self.index, host);
+        world.mail.post(host, self.cause(at, event));
+    }
+
+    fn schedule(&mut self, at: Moment, event: Event) {
+        let scheduled = self.cause(at, event);
+        self.queue.push(scheduled);
+    }
+
+    fn schedule_input(&mut self, at: Moment, input: Input) {
+        self.schedule(at, Event::Local { life: self.life, input: Box::new(input) });
+    }
+
+    fn cause(&mut self, at: Moment, event: Event) -> Scheduled {
+        self.events_caused += 1;
+        Scheduled { at, cause: (self.index, self.events_caused), event: Box::new(event) }
+    }
+
+    fn end(&self, link: LinkId) -> End {
+        End { host: self.index, life: self.life, link }
+    }
+
+    fn wire(&mut self, end: End) -> Option<&mut Wire> {
+        self.links.wires.get_mut(&end.link).filter(|_| end.life == self.life)
+    }
+}

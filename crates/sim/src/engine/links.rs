@@ -1,0 +1,76 @@
+//! A host's connections and its network card.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use ferro_relay::wire::Lane;
+use ferro_relay::{LinkId, Moment};
+
+use super::event::{End, Frame};
+
+/// The transport cuts bulk messages into pieces this long, so an urgent one waits for one at most.
+const BULK_PIECE_BYTES: u32 = 16 << 10;
+
+/// One end's view of a connection.
+pub(super) struct Wire {
+    /// The other end, once it has answered.
+    pub(super) remote: Option<End>,
+    /// Something was lost in a partition. A stream cannot go on after a gap, so the rest is too.
+    pub(super) is_broken: bool,
+    pub(super) paused_until: Moment,
+    /// What arrived during a pause, and its bytes.
+    pub(super) unread: VecDeque<Frame>,
+    pub(super) unread_bytes: u32,
+}
+
+impl Wire {
+    pub(super) fn new(remote: Option<End>) -> Self {
+        let unread = VecDeque::new();
+        Self { remote, is_broken: false, paused_until: Moment::START, unread, unread_bytes: 0 }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Links {
+    pub(super) wires: BTreeMap<LinkId, Wire>,
+    pub(super) uplink: Card,
+    pub(super) downlink: Card,
+}
+
+/// One direction of a network card, which all the host's links queue for.
+#[derive(Default)]
+pub(super) struct Card {
+    urgent_free: Moment,
+    bulk_free: Moment,
+}
+
+impl Card {
+    /// Queues `bytes` that `take` this long, and says when they are through.
+    pub(super) fn pass(
+        &mut self,
+        now: Moment,
+        lane: Lane,
+        takes: impl Fn(u32) -> Duration,
+        bytes: u32,
+    ) -> Moment {
+        match lane {
+            Lane::Urgent => {
+                let piece = (self.bulk_free - now).min(takes(BULK_PIECE_BYTES));
+                self.urgent_free = self.urgent_free.max(now + piece) + takes(bytes);
+                if self.bulk_free > now {
+                    self.bulk_free += takes(bytes);
+                }
+                self.urgent_free
+            }
+            Lane::Bulk => {
+                self.bulk_free = self.bulk_free.max(self.urgent_free).max(now) + takes(bytes);
+                self.bulk_free
+            }
+        }
+    }
+
+    /// When everything queued is through.
+    pub(super) fn idle_at(&self) -> Moment {
+        self.urgent_free.max(self.bulk_free)
+    }
+}

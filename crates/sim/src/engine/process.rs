@@ -1,0 +1,94 @@
+//! What runs on a host, and what outlives it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ferro_lab::attack::{Attacker, Move};
+use ferro_node::{Input, Node, StorageError, Write};
+use ferro_relay::{Clock, Contact, LinkId, Moment};
+
+use super::Costs;
+
+/// A running program.
+pub enum Process {
+    /// The production node.
+    Honest(Box<Node>),
+    /// An attacker, whose processor is infinitely fast.
+    Hostile(Box<dyn Attacker>),
+}
+
+impl Process {
+    /// Takes an input, and says how long the main loop was busy with it.
+    pub(super) fn handle(&mut self, clock: Clock, input: Input, costs: &Costs) -> Duration {
+        match self {
+            Self::Honest(node) => {
+                let before = work_done(node, costs);
+                node.handle(clock, input);
+                work_done(node, costs) - before
+            }
+            Self::Hostile(attacker) => {
+                attacker.handle(clock, input);
+                Duration::ZERO
+            }
+        }
+    }
+
+    pub(super) fn poll_move(&mut self) -> Option<Move> {
+        match self {
+            Self::Honest(node) => node.poll_output().map(Move::Output),
+            Self::Hostile(attacker) => attacker.poll_move(),
+        }
+    }
+
+    pub(super) fn poll_timeout(&self) -> Moment {
+        match self {
+            Self::Honest(node) => node.poll_timeout(),
+            Self::Hostile(attacker) => attacker.poll_timeout(),
+        }
+    }
+
+    pub(super) fn new_link(&mut self) -> LinkId {
+        match self {
+            Self::Honest(node) => node.new_link(),
+            Self::Hostile(attacker) => attacker.new_link(),
+        }
+    }
+}
+
+/// The price of all that a node has counted since it started.
+fn work_done(node: &Node, costs: &Costs) -> Duration {
+    let (gossip, pool) = (node.gossip().stats(), node.pool());
+    let times = |cost: Duration, count: u64| Duration::from_nanos(cost.as_nanos() as u64 * count);
+    times(costs.offer, gossip.offers)
+        + times(costs.transaction, gossip.bodies)
+        + times(costs.pool_change, pool.totals().changes)
+        + times(costs.linearizer_op, pool.spent_ops())
+}
+
+/// A host's disk, apart from the chain. Only what was synced is ever here.
+#[derive(Clone, Debug, Default)]
+pub struct Storage {
+    /// The records of saved packages.
+    pub saved: BTreeMap<u64, Vec<u8>>,
+    /// The contacts that the node asked to have remembered.
+    pub contacts: Vec<Contact>,
+    /// Whether writes fail.
+    pub is_full: bool,
+    /// How much longer than usual a sync takes.
+    pub slowness: Duration,
+}
+
+impl Storage {
+    pub(super) fn apply(&mut self, write: Write) -> Input {
+        if self.is_full {
+            return Input::Written(write.id, Err(StorageError("the disk is full".into())));
+        }
+        for (key, record) in write.changes {
+            match record {
+                Some(record) => self.saved.insert(key, record),
+                None => self.saved.remove(&key),
+            };
+        }
+        Input::Written(write.id, Ok(()))
+    }
+}

@@ -1,0 +1,199 @@
+//! The wallets: plays the workload against the network, and records what they would see.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ferro_chain::{BlockHash, ChainView, Txid};
+use ferro_lab::measure::{self, Answer, Event, Ledger, Percentiles, Report, Setup, quorum};
+use ferro_lab::workload::{FIRST_ATTACKER_COIN, Profile, Terrain, Workload};
+use ferro_node::{Call, CallId, Node, Reply, Submission};
+use ferro_relay::Moment;
+
+use crate::Plan;
+use crate::engine::Note;
+use crate::network::Network;
+
+/// How often the tips of nodes other than builders are looked at.
+const TIP_POLL: Duration = Duration::from_millis(100);
+
+pub(crate) struct Traffic {
+    workload: Workload,
+    ledger: Ledger,
+    start: Moment,
+    /// The eligible packages that have not reached the builders.
+    travelling: BTreeMap<u64, Vec<Txid>>,
+    tips: Vec<Option<BlockHash>>,
+    next_tip_poll: Moment,
+    blocks_seen: BTreeSet<BlockHash>,
+    usage_before: Vec<crate::engine::Usage>,
+}
+
+impl Traffic {
+    pub(crate) fn new(plan: &Plan, network: &mut Network, entry_nodes: Vec<usize>) -> Self {
+        let profile = Profile::peak(plan.tx_per_s(), Duration::from_secs(plan.seconds));
+        let terrain = Terrain {
+            entry_nodes,
+            block_vbytes: plan.block_vbytes,
+            block_interval: Some(Duration::from_secs(plan.block_interval.into())),
+            pool_vbytes: network.settings(0).pool.max_vbytes,
+        };
+        let tips = network.running_builders().map(|(_, node)| node.chain().tip());
+        let tip = tips.max_by_key(|tip| tip.height).expect("a builder runs");
+        let setup = Setup {
+            unix_us: network.world.host(0).clock().unix_ms * 1000,
+            nodes: network.nodes,
+            builders: network.builders,
+            height: tip.height,
+            tip: tip.hash,
+            alone: true,
+            seed: plan.seed,
+            first_coin: 0,
+            profile,
+            terrain,
+        };
+        Self {
+            workload: Workload::new(
+                &setup.profile,
+                &setup.terrain,
+                0..FIRST_ATTACKER_COIN,
+                plan.seed,
+            ),
+            ledger: Ledger::new(setup),
+            start: network.world.now(),
+            travelling: BTreeMap::new(),
+            tips: vec![None; network.nodes],
+            next_tip_poll: Moment::START,
+            blocks_seen: BTreeSet::from([tip.hash]),
+            usage_before: network.world.survey(|_, host| host.usage()),
+        }
+    }
+
+    /// Hands each node the submissions that fall due in the next step.
+    pub(crate) fn submit(&mut self, network: &mut Network) {
+        let horizon = network.world.horizon();
+        while self.workload.next_at().is_some_and(|at| self.start + at < horizon) {
+            let Some(submission) = self.workload.next() else { break };
+            if submission.eligible {
+                self.travelling
+                    .insert(submission.id, submission.txs.iter().map(|tx| tx.txid()).collect());
+            }
+            let (txs, by_courier) = (submission.txs.clone(), submission.is_package());
+            let call = Call::Submit(Submission { txs, max_feerate: None, by_courier });
+            let at = self.start + Duration::from_micros(submission.scheduled_us);
+            network.world.host_mut(submission.entry_node).call(at, CallId(submission.id), call);
+            self.ledger.record(Event::Sent { at_us: submission.scheduled_us, submission });
+        }
+    }
+
+    pub(crate) fn handle_note(&mut self, node: usize, Note::Replied(at, CallId(id), reply): Note) {
+        let answer = match reply {
+            Reply::Judged(Ok(_)) => Answer::Accepted,
+            Reply::Judged(Err(refusal)) => Answer::Refused(refusal.reason.as_str().into()),
+            Reply::NotReady => Answer::None("catching up".into()),
+            other => Answer::Nonsense(format!("{other:?}")),
+        };
+        self.workload.handle_answer(id, answer == Answer::Accepted);
+        self.ledger.record(Event::Answered {
+            at_us: self.micros(at),
+            id,
+            node,
+            answer,
+            reply: None,
+        });
+    }
+
+    /// Looks at the builders after a step, and now and then at every tip.
+    pub(crate) fn observe(&mut self, network: &mut Network) {
+        let at_us = self.micros(network.world.now());
+        let builders: Vec<&Node> = network.running_builders().map(|(_, node)| node).collect();
+        let may_lack = builders.len().saturating_sub(quorum(builders.len()));
+        self.travelling.retain(|&id, txids| {
+            let lacks = |node: &&&Node| !txids.iter().all(|txid| holds(node, txid));
+            let has_arrived = builders.iter().filter(lacks).nth(may_lack).is_none();
+            if has_arrived {
+                self.ledger.record(Event::Arrived { at_us, id });
+            }
+            !has_arrived
+        });
+        if network.world.now() >= self.next_tip_poll {
+            self.next_tip_poll = network.world.now() + TIP_POLL;
+            self.observe_tips(network);
+        }
+    }
+
+    /// Whether every submission has been made, has arrived, and has met or missed its deadline.
+    pub(crate) fn is_done(&self) -> bool {
+        self.workload.next_at().is_none()
+            && self.travelling.is_empty()
+            && !self.ledger.awaits_blocks()
+    }
+
+    /// Whether all running nodes showed one tip when last looked at.
+    pub(crate) fn tips_agree(&self) -> bool {
+        let mut tips = self.tips.iter().flatten();
+        tips.next().is_none_or(|first| tips.all(|tip| tip == first))
+    }
+
+    /// Records what each node has consumed since the traffic began.
+    pub(crate) fn record_usage(&mut self, network: &mut Network) {
+        let now = network.world.survey(|_, host| host.usage());
+        for (node, (now, before)) in
+            now.iter().zip(&self.usage_before).enumerate().take(network.nodes)
+        {
+            self.ledger.record(Event::Usage(measure::Usage {
+                node,
+                cpu_us: Some((now.cpu - before.cpu).as_micros() as u64),
+                peak_memory_bytes: None,
+                received_bytes: now.received_bytes - before.received_bytes,
+            }));
+        }
+    }
+
+    pub(crate) fn report(mut self, network: &mut Network) -> Report {
+        self.observe_tips(network);
+        for (node, builder) in network.running_builders() {
+            let txids = builder.pool().entries().map(|entry| entry.tx.txid()).collect();
+            self.ledger.record(Event::Pool { node, txids });
+        }
+        let step = network.world.horizon() - network.world.now();
+        self.ledger.report(Percentiles::from_iter([step.as_secs_f64()]))
+    }
+
+    fn observe_tips(&mut self, network: &mut Network) {
+        let at_us = self.micros(network.world.now());
+        let tips = network.world.survey(|_, host| host.node().map(|node| node.chain().tip().hash));
+        for (node, tip) in tips.into_iter().enumerate().take(network.nodes) {
+            if std::mem::replace(&mut self.tips[node], tip) != tip
+                && let (Some(hash), Some(running)) = (tip, network.world.host(node).node())
+            {
+                self.read_new_blocks(running);
+                self.ledger.record(Event::Tip { at_us, node, hash });
+            }
+        }
+    }
+
+    /// Records the blocks of a node's chain that no other has shown.
+    fn read_new_blocks(&mut self, node: &Node) {
+        let chain = node.chain();
+        let mut id = chain.tip_id();
+        while chain.tree()[id].height() > 0 && self.blocks_seen.insert(chain.tree()[id].hash()) {
+            let entry = &chain.tree()[id];
+            let block = chain.reader(id).and_then(|reader| reader.block().ok());
+            let txs = block.iter().flat_map(|block| block.txs());
+            let txids: Vec<Txid> = txs.map(|tx| tx.txid()).collect();
+            txids.iter().for_each(|txid| self.workload.handle_confirmed(txid));
+            let (hash, height, previous) =
+                (entry.hash(), entry.height(), chain.tree()[entry.parent()].hash());
+            self.ledger.record(Event::Block(measure::Block { hash, previous, height, txids }));
+            id = entry.parent();
+        }
+    }
+
+    fn micros(&self, moment: Moment) -> u64 {
+        (moment - self.start).as_micros() as u64
+    }
+}
+
+fn holds(node: &Node, txid: &Txid) -> bool {
+    node.pool().contains(txid) || node.chain().confirmed_height(txid).is_some()
+}
