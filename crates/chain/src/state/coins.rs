@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bitcoin::{OutPoint, Txid};
 
-use crate::{ChainStore, Coin, Direction, Place, Step, StoreError, StoredOutput};
+use crate::{ChainStore, Coin, Direction, Place, Step, StoreError, StoredOutput, Tx};
 
 /// An unsaved step is no more than its block and the block's index, so moving the tip copies no
 /// coins. For any key the newest step that mentions it has the answer, and the store is asked only
@@ -46,5 +46,28 @@ impl Coins {
             }
         }
         self.store.locate(txid)
+    }
+}
+
+/// Every output that the active chain has made, spent or not. It is cheap to take, and any thread
+/// may use it.
+#[derive(Clone)]
+pub struct History(pub(super) Coins);
+
+impl History {
+    /// The coins that a confirmed transaction spent. `None` for a coinbase, and if any of them was
+    /// pruned, was reorganized away or cannot be read.
+    pub fn spent_by(&self, tx: &Tx) -> Option<Vec<Coin>> {
+        tx.outpoints().map(|outpoint| self.output(&outpoint)).collect()
+    }
+
+    fn output(&self, outpoint: &OutPoint) -> Option<Coin> {
+        for Step { direction, height, block } in self.0.unsaved.iter().rev() {
+            if let Some(position) = block.position(&outpoint.txid) {
+                let coin = block.coin(position, outpoint.vout, *height);
+                return coin.filter(|_| *direction == Direction::Connect);
+            }
+        }
+        Some(self.0.store.output(outpoint).ok()??.coin)
     }
 }

@@ -14,6 +14,7 @@ use std::sync::Arc;
 use bitcoin::{BlockHash, OutPoint, Txid};
 
 use coins::Coins;
+pub use coins::History;
 pub use job::{ChainJob, ChainOutcome};
 use job::{Done, Work};
 pub use reader::BlockReader;
@@ -305,6 +306,11 @@ impl Chain {
     /// Where a confirmed transaction is. Panics as [`coin`](ChainView::coin) does.
     pub fn locate(&self, txid: &Txid) -> Option<Place> {
         self.coins.locate(txid).unwrap_or_else(stop)
+    }
+
+    /// A handle on the outputs of the active chain, for looking up what old transactions spent.
+    pub fn history(&self) -> History {
+        History(self.coins.clone())
     }
 
     /// Roughly how much room the chain takes in its store.
