@@ -58,6 +58,8 @@ impl Pool {
         self.lookup.insert(&tx, slot);
         self.tally.fee_sat += feerate.fee.cast_unsigned();
         self.tally.body_bytes += tx.allocated_bytes();
+        self.tally.admitted_txs += 1;
+        self.tally.admitted_bytes += u64::from(tx.size());
         self.log(Change::Added { key: self.graph.key(slot), tx, cause });
     }
 

@@ -58,6 +58,8 @@ pub(crate) struct Tally {
     pub fee_sat: u64,
     pub body_bytes: usize,
     pub changes: u64,
+    pub admitted_txs: u64,
+    pub admitted_bytes: u64,
     pub replacements: u64,
     pub replacement_gain_sat: u64,
     pub replacement_bytes: u64,
@@ -77,6 +79,10 @@ pub struct Totals {
     pub fee_sat: u64,
     /// How many [`Change`]s there have been. While it stays the same, so do the pool's contents.
     pub changes: u64,
+    /// Transactions that have entered, whether submitted, returned or restored.
+    pub admitted_txs: u64,
+    /// Their serialized bytes.
+    pub admitted_bytes: u64,
     /// Accepted replacements.
     pub replacements: u64,
     /// By how much they raised the pool's fees.
@@ -153,6 +159,8 @@ impl Pool {
             vbytes: self.vbytes(),
             fee_sat: self.tally.fee_sat,
             changes: self.tally.changes,
+            admitted_txs: self.tally.admitted_txs,
+            admitted_bytes: self.tally.admitted_bytes,
             replacements: self.tally.replacements,
             replacement_gain_sat: self.tally.replacement_gain_sat,
             replacement_bytes: self.tally.replacement_bytes,
