@@ -7,7 +7,7 @@
 //!   pool and out to other sockets without leaving the thread;
 //! - **workers** run the node's long jobs, such as checking a block;
 //! - the **saved** store syncs packages in groups;
-//! - **RPC** parses HTTP and JSON, and reaches the node through a [`NodeHandle`].
+//! - **[`rpc`]** parses HTTP and JSON, and reaches the node through a [`NodeHandle`].
 //!
 //! [`config`] reads the node's file, the network's file and the key.
 
@@ -15,6 +15,7 @@ pub mod config;
 mod handle;
 mod logs;
 mod main_loop;
+pub mod rpc;
 mod start;
 mod storage;
 

@@ -23,6 +23,7 @@ use tracing::debug;
 
 use crate::NodeHandle;
 use crate::handle::Request;
+use crate::rpc::EventLog;
 use crate::storage::Storage;
 
 /// A turn takes no new input after this long, so that replies leave and new arrivals are noticed.
@@ -32,6 +33,7 @@ pub(crate) struct MainLoop {
     node: Node,
     transport: Transport,
     storage: Storage,
+    events: EventLog,
     handle: NodeHandle,
     requests: mpsc::UnboundedReceiver<Request>,
     callers: HashMap<CallId, oneshot::Sender<Reply>>,
@@ -70,12 +72,14 @@ impl MainLoop {
         node: Node,
         transport: Transport,
         storage: Storage,
+        events: EventLog,
         (handle, requests): (NodeHandle, mpsc::UnboundedReceiver<Request>),
     ) -> Self {
         Self {
             node,
             transport,
             storage,
+            events,
             handle,
             requests,
             callers: HashMap::new(),
@@ -204,7 +208,7 @@ impl MainLoop {
                     });
                 }
                 Output::Write(write) => self.storage.write(write, self.handle.clone()),
-                Output::Event(event) => debug!(?event),
+                Output::Event(event) => self.events.push(event),
                 Output::RememberContacts(contacts) => self.storage.remember(contacts),
             }
         }

@@ -12,6 +12,7 @@ use tracing::{info, warn};
 
 use crate::config::Config;
 use crate::main_loop::{MainLoop, read_clock};
+use crate::rpc::{self, Auth, EventLog, Server};
 use crate::storage::Storage;
 use crate::{NodeHandle, logs};
 
@@ -87,12 +88,31 @@ async fn serve(config: Config) -> Result<(), StartError> {
     getrandom::fill(&mut seed).map_err(|error| io::Error::other(error.to_string()))?;
     let node = Node::new(settings, disk, seed, read_clock(&transport))?;
 
+    let events = EventLog::default();
+    let rpc = start_rpc(&config, &handle, &events)?;
+
     info!(id = %identity.id(), %address, is_builder = config.is_builder(), "started");
-    let mut main_loop = MainLoop::new(node, transport, storage, (handle, requests));
+    let mut main_loop = MainLoop::new(node, transport, storage, events, (handle, requests));
     main_loop.run().await;
     main_loop.finish();
+    drop(rpc);
     info!("stopped");
     Ok(())
+}
+
+fn start_rpc(config: &Config, node: &NodeHandle, events: &EventLog) -> Result<Server, StartError> {
+    let address = config.node.rpc.listen;
+    let listener = rpc::bind(address).map_err(|error| StartError::Listen {
+        setting: "rpc.listen",
+        address,
+        error,
+    })?;
+    let auth = match &config.node.rpc.auth {
+        Some(credentials) => Auth::Password(credentials.clone()),
+        None => Auth::Cookie(config.node.datadir.join(".cookie")),
+    };
+    let block_vbytes = config.is_builder().then_some(config.network.block_vbytes);
+    Ok(Server::start(listener, &auth, node.clone(), events.clone(), block_vbytes)?)
 }
 
 fn handle_signals(handle: &NodeHandle) -> io::Result<()> {

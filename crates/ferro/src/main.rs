@@ -6,6 +6,7 @@ mod interrupt;
 mod load;
 mod net;
 mod node;
+mod rpc;
 mod scenarios;
 mod sim;
 
@@ -21,6 +22,8 @@ enum Command {
     Demo(demo::Args),
     /// Run one node
     Node(node::Args),
+    /// Call a node
+    Rpc(rpc::Args),
     /// Run a network on this machine
     #[command(subcommand)]
     Net(net::Args),
@@ -38,6 +41,7 @@ fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Demo(args) => demo::run(args),
         Command::Node(args) => node::run(args),
+        Command::Rpc(args) => rpc::run(args),
         Command::Net(args) => net::run(args),
         Command::Load(args) => load::run(args),
         Command::Bench(args) => bench::run(args),

@@ -1,0 +1,100 @@
+//! HTTP Basic authentication, against a configured password or a cookie file.
+
+use std::fmt;
+use std::fs::{self, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use bitcoin::hex::DisplayHex;
+use subtle::ConstantTimeEq;
+
+/// What a client must know.
+#[derive(Clone, PartialEq, Eq)]
+pub enum Auth {
+    /// This `user:password`.
+    Password(String),
+    /// A password drawn at each start and written to this file, which only its owner can read.
+    Cookie(PathBuf),
+}
+
+impl fmt::Debug for Auth {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Password(_) => f.write_str("Password(..)"),
+            Self::Cookie(path) => f.debug_tuple("Cookie").field(path).finish(),
+        }
+    }
+}
+
+/// Checks `Authorization` headers.
+pub(super) struct Gate {
+    /// The credentials as a client encodes them, so that nothing is decoded for each request.
+    token: String,
+}
+
+impl Gate {
+    pub fn new(auth: &Auth) -> io::Result<Self> {
+        let token = match auth {
+            Auth::Password(credentials) => BASE64_STANDARD.encode(credentials),
+            Auth::Cookie(path) => BASE64_STANDARD.encode(write_cookie(path)?),
+        };
+        Ok(Self { token })
+    }
+
+    /// Takes the same time wherever a guess first differs.
+    pub fn admits(&self, authorization: &[u8]) -> bool {
+        authorization.split_at_checked("Basic ".len()).is_some_and(|(scheme, token)| {
+            scheme.eq_ignore_ascii_case(b"Basic ")
+                && token.trim_ascii().ct_eq(self.token.as_bytes()).into()
+        })
+    }
+}
+
+/// Renames the cookie into place, so that a client never reads half of one.
+fn write_cookie(path: &Path) -> io::Result<String> {
+    let mut secret = [0; 32];
+    getrandom::fill(&mut secret).map_err(io::Error::other)?;
+    let credentials = format!("__cookie__:{}", secret.as_hex());
+
+    let draft = path.with_added_extension("new");
+    let mut file =
+        OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+    file.write_all(credentials.as_bytes())?;
+    fs::rename(draft, path)?;
+    Ok(credentials)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    fn header(credentials: &str) -> Vec<u8> {
+        format!("Basic {}", BASE64_STANDARD.encode(credentials)).into_bytes()
+    }
+
+    #[test]
+    fn admits_only_the_password() {
+        let gate = Gate::new(&Auth::Password("alice:secret".into())).unwrap();
+        assert!(gate.admits(&header("alice:secret")));
+        assert!(gate.admits(b"basic YWxpY2U6c2VjcmV0"));
+        for wrong in [&header("alice:secre")[..], &header("alice:secrets"), b"", b"Basic "] {
+            assert!(!gate.admits(wrong));
+        }
+    }
+
+    #[test]
+    fn a_cookie_is_private_and_new_at_each_start() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join(".cookie");
+        let first = Gate::new(&Auth::Cookie(path.clone())).unwrap();
+        let second = Gate::new(&Auth::Cookie(path.clone())).unwrap();
+
+        let cookie = header(&fs::read_to_string(&path).unwrap());
+        assert!(second.admits(&cookie) && !first.admits(&cookie));
+        assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+    }
+}

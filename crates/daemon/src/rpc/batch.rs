@@ -1,0 +1,149 @@
+//! Runs the calls of one HTTP request, as if one after another.
+//!
+//! Neighbouring reads share a trip to the main loop. Neighbouring submissions are handed over
+//! without waiting, so that they share a sync; the node keeps those that touch each other in order.
+//! A change of kind is a barrier, so a read sees every submission before it and none after it.
+
+use std::iter::Peekable;
+use std::time::Instant;
+use std::vec;
+
+use axum::body::Bytes;
+use axum::http::StatusCode;
+use tokio::task::spawn_blocking;
+
+use super::args::Args;
+use super::envelope::{Body, Envelope, Request};
+use super::error::{Code, RpcError};
+use super::plan::{Finish, Outcome, Plan, Read};
+use super::{Backend, table};
+
+/// A larger body is decoded on a worker thread, so that it holds up no other connection.
+const INLINE_BODY_BYTES: usize = 128 << 10;
+/// Stops a long batch from keeping the main loop to itself: other clients get a turn this often.
+const CALLS_PER_TRIP: usize = 256;
+/// Stops a batch of large reads from exhausting memory. Calls after this point are not run.
+const MAX_REPLY_BYTES: usize = 512 << 20;
+
+/// Returns the HTTP status and body.
+pub(super) async fn run(backend: &Backend, body: Bytes) -> (StatusCode, Vec<u8>) {
+    let (mut replies, plans) = match body.len() {
+        ..=INLINE_BODY_BYTES => decode(&body),
+        _ => on_worker(move || decode(&body)).await,
+    };
+    let mut plans = plans.into_iter().peekable();
+    while let Some(first) = plans.next() {
+        let outcomes = match first {
+            _ if replies.json.len() > MAX_REPLY_BYTES => {
+                vec![Err(Code::Misc.because("Not run: the batch's reply is already too large"))]
+            }
+            Plan::Read(read) => read_together(backend, read, &mut plans).await,
+            Plan::Submit(call, finish) => {
+                submit_together(backend, (call, finish), &mut plans).await
+            }
+            Plan::Task(task) => vec![task(backend.clone()).await],
+        };
+        for outcome in outcomes {
+            if outcome.as_ref().is_ok_and(|answer| answer.is_slow) {
+                replies = on_worker(move || replies.with(outcome)).await;
+            } else {
+                replies = replies.with(outcome);
+            }
+        }
+        tokio::task::consume_budget().await;
+    }
+    replies.finish()
+}
+
+fn decode(body: &[u8]) -> (Replies, Vec<Plan>) {
+    let Body { is_batch, calls } = Body::parse(body);
+    let (envelopes, plans): (Vec<_>, _) = calls
+        .into_iter()
+        .map(|(envelope, request)| {
+            (envelope, request.and_then(plan).unwrap_or_else(|error| Plan::settled(Err(error))))
+        })
+        .unzip();
+    let json = Vec::with_capacity(1 << 10);
+    (Replies { is_batch, envelopes: envelopes.into_iter(), json, status: StatusCode::OK }, plans)
+}
+
+fn plan(request: Request) -> Result<Plan, RpcError> {
+    let method = table::find(&request.method).ok_or_else(|| {
+        Code::MethodNotFound.because(format!("Method not found: {:.80}", request.method))
+    })?;
+    (method.plan)(&Args::new(method, request.params)?)
+}
+
+type Plans = Peekable<vec::IntoIter<Plan>>;
+
+async fn read_together(backend: &Backend, first: Read, plans: &mut Plans) -> Vec<Outcome> {
+    let mut reads = vec![first];
+    while reads.len() < CALLS_PER_TRIP
+        && let Some(Plan::Read(read)) = plans.next_if(|plan| matches!(plan, Plan::Read(_)))
+    {
+        reads.push(read);
+    }
+    let count = reads.len();
+    let trip = backend.node.read(|node| reads.into_iter().map(|read| read(node)).collect());
+    trip.await.unwrap_or_else(|stopped| (0..count).map(|_| Err(stopped.into())).collect())
+}
+
+async fn submit_together(
+    backend: &Backend,
+    (call, finish): (ferro_node::Call, Finish),
+    plans: &mut Plans,
+) -> Vec<Outcome> {
+    let started = Instant::now();
+    let mut pending = vec![(backend.node.call(call), finish)];
+    while pending.len() < CALLS_PER_TRIP
+        && let Some(Plan::Submit(call, finish)) = plans.next_if(|it| matches!(it, Plan::Submit(..)))
+    {
+        pending.push((backend.node.call(call), finish));
+    }
+    let mut outcomes = Vec::with_capacity(pending.len());
+    for (reply, finish) in pending {
+        let reply =
+            reply.await.inspect(|reply| backend.submissions.record(reply, started.elapsed()));
+        outcomes.push(reply.map_err(RpcError::from).and_then(finish));
+    }
+    outcomes
+}
+
+pub(super) async fn on_worker<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    spawn_blocking(work).await.expect("workers outlive the tasks that wait for them")
+}
+
+/// The HTTP reply, as it grows.
+struct Replies {
+    is_batch: bool,
+    /// One for each call that has no outcome yet.
+    envelopes: vec::IntoIter<Envelope>,
+    json: Vec<u8>,
+    status: StatusCode,
+}
+
+impl Replies {
+    fn with(mut self, outcome: Outcome) -> Self {
+        let envelope = self.envelopes.next().expect("each call has one outcome");
+        if envelope.is_notification() {
+            return self;
+        }
+        if self.is_batch {
+            self.json.push(if self.json.is_empty() { b'[' } else { b',' });
+        }
+        self.status = envelope.write_reply(&mut self.json, |json| (outcome?.write)(json));
+        self
+    }
+
+    fn finish(mut self) -> (StatusCode, Vec<u8>) {
+        if self.json.is_empty() {
+            return (StatusCode::NO_CONTENT, self.json);
+        }
+        if self.is_batch {
+            self.json.push(b']');
+            self.status = StatusCode::OK;
+        }
+        self.json.push(b'\n');
+        (self.status, self.json)
+    }
+}

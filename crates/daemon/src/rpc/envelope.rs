@@ -1,0 +1,257 @@
+//! What surrounds a call and its reply: two dialects of JSON-RPC, batches and notifications.
+//!
+//! A request marked `"jsonrpc": "2.0"` gets exactly one of `result` and `error`, always with
+//! status 200. Any other request gets both, one of them null, and an error sets the status.
+//! Clients in use depend on each of those details.
+
+use std::borrow::Cow;
+
+use axum::http::StatusCode;
+use serde::{Deserialize, Deserializer};
+use serde_json::value::RawValue;
+
+use super::error::{Code, RpcError};
+
+/// Stops one request from queueing work, and holding replies, without end.
+pub(super) const MAX_BATCH_CALLS: usize = 100_000;
+
+/// The calls in one HTTP request. They borrow from its body: nothing is copied until an argument
+/// is decoded.
+pub(super) struct Body<'a> {
+    pub is_batch: bool,
+    pub calls: Vec<(Envelope, Result<Request<'a>, RpcError>)>,
+}
+
+impl<'a> Body<'a> {
+    /// What cannot be understood becomes a call that has already failed.
+    pub fn parse(bytes: &'a [u8]) -> Self {
+        Self::try_parse(bytes).unwrap_or_else(|error| Self {
+            is_batch: false,
+            calls: vec![(Envelope::anonymous(Dialect::Legacy), Err(error))],
+        })
+    }
+
+    fn try_parse(bytes: &'a [u8]) -> Result<Self, RpcError> {
+        let text = str::from_utf8(bytes).map_err(not_json)?;
+        if !text.trim_start().starts_with('[') {
+            return Ok(Self { is_batch: false, calls: vec![Members::parse(text)?.into_call()] });
+        }
+        let items: Vec<&RawValue> = serde_json::from_str(text).map_err(not_json)?;
+        if !(1..=MAX_BATCH_CALLS).contains(&items.len()) {
+            let count = items.len();
+            return Err(invalid(format!(
+                "A batch holds 1 to {MAX_BATCH_CALLS} calls, not {count}"
+            )));
+        }
+        let calls = items.into_iter().map(|item| match Members::parse(item.get()) {
+            Ok(members) => members.into_call(),
+            Err(error) => (Envelope::anonymous(Dialect::Legacy), Err(error)),
+        });
+        Ok(Self { is_batch: true, calls: calls.collect() })
+    }
+}
+
+/// A method's name and its arguments, which are still JSON text.
+pub(super) struct Request<'a> {
+    pub method: Cow<'a, str>,
+    pub params: Option<&'a RawValue>,
+}
+
+/// How to address the reply to one call.
+pub(super) struct Envelope {
+    dialect: Dialect,
+    /// Echoed byte for byte. `None` when the request had no such member.
+    id: Option<Box<RawValue>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Dialect {
+    Legacy,
+    V2,
+}
+
+impl Envelope {
+    fn anonymous(dialect: Dialect) -> Self {
+        Self { dialect, id: Some(RawValue::NULL.to_owned()) }
+    }
+
+    /// A notification is run but not answered.
+    pub fn is_notification(&self) -> bool {
+        self.dialect == Dialect::V2 && self.id.is_none()
+    }
+
+    /// Appends the reply to `out`, and returns the status that it would have by itself.
+    /// `write_result` may fail halfway; what it wrote is then taken back.
+    pub fn write_reply(
+        &self,
+        out: &mut Vec<u8>,
+        write_result: impl FnOnce(&mut Vec<u8>) -> Result<(), RpcError>,
+    ) -> StatusCode {
+        let (before_result, after_result, before_error) = match self.dialect {
+            Dialect::V2 => (r#"{"jsonrpc":"2.0","result":"#, "", r#"{"jsonrpc":"2.0","error":"#),
+            Dialect::Legacy => (r#"{"result":"#, r#","error":null"#, r#"{"result":null,"error":"#),
+        };
+        let start = out.len();
+        out.extend_from_slice(before_result.as_bytes());
+        let status = match write_result(out) {
+            Ok(()) => {
+                out.extend_from_slice(after_result.as_bytes());
+                StatusCode::OK
+            }
+            Err(error) => {
+                out.truncate(start);
+                out.extend_from_slice(before_error.as_bytes());
+                serde_json::to_writer(&mut *out, &error).expect("an error is plain data");
+                self.status_of(error.code)
+            }
+        };
+        out.extend_from_slice(br#","id":"#);
+        out.extend_from_slice(self.id.as_deref().unwrap_or(RawValue::NULL).get().as_bytes());
+        out.push(b'}');
+        status
+    }
+
+    fn status_of(&self, code: Code) -> StatusCode {
+        match (self.dialect, code) {
+            (Dialect::V2, _) => StatusCode::OK,
+            (Dialect::Legacy, Code::InvalidRequest) => StatusCode::BAD_REQUEST,
+            (Dialect::Legacy, Code::MethodNotFound) => StatusCode::NOT_FOUND,
+            (Dialect::Legacy, _) => StatusCode::INTERNAL_SERVER_ERROR,
+        }
+    }
+}
+
+/// The members of a request, of whatever types, so that a wrong one still gets its id back.
+#[derive(Deserialize)]
+struct Members<'a> {
+    #[serde(borrow)]
+    jsonrpc: Option<&'a RawValue>,
+    #[serde(borrow, default, deserialize_with = "even_if_null")]
+    id: Option<&'a RawValue>,
+    #[serde(borrow)]
+    method: Option<&'a RawValue>,
+    #[serde(borrow)]
+    params: Option<&'a RawValue>,
+}
+
+impl<'a> Members<'a> {
+    fn parse(text: &'a str) -> Result<Self, RpcError> {
+        if !text.trim_start().starts_with('{') {
+            serde_json::from_str::<&RawValue>(text).map_err(not_json)?;
+            return Err(invalid("A request must be an object"));
+        }
+        serde_json::from_str(text).map_err(|error| {
+            if error.is_data() {
+                invalid(format!("Invalid request: {error}"))
+            } else {
+                not_json(error)
+            }
+        })
+    }
+
+    fn into_call(self) -> (Envelope, Result<Request<'a>, RpcError>) {
+        let dialect = match self.jsonrpc.and_then(string).as_deref() {
+            Some("2.0") => Dialect::V2,
+            _ => Dialect::Legacy,
+        };
+        let request = self.request();
+        let envelope = match (self.id, &request) {
+            // Only a well-formed request can be a notification.
+            (None, Err(_)) => Envelope::anonymous(dialect),
+            (id, _) => Envelope { dialect, id: id.map(ToOwned::to_owned) },
+        };
+        (envelope, request)
+    }
+
+    fn request(&self) -> Result<Request<'a>, RpcError> {
+        let method = self.method.ok_or_else(|| invalid("Missing method"))?;
+        let method = string(method).ok_or_else(|| invalid("Method must be a string"))?;
+        if self.params.is_some_and(|params| !params.get().starts_with(['[', '{'])) {
+            return Err(invalid("Params must be an array or object"));
+        }
+        Ok(Request { method, params: self.params })
+    }
+}
+
+/// The text of a JSON string, borrowed unless it has escapes.
+pub(super) fn string(value: &RawValue) -> Option<Cow<'_, str>> {
+    let quoted = value.get().strip_prefix('"')?.strip_suffix('"')?;
+    if quoted.contains('\\') {
+        return serde_json::from_str(value.get()).ok().map(Cow::Owned);
+    }
+    Some(Cow::Borrowed(quoted))
+}
+
+fn even_if_null<'de, D: Deserializer<'de>>(json: D) -> Result<Option<&'de RawValue>, D::Error> {
+    Deserialize::deserialize(json).map(Some)
+}
+
+fn not_json(error: impl std::error::Error) -> RpcError {
+    Code::Parse.because(format!("Parse error: {error}"))
+}
+
+fn invalid(message: impl Into<String>) -> RpcError {
+    Code::InvalidRequest.because(message)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Answers 7 to the method `ok`, and fails any other after writing half a result.
+    fn exchange(body: &str) -> (u16, String) {
+        let (envelope, request) = Body::parse(body.as_bytes()).calls.remove(0);
+        let mut out = Vec::new();
+        let status = envelope.write_reply(&mut out, |out| {
+            out.push(b'7');
+            (request?.method == "ok").then_some(()).ok_or(Code::NotFound.because("no"))
+        });
+        (status.as_u16(), String::from_utf8(out).unwrap())
+    }
+
+    #[test]
+    fn version_two_gets_one_member_and_status_200() {
+        assert_eq!(
+            exchange(r#"{"jsonrpc":"2.0","id":1.50,"method":"ok"}"#),
+            (200, r#"{"jsonrpc":"2.0","result":7,"id":1.50}"#.into())
+        );
+        assert_eq!(
+            exchange(r#"{"jsonrpc":"2.0","id":null,"method":"bad"}"#),
+            (200, r#"{"jsonrpc":"2.0","error":{"code":-5,"message":"no"},"id":null}"#.into())
+        );
+    }
+
+    #[test]
+    fn anything_else_gets_both_members_and_a_status() {
+        for marker in ["", r#""jsonrpc":"1.0","#, r#""version":"1.1","#] {
+            assert_eq!(
+                exchange(&format!(r#"{{{marker}"id":"a","method":"\u006fk","params":null}}"#)),
+                (200, r#"{"result":7,"error":null,"id":"a"}"#.into())
+            );
+        }
+        assert_eq!(
+            exchange(r#"{"method":"bad"}"#),
+            (500, r#"{"result":null,"error":{"code":-5,"message":"no"},"id":null}"#.into())
+        );
+    }
+
+    #[test]
+    fn malformed_requests_are_told_apart_from_malformed_json() {
+        let code = |body: &[u8]| Body::parse(body).calls.remove(0).1.err().map(|error| error.code);
+        for body in [&b""[..], b"{", b"[{}", b"\xff", b"{} {}"] {
+            assert_eq!(code(body), Some(Code::Parse));
+        }
+        for body in ["7", "[]", "[[]]", "{}", r#"{"method":7}"#, r#"{"method":"ok","params":7}"#] {
+            assert_eq!(code(body.as_bytes()), Some(Code::InvalidRequest), "{body}");
+        }
+    }
+
+    #[test]
+    fn only_a_sound_version_two_request_without_an_id_is_a_notification() {
+        let body = br#"[{"jsonrpc":"2.0","method":"ok"}, {"jsonrpc":"2.0","method":"ok","id":null},
+                        {"jsonrpc":"2.0"}, {"method":"ok"}]"#;
+        let calls = Body::parse(body).calls;
+        let silent: Vec<_> = calls.iter().map(|(envelope, _)| envelope.is_notification()).collect();
+        assert_eq!(silent, [true, false, false, false]);
+    }
+}

@@ -1,0 +1,48 @@
+//! `GET /health`: whether a wallet can rely on this node now.
+
+use std::time::UNIX_EPOCH;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use ferro_node::Node;
+use serde::Serialize;
+
+use super::Backend;
+
+/// Builders take turns, so a tip this many intervals old means that we are cut off, or they are.
+const STALE_INTERVALS: u64 = 10;
+
+#[derive(Serialize)]
+pub(super) struct Health {
+    status: &'static str,
+    warnings: Vec<&'static str>,
+}
+
+/// 200 if the node is ready and has no warning; otherwise 503.
+pub(super) async fn report(State(backend): State<Backend>) -> (StatusCode, Json<Health>) {
+    let (status, warnings) = match backend.node.read(|node| (node.is_ready(), warnings(node))).await
+    {
+        Ok((true, warnings)) if warnings.is_empty() => ("ok", warnings),
+        Ok((true, warnings)) => ("degraded", warnings),
+        Ok((false, warnings)) => ("starting", warnings),
+        Err(_) => ("stopping", Vec::new()),
+    };
+    let code = if status == "ok" { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+    (code, Json(Health { status, warnings }))
+}
+
+/// What an operator should hear about. `getblockchaininfo` and `getnetworkinfo` show these too.
+pub(super) fn warnings(node: &Node) -> Vec<&'static str> {
+    let (chain, peers) = (node.chain(), node.peers());
+    let tip = &chain.tree()[chain.tip_id()];
+    let now_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    let tip_age_s = now_s.saturating_sub(tip.header().header().time.into());
+    let stale_s = STALE_INTERVALS * u64::from(chain.params().block_interval_s);
+    let checks = [
+        (chain.is_store_failing(), "blocks cannot be written to the disk"),
+        (peers.has_configured_peers() && peers.iter().next().is_none(), "there are no peers"),
+        (tip.height() > 0 && stale_s > 0 && tip_age_s > stale_s, "the tip is stale"),
+    ];
+    checks.into_iter().filter_map(|(is_wrong, warning)| is_wrong.then_some(warning)).collect()
+}

@@ -1,0 +1,111 @@
+//! The HTTP side: connections, authentication, size limits and routes.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::{HttpBody, to_bytes};
+use axum::extract::{Request, State};
+use axum::http::StatusCode;
+use axum::http::header::{AUTHORIZATION, CONTENT_TYPE, WWW_AUTHENTICATE};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::server::graceful::GracefulShutdown;
+use hyper_util::service::TowerToHyperService;
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+
+use super::auth::Gate;
+use super::{Backend, batch, events, health, metrics};
+
+/// Stops clients from using up the file descriptors that peers and the disk need.
+const MAX_CONNECTIONS: usize = 4_096;
+/// Stops connections that never finish a request's head from holding those slots for ever.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+/// Makes guessing a password slow.
+const WRONG_PASSWORD_DELAY: Duration = Duration::from_millis(250);
+/// How long replies that are under way get to leave, once the node stops.
+const SHUTDOWN_GRACE: Duration = Duration::from_secs(1);
+/// `accept` fails when the process is out of descriptors, and then fails again at once.
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+
+/// Listens with a long queue. The usual 128 would make a burst of clients wait a second to retry.
+pub(crate) fn bind(address: SocketAddr) -> io::Result<std::net::TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(MAX_CONNECTIONS as u32)?.into_std()
+}
+
+/// Serves connections until the server is told to stop.
+pub(super) async fn serve(listener: TcpListener, gate: Gate, backend: Backend) {
+    let routes = Router::new()
+        .route("/", post(call))
+        .route("/events", get(events::stream))
+        .route("/health", get(health::report))
+        .route("/metrics", get(metrics::scrape))
+        .with_state(backend.clone());
+    let (routes, gate) = (TowerToHyperService::new(routes), Arc::new(gate));
+    let service = service_fn(move |request: Request<_>| {
+        let response = is_allowed(&gate, &request).then(|| routes.call(request));
+        async move {
+            match response {
+                Some(response) => response.await,
+                None => Ok(turn_away().await),
+            }
+        }
+    });
+
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).title_case_headers(true);
+    let (slots, connections) = (Arc::new(Semaphore::new(MAX_CONNECTIONS)), GracefulShutdown::new());
+    let accept = async {
+        while let Ok(slot) = slots.clone().acquire_owned().await {
+            let Ok((stream, _)) = listener.accept().await else {
+                sleep(ACCEPT_RETRY).await;
+                continue;
+            };
+            // Only a connection that is already dead refuses this, and the first read will say so.
+            stream.set_nodelay(true).ok();
+            let connection = http.serve_connection(TokioIo::new(stream), service.clone());
+            let connection = connections.watch(connection);
+            tokio::spawn(async move { (connection.await, drop(slot)) });
+        }
+    };
+    backend.stopping.run_until_cancelled(accept).await;
+    timeout(SHUTDOWN_GRACE, connections.shutdown()).await.ok();
+}
+
+/// Decided from the head alone, so that a stranger's body is never read. `/health` is open,
+/// because the probes that ask it rarely carry credentials, and it shows nothing private.
+fn is_allowed<B>(gate: &Gate, request: &Request<B>) -> bool {
+    request.headers().get(AUTHORIZATION).is_some_and(|value| gate.admits(value.as_bytes()))
+        || request.uri().path() == "/health"
+}
+
+async fn turn_away() -> Response {
+    sleep(WRONG_PASSWORD_DELAY).await;
+    let challenge = [(WWW_AUTHENTICATE, r#"Basic realm="jsonrpc""#)];
+    (StatusCode::UNAUTHORIZED, challenge, "Wrong or missing credentials\n").into_response()
+}
+
+/// The request's `Content-Type` is ignored: clients send several, or none.
+async fn call(State(backend): State<Backend>, request: Request) -> Response {
+    let (body, limit) = (request.into_body(), backend.max_request_bytes);
+    let body = match body.size_hint().lower() {
+        announced if announced > limit as u64 => None,
+        _ => to_bytes(body, limit).await.ok(),
+    };
+    let Some(body) = body else {
+        let complaint = format!("A request is limited to {limit} bytes, and must arrive whole\n");
+        return (StatusCode::PAYLOAD_TOO_LARGE, complaint).into_response();
+    };
+    let (status, json) = batch::run(&backend, body).await;
+    (status, [(CONTENT_TYPE, "application/json")], json).into_response()
+}

@@ -1,0 +1,165 @@
+//! Pooled transactions with their relatives, as `getmempoolentry` shows them.
+//!
+//! The main loop copies only what the pool alone knows. Who is whose parent can be read from the
+//! transactions, so that and the sums over relatives are worked out here.
+
+use std::collections::HashMap;
+
+use ferro_chain::{Tx, Txid};
+use ferro_pool::{Chunk, FeeRate};
+use serde::Serialize;
+
+use super::Id;
+use crate::rpc::amount::Coins;
+
+/// A copy of some whole clusters.
+pub struct Snapshot(Vec<Pooled>);
+
+struct Pooled {
+    tx: Tx,
+    fee_sat: u64,
+    unix_s: u64,
+    height: u32,
+    chunk: FeeRate,
+}
+
+impl Snapshot {
+    pub fn take<'a>(chunks: impl Iterator<Item = Chunk<'a>>) -> Self {
+        let members = chunks.flat_map(|chunk| {
+            chunk.entries().map(move |ferro_pool::Entry { tx, fee_sat, unix_s, height, .. }| {
+                Pooled { tx: tx.clone(), fee_sat, unix_s, height, chunk: chunk.feerate() }
+            })
+        });
+        Self(members.collect())
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Finds the edges.
+    pub fn link(self) -> Linked {
+        let parents = parents_within(self.0.iter().map(|member| &member.tx));
+        let mut children = vec![Vec::new(); parents.len()];
+        for (child, parents) in parents.iter().enumerate() {
+            parents.iter().for_each(|&parent| children[parent].push(child));
+        }
+        Linked { members: self.0, parents, children }
+    }
+}
+
+/// For each transaction, the positions of those that it spends. Parents must come first.
+pub fn parents_within<'a>(txs: impl ExactSizeIterator<Item = &'a Tx>) -> Vec<Vec<usize>> {
+    let mut positions = HashMap::with_capacity(txs.len());
+    let parents_of = |(position, tx): (usize, &Tx)| {
+        let spent = tx.outpoints().filter_map(|outpoint| positions.get(&outpoint.txid).copied());
+        let mut parents: Vec<usize> = spent.collect();
+        parents.sort_unstable();
+        parents.dedup();
+        positions.insert(tx.txid(), position);
+        parents
+    };
+    txs.enumerate().map(parents_of).collect()
+}
+
+/// A [`Snapshot`] with its edges.
+pub struct Linked {
+    members: Vec<Pooled>,
+    parents: Vec<Vec<usize>>,
+    children: Vec<Vec<usize>>,
+}
+
+#[derive(Serialize)]
+pub struct Entry {
+    vsize: u32,
+    weight: u32,
+    time: u64,
+    height: u32,
+    descendantcount: usize,
+    descendantsize: u32,
+    ancestorcount: usize,
+    ancestorsize: u32,
+    chunkweight: u64,
+    wtxid: Id,
+    fees: Fees,
+    depends: Vec<Id>,
+    spentby: Vec<Id>,
+    #[serde(rename = "bip125-replaceable")]
+    is_replaceable: bool,
+    unbroadcast: bool,
+}
+
+#[derive(Serialize)]
+struct Fees {
+    base: Coins,
+    modified: Coins,
+    ancestor: Coins,
+    descendant: Coins,
+    chunk: Coins,
+}
+
+/// A transaction with all of its ancestors, or all of its descendants.
+struct Family {
+    count: usize,
+    vbytes: u32,
+    fee: Coins,
+}
+
+impl Linked {
+    pub fn txid(&self, position: usize) -> Txid {
+        self.members[position].tx.txid()
+    }
+
+    pub fn entry(&self, position: usize) -> Entry {
+        let Pooled { tx, fee_sat, unix_s, height, chunk } = &self.members[position];
+        let ancestors = self.family(position, &self.parents);
+        let descendants = self.family(position, &self.children);
+        let ids = |positions: &[usize]| positions.iter().map(|&at| self.txid(at).into()).collect();
+        Entry {
+            vsize: tx.vsize(),
+            weight: tx.weight(),
+            time: *unix_s,
+            height: *height,
+            descendantcount: descendants.count,
+            descendantsize: descendants.vbytes,
+            ancestorcount: ancestors.count,
+            ancestorsize: ancestors.vbytes,
+            chunkweight: weight_of(*chunk),
+            wtxid: tx.wtxid().into(),
+            fees: Fees {
+                base: Coins(*fee_sat),
+                modified: Coins(*fee_sat),
+                ancestor: ancestors.fee,
+                descendant: descendants.fee,
+                chunk: Coins::fee_of(*chunk),
+            },
+            depends: ids(&self.parents[position]),
+            spentby: ids(&self.children[position]),
+            is_replaceable: true,
+            unbroadcast: false,
+        }
+    }
+
+    /// A cluster is small, so a list serves as both the queue and the set of those seen.
+    fn family(&self, position: usize, edges: &[Vec<usize>]) -> Family {
+        let (mut found, mut visited) = (vec![position], 0);
+        while let Some(&next) = found.get(visited) {
+            for relative in &edges[next] {
+                if !found.contains(relative) {
+                    found.push(*relative);
+                }
+            }
+            visited += 1;
+        }
+        Family {
+            count: found.len(),
+            vbytes: found.iter().map(|&at| self.members[at].tx.vsize()).sum(),
+            fee: Coins(found.iter().map(|&at| self.members[at].fee_sat).sum()),
+        }
+    }
+}
+
+/// The pool ranks by vbytes. With four to each, fee over weight falls as the chunks' order does.
+pub fn weight_of(chunk: FeeRate) -> u64 {
+    4 * u64::from(chunk.size)
+}

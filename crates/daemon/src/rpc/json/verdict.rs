@@ -1,0 +1,143 @@
+//! The pool's verdict on a package, as `submitpackage` and `testmempoolaccept` show it.
+
+use std::collections::HashSet;
+
+use ferro_chain::Tx;
+use ferro_pool::{Accepted, Member, Standing};
+use serde::{Serialize, Serializer};
+use serde_with::skip_serializing_none;
+
+use super::Id;
+use super::refusal::Refusal;
+use crate::rpc::amount::Coins;
+
+type Verdict = Result<Accepted, ferro_pool::Refusal>;
+
+#[skip_serializing_none]
+#[derive(Serialize)]
+pub struct Package {
+    package_msg: &'static str,
+    #[serde(rename = "tx-results", serialize_with = "by_wtxid")]
+    results: Vec<(Id, TxResult)>,
+    #[serde(rename = "replaced-transactions")]
+    replaced: Vec<Id>,
+    replacement: Option<Replacement>,
+    refusal: Option<Refusal>,
+}
+
+#[skip_serializing_none]
+#[derive(Serialize)]
+struct TxResult {
+    txid: Id,
+    #[serde(flatten)]
+    admitted: Option<Admitted>,
+    error: Option<String>,
+}
+
+#[derive(Serialize)]
+struct Replacement {
+    fee_gain_sat: u64,
+    bytes: u64,
+}
+
+impl Package {
+    pub fn new(txs: &[Tx], verdict: &Verdict) -> Self {
+        let accepted = verdict.as_ref().ok();
+        let refusal = verdict.as_ref().err().map(Refusal::from);
+        let mut seen = HashSet::new();
+        // A refused list may repeat a transaction, and an object must not repeat a key.
+        let distinct =
+            txs.iter().enumerate().filter(|(_, tx)| verdict.is_ok() || seen.insert(tx.wtxid()));
+        let results = distinct.map(|(position, tx)| {
+            let admitted = accepted.map(|it| Admitted::new(txs, &it.members[position]));
+            let error = refusal.as_ref().map(Refusal::message);
+            (tx.wtxid().into(), TxResult { txid: tx.txid().into(), admitted, error })
+        });
+        Self {
+            package_msg: refusal.as_ref().map_or("success", |refusal| refusal.reason),
+            results: results.collect(),
+            replaced: accepted
+                .iter()
+                .flat_map(|it| &it.replaced)
+                .map(|tx| tx.txid().into())
+                .collect(),
+            replacement: (accepted.and_then(|it| it.replacement))
+                .map(|it| Replacement { fee_gain_sat: it.fee_gain_sat, bytes: it.bytes }),
+            refusal,
+        }
+    }
+}
+
+fn by_wtxid<S: Serializer>(results: &[(Id, TxResult)], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_map(results.iter().map(|(wtxid, result)| (wtxid, result)))
+}
+
+/// One entry of a dry run.
+#[skip_serializing_none]
+#[derive(Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub struct DryRun {
+    txid: Id,
+    wtxid: Id,
+    allowed: bool,
+    #[serde(flatten)]
+    admitted: Option<Admitted>,
+    reject_reason: Option<&'static str>,
+    reject_details: Option<String>,
+    refusal: Option<Refusal>,
+}
+
+impl DryRun {
+    pub fn list(txs: &[Tx], verdict: &Verdict) -> Vec<Self> {
+        let refusal = verdict.as_ref().err().map(Refusal::from);
+        let entry = |(position, tx): (usize, &Tx)| Self {
+            txid: tx.txid().into(),
+            wtxid: tx.wtxid().into(),
+            allowed: verdict.is_ok(),
+            admitted: verdict.as_ref().ok().map(|it| Admitted::new(txs, &it.members[position])),
+            reject_reason: refusal.as_ref().map(|refusal| refusal.reason),
+            reject_details: refusal.as_ref().map(Refusal::message),
+            refusal: refusal.clone(),
+        };
+        txs.iter().enumerate().map(entry).collect()
+    }
+}
+
+/// What is said of a member of an accepted package.
+#[skip_serializing_none]
+#[derive(Serialize)]
+#[serde(rename_all = "kebab-case")]
+struct Admitted {
+    other_wtxid: Option<Id>,
+    vsize: u32,
+    fees: Option<Fees>,
+}
+
+#[skip_serializing_none]
+#[derive(Serialize)]
+#[serde(rename_all = "kebab-case")]
+struct Fees {
+    base: Coins,
+    /// That of its chunk. As in Core, it is left out for what was pooled already.
+    effective_feerate: Option<Coins>,
+    effective_includes: Option<Vec<Id>>,
+}
+
+impl Admitted {
+    fn new(txs: &[Tx], member: &Member) -> Self {
+        let chunk = member.chunk_feerate.filter(|_| !member.chunk_mates.is_empty());
+        let mates = member.chunk_mates.iter().map(|position| txs[position].wtxid().into());
+        Self {
+            other_wtxid: match member.standing {
+                Standing::OtherWtxid(wtxid) => Some(wtxid.into()),
+                _ => None,
+            },
+            vsize: member.vsize,
+            fees: (member.standing != Standing::Confirmed).then(|| Fees {
+                base: Coins(member.fee_sat),
+                effective_feerate: chunk.map(Coins::per_kvb),
+                effective_includes: chunk.map(|_| mates.collect()),
+            }),
+        }
+    }
+}

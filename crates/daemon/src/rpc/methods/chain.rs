@@ -1,0 +1,213 @@
+//! Reading the chain, and ruling a block out of it.
+
+use std::sync::Arc;
+
+use ferro_chain::{
+    BlockHash, BlockReader, Chain, ChainView, HeaderId, InvalidateError, StoreError,
+};
+use ferro_node::{BlockCall, Call, Node, Reply};
+use serde::Serialize;
+use serde_with::skip_serializing_none;
+
+use crate::rpc::args::{Args, Verbosity};
+use crate::rpc::error::{Code, RpcError};
+use crate::rpc::json::block::{Block, Header, Work, chainwork};
+use crate::rpc::json::transaction::Transaction;
+use crate::rpc::json::{Hex, Id, Lazy};
+use crate::rpc::plan::{Answer, Outcome, Plan, unexpected};
+use crate::rpc::table::{Kind, Method, Param};
+
+const BLOCKHASH: Param = Param::required("blockhash", Kind::Text, "the block's hash");
+
+pub(super) const METHODS: &[Method] = &[
+    Method {
+        name: "getblockchaininfo",
+        about: "Describes the tip. The chain is called `regtest`, so that wallets accept it.",
+        params: &[],
+        result: "`{chain, blocks, headers, bestblockhash, bits, target, difficulty, time, \
+                 mediantime, verificationprogress, initialblockdownload, chainwork, size_on_disk, \
+                 pruned, pruneheight?, warnings}`.",
+        plan: |_| Ok(Plan::read(getblockchaininfo)),
+    },
+    Method {
+        name: "getbestblockhash",
+        about: "Names the tip.",
+        params: &[],
+        result: "its hash.",
+        plan: |_| Ok(Plan::read(|node| Answer::of(Id::from(node.chain().tip().hash)))),
+    },
+    Method {
+        name: "getblockcount",
+        about: "Counts the blocks after genesis.",
+        params: &[],
+        result: "the tip's height.",
+        plan: |_| Ok(Plan::read(|node| Answer::of(node.chain().tip().height))),
+    },
+    Method {
+        name: "getblockhash",
+        about: "Names a block of the active chain. Error -8 above the tip.",
+        params: &[Param::required("height", Kind::Number, "0 is genesis")],
+        result: "its hash.",
+        plan: getblockhash,
+    },
+    Method {
+        name: "getblockheader",
+        about: "Shows a header, also of a stale block, whose `confirmations` is -1.",
+        params: &[BLOCKHASH, Param::optional("verbose", Kind::Boolean, "true", "false gives hex")],
+        result: "`{hash, confirmations, height, version, versionHex, merkleroot, time, mediantime, \
+                 nonce, bits, target, difficulty, chainwork, nTx, previousblockhash?, \
+                 nextblockhash?}`.",
+        plan: getblockheader,
+    },
+    Method {
+        name: "getblock",
+        about: "Shows a block, also a stale one. Error -5 if it is unknown, and -1 if it is pruned.",
+        params: &[
+            BLOCKHASH,
+            Param::optional(
+                "verbosity|verbose",
+                Kind::Number,
+                "1",
+                "0 gives hex, 1 txids, 2 decoded transactions with fees, 3 also the coins they spend",
+            ),
+        ],
+        result: "the members of `getblockheader`, and `{strippedsize, size, weight, coinbase_tx, tx}`.",
+        plan: getblock,
+    },
+    Method {
+        name: "invalidateblock",
+        about: "Rules out a block and its descendants, on this node only and for good. It returns \
+                once the tip and the pool have moved.",
+        params: &[BLOCKHASH],
+        result: "null.",
+        plan: invalidateblock,
+    },
+];
+
+fn getblockchaininfo(node: &Node) -> Outcome {
+    #[skip_serializing_none]
+    #[derive(Serialize)]
+    struct Info {
+        chain: &'static str,
+        blocks: u32,
+        headers: u32,
+        bestblockhash: Id,
+        #[serde(flatten)]
+        work: Work,
+        time: u32,
+        mediantime: u32,
+        verificationprogress: f64,
+        initialblockdownload: bool,
+        chainwork: Hex<[u8; 32]>,
+        size_on_disk: u64,
+        pruned: bool,
+        pruneheight: Option<u32>,
+        warnings: Vec<&'static str>,
+    }
+    let chain = node.chain();
+    let (tip, pruned_height) = (&chain.tree()[chain.tip_id()], chain.pruned_height());
+    let first_kept = if pruned_height == 0 { 0 } else { pruned_height + 1 };
+    Answer::of(Info {
+        chain: "regtest",
+        blocks: tip.height(),
+        headers: chain.tree()[chain.best_header()].height(),
+        bestblockhash: tip.hash().into(),
+        work: Work::regtest(),
+        time: tip.header().header().time,
+        mediantime: tip.median_time(),
+        verificationprogress: 1.0,
+        initialblockdownload: false,
+        chainwork: chainwork(tip.chainwork()),
+        size_on_disk: chain.size_on_disk(),
+        pruned: chain.is_pruning(),
+        pruneheight: chain.is_pruning().then_some(first_kept),
+        warnings: crate::rpc::health::warnings(node),
+    })
+}
+
+fn getblockhash(args: &Args) -> Result<Plan, RpcError> {
+    let height = args.required("height")?;
+    Ok(Plan::read(move |node| match node.chain().active_at(height) {
+        Some(id) => Answer::of(Id::from(node.chain().tree()[id].hash())),
+        None => Err(Code::InvalidParameter.because("Block height out of range")),
+    }))
+}
+
+fn getblockheader(args: &Args) -> Result<Plan, RpcError> {
+    let hash = args.required("blockhash")?;
+    let Verbosity(verbosity) = args.optional("verbose")?.unwrap_or(Verbosity(1));
+    Ok(Plan::read(move |node| {
+        let (chain, id) = (node.chain(), find_block(node.chain(), &hash)?);
+        match verbosity {
+            0 => Answer::of(Hex(bitcoin::consensus::serialize(chain.tree()[id].header().header()))),
+            _ => Answer::of(Header::new(chain, id)),
+        }
+    }))
+}
+
+fn getblock(args: &Args) -> Result<Plan, RpcError> {
+    let hash = args.required("blockhash")?;
+    let Verbosity(verbosity) = args.optional("verbosity")?.unwrap_or(Verbosity(1));
+    Ok(Plan::read(move |node| {
+        let (chain, id) = (node.chain(), find_block(node.chain(), &hash)?);
+        let (reader, header) = (body_of(chain, id)?, Header::new(chain, id));
+        let history = chain.is_active(id).then(|| chain.history());
+        match verbosity {
+            0 => Answer::from_disk(move || Ok(Hex(reader.block()?.encode()))),
+            1 => Answer::from_disk(move || {
+                Ok(list(header, reader.block()?, |tx| Id::from(tx.txid())))
+            }),
+            _ => Answer::from_disk(move || {
+                Ok(list(header, reader.block()?, move |tx| {
+                    let shown = Transaction::new(tx);
+                    match history.as_ref().and_then(|history| history.spent_by(tx)) {
+                        Some(spent) if verbosity == 2 => shown.with_fee(&spent),
+                        Some(spent) => shown.with_fee(&spent).with_prevouts(&spent),
+                        None => shown,
+                    }
+                }))
+            }),
+        }
+    }))
+}
+
+/// The block, with each transaction passed through `show` as it is written.
+fn list<T: Serialize>(
+    header: Header,
+    block: Arc<ferro_chain::Block>,
+    show: impl Fn(&ferro_chain::Tx) -> T,
+) -> impl Serialize {
+    let body = block.clone();
+    let txs = (0..body.txs().len()).map(move |index| show(&body.txs()[index]));
+    Block::new(header, &block, Lazy::new(txs))
+}
+
+fn invalidateblock(args: &Args) -> Result<Plan, RpcError> {
+    let call = Call::Block(BlockCall::Invalidate(args.required("blockhash")?));
+    Ok(Plan::call(call, |reply| match reply {
+        Reply::Invalidated(Ok(())) => Answer::of(()),
+        Reply::Invalidated(Err(error)) => Err(match error {
+            InvalidateError::Unknown => Code::NotFound.because(error.to_string()),
+            InvalidateError::Irreversible => Code::InvalidParameter.because(error.to_string()),
+            InvalidateError::StorageFailed => Code::Database.because(error.to_string()),
+        }),
+        other => Err(unexpected(&other)),
+    }))
+}
+
+pub(super) fn find_block(chain: &Chain, hash: &BlockHash) -> Result<HeaderId, RpcError> {
+    chain.tree().find(hash).ok_or_else(|| Code::NotFound.because("Block not found"))
+}
+
+pub(super) fn body_of(chain: &Chain, id: HeaderId) -> Result<BlockReader, RpcError> {
+    chain.reader(id).ok_or_else(|| match chain.tree()[id].tx_count() {
+        0 => Code::Misc.because("Block not available (not fully downloaded)"),
+        _ => Code::Misc.because("Block not available (pruned data)"),
+    })
+}
+
+impl From<StoreError> for RpcError {
+    fn from(error: StoreError) -> Self {
+        Code::Database.because(format!("Cannot read the block: {error}"))
+    }
+}

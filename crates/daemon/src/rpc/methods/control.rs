@@ -1,0 +1,48 @@
+//! Calls about the server itself.
+
+use crate::rpc::args::Args;
+use crate::rpc::error::RpcError;
+use crate::rpc::plan::{Answer, Plan};
+use crate::rpc::table::{self, Kind, Method, Param};
+
+pub(super) const METHODS: &[Method] = &[
+    Method {
+        name: "help",
+        about: "Lists the methods, or describes one.",
+        params: &[Param::optional("command", Kind::Text, "all", "the method to describe")],
+        result: "text.",
+        plan: help,
+    },
+    Method {
+        name: "uptime",
+        about: "Tells how long the node has been running.",
+        params: &[],
+        result: "seconds.",
+        plan: |_| {
+            Ok(Plan::task(|backend| async move { Answer::of(backend.started.elapsed().as_secs()) }))
+        },
+    },
+    Method {
+        name: "stop",
+        about: "Stops the node, once this reply has been sent.",
+        params: &[],
+        result: "text.",
+        plan: |_| {
+            Ok(Plan::task(|backend| async move {
+                backend.node.stop();
+                Answer::of("ferro stopping")
+            }))
+        },
+    },
+];
+
+fn help(args: &Args) -> Result<Plan, RpcError> {
+    let text = match args.optional::<String>("command")?.filter(|name| !name.is_empty()) {
+        None => table::overview(),
+        Some(name) => match table::find(&name) {
+            Some(method) => format!("{}\n\n{}", method.usage(), method.description()),
+            None => format!("help: unknown command: {name:.80}"),
+        },
+    };
+    Ok(Plan::settled(Answer::of(text)))
+}

@@ -1,0 +1,246 @@
+//! Finding a transaction or a coin, in the pool or the chain.
+
+use ferro_chain::{BlockHash, Chain, ChainView, Coin, HeaderId, OutPoint, Tx, Txid};
+use ferro_node::Node;
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use serde_with::skip_serializing_none;
+
+use super::chain::{body_of, find_block};
+use crate::rpc::amount::Coins;
+use crate::rpc::args::{self, Args, FromArg, Verbosity};
+use crate::rpc::error::{Code, RpcError};
+use crate::rpc::json::transaction::{ScriptPubKey, Transaction};
+use crate::rpc::json::{Hex, Id, Lazy};
+use crate::rpc::plan::{Answer, Outcome, Plan};
+use crate::rpc::table::{Kind, Method, Param};
+
+pub(super) const METHODS: &[Method] = &[
+    Method {
+        name: "getrawtransaction",
+        about: "Finds a transaction in the pool or the active chain; no index has to be turned on. \
+                Error -5 if it is in neither, and -1 if its block is pruned.",
+        params: &[
+            Param::required("txid", Kind::Text, "the transaction"),
+            Param::optional(
+                "verbosity|verbose",
+                Kind::Number,
+                "0",
+                "0 gives hex, 1 decodes it, 2 adds the fee and the coins spent if it is confirmed",
+            ),
+            Param::optional("blockhash", Kind::Text, "any", "look only in this block"),
+        ],
+        result: "hex, or `{txid, hash, version, size, vsize, weight, locktime, vin, vout, fee?, hex, \
+                 in_active_chain?, blockhash?, confirmations?, time?, blocktime?}`.",
+        plan: getrawtransaction,
+    },
+    Method {
+        name: "gettxout",
+        about: "Describes an unspent output.",
+        params: &[
+            Param::required("txid", Kind::Text, "the transaction"),
+            Param::required("n", Kind::Number, "the output's index"),
+            Param::optional(
+                "include_mempool",
+                Kind::Boolean,
+                "true",
+                "whether pooled transactions create and spend outputs",
+            ),
+        ],
+        result: "`{bestblock, confirmations, value, scriptPubKey, coinbase}`, or null.",
+        plan: gettxout,
+    },
+    Method {
+        name: "gettxspendingprevout",
+        about: "Finds the pooled transactions that spend some outputs, all at one moment. This is \
+                the cheapest way to watch many payments.",
+        params: &[
+            Param::required("outputs", Kind::Array, "`[{txid, vout}]`"),
+            Param::optional(
+                "options",
+                Kind::Object,
+                "`{}`",
+                "`return_spending_tx` adds hex; with `mempool_only` false, an output that the pool \
+                 does not spend is an error, because confirmed spends are not indexed",
+            ),
+        ],
+        result: "`[{txid, vout, spendingtxid?, spendingtx?}]`.",
+        plan: gettxspendingprevout,
+    },
+];
+
+fn getrawtransaction(args: &Args) -> Result<Plan, RpcError> {
+    let txid = args.required("txid")?;
+    let Verbosity(verbosity) = args.optional("verbosity")?.unwrap_or(Verbosity(0));
+    let block: Option<BlockHash> = args.optional("blockhash")?;
+    Ok(Plan::read(move |node| {
+        let (pool, chain) = (node.pool(), node.chain());
+        if let Some(hash) = block {
+            return confirmed(chain, find_block(chain, &hash)?, Search::Txid(txid), verbosity);
+        }
+        if let Some(tx) = pool.key_of(&txid).and_then(|key| pool.tx(key)).cloned() {
+            return Answer::later(tx.input_count() + tx.output_count(), move || {
+                Ok(if verbosity == 0 {
+                    Found::hex(&tx)
+                } else {
+                    Found::Pooled(Transaction::new(&tx))
+                })
+            });
+        }
+        let place =
+            chain.locate(&txid).and_then(|at| Some((chain.active_at(at.height)?, at.index)));
+        let (block, index) = place
+            .ok_or_else(|| Code::NotFound.because("No such mempool or blockchain transaction"))?;
+        confirmed(chain, block, Search::Index(index), verbosity)
+    }))
+}
+
+/// How to find a transaction within a block.
+enum Search {
+    Index(u32),
+    Txid(Txid),
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Found {
+    Hex(Hex<Vec<u8>>),
+    Pooled(Transaction),
+    Confirmed {
+        #[serde(flatten)]
+        tx: Transaction,
+        #[serde(flatten)]
+        place: Place,
+    },
+}
+
+#[skip_serializing_none]
+#[derive(Serialize)]
+struct Place {
+    in_active_chain: Option<bool>,
+    blockhash: Id,
+    confirmations: u32,
+    time: u32,
+    blocktime: u32,
+}
+
+impl Found {
+    fn hex(tx: &Tx) -> Self {
+        Self::Hex(Hex(tx.bytes().to_vec()))
+    }
+}
+
+fn confirmed(chain: &Chain, block: HeaderId, search: Search, verbosity: u32) -> Outcome {
+    let (reader, time) = (body_of(chain, block)?, chain.tree()[block].header().header().time);
+    let history = (verbosity > 1 && chain.is_active(block)).then(|| chain.history());
+    let place = Place {
+        in_active_chain: matches!(search, Search::Txid(_)).then(|| chain.is_active(block)),
+        blockhash: reader.hash().into(),
+        confirmations: chain.confirmations(block).unwrap_or(0),
+        time,
+        blocktime: time,
+    };
+    Answer::from_disk(move || {
+        let tx = match search {
+            Search::Index(index) => reader.transactions(index..index + 1)?.pop(),
+            Search::Txid(txid) => {
+                reader.block()?.txs().iter().find(|tx| tx.txid() == txid).cloned()
+            }
+        };
+        let tx = tx.ok_or_else(|| Code::NotFound.because("No such transaction in that block"))?;
+        Ok(match history.and_then(|history| history.spent_by(&tx)) {
+            _ if verbosity == 0 => Found::hex(&tx),
+            None => Found::Confirmed { tx: Transaction::new(&tx), place },
+            Some(spent) => Found::Confirmed {
+                tx: Transaction::new(&tx).with_fee(&spent).with_prevouts(&spent),
+                place,
+            },
+        })
+    })
+}
+
+fn gettxout(args: &Args) -> Result<Plan, RpcError> {
+    #[derive(Serialize)]
+    struct Unspent {
+        bestblock: Id,
+        confirmations: u32,
+        value: Coins,
+        #[serde(rename = "scriptPubKey")]
+        script: ScriptPubKey,
+        coinbase: bool,
+    }
+    let outpoint = OutPoint { txid: args.required("txid")?, vout: args.required("n")? };
+    let with_pool = args.optional("include_mempool")?.unwrap_or(true);
+    Ok(Plan::read(move |node| {
+        let tip = node.chain().tip();
+        let coin =
+            if with_pool { coin_after_pool(node, &outpoint) } else { node.chain().coin(&outpoint) };
+        Answer::later(1, move || {
+            Ok(coin.map(|coin| Unspent {
+                bestblock: tip.hash.into(),
+                confirmations: tip.height + 1 - coin.height,
+                value: Coins(coin.value_sat),
+                script: ScriptPubKey::new(&coin.script),
+                coinbase: coin.is_coinbase,
+            }))
+        })
+    }))
+}
+
+/// The coin as it would be if the whole pool were the next block.
+fn coin_after_pool(node: &Node, outpoint: &OutPoint) -> Option<Coin> {
+    let (pool, chain) = (node.pool(), node.chain());
+    match pool.key_of(&outpoint.txid) {
+        _ if pool.spender(outpoint).is_some() => None,
+        Some(key) => pool.tx(key)?.coin(outpoint.vout, chain.tip().height + 1),
+        None => chain.coin(outpoint),
+    }
+}
+
+#[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SpendOptions {
+    mempool_only: Option<bool>,
+    return_spending_tx: Option<bool>,
+}
+
+impl FromArg for SpendOptions {
+    fn from_arg(json: &RawValue) -> Result<Self, RpcError> {
+        args::parse(json, "an object with `mempool_only` or `return_spending_tx`")
+    }
+}
+
+fn gettxspendingprevout(args: &Args) -> Result<Plan, RpcError> {
+    #[skip_serializing_none]
+    #[derive(Serialize)]
+    struct Spend {
+        txid: Id,
+        vout: u32,
+        spendingtxid: Option<Id>,
+        spendingtx: Option<Hex<Vec<u8>>>,
+    }
+    let outputs: Vec<OutPoint> = args.required("outputs")?;
+    let options: SpendOptions = args.optional("options")?.unwrap_or_default();
+    if outputs.is_empty() {
+        return Err(Code::InvalidParameter.because("outputs: the list is empty"));
+    }
+    Ok(Plan::read(move |node| {
+        let spender = |outpoint| node.pool().tx(node.pool().spender(outpoint)?).cloned();
+        let spenders: Vec<Option<Tx>> = outputs.iter().map(spender).collect();
+        if options.mempool_only == Some(false) && spenders.contains(&None) {
+            return Err(
+                Code::Misc.because("Not spent in the pool, and confirmed spends have no index")
+            );
+        }
+        let with_hex = options.return_spending_tx.unwrap_or(false);
+        let show = move |(outpoint, spender): (OutPoint, Option<Tx>)| Spend {
+            txid: outpoint.txid.into(),
+            vout: outpoint.vout,
+            spendingtxid: spender.as_ref().map(|tx| tx.txid().into()),
+            spendingtx: spender.filter(|_| with_hex).map(|tx| Hex(tx.bytes().to_vec())),
+        };
+        Answer::later(outputs.len(), move || {
+            Ok(Lazy::new(outputs.into_iter().zip(spenders).map(show)))
+        })
+    }))
+}

@@ -1,0 +1,25 @@
+//! The methods, by group. Each file opens with its rows of the method table.
+
+mod building;
+mod chain;
+mod control;
+mod fees;
+mod lookup;
+mod network;
+mod pool;
+mod saved;
+mod submit;
+
+use super::table::Group;
+
+pub(super) const GROUPS: &[Group] = &[
+    Group { title: "Submitting", methods: submit::METHODS },
+    Group { title: "Saved packages", methods: saved::METHODS },
+    Group { title: "The pool", methods: pool::METHODS },
+    Group { title: "Fees", methods: fees::METHODS },
+    Group { title: "Transactions and coins", methods: lookup::METHODS },
+    Group { title: "The chain", methods: chain::METHODS },
+    Group { title: "Building blocks", methods: building::METHODS },
+    Group { title: "The network", methods: network::METHODS },
+    Group { title: "Control", methods: control::METHODS },
+];

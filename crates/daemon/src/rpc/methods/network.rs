@@ -1,0 +1,184 @@
+//! Links and their traffic. These answer while the node is still catching up.
+
+use std::collections::HashMap;
+use std::time::{Duration, UNIX_EPOCH};
+
+use ferro_node::{Call, Node};
+use ferro_relay::gossip::PeerStats;
+use ferro_relay::peers::PeerInfo;
+use ferro_relay::{Direction, Purpose, wire};
+use ferro_transport::Traffic;
+use serde_json::{Value, json};
+
+use super::pool::relay_feerates;
+use crate::Gauges;
+use crate::rpc::amount::Coins;
+use crate::rpc::args::Args;
+use crate::rpc::error::RpcError;
+use crate::rpc::health;
+use crate::rpc::plan::{Answer, Outcome, Plan};
+use crate::rpc::table::{Kind, Method, Param};
+
+/// The release of Core whose interface this is. Clients choose their calls by it.
+const CORE_VERSION: u32 = 310_000;
+const SUBVERSION: &str = concat!("/ferro:", env!("CARGO_PKG_VERSION"), "/");
+const SERVICES: &str = "0000000000000009";
+const SERVICE_NAMES: [&str; 2] = ["NETWORK", "WITNESS"];
+
+pub(super) const METHODS: &[Method] = &[
+    Method {
+        name: "getnetworkinfo",
+        about: "Describes this node. `version` is the release of Core that it answers like, and \
+                `connections` counts gossip and courier links.",
+        params: &[],
+        result: "`{version, subversion, protocolversion, localservices, localservicesnames, \
+                 localrelay, timeoffset, connections, connections_in, connections_out, \
+                 networkactive, networks, relayfee, incrementalfee, localaddresses, warnings, \
+                 node_id, builder}`.",
+        plan: |_| Ok(Plan::inspect(getnetworkinfo)),
+    },
+    Method {
+        name: "getpeerinfo",
+        about: "Lists the open links, with what each has brought and cost.",
+        params: &[],
+        result: "`[{id, addr, inbound, conntime, pingtime?, bytessent, bytesrecv, connection_type, \
+                 node_id, purpose, builder, accepted, wasted_bytes, timeouts, …}]`. `purpose` is \
+                 `gossip` or `courier`. Core's other members are there, with neutral values.",
+        plan: |_| Ok(Plan::inspect(getpeerinfo)),
+    },
+    Method {
+        name: "getnettotals",
+        about: "Counts the bytes on the peer sockets, handshakes and encryption included.",
+        params: &[],
+        result: "`{totalbytesrecv, totalbytessent, timemillis, uploadtarget}`.",
+        plan: |_| Ok(Plan::inspect(getnettotals)),
+    },
+    Method {
+        name: "setnetworkactive",
+        about: "Closes every link, gossip and courier, or opens them again. A restart forgets it.",
+        params: &[Param::required("state", Kind::Boolean, "whether to have links")],
+        result: "the new state.",
+        plan: setnetworkactive,
+    },
+];
+
+fn getnetworkinfo(node: &Node, _: Gauges) -> Outcome {
+    #[derive(serde::Serialize)]
+    struct Info {
+        #[serde(flatten)]
+        rest: Value,
+        relayfee: Coins,
+        incrementalfee: Coins,
+    }
+    let (peers, us) = (node.peers(), node.peers().membership());
+    let count = |direction| peers.iter().filter(|info| info.peer.direction == direction).count();
+    let (inbound, outbound) = (count(Direction::Inbound), count(Direction::Outbound));
+    let network = |name| {
+        json!({
+            "name": name, "limited": false, "reachable": true,
+            "proxy": "", "proxy_randomize_credentials": false,
+        })
+    };
+    let published = us.network.published.iter().filter(|contact| contact.id == us.id);
+    let addresses = published
+        .map(|it| json!({"address": it.address.ip(), "port": it.address.port(), "score": 1}));
+    let rest = json!({
+        "version": CORE_VERSION,
+        "subversion": SUBVERSION,
+        "protocolversion": wire::VERSION,
+        "localservices": SERVICES,
+        "localservicesnames": SERVICE_NAMES,
+        "localrelay": true,
+        "timeoffset": 0,
+        "connections": inbound + outbound,
+        "connections_in": inbound,
+        "connections_out": outbound,
+        "networkactive": peers.is_active(),
+        "networks": [network("ipv4"), network("ipv6")],
+        "localaddresses": addresses.collect::<Value>(),
+        "warnings": health::warnings(node),
+        "node_id": us.id,
+        "builder": us.network.is_builder(us.id),
+    });
+    let (relayfee, incrementalfee) = relay_feerates(node.pool());
+    Answer::of(Info { rest, relayfee, incrementalfee })
+}
+
+fn getpeerinfo(node: &Node, gauges: Gauges) -> Outcome {
+    let traffic: HashMap<_, _> = gauges.transport.link_traffic().collect();
+    let now = gauges.transport.now();
+    let copy = |info: &PeerInfo| Link {
+        info: *info,
+        age: now - info.since,
+        traffic: traffic.get(&info.peer.link).copied().unwrap_or_default(),
+        gossip: node.gossip().peer_stats(info.peer.link).unwrap_or_default(),
+    };
+    let links: Vec<Link> = node.peers().iter().map(copy).collect();
+    Answer::later(links.len(), move || Ok(links.iter().map(Link::describe).collect::<Value>()))
+}
+
+struct Link {
+    info: PeerInfo,
+    age: Duration,
+    traffic: Traffic,
+    gossip: PeerStats,
+}
+
+impl Link {
+    fn describe(&self) -> Value {
+        let peer = &self.info.peer;
+        let (is_inbound, is_gossip) =
+            (peer.direction == Direction::Inbound, peer.purpose == Purpose::Gossip);
+        let mut link = json!({
+            "id": peer.link.0,
+            "addr": peer.address,
+            "network": if peer.address.is_ipv4() { "ipv4" } else { "ipv6" },
+            "services": SERVICES,
+            "servicesnames": SERVICE_NAMES,
+            "relaytxes": is_gossip,
+            "bytessent": self.traffic.sent_bytes,
+            "bytesrecv": self.traffic.received_bytes,
+            "conntime": unix_time().saturating_sub(self.age).as_secs(),
+            "version": wire::VERSION,
+            "inbound": is_inbound,
+            "connection_type": if is_inbound { "inbound" } else { "outbound-full-relay" },
+            "node_id": peer.id,
+            "purpose": if is_gossip { "gossip" } else { "courier" },
+            "builder": peer.is_builder,
+            "accepted": self.gossip.accepted,
+            "wasted_bytes": self.gossip.wasted_bytes,
+            "timeouts": self.gossip.timeouts,
+            // Strict clients need the rest, which describes Bitcoin's protocol and not ours.
+            "lastsend": 0, "lastrecv": 0, "last_transaction": 0, "last_block": 0, "timeoffset": 0,
+            "subver": "", "bip152_hb_to": false, "bip152_hb_from": false, "permissions": [],
+            "minfeefilter": 0, "bytessent_per_msg": {}, "bytesrecv_per_msg": {}, "inv_to_send": 0,
+            "last_inv_sequence": 0, "transport_protocol_type": "v2", "session_id": "",
+        });
+        if let Some(round_trip) = self.info.round_trip {
+            link["pingtime"] = json!(round_trip.as_secs_f64());
+        }
+        link
+    }
+}
+
+fn getnettotals(_: &Node, gauges: Gauges) -> Outcome {
+    let traffic = gauges.transport.total_traffic();
+    Answer::of(json!({
+        "totalbytesrecv": traffic.received_bytes,
+        "totalbytessent": traffic.sent_bytes,
+        "timemillis": unix_time().as_millis() as u64,
+        "uploadtarget": {
+            "timeframe": 86_400, "target": 0, "target_reached": false,
+            "serve_historical_blocks": true, "bytes_left_in_cycle": 0, "time_left_in_cycle": 0,
+        },
+    }))
+}
+
+fn setnetworkactive(args: &Args) -> Result<Plan, RpcError> {
+    let state = args.required("state")?;
+    Ok(Plan::call(Call::SetNetworkActive(state), move |_| Answer::of(state)))
+}
+
+fn unix_time() -> Duration {
+    UNIX_EPOCH.elapsed().unwrap_or_default()
+}

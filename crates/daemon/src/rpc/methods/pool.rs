@@ -1,0 +1,218 @@
+//! Reading the pool.
+
+use ferro_chain::Txid;
+use ferro_node::Node;
+use ferro_pool::{Chunk, FeeRate, Pool, TxKey};
+use serde::Serialize;
+
+use crate::rpc::amount::Coins;
+use crate::rpc::args::{Args, Verbosity};
+use crate::rpc::error::{Code, RpcError};
+use crate::rpc::json::entry::{Snapshot, weight_of};
+use crate::rpc::json::{Id, Lazy, Object};
+use crate::rpc::plan::{Answer, Outcome, Plan};
+use crate::rpc::table::{Kind, Method, Param};
+
+const TXID: Param = Param::required("txid", Kind::Text, "a pooled transaction");
+
+pub(super) const METHODS: &[Method] = &[
+    Method {
+        name: "getmempoolinfo",
+        about: "Describes the pool. `bytes` and `maxmempool` are in vbytes, `usage` is memory, and \
+                `mempoolminfee` is the floor.",
+        params: &[],
+        result: "`{loaded, size, bytes, usage, total_fee, maxmempool, mempoolminfee, minrelaytxfee, \
+                 incrementalrelayfee, unbroadcastcount, fullrbf, permitbaremultisig, \
+                 maxdatacarriersize, limitclustercount, limitclustersize, optimal}`.",
+        plan: |_| Ok(Plan::read(getmempoolinfo)),
+    },
+    Method {
+        name: "getrawmempool",
+        about: "Lists the pool, in no particular order.",
+        params: &[
+            Param::optional("verbose", Kind::Boolean, "false", "whether to give whole entries"),
+            Param::optional(
+                "mempool_sequence",
+                Kind::Boolean,
+                "false",
+                "whether to add a number that rises with every change",
+            ),
+        ],
+        result: "`[txid…]`, or `{txid: entry}` if verbose, or `{txids, mempool_sequence}`.",
+        plan: getrawmempool,
+    },
+    Method {
+        name: "getmempoolentry",
+        about: "Describes a pooled transaction. Error -5 if it is not pooled.",
+        params: &[TXID],
+        result: "`{vsize, weight, time, height, descendantcount, descendantsize, ancestorcount, \
+                 ancestorsize, chunkweight, wtxid, fees: {base, modified, ancestor, descendant, \
+                 chunk}, depends, spentby, bip125-replaceable, unbroadcast}`.",
+        plan: getmempoolentry,
+    },
+    Method {
+        name: "getmempoolcluster",
+        about: "Shows the cluster of a pooled transaction, as chunks in the order that a builder \
+                would take them.",
+        params: &[TXID],
+        result: "`{clusterweight, txcount, chunks: [{chunkfee, chunkweight, txs}]}`.",
+        plan: getmempoolcluster,
+    },
+    Method {
+        name: "getmempoolfeeratediagram",
+        about: "Gives the pool's running totals after each chunk, best first, starting from zero.",
+        params: &[],
+        result: "`[{weight, fee}]`.",
+        plan: |_| Ok(Plan::long_read(getmempoolfeeratediagram)),
+    },
+];
+
+fn getmempoolinfo(node: &Node) -> Outcome {
+    #[derive(Serialize)]
+    struct Info {
+        loaded: bool,
+        size: usize,
+        bytes: u64,
+        usage: usize,
+        total_fee: Coins,
+        maxmempool: u64,
+        mempoolminfee: Coins,
+        minrelaytxfee: Coins,
+        incrementalrelayfee: Coins,
+        unbroadcastcount: u32,
+        fullrbf: bool,
+        permitbaremultisig: bool,
+        maxdatacarriersize: u32,
+        limitclustercount: usize,
+        limitclustersize: u32,
+        optimal: bool,
+    }
+    let pool = node.pool();
+    let (totals, limits) = (pool.totals(), pool.limits());
+    let (minrelaytxfee, incrementalrelayfee) = relay_feerates(pool);
+    Answer::of(Info {
+        loaded: true,
+        size: totals.txs,
+        bytes: totals.vbytes,
+        usage: pool.allocated_bytes(),
+        total_fee: Coins(totals.fee_sat),
+        maxmempool: limits.max_vbytes,
+        mempoolminfee: Coins::at_least_per_kvb(pool.floor()),
+        minrelaytxfee,
+        incrementalrelayfee,
+        unbroadcastcount: 0,
+        fullrbf: true,
+        permitbaremultisig: true,
+        maxdatacarriersize: limits.tx_vbytes,
+        limitclustercount: limits.cluster_txs,
+        limitclustersize: limits.cluster_vbytes,
+        optimal: pool.is_optimal(),
+    })
+}
+
+/// The minimum relay feerate, and the incremental one.
+pub(super) fn relay_feerates(pool: &Pool) -> (Coins, Coins) {
+    let incremental = FeeRate::new(pool.limits().incremental_sat_per_byte.into(), 1);
+    (Coins::per_kvb(pool.limits().min_relay_feerate()), Coins::per_kvb(incremental))
+}
+
+fn getrawmempool(args: &Args) -> Result<Plan, RpcError> {
+    #[derive(Serialize)]
+    struct Sequenced {
+        txids: Vec<Id>,
+        mempool_sequence: u64,
+    }
+    fn txids(pool: &Pool) -> Vec<Id> {
+        let mut txids = Vec::with_capacity(pool.len());
+        txids.extend(pool.entries().map(|entry| Id::from(entry.tx.txid())));
+        txids
+    }
+    let is_verbose = args.optional("verbose")?.is_some_and(|Verbosity(level)| level > 0);
+    match (is_verbose, args.optional("mempool_sequence")?.unwrap_or(false)) {
+        (false, false) => Ok(Plan::long_read(|node| {
+            let txids = txids(node.pool());
+            Answer::later(txids.len(), || Ok(txids))
+        })),
+        (false, true) => Ok(Plan::long_read(|node| {
+            let (txids, mempool_sequence) = (txids(node.pool()), node.pool().totals().changes);
+            Answer::later(txids.len(), move || Ok(Sequenced { txids, mempool_sequence }))
+        })),
+        (true, false) => Ok(Plan::long_read(|node| {
+            let snapshot = Snapshot::take(node.pool().chunks());
+            Answer::later(snapshot.len(), || {
+                let (positions, pool) = (0..snapshot.len(), snapshot.link());
+                Ok(Object(Lazy::new(
+                    positions.map(move |at| (Id::from(pool.txid(at)), pool.entry(at))),
+                )))
+            })
+        })),
+        (true, true) => Err(Code::InvalidParameter
+            .because("Verbose results cannot contain mempool sequence values")),
+    }
+}
+
+fn getmempoolentry(args: &Args) -> Result<Plan, RpcError> {
+    let txid = args.required("txid")?;
+    Ok(Plan::read(move |node| {
+        let snapshot = Snapshot::take(node.pool().cluster_chunks(pooled(node.pool(), &txid)?));
+        Answer::later(snapshot.len(), move || {
+            let (mut positions, cluster) = (0..snapshot.len(), snapshot.link());
+            Ok(positions.find(|&at| cluster.txid(at) == txid).map(|at| cluster.entry(at)))
+        })
+    }))
+}
+
+fn getmempoolcluster(args: &Args) -> Result<Plan, RpcError> {
+    #[derive(Serialize)]
+    struct Cluster {
+        clusterweight: u64,
+        txcount: usize,
+        chunks: Vec<Shown>,
+    }
+    #[derive(Serialize)]
+    struct Shown {
+        chunkfee: Coins,
+        chunkweight: u64,
+        txs: Vec<Id>,
+    }
+    let show = |chunk: Chunk| Shown {
+        chunkfee: Coins::fee_of(chunk.feerate()),
+        chunkweight: weight_of(chunk.feerate()),
+        txs: chunk.entries().map(|entry| entry.tx.txid().into()).collect(),
+    };
+    let txid = args.required("txid")?;
+    Ok(Plan::read(move |node| {
+        let key = pooled(node.pool(), &txid)?;
+        let chunks: Vec<Shown> = node.pool().cluster_chunks(key).map(show).collect();
+        Answer::of(Cluster {
+            clusterweight: chunks.iter().map(|chunk| chunk.chunkweight).sum(),
+            txcount: chunks.iter().map(|chunk| chunk.txs.len()).sum(),
+            chunks,
+        })
+    }))
+}
+
+fn getmempoolfeeratediagram(node: &Node) -> Outcome {
+    #[derive(Clone, Copy, Serialize)]
+    struct Point {
+        weight: u64,
+        fee: Coins,
+    }
+    let mut chunks = Vec::with_capacity(node.pool().totals().chunks + 1);
+    chunks.push(FeeRate::ZERO);
+    chunks.extend(node.pool().chunks().map(|chunk| chunk.feerate()));
+    Answer::later(chunks.len(), || {
+        Ok(Lazy::new(chunks.into_iter().scan(
+            Point { weight: 0, fee: Coins(0) },
+            |total, chunk| {
+                total.weight += weight_of(chunk);
+                total.fee.0 += Coins::fee_of(chunk).0;
+                Some(*total)
+            },
+        )))
+    })
+}
+
+fn pooled(pool: &Pool, txid: &Txid) -> Result<TxKey, RpcError> {
+    pool.key_of(txid).ok_or_else(|| Code::NotFound.because("Transaction not in mempool"))
+}

@@ -1,0 +1,100 @@
+//! Asking after saved packages, and giving one up.
+
+use ferro_node::{AbandonError, Call, PackageStatus, Reply};
+use serde::Serialize;
+use serde_with::skip_serializing_none;
+
+use crate::rpc::args::Args;
+use crate::rpc::error::{Code, RpcError};
+use crate::rpc::json::Id;
+use crate::rpc::json::refusal::Refusal;
+use crate::rpc::plan::{Answer, Plan, unexpected};
+use crate::rpc::table::{Kind, Method, Param};
+
+const TXID: Param = Param::required("txid", Kind::Text, "any transaction of the package");
+
+pub(super) const METHODS: &[Method] = &[
+    Method {
+        name: "getpackagestatus",
+        about: "Tells where the newest saved package that holds a transaction stands, here and at \
+                the builders. Error -5 if there is none.",
+        params: &[TXID],
+        result: "`{state, txids, confirmations, refusal?, builders: {total, holding, refusing: \
+                 [{builder, refusal}]}}`. `state` is `pooled`, `waiting`, `confirmed` or \
+                 `conflicted`. A waiting package has this node's `refusal`, with a fresh quote.",
+        plan: getpackagestatus,
+    },
+    Method {
+        name: "abandonpackage",
+        about: "Ends the record of a saved package, so that this node no longer brings it back. \
+                Pools that hold it keep it, and it may still confirm: to cancel a payment, confirm \
+                a conflict with it. Error -5 if there is no record, and -20 if the disk fails.",
+        params: &[TXID],
+        result: "null.",
+        plan: abandonpackage,
+    },
+];
+
+fn getpackagestatus(args: &Args) -> Result<Plan, RpcError> {
+    Ok(Plan::call(Call::PackageStatus(args.required("txid")?), |reply| match reply {
+        Reply::PackageStatus(Some(status)) => Answer::of(Status::from(&status)),
+        Reply::PackageStatus(None) => {
+            Err(Code::NotFound.because(AbandonError::Unknown.to_string()))
+        }
+        other => Err(unexpected(&other)),
+    }))
+}
+
+fn abandonpackage(args: &Args) -> Result<Plan, RpcError> {
+    Ok(Plan::call(Call::Abandon(args.required("txid")?), |reply| match reply {
+        Reply::Abandoned(Ok(())) => Answer::of(()),
+        Reply::Abandoned(Err(error)) => Err(match error {
+            AbandonError::Unknown => Code::NotFound.because(error.to_string()),
+            AbandonError::Storage(_) => Code::Database.because(error.to_string()),
+        }),
+        other => Err(unexpected(&other)),
+    }))
+}
+
+#[skip_serializing_none]
+#[derive(Serialize)]
+struct Status {
+    state: &'static str,
+    txids: Vec<Id>,
+    confirmations: u32,
+    refusal: Option<Refusal>,
+    builders: Builders,
+}
+
+#[derive(Serialize)]
+struct Builders {
+    total: usize,
+    holding: usize,
+    refusing: Vec<Refusing>,
+}
+
+#[derive(Serialize)]
+struct Refusing {
+    builder: String,
+    refusal: Refusal,
+}
+
+impl From<&PackageStatus> for Status {
+    fn from(status: &PackageStatus) -> Self {
+        let refusing = status.builders.refusing.iter().map(|(builder, refusal)| Refusing {
+            builder: builder.to_string(),
+            refusal: refusal.into(),
+        });
+        Self {
+            state: status.state.as_str(),
+            txids: status.txids.iter().map(|&txid| txid.into()).collect(),
+            confirmations: status.confirmations,
+            refusal: status.refusal.as_ref().map(Refusal::from),
+            builders: Builders {
+                total: status.builders.total,
+                holding: status.builders.holding,
+                refusing: refusing.collect(),
+            },
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! Handing packages to the node.
+
+use ferro_chain::{Output, Tx};
+use ferro_node::{Call, Reply, Submission};
+use ferro_pool::{Accepted, FeeRate, Reason, Refusal, Standing};
+use serde_json::value::RawValue;
+
+use crate::rpc::amount::Coins;
+use crate::rpc::args::{Args, FromArg};
+use crate::rpc::error::{Code, RpcError};
+use crate::rpc::json::{Id, refusal, verdict};
+use crate::rpc::plan::{Answer, Plan, unexpected};
+use crate::rpc::table::{Kind, Method, Param};
+
+const DEFAULT_MAX_FEERATE: Coins = Coins(10_000_000);
+
+const MAXFEERATE: Param = Param::optional(
+    "maxfeerate",
+    Kind::Amount,
+    "0.10",
+    "refuse a transaction that by itself pays more coins for 1,000 vbytes; 0 turns the cap off",
+);
+const MAXBURNAMOUNT: Param = Param::optional(
+    "maxburnamount",
+    Kind::Amount,
+    "0",
+    "fail with -25 if an output that can never be spent holds more",
+);
+
+pub(super) const METHODS: &[Method] = &[
+    Method {
+        name: "submitpackage",
+        about: "Judges a package as a whole. If it is accepted, it is on disk before the reply, goes \
+                to the builders by courier as well as by gossip, and is offered again until it \
+                confirms. A refusal is a normal result, and changes nothing. Submitting a package \
+                again does no harm.",
+        params: &[
+            Param::required(
+                "package",
+                Kind::Array,
+                "1 to 64 connected transactions in hex, in any order",
+            ),
+            MAXFEERATE,
+            MAXBURNAMOUNT,
+        ],
+        result: "`{package_msg, tx-results: {wtxid: {txid, other-wtxid?, vsize?, fees?: {base, \
+                 effective-feerate?, effective-includes?}, error?}}, replaced-transactions, \
+                 replacement?: {fee_gain_sat, bytes}, refusal?}`. `package_msg` is `success` or the \
+                 refusal's reason.",
+        plan: submitpackage,
+    },
+    Method {
+        name: "sendrawtransaction",
+        about: "Submits and saves one transaction, and relays it by gossip alone, which does not \
+                show builders where it came from. A refusal is error -25 (missing inputs, or the \
+                fee cap) or -26, with the refusal as its `data`. Error -27 if it is confirmed.",
+        params: &[
+            Param::required("hexstring", Kind::Text, "the transaction"),
+            MAXFEERATE,
+            MAXBURNAMOUNT,
+        ],
+        result: "its txid.",
+        plan: sendrawtransaction,
+    },
+    Method {
+        name: "testmempoolaccept",
+        about: "Judges a package exactly as `submitpackage` would, replacements included, and \
+                changes nothing.",
+        params: &[Param::required("rawtxs", Kind::Array, "the package, in hex"), MAXFEERATE],
+        result: "`[{txid, wtxid, allowed, other-wtxid?, vsize?, fees?, reject-reason?, \
+                 reject-details?, refusal?}]`, in the order given.",
+        plan: testmempoolaccept,
+    },
+];
+
+fn submitpackage(args: &Args) -> Result<Plan, RpcError> {
+    let txs = package(args, "package")?;
+    Ok(Plan::submit(submission(args, txs.clone(), true)?, |reply| {
+        let verdict = judged(reply)?;
+        Answer::later(txs.len(), move || Ok(verdict::Package::new(&txs, &verdict)))
+    }))
+}
+
+fn sendrawtransaction(args: &Args) -> Result<Plan, RpcError> {
+    let tx: Tx = args.required("hexstring")?;
+    let txid = Id::from(tx.txid());
+    Ok(Plan::submit(submission(args, vec![tx], false)?, move |reply| match judged(reply)? {
+        Ok(accepted) if accepted.members[0].standing == Standing::Confirmed => {
+            Err(Code::AlreadyConfirmed.because("Transaction outputs already in utxo set"))
+        }
+        Ok(_) => Answer::of(txid),
+        Err(refusal) => {
+            let code = match refusal.reason {
+                Reason::MissingInputs | Reason::MaxFeeExceeded => Code::Verify,
+                _ => Code::Rejected,
+            };
+            let refusal = refusal::Refusal::from(&refusal);
+            Err(code.because(refusal.message()).with_data(&refusal))
+        }
+    }))
+}
+
+fn testmempoolaccept(args: &Args) -> Result<Plan, RpcError> {
+    let txs = package(args, "rawtxs")?;
+    let call = Call::Test { txs: txs.clone(), max_feerate: fee_cap(args)? };
+    Ok(Plan::call(call, |reply| {
+        let verdict = judged(reply)?;
+        Answer::later(txs.len(), move || Ok(verdict::DryRun::list(&txs, &verdict)))
+    }))
+}
+
+/// A list that is too long is the pool's to refuse, with its reason.
+fn package(args: &Args, name: &str) -> Result<Vec<Tx>, RpcError> {
+    let txs: Vec<Tx> = args.required(name)?;
+    if txs.is_empty() {
+        return Err(Code::InvalidParameter.because("the list is empty").within(name));
+    }
+    Ok(txs)
+}
+
+fn submission(args: &Args, txs: Vec<Tx>, by_courier: bool) -> Result<Call, RpcError> {
+    let max_feerate = fee_cap(args)?;
+    let Coins(max_burn_sat) = args.optional("maxburnamount")?.unwrap_or(Coins(0));
+    let burns = |output: Output| output.is_unspendable() && output.value_sat > max_burn_sat;
+    if txs.iter().flat_map(Tx::outputs).any(burns) {
+        let message = "Unspendable output exceeds maximum configured by user (maxburnamount)";
+        return Err(Code::Verify.because(message));
+    }
+    Ok(Call::Submit(Submission { txs, max_feerate, by_courier }))
+}
+
+fn fee_cap(args: &Args) -> Result<Option<FeeRate>, RpcError> {
+    let FeeCap(cap) = args.optional("maxfeerate")?.unwrap_or(FeeCap(DEFAULT_MAX_FEERATE));
+    if cap > Coins::ONE {
+        let message = "maxfeerate is in coins for 1,000 vbytes, and more than 1 must be a mistake";
+        return Err(Code::InvalidParameter.because(message));
+    }
+    Ok((cap.0 > 0).then(|| FeeRate::new(cap.0 as i64, 1_000)))
+}
+
+/// An amount, or the older `allowhighfees`, which python-bitcoinlib still sends.
+struct FeeCap(Coins);
+
+impl FromArg for FeeCap {
+    fn from_arg(json: &RawValue) -> Result<Self, RpcError> {
+        match json.get() {
+            "true" => Ok(Self(Coins(0))),
+            "false" => Ok(Self(DEFAULT_MAX_FEERATE)),
+            _ => Coins::from_arg(json).map(Self),
+        }
+    }
+}
+
+fn judged(reply: Reply) -> Result<Result<Accepted, Refusal>, RpcError> {
+    match reply {
+        Reply::Judged(verdict) => Ok(verdict),
+        other => Err(unexpected(&other)),
+    }
+}

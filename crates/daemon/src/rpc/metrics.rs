@@ -1,0 +1,232 @@
+//! `GET /metrics`, in Prometheus' text format.
+//!
+//! The node keeps plain totals and knows nothing of Prometheus. A scrape copies them at one
+//! moment, and gives them their names here.
+
+use std::fs;
+use std::time::{Duration, UNIX_EPOCH};
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use ferro_node::{Node, Reply};
+use ferro_pool::{FeeRate, Reason};
+use ferro_relay::{Direction, Purpose};
+use prometheus::core::Collector;
+use prometheus::{
+    CounterVec, GaugeVec, Histogram, HistogramOpts, IntCounterVec, Opts, Registry, TEXT_FORMAT,
+    TextEncoder,
+};
+use rustix::time::{ClockId, clock_gettime};
+
+use super::Backend;
+use crate::Gauges;
+
+const LATENCY_BUCKETS_S: [f64; 11] = [0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1., 5.];
+
+/// What clients' submissions came to.
+pub(super) struct Submissions {
+    results: IntCounterVec,
+    latency: Histogram,
+}
+
+impl Submissions {
+    pub fn new() -> Self {
+        let results =
+            Opts::new("ferro_submissions_total", "Packages from clients, by their answer.");
+        let results = IntCounterVec::new(results, &["result"]).expect("valid names");
+        // A series that starts at zero lets an alert see its first increase.
+        for result in Reason::ALL.iter().map(|reason| reason.as_str()).chain(["success"]) {
+            results.with_label_values(&[result]);
+        }
+        let latency = HistogramOpts::new(
+            "ferro_submission_duration_seconds",
+            "Time to judge and save a client's package.",
+        );
+        let latency = Histogram::with_opts(latency.buckets(LATENCY_BUCKETS_S.into()));
+        Self { results, latency: latency.expect("valid buckets") }
+    }
+
+    pub fn record(&self, reply: &Reply, took: Duration) {
+        let Reply::Judged(verdict) = reply else { return };
+        let result = verdict.as_ref().map_or_else(|refusal| refusal.reason.as_str(), |_| "success");
+        self.results.with_label_values(&[result]).inc();
+        self.latency.observe(took.as_secs_f64());
+    }
+}
+
+pub(super) async fn scrape(State(backend): State<Backend>) -> Response {
+    let snapshot = backend.node.inspect(|node, gauges| {
+        let mut page = Page::default();
+        pool(&mut page, node);
+        chain_and_saved(&mut page, node);
+        peers(&mut page, node, gauges);
+        main_loop(&mut page, gauges);
+        page
+    });
+    let Ok(mut page) = snapshot.await else {
+        return StatusCode::SERVICE_UNAVAILABLE.into_response();
+    };
+    process(&mut page, backend.started.elapsed());
+    match page.encode(&backend.submissions) {
+        Ok(text) => ([(CONTENT_TYPE, TEXT_FORMAT)], text).into_response(),
+        Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()).into_response(),
+    }
+}
+
+#[rustfmt::skip]
+fn pool(page: &mut Page, node: &Node) {
+    let (pool, totals) = (node.pool(), node.pool().totals());
+    let sat_per_vbyte = |rate: FeeRate| rate.fee as f64 / f64::from(rate.size);
+    page.add("ferro_pool_transactions", "Pooled transactions.", totals.txs as f64);
+    page.add("ferro_pool_vbytes", "Their size.", totals.vbytes as f64);
+    page.add("ferro_pool_limit_vbytes", "The cap on their size.", pool.limits().max_vbytes as f64);
+    page.add("ferro_pool_fees_sat", "Their fees.", totals.fee_sat as f64);
+    page.add("ferro_pool_memory_bytes", "The pool's memory.", pool.allocated_bytes() as f64);
+    page.add("ferro_pool_floor_sat_per_vbyte", "The floor.", sat_per_vbyte(pool.floor()));
+    page.add("ferro_next_block_sat_per_vbyte", "The feerate to beat for the next block.",
+        sat_per_vbyte(pool.next_block_feerate()));
+    page.add("ferro_accepted_transactions_total", "Transactions admitted, from clients and peers.",
+        totals.admitted_txs as f64);
+    page.add("ferro_accepted_bytes_total", "Their serialized size.", totals.admitted_bytes as f64);
+    page.add("ferro_replacements_total", "Accepted replacements, from clients and peers.",
+        totals.replacements as f64);
+    page.add("ferro_replacement_fee_gain_sat_total", "By how much they raised the pool's fees.",
+        totals.replacement_gain_sat as f64);
+    page.add("ferro_replacement_bytes_total", "The serialized size of what they added.",
+        totals.replacement_bytes as f64);
+    page.add("ferro_displaced_bytes", "Memory kept for displaced packages that may return.",
+        totals.displaced_bytes as f64);
+    page.add("ferro_restorations_total", "Displaced packages that the pool readmitted by itself.",
+        totals.restorations as f64);
+}
+
+#[rustfmt::skip]
+fn chain_and_saved(page: &mut Page, node: &Node) {
+    let (chain, saved) = (node.chain(), node.saved_stats());
+    let tip = &chain.tree()[chain.tip_id()];
+    page.add("ferro_ready", "Whether the node has caught up since it started.", node.is_ready());
+    page.add("ferro_chain_height", "The tip's height.", tip.height());
+    page.add("ferro_chain_tip_timestamp_seconds", "The tip's time.", tip.header().header().time);
+    page.add("ferro_chain_disk_bytes", "The chain's size on disk.", chain.size_on_disk() as f64);
+    page.add("ferro_chain_store_failing", "Whether the last write of blocks failed.",
+        chain.is_store_failing());
+    page.add_by("ferro_saved_packages", "Saved packages.", "state", [
+        ("unjudged", saved.unjudged),
+        ("pooled", saved.pooled),
+        ("waiting", saved.waiting),
+        ("confirmed", saved.confirmed),
+        ("conflicted", saved.conflicted),
+    ]);
+}
+
+#[rustfmt::skip]
+fn peers(page: &mut Page, node: &Node, gauges: Gauges) {
+    let (links, gossip) = (node.peers().stats(), node.gossip().stats());
+    let traffic = gauges.transport.total_traffic();
+    let count = |purpose, direction| {
+        let peers = node.peers().iter().map(|info| &info.peer);
+        peers.filter(|peer| (peer.purpose, peer.direction) == (purpose, direction)).count() as u64
+    };
+    page.add_by("ferro_links", "Open links.", "kind", [
+        ("gossip_in", count(Purpose::Gossip, Direction::Inbound)),
+        ("gossip_out", count(Purpose::Gossip, Direction::Outbound)),
+        ("courier_in", count(Purpose::Courier, Direction::Inbound)),
+        ("courier_out", count(Purpose::Courier, Direction::Outbound)),
+    ]);
+    page.add("ferro_peer_bans_total", "Peers banned for misbehaving.", links.banned as f64);
+    page.add("ferro_peer_received_bytes_total", "Bytes read from peer sockets.",
+        traffic.received_bytes as f64);
+    page.add("ferro_peer_sent_bytes_total", "Bytes written to peer sockets.",
+        traffic.sent_bytes as f64);
+    page.add("ferro_gossip_offers_total", "Offers received.", gossip.offers as f64);
+    page.add("ferro_gossip_transactions_total", "Transactions received.", gossip.bodies as f64);
+    page.add("ferro_gossip_duplicates_total", "Of those, the ones already pooled.",
+        gossip.duplicate_bodies as f64);
+    page.add("ferro_gossip_timeouts_total", "Requests not answered in time.",
+        gossip.timeouts as f64);
+    page.add("ferro_gossip_pauses_total", "Times that a peer in debt was made to wait.",
+        gossip.pauses as f64);
+    let reasons = Reason::ALL.iter().map(|reason| reason.as_str());
+    page.add_by("ferro_gossip_refusals_total", "Packages from peers that were refused.", "reason",
+        reasons.map(|reason| (reason, gossip.refusals.get(reason).copied().unwrap_or(0))));
+}
+
+#[rustfmt::skip]
+fn main_loop(page: &mut Page, Gauges { turns, .. }: Gauges) {
+    page.add("ferro_main_loop_turns_total", "Turns of the main loop.", turns.count as f64);
+    page.add("ferro_main_loop_busy_seconds_total", "Their length.", turns.total.as_secs_f64());
+    page.add("ferro_main_loop_longest_turn_seconds", "The longest.", turns.longest.as_secs_f64());
+    page.add_by("ferro_main_loop_stalls_total", "Turns that kept others waiting.", "over_seconds",
+        [("0.01", turns.over_10_ms), ("0.1", turns.over_100_ms)]);
+}
+
+fn process(page: &mut Page, uptime: Duration) {
+    let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+    page.add("process_cpu_seconds_total", "User and system time.", cpu.as_secs_f64());
+    let started = UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(uptime);
+    page.add("process_start_time_seconds", "When the node started.", started.as_secs() as f64);
+
+    // Only Linux has this file.
+    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let bytes = |field| {
+        let value = status.lines().find_map(|line| line.strip_prefix(field))?;
+        value.trim().strip_suffix(" kB")?.parse::<f64>().ok().map(|kib| kib * 1024.)
+    };
+    if let (Some(resident), Some(peak)) = (bytes("VmRSS:"), bytes("VmHWM:")) {
+        page.add("process_resident_memory_bytes", "Resident memory.", resident);
+        page.add("process_resident_memory_peak_bytes", "The most that it has been.", peak);
+    }
+}
+
+/// The values of one scrape. A name that ends in `_total` is a counter, and any other a gauge.
+#[derive(Default)]
+struct Page(Vec<Family>);
+
+struct Family {
+    name: &'static str,
+    help: &'static str,
+    label: Option<&'static str>,
+    values: Vec<(Option<&'static str>, f64)>,
+}
+
+impl Page {
+    fn add(&mut self, name: &'static str, help: &'static str, value: impl Into<f64>) {
+        self.0.push(Family { name, help, label: None, values: vec![(None, value.into())] });
+    }
+
+    fn add_by(
+        &mut self,
+        name: &'static str,
+        help: &'static str,
+        label: &'static str,
+        values: impl IntoIterator<Item = (&'static str, u64)>,
+    ) {
+        let values = values.into_iter().map(|(key, value)| (Some(key), value as f64)).collect();
+        self.0.push(Family { name, help, label: Some(label), values });
+    }
+
+    fn encode(self, submissions: &Submissions) -> prometheus::Result<String> {
+        let registry = Registry::new();
+        registry.register(Box::new(submissions.results.clone()))?;
+        registry.register(Box::new(submissions.latency.clone()))?;
+        self.0.into_iter().try_for_each(|family| registry.register(family.into_collector()?))?;
+        TextEncoder::new().encode_to_string(&registry.gather())
+    }
+}
+
+impl Family {
+    fn into_collector(self) -> prometheus::Result<Box<dyn Collector>> {
+        let (options, values) = (Opts::new(self.name, self.help), self.values.into_iter());
+        if self.name.ends_with("_total") {
+            let counters = CounterVec::new(options, self.label.as_slice())?;
+            values
+                .for_each(|(key, value)| counters.with_label_values(key.as_slice()).inc_by(value));
+            return Ok(Box::new(counters));
+        }
+        let gauges = GaugeVec::new(options, self.label.as_slice())?;
+        values.for_each(|(key, value)| gauges.with_label_values(key.as_slice()).set(value));
+        Ok(Box::new(gauges))
+    }
+}

@@ -1,0 +1,125 @@
+//! What clients see: JSON-RPC in Bitcoin Core's dialect, `/events`, `/metrics` and `/health`.
+//!
+//! A request passes through these files in order:
+//!
+//! 1. `http` takes the connection, and `auth` checks the credentials;
+//! 2. `envelope` splits the body into calls;
+//! 3. `table` finds each call's method, which decodes its `args` into a `plan`;
+//! 4. `batch` carries the plans out. This is the only step on the main loop, which copies a
+//!    snapshot or makes a change, and nothing else;
+//! 5. the `json` shapes write the answer.
+//!
+//! All other steps run on this module's own thread, or on its workers if they are long. So a large
+//! request or reply costs other clients nothing but the snapshot. `docs/rpc.md` is the reference.
+
+mod amount;
+mod args;
+mod auth;
+mod batch;
+mod envelope;
+mod error;
+mod events;
+mod health;
+mod http;
+mod json;
+mod methods;
+mod metrics;
+mod plan;
+mod table;
+
+use std::io;
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::Instant;
+
+use tokio::sync::Mutex;
+use tokio_util::sync::CancellationToken;
+
+pub(crate) use auth::Auth;
+pub(crate) use events::EventLog;
+pub(crate) use http::bind;
+pub use table::parameters;
+
+use crate::NodeHandle;
+
+/// Threads for long requests and replies. They start when needed, and end when idle.
+const MAX_WORKERS: usize = 4;
+/// Stops one request from exhausting memory. It is Core's limit, and fits any package.
+const MAX_REQUEST_BYTES: usize = 32 << 20;
+
+/// The thread that serves clients. Dropping it lets the replies under way leave, and waits for it.
+pub(crate) struct Server {
+    stopping: CancellationToken,
+    thread: Option<JoinHandle<()>>,
+}
+
+/// What every request shares.
+#[derive(Clone)]
+struct Backend(Arc<Shared>);
+
+struct Shared {
+    node: NodeHandle,
+    events: EventLog,
+    submissions: metrics::Submissions,
+    /// Held while a snapshot that grows with the pool is being taken.
+    long_reads: Mutex<()>,
+    max_request_bytes: usize,
+    started: Instant,
+    stopping: CancellationToken,
+}
+
+impl Server {
+    /// Serves `node` on `listener`. A builder gives `block_vbytes`, so that requests may be large
+    /// enough to hold a block.
+    pub fn start(
+        listener: TcpListener,
+        auth: &Auth,
+        node: NodeHandle,
+        events: EventLog,
+        block_vbytes: Option<u64>,
+    ) -> io::Result<Self> {
+        // A vbyte is at most four bytes, and a byte is two hex digits.
+        let block_digits = block_vbytes.map_or(0, |vbytes| 8 * vbytes as usize);
+        let stopping = CancellationToken::new();
+        let backend = Backend(Arc::new(Shared {
+            node,
+            events,
+            submissions: metrics::Submissions::new(),
+            long_reads: Mutex::default(),
+            max_request_bytes: MAX_REQUEST_BYTES.max(block_digits + (1 << 10)),
+            started: Instant::now(),
+            stopping: stopping.clone(),
+        }));
+        let gate = auth::Gate::new(auth)?;
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .max_blocking_threads(MAX_WORKERS)
+            .thread_name("rpc-worker")
+            .build()?;
+        let listener = {
+            let _context = runtime.enter();
+            tokio::net::TcpListener::from_std(listener)?
+        };
+        let thread = thread::Builder::new().name("rpc".into()).spawn(move || {
+            runtime.block_on(http::serve(listener, gate, backend));
+            runtime.shutdown_background();
+        })?;
+        Ok(Self { stopping, thread: Some(thread) })
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        self.stopping.cancel();
+        self.thread.take().map(JoinHandle::join);
+    }
+}
+
+impl std::ops::Deref for Backend {
+    type Target = Shared;
+
+    fn deref(&self) -> &Shared {
+        &self.0
+    }
+}

@@ -1,0 +1,129 @@
+//! What a call needs from the node, and the answer that comes of it.
+//!
+//! A call passes through three stages, and only the middle one runs on the main loop. Its
+//! arguments are decoded into a [`Plan`]; the plan takes a snapshot or makes a change, and gives an
+//! [`Answer`]; the answer is written as JSON.
+
+use ferro_node::{Call, Node, Reply};
+use futures_util::future::BoxFuture;
+use serde::Serialize;
+
+use super::Backend;
+use super::error::{Code, RpcError};
+use crate::Gauges;
+
+/// An answer with more items than this is written on a worker thread. Handing it over costs about
+/// as much as writing these.
+const INLINE_ITEMS: usize = 500;
+
+pub(super) type Outcome = Result<Answer, RpcError>;
+pub(super) type Read = Box<dyn FnOnce(&Node) -> Outcome + Send>;
+pub(super) type Finish = Box<dyn FnOnce(Reply) -> Outcome + Send>;
+
+pub(super) enum Plan {
+    /// A short look at the node. Neighbours in a batch share one trip to the main loop.
+    Read(Read),
+    /// A package to save. Neighbours in a batch are handed over together, and share a sync.
+    Submit(Call, Finish),
+    /// Anything else. In a batch, it starts when all before it have ended.
+    Task(Box<dyn FnOnce(Backend) -> BoxFuture<'static, Outcome> + Send>),
+}
+
+impl Plan {
+    /// Reads the chain or the pool, which must wait until the node has caught up.
+    pub fn read(read: impl FnOnce(&Node) -> Outcome + Send + 'static) -> Self {
+        Self::Read(Box::new(when_ready(read)))
+    }
+
+    /// Like [`Self::read`], for a snapshot that grows with the pool.
+    pub fn long_read(read: impl FnOnce(&Node) -> Outcome + Send + 'static) -> Self {
+        Self::task(|backend| async move { long_read(&backend, read).await })
+    }
+
+    /// Reads the node and what the daemon measures around it, ready or not.
+    pub fn inspect(read: fn(&Node, Gauges) -> Outcome) -> Self {
+        Self::task(move |backend| async move { backend.node.inspect(read).await? })
+    }
+
+    pub fn submit(call: Call, finish: impl FnOnce(Reply) -> Outcome + Send + 'static) -> Self {
+        Self::Submit(call, Box::new(|reply| finish(if_ready(reply)?)))
+    }
+
+    /// Any call to the node but a submission.
+    pub fn call(call: Call, finish: impl FnOnce(Reply) -> Outcome + Send + 'static) -> Self {
+        Self::task(|backend| async move { finish(if_ready(backend.node.call(call).await?)?) })
+    }
+
+    pub fn task<F: Future<Output = Outcome> + Send + 'static>(
+        task: impl FnOnce(Backend) -> F + Send + 'static,
+    ) -> Self {
+        Self::Task(Box::new(|backend| Box::pin(task(backend))))
+    }
+
+    /// A call that is over without troubling the node.
+    pub fn settled(outcome: Outcome) -> Self {
+        Self::task(|_| async { outcome })
+    }
+}
+
+/// Long reads take turns, so however many clients ask at once, a submission waits for at most one.
+pub(super) async fn long_read(
+    backend: &Backend,
+    read: impl FnOnce(&Node) -> Outcome + Send + 'static,
+) -> Outcome {
+    let _turn = backend.long_reads.lock().await;
+    backend.node.read(when_ready(read)).await?
+}
+
+pub(super) fn when_ready<T>(
+    read: impl FnOnce(&Node) -> Result<T, RpcError>,
+) -> impl FnOnce(&Node) -> Result<T, RpcError> {
+    |node| if node.is_ready() { read(node) } else { Err(RpcError::not_ready()) }
+}
+
+pub(super) fn if_ready(reply: Reply) -> Result<Reply, RpcError> {
+    match reply {
+        Reply::NotReady => Err(RpcError::not_ready()),
+        reply => Ok(reply),
+    }
+}
+
+/// The error for a reply that belongs to another kind of call, which would be a bug in the node.
+pub(super) fn unexpected(reply: &Reply) -> RpcError {
+    Code::Internal.because(format!("The node replied {reply:?}"))
+}
+
+type Write = Box<dyn FnOnce(&mut Vec<u8>) -> Result<(), RpcError> + Send>;
+
+/// A result that is not JSON yet.
+pub(super) struct Answer {
+    /// Whether writing it would hold up other connections.
+    pub is_slow: bool,
+    pub write: Write,
+}
+
+impl Answer {
+    /// A small result.
+    pub fn of(result: impl Serialize + Send + 'static) -> Outcome {
+        Self::later(1, || Ok(result))
+    }
+
+    /// A result that `make` builds from a snapshot of `items` things, away from the main loop.
+    pub fn later<T: Serialize>(
+        items: usize,
+        make: impl FnOnce() -> Result<T, RpcError> + Send + 'static,
+    ) -> Outcome {
+        let write = move |out: &mut Vec<u8>| {
+            serde_json::to_writer(out, &make()?)
+                .map_err(|why| Code::Internal.because(why.to_string()))
+        };
+        Ok(Self { is_slow: items > INLINE_ITEMS, write: Box::new(write) })
+    }
+
+    /// A result that `make` reads from the disk.
+    pub fn from_disk<T: Serialize>(
+        make: impl FnOnce() -> Result<T, RpcError> + Send + 'static,
+    ) -> Outcome {
+        Self::later(usize::MAX, make)
+    }
+}
