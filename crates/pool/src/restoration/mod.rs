@@ -33,10 +33,15 @@ impl Pool {
             && let Some(gate) = self.displaced.next_stirred()
         {
             steps += 1;
+            if let Gate::At(txid, Obstacle::Spender(vout)) = gate
+                && let Some(holder) = self.spender_of(&OutPoint { txid, vout })
+            {
+                self.displaced.stir(Gate::At(self.tx_at(holder).txid(), Obstacle::Outspent));
+            }
             let Some(exile) = self.displaced.take_passing(gate, self.level(gate)) else { continue };
             steps += exile.txs.len();
-            if let Some(wall) = self.wall(&exile) {
-                self.displaced.insert(exile, smallvec![wall]);
+            if self.wall(&exile).is_some() {
+                self.park(exile);
                 continue;
             }
             match self.admit(&exile.txs, chain, options, AddCause::Restored) {
@@ -99,7 +104,7 @@ impl Pool {
 
     /// Stores `exile` at the gates that keep it out now.
     pub(crate) fn park(&mut self, exile: Exile) {
-        let waits = match self.wall(&exile) {
+        let mut waits = match self.wall(&exile) {
             Some(wall) => smallvec![wall],
             None => {
                 let gates = self.conflict_gates(&exile).chain(self.crowd_gates(&exile));
@@ -107,6 +112,10 @@ impl Pool {
                 waits.filter(|&(_, level)| level > 0).collect::<SmallVec<_>>()
             }
         };
+        let has_rival = |tx: &&Tx| tx.outpoints().any(|spent| self.spender_of(&spent).is_some());
+        let ancestors = exile.txs[..exile.txs.len() - 1].iter();
+        let outspent = ancestors.filter(|tx| self.slot_of(&tx.txid()).is_none()).filter(has_rival);
+        waits.extend(outspent.map(|tx| (Gate::At(tx.txid(), Obstacle::Outspent), 1)));
         self.displaced.insert(exile, waits);
     }
 
@@ -161,7 +170,7 @@ impl Pool {
             Obstacle::Spender(vout) => self.spender_of(&OutPoint { txid, vout }),
             _ => self.slot_of(&txid),
         };
-        slot.map_or(0, |slot| self.level_at(slot, obstacle))
+        slot.map_or(u64::from(obstacle == Obstacle::Outspent), |slot| self.level_at(slot, obstacle))
     }
 
     fn level_at(&self, slot: Slot, obstacle: Obstacle) -> u64 {
@@ -171,6 +180,7 @@ impl Pool {
         let price =
             |txs: TxSet| cluster.total(txs).fee.cast_unsigned() + u64::from(!txs.is_empty());
         match obstacle {
+            Obstacle::Outspent => 0,
             Obstacle::Spender(_) => price(cluster.descendants(position)),
             Obstacle::Child => price(cluster.descendants(position) - TxSet::single(position)),
             Obstacle::ClusterTxs => cluster.members.len() as u64,

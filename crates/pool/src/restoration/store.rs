@@ -31,6 +31,9 @@ pub enum Gate {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Obstacle {
+    /// It is one of the package's own, and a rival keeps it out. If it gets in by another way, it
+    /// holds the rival's gate itself, and that gate's level no longer means anything.
+    Outspent,
     /// It is version 3, and has a child.
     Child,
     /// Its cluster has too many transactions to take more.
@@ -122,16 +125,20 @@ impl Displaced {
         }
     }
 
+    /// Notes that the level of `gate` may have fallen.
+    pub fn stir(&mut self, gate: Gate) {
+        if self.queues.contains_key(&gate) {
+            self.stirred.insert(gate);
+        }
+    }
+
     /// Notes that `tx`, or another member of its cluster, is leaving the pool.
     pub fn stir_around(&mut self, tx: &Tx) {
         if self.entries.is_empty() {
             return;
         }
         for outpoint in tx.outpoints() {
-            let gate = Gate::At(outpoint.txid, Obstacle::Spender(outpoint.vout));
-            if self.queues.contains_key(&gate) {
-                self.stirred.insert(gate);
-            }
+            self.stir(Gate::At(outpoint.txid, Obstacle::Spender(outpoint.vout)));
         }
         let at_tx = |obstacle| Gate::At(tx.txid(), obstacle);
         let queues = self.queues.range(at_tx(Obstacle::Child)..=at_tx(Obstacle::ClusterVbytes));
