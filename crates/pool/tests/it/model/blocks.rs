@@ -1,0 +1,118 @@
+//! Blocks and reorganizations (rule 8, promise 5).
+
+use ferro_chain::{ChainView, Tx};
+use ferro_pool::{Reason, RemoveCause};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use super::Run;
+use super::audit::removed;
+use super::chain::{collide, has_dust};
+use super::ledger::{Entry, Ledger, Txids};
+use super::traffic::Scene;
+
+/// Reorganizations leave this much of the chain, so that there is always a mature coinbase.
+const LOWEST_TIP: u32 = 101;
+
+impl Run {
+    pub fn move_tip(&mut self) {
+        let rng = &mut self.traffic.rng;
+        let depth = *[0, 0, 0, 1, 1, 2, 3, 6].choose(rng).unwrap();
+        let depth = depth.min(self.chain.tip().height - LOWEST_TIP);
+        // A shorter branch stands for `invalidateblock`.
+        let length = rng.random_range(u32::from(depth == 0)..=depth + 2);
+
+        let mut old: Vec<_> = (0..depth).map(|_| self.chain.disconnect()).collect();
+        old.reverse();
+        let pooled = self.model.ranking.iter().map(|&txid| self.model.ledger.tx(txid));
+        let candidates: Vec<Tx> = old.iter().flatten().chain(pooled).cloned().collect();
+        let new: Vec<_> = (0..length).map(|_| self.mine(&candidates)).collect();
+        let [old_blocks, new_blocks] =
+            [&old, &new].map(|blocks| blocks.iter().map(Vec::as_slice).collect::<Vec<_>>());
+        self.pool.apply_tip_change(&old_blocks, &new_blocks, &self.chain, 0);
+        let changes = self.take_changes();
+
+        let confirmed = self.model.ledger.select(|tx| self.chain.has(tx));
+        assert_eq!(Txids::from_iter(removed(&changes, RemoveCause::Confirmed)), confirmed);
+        if !removed(&changes, RemoveCause::Conflicted).is_empty() {
+            self.reach("a block conflicted");
+        }
+        let valid = self.still_valid(&candidates);
+        let evicted = removed(&changes, RemoveCause::Evicted);
+        let trimmed =
+            valid.select(|tx| !self.pool.contains(&tx.txid()) && !evicted.contains(&tx.txid()));
+        self.follow_trim(valid, &trimmed);
+        new.iter().for_each(|_| self.model.halve_floor());
+        self.follow_evictions(&evicted);
+
+        self.audit_contents();
+        if !self.pool.is_optimal() {
+            self.offer_a_package();
+        }
+        self.audit();
+        self.restore(true);
+    }
+
+    fn mine(&mut self, candidates: &[Tx]) -> Vec<Tx> {
+        let scene = Scene { chain: &self.chain, pool: &self.model.ledger };
+        let block = self.traffic.block(scene, candidates);
+        let elapsed_s = *[0, 1, 60, 511, 512, 1_024].choose(&mut self.traffic.rng).unwrap();
+        self.chain.connect(block.clone(), elapsed_s);
+        block
+    }
+
+    /// Those of `candidates`, which have parents first, that pass rule 1 on the new tip.
+    fn still_valid(&mut self, candidates: &[Tx]) -> Ledger {
+        let mut valid = Ledger::default();
+        for tx in candidates {
+            let was_pooled = self.model.ledger.0.contains_key(&tx.txid());
+            match self.chain.validate(tx, valid.txs()) {
+                Ok(_) if has_dust(tx) || tx.vsize() > self.model.limits.tx_vbytes => {}
+                Ok(fee_sat) => {
+                    assert!(!valid.txs().any(|other| collide(tx, other)));
+                    if !was_pooled && fee_sat == 0 {
+                        self.reach("returned under the minimum");
+                    }
+                    valid.insert(Entry { tx: tx.clone(), fee_sat });
+                }
+                Err(faults) if was_pooled && faults[0] != Reason::MissingInputs => {
+                    self.reach(&format!("reorganization undid {}", faults[0].as_str()));
+                }
+                Err(_) => {}
+            }
+        }
+        valid
+    }
+
+    /// An overfull group may be too large to linearize, so "worst first" has no exact meaning. These
+    /// are the things that any fair reading of it implies.
+    fn follow_trim(&mut self, valid: Ledger, trimmed: &Txids) {
+        let mut kept = valid.clone();
+        kept.remove(trimmed);
+        let put_back = |txid| {
+            let mut with = kept.clone();
+            with.insert(valid.0[&txid].clone());
+            let cluster = with.clusters(&[txid].into()).remove(0);
+            (self.model.is_overfull(&with, &cluster), cluster)
+        };
+        let groups = valid.clusters(trimmed);
+        for group in &groups {
+            let is_topmost = |txid: &&_| valid.parents(**txid).is_disjoint(trimmed);
+            let topmost: Vec<_> = group.intersection(trimmed).filter(is_topmost).collect();
+            assert!(
+                topmost.iter().any(|&&txid| put_back(txid).0),
+                "removed what would have fitted"
+            );
+
+            // Nothing childless stays where a returning transaction that pays more had to go.
+            for &txid in topmost.iter().filter(|txid| !self.model.ledger.0.contains_key(**txid)) {
+                let is_worse = |other: &_| {
+                    valid.children(*other).is_empty() && valid.rate([other]) < valid.rate([txid])
+                };
+                assert!(!put_back(*txid).1.iter().any(is_worse), "the worst must go first");
+            }
+        }
+        groups.iter().for_each(|_| self.reach("reorganization overfilled a cluster"));
+        self.model.ledger = kept;
+    }
+}
