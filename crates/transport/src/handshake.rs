@@ -65,7 +65,11 @@ impl Handshaker {
 
 async fn connect(address: SocketAddr, source: Option<IpAddr>) -> std::io::Result<TcpStream> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    if let Some(source) = source.filter(|source| source.is_ipv4() == address.is_ipv4()) {
+    let kind = |ip: IpAddr| (ip.is_ipv4(), ip.is_loopback());
+    // Binding takes a port out of use for every other connection, so it is not done needlessly.
+    let is_needed =
+        |source: &IpAddr| kind(*source) == kind(address.ip()) && *source != address.ip();
+    if let Some(source) = source.filter(is_needed) {
         socket.bind(SocketAddr::new(source, 0))?;
     }
     socket.connect(address).await

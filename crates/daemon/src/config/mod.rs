@@ -56,8 +56,10 @@ impl Config {
     pub(crate) fn settings(&self, listen_port: u16) -> ferro_node::Settings {
         let network = Arc::new(self.network.network());
         let mut peers = self.node.peers.clone();
-        if peers.bootstrap.is_empty() {
-            peers.bootstrap.clone_from(&self.network.bootstrap);
+        for fallback in [&self.network.bootstrap, &network.published] {
+            if peers.bootstrap.is_empty() {
+                peers.bootstrap.clone_from(fallback);
+            }
         }
         ferro_node::Settings {
             membership: Membership { id: self.id(), listen_port, network },
