@@ -17,6 +17,7 @@ mod block;
 mod coin;
 pub mod hashing;
 mod memory_store;
+pub mod prefetch;
 pub mod rules;
 mod script;
 mod spend;

@@ -5,8 +5,8 @@ use bitcoin::{BlockHash, OutPoint, Txid};
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 
-use crate::Tx;
 use crate::hashing::KeyedHasher;
+use crate::{Tx, prefetch};
 
 /// Holds positions only: the keys stay in the transactions.
 pub(super) struct BlockIndex {
@@ -37,7 +37,7 @@ impl BlockIndex {
         let mut positions = HashTable::with_capacity(txs.len());
         let mut spends = HashTable::with_capacity(txs.iter().map(Tx::input_count).sum());
         let mut has_double_spend = false;
-        for (position, tx) in (0..).zip(txs) {
+        for (position, tx) in (0..).zip(prefetch::with_bytes(txs)) {
             positions.insert_unique(hasher.hash(&tx.txid()), position, never_grows);
             for outpoint in tx.outpoints().filter(|_| position > 0) {
                 let hash = hasher.hash(&outpoint);

@@ -4,7 +4,7 @@ use smallvec::SmallVec;
 
 use super::coins::Coins;
 use crate::block::{MAX_TX_BYTES, height_script};
-use crate::{Block, BlockError, Coin, StoreError, Tip, Tx, Verifier, rules, subsidy_sat};
+use crate::{Block, BlockError, Coin, StoreError, Tip, Tx, Verifier, prefetch, rules, subsidy_sat};
 
 /// The chain that a block is to extend.
 pub(super) struct Validator<'a> {
@@ -46,7 +46,7 @@ impl Validator<'_> {
         }
         let mut fee_sat: u64 = 0;
         let mut spent = SmallVec::<[Coin; 4]>::new();
-        for (position, tx) in (0..).zip(block.txs()).skip(1) {
+        for (position, tx) in (0..).zip(prefetch::with_bytes(block.txs())).skip(1) {
             check_alone(tx)?;
             spent.clear();
             for outpoint in tx.outpoints() {

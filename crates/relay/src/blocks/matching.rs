@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ferro_chain::hashing::KeyedHasher;
-use ferro_chain::{BlockReader, Outline, PAGE_TXS, Tx};
+use ferro_chain::{BlockReader, Outline, PAGE_TXS, Tx, prefetch};
 use hashbrown::HashTable;
 
 use super::short_id::ShortId;
@@ -53,12 +53,11 @@ impl Matches {
 }
 
 impl Matching {
-    pub(super) fn run(mut self) -> Matches {
-        let pooled = std::mem::take(&mut self.pooled);
+    pub(super) fn run(self) -> Matches {
         let positions = self.index();
         let mut found = Matches::none(&self.outline);
         let mut missing = found.slots.len() - 1;
-        for tx in pooled {
+        for tx in prefetch::with_ids(&self.pooled) {
             if let Some(position) = self.place(&positions, &mut found, tx) {
                 found.verified[position] = true;
                 missing -= 1;
@@ -70,7 +69,7 @@ impl Matching {
                     break;
                 }
                 // What cannot be read is downloaded instead.
-                for tx in rival.transactions(start..start + PAGE_TXS).unwrap_or_default() {
+                for tx in &rival.transactions(start..start + PAGE_TXS).unwrap_or_default() {
                     missing -= usize::from(self.place(&positions, &mut found, tx).is_some());
                 }
             }
@@ -97,12 +96,12 @@ impl Matching {
     }
 
     /// Puts `tx` in the empty slot that has its short id, if there is one.
-    fn place(&self, positions: &HashTable<u32>, found: &mut Matches, tx: Tx) -> Option<usize> {
-        let id = ShortId::new(&self.outline.hash(), &tx);
+    fn place(&self, positions: &HashTable<u32>, found: &mut Matches, tx: &Tx) -> Option<usize> {
+        let id = ShortId::new(&self.outline.hash(), tx);
         let is_same = |position: &u32| self.ids[*position as usize] == id;
         let position = *positions.find(self.hasher.hash(&id), is_same)? as usize;
         let slot = &mut found.slots[position];
-        slot.is_none().then(|| *slot = Some(tx))?;
+        slot.is_none().then(|| *slot = Some(tx.clone()))?;
         Some(position)
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use ferro_chain::{BlockHash, BlockReader, Chain, HeaderId, SignedHeader, StoreError};
+use ferro_chain::{BlockHash, BlockReader, Chain, HeaderId, SignedHeader, StoreError, prefetch};
 
 use super::message::{
     BlockMessage, BlockRequest, BlockResponse, FULL_RESPONSE_BYTES, MAX_HEADERS, batch_range,
@@ -202,7 +202,7 @@ fn short_ids(
     let mut ids = Vec::with_capacity(range.len());
     if let Some(body) = reader.in_memory() {
         let txs = &body.txs()[range.start as usize..range.end as usize];
-        ids.extend(txs.iter().map(|tx| ShortId::new(&block, tx)));
+        ids.extend(prefetch::with_ids(txs).map(|tx| ShortId::new(&block, tx)));
     } else {
         for start in range.step_by(TXS_PER_READ) {
             let txs = reader.transactions(start..start + TXS_PER_READ as u32)?;

@@ -1,6 +1,6 @@
 //! Turns a commit's steps into ledger records and index entries.
 
-use ferro_chain::{Direction, GENESIS_TXID, Place, Step, Tx, Txid};
+use ferro_chain::{Direction, GENESIS_TXID, Place, Step, Tx, Txid, prefetch};
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry as Slot;
 
@@ -42,9 +42,11 @@ impl<'a> Changes<'a> {
         };
         for Step { direction, height, block } in steps {
             match direction {
-                Direction::Connect => (0..).zip(block.txs()).try_for_each(|(index, tx)| {
-                    changes.connect(tx, Place { height: *height, index }, ledger)
-                })?,
+                Direction::Connect => {
+                    (0..).zip(prefetch::with_bytes(block.txs())).try_for_each(|(index, tx)| {
+                        changes.connect(tx, Place { height: *height, index }, ledger)
+                    })?
+                }
                 Direction::Disconnect => {
                     block.txs().iter().rev().try_for_each(|tx| changes.disconnect(tx))?;
                 }
