@@ -31,16 +31,22 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         if !args.json {
             println!("{TABLE_HEADER}");
         }
-        let mut failed = Vec::new();
+        let (mut failed, mut footnotes) = (Vec::new(), Vec::new());
         let mut trials =
             stream::iter(SCENARIOS.iter().filter(is_chosen)).map(play).buffered(args.jobs.get());
         while let Some((name, trial)) = trials.next().await {
             match &trial {
                 Ok(trial) if args.json => println!("{}", serde_json::to_string(trial)?),
-                Ok(trial) => println!("{trial}"),
+                Ok(trial) => {
+                    println!("{trial}");
+                    footnotes.extend(trial.footnote().map(|note| format!("\n- {note}")));
+                }
                 Err(error) => eprintln!("{name} could not be played: {error}"),
             }
             failed.extend((!trial.is_ok_and(|trial| trial.passed())).then_some(name));
+        }
+        if !footnotes.is_empty() {
+            println!("{}", footnotes.concat());
         }
         anyhow::ensure!(
             failed.is_empty(),

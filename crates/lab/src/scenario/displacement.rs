@@ -52,7 +52,7 @@ async fn cycle(
         stage.attack(&[payment.fee_sat(payment_fee_sat).build()]).await?;
         cycles += 1;
     }
-    stage.outcome.remark = format!("cycles: {cycles}");
+    stage.outcome.remark = format!("cycled out {cycles} time(s)");
     Ok(())
 }
 

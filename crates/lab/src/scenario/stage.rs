@@ -38,6 +38,7 @@ pub(super) struct Stage {
     pub(super) builder: Actor,
     pub(super) attacker: Actor,
     pub(super) wallet: Actor,
+    everyone: Vec<Actor>,
     _network: ScratchNetwork,
     next_coin: u32,
     backlog: [HashSet<Txid>; 2],
@@ -69,12 +70,13 @@ impl Stage {
             ..network::Options::default()
         };
         let network = ScratchNetwork::start(program, options).await?;
-        let actor = |index: usize| Actor::new(&network.nodes()[index]);
+        let everyone = network.nodes().iter().map(Actor::new).collect::<Result<Vec<_>, _>>()?;
         let mut stage = Self {
             defended,
-            builder: actor(0)?,
-            attacker: actor(4)?,
-            wallet: actor(5)?,
+            builder: everyone[0].clone(),
+            attacker: everyone[4].clone(),
+            wallet: everyone[5].clone(),
+            everyone,
             _network: network,
             next_coin: 0,
             backlog: Default::default(),
@@ -240,9 +242,9 @@ impl Stage {
         self.attacker_fees_sat.extend(fees_sat);
     }
 
-    /// Waits until the builder, the attacker and the wallet, unless it is cut off, hold `txids`.
+    /// Waits until every node that is not cut off holds `txids`.
     pub(super) async fn spread(&self, txids: &[Txid]) -> Result<(), StoryError> {
-        for actor in [&self.builder, &self.attacker, &self.wallet] {
+        for actor in &self.everyone {
             until("transactions to spread", async || {
                 let pool = actor.pool().await?;
                 Ok(txids.iter().all(|txid| pool.contains(txid)) || !actor.is_connected().await?)

@@ -4,10 +4,10 @@ use std::fmt;
 
 use super::{Outcome, Trial};
 
-/// The lines that go above the trials.
+/// The lines that go above the trials. Amounts are in sat.
 pub const TABLE_HEADER: &str = "\
-| Scenario             | Defence                   | Rescue       | Defender paid     | Attacker paid | Attacker staked | Defence off |
-|----------------------|---------------------------|--------------|-------------------|---------------|-----------------|-------------|";
+| Scenario             | Defence                   | Rescue   |    Defender paid | Attacker paid | Attacker staked | Defence off |
+|----------------------|---------------------------|----------|-----------------:|--------------:|----------------:|-------------|";
 
 impl fmt::Display for Trial {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -16,22 +16,32 @@ impl fmt::Display for Trial {
         let times = *defender_paid_sat as f64 / defended.uncontested_sat as f64;
         write!(
             f,
-            "| {name:<20} | {defence:<25} | {:<12} | {:>17} | {attacker_paid_sat:>13} \
+            "| {name:<20} | {defence:<25} | {:<8} | {:>16} | {attacker_paid_sat:>13} \
              | {attacker_staked_sat:>15} | {:<11} |",
-            defended.to_string(),
+            defended.verdict(),
             format!("{defender_paid_sat} ({times:.1}×)"),
-            undefended.as_ref().map_or("no switch".to_owned(), Outcome::to_string),
+            undefended.as_ref().map_or("no switch".to_owned(), Outcome::verdict),
         )
     }
 }
 
-impl fmt::Display for Outcome {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+impl Trial {
+    /// What else was counted, as a line to go under the table.
+    pub fn footnote(&self) -> Option<String> {
+        let without =
+            self.undefended.as_ref().map(|it| format!("; with the defence off, {}", it.remark));
+        let footnote =
+            format!("{}: {}{}", self.name, self.defended.remark, without.unwrap_or_default());
+        (!self.defended.remark.is_empty()).then_some(footnote)
+    }
+}
+
+impl Outcome {
+    fn verdict(&self) -> String {
         match self.confirmed_in_block {
-            _ if self.breached => write!(f, "breached"),
-            Some(height) => write!(f, "block {height}"),
-            None => write!(f, "missed"),
-        }?;
-        if self.remark.is_empty() { Ok(()) } else { write!(f, "; {}", self.remark) }
+            _ if self.breached => "breached".to_owned(),
+            Some(height) => format!("block {height}"),
+            None => "missed".to_owned(),
+        }
     }
 }
