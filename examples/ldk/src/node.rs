@@ -1,0 +1,244 @@
+//! LDK's parts, wired together as usual. Only [`LightningNode::config`] matters to ferro.
+
+use std::cell::RefCell;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+use std::sync::{Arc, RwLock};
+use std::time::UNIX_EPOCH;
+
+use anyhow::{Context, anyhow};
+use bitcoin::secp256k1::{PublicKey, Secp256k1, SecretKey};
+use bitcoin::{Amount, Network, TxOut};
+use lightning::chain::chaininterface::{BroadcasterInterface, ConfirmationTarget, FeeEstimator};
+use lightning::chain::{Filter, chainmonitor};
+use lightning::events::{Event, EventsProvider};
+use lightning::ln::channelmanager::{ChainParameters, SimpleArcChannelManager};
+use lightning::ln::peer_handler::{self, IgnoringMessageHandler, MessageHandler};
+use lightning::onion_message::messenger::DefaultMessageRouter;
+use lightning::routing::gossip::NetworkGraph;
+use lightning::routing::router::DefaultRouter;
+use lightning::routing::scoring::ProbabilisticScorer;
+use lightning::sign::{EntropySource, InMemorySigner, KeysManager, NodeSigner, OutputSpender};
+use lightning::util::config::UserConfig;
+use lightning::util::logger::{Logger, Record};
+use lightning_block_sync::poll::{ChainPoller, ChainTip, ValidatedBlockHeader};
+use lightning_block_sync::{SpvClient, UnboundedCache, init};
+use lightning_net_tokio::SocketDescriptor;
+use lightning_persister::fs_store::FilesystemStore;
+use tokio::net::TcpListener;
+
+use crate::{Bumper, Ferro, Submission, Wallet};
+
+type ChainMonitor = chainmonitor::ChainMonitor<
+    InMemorySigner,
+    Arc<dyn Filter + Send + Sync>,
+    Arc<Ferro>,
+    Arc<Ferro>,
+    Arc<Log>,
+    Arc<FilesystemStore>,
+    Arc<KeysManager>,
+>;
+type ChannelManager = SimpleArcChannelManager<ChainMonitor, Ferro, Ferro, Log>;
+type PeerManager = peer_handler::PeerManager<
+    SocketDescriptor,
+    Arc<ChannelManager>,
+    IgnoringMessageHandler,
+    IgnoringMessageHandler,
+    Arc<Log>,
+    IgnoringMessageHandler,
+    Arc<KeysManager>,
+    Arc<ChainMonitor>,
+>;
+
+/// A node that accepts every channel and payment. It does nothing between calls to [`Self::step`],
+/// and it does not reload its state after a restart.
+pub struct LightningNode {
+    /// Opens channels, pays, and closes.
+    pub channels: Arc<ChannelManager>,
+    /// Watches the chain for each channel.
+    pub monitors: Arc<ChainMonitor>,
+    /// The channels' keys.
+    pub keys: Arc<KeysManager>,
+    /// Funds channels, pays for closes, and receives what they return.
+    pub wallet: Arc<Wallet>,
+    /// Where it listens for other Lightning nodes.
+    pub address: SocketAddr,
+    ferro: Arc<Ferro>,
+    peers: Arc<PeerManager>,
+    bumper: Bumper,
+    tip: ValidatedBlockHeader,
+    headers: UnboundedCache,
+}
+
+impl LightningNode {
+    /// Starts at ferro's present tip, with no channels, and writes its monitors under `dir`.
+    pub async fn start(ferro: Ferro, seed: [u8; 32], dir: PathBuf) -> anyhow::Result<Self> {
+        let (ferro, log, now) = (Arc::new(ferro), Arc::new(Log), UNIX_EPOCH.elapsed()?);
+        let unix_s = now.as_secs().try_into()?;
+        let tip = init::validate_best_block_header(ferro.rpc()).await.map_err(|e| e.into_inner());
+        let tip = tip.map_err(anyhow::Error::from_boxed)?;
+        let keys = Arc::new(KeysManager::new(&seed, now.as_secs(), now.subsec_nanos(), true));
+        let wallet = Arc::new(Wallet::new(SecretKey::from_slice(&seed)?));
+
+        let monitors = Arc::new(ChainMonitor::new(
+            None,
+            ferro.clone(),
+            log.clone(),
+            ferro.clone(),
+            Arc::new(FilesystemStore::new(dir)),
+            keys.clone(),
+            keys.get_peer_storage_key(),
+        ));
+        let graph = Arc::new(NetworkGraph::new(Network::Regtest, log.clone()));
+        let scorer = ProbabilisticScorer::new(Default::default(), graph.clone(), log.clone());
+        let scorer = Arc::new(RwLock::new(scorer));
+        let router = DefaultRouter::new(
+            graph.clone(),
+            log.clone(),
+            keys.clone(),
+            scorer,
+            Default::default(),
+        );
+        let channels = Arc::new(ChannelManager::new(
+            ferro.clone(),
+            monitors.clone(),
+            ferro.clone(),
+            Arc::new(router),
+            Arc::new(DefaultMessageRouter::new(graph, keys.clone())),
+            log.clone(),
+            keys.clone(),
+            keys.clone(),
+            keys.clone(),
+            Self::config(),
+            ChainParameters { network: Network::Regtest, best_block: tip.to_best_block() },
+            unix_s,
+        ));
+        let handlers = MessageHandler {
+            chan_handler: channels.clone(),
+            route_handler: IgnoringMessageHandler {},
+            onion_message_handler: IgnoringMessageHandler {},
+            custom_message_handler: IgnoringMessageHandler {},
+            send_only_message_handler: monitors.clone(),
+        };
+        let entropy = keys.get_secure_random_bytes();
+        let peers = Arc::new(PeerManager::new(handlers, unix_s, &entropy, log, keys.clone()));
+
+        let address = listen(peers.clone()).await?;
+        let bumper = Bumper::new(ferro.clone(), wallet.clone(), keys.clone());
+        let headers = UnboundedCache::new();
+        Ok(Self { channels, monitors, keys, wallet, address, ferro, peers, bumper, tip, headers })
+    }
+
+    /// Zero-fee commitments are off by default, and need inbound channels to be accepted by hand.
+    fn config() -> UserConfig {
+        let mut config = UserConfig::default();
+        config.channel_handshake_config.negotiate_anchor_zero_fee_commitments = true;
+        config.manually_accept_inbound_channels = true;
+        config
+    }
+
+    /// Dials another Lightning node.
+    pub async fn connect(&self, id: PublicKey, address: SocketAddr) -> anyhow::Result<()> {
+        let connection = lightning_net_tokio::connect_outbound(self.peers.clone(), id, address);
+        tokio::spawn(connection.await.context("the peer cannot be reached")?);
+        Ok(())
+    }
+
+    /// Follows the chain, acts on LDK's events, and submits what LDK has broadcast.
+    pub async fn step(&mut self) -> anyhow::Result<Vec<Submission>> {
+        self.ferro.refresh_feerate().await?;
+        self.follow_chain().await?;
+
+        self.channels.process_pending_htlc_forwards();
+        let events = RefCell::new(Vec::new());
+        let collect = |event| {
+            events.borrow_mut().push(event);
+            Ok(())
+        };
+        self.channels.process_pending_events(&collect);
+        self.monitors.process_pending_events(&collect);
+        events.into_inner().into_iter().try_for_each(|event| self.handle(event))?;
+        self.peers.process_events();
+
+        let submissions = self.ferro.flush().await?;
+        submissions.iter().for_each(|submission| self.bumper.outbid(submission));
+        Ok(submissions)
+    }
+
+    async fn follow_chain(&mut self) -> anyhow::Result<()> {
+        let lightning = (&*self.monitors, &*self.channels);
+        let listeners = (&*self.wallet, &lightning);
+        let poller = ChainPoller::new(self.ferro.rpc(), Network::Regtest);
+        let mut client = SpvClient::new(self.tip, poller, &mut self.headers, &listeners);
+        let (tip, _) = client.poll_best_tip().await.map_err(|error| anyhow!("{error:?}"))?;
+        if let ChainTip::Better(tip) = tip {
+            self.tip = tip;
+        }
+        Ok(())
+    }
+
+    fn handle(&mut self, event: Event) -> anyhow::Result<()> {
+        let sat_per_kw =
+            self.ferro.get_est_sat_per_1000_weight(ConfirmationTarget::OutputSpendingFee);
+        match event {
+            Event::BumpTransaction(bump) => self.bumper.handle(bump),
+            Event::OpenChannelRequest { temporary_channel_id, counterparty_node_id, .. } => self
+                .channels
+                .accept_inbound_channel(&temporary_channel_id, &counterparty_node_id, 0, None)
+                .map_err(|error| anyhow!("{error:?}"))?,
+            Event::FundingGenerationReady {
+                temporary_channel_id: channel,
+                counterparty_node_id: peer,
+                channel_value_satoshis,
+                output_script: script_pubkey,
+                ..
+            } => {
+                let value = Amount::from_sat(channel_value_satoshis);
+                let funding = self.wallet.fund(TxOut { value, script_pubkey }, sat_per_kw)?;
+                self.channels
+                    .funding_transaction_generated(channel, peer, funding)
+                    .map_err(|error| anyhow!("{error:?}"))?;
+            }
+            Event::PaymentClaimable { purpose, .. } => {
+                self.channels.claim_funds(purpose.preimage().context("an unknown payment")?);
+            }
+            Event::SpendableOutputs { outputs, .. } => {
+                let (outputs, to) = (Vec::from_iter(&outputs), self.wallet.script());
+                let sweep = self
+                    .keys
+                    .spend_spendable_outputs(
+                        &outputs,
+                        vec![],
+                        to,
+                        sat_per_kw,
+                        None,
+                        &Secp256k1::new(),
+                    )
+                    .map_err(|()| anyhow!("the outputs cannot pay for their own sweep"))?;
+                self.ferro.broadcast_transactions(&[&sweep]);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+async fn listen(peers: Arc<PeerManager>) -> anyhow::Result<SocketAddr> {
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+    let address = listener.local_addr()?;
+    tokio::spawn(async move {
+        while let Ok(stream) = listener.accept().await.and_then(|(stream, _)| stream.into_std()) {
+            tokio::spawn(lightning_net_tokio::setup_inbound(peers.clone(), stream));
+        }
+    });
+    Ok(address)
+}
+
+/// Passes LDK's log to `tracing`.
+pub struct Log;
+
+impl Logger for Log {
+    fn log(&self, record: Record) {
+        tracing::debug!(level = %record.level, module = record.module_path, "{}", record.args);
+    }
+}
