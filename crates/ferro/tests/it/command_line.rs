@@ -1,0 +1,51 @@
+//! `ferro rpc`.
+
+use std::fs;
+use std::process::Command;
+
+use crate::harness::*;
+
+/// Returns what was printed: to standard output on success, and to standard error on failure.
+fn rpc(words: &str) -> Result<String, String> {
+    let output = Command::new(FERRO).arg("rpc").args(words.split(' ')).output().unwrap();
+    let text = |bytes| String::from_utf8(bytes).unwrap();
+    if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
+}
+
+#[test]
+fn a_node_is_called_by_its_networks_directory() {
+    let network = Network::start("--nodes 2 --builders 1");
+    let (dir, relay) = (network.dir().display(), &network[1].entry.name);
+    let package = rescue(0, 1, 10_000);
+    fs::write(network.dir().join("package"), hexes(&package).to_string()).unwrap();
+
+    let submitted =
+        rpc(&format!("--dir {dir} --node {relay} submitpackage @{dir}/package maxfeerate=0"));
+    assert!(submitted.unwrap().contains(r#""base": 0.00010000"#));
+    let raw = rpc(&format!("--dir {dir} --node 1 getrawtransaction {}", id(&package[1])));
+    assert_eq!(raw.unwrap(), hex(&package[1]) + "\n");
+
+    let refused =
+        rpc(&format!("--dir {dir} sendrawtransaction {}", hex(&payment(2, 0)))).unwrap_err();
+    assert!(refused.starts_with("error -26: min relay fee") && refused.contains("shortfall_sat"));
+    assert!(rpc(&format!("--dir {dir} --node nobody help")).unwrap_err().contains(relay));
+}
+
+#[test]
+fn a_node_without_a_password_is_called_with_its_cookie() {
+    let network = Network::solo();
+    let (node, entry) = (&network[0], &network[0].entry);
+    node.kill();
+    let file = network.dir().join(&entry.name).join("node.toml");
+    let settings = fs::read_to_string(&file).unwrap();
+    let settings: Vec<&str> = settings.lines().filter(|line| !line.starts_with("auth")).collect();
+    fs::write(file, settings.join("\n")).unwrap();
+    node.spawn();
+
+    let cookie = entry.datadir.join(".cookie");
+    until("the cookie", || cookie.exists());
+    let call =
+        |credentials: &str| rpc(&format!("--url {} {credentials} --wait getblockcount", entry.rpc));
+    assert_eq!(call(&format!("--cookie {}", cookie.display())).unwrap(), "0\n");
+    assert!(call(&format!("--auth {}", entry.auth)).unwrap_err().contains("401"));
+}

@@ -1,0 +1,351 @@
+//! Real networks for the tests: `ferro net up` in a temporary directory, and blocking clients.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::ops::Deref;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::sync::{LazyLock, Mutex};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use bitcoin::Amount;
+use bitcoin::hex::DisplayHex;
+use ferro_chain::wallet::{TxBuilder, Utxo};
+use ferro_chain::{Tx, Txid};
+use ferro_lab::client::{CallError, Client, RpcError};
+use ferro_lab::network::NodeEntry;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tokio::runtime::{Builder, Runtime};
+
+pub const FERRO: &str = env!("CARGO_BIN_EXE_ferro");
+pub const FAUCET_ADDRESS: &str = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080";
+/// Only a guard against hanging. No test is about speed.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+pub static RUNTIME: LazyLock<Runtime> =
+    LazyLock::new(|| Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap());
+
+/// Spends genesis coin `coin` with this fee.
+pub fn payment(coin: u32, fee_sat: u64) -> Tx {
+    TxBuilder::new([Utxo::genesis(coin)]).fee_sat(fee_sat).build()
+}
+
+/// Spends output `vout` of `parent` with this fee.
+pub fn child_of(parent: &Tx, vout: u32, fee_sat: u64) -> Tx {
+    TxBuilder::new([Utxo::of(parent, vout)]).fee_sat(fee_sat).build()
+}
+
+/// A channel's presigned close: version 3, no fee, and an anchor that anyone can spend.
+pub fn commitment(funding_coin: u32) -> Tx {
+    TxBuilder::new([Utxo::genesis(funding_coin)]).version(3).fee_sat(0).outputs(2).anchor().build()
+}
+
+/// The child that pays for `commitment` out of a genesis coin.
+pub fn bump(commitment: &Tx, wallet_coin: u32, fee_sat: u64) -> TxBuilder {
+    TxBuilder::new([Utxo::anchor_of(commitment), Utxo::genesis(wallet_coin)])
+        .version(3)
+        .fee_sat(fee_sat)
+}
+
+/// A commitment and its child.
+pub fn rescue(funding_coin: u32, wallet_coin: u32, fee_sat: u64) -> [Tx; 2] {
+    let parent = commitment(funding_coin);
+    let child = bump(&parent, wallet_coin, fee_sat).build();
+    [parent, child]
+}
+
+pub fn hex(tx: &Tx) -> String {
+    tx.bytes().to_lower_hex_string()
+}
+
+pub fn hexes<'a>(txs: impl IntoIterator<Item = &'a Tx>) -> Value {
+    txs.into_iter().map(hex).collect()
+}
+
+pub fn id(tx: &Tx) -> String {
+    tx.txid().to_string()
+}
+
+pub fn ids<'a>(txs: impl IntoIterator<Item = &'a Tx>) -> Value {
+    txs.into_iter().map(id).collect()
+}
+
+/// An amount in a reply, in sat.
+#[track_caller]
+pub fn sat(coins: &Value) -> u64 {
+    Amount::from_btc(coins.as_f64().unwrap()).unwrap().to_sat()
+}
+
+#[track_caller]
+pub fn until(what: &str, mut condition: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !condition() {
+        assert!(start.elapsed() < PATIENCE, "gave up waiting for {what}");
+        thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// A running network, builders first. Blocks come only on request.
+pub struct Network {
+    nodes: Vec<Node>,
+    launcher: Child,
+    dir: TempDir,
+}
+
+impl Network {
+    /// One builder.
+    pub fn solo() -> Self {
+        Self::start("--nodes 1 --builders 1")
+    }
+
+    /// `flags` go to `ferro net up`.
+    pub fn start(flags: &str) -> Self {
+        let dir = TempDir::new().unwrap();
+        let launcher = Command::new(FERRO)
+            .args(["net", "up", "--block-interval", "0", "--dir"])
+            .arg(dir.path())
+            .args(flags.split_whitespace())
+            .stdout(Stdio::null())
+            .spawn()
+            .unwrap();
+        let mut network = Self { nodes: Vec::new(), launcher, dir };
+        let listing = network.dir().join("nodes.json");
+        until("nodes.json", || {
+            assert_eq!(network.launcher.try_wait().unwrap(), None, "the launcher gave up");
+            listing.exists()
+        });
+        let entries = NodeEntry::load_all(network.dir()).unwrap();
+        network.nodes = entries.into_iter().map(Node::new).collect();
+        network
+    }
+
+    pub fn dir(&self) -> &Path {
+        self.dir.path()
+    }
+
+    /// Waits until `condition` holds of every node.
+    #[track_caller]
+    pub fn until_all(&self, what: &str, condition: impl Fn(&Node) -> bool) {
+        until(what, || self.iter().all(&condition));
+    }
+
+    /// Has the first builder make `count` blocks, and waits until every node has them.
+    #[track_caller]
+    pub fn mine(&self, count: u32) -> Vec<String> {
+        let blocks = self[0].mine(count);
+        self.until_all("the blocks", |node| Some(&node.tip()) == blocks.last());
+        blocks
+    }
+}
+
+impl Deref for Network {
+    type Target = [Node];
+
+    fn deref(&self) -> &[Node] {
+        &self.nodes
+    }
+}
+
+impl Drop for Network {
+    fn drop(&mut self) {
+        self.nodes.clear();
+        kill_process(Pid::from_child(&self.launcher), Signal::TERM).ok();
+        self.launcher.wait().ok();
+    }
+}
+
+pub struct Node {
+    pub entry: NodeEntry,
+    pub client: Client,
+    /// The process, if a test started it again.
+    restarted: Mutex<Option<Child>>,
+}
+
+impl Node {
+    fn new(entry: NodeEntry) -> Self {
+        let client = Client::new(&entry.rpc, &entry.auth).unwrap().with_timeout(PATIENCE);
+        Self { entry, client, restarted: Mutex::default() }
+    }
+
+    pub fn try_call(&self, method: &str, params: Value) -> Result<Value, CallError> {
+        RUNTIME.block_on(self.client.call(method, params))
+    }
+
+    #[track_caller]
+    pub fn call(&self, method: &str, params: Value) -> Value {
+        self.try_call(method, params).unwrap()
+    }
+
+    /// The error of a call that must fail.
+    #[track_caller]
+    pub fn error(&self, method: &str, params: Value) -> RpcError {
+        match self.try_call(method, params) {
+            Err(CallError::Rpc(error)) => error,
+            other => panic!("{method} gave {other:?}"),
+        }
+    }
+
+    #[track_caller]
+    pub fn submit<'a>(&self, txs: impl IntoIterator<Item = &'a Tx>) -> Value {
+        self.call("submitpackage", json!([hexes(txs), 0]))
+    }
+
+    #[track_caller]
+    pub fn accept<'a>(&self, txs: impl IntoIterator<Item = &'a Tx>) -> Value {
+        let result = self.submit(txs);
+        assert_eq!(result["package_msg"], "success", "{result:#}");
+        result
+    }
+
+    /// Returns the refusal.
+    #[track_caller]
+    pub fn refuse<'a>(&self, reason: &str, txs: impl IntoIterator<Item = &'a Tx>) -> Value {
+        let mut result = self.submit(txs);
+        assert!(
+            result["package_msg"] == reason && result["refusal"]["reason"] == reason,
+            "{result:#}"
+        );
+        result["refusal"].take()
+    }
+
+    #[track_caller]
+    pub fn pool(&self) -> Vec<Txid> {
+        serde_json::from_value(self.call("getrawmempool", json!([]))).unwrap()
+    }
+
+    #[track_caller]
+    pub fn holds<'a>(&self, txs: impl IntoIterator<Item = &'a Tx>) -> bool {
+        let pool = self.pool();
+        txs.into_iter().all(|tx| pool.contains(&tx.txid()))
+    }
+
+    #[track_caller]
+    pub fn status(&self, tx: &Tx) -> Value {
+        self.call("getpackagestatus", json!([id(tx)]))
+    }
+
+    #[track_caller]
+    pub fn tip(&self) -> String {
+        serde_json::from_value(self.call("getbestblockhash", json!([]))).unwrap()
+    }
+
+    #[track_caller]
+    pub fn mine(&self, count: u32) -> Vec<String> {
+        serde_json::from_value(self.call("generatetoaddress", json!([count, FAUCET_ADDRESS])))
+            .unwrap()
+    }
+
+    /// Makes a block of exactly `txs`.
+    #[track_caller]
+    pub fn mine_only<'a>(&self, txs: impl IntoIterator<Item = &'a Tx>) -> String {
+        let block = self.call("generateblock", json!([FAUCET_ADDRESS, hexes(txs)]));
+        block["hash"].as_str().unwrap().to_owned()
+    }
+
+    pub fn answers(&self) -> bool {
+        self.try_call("getblockcount", json!([])).is_ok()
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.entry.rpc.trim_start_matches("http://").trim_end_matches('/').parse().unwrap()
+    }
+
+    /// Sends an authenticated request on a new connection. `headers` each end in CRLF.
+    pub fn http(&self, request_line: &str, headers: &str, body: &str) -> Response {
+        let token = BASE64_STANDARD.encode(&self.entry.auth);
+        self.http_as_stranger(
+            request_line,
+            &format!("Authorization: Basic {token}\r\n{headers}"),
+            body,
+        )
+    }
+
+    pub fn http_as_stranger(&self, request_line: &str, headers: &str, body: &str) -> Response {
+        let mut stream = TcpStream::connect(self.address()).unwrap();
+        stream.set_read_timeout(Some(PATIENCE)).unwrap();
+        let request = format!("{request_line} HTTP/1.1\r\nHost: ferro\r\n{headers}\r\n{body}");
+        stream.write_all(request.as_bytes()).unwrap();
+        let mut stream = BufReader::new(stream);
+        let lines = stream.by_ref().lines().map(Result::unwrap);
+        let head: Vec<String> = lines.take_while(|line| !line.is_empty()).collect();
+        Response { status: head[0][9..12].parse().unwrap(), head, stream }
+    }
+
+    pub fn post(&self, body: &str) -> Response {
+        self.http("POST /", &format!("Content-Length: {}\r\n", body.len()), body)
+    }
+
+    /// Kills the process without warning, and waits until it is gone.
+    pub fn kill(&self) {
+        if !self.kill_restarted() {
+            kill_process(self.pid(), Signal::KILL).unwrap();
+            self.until_gone();
+        }
+    }
+
+    /// Waits for the launcher to reap the original process.
+    pub fn until_gone(&self) {
+        until("the process to end", || rustix::process::test_kill_process(self.pid()).is_err());
+    }
+
+    pub fn wipe(&self) {
+        fs::remove_dir_all(&self.entry.datadir).unwrap();
+        fs::create_dir(&self.entry.datadir).unwrap();
+    }
+
+    /// Runs the node's command again, without waiting for it.
+    pub fn spawn(&self) {
+        let mut command = Command::new(&self.entry.command[0]);
+        command.args(&self.entry.command[1..]).stdout(Stdio::null()).stderr(Stdio::null());
+        *self.restarted.lock().unwrap() = Some(command.spawn().unwrap());
+    }
+
+    #[track_caller]
+    pub fn start(&self) {
+        self.spawn();
+        until("the restart", || self.answers());
+    }
+
+    fn pid(&self) -> Pid {
+        Pid::from_raw(self.entry.pid.cast_signed()).unwrap()
+    }
+
+    fn kill_restarted(&self) -> bool {
+        let process = self.restarted.lock().unwrap().take();
+        process.is_some_and(|mut process| process.kill().and_then(|()| process.wait()).is_ok())
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.kill_restarted();
+    }
+}
+
+/// An HTTP response whose head has been read.
+pub struct Response {
+    pub status: u16,
+    head: Vec<String>,
+    pub stream: BufReader<TcpStream>,
+}
+
+impl Response {
+    pub fn header(&self, name: &str) -> Option<&str> {
+        self.head.iter().find_map(|line| line.strip_prefix(name)?.strip_prefix(": "))
+    }
+
+    /// The body, whose length must have been announced: some clients cannot read chunks.
+    pub fn text(mut self) -> String {
+        let mut body = vec![0; self.header("Content-Length").unwrap().parse().unwrap()];
+        self.stream.read_exact(&mut body).unwrap();
+        String::from_utf8(body).unwrap()
+    }
+
+    pub fn json(self) -> Value {
+        serde_json::from_str(&self.text()).unwrap()
+    }
+}

@@ -1,0 +1,126 @@
+//! The envelope, authentication and limits, over raw sockets.
+
+use ferro_chain::Tx;
+use serde_json::{Value, json};
+
+use crate::harness::*;
+
+#[test]
+fn each_client_gets_the_envelope_that_it_expects() {
+    let network = Network::solo();
+    let exchange = |body: &str| {
+        let response = network[0].post(body);
+        assert_eq!(response.header("Content-Type"), Some("application/json"));
+        (response.status, response.json())
+    };
+    assert_eq!(
+        exchange(r#"{"jsonrpc": "2.0", "method": "getblockcount", "id": 1}"#),
+        (200, json!({"jsonrpc": "2.0", "result": 0, "id": 1}))
+    );
+    assert_eq!(
+        exchange(r#"{"method": "getblockcount", "params": [], "id": "a"}"#),
+        (200, json!({"result": 0, "error": null, "id": "a"}))
+    );
+    for (body, status, code) in [
+        (r#"{"jsonrpc": "2.0", "method": "getblockhash", "params": [9], "id": 1}"#, 200, -8),
+        (r#"{"version": "1.1", "method": "getblockhash", "params": [9], "id": 1}"#, 500, -8),
+        (r#"{"method": "getbalance", "id": 1}"#, 404, -32601),
+        (r#"{"params": [], "id": 1}"#, 400, -32600),
+        (r#"{"method": "#, 500, -32700),
+        (&"[".repeat(100_000), 500, -32700),
+    ] {
+        let (got, reply) = exchange(body);
+        assert_eq!((got, &reply["error"]["code"]), (status, &json!(code)), "{reply}");
+    }
+}
+
+#[test]
+fn a_notification_is_run_and_not_answered() {
+    let network = Network::solo();
+    let tx = payment(0, 500);
+    let call = json!({"jsonrpc": "2.0", "method": "sendrawtransaction", "params": [hex(&tx)]});
+    assert_eq!(network[0].post(&call.to_string()).status, 204);
+    assert!(network[0].holds([&tx]));
+}
+
+#[test]
+fn a_batch_behaves_as_if_run_in_order() {
+    let network = Network::solo();
+    let chain = std::iter::successors(Some(payment(0, 500)), |tx| Some(child_of(tx, 0, 500)));
+    let chain: Vec<Tx> = chain.take(20).collect();
+    let bumps: Vec<Tx> = (1..=20).map(|step| payment(1, step * 1_000)).collect();
+    let others: Vec<Tx> = (2..1_002).map(|coin| payment(coin, 500)).collect();
+    let txs = || chain.iter().chain(&bumps).chain(&others);
+
+    let mut calls = vec![("getmempoolinfo", json!([]))];
+    calls.extend(txs().map(|tx| ("sendrawtransaction", json!([hex(tx)]))));
+    calls.extend([
+        ("sendrawtransaction", json!([hex(&bumps[0])])),
+        ("nonsense", json!([])),
+        ("getmempoolinfo", json!([])),
+        ("generatetoaddress", json!([1, FAUCET_ADDRESS])),
+        ("getrawmempool", json!([])),
+    ]);
+    let replies = RUNTIME.block_on(network[0].client.batch(calls)).unwrap();
+    let mut replies = replies.into_iter().map(|reply| reply.parse::<Value>());
+    let mut next = || replies.next().unwrap();
+
+    assert_eq!(next().unwrap()["size"], 0);
+    txs().for_each(|tx| assert_eq!(next().unwrap(), id(tx)));
+    assert!(next().unwrap_err().to_string().contains("insufficient fee"));
+    assert!(next().unwrap_err().to_string().contains("-32601"));
+    assert_eq!(next().unwrap()["size"], 1_021);
+    assert!(next().is_ok());
+    assert_eq!(next().unwrap(), json!([]));
+}
+
+#[test]
+fn only_health_is_open_to_strangers() {
+    let network = Network::solo();
+    let wrong = "Authorization: Basic bm90OnRoaXM=\r\n";
+    for (request, headers) in
+        [("POST /", wrong), ("GET /", ""), ("GET /metrics", ""), ("GET /events", "")]
+    {
+        let response = network[0].http_as_stranger(request, headers, "");
+        assert_eq!(response.status, 401, "{request}");
+        assert!(response.header("Www-Authenticate").is_some());
+    }
+    assert_eq!(network[0].http_as_stranger("GET /health", "", "").status, 200);
+}
+
+#[test]
+fn an_oversized_request_is_refused_before_it_is_read() {
+    let network = Network::solo();
+    assert_eq!(network[0].http("POST /", "Content-Length: 9000000000\r\n", "{").status, 413);
+    assert!(network[0].answers());
+}
+
+#[test]
+fn no_arguments_can_bring_a_node_down() {
+    let network = Network::solo();
+    let node = &network[0];
+    let odd = [
+        json!(null),
+        json!(true),
+        json!(-1),
+        json!(1e300),
+        json!(u32::MAX),
+        json!("é"),
+        json!([]),
+        json!([[]]),
+        json!({}),
+        json!(node.tip()),
+        json!([hex(&payment(0, 500))]),
+    ];
+    let help = node.call("help", json!([]));
+    let methods = help.as_str().unwrap().lines().filter_map(|line| line.split(' ').next());
+    for method in methods.filter(|name| !["", "==", "stop"].contains(name)) {
+        let pairs =
+            odd.iter().flat_map(|first| odd.iter().map(move |second| json!([first, second])));
+        let replies = RUNTIME.block_on(node.client.batch(pairs.map(|params| (method, params))));
+        for error in replies.unwrap().into_iter().filter_map(|reply| reply.parse::<Value>().err()) {
+            assert!(!error.to_string().contains("-32603"), "{method}: {error}");
+        }
+    }
+    assert!(node.answers());
+}

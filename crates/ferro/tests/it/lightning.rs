@@ -1,0 +1,199 @@
+//! Real Lightning nodes, from `examples/ldk`, close a zero-fee channel while under attack.
+
+use std::cell::RefCell;
+
+use bitcoin::{Amount, BlockHash};
+use ferro_chain::Tx;
+use ferro_ldk_example::{Ferro, LightningNode, Log, Submission};
+use lightning::chain::channelmonitor::ChannelMonitor;
+use lightning::events::Event;
+use lightning::events::bump_transaction::BumpTransactionEvent;
+use lightning::ln::channel_state::ChannelDetails;
+use lightning::ln::channelmanager::{PaymentId, RecipientOnionFields, Retry};
+use lightning::routing::router::{PaymentParameters, RouteParameters};
+use lightning::sign::InMemorySigner;
+use lightning::util::ser::{ReadableArgs, Writeable};
+use serde_json::json;
+
+use crate::harness::*;
+
+const CHANNEL_SAT: u64 = 1_000_000;
+const WALLET_SAT: u64 = 5_000_000;
+const PIN_SAT: u64 = 20_000;
+
+#[test]
+fn a_force_close_confirms_although_it_is_pinned_and_then_cycled() {
+    let network = Network::start("--nodes 5 --builders 2");
+    let (builder, mallorys_node, alices_node) = (&network[0], &network[3], &network[4]);
+    let (mut alice, mallory) = open_channel(&network, alices_node, mallorys_node);
+    let before = alice.wallet.balance();
+
+    // Mallory publishes her own commitment, with the largest child that version 3 allows.
+    let rival = commitment_of(&mallory);
+    let pin = [bump(&rival, 100, PIN_SAT).pad(800).build(), rival];
+    mallorys_node.accept(&pin);
+    network.until_all("the pin", |node| node.holds(&pin));
+
+    let channel = channel(&alice);
+    let (id, peer) = (channel.channel_id, channel.counterparty.node_id);
+    alice.channels.force_close_broadcasting_latest_txn(&id, &peer, "no reply".into()).unwrap();
+    let refusal = next_submission(&mut alice).refusal.unwrap();
+    assert!(refusal.reason == "insufficient fee" && refusal.conflicts.contains(&pin[1].txid()));
+    let package @ [parent, child] = &accepted(next_submission(&mut alice)).try_into().unwrap();
+    network.until_all("LDK's package", |node| node.holds(package));
+
+    // LDK paid what the pin forced it to, and next to nothing more.
+    let paid_sat = sat(&builder.call("getmempoolinfo", json!([]))["total_fee"]);
+    let price_sat = PIN_SAT + u64::from(parent.size() + child.size());
+    assert!((price_sat..price_sat + 100).contains(&paid_sat), "{paid_sat} for {price_sat}");
+
+    // Alice is not stepped from here until the block, so only ferro can defend her.
+    for (coin, fee_sat) in [(101, 40_000), (102, 50_000), (103, 60_000)] {
+        mallorys_node.accept([&bump(parent, coin, fee_sat).build()]);
+        network.until_all("the displacement", |node| !node.holds([child]));
+        mallorys_node.accept([&payment(coin, fee_sat + 1_000)]);
+        network.until_all("the package to return", |node| node.holds(package));
+    }
+    network.mine(1);
+    assert_eq!(alices_node.status(child)["state"], "confirmed");
+
+    network.mine(channel.force_close_spend_delay.unwrap().into());
+    collect(&network, &mut alice);
+    let gained_sat = (alice.wallet.balance() - before).to_sat();
+    assert!(gained_sat > CHANNEL_SAT - paid_sat - 500, "{gained_sat}");
+}
+
+#[test]
+fn a_revoked_commitment_is_punished() {
+    let network = Network::start("--nodes 4 --builders 1");
+    let (mallorys_node, bobs_node) = (&network[2], &network[3]);
+    let (mut mallory, mut bob) = open_channel(&network, mallorys_node, bobs_node);
+    let before = bob.wallet.balance();
+
+    let revoked = commitment_of(&mallory);
+    pay(&mut mallory, &mut bob, 90_000_000);
+    let theft = [bump(&revoked, 100, 2_000).build(), revoked];
+    mallorys_node.accept(&theft);
+    until("the theft to reach the builder", || network[0].holds(&theft));
+    network.mine(1);
+
+    let [penalty] = accepted(next_submission(&mut bob)).try_into().unwrap();
+    assert!(penalty.outpoints().all(|outpoint| outpoint.txid == theft[1].txid()));
+    until("the penalty to reach the builder", || network[0].holds([&penalty]));
+    network.mine(6);
+    assert_eq!(bobs_node.status(&penalty)["confirmations"], 6);
+
+    collect(&network, &mut bob);
+    let gained_sat = (bob.wallet.balance() - before).to_sat();
+    assert!(gained_sat > CHANNEL_SAT - 1_000, "{gained_sat}");
+}
+
+/// Starts a Lightning node on each ferro node. The first funds a channel to the second.
+fn open_channel(network: &Network, first: &Node, second: &Node) -> (LightningNode, LightningNode) {
+    let (mut funder, mut peer) = (start(network, first, 1), start(network, second, 2));
+    let peer_id = peer.channels.get_our_node_id();
+    RUNTIME.block_on(funder.connect(peer_id, peer.address)).unwrap();
+    until("the Lightning handshake", || {
+        step_both(&mut funder, &mut peer);
+        funder.channels.create_channel(peer_id, CHANNEL_SAT, 0, 0, None, None).is_ok()
+    });
+    until("the funding transaction", || {
+        step_both(&mut funder, &mut peer);
+        !network[0].pool().is_empty()
+    });
+    network.mine(6);
+    until("the channel", || {
+        step_both(&mut funder, &mut peer);
+        channel(&funder).is_usable && channel(&peer).is_usable
+    });
+    assert!(channel(&funder).channel_type.unwrap().supports_anchor_zero_fee_commitments());
+    (funder, peer)
+}
+
+fn start(network: &Network, node: &Node, seed: u8) -> LightningNode {
+    let (ferro, dir) = (Ferro::new(node.address(), &node.entry.auth), format!("ldk-{seed}"));
+    let starting = LightningNode::start(ferro, [seed; 32], network.dir().join(dir));
+    let mut lightning = RUNTIME.block_on(starting).unwrap();
+
+    let script = ferro_chain::Script::new(lightning.wallet.script().as_bytes());
+    let coin = ferro_chain::wallet::Utxo::genesis(seed.into());
+    let deposit = ferro_chain::wallet::TxBuilder::new([coin]).fee_sat(500).pay(WALLET_SAT, script);
+    network[0].accept([&deposit.build()]);
+    network.mine(1);
+    step(&mut lightning);
+    assert_eq!(lightning.wallet.balance(), Amount::from_sat(WALLET_SAT));
+    lightning
+}
+
+/// Pays, and waits until both sides have revoked their earlier commitments.
+fn pay(payer: &mut LightningNode, payee: &mut LightningNode, amount_msat: u64) {
+    let to = PaymentParameters::for_keysend(payee.channels.get_our_node_id(), 144, false);
+    let route = RouteParameters::from_payment_params_and_value(to, amount_msat);
+    let (fields, id) = (RecipientOnionFields::spontaneous_empty(), PaymentId([0; 32]));
+    payer.channels.send_spontaneous_payment(None, fields, id, route, Retry::Attempts(0)).unwrap();
+    until("the payment", || {
+        step_both(payer, payee);
+        let paid = channel(payee);
+        paid.outbound_capacity_msat > 0 && paid.pending_inbound_htlcs.is_empty()
+    });
+}
+
+/// What a cheat would keep: the node's present commitment, signed, taken from a copy of its
+/// monitor so that the node itself knows nothing of it.
+fn commitment_of(node: &LightningNode) -> Tx {
+    let backup = node.monitors.get_monitor(channel(node).channel_id).unwrap().encode();
+    let keys = (&*node.keys, &*node.keys);
+    let (_, copy) =
+        <(BlockHash, ChannelMonitor<InMemorySigner>)>::read(&mut &backup[..], keys).unwrap();
+    let nowhere = Ferro::new(node.address, "");
+    copy.broadcast_latest_holder_commitment_txn(&&nowhere, &&nowhere, &&Log);
+
+    let commitment = RefCell::new(None);
+    let handler = |event| {
+        if let Event::BumpTransaction(BumpTransactionEvent::ChannelClose {
+            commitment_tx, ..
+        }) = event
+        {
+            commitment.replace(Some(Tx::try_from(&commitment_tx).unwrap()));
+        }
+        Ok(())
+    };
+    copy.process_pending_events(&&handler, &&Log).unwrap();
+    commitment.into_inner().unwrap()
+}
+
+/// Confirms the node's sweep of its closed channel into its wallet.
+fn collect(network: &Network, node: &mut LightningNode) {
+    let sweep = accepted(next_submission(node));
+    until("the sweep to reach the builder", || network[0].holds(&sweep));
+    network.mine(1);
+    step(node);
+}
+
+fn channel(node: &LightningNode) -> ChannelDetails {
+    node.channels.list_channels().remove(0)
+}
+
+fn step(node: &mut LightningNode) -> Vec<Submission> {
+    RUNTIME.block_on(node.step()).unwrap()
+}
+
+fn step_both(first: &mut LightningNode, second: &mut LightningNode) {
+    step(first);
+    step(second);
+}
+
+fn next_submission(node: &mut LightningNode) -> Submission {
+    let mut last = None;
+    until("LDK to broadcast", || {
+        last = step(node).pop();
+        last.is_some()
+    });
+    last.unwrap()
+}
+
+#[track_caller]
+fn accepted(submission: Submission) -> Vec<Tx> {
+    assert!(submission.refusal.is_none(), "{:?}", submission.refusal);
+    submission.txs.iter().map(|tx| Tx::try_from(tx).unwrap()).collect()
+}

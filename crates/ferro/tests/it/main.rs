@@ -1,0 +1,11 @@
+//! The built program, tested from outside: real processes, sockets and disks.
+
+mod clients;
+mod command_line;
+mod harness;
+mod http;
+mod lightning;
+mod network;
+mod pool;
+mod rescue;
+mod watching;

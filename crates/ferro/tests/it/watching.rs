@@ -1,0 +1,119 @@
+//! Watching a node: events, metrics and long polls.
+
+use std::io::BufRead;
+use std::thread;
+
+use serde_json::{Value, json};
+
+use crate::harness::*;
+
+/// A client of `/events`.
+struct Events {
+    response: Response,
+    last_id: String,
+}
+
+impl Events {
+    fn open(node: &Node, query: &str, last_id: Option<&str>) -> Self {
+        let resume = last_id.map(|id| format!("Last-Event-ID: {id}\r\n")).unwrap_or_default();
+        let response = node.http(&format!("GET /events{query}"), &resume, "");
+        assert_eq!(response.header("Content-Type"), Some("text/event-stream"));
+        Self { response, last_id: String::new() }
+    }
+
+    /// Skips to the next event of this kind, and returns its data. Each event is one HTTP chunk, so
+    /// the chunks' lengths are only lines to pass over.
+    fn next(&mut self, kind: &str) -> Value {
+        for line in (&mut self.response.stream).lines().map(Result::unwrap) {
+            match line.split_once(": ") {
+                Some(("id", id)) => self.last_id = id.to_owned(),
+                Some(("data", data)) => {
+                    let data: Value = serde_json::from_str(data).unwrap();
+                    if data["event"] == kind {
+                        return data;
+                    }
+                    assert_ne!(data["event"], "missed");
+                }
+                _ => {}
+            }
+        }
+        panic!("the stream ended before `{kind}`");
+    }
+}
+
+#[test]
+fn events_tell_a_packages_story_across_dropped_connections() {
+    let network = Network::solo();
+    let node = &network[0];
+    let package @ [parent, child] = &rescue(0, 1, 10_000);
+    let ours = format!("?txid={}", id(child));
+
+    let mut events = Events::open(node, &ours, None);
+    node.accept([&payment(9, 500)]);
+    node.accept(package);
+    assert_eq!(events.next("saved")["txids"], ids(package));
+    let last_id = events.last_id;
+    drop(events.response);
+
+    node.accept([&bump(parent, 2, 11_000).build()]);
+    node.accept([&payment(2, 12_000)]);
+    until("the package to return", || node.holds(package));
+    let mut events = Events::open(node, &ours, Some(&last_id));
+    assert_eq!(events.next("displaced")["txid"], id(child));
+    events.next("restored");
+    node.mine(1);
+    assert_eq!(events.next("confirmed")["height"], 1);
+
+    node.kill();
+    node.start();
+    let mut events = Events::open(node, &ours, Some(&events.last_id));
+    assert_eq!(events.next("missed")["reason"], "restarted");
+    node.mine(24);
+    assert_eq!(events.next("ended")["reason"], "buried");
+
+    // An open stream does not keep a node from stopping.
+    node.call("stop", json!([]));
+    assert!(events.response.stream.lines().all(|line| line.is_ok()));
+}
+
+#[test]
+fn metrics_total_the_replacements_that_came_from_peers() {
+    let network = Network::start("--nodes 2 --builders 1");
+    let (builder, wallet) = (&network[0], &network[1]);
+    let metric = |node: &Node, series: &str| -> f64 {
+        let page = node.http("GET /metrics", "", "").text();
+        let value = page.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' '));
+        value.unwrap_or_else(|| panic!("no {series} in {page}")).parse().unwrap()
+    };
+    let versions = [payment(0, 1_000), payment(0, 3_000)];
+    for tx in &versions {
+        wallet.call("sendrawtransaction", json!([hex(tx)]));
+        until("the builder", || builder.holds([tx]));
+    }
+    wallet.refuse("insufficient fee", &versions[..1]);
+
+    let bytes = f64::from(versions[1].size());
+    assert_eq!(metric(builder, "ferro_replacement_fee_gain_sat_total"), 2_000.);
+    assert_eq!(metric(builder, "ferro_replacement_bytes_total"), bytes);
+    assert_eq!(metric(builder, "ferro_accepted_bytes_total"), 2. * bytes);
+    assert!(metric(builder, "ferro_peer_received_bytes_total") > 2. * bytes);
+    assert!(metric(builder, "process_cpu_seconds_total") > 0.);
+    assert_eq!(metric(wallet, r#"ferro_submissions_total{result="success"}"#), 2.);
+    assert_eq!(metric(wallet, r#"ferro_submissions_total{result="insufficient fee"}"#), 1.);
+    assert_eq!(metric(wallet, r#"ferro_saved_packages{state="pooled"}"#), 1.);
+}
+
+#[test]
+fn a_long_poll_is_answered_with_the_template_for_the_next_tip() {
+    let network = Network::solo();
+    let template = |longpollid: &Value| {
+        network[0]
+            .call("getblocktemplate", json!([{"rules": ["segwit"], "longpollid": longpollid}]))
+    };
+    let first = template(&Value::Null);
+    thread::scope(|scope| {
+        let waiting = scope.spawn(|| template(&first["longpollid"]));
+        let tip = network[0].mine(1).remove(0);
+        assert_eq!(waiting.join().unwrap()["previousblockhash"], tip);
+    });
+}
