@@ -1,6 +1,6 @@
 //! Turns a commit's steps into ledger records and index entries.
 
-use ferro_chain::{Direction, GENESIS_TXID, Place, Step, Tx, Txid, prefetch};
+use ferro_chain::{Direction, GENESIS_TXID, OutPoint, Place, Step, Tx, prefetch};
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry as Slot;
 
@@ -8,6 +8,8 @@ use super::file::{Appender, Fault};
 use super::index::{Index, WORD_MARK};
 use super::ledger::{self, Flags, RECORD_OUTPUTS, Record};
 use super::run::Entry;
+
+const MISSING: Fault = Fault::Damaged("a confirmed transaction is missing");
 
 /// What some steps do to an [`Index`].
 pub struct Changes<'a> {
@@ -74,12 +76,12 @@ impl<'a> Changes<'a> {
     }
 
     fn disconnect(&mut self, tx: &Tx) -> Result<(), Fault> {
-        let flags = self.flags_of(&tx.txid())?;
-        let key = self.base.secret.pointer_key(&tx.txid(), 0);
-        if let Ok(entry) = self.connected.find_entry(key, |(_, other, _)| other.txid() == tx.txid())
-        {
-            entry.remove();
-        }
+        let txid = tx.txid();
+        let key = self.base.secret.pointer_key(&txid, 0);
+        let flags = match self.connected.find_entry(key, |(_, other, _)| other.txid() == txid) {
+            Ok(entry) => entry.remove().0.2,
+            Err(_) => self.base.record(&txid, 0)?.ok_or(MISSING)?.flags,
+        };
         for number in 0..ledger::record_count(tx) {
             self.set(flags.disconnected(number * RECORD_OUTPUTS), true)?;
         }
@@ -89,27 +91,20 @@ impl<'a> Changes<'a> {
     /// Marks what `tx` spends.
     fn set_spent(&mut self, tx: &Tx, is_spent: bool) -> Result<(), Fault> {
         for outpoint in tx.outpoints().filter(|outpoint| !outpoint.is_null()) {
-            let flag = if outpoint.txid == *GENESIS_TXID {
-                ledger::genesis_flag(outpoint.vout)
-            } else {
-                self.flags_of(&outpoint.txid)?.spent(outpoint.vout)
-            };
-            self.set(flag, is_spent)?;
+            self.set(self.spent_flag(&outpoint)?, is_spent)?;
         }
         Ok(())
     }
 
-    fn flags_of(&self, txid: &Txid) -> Result<Flags, Fault> {
-        let key = self.base.secret.pointer_key(txid, 0);
-        if let Some((.., flags)) =
-            self.connected.find(key, |(other, tx, _)| *other == key && tx.txid() == *txid)
-        {
-            return Ok(*flags);
+    fn spent_flag(&self, &OutPoint { txid, vout }: &OutPoint) -> Result<u64, Fault> {
+        if txid == *GENESIS_TXID {
+            return Ok(ledger::genesis_flag(vout));
         }
-        let record = self.base.record(txid, 0)?;
-        record
-            .map(|record| record.flags)
-            .ok_or(Fault::Damaged("a confirmed transaction is missing"))
+        let key = self.base.secret.pointer_key(&txid, 0);
+        match self.connected.find(key, |(other, tx, _)| *other == key && tx.txid() == txid) {
+            Some((.., flags)) => Ok(flags.spent(vout)),
+            None => Ok(self.base.output(&OutPoint { txid, vout })?.ok_or(MISSING)?.1),
+        }
     }
 
     fn set(&mut self, flag: u64, is_set: bool) -> Result<(), Fault> {

@@ -6,21 +6,19 @@
 //! one counts, and a word that was never written is zero.
 
 use std::fs::File;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
-use ferro_chain::Txid;
+use ferro_chain::{Coin, GENESIS_TXID, OutPoint, Txid};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::cache::Cache;
 use super::file::Fault;
-use super::ledger::{Extent, RECORD_OUTPUTS, Record};
-use super::lock;
+use super::ledger::{self, Extent, RECORD_OUTPUTS, Record};
 use super::run::Run;
 
 /// Set in the value of a word, and clear in that of a pointer.
 pub const WORD_MARK: u64 = 1 << 63;
 const WORD_FLAGS: u64 = 63;
-/// Covers a million neighbouring coins in 384 KiB, whatever peers ask about.
-const CACHE_WORDS: usize = 1 << 14;
 
 /// Makes keys. Peers choose txids and genesis coins, so without a secret they could aim them all at
 /// one page of a run, and make it spill over hundreds.
@@ -43,19 +41,32 @@ impl Secret {
     }
 }
 
-/// The coins as of one commit. It never changes, so its cache is never stale.
+/// The coins as of one commit. It never changes.
 pub struct Index {
     pub secret: Secret,
     ledger: Arc<File>,
     /// Oldest first.
     runs: Vec<Arc<Run>>,
-    /// Keys and words. A lock for each keeps a validating thread out of the main loop's way.
-    cache: Box<[Mutex<(u64, u64)>]>,
+    cache: Cache,
 }
 
 impl Index {
     pub fn new(secret: Secret, ledger: Arc<File>, runs: Vec<Arc<Run>>) -> Self {
-        Self { secret, ledger, runs, cache: (0..CACHE_WORDS).map(|_| Mutex::default()).collect() }
+        Self { secret, ledger, runs, cache: Cache::new() }
+    }
+
+    /// An output of the active chain, spent or not, and the flag that says which.
+    pub fn output(&self, outpoint: &OutPoint) -> Result<Option<(Coin, u64)>, Fault> {
+        let OutPoint { txid, vout } = outpoint;
+        if *txid == *GENESIS_TXID {
+            return Ok(Some((Coin::genesis(), ledger::genesis_flag(*vout))));
+        }
+        let key = self.secret.pointer_key(txid, *vout) ^ u64::from(vout % RECORD_OUTPUTS);
+        if let Some(cached) = self.cache.output(key, outpoint) {
+            return Ok(Some(cached));
+        }
+        let found = self.record(txid, *vout)?.and_then(|record| record.output(*vout));
+        Ok(found.inspect(|(coin, flag)| self.cache.add_output(key, outpoint, coin, *flag)))
     }
 
     /// The record of the active chain that would hold output `vout` of `txid`.
@@ -78,14 +89,12 @@ impl Index {
 
     /// The word under `key`, with its mark.
     pub fn word(&self, key: u64) -> Result<u64, Fault> {
-        let slot = &self.cache[key as usize % CACHE_WORDS];
-        let (cached_key, cached) = *lock(slot);
-        if cached_key == key && cached & WORD_MARK != 0 {
+        if let Some(cached) = self.cache.word(key) {
             return Ok(cached);
         }
         let word = self.find(key, |value| Ok((value & WORD_MARK != 0).then_some(value)))?;
         let word = word.unwrap_or(WORD_MARK);
-        *lock(slot) = (key, word);
+        self.cache.add_word(key, word);
         Ok(word)
     }
 

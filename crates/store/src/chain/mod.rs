@@ -14,10 +14,11 @@
 //!   written last, so it makes the commit atomic.
 //!
 //! Nothing that a reader can reach is ever overwritten, so readers never wait for the disk on a
-//! writer's behalf. Every byte that is read is under a checksum. Apart from a fixed cache of flags,
+//! writer's behalf. Every byte that is read is under a checksum. Apart from a bounded [`cache`],
 //! what stays in memory is the kernel's page cache.
 
 mod body;
+mod cache;
 mod changes;
 mod file;
 mod index;
@@ -36,8 +37,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use ferro_chain::{
-    BlockHash, ChainStore, Coin, Commit, GENESIS_TXID, OutPoint, Outline, Place, StoreError,
-    StoredChain, StoredOutput, Tx, Txid,
+    BlockHash, ChainStore, Commit, OutPoint, Outline, Place, StoreError, StoredChain, StoredOutput,
+    Tx, Txid,
 };
 
 use body::Body;
@@ -83,13 +84,7 @@ impl DiskChainStore {
 
     fn read_output(&self, outpoint: &OutPoint) -> Result<Option<StoredOutput>, Fault> {
         let index = self.index();
-        let found = if outpoint.txid == *GENESIS_TXID {
-            Some((Coin::genesis(), ledger::genesis_flag(outpoint.vout)))
-        } else {
-            let record = index.record(&outpoint.txid, outpoint.vout)?;
-            record.and_then(|record| record.output(outpoint.vout))
-        };
-        let Some((coin, flag)) = found else { return Ok(None) };
+        let Some((coin, flag)) = index.output(outpoint)? else { return Ok(None) };
         Ok(Some(StoredOutput { coin, is_spent: index.is_set(flag)? }))
     }
 
