@@ -6,18 +6,16 @@
 //! and then validation would, and one transaction in ten is looked for and not found. Then the block
 //! is committed. Every answer is checked.
 
-mod rivals;
 mod traffic;
 
-use std::hint::black_box;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::Parser;
 use cpu_time::{ProcessTime, ThreadTime};
-use ferro_chain::{Block, ChainStore, Commit, Direction, OutPoint, Step, Txid};
+use ferro_chain::{Block, ChainStore, Commit, Direction, OutPoint, Step};
 use ferro_store::DiskChainStore;
 use peak_alloc::PeakAlloc;
 
@@ -28,9 +26,6 @@ static HEAP: PeakAlloc = PeakAlloc;
 
 #[derive(Parser)]
 struct Args {
-    /// ours, or one of redb-tx, redb-outpoint, fjall-tx and fjall-outpoint.
-    #[arg(long, default_value = "ours")]
-    store: String,
     #[arg(long, default_value_t = 10)]
     blocks: u32,
     /// Transactions in each block.
@@ -52,35 +47,6 @@ struct Args {
     bench: bool,
 }
 
-trait Coins {
-    /// The value of an unspent output.
-    fn unspent_sat(&self, outpoint: &OutPoint) -> Result<Option<u64>>;
-    fn height(&self, txid: &Txid) -> Result<Option<u32>>;
-    fn connect(&self, commit: &Commit) -> Result<()>;
-}
-
-impl Coins for DiskChainStore {
-    fn unspent_sat(&self, outpoint: &OutPoint) -> Result<Option<u64>> {
-        Ok(self.output(outpoint)?.filter(|found| !found.is_spent).map(|found| found.coin.value_sat))
-    }
-
-    fn height(&self, txid: &Txid) -> Result<Option<u32>> {
-        Ok(self.locate(txid)?.map(|place| place.height))
-    }
-
-    fn connect(&self, commit: &Commit) -> Result<()> {
-        Ok(self.commit(commit)?)
-    }
-}
-
-fn open(store: &str, dir: &Path) -> Result<Box<dyn Coins>> {
-    if store == "ours" {
-        Ok(Box::new(DiskChainStore::open(dir)?))
-    } else {
-        rivals::open(store, dir)
-    }
-}
-
 #[derive(Default)]
 struct Costs {
     /// The benchmark's own work, which is taken off the total.
@@ -94,26 +60,25 @@ struct Costs {
 fn main() -> Result<()> {
     let args = Args::parse();
     let dir = tempfile::tempdir_in(&args.dir)?;
-    let store = open(&args.store, dir.path())?;
+    let store = DiskChainStore::open(dir.path())?;
     let (mut traffic, mut costs) = (Traffic::new(args.seed, args.mix), Costs::default());
     let start = ProcessTime::now();
     for height in 1..=args.blocks {
-        run_block(&args, &*store, &mut traffic, height, &mut costs)?;
+        run_block(&args, &store, &mut traffic, height, &mut costs)?;
     }
     let heap_bytes = HEAP.current_usage();
     drop(store);
     let (cpu, held_bytes) = (start.elapsed() - costs.making, heap_bytes - HEAP.current_usage());
     let start = Instant::now();
-    let _store = black_box(open(&args.store, dir.path())?);
+    let _store = DiskChainStore::open(dir.path())?;
     let opening = start.elapsed();
 
     let txs = args.txs * args.blocks as usize;
     let each_us = |(time, count): (Duration, usize)| time.as_secs_f64() * 1e6 / count as f64;
     let mib = |bytes: usize| bytes as f64 / f64::from(1 << 20);
     println!(
-        "{:15} {:?}: CPU {:.2} µs/tx (hit {:.2} µs, miss {:.2} µs), written {} B/tx, slowest \
+        "{:?}: CPU {:.2} µs/tx (hit {:.2} µs, miss {:.2} µs), written {} B/tx, slowest \
          commit {:.2?}, heap {:.1} MiB + {:.1} in a commit, opens in {opening:.1?}",
-        args.store,
         args.mix,
         each_us((cpu, txs)),
         each_us(costs.hits),
@@ -128,7 +93,7 @@ fn main() -> Result<()> {
 
 fn run_block(
     args: &Args,
-    store: &dyn Coins,
+    store: &DiskChainStore,
     traffic: &mut Traffic,
     height: u32,
     costs: &mut Costs,
@@ -140,30 +105,37 @@ fn run_block(
 
     let start = ThreadTime::now();
     for (outpoint, value_sat) in inputs.iter().chain(&inputs) {
-        ensure!(store.unspent_sat(outpoint)? == Some(*value_sat), "{outpoint} is unspent");
+        ensure!(unspent_sat(store, outpoint)? == Some(*value_sat), "{outpoint} is unspent");
     }
     costs.hits = (costs.hits.0 + start.elapsed(), costs.hits.1 + 2 * inputs.len());
     let start = ThreadTime::now();
     for tx in block.txs().iter().step_by(10) {
-        ensure!(store.height(&tx.txid())?.is_none(), "{tx:?} is not confirmed yet");
+        ensure!(store.locate(&tx.txid())?.is_none(), "{tx:?} is not confirmed yet");
     }
     costs.misses = (costs.misses.0 + start.elapsed(), costs.misses.1 + args.txs / 10 + 1);
 
     HEAP.reset_peak_usage();
     let (start, heap_bytes) = (Instant::now(), HEAP.current_usage());
-    store.connect(&commit)?;
+    store.commit(&commit)?;
     costs.slowest_commit = costs.slowest_commit.max(start.elapsed());
     costs.commit_heap_bytes =
         costs.commit_heap_bytes.max(HEAP.peak_usage().saturating_sub(heap_bytes));
 
     let start = ThreadTime::now();
     for (tx, (outpoint, _)) in block.txs().iter().zip(&inputs).step_by(50) {
-        ensure!(store.height(&tx.txid())? == Some(height), "{tx:?} is confirmed");
-        ensure!(store.unspent_sat(outpoint)?.is_none(), "{outpoint} is spent");
+        ensure!(
+            store.locate(&tx.txid())?.map(|place| place.height) == Some(height),
+            "{tx:?} is confirmed"
+        );
+        ensure!(unspent_sat(store, outpoint)?.is_none(), "{outpoint} is spent");
     }
     drop((block, commit));
     costs.making += start.elapsed();
     Ok(())
+}
+
+fn unspent_sat(store: &DiskChainStore, outpoint: &OutPoint) -> Result<Option<u64>> {
+    Ok(store.output(outpoint)?.filter(|found| !found.is_spent).map(|found| found.coin.value_sat))
 }
 
 fn connecting(block: Arc<Block>, height: u32, with_body: bool) -> Commit {

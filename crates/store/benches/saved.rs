@@ -5,8 +5,6 @@
 //! Writes arrive at random, whether or not earlier ones are done, and each is timed from when it
 //! was due. At the end the store is opened again and every record is checked.
 
-mod rival;
-#[path = "../chain/traffic.rs"]
 mod traffic;
 
 use std::ops::Range;
@@ -19,11 +17,10 @@ use anyhow::{Result, ensure};
 use clap::Parser;
 use cpu_time::{ProcessTime, ThreadTime};
 use ferro_chain::{Block, ChainStore, Commit, Direction, Step};
-use ferro_store::{Change, DiskChainStore, Record};
+use ferro_store::{Change, DiskChainStore, Record, SavedStore};
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
 
-use rival::SavedStore;
 use traffic::{Mix, Traffic};
 
 /// Records end together, when a block buries them.
@@ -31,9 +28,6 @@ const DELETE_BATCH: u64 = 1_000;
 
 #[derive(Parser)]
 struct Args {
-    /// Use fjall in place of our store on redb.
-    #[arg(long)]
-    fjall: bool,
     /// Records in the store at the start. Each write adds one, and the oldest go in batches.
     #[arg(long, default_value_t = 900_000)]
     records: u64,
@@ -57,7 +51,7 @@ fn main() -> Result<()> {
     let args = Args::parse();
     let dir = tempfile::tempdir_in(&args.dir)?;
     let path = dir.path().join("saved");
-    let (store, _) = SavedStore::open(&path, args.fjall)?;
+    let (store, _) = SavedStore::open(&path)?;
     for first in (0..args.records).step_by(1_000) {
         let changes = (first..args.records.min(first + 1_000)).map(|key| (key, Some(record(key))));
         timed_write(&store, changes.collect(), Instant::now(), mpsc::channel().0);
@@ -90,7 +84,7 @@ fn main() -> Result<()> {
 
     drop(store);
     let start = Instant::now();
-    let (_store, records) = SavedStore::open(&path, args.fjall)?;
+    let (_store, records) = SavedStore::open(&path)?;
     println!(", opens in {:.2?}", start.elapsed());
     let writes = writes as u64;
     check(&records, writes - writes % DELETE_BATCH..args.records + writes)
