@@ -119,3 +119,24 @@ impl Write {
         self.changes.iter().map(|(_, bytes)| bytes.as_ref().map_or(1_024, Vec::len)).sum()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn writes_finish_in_order_and_outlast_the_store() {
+        let dir = tempfile::tempdir().unwrap();
+        let (store, records) = SavedStore::open(dir.path()).unwrap();
+        assert_eq!(records, []);
+        let (done, finished) = mpsc::channel();
+        for key in 1..=500 {
+            let done = done.clone();
+            let changes = vec![(key, Some(vec![key as u8; 20_000])), (key - 1, None)];
+            store.write(changes, move |result| done.send((key, result)).unwrap());
+        }
+        drop((store, done));
+        assert!(finished.iter().eq((1..=500).map(|key| (key, Ok(())))));
+        assert_eq!(SavedStore::open(dir.path()).unwrap().1, [(500, vec![244; 20_000])]);
+    }
+}
