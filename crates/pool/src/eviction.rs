@@ -36,8 +36,7 @@ impl Pool {
                 self.evict_alone(worst);
                 continue;
             }
-            let chunk = self.graph.relatives(worst.slot, |cluster, at| cluster.chunk_at(at));
-            let chunk: Vec<_> = chunk.collect();
+            let chunk: Vec<_> = self.graph.chunk_members(worst).collect();
             self.remove_with_descendants(chunk, RemoveCause::Evicted, &mut { u64::MAX });
         }
     }

@@ -29,7 +29,7 @@ impl Pool {
             if cluster.position_of(slot) == 0 {
                 self.assert_cluster(&cluster, chain, &mut linearizer);
                 members += cluster.members.len();
-                keys.extend(cluster.chunks().map(|chunk| cluster.key_of(chunk)));
+                keys.extend(cluster.keys());
             }
         }
         assert_eq!(members, self.len(), "every transaction is in one cluster");
@@ -81,7 +81,7 @@ impl Pool {
         assert!(graph.total(graph.all()).size <= self.limits.cluster_vbytes);
 
         let mut chunks: Vec<_> = cluster.chunks().collect();
-        assert!(chunks.is_sorted_by_key(|&chunk| cluster.key_of(chunk)), "feerates fall");
+        assert!(cluster.keys().is_sorted(), "feerates fall");
         if cluster.is_optimal {
             let best = linearizer.linearize(&graph, None, u64::MAX).chunks;
             let mut best: Vec<_> = best.iter().map(|chunk| chunk.txs).collect();

@@ -7,8 +7,11 @@ use ferro_chain::hashing::KeyedHasher;
 use ferro_chain::table::{ShardedMap, ShardedTable};
 use ferro_chain::{OutPoint, Tx, Txid};
 
-use crate::graph::{Slot, TxGraph};
+use crate::graph::{Slot, Sweep, TxGraph};
 use crate::pool::Stored;
+
+/// Few enough transactions that what one pass over them loads is still cached for the next.
+pub const BATCH_TXS: usize = 256;
 
 pub struct Lookup {
     hasher: KeyedHasher,
@@ -47,6 +50,23 @@ impl Lookup {
         self.txids.find(print.spread(), is_match).map(|entry| entry.slot)
     }
 
+    /// [`slot_of`](Self::slot_of) for a batch. One lookup is a chain of five cache misses; taken a
+    /// link at a time, the processor waits for many at once.
+    pub fn slots_of(&self, graph: &TxGraph<Stored>, txs: &[Tx]) -> Vec<Option<Slot>> {
+        let txids: Vec<_> = txs.iter().map(Tx::txid).collect();
+        let prints: Vec<_> = txids.iter().map(|txid| self.fingerprint(txid)).collect();
+        let guess =
+            |print: Fingerprint| self.txids.find(print.spread(), |entry| entry.print == print);
+        let guesses: Vec<_> = prints.into_iter().map(|print| Some(guess(print)?.slot)).collect();
+        let found: Vec<_> =
+            guesses.iter().map(|&slot| Some(graph.payload(slot?).tx.txid())).collect();
+        let confirm = |(at, slot): (usize, Option<Slot>)| match found[at] {
+            Some(txid) if txid != txids[at] => self.slot_of(graph, &txids[at]),
+            _ => slot,
+        };
+        guesses.into_iter().enumerate().map(confirm).collect()
+    }
+
     pub fn spender(&self, graph: &TxGraph<Stored>, outpoint: &OutPoint) -> Option<Slot> {
         let print = self.fingerprint(outpoint);
         let is_match = |entry: &BySpend| {
@@ -72,6 +92,16 @@ impl Lookup {
         for (input, outpoint) in (0..).zip(tx.outpoints()) {
             let hash = self.fingerprint(&outpoint).spread();
             self.spends.remove(hash, |entry| entry.slot == slot && entry.input == input);
+        }
+    }
+
+    pub fn remove_all(&mut self, graph: &TxGraph<Stored>, slots: &[Slot]) {
+        match Sweep::plan(slots.iter().copied(), self.txids.len()) {
+            Some(sweep) => {
+                self.txids.retain(|entry| !sweep.removes(entry.slot));
+                self.spends.retain(|entry| !sweep.removes(entry.slot));
+            }
+            None => slots.iter().for_each(|&slot| self.remove(&graph.payload(slot).tx, slot)),
         }
     }
 

@@ -8,6 +8,7 @@ use ferro_linearize::{FeeRate, TxSet};
 
 use crate::eviction::higher;
 use crate::graph::{ChunkKey, Cluster, Slot};
+use crate::lookup::BATCH_TXS;
 use crate::{Pool, TxKey};
 
 /// One pooled transaction.
@@ -167,13 +168,22 @@ impl Pool {
             }
         }
 
-        let mut template = Template { vbytes: max_vbytes - room_vbytes, ..Template::default() };
-        let mut txs = Vec::with_capacity(taken.len());
-        for slot in taken.into_iter().flat_map(|key| Chunk { pool: self, key }.slots()) {
-            txs.push(self.tx_at(slot));
-            template.fees_sat.push(self.fee_at(slot));
+        let slots: Vec<_> =
+            taken.into_iter().flat_map(|key| self.graph.chunk_members(key)).collect();
+        self.gather(&slots)
+    }
+
+    /// Each short loop lets the processor wait for many cache misses at once. Cloning cannot, being
+    /// atomic, so it comes when the sizes have just been read from the same place.
+    fn gather(&self, slots: &[Slot]) -> Template {
+        let mut template = Template::default();
+        template.txs.reserve_exact(slots.len());
+        for batch in slots.chunks(BATCH_TXS) {
+            template.fees_sat.extend(batch.iter().map(|&slot| self.fee_at(slot)));
+            let txs = batch.iter().map(|&slot| self.tx_at(slot));
+            template.vbytes += txs.clone().map(|tx| u64::from(tx.vsize())).sum::<u64>();
+            template.txs.extend(txs.cloned());
         }
-        template.txs = txs.into_iter().cloned().collect();
         template.fee_sat = template.fees_sat.iter().sum();
         template
     }
@@ -223,7 +233,7 @@ impl<'a> Chunk<'a> {
     }
 
     fn slots(self) -> impl Iterator<Item = Slot> {
-        self.pool.graph.relatives(self.key.slot, |cluster, at| cluster.chunk_at(at))
+        self.pool.graph.chunk_members(self.key)
     }
 }
 
@@ -239,7 +249,7 @@ struct Skips {
 impl Skips {
     /// Whether the ancestors of this chunk are all in the template. If so, it now counts as taken.
     fn may_take(&mut self, cluster: &Cluster, key: ChunkKey) -> bool {
-        let chunk = cluster.chunk_at(key.position());
+        let chunk = cluster.chunk_at(key.positions().start);
         let later = self.taken_later.entry(cluster.arrival).or_default();
         let taken = (cluster.chunks())
             .take_while(|&early| Some(cluster.key_of(early)) < self.first)

@@ -1,11 +1,14 @@
 //! Following the chain: blocks and reorganizations (rule 8).
 
+use std::cmp::Reverse;
+
 use ferro_chain::table::ShardedMap;
 use ferro_chain::{ChainView, Coin, OutPoint, Tip, Tx, Txid, rules};
 use smallvec::SmallVec;
 
 use crate::commit::feerate_of;
 use crate::graph::{Slot, Stage};
+use crate::lookup::BATCH_TXS;
 use crate::pool::{Locks, Stored};
 use crate::{AddCause, Pool, RemoveCause, policy};
 
@@ -35,21 +38,21 @@ impl Pool {
     fn remove_confirmed(&mut self, blocks: &[&[Tx]], budget_ops: &mut u64) {
         let mut confirmed = Vec::new();
         let mut conflicts = Vec::new();
-        for tx in blocks.iter().copied().flatten() {
-            match self.slot_of(&tx.txid()) {
-                // The pool has no conflicts within itself, so this one has none.
-                Some(slot) => confirmed.push(slot),
-                None => {
-                    conflicts.extend(tx.outpoints().filter_map(|spent| self.spender_of(&spent)))
+        for batch in blocks.iter().flat_map(|block| block.chunks(BATCH_TXS)) {
+            for (tx, slot) in batch.iter().zip(self.lookup.slots_of(&self.graph, batch)) {
+                match slot {
+                    // The pool has no conflicts within itself, so this one has none.
+                    Some(slot) => confirmed.push(slot),
+                    None => conflicts.extend(tx.outpoints().filter_map(|at| self.spender_of(&at))),
                 }
             }
         }
+        // In the order of memory. The highest is freed first, so the lowest is used again first.
+        confirmed.sort_unstable_by_key(|&slot| Reverse(slot));
         self.graph.detach_confirmed(&confirmed, &mut self.solver, budget_ops);
+        self.lookup.remove_all(&self.graph, &confirmed);
         self.changes.reserve(confirmed.len());
-        for slot in confirmed {
-            self.lookup.remove(&self.graph.payload(slot).tx, slot);
-            self.release(slot, RemoveCause::Confirmed);
-        }
+        confirmed.into_iter().for_each(|slot| self.release(slot, RemoveCause::Confirmed));
         self.remove_with_descendants(conflicts, RemoveCause::Conflicted, budget_ops);
     }
 

@@ -56,7 +56,16 @@ impl Cluster {
 
     pub fn key_of(&self, chunk: TxSet) -> ChunkKey {
         let start = chunk.first().expect("a chunk is not empty");
-        ChunkKey::new(self.total(chunk), self.members[start].slot, self.arrival, start)
+        ChunkKey::new(
+            self.total(chunk),
+            self.members[start].slot,
+            self.arrival,
+            start..start + chunk.len(),
+        )
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = ChunkKey> {
+        self.chunks().map(|chunk| self.key_of(chunk))
     }
 
     /// Itself included.

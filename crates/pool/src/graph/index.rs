@@ -2,11 +2,11 @@
 
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 
-use ferro_linearize::{FeeRate, MAX_TXS};
+use ferro_linearize::FeeRate;
 
-use super::Slot;
+use super::{Slot, Sweep};
 
 /// How far the mark may drift from the end of the next block, and so how far a reader walks.
 const MAX_DRIFT_VBYTES: u64 = 8_000;
@@ -19,6 +19,7 @@ pub struct ChunkKey {
     size: u32,
     /// Its first member.
     pub slot: Slot,
+    /// The cluster's arrival number, then a byte each for the positions where it starts and ends.
     rank: u64,
 }
 
@@ -37,8 +38,8 @@ impl ChunkKey {
     /// Behind every real chunk.
     pub const LAST: Self = Self { fee: -1, size: 1, slot: Slot::NONE, rank: 0 };
 
-    pub fn new(feerate: FeeRate, slot: Slot, arrival: u64, position: usize) -> Self {
-        let rank = arrival * MAX_TXS as u64 + position as u64;
+    pub fn new(feerate: FeeRate, slot: Slot, arrival: u64, positions: Range<usize>) -> Self {
+        let rank = arrival << 16 | (positions.start as u64) << 8 | positions.end as u64;
         Self { fee: feerate.fee, size: feerate.size, slot, rank }
     }
 
@@ -52,12 +53,12 @@ impl ChunkKey {
 
     /// The arrival number that names its cluster.
     pub fn arrival(&self) -> u64 {
-        self.rank / MAX_TXS as u64
+        self.rank >> 16
     }
 
-    /// Where it starts in its cluster.
-    pub fn position(&self) -> usize {
-        self.rank as usize % MAX_TXS
+    /// Where its members are in its cluster.
+    pub fn positions(&self) -> Range<usize> {
+        usize::from((self.rank >> 8) as u8)..usize::from(self.rank as u8)
     }
 }
 
@@ -104,6 +105,23 @@ impl ChunkIndex {
 
     pub fn remove(&mut self, key: ChunkKey) {
         assert!(self.keys.remove(&key), "every chunk is indexed");
+        self.uncount(key);
+    }
+
+    pub fn remove_all(&mut self, mut keys: Vec<ChunkKey>) {
+        match Sweep::plan(keys.iter().map(|key| key.slot), self.len()) {
+            Some(sweep) => {
+                self.keys.retain(|key| !sweep.removes(key.slot));
+                keys.into_iter().for_each(|key| self.uncount(key));
+            }
+            None => {
+                keys.sort_unstable();
+                keys.into_iter().for_each(|key| self.remove(key));
+            }
+        }
+    }
+
+    fn uncount(&mut self, key: ChunkKey) {
         self.vbytes -= key.vbytes();
         if key < self.mark {
             self.ahead_vbytes -= key.vbytes();

@@ -9,6 +9,7 @@ mod overflow;
 mod slab;
 mod solve;
 mod stage;
+mod sweep;
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
@@ -21,6 +22,7 @@ pub use overflow::ClusterLimit;
 use slab::Slab;
 pub use solve::Solver;
 pub use stage::Stage;
+pub use sweep::Sweep;
 
 /// Names one pooled transaction. Once that has left, the key names nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -107,15 +109,17 @@ impl<T> TxGraph<T> {
 
     /// Takes out the cluster of `slot`.
     pub fn detach_cluster(&mut self, slot: Slot) {
-        let cluster = match self.nodes[slot.0].cluster {
+        let cluster = self.take_cluster(slot);
+        cluster.keys().for_each(|key| self.index.remove(key));
+    }
+
+    fn take_cluster(&mut self, slot: Slot) -> Cluster {
+        match self.nodes[slot.0].cluster {
             ALONE => self.lone_cluster(slot),
             number => {
                 self.unfinished.remove(&number);
                 self.clusters.remove(number)
             }
-        };
-        for chunk in cluster.chunks() {
-            self.index.remove(cluster.key_of(chunk));
         }
     }
 
@@ -124,9 +128,7 @@ impl<T> TxGraph<T> {
         for mut cluster in stage.into_clusters() {
             let arrivals = cluster.members.iter().map(|tx| self.nodes[tx.slot.0].arrival);
             cluster.arrival = arrivals.min().expect("a cluster is not empty");
-            for chunk in cluster.chunks() {
-                self.index.insert(cluster.key_of(chunk));
-            }
+            cluster.keys().for_each(|key| self.index.insert(key));
             if let [tx] = cluster.members[..] {
                 self.nodes[tx.slot.0].cluster = ALONE;
                 continue;
@@ -144,10 +146,11 @@ impl<T> TxGraph<T> {
     /// Takes out transactions that include all their own ancestors, as a block's do, and leaves
     /// their descendants. They remain to be released.
     pub fn detach_confirmed(&mut self, slots: &[Slot], solver: &mut Solver, budget_ops: &mut u64) {
+        let mut keys = Vec::with_capacity(slots.len());
         let mut related = Vec::new();
         for &slot in slots {
             match self.nodes[slot.0].cluster {
-                ALONE => self.detach_cluster(slot),
+                ALONE => keys.extend(self.lone_cluster(slot).keys()),
                 number => related.push((number, slot)),
             }
         }
@@ -155,7 +158,7 @@ impl<T> TxGraph<T> {
         for group in related.chunk_by(|a, b| a.0 == b.0) {
             let (number, slot) = group[0];
             if group.len() == self.clusters[number].members.len() {
-                self.detach_cluster(slot);
+                keys.extend(self.take_cluster(slot).keys());
                 continue;
             }
             let mut stage = Stage::default();
@@ -165,6 +168,7 @@ impl<T> TxGraph<T> {
             }
             self.relinearize(stage, solver, budget_ops);
         }
+        self.index.remove_all(keys);
         self.index.follow_block_end();
     }
 
@@ -222,6 +226,15 @@ impl<T> TxGraph<T> {
         let cluster = self.cluster(slot);
         let selected = select(&cluster, cluster.position_of(slot));
         selected.iter().map(move |position| cluster.members[position].slot)
+    }
+
+    /// The members of a chunk, parents first. Most are their first member alone.
+    pub fn chunk_members(&self, key: ChunkKey) -> impl Iterator<Item = Slot> {
+        let others = match key.positions() {
+            positions if positions.len() == 1 => &[][..],
+            positions => &self.clusters[self.nodes[key.slot.0].cluster].members[positions][1..],
+        };
+        std::iter::once(key.slot).chain(others.iter().map(|tx| tx.slot))
     }
 
     pub fn chunk_key(&self, slot: Slot) -> ChunkKey {

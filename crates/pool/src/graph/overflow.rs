@@ -81,7 +81,7 @@ impl Staged {
     /// What it pays once its children are gone, as a key: the greater, the worse. That is its own
     /// feerate, or its chunk's if it was paying for ancestors.
     fn worth(&self) -> ChunkKey {
-        let own = ChunkKey::new(self.feerate, Slot::NONE, 0, 0);
+        let own = ChunkKey::new(self.feerate, Slot::NONE, 0, 0..1);
         self.old_chunk.map_or(own, |chunk| chunk.max(own))
     }
 }
