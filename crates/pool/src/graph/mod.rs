@@ -125,7 +125,11 @@ impl<T> TxGraph<T> {
 
     /// Puts in the clusters of `stage`, whose transactions must all have slots by now.
     pub fn attach(&mut self, stage: Stage) {
-        for mut cluster in stage.into_clusters() {
+        self.attach_clusters(stage.into_clusters());
+    }
+
+    fn attach_clusters(&mut self, clusters: impl IntoIterator<Item = Cluster>) {
+        for mut cluster in clusters {
             let arrivals = cluster.members.iter().map(|tx| self.nodes[tx.slot.0].arrival);
             cluster.arrival = arrivals.min().expect("a cluster is not empty");
             cluster.keys().for_each(|key| self.index.insert(key));
@@ -155,21 +159,23 @@ impl<T> TxGraph<T> {
             }
         }
         related.sort_unstable();
+        let mut remains = Vec::new();
         for group in related.chunk_by(|a, b| a.0 == b.0) {
-            let (number, slot) = group[0];
-            if group.len() == self.clusters[number].members.len() {
-                keys.extend(self.take_cluster(slot).keys());
-                continue;
+            let (number, member) = group[0];
+            if group.len() < self.clusters[number].members.len() {
+                let mut stage = Stage::default();
+                for &(_, slot) in group {
+                    let node = stage.load(self, slot);
+                    stage.remove(node);
+                }
+                stage.split();
+                stage.solve_within(solver, budget_ops);
+                remains.extend(stage.into_clusters());
             }
-            let mut stage = Stage::default();
-            for &(_, slot) in group {
-                let node = stage.load(self, slot);
-                stage.remove(node);
-            }
-            self.relinearize(stage, solver, budget_ops);
+            keys.extend(self.take_cluster(member).keys());
         }
         self.index.remove_all(keys);
-        self.index.follow_block_end();
+        self.attach_clusters(remains);
     }
 
     /// Makes the cluster of `slot` optimal.
@@ -177,20 +183,16 @@ impl<T> TxGraph<T> {
         if self.unfinished.contains(&self.nodes[slot.0].cluster) {
             let mut stage = Stage::default();
             stage.load(self, slot);
-            self.relinearize(stage, solver, &mut { u64::MAX });
+            stage.split();
+            stage.solve_all(solver);
+            self.detach(&stage);
+            self.attach(stage);
         }
     }
 
     /// A member of some cluster that is not known to be optimal.
     pub fn any_unfinished(&self) -> Option<Slot> {
         self.unfinished.first().map(|&number| self.clusters[number].members[0].slot)
-    }
-
-    fn relinearize(&mut self, mut stage: Stage, solver: &mut Solver, budget_ops: &mut u64) {
-        stage.split();
-        stage.solve_within(solver, budget_ops);
-        self.detach(&stage);
-        self.attach(stage);
     }
 
     pub fn payload(&self, slot: Slot) -> &T {
