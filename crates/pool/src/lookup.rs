@@ -101,7 +101,23 @@ impl Lookup {
                 self.txids.retain(|entry| !sweep.removes(entry.slot));
                 self.spends.retain(|entry| !sweep.removes(entry.slot));
             }
-            None => slots.iter().for_each(|&slot| self.remove(&graph.payload(slot).tx, slot)),
+            None => slots.chunks(BATCH_TXS).for_each(|batch| self.remove_batch(graph, batch)),
+        }
+    }
+
+    /// [`remove`](Self::remove), a link at a time.
+    fn remove_batch(&mut self, graph: &TxGraph<Stored>, slots: &[Slot]) {
+        let txs = || slots.iter().map(|&slot| (slot, &graph.payload(slot).tx));
+        let txids: Vec<_> = txs().map(|(slot, tx)| (slot, self.fingerprint(&tx.txid()))).collect();
+        let mut spends = Vec::new();
+        for (slot, tx) in txs() {
+            spends.extend(tx.outpoints().map(|outpoint| (slot, self.fingerprint(&outpoint))));
+        }
+        for (slot, print) in txids {
+            self.txids.remove(print.spread(), |entry| entry.slot == slot);
+        }
+        for (slot, print) in spends {
+            self.spends.remove(print.spread(), |entry| (entry.slot, entry.print) == (slot, print));
         }
     }
 

@@ -7,7 +7,7 @@ use ferro_chain::Tx;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_linearize::shapes::{Fees, Shape};
 use ferro_linearize::{Linearizer, MAX_TXS, TxSet};
-use ferro_pool::Options;
+use ferro_pool::{Options, Reason};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -27,6 +27,7 @@ pub fn scenarios() -> Vec<Scenario> {
         ("reorganization", reorganization),
         ("reorganization of hard clusters", hard_reorganization),
         ("bump loop", bump_loop),
+        ("costly refusals", costly_refusals),
     ]
 }
 
@@ -129,6 +130,42 @@ fn bump_loop(_seed: u64) {
         report(&format!("A bump loop's {label}, µs"), 1e6 * seconds / numbers.len() as f64);
     }
     assert_eq!(ferro.pooled(), 1);
+    ferro.finish();
+}
+
+/// The most work that we know how to ask for without paying: a package that pays for its conflicts
+/// in 100 hard clusters but fails on the diagram, so that all that is left of them is linearized.
+/// Then the same with 63 parents whose witnesses are lighter than the pool's.
+fn costly_refusals(seed: u64) {
+    let mut ferro = Ferro::new(None, 3_300, 0);
+    let mut rng = SmallRng::seed_from_u64(seed);
+    let mut submit = |txs: &[Tx], quote| {
+        let options = Options { quote, ..Options::default() };
+        timed(|| ferro.pool.submit(txs, &ferro.chain, options))
+    };
+    let first_coins = (SPARE_COINS..).step_by(MAX_TXS).take(100);
+    let mut conflict_fee_sat = 0;
+    for first_coin in first_coins.clone() {
+        let accepted = submit(&cluster(Shape::Layered, first_coin, &mut rng), false).0;
+        conflict_fee_sat += accepted.expect("it pays").members[MAX_TXS - 1].fee_sat;
+    }
+    let parent = |coin| TxBuilder::new([Utxo::genesis(coin)]).fee_sat(2_000);
+    for coin in 0..63 {
+        submit(&[parent(coin).witness_pad(2_000).build()], false).0.expect("it pays");
+    }
+
+    for (parents, label) in [(0, "100 hard clusters"), (63, "those and 63 witnesses")] {
+        let mut package: Vec<_> = (0..parents).map(|coin| parent(coin).build()).collect();
+        let conflicts = first_coins.clone().map(|coin| Utxo::genesis(coin + MAX_TXS as u32 - 1));
+        let inputs = conflicts.chain(package.iter().map(|parent| Utxo::of(parent, 0)));
+        let child = TxBuilder::new(inputs).pad(55_000);
+        package.push(child.fee_sat(conflict_fee_sat + 100_000).build());
+        for (quote, with) in [(false, ""), (true, ", with a quote")] {
+            let (verdict, seconds) = submit(&package, quote);
+            assert_eq!(verdict.expect_err("it is too large").reason, Reason::ReplacementFailed);
+            report(&format!("Costliest refusal, {label}{with}, ms"), 1e3 * seconds);
+        }
+    }
     ferro.finish();
 }
 

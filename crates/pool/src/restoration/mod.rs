@@ -19,9 +19,9 @@ use crate::admission::truc;
 use crate::graph::{Cluster, Slot, Stage};
 use crate::{AddCause, Options, Pool, Reason};
 
-/// The transactions and gates looked at in one call, so that a block which frees the whole store
+/// The inputs and gates looked at in one call, so that a block which frees the whole store
 /// does not hold up the node.
-const STEPS_PER_CALL: usize = 256;
+const STEPS_PER_CALL: usize = 512;
 
 impl Pool {
     /// Admits again the displaced packages whose conflicts have gone. One call does a bounded
@@ -39,7 +39,7 @@ impl Pool {
                 self.displaced.stir(Gate::At(self.tx_at(holder).txid(), Obstacle::Outspent));
             }
             let Some(exile) = self.displaced.take_passing(gate, self.level(gate)) else { continue };
-            steps += exile.txs.len();
+            steps += exile.txs.iter().map(Tx::input_count).sum::<usize>();
             if self.wall(&exile).is_some() {
                 self.park(exile);
                 continue;
