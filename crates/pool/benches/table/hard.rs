@@ -151,7 +151,7 @@ fn costly_refusals(seed: u64) {
     }
     let parent = |coin| TxBuilder::new([Utxo::genesis(coin)]).fee_sat(2_000);
     for coin in 0..63 {
-        submit(&[parent(coin).witness_pad(2_000).build()], false).0.expect("it pays");
+        submit(&[parent(coin).witness_pad(1_000).build()], false).0.expect("it pays");
     }
 
     for (parents, label) in [(0, "100 hard clusters"), (63, "those and 63 witnesses")] {

@@ -15,11 +15,17 @@ pub use accepted::{Accepted, Member, Replacement, Standing};
 use fees::{FeeJudge, new_fee_sat};
 use inputs::{Resolved, Resolver, Twin};
 use package::Package;
-use proposal::{Proposal, conflict_txids};
+use proposal::{Proposal, conflict_txids, stage_package};
 
 use crate::eviction::Outlook;
 use crate::pool::{Locks, Stored};
 use crate::{AddCause, Pool, Refusal, RemoveCause};
+
+/// Once this many transactions have been staged for one package, no more ways are tried between
+/// swapping all its lighter witnesses and swapping none. Otherwise 63 witnesses and conflicts in 100
+/// clusters would buy a third of a second with a refused package. Whoever uses this up raises the
+/// price by no more than the package's own bytes.
+const PARTIAL_SWAP_OPS: u64 = 1_000;
 
 /// How to judge one package. The default suits a package from a peer.
 #[derive(Clone, Copy, Debug, Default)]
@@ -179,18 +185,25 @@ impl Pool {
         resolved: &Resolved,
         outlook: Outlook,
     ) -> Result<SmallVec<[Proposal; 1]>, Refusal> {
-        let mut proposals = SmallVec::<[Proposal; 1]>::new();
-        for swaps in (0..=resolved.lighter.len()).rev() {
-            match Proposal::new(self, outlook, resolved, swaps) {
-                Ok(proposal) => {
-                    self.solver.spent_ops += proposal.stage.nodes().len() as u64;
-                    proposals.push(proposal);
-                }
-                Err(refusal) if swaps == 0 && proposals.is_empty() => return Err(refusal),
-                Err(_) => {}
+        let all = resolved.lighter.len();
+        let (mut proposals, mut refusal) = (SmallVec::<[Proposal; 1]>::new(), None);
+        let start_ops = self.solver.spent_ops;
+        for swaps in (0..=all).rev() {
+            let is_partial = swaps != all && swaps != 0;
+            if is_partial && self.solver.spent_ops - start_ops > PARTIAL_SWAP_OPS {
+                continue;
+            }
+            let stage = stage_package(self, outlook, resolved, swaps);
+            self.solver.spent_ops += stage.nodes().len() as u64;
+            match Proposal::new(self, outlook, resolved, swaps, stage) {
+                Ok(proposal) => proposals.push(proposal),
+                Err(error) => refusal = Some(error),
             }
         }
-        Ok(proposals)
+        match refusal {
+            Some(refusal) if proposals.is_empty() => Err(refusal),
+            _ => Ok(proposals),
+        }
     }
 
     /// The first proposal that pays enough. If none does, `payer` is the newcomer to quote for.

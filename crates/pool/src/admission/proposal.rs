@@ -3,6 +3,7 @@
 
 use ferro_chain::{Tx, Txid};
 use ferro_linearize::FeeRate;
+use smallvec::SmallVec;
 
 use super::inputs::{Resolved, Twin};
 use super::truc;
@@ -26,14 +27,16 @@ pub struct Proposal {
 }
 
 impl Proposal {
+    /// Completes what [`stage_package`] began.
     pub fn new(
         pool: &Pool,
         outlook: Outlook,
         resolved: &Resolved,
         swaps: usize,
+        mut stage: Stage,
     ) -> Result<Self, Refusal> {
         let swapped = &resolved.lighter[..swaps];
-        let (mut stage, first_new) = stage_package(pool, outlook, resolved, swapped);
+        let first_new = stage.nodes().len() - resolved.newcomers.len();
         if let Err(refusal) = find_conflicts(pool, resolved, &mut stage, first_new) {
             return Err(Refusal { conflicts: conflict_txids(pool, &stage), ..refusal });
         }
@@ -63,25 +66,20 @@ impl Proposal {
     }
 }
 
-/// Returns the stage, with its direct conflicts removed, and the node of the first newcomer.
-fn stage_package(
-    pool: &Pool,
-    outlook: Outlook,
-    resolved: &Resolved,
-    swapped: &[Twin],
-) -> (Stage, usize) {
+/// Stages the package with that many swaps, and removes its direct conflicts.
+pub fn stage_package(pool: &Pool, outlook: Outlook, resolved: &Resolved, swaps: usize) -> Stage {
     let graph = &pool.graph;
     let mut stage = Stage::with_horizon(outlook.horizon);
     for &rival in &resolved.rivals {
         let node = stage.load(graph, rival);
         stage.remove(node);
     }
-    let mut swap = |twin: &Twin| {
+    let swap = |twin: &Twin| {
         let node = stage.load(graph, twin.slot);
         stage.set_feerate(node, FeeRate::new(graph.feerate(twin.slot).fee, twin.tx.vsize()));
         node
     };
-    let swapped_nodes: Vec<_> = swapped.iter().map(&mut swap).collect();
+    let swapped_nodes: Vec<_> = resolved.lighter[..swaps].iter().map(swap).collect();
     for &parent in resolved.newcomers.iter().flat_map(|new| &new.sources.pooled_parents) {
         stage.load(graph, parent);
     }
@@ -90,12 +88,12 @@ fn stage_package(
     for new in &resolved.newcomers {
         let pooled = new.sources.pooled_parents.iter().map(|&slot| stage.load(graph, slot));
         let fellows = new.sources.new_parents.iter().map(|index| first_new + index);
-        let parents: smallvec::SmallVec<[usize; 4]> = pooled.chain(fellows).collect();
+        let parents: SmallVec<[usize; 4]> = pooled.chain(fellows).collect();
         stage.add(new.feerate(), parents);
     }
     stage.protect((first_new..stage.nodes().len()).chain(swapped_nodes));
     stage.remove_descendants();
-    (stage, first_new)
+    stage
 }
 
 /// Removes the conflicts that share no input with the package, and checks the shape that is left.
