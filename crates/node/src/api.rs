@@ -10,7 +10,10 @@ use ferro_relay::blocks::{BlockJob, BlockOutcome};
 use ferro_relay::wire::{Message, WireError};
 use ferro_relay::{Contact, LinkAction, LinkId, NodeId};
 
-use crate::{AbandonError, Assembly, BlockCall, BlockRefusal, Event, PackageStatus, Submission};
+use crate::{
+    AbandonError, Assembly, BadLadder, BlockCall, BlockRefusal, Event, LadderSubmission,
+    LadderVerdict, PackageStatus, Submission,
+};
 
 /// Something that happened.
 #[derive(Debug)]
@@ -67,6 +70,8 @@ pub struct CallId(pub u64);
 pub enum Call {
     /// Save a package and broadcast it. Calls that concern the same coins take effect in order.
     Submit(Submission),
+    /// Save alternative children, and show the network the cheapest that will do.
+    Ladder(LadderSubmission),
     /// Judge a package as `Submit` would, and change nothing.
     Test {
         /// Its transactions, in any order.
@@ -93,6 +98,8 @@ pub enum Reply {
     NotReady,
     /// The verdict on a package. One that was submitted and accepted is on disk.
     Judged(Result<Accepted, Refusal>),
+    /// The verdict on the rung that a ladder starts on.
+    Ladder(Result<LadderVerdict, BadLadder>),
     /// The package's status, if one is saved.
     PackageStatus(Option<PackageStatus>),
     /// Whether the package is off the disk.

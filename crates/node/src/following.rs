@@ -127,6 +127,7 @@ impl Node {
         let unix_s = self.clock.unix_s().into();
         self.pool.apply_tip_change(&disconnected, &connected, &self.chain, unix_s);
         self.saved.handle_tip_change(&disconnected, &connected, &self.chain, self.clock.now);
+        self.courier.handle_block();
         self.gossip.handle_tip_change();
         let tip = self.chain.tip();
         tracing::info!(

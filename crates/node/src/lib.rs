@@ -12,6 +12,7 @@
 
 mod api;
 mod building;
+mod couriers;
 mod following;
 mod links;
 mod node;
@@ -24,7 +25,7 @@ pub use api::{Call, CallId, Input, Job, JobOutcome, Output, Reply, StorageError,
 pub use building::{Assembly, BlockCall, BlockRefusal};
 pub use node::{Disk, DiskError, Node};
 pub use saved::{
-    AbandonError, Builders, DamagedRecord, Ending, Event, EventKind, PackageState, PackageStatus,
-    SavedSettings, SavedStats, Submission,
+    AbandonError, BadLadder, Builders, DamagedRecord, Ending, Event, EventKind, LadderSubmission,
+    LadderVerdict, PackageState, PackageStatus, SavedSettings, SavedStats, Submission,
 };
 pub use settings::{ChainSettings, Settings};

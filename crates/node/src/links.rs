@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use ferro_relay::peers::Peers;
+use ferro_relay::peers::{PeerMessage, Peers};
 use ferro_relay::wire::Message;
 use ferro_relay::{CloseReason, Contact, LinkAction, LinkId, NodeId, Peer, Purpose};
 
@@ -33,18 +33,25 @@ impl Node {
     pub(crate) fn handle_message(&mut self, link: LinkId, message: Message) {
         let now = self.clock.now;
         if let Message::Peer(message) = message {
+            if matches!(message, PeerMessage::Goodbye(_)) {
+                self.courier.handle_dismissal(link);
+            }
             if let Some(peer) = self.peers.handle_message(&mut self.outbox, now, link, message) {
                 self.handle_peer_up(&peer);
             }
             return;
         }
         let Some(peer) = self.peers.handle_traffic(now, link) else { return };
+        let direction = peer.direction;
         match (message, peer.purpose) {
             (Message::Block(message), Purpose::Gossip) => {
                 self.drive_blocks(|blocks, context| blocks.handle_message(link, message, context));
             }
             (Message::Gossip(message), Purpose::Gossip) => {
                 self.drive_gossip(|gossip, context| gossip.handle_message(link, message, context));
+            }
+            (Message::Courier(message), Purpose::Courier) => {
+                self.handle_courier_message(link, direction, message);
             }
             _ => self
                 .outbox
@@ -76,6 +83,8 @@ impl Node {
         if peer.purpose == Purpose::Gossip {
             self.drive_blocks(|blocks, context| blocks.handle_peer_up(peer, context));
             self.drive_gossip(|gossip, context| gossip.handle_peer_up(peer, context));
+        } else {
+            self.courier.handle_peer_up(peer.link, &mut self.outbox, self.clock.now);
         }
     }
 
@@ -84,6 +93,9 @@ impl Node {
         if peer.purpose == Purpose::Gossip {
             self.drive_blocks(|blocks, context| blocks.handle_peer_down(peer.link, context));
             self.drive_gossip(|gossip, context| gossip.handle_peer_down(peer.link, context));
+        } else {
+            self.courier.handle_peer_down(peer.link, self.clock.now);
+            self.door.handle_peer_down(peer.link);
         }
     }
 }

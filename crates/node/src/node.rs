@@ -7,6 +7,7 @@ use std::sync::Arc;
 use ferro_chain::{Chain, ChainStore, ChainView, StandInVerifier, StoreError};
 use ferro_pool::{Limits, Pool};
 use ferro_relay::blocks::Blocks;
+use ferro_relay::courier::{Courier, Door};
 use ferro_relay::gossip::Gossip;
 use ferro_relay::peers::Peers;
 use ferro_relay::{Clock, CloseReason, Contact, LinkId, Moment, Outbox};
@@ -31,6 +32,8 @@ pub struct Node {
     pub(crate) following: Following,
     pub(crate) orders: Orders,
     pub(crate) saved: Saved,
+    pub(crate) courier: Courier,
+    pub(crate) door: Door,
 }
 
 /// Why a node cannot start from what is on its disk.
@@ -78,6 +81,8 @@ impl Node {
         let keep_blocks = settings.chain.keep_blocks.filter(|_| !orders.can_sign());
         let chain = Chain::open(settings.params, disk.chain, verifier, keep_blocks)?;
         let saved = Saved::load(settings.saved, disk.saved, chain.tip().height, seeds.random())?;
+        let me = peers.membership();
+        let builders = me.network.published.iter().copied().filter(|it| it.id != me.id).collect();
         let mut node = Self {
             clock,
             outbox: Outbox::default(),
@@ -90,6 +95,8 @@ impl Node {
             following: Following::NEW,
             orders,
             saved,
+            courier: Courier::new(&settings.courier, builders, seeds.random(), clock.now),
+            door: Door::new(&settings.courier, seeds.random(), clock.now),
         };
         node.follow();
         Ok(node)
@@ -132,6 +139,7 @@ impl Node {
             .min(self.poll_chain_timeout())
             .min(self.poll_pool_timeout())
             .min(self.saved.poll_timeout(self.is_ready()))
+            .min(self.poll_courier_timeout())
     }
 
     /// Names a link for an inbound connection.
@@ -144,6 +152,7 @@ impl Node {
         self.handle_chain_timeout();
         self.handle_pool_timeout();
         self.drive_saved(Saved::handle_timeout);
+        self.handle_courier_timeout();
     }
 
     fn handle_call(&mut self, id: CallId, call: Call) {
@@ -151,10 +160,12 @@ impl Node {
             Call::Block(call) => self.handle_block_call(id, call),
             Call::SetNetworkActive(is_active) => {
                 self.peers.set_active(&mut self.outbox, is_active);
+                self.courier.set_active(is_active);
                 self.reply(id, Reply::Done);
             }
             _ if !self.is_ready() => self.reply(id, Reply::NotReady),
             Call::Submit(submission) => self.handle_request(id, Request::Submit(submission)),
+            Call::Ladder(ladder) => self.handle_request(id, Request::Ladder(ladder)),
             Call::Abandon(txid) => self.handle_request(id, Request::Abandon(txid)),
             Call::Test { txs, max_feerate } => self.handle_test(id, &txs, max_feerate),
             Call::PackageStatus(txid) => self.handle_status(id, &txid),

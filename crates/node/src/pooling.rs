@@ -47,7 +47,8 @@ impl Node {
         self.pool.restore(&self.chain, self.clock.unix_s().into());
         for change in self.pool.drain_changes() {
             self.gossip.handle_pool_change(&change, self.clock.now);
-            self.saved.handle_pool_change(&change, self.clock.now);
+            self.door.handle_pool_change(&change, &mut self.outbox);
+            self.saved.handle_pool_change(&change, &self.pool, self.clock.now);
         }
     }
 }

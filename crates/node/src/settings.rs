@@ -2,8 +2,8 @@
 
 use ferro_chain::ChainParams;
 use ferro_pool::Limits;
-use ferro_relay::gossip;
 use ferro_relay::peers::{self, Membership};
+use ferro_relay::{courier, gossip};
 use serde::Deserialize;
 
 use crate::SavedSettings;
@@ -27,6 +27,8 @@ pub struct Settings {
     pub gossip: gossip::Settings,
     /// How it looks after its wallets' packages.
     pub saved: SavedSettings,
+    /// How it takes them to the builders, and as a builder takes them in.
+    pub courier: courier::Settings,
 }
 
 /// What each node chooses for itself about the chain.

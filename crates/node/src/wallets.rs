@@ -2,6 +2,7 @@
 
 use ferro_chain::{Tx, Txid};
 use ferro_linearize::FeeRate;
+use ferro_relay::courier::{ParcelId, Receipts};
 
 use crate::saved::{Context, Effect, Request, Saved};
 use crate::{Builders, CallId, Node, PackageState, PackageStatus, Reply, SavedStats};
@@ -24,19 +25,24 @@ impl Node {
     }
 
     pub(crate) fn handle_request(&mut self, id: CallId, request: Request) {
+        self.courier.keep_warm(self.clock.now);
         self.drive_saved(|saved, cx| saved.handle_request(id, request, cx));
     }
 
     pub(crate) fn handle_test(&mut self, id: CallId, txs: &[Tx], max_feerate: Option<FeeRate>) {
+        self.courier.keep_warm(self.clock.now);
         let verdict =
             self.drive_saved(|_, cx| cx.pool.test(txs, cx.chain, cx.client_options(max_feerate)));
         self.reply(id, Reply::Judged(verdict));
     }
 
     pub(crate) fn handle_status(&mut self, id: CallId, txid: &Txid) {
+        self.courier.keep_warm(self.clock.now);
         let status = self.drive_saved(|saved, cx| saved.status(txid, cx));
-        let status =
-            status.map(|status| PackageStatus { builders: self.builders(&status), ..status });
+        let status = status.map(|(status, parcel)| PackageStatus {
+            builders: self.builders(&status, parcel),
+            ..status
+        });
         self.reply(id, Reply::PackageStatus(status));
     }
 
@@ -45,6 +51,12 @@ impl Node {
         self.outputs.extend(std::iter::from_fn(|| self.saved.poll_output()));
         while let Some(effect) = self.saved.poll_effect() {
             match effect {
+                Effect::Send(id, txs) => {
+                    self.courier.send(id, txs, &mut self.outbox, self.clock.now)
+                }
+                Effect::Resume(id, txs) => self.courier.resume(id, txs),
+                Effect::Retry(id) => self.courier.retry(id),
+                Effect::Forget(id) => self.courier.forget(id),
                 Effect::Reoffer(txs) => {
                     for key in txs.iter().filter_map(|tx| self.pool.key_of(&tx.txid())) {
                         self.gossip.reoffer(key, &self.pool, self.clock.now);
@@ -55,9 +67,16 @@ impl Node {
     }
 
     /// A builder's own node counts itself.
-    fn builders(&self, status: &PackageStatus) -> Builders {
+    fn builders(&self, status: &PackageStatus, parcel: Option<ParcelId>) -> Builders {
         let me = self.peers.membership();
         let mut builders = Builders { total: me.network.builders.len(), ..Builders::default() };
+        if let Some(id) = parcel {
+            let Receipts { holding, refusing } = self.courier.receipts(id);
+            // A confirmed package is not asked after. Whoever is up has the block, or soon will.
+            let is_confirmed = status.state == PackageState::Confirmed;
+            builders.holding = if is_confirmed { self.courier.links() } else { holding };
+            builders.refusing = refusing;
+        }
         if me.network.is_builder(me.id) {
             let is_held = matches!(status.state, PackageState::Pooled | PackageState::Confirmed);
             builders.holding += usize::from(is_held);

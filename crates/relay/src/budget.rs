@@ -38,6 +38,11 @@ impl Budget {
         self.spent_micro > self.burst * 500_000
     }
 
+    /// When the budget is out of debt.
+    pub(crate) fn solvent_at(&self) -> Moment {
+        self.as_of + self.debt()
+    }
+
     /// How long after the last [`spend`](Self::spend) the budget is out of debt.
     pub(crate) fn debt(&self) -> Duration {
         let over = self.spent_micro.saturating_sub(self.burst * 1_000_000);

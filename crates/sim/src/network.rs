@@ -117,6 +117,10 @@ impl Network {
             pool: Default::default(),
             gossip: self.plan.gossip.clone(),
             saved: Default::default(),
+            courier: ferro_relay::courier::Settings {
+                enabled: self.plan.courier,
+                ..Default::default()
+            },
         }
     }
 

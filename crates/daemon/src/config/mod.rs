@@ -70,6 +70,7 @@ impl Config {
             pool: self.node.pool.clone(),
             gossip: self.node.gossip.clone(),
             saved: self.node.saved.clone(),
+            courier: self.node.courier.clone(),
         }
     }
 }

@@ -5,8 +5,8 @@ use std::path::{self, Path, PathBuf};
 
 use ferro_node::{ChainSettings, SavedSettings};
 use ferro_pool::Limits;
-use ferro_relay::gossip;
 use ferro_relay::peers::{self, MAX_OUTBOUND};
+use ferro_relay::{courier, gossip};
 use serde::Deserialize;
 
 use super::{ConfigError, Override, Source};
@@ -39,6 +39,8 @@ pub struct NodeFile {
     pub gossip: gossip::Settings,
     /// How it looks after its wallets' packages.
     pub saved: SavedSettings,
+    /// How it takes them to the builders, and as a builder takes them in.
+    pub courier: courier::Settings,
 }
 
 /// The `[rpc]` section.
@@ -99,6 +101,7 @@ impl Default for NodeFile {
             pool: Limits::default(),
             gossip: gossip::Settings::default(),
             saved: SavedSettings::default(),
+            courier: courier::Settings::default(),
         }
     }
 }

@@ -144,11 +144,17 @@ impl Cursor {
 
 fn describe(event: &Event) -> Value {
     let mut data = match &event.kind {
-        EventKind::Saved | EventKind::Restored | EventKind::Revived => json!({}),
+        EventKind::Saved | EventKind::Restored | EventKind::Revived | EventKind::Delivered => {
+            json!({})
+        }
         EventKind::Displaced(txid) => json!({"txid": txid}),
         EventKind::Waiting(refusal) => json!({"refusal": Refusal::from(&**refusal)}),
         EventKind::Confirmed { height } | EventKind::Conflicted { height } => {
             json!({"height": height})
+        }
+        EventKind::Climbed { rung } => json!({"rung": rung}),
+        EventKind::BuilderRefused(builder, refusal) => {
+            json!({"builder": builder.to_string(), "refusal": Refusal::from(&**refusal)})
         }
         EventKind::Ended(ending) => json!({"reason": ending.as_str()}),
     };

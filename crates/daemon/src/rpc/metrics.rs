@@ -10,7 +10,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use ferro_node::{Node, Reply};
+use ferro_node::{LadderVerdict, Node, Reply};
 use ferro_pool::{FeeRate, Reason};
 use ferro_relay::{Direction, Purpose};
 use prometheus::core::Collector;
@@ -49,7 +49,10 @@ impl Submissions {
     }
 
     pub fn record(&self, reply: &Reply, took: Duration) {
-        let Reply::Judged(verdict) = reply else { return };
+        let (Reply::Judged(verdict) | Reply::Ladder(Ok(LadderVerdict { verdict, .. }))) = reply
+        else {
+            return;
+        };
         let result = verdict.as_ref().map_or_else(|refusal| refusal.reason.as_str(), |_| "success");
         self.results.with_label_values(&[result]).inc();
         self.latency.observe(took.as_secs_f64());
@@ -61,6 +64,7 @@ pub(super) async fn scrape(State(backend): State<Backend>) -> Response {
         let mut page = Page::default();
         pool(&mut page, node);
         chain_and_saved(&mut page, node);
+        courier(&mut page, node);
         peers(&mut page, node, gauges);
         main_loop(&mut page, gauges);
         page
@@ -116,9 +120,32 @@ fn chain_and_saved(page: &mut Page, node: &Node) {
         ("unjudged", saved.unjudged),
         ("pooled", saved.pooled),
         ("waiting", saved.waiting),
+        ("spare", saved.spare),
         ("confirmed", saved.confirmed),
         ("conflicted", saved.conflicted),
     ]);
+}
+
+#[rustfmt::skip]
+fn courier(page: &mut Page, node: &Node) {
+    let (courier, door) = (node.courier().stats(), node.door().stats());
+    page.add_by("ferro_courier_requests_total", "Requests sent to builders.", "kind", [
+        ("offer", courier.offers),
+        ("ask", courier.asks),
+    ]);
+    page.add("ferro_courier_notices_total", "Receipts that a builder took back.",
+        courier.notices as f64);
+    page.add_by("ferro_door_offers_total", "Parcels that this builder judged.", "outcome", [
+        ("accepted", door.accepted),
+        ("duplicate", door.duplicates),
+        ("refused", door.refused),
+    ]);
+    page.add("ferro_door_queued_total", "Parcels that waited for their turn.",
+        door.queued as f64);
+    page.add("ferro_door_postponed_total", "Requests told to come back later.",
+        door.postponed as f64);
+    page.add("ferro_door_pauses_total", "Times a wasteful sender was not read.",
+        door.pauses as f64);
 }
 
 #[rustfmt::skip]

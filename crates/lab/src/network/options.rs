@@ -73,6 +73,7 @@ impl Options {
         let chosen = [
             Some(Override::new("peers.outbound", number(self.outbound as u64))),
             pool_vbytes.map(|vbytes| Override::new("pool.max_vbytes", number(vbytes))),
+            (!self.courier).then(|| Override::new("courier.enabled", false)),
         ];
         chosen.into_iter().flatten().chain(self.overrides.iter().cloned())
     }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use ferro_chain::Txid;
 use ferro_pool::Refusal;
+use ferro_relay::NodeId;
 
 /// Something happened to a saved package.
 ///
@@ -40,6 +41,15 @@ pub enum EventKind {
     },
     /// A reorganization took back the block that confirmed it or its conflict.
     Revived,
+    /// Its ladder has moved to this package.
+    Climbed {
+        /// Which of the ladder's children it has, counted from 0.
+        rung: usize,
+    },
+    /// At least 95% of the builders that the courier can dial say that they hold it.
+    Delivered,
+    /// A builder refuses it, or has changed its reason or its quote.
+    BuilderRefused(NodeId, Box<Refusal>),
     /// It is no longer saved.
     Ended(Ending),
 }
@@ -55,6 +65,9 @@ impl EventKind {
             Self::Confirmed { .. } => "confirmed",
             Self::Conflicted { .. } => "conflicted",
             Self::Revived => "revived",
+            Self::Climbed { .. } => "climbed",
+            Self::Delivered => "delivered",
+            Self::BuilderRefused(..) => "builder-refused",
             Self::Ended(_) => "ended",
         }
     }

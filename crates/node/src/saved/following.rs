@@ -40,6 +40,7 @@ impl Saved {
                 self.handle_connected(tx, height, now);
             }
         }
+        self.review_all_ladders();
         for slot in self.agenda.handle_block() {
             self.wake(slot, now);
         }
@@ -83,7 +84,7 @@ impl Saved {
             relatives.extend(self.shelf.spenders(&outpoint));
         }
         for slot in relatives {
-            self.reopen(slot, fork_height);
+            self.reopen(self.shown(slot), fork_height);
         }
     }
 
@@ -103,6 +104,7 @@ impl Saved {
             self.shelf.drop_txs(slot, |held| held.txid() == txid);
             let record = &self.shelf[slot];
             match record.state {
+                _ if record.rung.is_some() => self.judge_later(self.shown(slot), None),
                 State::Unjudged { .. } | State::Conflicted { .. } => {}
                 _ if record.txs.is_empty() => self.set_state(slot, State::Confirmed { height }),
                 _ => self.wake(slot, now),
@@ -113,14 +115,22 @@ impl Saved {
             for slot in self.shelf.spenders(&outpoint) {
                 match self.shelf[slot].state {
                     State::Conflicted { .. } => {}
-                    State::Unjudged { conflict_height } => {
-                        let first = conflict_height.map_or(height, |noted| noted.min(height));
-                        self.set_state(slot, State::Unjudged { conflict_height: Some(first) });
-                    }
+                    State::Spare => self.judge_later(self.shown(slot), None),
+                    State::Unjudged { .. } => self.judge_later(slot, Some(height)),
+                    _ if self.shelf[slot].rung.is_some() => self.judge_later(slot, Some(height)),
                     _ => self.set_state(slot, State::Conflicted { height }),
                 }
             }
         }
         self.wake_watchers(&txid, now);
+    }
+
+    /// Leaves an open record to the agenda, with the height of a conflict if one was just seen.
+    fn judge_later(&mut self, slot: Slot, conflict_height: Option<u32>) {
+        let state = self.shelf[slot].state;
+        if state.settled_height().is_none() {
+            let first = [state.conflict_height(), conflict_height].into_iter().flatten().min();
+            self.set_state(slot, State::Unjudged { conflict_height: first });
+        }
     }
 }

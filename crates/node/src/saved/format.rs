@@ -8,6 +8,7 @@ use ferro_chain::Tx;
 use ferro_relay::courier::Priority;
 use ferro_relay::wire::{Reader, WireError, Writer};
 
+use super::ladder::Rung;
 use super::record::{Record, RecordId, State};
 use super::shelf::{Shelf, Slot};
 
@@ -38,6 +39,8 @@ pub(super) struct Note {
     conflict_height: Option<u32>,
     /// Its unconfirmed ancestors, which a reorganization can add to.
     ancestors: Vec<Tx>,
+    /// Whether it is the rung that its ladder has climbed to.
+    is_shown: bool,
 }
 
 impl RecordId {
@@ -55,6 +58,9 @@ impl Note {
     pub(super) fn apply(self, shelf: &mut Shelf, slot: Slot) {
         shelf[slot].has_note = true;
         shelf[slot].state = State::Unjudged { conflict_height: self.conflict_height };
+        if let Some(rung) = &mut shelf[slot].rung {
+            rung.is_shown = self.is_shown;
+        }
         for tx in &self.ancestors {
             if !shelf[slot].holds(&tx.txid()) {
                 shelf.add_tx(slot, tx);
@@ -76,6 +82,10 @@ pub(super) fn encode_package(record: &Record) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(16 + tx_bytes);
     bytes.u8(VERSION).flag(record.by_courier).u32(record.priority.0);
     bytes.varint(record.members.len() as u64).list(&record.txs, Writer::tx);
+    bytes.flag(record.rung.is_some());
+    if let Some(rung) = &record.rung {
+        bytes.u64(rung.ladder.0).u32(rung.deadline_height).u64(rung.fee_sat).flag(rung.is_shown);
+    }
     bytes
 }
 
@@ -85,7 +95,7 @@ pub(super) fn encode_note(record: &Record) -> Vec<u8> {
     let mut bytes = Vec::new();
     // Nothing conflicts at height 0.
     bytes.u8(VERSION).u32(record.state.conflict_height().unwrap_or(0));
-    bytes.list(&ancestors, Writer::tx);
+    bytes.list(&ancestors, Writer::tx).flag(record.rung.as_ref().is_some_and(|rung| rung.is_shown));
     bytes
 }
 
@@ -101,7 +111,7 @@ pub(super) fn decode(key: u64, bytes: &[u8]) -> Result<Stored, DamagedRecord> {
         } else {
             let conflict_height = Some(reader.u32()?).filter(|height| *height > 0);
             let ancestors = reader.list(usize::MAX, Reader::tx)?;
-            Stored::Note(id, Note { conflict_height, ancestors })
+            Stored::Note(id, Note { conflict_height, ancestors, is_shown: reader.flag()? })
         };
         reader.finish().map(|()| stored)
     };
@@ -116,5 +126,14 @@ fn read_package(id: RecordId, reader: &mut Reader<'_>) -> Result<Record, WireErr
     if !(1..=txs.len()).contains(&member_count) {
         return Err(WireError::Invalid("number of members"));
     }
-    Ok(Record::new(id, txs, member_count, priority, by_courier))
+    let mut record = Record::new(id, txs, member_count, priority, by_courier);
+    if reader.flag()? {
+        record.rung = Some(Box::new(Rung {
+            ladder: RecordId(reader.u64()?),
+            deadline_height: reader.u32()?,
+            fee_sat: reader.u64()?,
+            is_shown: reader.flag()?,
+        }));
+    }
+    Ok(record)
 }

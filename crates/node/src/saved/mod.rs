@@ -10,14 +10,18 @@
 //! - **It ends**: 24 blocks after the chain settled it, when abandoned, or when the client replaces
 //!   it for good ([`supersede`]).
 //!
+//! A [`ladder`] is several records, of which one at a time takes part in all this.
+//!
 //! Nothing ever walks over all the records, because a watchtower has a million of them.
 
 mod agenda;
 mod chores;
+mod draft;
 mod event;
 mod following;
 mod format;
 mod index;
+mod ladder;
 mod line;
 mod record;
 mod restore;
@@ -35,6 +39,7 @@ use std::sync::Arc;
 use ferro_chain::{ChainView, Tx};
 use ferro_linearize::FeeRate;
 use ferro_pool::{Options, Pool};
+use ferro_relay::courier::{News, ParcelId, Receipts};
 use ferro_relay::{Clock, Moment};
 
 use crate::{CallId, Output, Write, WriteId};
@@ -43,6 +48,8 @@ use chores::Chores;
 pub use event::{Ending, Event, EventKind};
 pub use format::DamagedRecord;
 use format::Stored;
+use ladder::Ladders;
+pub use ladder::{BadLadder, LadderSubmission, LadderVerdict};
 use line::Line;
 use record::{Record, RecordId, State};
 use shelf::{Shelf, Slot};
@@ -82,6 +89,7 @@ pub(crate) struct Saved {
     pooled: BTreeSet<Rank>,
     /// The confirmed and conflicted records, by the height that settled them.
     settled: BTreeSet<(u32, Slot)>,
+    ladders: Ladders,
     line: Line<(CallId, Request)>,
     /// What to do when each unfinished write is done, oldest first.
     pending: VecDeque<(WriteId, Pending)>,
@@ -116,6 +124,14 @@ impl Context<'_> {
 pub(crate) enum Effect {
     /// Announce these pooled transactions again.
     Reoffer(Arc<[Tx]>),
+    /// Send this package to the builders now, and keep it there.
+    Send(ParcelId, Arc<[Tx]>),
+    /// Keep this package at the builders, who may have it already.
+    Resume(ParcelId, Arc<[Tx]>),
+    /// Our pool has taken this package back, so the builders that refuse it may too.
+    Retry(ParcelId),
+    /// Stop looking after this package.
+    Forget(ParcelId),
 }
 
 impl Saved {
@@ -133,6 +149,7 @@ impl Saved {
             agenda: Agenda::new(seed),
             pooled: BTreeSet::new(),
             settled: BTreeSet::new(),
+            ladders: Ladders::default(),
             line: Line::new(seed),
             pending: VecDeque::new(),
             chores: Chores::default(),
@@ -143,16 +160,21 @@ impl Saved {
             next_record: RecordId(stored.last().map_or(0, |(key, _)| key / 2 + 1)),
             next_write: WriteId(0),
         };
-        let mut last = None;
+        let (mut last, mut rungs) = (None, Vec::new());
         for (key, bytes) in stored {
             match format::decode(key, &bytes)? {
-                Stored::Package(record) => last = Some(saved.insert(record)),
+                Stored::Package(record) => {
+                    let is_rung = record.rung.is_some();
+                    last = Some(saved.insert(record));
+                    rungs.extend(last.filter(|_| is_rung));
+                }
                 Stored::Note(id, note) => match last.filter(|slot| saved.shelf[*slot].id == id) {
                     Some(slot) => note.apply(&mut saved.shelf, slot),
                     None => saved.chores.delete([key]),
                 },
             }
         }
+        rungs.into_iter().for_each(|slot| saved.attach_rung(slot));
         Ok(saved)
     }
 
@@ -168,6 +190,7 @@ impl Saved {
             let keys = self.end(slot, Ending::Buried);
             self.chores.delete(keys);
         }
+        self.review_outbid_ladders(cx.pool, cx.clock.now);
         for _ in 0..OFFERS_PER_SLICE {
             let floor = cx.pool.floor().into();
             let Some(slot) = self.agenda.next(cx.clock.now, floor) else { break };
@@ -179,8 +202,23 @@ impl Saved {
         match (is_ready, self.next_ending()) {
             (false, _) => self.chores.poll_timeout(),
             (true, Some(_)) => Moment::START,
-            (true, None) => self.agenda.poll_timeout().min(self.chores.poll_timeout()),
+            (true, None) => self
+                .agenda
+                .poll_timeout()
+                .min(self.chores.poll_timeout())
+                .min(self.ladders.poll_timeout()),
         }
+    }
+
+    /// Takes the courier's news of a package, with all that the builders now say about it.
+    pub(crate) fn handle_news(&mut self, news: News, receipts: &Receipts, builder_count: usize) {
+        let is_it = |slot: &Slot| self.shelf[*slot].parcel() == Some(news.id);
+        let Some(slot) = self.shelf.holders(&news.txid).into_iter().find(is_it) else { return };
+        let Some((builder, refusal)) = news.refusal else {
+            return self.emit(slot, EventKind::Delivered);
+        };
+        self.emit(slot, EventKind::BuilderRefused(builder, Box::new(refusal)));
+        self.heed_builders(slot, receipts, builder_count);
     }
 
     pub(crate) fn poll_output(&mut self) -> Option<Output> {
@@ -212,8 +250,10 @@ impl Saved {
         match state {
             State::Confirmed { height } => self.emit(slot, EventKind::Confirmed { height }),
             State::Conflicted { height } => self.emit(slot, EventKind::Conflicted { height }),
-            _ => {}
+            State::Spare => {}
+            _ => return,
         }
+        self.effects.extend(self.shelf[slot].parcel().map(Effect::Forget));
     }
 
     fn enter_state(&mut self, slot: Slot) {
@@ -221,7 +261,7 @@ impl Saved {
         *self.stats.count_mut(state) += 1;
         match state {
             State::Unjudged { .. } | State::Due => self.agenda.add_due((Reverse(priority), slot)),
-            State::Waiting => {}
+            State::Waiting | State::Spare => {}
             State::Pooled => _ = self.pooled.insert((Reverse(priority), slot)),
             State::Confirmed { height } | State::Conflicted { height } => {
                 self.settled.insert((height, slot));
@@ -237,6 +277,7 @@ impl Saved {
                 self.agenda.remove_due((Reverse(priority), slot))
             }
             State::Waiting => self.agenda.unpark(slot),
+            State::Spare => {}
             State::Pooled => _ = self.pooled.remove(&(Reverse(priority), slot)),
             State::Confirmed { height } | State::Conflicted { height } => {
                 self.settled.remove(&(height, slot));
@@ -253,12 +294,28 @@ impl Saved {
         settled_height + BLOCKS_TO_END <= self.tip_height
     }
 
-    /// Forgets a record, and returns the keys that the disk still holds it under.
+    /// Forgets a record, or its whole ladder, and returns the keys that are still on the disk.
     fn end(&mut self, slot: Slot, ending: Ending) -> Vec<u64> {
-        self.emit(slot, EventKind::Ended(ending));
-        self.leave_state(slot);
-        self.chores.cancel_note(slot);
-        self.shelf.remove(slot).keys().collect()
+        self.emit(self.shown(slot), EventKind::Ended(ending));
+        let family = self.family(slot);
+        self.detach_ladder(slot);
+        let mut keys = Vec::new();
+        for slot in family {
+            self.leave_state(slot);
+            self.chores.cancel_note(slot);
+            let record = self.shelf.remove(slot);
+            self.effects.extend(record.parcel().map(Effect::Forget));
+            keys.extend(record.keys());
+        }
+        keys
+    }
+
+    /// Hands a record to the courier, in one of the two ways, if it may go there.
+    fn hand_over(&mut self, slot: Slot, how: fn(ParcelId, Arc<[Tx]>) -> Effect) {
+        let record = &self.shelf[slot];
+        let is_open = matches!(record.state, State::Due | State::Waiting | State::Pooled);
+        let id = record.parcel().filter(|_| is_open);
+        self.effects.extend(id.map(|id| how(id, record.txs.clone())));
     }
 
     fn write(&mut self, changes: Vec<(u64, Option<Vec<u8>>)>, then: Pending) {

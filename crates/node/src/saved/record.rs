@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use ferro_chain::{ChainView, GENESIS_TXID, OutPoint, Tx, Txid};
 use ferro_pool::Pool;
-use ferro_relay::courier::Priority;
+use ferro_relay::courier::{ParcelId, Priority};
+
+use super::ladder::Rung;
 
 /// A saved package in memory.
 ///
@@ -24,9 +26,13 @@ pub(super) struct Record {
     pub(super) by_courier: bool,
     /// Whether the disk may hold a note beside it.
     pub(super) has_note: bool,
+    /// Whether it has been displaced or refused since it was last pooled.
+    pub(super) is_out: bool,
     /// Offers refused in a row.
     pub(super) refusals: u8,
     pub(super) state: State,
+    /// Present if it is one of a ladder's alternatives.
+    pub(super) rung: Option<Box<Rung>>,
 }
 
 impl Record {
@@ -45,9 +51,16 @@ impl Record {
             priority,
             by_courier,
             has_note: false,
+            is_out: false,
             refusals: 0,
             state: State::Unjudged { conflict_height: None },
+            rung: None,
         }
+    }
+
+    /// Its name in the courier's hands, if it may go there.
+    pub(super) fn parcel(&self) -> Option<ParcelId> {
+        self.by_courier.then_some(ParcelId { priority: self.priority, serial: self.id.0 })
     }
 
     pub(super) fn is_member(&self, txid: &Txid) -> bool {
@@ -76,7 +89,7 @@ impl Record {
     /// What the chain has made of it.
     pub(super) fn verdict(&self, chain: &dyn ChainView) -> Verdict {
         let fate = match self.state {
-            State::Unjudged { .. } => return self.judge(chain),
+            State::Unjudged { .. } | State::Spare => return self.judge(chain),
             State::Due | State::Waiting | State::Pooled => Fate::Open,
             State::Confirmed { height } => Fate::Confirmed { height },
             State::Conflicted { height } => Fate::Conflicted { height },
@@ -116,7 +129,7 @@ impl Record {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct RecordId(pub(super) u64);
 
-/// Where a record stands. Clients see the first three as `waiting`, or as what they turn out to be.
+/// Where a record stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum State {
     /// Just loaded, or touched by a reorganization: on the agenda, to be judged and offered.
@@ -127,6 +140,8 @@ pub(super) enum State {
     Waiting,
     /// All that is unconfirmed of it is in the pool.
     Pooled,
+    /// A rung that its ladder does not show. The chain is asked about it when that matters.
+    Spare,
     /// Its last member confirmed at this height.
     Confirmed { height: u32 },
     /// Its first conflict confirmed at this height.

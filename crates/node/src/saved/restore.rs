@@ -4,7 +4,7 @@
 //! the tip. So a refused record is parked under exactly those, and costs nothing until one moves.
 
 use ferro_chain::{Tx, Txid};
-use ferro_pool::{Change, Options, Pool, Reason, Refusal, RemoveCause};
+use ferro_pool::{AddCause, Change, Options, Pool, Reason, Refusal, RemoveCause};
 use ferro_relay::Moment;
 use ferro_relay::courier::connected_parts;
 
@@ -20,13 +20,19 @@ const PROMPT_OFFERS: u8 = 4;
 const MAX_WATCHED: usize = 256;
 
 impl Saved {
-    pub(crate) fn handle_pool_change(&mut self, change: &Change, now: Moment) {
+    pub(crate) fn handle_pool_change(&mut self, change: &Change, pool: &Pool, now: Moment) {
         if self.shelf.is_empty() {
             return;
         }
         match change {
             Change::Added { .. } if !self.agenda.has_watchers() => {}
-            Change::Added { tx, .. } => {
+            Change::Added { key, tx, cause } => {
+                // What a reorganization returns may be the parent of something that is watched.
+                if *cause == AddCause::Returned {
+                    for child in pool.descendants(*key).filter_map(|key| pool.tx(key)) {
+                        self.wake_watchers(&child.txid(), now);
+                    }
+                }
                 // Whatever waits is parked under its own txids too.
                 self.wake_watchers(&tx.txid(), now);
                 for outpoint in tx.outpoints() {
@@ -45,6 +51,7 @@ impl Saved {
                 for slot in self.shelf.holders(&tx.txid()) {
                     if self.shelf[slot].state == State::Pooled {
                         self.emit(slot, EventKind::Displaced(tx.txid()));
+                        self.shelf[slot].is_out = true;
                         self.set_state(slot, State::Waiting);
                         self.wake(slot, now);
                     }
@@ -78,11 +85,15 @@ impl Saved {
 
     /// Offers a record to the pool, and leaves it pooled, parked or settled.
     pub(super) fn offer(&mut self, slot: Slot, cx: &mut Context<'_>) {
+        let (slot, earlier_rung) = (self.review(slot, cx), slot);
         let is_first_look = matches!(self.shelf[slot].state, State::Unjudged { .. });
         if is_first_look && !self.judge(slot, cx.chain) {
             return;
         }
         self.set_state(slot, State::Due);
+        if is_first_look {
+            self.hand_over(slot, if slot == earlier_rung { Effect::Resume } else { Effect::Send });
+        }
         let was_pooled = self.shelf[slot].is_pooled(cx.pool);
         let mut obstacle = Obstacle::default();
         let mut refused = None;
@@ -94,30 +105,42 @@ impl Saved {
                 refused = Some(refusal);
             }
         }
-        let record = &mut self.shelf[slot];
-        let earlier_refusals = std::mem::take(&mut record.refusals);
-        let Some(refusal) = refused else {
+        match refused {
+            Some(refusal) => self.park(slot, obstacle, refusal, cx.clock.now),
             // If this admission evicted an older member, the pool's log has yet to tell us.
-            self.set_state(slot, State::Pooled);
-            if !was_pooled || !is_first_look {
-                self.emit(slot, EventKind::Restored);
-            }
-            // Our peers have heard of it before, and dropped it as we did.
-            if !was_pooled && !is_first_look {
-                self.effects.push_back(Effect::Reoffer(self.shelf[slot].txs.clone()));
-            }
-            return;
-        };
-        record.refusals = earlier_refusals.saturating_add(1);
-        obstacle.txids.extend(record.txs.iter().map(Tx::txid));
-        self.set_state(slot, State::Waiting);
-        if obstacle.txids.len() > MAX_WATCHED {
-            self.agenda.defer(slot, cx.clock.now);
-        } else if self.settings.restore {
-            self.agenda.park(slot, &obstacle);
+            None => self.mark_pooled(slot, !was_pooled && slot == earlier_rung),
         }
-        if earlier_refusals == 0 {
+    }
+
+    fn mark_pooled(&mut self, slot: Slot, was_readmitted: bool) {
+        self.set_state(slot, State::Pooled);
+        let record = &mut self.shelf[slot];
+        record.refusals = 0;
+        let was_out = std::mem::take(&mut record.is_out);
+        if was_out {
+            self.effects.extend(record.parcel().map(Effect::Retry));
+        }
+        // Our peers have heard of it before, and dropped it as we did.
+        if was_out && was_readmitted {
+            self.effects.push_back(Effect::Reoffer(record.txs.clone()));
+        }
+        if was_out || was_readmitted {
+            self.emit(slot, EventKind::Restored);
+        }
+    }
+
+    fn park(&mut self, slot: Slot, mut obstacle: Obstacle, refusal: Refusal, now: Moment) {
+        self.set_state(slot, State::Waiting);
+        let record = &mut self.shelf[slot];
+        (record.refusals, record.is_out) = (record.refusals.saturating_add(1), true);
+        obstacle.txids.extend(record.txs.iter().map(Tx::txid));
+        if record.refusals == 1 {
             self.emit(slot, EventKind::Waiting(Box::new(refusal)));
+        }
+        match self.settings.restore {
+            true if obstacle.txids.len() > MAX_WATCHED => self.agenda.defer(slot, now),
+            true => self.agenda.park(slot, &obstacle),
+            false => {}
         }
     }
 }

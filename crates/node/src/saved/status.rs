@@ -6,7 +6,7 @@ use std::sync::Arc;
 use ferro_chain::{ChainView, Txid};
 use ferro_pool::Refusal;
 use ferro_relay::NodeId;
-use ferro_relay::courier::connected_parts;
+use ferro_relay::courier::{ParcelId, connected_parts};
 
 use super::record::{Fate, State, Verdict};
 use super::shelf::Slot;
@@ -73,6 +73,8 @@ pub struct SavedStats {
     pub pooled: u64,
     /// Out of the pool.
     pub waiting: u64,
+    /// Rungs that their ladders do not show.
+    pub spare: u64,
     /// Confirmed, less than 24 blocks ago.
     pub confirmed: u64,
     /// Conflicted, less than 24 blocks ago.
@@ -84,6 +86,7 @@ impl SavedStats {
         match state {
             State::Unjudged { .. } => &mut self.unjudged,
             State::Due | State::Waiting => &mut self.waiting,
+            State::Spare => &mut self.spare,
             State::Pooled => &mut self.pooled,
             State::Confirmed { .. } => &mut self.confirmed,
             State::Conflicted { .. } => &mut self.conflicted,
@@ -96,9 +99,13 @@ impl Saved {
         self.stats
     }
 
-    /// The status of the newest package that holds `txid`, without the builders' answers. It does
-    /// not depend on how far the background work has got.
-    pub(crate) fn status(&self, txid: &Txid, cx: &mut Context<'_>) -> Option<PackageStatus> {
+    /// The status of the newest package that holds `txid`, without the builders' answers, and
+    /// its name in the courier's hands. It does not depend on how far the background work has got.
+    pub(crate) fn status(
+        &self,
+        txid: &Txid,
+        cx: &mut Context<'_>,
+    ) -> Option<(PackageStatus, Option<ParcelId>)> {
         let (slot, Verdict { unconfirmed, fate }) = self.find(txid, cx.chain)?;
         let (state, confirmations) = match fate {
             Fate::Confirmed { height } => (PackageState::Confirmed, self.tip_height - height + 1),
@@ -113,13 +120,14 @@ impl Saved {
             let parts = connected_parts(&unconfirmed);
             parts.iter().find_map(|part| cx.pool.test(part, cx.chain, options).err())
         });
-        Some(PackageStatus {
+        let status = PackageStatus {
             state,
             txids: self.shelf[slot].members.clone(),
             confirmations,
             refusal: refusal.flatten(),
             builders: Builders::default(),
-        })
+        };
+        Some((status, self.shelf[slot].parcel()))
     }
 
     /// The newest record that has `txid` as a member and is not due to end.
@@ -127,7 +135,10 @@ impl Saved {
         let mut slots = self.shelf.holders(txid);
         slots.retain(|slot| self.shelf[*slot].is_member(txid));
         slots.sort_unstable_by_key(|slot| Reverse(self.shelf[*slot].id));
-        let mut verdicts = slots.into_iter().map(|slot| (slot, self.shelf[slot].verdict(chain)));
+        let mut verdicts = slots
+            .into_iter()
+            .map(|slot| self.viable(slot, chain))
+            .map(|slot| (slot, self.shelf[slot].verdict(chain)));
         verdicts.find(|(_, verdict)| match verdict.fate {
             Fate::Confirmed { height } | Fate::Conflicted { height } => !self.is_buried(height),
             Fate::Open => true,

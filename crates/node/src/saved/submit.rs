@@ -5,16 +5,16 @@
 
 use std::collections::VecDeque;
 
-use ferro_chain::{ChainView, Tx, Txid};
+use ferro_chain::{Tx, Txid};
 use ferro_linearize::FeeRate;
-use ferro_pool::{Accepted, Options, Pool, Reason, Refusal, Standing};
-use ferro_relay::courier::Priority;
+use ferro_pool::{Reason, Refusal};
 
+use super::draft::{Draft, with_ancestors};
 use super::line::Ticket;
 use super::record::{Record, RecordId, State};
-use super::shelf::Slot;
+use super::shelf::{Slot, Slots};
 use super::supersede::superseded;
-use super::{Context, Ending, EventKind, Saved, format};
+use super::{Context, Effect, Ending, EventKind, LadderSubmission, Saved, format};
 use crate::{CallId, Output, Reply, StorageError, WriteId};
 
 /// A package to save and broadcast.
@@ -43,6 +43,7 @@ pub enum AbandonError {
 #[derive(Debug)]
 pub(crate) enum Request {
     Submit(Submission),
+    Ladder(LadderSubmission),
     Abandon(Txid),
 }
 
@@ -65,18 +66,11 @@ pub(super) enum Pending {
     Chores,
 }
 
-/// A submission that has passed its dry run.
-#[derive(Debug)]
-pub(super) struct Draft {
-    record: Record,
-    txs: Vec<Tx>,
-    options: Options,
-}
-
 impl Saved {
     pub(crate) fn handle_request(&mut self, id: CallId, request: Request, cx: &mut Context<'_>) {
         let footprint = match &request {
             Request::Submit(submission) => self.line.footprint(&submission.txs),
+            Request::Ladder(it) => self.line.footprint(it.parents.iter().chain(&it.children)),
             Request::Abandon(txid) => self.line.footprint_of_txid(txid),
         };
         if let Some((ticket, (id, request))) = self.line.enter(footprint, (id, request)) {
@@ -97,12 +91,12 @@ impl Saved {
         assert_eq!(id, oldest, "writes finish in order");
         match (pending, result) {
             (Pending::Admit(caller, draft), Ok(())) => {
-                let (verdict, dead_keys) = self.admit(*draft, cx);
-                self.finish(caller, Reply::Judged(verdict), dead_keys, cx);
+                let (reply, dead_keys) = self.admit(*draft, cx);
+                self.finish(caller, reply, dead_keys, cx);
             }
-            (Pending::Admit(caller, _), Err(error)) => {
+            (Pending::Admit(caller, draft), Err(error)) => {
                 let refusal = Refusal::new(Reason::StorageFailed, error.0);
-                self.finish(caller, Reply::Judged(Err(refusal)), Vec::new(), cx);
+                self.finish(caller, draft.reply(Err(refusal)), Vec::new(), cx);
             }
             (Pending::Abandon(caller, slot, id), result) => {
                 if result.is_ok() && self.shelf.get(slot).is_some_and(|record| record.id == id) {
@@ -124,17 +118,29 @@ impl Saved {
     /// Returns the reply if the call needs no write.
     fn start(&mut self, caller: Caller, request: Request, cx: &mut Context<'_>) -> Option<Reply> {
         match request {
-            Request::Submit(submission) => self.start_submission(caller, submission, cx),
+            Request::Submit(submission) => {
+                if let Some(slot) = self.find_identical(&submission) {
+                    return Some(self.resubmit(slot, &submission, cx));
+                }
+                match Draft::of(&submission, self.next_record, cx) {
+                    Ok(draft) => self.save(caller, draft),
+                    Err(refusal) => return Some(Reply::Judged(Err(refusal))),
+                }
+            }
+            Request::Ladder(ladder) => match ladder.vet(self.next_record, cx) {
+                Ok(draft) => self.save(caller, draft),
+                Err(answer) => return Some(Reply::Ladder(answer)),
+            },
             Request::Abandon(txid) => {
                 let Some((slot, _)) = self.find(&txid, cx.chain) else {
                     return Some(Reply::Abandoned(Err(AbandonError::Unknown)));
                 };
-                let record = &self.shelf[slot];
-                let deletions = record.keys().map(|key| (key, None)).collect();
-                self.write(deletions, Pending::Abandon(caller, slot, record.id));
-                None
+                let keys = self.family(slot).into_iter().flat_map(|slot| self.shelf[slot].keys());
+                let deletions = keys.map(|key| (key, None)).collect();
+                self.write(deletions, Pending::Abandon(caller, slot, self.shelf[slot].id));
             }
         }
+        None
     }
 
     /// Replies once `dead_keys` are off the disk, and starts the calls that waited for this one.
@@ -154,33 +160,22 @@ impl Saved {
         }
     }
 
-    fn start_submission(
-        &mut self,
-        caller: Caller,
-        submission: Submission,
-        cx: &mut Context<'_>,
-    ) -> Option<Reply> {
-        let options = cx.client_options(submission.max_feerate);
-        if self.find_identical(&submission).is_some() {
-            return Some(Reply::Judged(cx.pool.submit(&submission.txs, cx.chain, options)));
-        }
-        let accepted = match cx.pool.test(&submission.txs, cx.chain, options) {
-            Ok(accepted) => accepted,
-            refused => return Some(Reply::Judged(refused)),
-        };
-        let Submission { txs, by_courier, .. } = submission;
-        let kept = with_ancestors(best_witnesses(&txs, &accepted, cx.pool, cx.chain), cx.pool);
-        let record =
-            Record::new(self.next_record, kept, txs.len(), priority(&accepted), by_courier);
-        self.next_record.0 += 1;
+    fn save(&mut self, caller: Caller, draft: Draft) {
+        self.next_record.0 += draft.records.len() as u64;
+        let put = |record: &Record| (record.id.package_key(), Some(format::encode_package(record)));
+        self.write(
+            draft.records.iter().map(put).collect(),
+            Pending::Admit(caller, Box::new(draft)),
+        );
+    }
 
-        let is_verified =
-            |standing| !matches!(standing, Standing::OtherWtxid(_) | Standing::Confirmed);
-        let skip_signatures = accepted.members.iter().all(|member| is_verified(member.standing));
-        let changes = vec![(record.id.package_key(), Some(format::encode_package(&record)))];
-        let draft = Draft { record, txs, options: Options { skip_signatures, ..options } };
-        self.write(changes, Pending::Admit(caller, Box::new(draft)));
-        None
+    fn resubmit(&mut self, slot: Slot, submission: &Submission, cx: &mut Context<'_>) -> Reply {
+        let options = cx.client_options(submission.max_feerate);
+        let verdict = cx.pool.submit(&submission.txs, cx.chain, options);
+        if verdict.is_ok() && submission.by_courier {
+            self.hand_over(slot, Effect::Send);
+        }
+        Reply::Judged(verdict)
     }
 
     /// A record that already promises all that saving `submission` would.
@@ -199,71 +194,40 @@ impl Saved {
 
     /// Admits a package that is on disk. Also returns the keys that must now leave the disk: its
     /// own if the pool has changed its mind, and otherwise those of the records that it ends.
-    fn admit(
-        &mut self,
-        draft: Draft,
-        cx: &mut Context<'_>,
-    ) -> (Result<Accepted, Refusal>, Vec<u64>) {
-        let accepted = match cx.pool.submit(&draft.txs, cx.chain, draft.options) {
-            Ok(accepted) => accepted,
-            refused => return (refused, draft.record.keys().collect()),
+    fn admit(&mut self, draft: Draft, cx: &mut Context<'_>) -> (Reply, Vec<u64>) {
+        let verdict = cx.pool.submit(&draft.txs, cx.chain, draft.options);
+        let replaced = verdict.as_ref().ok().map(|accepted| accepted.replaced.clone());
+        let reply = draft.reply(verdict);
+        let Some(replaced) = replaced else {
+            return (reply, draft.records.iter().flat_map(Record::keys).collect());
         };
-        let slot = self.insert(draft.record);
-        self.emit(slot, EventKind::Saved);
-        // A block may have come during the write, or a reorganization.
-        let held = self.shelf[slot].txs.clone();
-        for ancestor in &with_ancestors(held.to_vec(), cx.pool)[held.len()..] {
-            self.shelf.add_tx(slot, ancestor);
-            self.chores.write_note(slot);
+        let slots: Slots = draft.records.into_iter().map(|record| self.insert(record)).collect();
+        for &slot in &slots {
+            self.attach_rung(slot);
+            // There may have been a reorganization during the write.
+            let held = self.shelf[slot].txs.clone();
+            for ancestor in &with_ancestors(held.to_vec(), cx.pool)[held.len()..] {
+                self.shelf.add_tx(slot, ancestor);
+                self.chores.write_note(slot);
+            }
         }
+        let slot = slots[draft.shown];
+        self.emit(slot, EventKind::Saved);
         if self.shelf[slot].is_pooled(cx.pool) {
             self.set_state(slot, State::Pooled);
         } else {
             self.judge(slot, cx.chain);
         }
+        self.start_ladder(slot);
+        self.hand_over(slot, Effect::Send);
         let mut dead_keys = Vec::new();
-        for old in superseded(&self.shelf, slot, &accepted.replaced, cx.chain) {
+        for old in superseded(&self.shelf, slot, &replaced, cx.chain) {
             dead_keys.extend(self.end(old, Ending::Superseded));
         }
-        (Ok(accepted), dead_keys)
+        (reply, dead_keys)
     }
 
     fn reply(&mut self, id: CallId, reply: Reply) {
         self.outputs.push_back(Output::Reply(id, reply));
     }
-}
-
-/// `txs`, except where the pool knows a transaction with a better witness. The pool accepts such a
-/// package on its own twin's merits, so the submitted witness may even be invalid.
-fn best_witnesses(txs: &[Tx], accepted: &Accepted, pool: &Pool, chain: &dyn ChainView) -> Vec<Tx> {
-    let best = |(tx, standing): (&Tx, Standing)| match standing {
-        Standing::OtherWtxid(_) if !pool.has_heavier_twin(tx, chain) => {
-            pooled_tx(pool, &tx.txid()).unwrap_or(tx).clone()
-        }
-        _ => tx.clone(),
-    };
-    txs.iter().zip(accepted.members.iter().map(|member| member.standing)).map(best).collect()
-}
-
-/// Appends every pooled ancestor.
-fn with_ancestors(mut txs: Vec<Tx>, pool: &Pool) -> Vec<Tx> {
-    let mut next = 0;
-    while let Some(tx) = txs.get(next).cloned() {
-        for parent in tx.outpoints().filter_map(|outpoint| pooled_tx(pool, &outpoint.txid)) {
-            if !txs.iter().any(|held| held.txid() == parent.txid()) {
-                txs.push(parent.clone());
-            }
-        }
-        next += 1;
-    }
-    txs
-}
-
-fn pooled_tx<'a>(pool: &'a Pool, txid: &Txid) -> Option<&'a Tx> {
-    pool.tx(pool.key_of(txid)?)
-}
-
-fn priority(accepted: &Accepted) -> Priority {
-    let chunks = accepted.members.iter().filter_map(|member| member.chunk_feerate);
-    chunks.map(Priority::from).min().unwrap_or_default()
 }

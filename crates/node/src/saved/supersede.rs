@@ -5,7 +5,7 @@
 
 use ferro_chain::{ChainView, OutPoint, Tx};
 
-use super::record::{Fate, Record};
+use super::record::{Fate, Record, State};
 use super::shelf::{Shelf, Slot, Slots};
 
 /// The records that the one in `slot` ends, given the transactions that its admission `replaced`.
@@ -17,7 +17,9 @@ pub(super) fn superseded(
 ) -> Slots {
     let new = &shelf[slot];
     let mut ended = shelf.holders(&new.members[0]);
-    ended.retain(|old| shelf[*old].has_members(&new.members));
+    // A plain package must not end the ladder that it is a rung of.
+    let may_end = |old: &Record| old.rung.is_none() || new.rung.is_some();
+    ended.retain(|old| shelf[*old].has_members(&new.members) && may_end(&shelf[*old]));
     // Whoever is superseded spends every outside coin, so one coin finds them all. In a bump loop
     // with fresh coins, the contested one would find every earlier bump.
     let coins = || members(new).flat_map(|tx| outside_coins(new, tx));
@@ -27,7 +29,7 @@ pub(super) fn superseded(
             ended.push(old);
         }
     }
-    ended.retain(|old| *old != slot);
+    ended.retain(|old| *old != slot && shelf[*old].state != State::Spare);
     ended
 }
 

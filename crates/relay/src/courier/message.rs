@@ -1,17 +1,127 @@
-//! This part's messages and their bytes.
+//! The courier's messages and their bytes.
 
+use std::sync::Arc;
+
+use ferro_chain::{Tx, Txid};
+use ferro_pool::{Reason, Refusal};
+
+use super::{ParcelId, Priority};
 use crate::wire::{Reader, WireError, Writer};
 
-/// A message of this family.
+/// The most transactions in a parcel. A package has 64, but saved ancestors come on top.
+pub(super) const MAX_PARCEL_TXS: usize = 512;
+/// A refusal is cut to this many conflicts and this much text, so a builder that lies cannot fill
+/// the sender's memory.
+const MAX_CONFLICTS: usize = 128;
+const MAX_DETAIL_BYTES: usize = 256;
+
+/// A message on a courier link. The builder answers each `Offer` and `Ask` with one `Receipt`.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum CourierMessage {}
+pub enum CourierMessage {
+    /// Please take this package.
+    Offer(ParcelId, Arc<[Tx]>),
+    /// Do you hold the package whose childless transactions these are?
+    Ask(ParcelId, Vec<Txid>),
+    /// The builder's answer.
+    Receipt(ParcelId, Answer),
+    /// The last answer is out of date: the package was dropped, or what stood in its way has moved.
+    Notice(ParcelId),
+}
+
+/// What a builder says about a package.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Answer {
+    /// All of it is in the builder's pool or chain.
+    Holding,
+    /// Some of it is not. Only an `Ask` is answered so.
+    Lacking,
+    /// The builder's pool refused it.
+    Refused(Box<Refusal>),
+    /// It was not judged, because the builder is catching up or its door is crowded.
+    Later,
+}
+
+impl Answer {
+    /// The part of a refusal that travels.
+    pub(super) fn refused(refusal: &Refusal) -> Self {
+        let detail = &refusal.detail[..refusal.detail.floor_char_boundary(MAX_DETAIL_BYTES)];
+        let conflicts = refusal.conflicts.iter().take(MAX_CONFLICTS).copied().collect();
+        Self::from_parts(refusal.reason, detail, conflicts, refusal.shortfall_sat)
+    }
+
+    fn from_parts(
+        reason: Reason,
+        detail: &str,
+        conflicts: Vec<Txid>,
+        shortfall_sat: Option<u64>,
+    ) -> Self {
+        let refusal = Refusal::new(reason, detail.to_owned());
+        Self::Refused(Box::new(Refusal { conflicts, shortfall_sat, ..refusal }))
+    }
+
+    fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
+        match reader.u8()? {
+            0 => Ok(Self::Holding),
+            1 => Ok(Self::Lacking),
+            2 => {
+                let reason = Reason::from_code(reader.u8()?).ok_or(WireError::Invalid("reason"))?;
+                let shortfall_sat = Some(reader.varint()?).filter(|sat| *sat > 0);
+                let conflicts = reader.list(MAX_CONFLICTS, Reader::txid)?;
+                let detail = reader.list(MAX_DETAIL_BYTES, Reader::u8)?;
+                let detail = str::from_utf8(&detail).map_err(|_| WireError::Invalid("text"))?;
+                Ok(Self::from_parts(reason, detail, conflicts, shortfall_sat))
+            }
+            3 => Ok(Self::Later),
+            _ => Err(WireError::Invalid("answer")),
+        }
+    }
+
+    fn write<'w, W: Writer>(&self, writer: &'w mut W) -> &'w mut W {
+        match self {
+            Self::Holding => writer.u8(0),
+            Self::Lacking => writer.u8(1),
+            Self::Refused(refusal) => writer
+                .u8(2)
+                .u8(refusal.reason.code())
+                .varint(refusal.shortfall_sat.unwrap_or(0))
+                .list(&refusal.conflicts, Writer::txid)
+                .varint(refusal.detail.len() as u64)
+                .bytes(refusal.detail.as_bytes()),
+            Self::Later => writer.u8(3),
+        }
+    }
+}
 
 impl CourierMessage {
     pub(crate) fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
-        Err(WireError::UnknownKind(reader.u8()?))
+        let kind = reader.u8()?;
+        let id = ParcelId { priority: Priority(reader.u32()?), serial: reader.varint()? };
+        match kind {
+            0 => Ok(Self::Offer(id, some(reader.list(MAX_PARCEL_TXS, Reader::tx)?)?.into())),
+            1 => Ok(Self::Ask(id, some(reader.list(MAX_PARCEL_TXS, Reader::txid)?)?)),
+            2 => Ok(Self::Receipt(id, Answer::read(reader)?)),
+            3 => Ok(Self::Notice(id)),
+            _ => Err(WireError::UnknownKind(kind)),
+        }
     }
 
-    pub(crate) fn write(&self, _writer: &mut impl Writer) {
-        match *self {}
+    pub(crate) fn write(&self, writer: &mut impl Writer) {
+        let (kind, id) = match self {
+            Self::Offer(id, _) => (0, id),
+            Self::Ask(id, _) => (1, id),
+            Self::Receipt(id, _) => (2, id),
+            Self::Notice(id) => (3, id),
+        };
+        let writer = writer.u8(kind).u32(id.priority.0).varint(id.serial);
+        match self {
+            Self::Offer(_, txs) => writer.list(txs, Writer::tx),
+            Self::Ask(_, txids) => writer.list(txids, Writer::txid),
+            Self::Receipt(_, answer) => answer.write(writer),
+            Self::Notice(_) => writer,
+        };
     }
+}
+
+fn some<T>(items: Vec<T>) -> Result<Vec<T>, WireError> {
+    if items.is_empty() { Err(WireError::Invalid("empty package")) } else { Ok(items) }
 }

@@ -1,7 +1,49 @@
 //! Takes a node's own packages straight to the builders, and brings back receipts.
+//!
+//! The [`Courier`] holds the node's *parcels*, and one *route* to each builder that publishes an
+//! address. A new parcel leaves on every route at once. At the other end the builder's [`Door`]
+//! submits it to the pool and says what happened. That answer is the receipt: the link proves who
+//! gave it, so it needs no signature.
+//!
+//! Three things keep a receipt true. The door *watches* what it has answered, and sends a notice
+//! when the pool changes its mind. A lost link voids every receipt that came over it. And after each
+//! block the courier asks again by id, which covers whatever the door had no room to watch.
+//!
+//! Routes share nothing but the parcels, so a slow, dead or lying builder spoils only its own.
 
+mod dialer;
+mod door;
+mod lobby;
 mod message;
 mod parcel;
+mod route;
+mod sender;
+#[cfg(test)]
+mod tests;
+mod watches;
 
-pub use message::CourierMessage;
-pub use parcel::{Priority, connected_parts};
+pub use door::{Door, DoorStats};
+pub use message::{Answer, CourierMessage};
+pub use parcel::{ParcelId, Priority, connected_parts};
+pub use sender::{Courier, CourierStats, News, Receipts};
+
+/// Choices about the courier, and about a builder's door.
+#[derive(Clone, Debug, serde::Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// Whether this node sends its packages by courier. A builder's door is open either way.
+    pub enabled: bool,
+    /// Whether links to the builders are opened at the start, so that the first rescue does not wait
+    /// for a handshake. A node with no wallet behind it can spare the builders that.
+    pub warm_from_start: bool,
+    /// How long links stay open with nothing to carry, after the start or a wallet's last call.
+    pub warm_s: u64,
+    /// How much of each second a builder spends on judging parcels, by estimate, in milliseconds.
+    pub door_ms_per_s: u64,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self { enabled: true, warm_from_start: true, warm_s: 24 * 3600, door_ms_per_s: 300 }
+    }
+}

@@ -1,6 +1,7 @@
 //! The few field types that messages are made of. Integers are little-endian.
 
-use ferro_chain::Tx;
+use bitcoin::hashes::Hash;
+use ferro_chain::{Tx, Txid};
 
 /// Why some bytes are not a message.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -104,6 +105,11 @@ impl<'a> Reader<'a> {
         Ok(tx)
     }
 
+    /// A txid, in wire order.
+    pub fn txid(&mut self) -> Result<Txid, WireError> {
+        self.array().map(Txid::from_byte_array)
+    }
+
     /// A count of at most `max`, then that many items. A count that the remaining bytes cannot
     /// hold is refused before anything is allocated.
     pub fn list<T>(
@@ -173,6 +179,11 @@ pub trait Writer: Sized {
     /// A transaction in Bitcoin's encoding.
     fn tx(&mut self, tx: &Tx) -> &mut Self {
         self.bytes(tx.bytes())
+    }
+
+    /// A txid, in wire order.
+    fn txid(&mut self, txid: &Txid) -> &mut Self {
+        self.bytes(txid.as_ref())
     }
 
     /// A count, then each item.

@@ -1,7 +1,7 @@
 //! Handing packages to the node.
 
 use ferro_chain::{Output, Tx};
-use ferro_node::{Call, Reply, Submission};
+use ferro_node::{Call, LadderSubmission, LadderVerdict, Reply, Submission};
 use ferro_pool::{Accepted, FeeRate, Reason, Refusal, Standing};
 use serde_json::value::RawValue;
 
@@ -50,6 +50,23 @@ pub(super) const METHODS: &[Method] = &[
         plan: submitpackage,
     },
     Method {
+        name: "submitladder",
+        about: "Saves alternative children of the same parents, and shows the network only the \
+                cheapest that this node accepts and that would make the next block (the dearest, if \
+                none would). The ladder climbs when outbid, when two or more builders refuse it for \
+                fee, and by a rung for each block that passes it over. It is on its top rung two \
+                blocks before the deadline. Error -8 unless each child can replace those before it.",
+        params: &[
+            Param::required("parents", Kind::Array, "in hex; those already known may be left out"),
+            Param::required("children", Kind::Array, "1 to 64, in hex, cheapest first"),
+            Param::required("deadline_height", Kind::Number, "the height to be confirmed by"),
+        ],
+        result: "that of `submitpackage`, for the rung that it starts on, or for the dearest if all \
+                 are refused. Any txid of the ladder names it in `getpackagestatus`, whose `txids` \
+                 are those of the present rung, and in `abandonpackage`.",
+        plan: submitladder,
+    },
+    Method {
         name: "sendrawtransaction",
         about: "Submits and saves one transaction, and relays it by gossip alone, which does not \
                 show builders where it came from. A refusal is error -25 (missing inputs, or the \
@@ -78,6 +95,23 @@ fn submitpackage(args: &Args) -> Result<Plan, RpcError> {
     Ok(Plan::submit(submission(args, txs.clone(), true)?, |reply| {
         let verdict = judged(reply)?;
         Answer::later(txs.len(), move || Ok(verdict::Package::new(&txs, &verdict)))
+    }))
+}
+
+fn submitladder(args: &Args) -> Result<Plan, RpcError> {
+    let (mut txs, children): (Vec<Tx>, _) = (args.required("parents")?, package(args, "children")?);
+    let ladder = LadderSubmission {
+        parents: txs.clone(),
+        children: children.clone(),
+        deadline_height: args.required("deadline_height")?,
+    };
+    Ok(Plan::submit(Call::Ladder(ladder), move |reply| match reply {
+        Reply::Ladder(Ok(LadderVerdict { rung, verdict })) => {
+            txs.push(children[rung].clone());
+            Answer::later(txs.len(), move || Ok(verdict::Package::new(&txs, &verdict)))
+        }
+        Reply::Ladder(Err(error)) => Err(Code::InvalidParameter.because(error.to_string())),
+        other => Err(unexpected(&other)),
     }))
 }
 

@@ -1,5 +1,6 @@
 //! Saved packages between a real pool, a chain in memory and a disk that can fail.
 
+mod ladders;
 mod model;
 mod scenarios;
 
@@ -60,7 +61,7 @@ impl Rig {
         let mut cx = Context { pool: &mut self.pool, chain: &self.chain, clock, is_ready: true };
         let result = act(&mut self.saved, &mut cx);
         for change in self.pool.drain_changes() {
-            self.saved.handle_pool_change(&change, self.now);
+            self.saved.handle_pool_change(&change, &self.pool, self.now);
         }
         while let Some(output) = self.saved.poll_output() {
             match output {
@@ -153,12 +154,19 @@ impl Rig {
     }
 
     fn status(&mut self, txid: Txid) -> Option<PackageStatus> {
-        self.with(|saved, cx| saved.status(&txid, cx))
+        self.with(|saved, cx| saved.status(&txid, cx)).map(|(status, _)| status)
     }
 
     fn state(&mut self, tx: &Tx) -> Option<PackageState> {
         self.status(tx.txid()).map(|status| status.state)
     }
+}
+
+/// A zero-fee commitment, and a child that pays `fee_sat` out of genesis coin `wallet`.
+fn rescue(fee_sat: u64, wallet: u32) -> (Tx, Tx) {
+    let parent = spend(&[coin(0)], 0).version(3).outputs(2).anchor().build();
+    let child = spend(&[Utxo::anchor_of(&parent), coin(wallet)], fee_sat).version(3).build();
+    (parent, child)
 }
 
 fn spend(coins: &[Utxo], fee_sat: u64) -> TxBuilder {

@@ -6,13 +6,6 @@ use super::*;
 use crate::saved::PackageState::{Confirmed, Conflicted, Pooled, Waiting};
 use crate::{AbandonError, EventKind};
 
-/// A zero-fee commitment, and a child that pays `fee_sat` out of genesis coin `wallet`.
-fn rescue(fee_sat: u64, wallet: u32) -> (Tx, Tx) {
-    let parent = spend(&[coin(0)], 0).version(3).outputs(2).anchor().build();
-    let child = spend(&[Utxo::anchor_of(&parent), coin(wallet)], fee_sat).version(3).build();
-    (parent, child)
-}
-
 fn rig() -> Rig {
     Rig::new(Limits::default())
 }

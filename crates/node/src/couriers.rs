@@ -1,0 +1,51 @@
+//! Both ends of the courier: this node's packages going out, and a builder's door.
+
+use ferro_relay::courier::{Courier, CourierMessage, Door};
+use ferro_relay::gossip::Context;
+use ferro_relay::{Direction, LinkId, Moment};
+
+use crate::Node;
+
+impl Node {
+    /// The courier, for its totals.
+    pub fn courier(&self) -> &Courier {
+        &self.courier
+    }
+
+    /// The door, for its totals. Only a builder's is ever used.
+    pub fn door(&self) -> &Door {
+        &self.door
+    }
+
+    pub(crate) fn handle_courier_message(
+        &mut self,
+        link: LinkId,
+        direction: Direction,
+        message: CourierMessage,
+    ) {
+        if direction == Direction::Inbound {
+            return self.drive_door(|door, cx| door.handle_message(link, message, cx));
+        }
+        let news = self.courier.handle_message(link, message, &mut self.outbox, self.clock.now);
+        if let Some(news) = news {
+            let receipts = self.courier.receipts(news.id);
+            let builder_count = self.peers.membership().network.builders.len();
+            self.saved.handle_news(news, &receipts, builder_count);
+        }
+    }
+
+    pub(crate) fn poll_courier_timeout(&self) -> Moment {
+        self.courier.poll_timeout().min(self.door.poll_timeout())
+    }
+
+    pub(crate) fn handle_courier_timeout(&mut self) {
+        self.courier.handle_timeout(&mut self.outbox, self.clock.now);
+        self.drive_door(Door::handle_timeout);
+    }
+
+    fn drive_door(&mut self, input: impl FnOnce(&mut Door, &mut Context<'_>)) {
+        let (clock, is_ready) = (self.clock, self.is_ready());
+        let (pool, view, outbox) = (&mut self.pool, &self.chain, &mut self.outbox);
+        input(&mut self.door, &mut Context { clock, pool, view, is_ready, outbox });
+    }
+}

@@ -1,0 +1,154 @@
+//! When a ladder climbs, and when it must not.
+
+use ferro_pool::Reason;
+use ferro_relay::NodeId;
+use ferro_relay::courier::Receipts;
+
+use super::*;
+use crate::saved::PackageState::{Confirmed, Conflicted, Pooled, Waiting};
+use crate::{BadLadder, LadderSubmission, LadderVerdict};
+
+const FEES_SAT: [u64; 5] = [2_000, 8_000, 32_000, 128_000, 512_000];
+
+impl Rig {
+    fn try_ladder(&mut self, children: &[Tx], deadline: u32) -> Result<LadderVerdict, BadLadder> {
+        let (parents, children) = (vec![rescue(0, 1).0], children.to_vec());
+        let ladder = LadderSubmission { parents, children, deadline_height: deadline };
+        let call = self.call(Request::Ladder(ladder));
+        self.settle();
+        let Some(Reply::Ladder(answer)) = self.replies.remove(&call) else { panic!("no answer") };
+        answer
+    }
+
+    /// The rung that the status names, whichever transaction it is asked about, and its state.
+    fn rung(&mut self) -> (usize, PackageState) {
+        self.settle();
+        let status = self.status(rescue(0, 1).0.txid()).expect("the ladder is saved");
+        assert_eq!(self.status(rung(0).txid()).as_ref(), Some(&status));
+        let index = (0..FEES_SAT.len()).position(|index| rung(index).txid() == status.txids[1]);
+        (index.unwrap(), status.state)
+    }
+
+    fn hear_quotes(&mut self, quotes_sat: &[u64], builder_count: usize) {
+        let refusal = Refusal::new(Reason::InsufficientFee, "");
+        let quote =
+            |sat: &u64| (NodeId([0; 32]), Refusal { shortfall_sat: Some(*sat), ..refusal.clone() });
+        let receipts = Receipts { holding: 0, refusing: quotes_sat.iter().map(quote).collect() };
+        let slot = self.saved.shown(self.saved.shelf.newest(&rung(0).txid()).unwrap());
+        self.saved.heed_builders(slot, &receipts, builder_count);
+    }
+}
+
+fn rung(index: usize) -> Tx {
+    rescue(FEES_SAT[index], 1).1
+}
+
+fn with_ladder(limits: Limits, deadline: u32) -> Rig {
+    let mut rig = Rig::new(limits);
+    let children: Vec<Tx> = (0..FEES_SAT.len()).map(rung).collect();
+    rig.try_ladder(&children, deadline).unwrap().verdict.unwrap();
+    rig
+}
+
+#[test]
+fn it_climbs_to_the_first_rung_that_wins_and_stays_there_after_a_restart() {
+    let mut rig = with_ladder(Limits::default(), 50);
+    assert_eq!(rig.rung(), (0, Pooled));
+    assert!(rig.relay(&[&rescue(10_000, 2).1]));
+    assert_eq!(rig.rung(), (2, Pooled));
+    rig.restart();
+    assert_eq!(rig.rung(), (2, Pooled));
+
+    assert!(rig.relay(&[&rescue(900_000, 2).1]));
+    assert_eq!(rig.rung(), (2, Waiting), "climbing would only raise the price of coming back");
+    assert!(rig.relay(&[&spend(&[coin(2)], 910_000).build()]));
+    assert_eq!(rig.rung(), (2, Pooled));
+}
+
+#[test]
+fn each_block_that_passes_it_over_costs_a_rung_and_the_deadline_costs_the_rest() {
+    let mut rig = with_ladder(Limits::default(), 5);
+    for expected in [1, 2, 4] {
+        rig.mine(&[]);
+        assert_eq!(rig.rung(), (expected, Pooled));
+    }
+    assert_eq!(with_ladder(Limits::default(), 2).rung(), (4, Pooled));
+}
+
+#[test]
+fn it_keeps_up_with_the_price_of_the_next_block() {
+    let mut rig = with_ladder(Limits { block_vbytes: 1_000, ..Limits::default() }, 50);
+    for index in 10..30 {
+        assert!(rig.relay(&[&spend(&[coin(index)], 5_000).build()]));
+    }
+    assert_eq!(rig.rung(), (2, Pooled));
+}
+
+#[test]
+fn one_builder_of_several_cannot_move_it() {
+    let mut rig = with_ladder(Limits::default(), 50);
+    rig.hear_quotes(&[u64::MAX], 4);
+    assert_eq!(rig.rung(), (0, Pooled));
+    rig.hear_quotes(&[u64::MAX, 7_000], 4);
+    assert_eq!(rig.rung(), (2, Pooled));
+    rig.hear_quotes(&[1], 1);
+    assert_eq!(rig.rung(), (3, Pooled));
+}
+
+#[test]
+fn any_rung_that_confirms_settles_it_until_a_reorganization() {
+    let (mut rig, (parent, _)) = (with_ladder(Limits::default(), 500), rescue(0, 1));
+    rig.mine(&[]);
+    rig.reorganize(0, &[vec![parent.clone(), rung(0)]]);
+    assert_eq!(rig.state(&rung(1)), Some(Confirmed), "before any background work");
+    rig.restart();
+    assert_eq!(rig.rung(), (0, Confirmed));
+
+    rig.reorganize(1, &[vec![], vec![]]);
+    assert_eq!(rig.rung(), (0, Pooled));
+    rig.mine(&[&spend(&[coin(1)], 0).build()]);
+    assert_eq!(rig.rung().1, Conflicted);
+    (0..24).for_each(|_| rig.mine(&[]));
+    assert!(rig.state(&parent).is_none() && rig.disk.is_empty());
+}
+
+#[test]
+fn a_rung_whose_coin_is_spent_gives_way_to_one_that_can_still_confirm() {
+    let mut rig = Rig::new(Limits::default());
+    let children = [rescue(2_000, 1).1, rescue(8_000, 2).1];
+    rig.try_ladder(&children, 2).unwrap();
+    rig.mine(&[&spend(&[coin(2)], 0).build()]);
+    assert!(rig.pool.contains(&children[0].txid()));
+}
+
+#[test]
+fn it_ends_as_a_whole() {
+    let mut rig = with_ladder(Limits::default(), 50);
+    rig.mine(&[]);
+    rig.call(Request::Abandon(rung(3).txid()));
+    rig.settle();
+    assert!(rig.state(&rung(0)).is_none() && rig.disk.is_empty());
+
+    let mut rig = with_ladder(Limits::default(), 50);
+    rig.submit(&[&rescue(3_000, 1).1]).unwrap();
+    assert!(rig.state(&rung(4)).is_none() && rig.disk.len() == 1);
+}
+
+#[test]
+fn children_that_cannot_replace_each_other_are_no_ladder() {
+    let (mut rig, (parent, _)) = (Rig::new(Limits::default()), rescue(0, 1));
+    let child = |fee_sat| spend(&[Utxo::anchor_of(&parent), coin(1)], fee_sat).version(3);
+    let just_enough = 2_000 + u64::from(rung(0).size());
+    for second in
+        [child(1_000), child(just_enough - 1), child(4_000).pad(800), child(9_000).bad_signature()]
+    {
+        assert!(rig.try_ladder(&[rung(0), second.build()], 50).is_err());
+    }
+    assert_eq!(rig.try_ladder(&[], 50).unwrap_err(), BadLadder::Length);
+    assert!(rig.disk.is_empty() && rig.pool.is_empty());
+
+    let sibling = spend(&[Utxo::of(&parent, 0)], 9_000).version(3).build();
+    let answer =
+        rig.try_ladder(&[child(100).build(), rung(0), child(just_enough).build(), sibling], 50);
+    assert_eq!(answer.unwrap().rung, 1, "the first is under the floor");
+}

@@ -1,0 +1,106 @@
+//! Keeps one link to one builder open for as long as it is wanted.
+
+use std::time::Duration;
+
+use rand::Rng;
+
+use crate::{CloseReason, Contact, LinkId, Moment, Outbox};
+
+const FIRST_WAIT: Duration = Duration::from_millis(100);
+/// The longest wait between dials while there is a parcel to deliver, and while there is none.
+const LONGEST_WAIT_IN_USE: Duration = Duration::from_secs(2);
+const LONGEST_WAIT_IDLE: Duration = Duration::from_secs(30);
+/// The wait after a full builder sent us away. With more senders than places, a shorter one would
+/// have them evict each other in a loop.
+const WAIT_AFTER_DISMISSAL: Duration = Duration::from_secs(60);
+/// A link that lasted this long worked. One that is accepted and dropped at once is a failure.
+const PROVEN: Duration = Duration::from_secs(10);
+
+/// How much the courier needs its links.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Need {
+    None,
+    /// A parcel may come.
+    Warm,
+    /// There are parcels.
+    InUse,
+}
+
+#[derive(Debug)]
+pub(super) struct Dialer {
+    pub(super) contact: Contact,
+    link: Option<LinkId>,
+    is_up: bool,
+    /// When the last dial began, or the link last went down.
+    since: Moment,
+    /// How long to stay down, before the cap that depends on the need.
+    wait: Duration,
+    is_dismissed: bool,
+}
+
+impl Dialer {
+    pub(super) fn new(contact: Contact) -> Self {
+        let (since, wait) = (Moment::START, Duration::ZERO);
+        Self { contact, link: None, is_up: false, since, wait, is_dismissed: false }
+    }
+
+    pub(super) fn owns(&self, link: LinkId) -> bool {
+        self.link == Some(link)
+    }
+
+    /// The link, if it is up.
+    pub(super) fn link(&self) -> Option<LinkId> {
+        self.link.filter(|_| self.is_up)
+    }
+
+    pub(super) fn handle_up(&mut self) {
+        self.is_up = true;
+    }
+
+    pub(super) fn handle_dismissal(&mut self) {
+        self.is_dismissed = true;
+    }
+
+    /// Waits about twice as long as last time. Chance keeps those who lost a builder together from
+    /// coming back together.
+    pub(super) fn handle_down(&mut self, now: Moment, rng: &mut impl Rng) {
+        let last =
+            if self.is_up && now - self.since >= PROVEN { Duration::ZERO } else { self.wait };
+        let longer = (last * 2).clamp(FIRST_WAIT, LONGEST_WAIT_IDLE);
+        self.wait = longer.mul_f32(rng.random_range(0.75..=1.0));
+        (self.link, self.is_up, self.since) = (None, false, now);
+    }
+
+    /// A new parcel is worth a dial, whatever happened before.
+    pub(super) fn hurry(&mut self) {
+        if self.link.is_none() {
+            self.is_dismissed = false;
+            self.wait = self.wait.min(2 * FIRST_WAIT);
+        }
+    }
+
+    pub(super) fn poll_timeout(&self, need: Need) -> Moment {
+        match (self.link, need) {
+            (Some(_), Need::None) => Moment::START,
+            (Some(_), _) | (None, Need::None) => Moment::NEVER,
+            (None, Need::Warm) if self.is_dismissed => Moment::NEVER,
+            (None, Need::InUse) if self.is_dismissed => self.since + WAIT_AFTER_DISMISSAL,
+            (None, Need::Warm) => self.since + self.wait,
+            (None, Need::InUse) => self.since + self.wait.min(LONGEST_WAIT_IN_USE),
+        }
+    }
+
+    /// Dials or hangs up, if it is time to.
+    pub(super) fn act(&mut self, need: Need, now: Moment, outbox: &mut Outbox) {
+        if self.poll_timeout(need) > now {
+            return;
+        }
+        match self.link {
+            Some(link) => outbox.close(link, CloseReason::Unwanted("the courier is idle")),
+            None => {
+                (self.since, self.is_dismissed) = (now, false);
+                self.link = Some(outbox.dial(self.contact));
+            }
+        }
+    }
+}

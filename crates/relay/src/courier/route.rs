@@ -1,0 +1,306 @@
+//! What one builder has been sent, what it has said, and what it is to be sent next.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+use std::time::Duration;
+
+use ferro_pool::Refusal;
+
+use super::dialer::Dialer;
+use super::parcel::{ask_cost_bytes, childless, offer_cost_bytes};
+use super::sender::{CourierStats, Parcel};
+use super::{Answer, CourierMessage, ParcelId};
+use crate::budget::Budget;
+use crate::{CloseReason, Contact, LinkId, Moment, Outbox};
+
+/// Unanswered requests allowed for new parcels: 2,000 a second on the longest path fit. The bounds
+/// keep a builder that does not read from filling our send buffer.
+const WINDOW: Window = Window { requests: 1024, bytes: 2 << 20 };
+/// Repeats stop far earlier, so that a new parcel never queues behind many of them.
+const WINDOW_FOR_REPEATS: Window = Window { requests: 128, bytes: 64 << 10 };
+/// The length of each queue, and the number of refusals kept. The best stay. What falls off a
+/// queue is found again by a sweep, so a dead builder costs no memory for each parcel.
+const MAX_QUEUED: usize = 4096;
+/// A parcel is offered again at most once in this time. Otherwise a rival's bump loop would make us
+/// send it once every round trip.
+const ROUND: Duration = Duration::from_millis(400);
+/// Repeats stop while questions and refused offers exceed this. It is well under what a door
+/// tolerates, so they never get the link paused.
+const WASTE_BYTES_PER_S: u64 = 96 << 10;
+const WASTE_BYTES_BURST: u64 = 1 << 20;
+/// How many parcels are asked after when a block arrives. With more, each block takes the next lot.
+const ASKS_PER_BLOCK: usize = 512;
+/// How many parcels a sweep looks at before other inputs get a turn.
+const STEPS_PER_SLICE: usize = 512;
+/// A builder that owes answers and is silent for this long is dialled afresh.
+const PATIENCE: Duration = Duration::from_secs(15);
+
+/// The courier's dealings with one builder.
+#[derive(Debug)]
+pub(super) struct Route {
+    pub(super) dialer: Dialer,
+    /// Parcels that have not been offered yet.
+    fresh: BTreeSet<ParcelId>,
+    /// Parcels to offer again, now and in the next round.
+    again: BTreeSet<ParcelId>,
+    resting: BTreeSet<ParcelId>,
+    next_round_at: Moment,
+    waste: Budget,
+    /// The size of each unanswered request.
+    in_flight: BTreeMap<ParcelId, u64>,
+    in_flight_bytes: u64,
+    owes_since: Moment,
+    /// One bit for each parcel, by its place.
+    holding: Vec<u64>,
+    refusals: BTreeMap<ParcelId, Box<Refusal>>,
+    sweep: Sweep,
+}
+
+/// What a route works with for the length of one call.
+pub(super) struct Errand<'a> {
+    pub(super) parcels: &'a BTreeMap<ParcelId, Parcel>,
+    pub(super) stats: &'a mut CourierStats,
+    pub(super) outbox: &'a mut Outbox,
+    pub(super) now: Moment,
+}
+
+/// A walk down the parcels, best first, that asks the builder about them by id.
+#[derive(Debug, Default)]
+struct Sweep {
+    last: Option<ParcelId>,
+    /// How many more to ask about, whatever we have heard of them.
+    asks_left: usize,
+    /// Whether this walk goes to the end, asking about all that have no receipt.
+    is_thorough: bool,
+    /// Whether such a walk is to begin.
+    is_wanted: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Window {
+    requests: usize,
+    bytes: u64,
+}
+
+impl Route {
+    pub(super) fn new(contact: Contact, now: Moment) -> Self {
+        Self {
+            dialer: Dialer::new(contact),
+            fresh: BTreeSet::new(),
+            again: BTreeSet::new(),
+            resting: BTreeSet::new(),
+            next_round_at: now,
+            waste: Budget::new(WASTE_BYTES_PER_S, WASTE_BYTES_BURST, now),
+            in_flight: BTreeMap::new(),
+            in_flight_bytes: 0,
+            owes_since: now,
+            holding: Vec::new(),
+            refusals: BTreeMap::new(),
+            sweep: Sweep { is_wanted: true, ..Sweep::default() },
+        }
+    }
+
+    pub(super) fn holds(&self, parcel: &Parcel) -> bool {
+        self.holding.get(parcel.place / 64).is_some_and(|word| word >> (parcel.place % 64) & 1 == 1)
+    }
+
+    pub(super) fn refusal(&self, id: ParcelId) -> Option<&Refusal> {
+        self.refusals.get(&id).map(Box::as_ref)
+    }
+
+    pub(super) fn offer_at_once(&mut self, id: ParcelId) {
+        self.dialer.hurry();
+        self.sweep.is_wanted |= enqueue(&mut self.fresh, id);
+    }
+
+    pub(super) fn offer_next_round(&mut self, id: ParcelId) {
+        if self.dialer.link().is_some() {
+            self.sweep.is_wanted |= enqueue(&mut self.resting, id);
+        }
+    }
+
+    pub(super) fn seek_missing_receipts(&mut self) {
+        self.sweep.is_wanted = true;
+    }
+
+    pub(super) fn forget(&mut self, id: ParcelId, parcel: &Parcel) {
+        self.set_holding(parcel, false);
+        self.refusals.remove(&id);
+        self.fresh.remove(&id);
+    }
+
+    pub(super) fn handle_block(&mut self, parcel_count: usize) {
+        self.sweep.asks_left = parcel_count.min(ASKS_PER_BLOCK);
+    }
+
+    /// Voids every receipt: the builder may have restarted, and it no longer watches for us.
+    pub(super) fn handle_link_down(&mut self) {
+        self.holding = Vec::new();
+        self.refusals.clear();
+        self.again.clear();
+        self.resting.clear();
+        self.in_flight.clear();
+        self.in_flight_bytes = 0;
+        self.sweep = Sweep { is_wanted: true, ..Sweep::default() };
+    }
+
+    /// Notes an answer, and returns whether it says something new. One to no request is ignored.
+    pub(super) fn handle_receipt(&mut self, id: ParcelId, answer: Answer, at: &Errand<'_>) -> bool {
+        let Some(bytes) = self.in_flight.remove(&id) else { return false };
+        self.in_flight_bytes -= bytes;
+        self.owes_since = at.now;
+        let Some(parcel) = at.parcels.get(&id) else { return false };
+        let was_holding = self.holds(parcel);
+        if answer != Answer::Later {
+            self.set_holding(parcel, answer == Answer::Holding);
+        }
+        // New parcels leave even in debt, and must not run up one that stops repeats for long.
+        if matches!(answer, Answer::Refused(_) | Answer::Later)
+            && self.waste.solvent_at() <= at.now + ROUND
+        {
+            self.waste.spend(bytes, at.now);
+        }
+        match answer {
+            Answer::Holding => {
+                self.refusals.remove(&id);
+                return !was_holding;
+            }
+            Answer::Lacking => self.sweep.is_wanted |= enqueue(&mut self.again, id),
+            Answer::Later => self.offer_next_round(id),
+            Answer::Refused(refusal) => {
+                let is_news = self.refusal(id) != Some(&refusal);
+                self.refusals.insert(id, refusal);
+                if self.refusals.len() > MAX_QUEUED {
+                    self.refusals.pop_last();
+                }
+                return is_news;
+            }
+        }
+        false
+    }
+
+    pub(super) fn handle_notice(&mut self, id: ParcelId, parcel: &Parcel) {
+        self.set_holding(parcel, false);
+        // The link keeps order, so an answer that is still owed will be newer than this notice.
+        if !self.in_flight.contains_key(&id) {
+            self.offer_next_round(id);
+        }
+    }
+
+    /// Sends all that the windows and the budget allow.
+    pub(super) fn send(&mut self, at: &mut Errand<'_>) {
+        let Some(link) = self.dialer.link() else { return };
+        if !self.in_flight.is_empty() && at.now - self.owes_since >= PATIENCE {
+            return at.outbox.close(link, CloseReason::Unwanted("the builder does not answer"));
+        }
+        // A builder that refuses much reads us slowly. The best must not queue behind the rest then.
+        let is_in_debt = at.now < self.waste.solvent_at();
+        while self.has_room(if is_in_debt { WINDOW_FOR_REPEATS } else { WINDOW })
+            && let Some(id) = self.fresh.pop_first()
+        {
+            self.offer(link, id, at);
+        }
+        if !self.resting.is_empty() && at.now >= self.next_round_at {
+            self.next_round_at = at.now + ROUND;
+            for id in std::mem::take(&mut self.resting) {
+                self.sweep.is_wanted |= enqueue(&mut self.again, id);
+            }
+        }
+        if is_in_debt {
+            return;
+        }
+        while self.has_room(WINDOW_FOR_REPEATS)
+            && let Some(id) = self.again.pop_first()
+        {
+            self.offer(link, id, at);
+        }
+        for _ in 0..STEPS_PER_SLICE {
+            if !self.sweep.is_on() || !self.has_room(WINDOW_FOR_REPEATS) {
+                break;
+            }
+            self.step_sweep(link, at);
+        }
+    }
+
+    pub(super) fn poll_timeout(&self) -> Moment {
+        if self.dialer.link().is_none() {
+            return Moment::NEVER;
+        }
+        let has_repeats = !self.again.is_empty() || self.sweep.is_on();
+        let timers = [
+            (!self.in_flight.is_empty(), self.owes_since + PATIENCE),
+            (!self.resting.is_empty(), self.next_round_at),
+            (has_repeats && self.has_room(WINDOW_FOR_REPEATS), self.waste.solvent_at()),
+        ];
+        timers.iter().filter(|(is_set, _)| *is_set).fold(Moment::NEVER, |min, it| min.min(it.1))
+    }
+
+    fn offer(&mut self, link: LinkId, id: ParcelId, at: &mut Errand<'_>) {
+        let Some(parcel) = at.parcels.get(&id) else { return };
+        if !self.holds(parcel) && self.begin_request(id, offer_cost_bytes(&parcel.txs), at.now) {
+            at.stats.offers += 1;
+            at.outbox.send(link, CourierMessage::Offer(id, parcel.txs.clone()));
+        }
+    }
+
+    fn step_sweep(&mut self, link: LinkId, at: &mut Errand<'_>) {
+        let sweep = &mut self.sweep;
+        if sweep.is_wanted && !sweep.is_thorough {
+            (sweep.last, sweep.is_thorough, sweep.is_wanted) = (None, true, false);
+        }
+        let start = sweep.last.map_or(Bound::Unbounded, Bound::Excluded);
+        let Some((&id, parcel)) = at.parcels.range((start, Bound::Unbounded)).next() else {
+            (sweep.last, sweep.is_thorough) = (None, false);
+            sweep.asks_left = sweep.asks_left.min(at.parcels.len());
+            return;
+        };
+        sweep.last = Some(id);
+        let is_audited = sweep.asks_left > 0;
+        sweep.asks_left = sweep.asks_left.saturating_sub(1);
+        if !is_audited && (self.holds(parcel) || self.refusals.contains_key(&id)) {
+            return;
+        }
+        let txids = childless(&parcel.txs);
+        if self.begin_request(id, ask_cost_bytes(&txids), at.now) {
+            self.waste.spend(ask_cost_bytes(&txids), at.now);
+            at.stats.asks += 1;
+            at.outbox.send(link, CourierMessage::Ask(id, txids));
+        }
+    }
+
+    /// Returns false if the builder already owes an answer about this parcel.
+    fn begin_request(&mut self, id: ParcelId, bytes: u64, now: Moment) -> bool {
+        if self.in_flight.contains_key(&id) {
+            return false;
+        }
+        if self.in_flight.is_empty() {
+            self.owes_since = now;
+        }
+        self.in_flight.insert(id, bytes);
+        self.in_flight_bytes += bytes;
+        true
+    }
+
+    fn has_room(&self, window: Window) -> bool {
+        self.in_flight.len() < window.requests && self.in_flight_bytes < window.bytes
+    }
+
+    fn set_holding(&mut self, parcel: &Parcel, is_holding: bool) {
+        if self.holds(parcel) != is_holding {
+            self.holding.resize(self.holding.len().max(parcel.place / 64 + 1), 0);
+            self.holding[parcel.place / 64] ^= 1 << (parcel.place % 64);
+        }
+    }
+}
+
+impl Sweep {
+    fn is_on(&self) -> bool {
+        self.is_wanted || self.is_thorough || self.asks_left > 0
+    }
+}
+
+/// Returns whether the queue was full, and so lost its worst parcel.
+fn enqueue(queue: &mut BTreeSet<ParcelId>, id: ParcelId) -> bool {
+    queue.insert(id);
+    queue.len() > MAX_QUEUED && queue.pop_last().is_some()
+}
