@@ -82,10 +82,10 @@ impl Node {
         let is_caught_up = blocks_until.is_none() && self.chain.is_settled();
         let mut look_at = blocks_until.unwrap_or(Moment::NEVER);
         if !self.following.is_ready {
-            let greeting_until = self.blocks.awaits_greeting_until(now);
+            let start_until = self.blocks.awaits_start_until(&self.chain, now);
             let has_heard = self.blocks.has_heard() || !self.peers.has_configured_peers();
-            look_at = look_at.min(greeting_until.unwrap_or(Moment::NEVER));
-            if has_heard && greeting_until.is_none() && is_caught_up {
+            look_at = look_at.min(start_until.unwrap_or(Moment::NEVER));
+            if has_heard && start_until.is_none() && is_caught_up {
                 tracing::info!(height = self.chain.tip().height, "caught up with the chain");
                 self.following.is_ready = true;
             }
@@ -99,7 +99,7 @@ impl Node {
         let is_in_doubt = self.orders.has_untrusted_block();
         let best = if is_in_doubt { self.chain.tip_id() } else { self.chain.best_block() };
         self.with_blocks(|blocks, context| blocks.announce(best, context));
-        if self.blocks.needs_unpruned_peer(&self.chain) {
+        if self.blocks.needs_unpruned_peer(&self.chain, now) {
             self.peers.reach_a_builder();
         }
         self.start_chain_jobs();

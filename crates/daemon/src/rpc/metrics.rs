@@ -116,6 +116,13 @@ fn chain_and_saved(page: &mut Page, node: &Node) {
     page.add("ferro_chain_disk_bytes", "The chain's size on disk.", chain.size_on_disk() as f64);
     page.add("ferro_chain_store_failing", "Whether the last write of blocks failed.",
         chain.is_store_failing());
+    let blocks = node.blocks().stats();
+    page.add_by("ferro_block_transactions_total", "Transactions of peers' blocks.", "source", [
+        ("held", blocks.transactions_matched),
+        ("fetched", blocks.transactions_fetched),
+    ]);
+    page.add("ferro_block_timeouts_total", "Times that requests for a block left a slow peer.",
+        blocks.timeouts as f64);
     page.add_by("ferro_saved_packages", "Saved packages.", "state", [
         ("unjudged", saved.unjudged),
         ("pooled", saved.pooled),

@@ -118,6 +118,7 @@ impl Blocks {
     pub fn handle_peer_up(&mut self, peer: &Peer, context: &mut Context<'_>) {
         self.neighbours.insert(peer.link, Neighbour::new(peer, context.now));
         self.send_tip(peer.link, context);
+        self.advance(context);
     }
 
     /// Forgets a link, and asks others for what it owed.
@@ -144,10 +145,10 @@ impl Blocks {
             BlockMessage::Request(request) => self.handle_request(link, request),
             BlockMessage::Response(response) => self.handle_response(link, response, context),
         };
-        match result {
-            Ok(()) => self.advance(context),
-            Err(Misbehaviour(what)) => context.outbox.close(link, CloseReason::Misbehaved(what)),
+        if let Err(Misbehaviour(what)) = result {
+            context.outbox.close(link, CloseReason::Misbehaved(what));
         }
+        self.advance(context);
     }
 
     /// The next piece of long work, if any. `pooled` lists the pool's transactions, and is called
@@ -179,6 +180,7 @@ impl Blocks {
     /// something else has changed the chain.
     pub fn advance(&mut self, context: &mut Context<'_>) {
         let now = context.now;
+        self.excuse_own_stall(now);
         if !context.chain.has_room() {
             self.progress_at = now;
         }
@@ -192,7 +194,9 @@ impl Blocks {
             let dead_at = neighbour.asked.front().map(|_| neighbour.awaited_since + DEAD_AFTER);
             [neighbour.due_at(), neighbour.resting_until, dead_at.unwrap_or(Moment::NEVER)]
         });
-        let timers = timers.chain([self.announce_at]).chain(self.next_client().map(|(at, _)| at));
+        let timers = timers
+            .chain([self.announce_at, self.heartbeat_at(now)])
+            .chain(self.next_client().map(|(at, _)| at));
         self.wake_at = timers.filter(|at| *at > now).min().unwrap_or(Moment::NEVER);
     }
 

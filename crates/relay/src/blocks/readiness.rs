@@ -5,7 +5,7 @@ use std::time::Duration;
 use ferro_chain::Chain;
 
 use super::Blocks;
-use super::neighbour::Neighbour;
+use super::neighbour::{Neighbour, PATIENCE};
 use crate::{Direction, Moment};
 
 /// How long a starting node waits for the first word from a link that is up.
@@ -17,6 +17,7 @@ const SILENCE: Duration = Duration::from_secs(6);
 const INBOUND_WAIT: Duration = Duration::from_secs(10);
 /// The same for outbound peers. It is the time for finding an unpruned peer, if they are pruned.
 const OUTBOUND_WAIT: Duration = Duration::from_secs(60);
+const HEARTBEAT: Duration = Duration::from_secs(1);
 
 impl Blocks {
     /// Whether any peer has told us its tip.
@@ -24,11 +25,20 @@ impl Blocks {
         self.has_heard
     }
 
-    /// Until when a new link is expected to tell us its tip, if that is after `now`.
-    pub fn awaits_greeting_until(&self, now: Moment) -> Option<Moment> {
+    /// Until when a node that has just started should wait, beyond
+    /// [`awaits_blocks_until`](Self::awaits_blocks_until), before it first answers clients.
+    pub fn awaits_start_until(&self, chain: &Chain, now: Moment) -> Option<Moment> {
         let mute = self.neighbours.values().filter(|n| n.claim.is_none() && n.search.is_none());
-        let wait_ends = mute.map(|neighbour| neighbour.awaited_since + GREETING_WAIT).max()?;
-        Some(wait_ends.min(self.progress_at + GREETING_WAIT)).filter(|until| *until > now)
+        let greeting = mute.map(|n| n.awaited_since.min(self.progress_at) + GREETING_WAIT).max();
+
+        // If the peers that were feeding us are gone or silent, we know that we are half way.
+        // But where a peer's tip is ours, the headers beyond it are likelier to be a bluff.
+        let (tree, best, goal) = (chain.tree(), chain.best_block(), chain.best_header());
+        let is_half_way = self.stats.blocks_fetched + self.stats.transactions_fetched > 0
+            && tree[goal].height() > tree[best].height()
+            && self.neighbours.values().all(|neighbour| neighbour.claim != Some(best));
+        let rest = is_half_way.then(|| self.progress_at + OUTBOUND_WAIT);
+        greeting.max(rest).filter(|until| *until > now)
     }
 
     /// Until when a better chain is worth waiting for if no more of it arrives, or `None` if the
@@ -44,9 +54,29 @@ impl Blocks {
     }
 
     /// Whether the next block that we need is one that every peer who knows it has pruned.
-    pub fn needs_unpruned_peer(&self, chain: &Chain) -> bool {
-        let first = self.fetches.keys().next();
+    pub fn needs_unpruned_peer(&self, chain: &Chain, now: Moment) -> bool {
+        // The first to announce a block may only be pretending, so the others get a moment.
+        let first = self.fetches.keys().next().filter(|_| now >= self.progress_at + PATIENCE);
         first.is_some_and(|id| !self.neighbours.values().any(|peer| peer.has(*id, chain)))
+    }
+
+    /// Starts every wait over if this node has been paused or starved. The answers may be lying
+    /// unread, and to take that for silence would be to answer clients from an old tip.
+    pub(super) fn excuse_own_stall(&mut self, now: Moment) {
+        if now - self.wake_at > HEARTBEAT {
+            self.progress_at = now;
+            for neighbour in self.neighbours.values_mut() {
+                neighbour.awaited_since = now;
+                neighbour.asked.iter_mut().for_each(|ask| ask.at = now);
+            }
+        }
+    }
+
+    /// While blocks are awaited, a timer runs whose lateness shows such a stall.
+    pub(super) fn heartbeat_at(&self, now: Moment) -> Moment {
+        let is_waiting =
+            !self.fetches.is_empty() || self.neighbours.values().any(|n| n.search.is_some());
+        if is_waiting { now + HEARTBEAT } else { Moment::NEVER }
     }
 
     fn credit_ends_at(&self, neighbour: &Neighbour) -> Moment {

@@ -6,6 +6,7 @@ mod rig;
 use ferro_chain::ChainView;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 
+use super::Blocks;
 use rig::{Net, Node, ONE_WAY, payments, seconds};
 
 #[test]
@@ -78,7 +79,9 @@ fn pruned_peers_keep_a_node_waiting_until_it_finds_one_that_is_not() {
     }
     net.link(2, 1);
     net.run_for(seconds(20));
-    assert!(net.is_behind(2) && net.nodes[2].blocks.needs_unpruned_peer(&net.nodes[2].chain));
+    assert!(
+        net.is_behind(2) && net.nodes[2].blocks.needs_unpruned_peer(&net.nodes[2].chain, net.now)
+    );
     net.link(2, 0);
     net.run_for(seconds(1));
     assert_eq!(net.height(2), 40);
@@ -94,4 +97,34 @@ fn a_link_slower_than_our_patience_still_delivers() {
     assert!(net.is_behind(1));
     net.run_for(seconds(12));
     assert_eq!((net.height(1), net.nodes[1].blocks.stats().transactions_fetched), (1, 5_000));
+}
+
+/// Node 1 is a third of the way through node 0's chain.
+fn half_way() -> Net {
+    let mut net = Net::new(2);
+    (0..300).for_each(|_| _ = net.mine(&[0], Vec::new()));
+    net.link(1, 0);
+    while net.height(1) < 100 {
+        net.run_for(ONE_WAY);
+    }
+    net
+}
+
+#[test]
+fn a_node_that_loses_its_source_half_way_is_not_ready() {
+    let mut net = half_way();
+    net.nodes[0].tamper = Box::new(|_| None);
+    net.run_for(seconds(30));
+    let Node { blocks, chain, .. } = &net.nodes[1];
+    assert!(blocks.awaits_start_until(chain, net.now).is_some());
+}
+
+#[test]
+fn a_node_that_was_paused_does_not_blame_its_peers() {
+    let mut net = half_way();
+    net.now += seconds(100);
+    net.drive(1, Blocks::advance);
+    assert!(net.is_behind(1) && net.closed.is_empty());
+    net.run_for(seconds(2));
+    assert_eq!((net.height(1), net.nodes[1].blocks.stats().timeouts), (300, 0));
 }

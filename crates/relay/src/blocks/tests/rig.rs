@@ -88,7 +88,7 @@ impl Net {
             let timers = self.nodes.iter().map(|node| node.blocks.poll_timeout());
             let (wake_at, sleeper) = timers.zip(0..).min().unwrap();
             let arrives_at = self.in_flight.keys().next().map_or(Moment::NEVER, |key| key.0);
-            self.now = wake_at.min(arrives_at).min(end);
+            self.now = wake_at.min(arrives_at).clamp(self.now, end);
             if self.now == end {
                 return;
             } else if wake_at < arrives_at {
@@ -112,7 +112,7 @@ impl Net {
         blocks.awaits_blocks_until(chain, self.now).is_some()
     }
 
-    fn drive(&mut self, index: usize, input: impl FnOnce(&mut Blocks, &mut Context<'_>)) {
+    pub fn drive(&mut self, index: usize, input: impl FnOnce(&mut Blocks, &mut Context<'_>)) {
         self.nodes[index].handle(self.now, input);
         self.carry_out(index);
     }
