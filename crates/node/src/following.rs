@@ -128,7 +128,7 @@ impl Node {
         self.pool.apply_tip_change(&disconnected, &connected, &self.chain, unix_s);
         self.saved.handle_tip_change(&disconnected, &connected, &self.chain, self.clock.now);
         self.courier.handle_block();
-        self.gossip.handle_tip_change();
+        self.gossip.handle_tip_change(self.clock.now);
         let tip = self.chain.tip();
         tracing::info!(
             height = tip.height,

@@ -89,7 +89,7 @@ impl Node {
             outputs: VecDeque::new(),
             peers,
             pool,
-            gossip: Gossip::new(settings.gossip, seeds.random(), clock.now),
+            gossip: Gossip::new(settings.gossip, orders.can_sign(), seeds.random(), clock.now),
             blocks: Blocks::new(&chain, seeds.random()),
             chain,
             following: Following::NEW,

@@ -52,7 +52,11 @@ impl Node {
         while let Some(effect) = self.saved.poll_effect() {
             match effect {
                 Effect::Send(id, txs) => {
-                    self.courier.send(id, txs, &mut self.outbox, self.clock.now)
+                    // The courier is off or cold, or the builders cannot be dialled.
+                    if self.courier.links() * 2 < self.peers.membership().network.builders.len() {
+                        self.drive_gossip(|gossip, context| gossip.express(&txs, context));
+                    }
+                    self.courier.send(id, txs, &mut self.outbox, self.clock.now);
                 }
                 Effect::Resume(id, txs) => self.courier.resume(id, txs),
                 Effect::Retry(id) => self.courier.retry(id),

@@ -28,6 +28,16 @@ impl Budget {
         self.as_of = now;
     }
 
+    /// Spends only if that leaves no debt.
+    pub(crate) fn try_spend(&mut self, amount: u64, now: Moment) -> bool {
+        self.spend(amount, now);
+        let is_covered = self.spent_micro <= self.burst * 1_000_000;
+        if !is_covered {
+            self.refund(amount);
+        }
+        is_covered
+    }
+
     /// Gives back `amount`, up to a full budget.
     pub(crate) fn refund(&mut self, amount: u64) {
         self.spent_micro = self.spent_micro.saturating_sub(amount.saturating_mul(1_000_000));

@@ -64,6 +64,11 @@ impl Asks {
         self.record_clean_at - now > BENCHED
     }
 
+    /// Whether the peer is answering, and has a good record.
+    pub(super) fn is_reliable(&self, now: Moment) -> bool {
+        self.overdue == 0 && !self.is_benched(now)
+    }
+
     /// Sorts peers by how soon they can be expected to answer.
     pub(super) fn patience(&self) -> Duration {
         self.usual_answer.map_or(MAX_PATIENCE, |usual| (usual + SLACK).min(MAX_PATIENCE))

@@ -95,8 +95,7 @@ impl Gossip {
         }
         let floor = Magnitude::of_feerate(cx.pool.floor());
         let is_its_turn = !self.neighbours[slot].asks.is_benched(cx.clock.now);
-        // A restored package may be ahead of the block that lowers our floor.
-        for &offer in offers.iter().filter(|o| o.feerate >= floor || source == Source::Again) {
+        for &offer in offers.iter().filter(|offer| offer.feerate >= floor) {
             self.wants_seen += 1;
             self.pursue(slot, Want { offer, source, serial: self.wants_seen }, is_its_turn, cx);
         }

@@ -27,8 +27,9 @@ pub(super) struct Recent {
     pub(super) fingerprint: Fingerprint,
     /// The neighbours that have it, or that we have told about it.
     pub(super) known: SlotSet,
-    /// The prefix of the descendant that it was first offered with, if it was not offered alone.
-    pub(super) rides_with: Option<u32>,
+    /// Of those, the ones that have only been told of a descendant, and the prefix of that.
+    pub(super) rides_to: SlotSet,
+    pub(super) rides_with: u32,
     /// It has been here before, so neighbours may remember refusing it.
     pub(super) again: bool,
 }
@@ -110,7 +111,7 @@ impl Inventory {
         }
         let entry = newer.entry(hash, is_it, |recent| hasher.hash(&recent.fingerprint.prefix));
         let known = SlotSet::default();
-        let fresh = Recent { fingerprint, known, rides_with: None, again: false };
+        let fresh = Recent { fingerprint, known, rides_to: known, rides_with: 0, again: false };
         entry.or_insert(fresh).into_mut()
     }
 

@@ -56,13 +56,16 @@ impl Gossip {
         package: Package,
         cx: &mut Context<'_>,
     ) -> Result<(), &'static str> {
-        let target = Fingerprint::of(package.last().ok_or("an empty push")?);
+        let last = package.last().ok_or("an empty push")?;
+        let (target, txid) = (Fingerprint::of(last), last.txid());
         self.stats.bodies += package.len() as u64;
         let salt = self.salt_of(slot);
         if !cx.is_ready {
             self.neighbours[slot].sweeps.note_missed();
         } else if !self.inventory.settles((salt.shorten(target), salt), slot, false, cx.pool) {
-            self.judge(Case::new(package, target, slot, false), None, cx);
+            if let Some(accepted) = self.judge(Case::new(package, target, slot, false), None, cx) {
+                self.pass_on(slot, txid, &accepted, cx);
+            }
         } else {
             self.stats.duplicate_bodies += package.len() as u64;
             self.neighbours[slot].charge(bytes_of(&package), cx.clock.now);
@@ -112,7 +115,12 @@ impl Gossip {
 
     /// Submits a case to the pool, and acts on the verdict. `want` is what was asked for, if the
     /// case has just been delivered.
-    fn judge(&mut self, mut case: Case, want: Option<Want>, cx: &mut Context<'_>) {
+    fn judge(
+        &mut self,
+        mut case: Case,
+        want: Option<Want>,
+        cx: &mut Context<'_>,
+    ) -> Option<Accepted> {
         let (bytes, ops_before) = (bytes_of(&case.txs), cx.pool.spent_ops());
         let mut verdict = submit(&case.txs, cx);
         // Relatives that were meant to help may be the trouble.
@@ -122,17 +130,18 @@ impl Gossip {
         {
             verdict = submit(&case.txs, cx);
         }
-        match verdict {
-            Ok(accepted) => self.handle_accepted(&case, &accepted, cx),
+        match &verdict {
+            Ok(accepted) => self.handle_accepted(&case, accepted, cx),
             Err(refusal) => {
                 *self.stats.refusals.entry(refusal.reason.as_str()).or_default() += 1;
                 let is_retry = case.retries > 0 && want.is_none();
                 let cost = if is_retry { RETRY_COST_BYTES } else { REFUSAL_COST_BYTES + bytes };
                 let work = (cx.pool.spent_ops() - ops_before) / OPS_PER_BYTE;
                 self.neighbours[case.owner].charge(cost + work, cx.clock.now);
-                self.handle_refused(case, &refusal, want, cx);
+                self.handle_refused(case, refusal, want, cx);
             }
         }
+        verdict.ok()
     }
 
     fn handle_accepted(&mut self, case: &Case, accepted: &Accepted, cx: &mut Context<'_>) {

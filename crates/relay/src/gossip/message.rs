@@ -65,6 +65,13 @@ pub enum GossipMessage {
         /// The first eight bytes of the sender's tip. Pools on different tips are not compared.
         tip: u64,
     },
+    /// How far the sender is from its nearest builder, for those who push through it.
+    Route {
+        /// In links.
+        hops: u8,
+        /// In time, one way.
+        millis: u16,
+    },
     /// Answers a [`Sweep`](Self::Sweep).
     Page {
         /// What follows this page.
@@ -134,6 +141,7 @@ impl GossipMessage {
                 },
                 offers: reader.list(MAX_ITEMS, read_offer)?,
             },
+            9 => Self::Route { hops: reader.u8()?, millis: reader.u16()? },
             kind => return Err(WireError::UnknownKind(kind)),
         })
     }
@@ -154,6 +162,7 @@ impl GossipMessage {
             Self::Sweep { from_top, limit, tip } => {
                 writer.u8(7).flag(*from_top).u16(*limit).u64(*tip)
             }
+            Self::Route { hops, millis } => writer.u8(9).u8(*hops).u16(*millis),
             Self::Page { end, offers } => writer.u8(8).u8(*end as u8).list(offers, write_offer),
         };
     }

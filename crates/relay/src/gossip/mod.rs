@@ -8,14 +8,17 @@
 //!    parent that cannot pay for itself never travels alone.
 //! 3. [`judging`] hands it to the pool. If it may become acceptable, it waits in its sender's own
 //!    quota ([`parking`]) while we ask for what it lacks.
-//! 4. Once pooled it joins one backlog, which [`offering`] announces at the next tick, best first.
-//!    A version that is replaced before the tick is never mentioned.
+//! 4. Once pooled it joins one backlog, which [`offering`] announces to a few links each tick,
+//!    best first. A version that is replaced before a link's turn is never mentioned.
+//!
+//! A wallet's own package does not wait for any of this: [`express`] pushes it to the builders.
 //!
 //! Whatever is missed on the way, a [`sweep`] finds later. Every byte and microsecond that brings
 //! nothing is charged to the neighbour that caused it, and one in debt is not read until it has
 //! paid.
 
 mod asks;
+mod express;
 mod fetching;
 mod id;
 mod inventory;
@@ -35,17 +38,19 @@ use std::time::Duration;
 
 use ferro_chain::ChainView;
 use ferro_chain::hashing::KeyedHasher;
-use ferro_pool::{Pool, TxKey};
+use ferro_pool::Pool;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use serde::{Deserialize, Serialize};
 
+use self::express::Route;
 use self::fetching::{Flight, Source};
 pub use self::id::{Magnitude, Salt, ShortId};
 use self::inventory::Inventory;
 pub use self::message::{GossipMessage, MAX_ITEMS, Offer, Package, PageEnd, Scope};
 pub use self::neighbour::MAX_NEIGHBOURS;
 use self::neighbour::{Neighbour, Neighbours, Slot, SlotSet};
+use self::offering::Unannounced;
 use self::parking::Parking;
 pub use self::stats::{GossipStats, PeerStats};
 use crate::{Clock, CloseReason, LinkId, Moment, Outbox, Peer};
@@ -54,6 +59,8 @@ use crate::{Clock, CloseReason, LinkId, Moment, Outbox, Peer};
 const MESSAGE_COST_BYTES: u64 = 64;
 /// With nothing in hand, gossip wakes once in this many ticks, for sweeps and expiry.
 const IDLE_TICKS: u32 = 10;
+/// A block lowers every floor, and by this long after it the neighbours have said so.
+const FLOORS_SETTLE: Duration = Duration::from_secs(6);
 
 /// Gossip's settings.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,13 +68,17 @@ const IDLE_TICKS: u32 = 10;
 pub struct Settings {
     /// The time between announcements. Shorter is quicker, and costs more wake-ups.
     pub tick_ms: u64,
+    /// How many outbound links, and how many inbound ones, get an announcement in each tick.
+    pub turns_per_tick: usize,
+    /// Whether local packages that the courier cannot carry are pushed toward the builders.
+    pub express: bool,
     /// Whether a request moves on from a peer that does not answer. Off only to show the attack.
     pub move_on: bool,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { tick_ms: 100, move_on: true }
+        Self { tick_ms: 100, turns_per_tick: 2, express: true, move_on: true }
     }
 }
 
@@ -88,11 +99,18 @@ pub struct Context<'a> {
 /// One node's gossip.
 pub struct Gossip {
     settings: Settings,
+    is_builder: bool,
     rng: ChaCha12Rng,
     neighbours: Neighbours,
     inventory: Inventory,
-    /// What the pool has accepted since the last tick. It is no longer than the pool.
-    backlog: Vec<TxKey>,
+    /// What the pool has accepted in the last round of turns.
+    backlog: Vec<Unannounced>,
+    ticks_taken: u64,
+    /// Until then, what is under a neighbour's floor stays in the backlog.
+    floors_settle_at: Moment,
+    /// The neighbour that is nearest to a builder, and how far that makes us.
+    next_hop: Option<Slot>,
+    route: Route,
     /// By prefix. The neighbours' windows bound it.
     flights: HashMap<u32, Flight, KeyedHasher>,
     /// Flights that wait for a parent which is already on its way, and until when.
@@ -101,7 +119,6 @@ pub struct Gossip {
     /// The neighbours that have requests yet to be sent.
     unflushed: SlotSet,
     wants_seen: u64,
-    floor_sat_per_kvb: u64,
     /// When the last tick was due. Ticks keep their rhythm whatever the traffic, so the time of an
     /// announcement says nothing of where a payment began.
     last_tick: Moment,
@@ -111,20 +128,24 @@ pub struct Gossip {
 
 impl Gossip {
     /// Starts with no neighbours. `seed` must be secret.
-    pub fn new(settings: Settings, seed: [u8; 32], now: Moment) -> Self {
+    pub fn new(settings: Settings, is_builder: bool, seed: [u8; 32], now: Moment) -> Self {
         let mut rng = ChaCha12Rng::from_seed(seed);
         let phase = Duration::from_millis(settings.tick_ms).mul_f64(rng.random());
         Self {
             settings,
+            is_builder,
             neighbours: Neighbours::default(),
             inventory: Inventory::new(rng.random(), now),
             backlog: Vec::new(),
+            ticks_taken: 0,
+            floors_settle_at: now,
+            next_hop: None,
+            route: Route::NONE,
             flights: HashMap::with_hasher(KeyedHasher::new(rng.random())),
             holds: VecDeque::new(),
             parking: Parking::default(),
             unflushed: SlotSet::default(),
             wants_seen: 0,
-            floor_sat_per_kvb: 0,
             last_tick: now + phase,
             next_tick: now + phase,
             stats: GossipStats::default(),
@@ -135,17 +156,19 @@ impl Gossip {
     /// A gossip link has been greeted.
     pub fn handle_peer_up(&mut self, peer: &Peer, cx: &mut Context<'_>) {
         let salt = Salt(self.rng.random());
-        if self.neighbours.insert(Neighbour::new(peer, salt, cx.clock.now)).is_none() {
+        let Some(slot) = self.neighbours.insert(Neighbour::new(peer, salt, cx.clock.now)) else {
             return cx.outbox.close(peer.link, CloseReason::Unwanted("too many gossip links"));
-        }
+        };
         cx.outbox.send(peer.link, GossipMessage::Open(salt));
-        cx.outbox.send(peer.link, GossipMessage::Floor { sat_per_kvb: self.floor_sat_per_kvb });
+        self.announce_floor(slot, cx);
+        self.announce_route(slot, cx);
     }
 
     /// A link is gone, whether or not it was ours. What it owed is asked of others at once.
     pub fn handle_peer_down(&mut self, link: LinkId, cx: &mut Context<'_>) {
         let Some((slot, mut neighbour)) = self.neighbours.remove(link) else { return };
         self.unflushed.remove(slot);
+        self.choose_route(cx);
         self.parking.remove_owner(slot);
         while let Some(ask) = neighbour.asks.pop() {
             self.note_failure(ask.want.offer.id.prefix, slot, cx);
@@ -173,7 +196,8 @@ impl Gossip {
     }
 
     /// The tip has moved, so what was refused may now be acceptable.
-    pub fn handle_tip_change(&mut self) {
+    pub fn handle_tip_change(&mut self, now: Moment) {
+        self.floors_settle_at = now + FLOORS_SETTLE;
         self.inventory.age_refusals();
         self.parking.wake_all();
     }
@@ -194,6 +218,7 @@ impl Gossip {
             }
             self.announce(cx);
             self.release_holds(cx);
+            self.choose_route(cx);
             for slot in self.neighbours.present().iter() {
                 self.drain_queue_in_turn(slot, cx);
                 self.sweep_if_due(slot, cx);
@@ -236,6 +261,7 @@ impl Gossip {
             }
             (None, _) | (Some(_), GossipMessage::Open(_)) => return Err("gossip must open once"),
             (_, GossipMessage::Floor { sat_per_kvb }) => neighbour.floor_sat_per_kvb = sat_per_kvb,
+            (_, GossipMessage::Route { hops, millis }) => neighbour.route = Route { millis, hops },
             (_, GossipMessage::Announce { again, offers }) => {
                 let source = if again { Source::Again } else { Source::Fresh };
                 self.handle_offers(slot, &offers, source, cx);

@@ -1,10 +1,11 @@
 //! What gossip knows about each peer.
 
 use std::collections::{BTreeMap, BinaryHeap};
-use std::ops::{BitOr, BitOrAssign, Index, IndexMut};
+use std::ops::{BitAnd, BitOr, BitOrAssign, Index, IndexMut};
 use std::time::Duration;
 
 use super::asks::Asks;
+use super::express::{self, Route};
 use super::fetching::Want;
 use super::sweep::Sweeps;
 use super::{PeerStats, Salt};
@@ -26,11 +27,20 @@ const SERVED_BYTES: (u64, u64) = (4 << 20, 8 << 20);
 pub(super) struct Neighbour {
     pub(super) link: LinkId,
     pub(super) direction: Direction,
+    pub(super) is_builder: bool,
     /// The salt of the ids that we offer.
     pub(super) our_salt: Salt,
     /// The salt of the ids that it offers, once it has said.
     pub(super) their_salt: Option<Salt>,
     pub(super) floor_sat_per_kvb: u64,
+    /// Our floor, as we last told it.
+    pub(super) our_floor_sat_per_kvb: u64,
+    /// The tick of our last announcement to it.
+    pub(super) last_turn: u64,
+    /// How far it says that it is from a builder.
+    pub(super) route: Route,
+    /// What we may still push on for it: packages of any kind, and replacements.
+    pub(super) express: [Budget; 2],
     /// Its offers that we have not yet had room to ask for.
     pub(super) queue: BinaryHeap<Want>,
     pub(super) asks: Asks,
@@ -45,9 +55,14 @@ impl Neighbour {
         Self {
             link: peer.link,
             direction: peer.direction,
+            is_builder: peer.is_builder,
             our_salt,
             their_salt: None,
             floor_sat_per_kvb: 0,
+            our_floor_sat_per_kvb: 0,
+            last_turn: 0,
+            route: Route::NONE,
+            express: express::allowances(now),
             queue: BinaryHeap::new(),
             asks: Asks::default(),
             sweeps: Sweeps::new(now),
@@ -119,6 +134,14 @@ impl SlotSet {
             bits &= bits - 1;
             Some(slot)
         })
+    }
+}
+
+impl BitAnd for SlotSet {
+    type Output = Self;
+
+    fn bitand(self, other: Self) -> Self {
+        Self([self.0[0] & other.0[0], self.0[1] & other.0[1]])
     }
 }
 

@@ -8,10 +8,12 @@ use ferro_pool::{AddCause, Change, Chunk, Pool, RemoveCause, TxKey};
 use super::id::{Fingerprint, sat_per_kvb};
 use super::neighbour::{Slot, SlotSet};
 use super::{Context, Gossip, GossipMessage, MAX_ITEMS, Magnitude, Offer, Salt};
-use crate::Moment;
+use crate::{Direction, Moment};
 
-/// The most offers in one tick. A longer backlog keeps its cheaper part for the next.
-const OFFERS_PER_TICK: usize = 16_384;
+/// The most offers in one tick. A longer backlog keeps its cheaper part for later.
+const OFFERS_PER_TICK: usize = 32_768;
+/// However many links a node has, each gets its turn within this many ticks.
+const MAX_TICKS_PER_ROUND: usize = 8;
 
 /// An [`Offer`] before it is salted for a link.
 #[derive(Clone, Copy)]
@@ -47,6 +49,12 @@ impl Listing {
     pub(super) fn offer(&self, salt: Salt) -> Offer {
         Offer { id: salt.shorten(self.fingerprint), feerate: self.feerate, size: self.size }
     }
+}
+
+/// A pooled transaction that some neighbours have yet to hear of.
+pub(super) struct Unannounced {
+    key: TxKey,
+    to: SlotSet,
 }
 
 /// A listing of this tick, and who is to hear of it.
@@ -100,59 +108,99 @@ impl Gossip {
             recent.again = true;
             recent.known = SlotSet::default();
         }
-        self.backlog.push(key);
+        self.backlog.push(Unannounced { key, to: self.neighbours.present() });
         self.wake_at_next_tick(now);
     }
 
-    /// Sends each neighbour the part of the backlog that it does not know of, best first.
+    /// Sends the neighbours whose turn it is the part of the backlog that they do not know of,
+    /// best first.
     pub(super) fn announce(&mut self, cx: &mut Context<'_>) {
-        self.announce_floor(cx);
-        let mut listings: Vec<Listing> =
-            self.backlog.drain(..).filter_map(|key| Listing::of(key, cx.pool)).collect();
-        listings.sort_by_key(|listing| Reverse(listing.sat_per_kvb));
-        self.backlog.extend(listings.iter().skip(OFFERS_PER_TICK).map(|listing| listing.key));
-        listings.truncate(OFFERS_PER_TICK);
+        let (due, present) = (self.take_turns(), self.neighbours.present());
+        let mut listings = Vec::new();
+        for entry in std::mem::take(&mut self.backlog) {
+            if (entry.to & due).is_empty() {
+                self.backlog.extend((!(entry.to & present).is_empty()).then_some(entry));
+            } else if let Some(listing) = Listing::of(entry.key, cx.pool) {
+                listings.push((listing, entry.to));
+            }
+        }
+        listings.sort_by_key(|(listing, _)| Reverse(listing.sat_per_kvb));
 
-        let mut floors: Vec<(u64, Slot)> = (self.neighbours.present().iter())
-            .map(|slot| (self.neighbours[slot].floor_sat_per_kvb, slot))
-            .collect();
+        let mut floors: Vec<(u64, Slot)> =
+            due.iter().map(|slot| (self.neighbours[slot].floor_sat_per_kvb, slot)).collect();
         floors.sort_unstable();
-        let mut interested = self.neighbours.present();
+        let floors_are_falling = cx.clock.now < self.floors_settle_at;
+        let mut interested = due;
         let mut announcements = Vec::with_capacity(listings.len());
-        for listing in listings {
+        for (listing, mut to) in listings {
             while let Some((_, slot)) = floors.pop_if(|(floor, _)| *floor > listing.sat_per_kvb) {
                 interested.remove(slot);
             }
-            announcements.push(self.choose_audience(listing, interested, cx.pool));
+            if announcements.len() < OFFERS_PER_TICK {
+                let (announcement, known) = self.choose_audience(listing, to & interested, cx.pool);
+                announcements.extend((!announcement.audience.is_empty()).then_some(announcement));
+                to = to.without(known | if floors_are_falling { interested } else { due });
+            }
+            self.backlog.extend((!to.is_empty()).then_some(Unannounced { key: listing.key, to }));
         }
-        for slot in self.neighbours.present().iter() {
+        present.iter().for_each(|slot| self.announce_floor(slot, cx));
+        for slot in due.iter() {
             for again in [false, true] {
                 self.send_offers(slot, again, &announcements, cx);
             }
         }
     }
 
+    /// Chooses the neighbours of this tick. What a link costs is its messages, and a package needs
+    /// only the first few links to race ahead, so links take turns. Outbound ones have turns of
+    /// their own, which a crowd of inbound ones cannot dilute, and builders never wait for each
+    /// other.
+    fn take_turns(&mut self) -> SlotSet {
+        self.ticks_taken += 1;
+        let mut due = SlotSet::default();
+        for direction in [Direction::Outbound, Direction::Inbound] {
+            let mut line = Vec::new();
+            for slot in self.neighbours.present().iter() {
+                let neighbour = &self.neighbours[slot];
+                if self.is_builder && neighbour.is_builder {
+                    due.insert(slot);
+                } else if neighbour.direction == direction {
+                    line.push(slot);
+                }
+            }
+            line.sort_by_key(|&slot| self.neighbours[slot].last_turn);
+            let turns = self.settings.turns_per_tick.max(line.len().div_ceil(MAX_TICKS_PER_ROUND));
+            for slot in line.into_iter().take(turns) {
+                self.neighbours[slot].last_turn = self.ticks_taken;
+                due.insert(slot);
+            }
+        }
+        due
+    }
+
     /// Marks a listing as known to all who are `interested`, and with it any ancestor that has not
-    /// been offered to them. Such an ancestor rides along when the listing is fetched.
+    /// been offered to them: that rides along when the listing is fetched. Also says who now knows.
     fn choose_audience(
         &mut self,
         listing: Listing,
         interested: SlotSet,
         pool: &Pool,
-    ) -> Announcement {
+    ) -> (Announcement, SlotSet) {
         let recent = self.inventory.touch(listing.fingerprint);
         let (audience, again) = (interested.without(recent.known), recent.again);
         recent.known |= interested;
         let known = recent.known;
         for tx in pool.ancestors(listing.key).filter_map(|key| pool.tx(key)) {
             if let Some(ancestor) = self.inventory.recent(Fingerprint::of(tx)) {
-                if !audience.without(ancestor.known).is_empty() {
-                    ancestor.rides_with = Some(listing.fingerprint.prefix);
+                let riding_to = audience.without(ancestor.known);
+                if !riding_to.is_empty() {
+                    ancestor.rides_with = listing.fingerprint.prefix;
+                    ancestor.rides_to |= riding_to;
                 }
                 ancestor.known |= known;
             }
         }
-        Announcement { listing, audience, again }
+        (Announcement { listing, audience, again }, known)
     }
 
     fn send_offers(&mut self, slot: Slot, again: bool, all: &[Announcement], cx: &mut Context<'_>) {
@@ -169,16 +217,13 @@ impl Gossip {
         }
     }
 
-    fn announce_floor(&mut self, cx: &mut Context<'_>) {
-        let sat_per_kvb = sat_per_kvb(cx.pool.floor());
-        let old = std::mem::replace(&mut self.floor_sat_per_kvb, sat_per_kvb);
+    pub(super) fn announce_floor(&mut self, slot: Slot, cx: &mut Context<'_>) {
+        let (neighbour, sat_per_kvb) = (&mut self.neighbours[slot], sat_per_kvb(cx.pool.floor()));
+        let told = neighbour.our_floor_sat_per_kvb;
         // A full pool's floor creeps up with every eviction, which is not worth a message each.
-        if (old..=old + old / 64).contains(&sat_per_kvb) {
-            self.floor_sat_per_kvb = old;
-            return;
-        }
-        for slot in self.neighbours.present().iter() {
-            cx.outbox.send(self.neighbours[slot].link, GossipMessage::Floor { sat_per_kvb });
+        if !(told..=told + told / 64).contains(&sat_per_kvb) {
+            neighbour.our_floor_sat_per_kvb = sat_per_kvb;
+            cx.outbox.send(neighbour.link, GossipMessage::Floor { sat_per_kvb });
         }
     }
 }

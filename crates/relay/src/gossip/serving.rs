@@ -92,7 +92,8 @@ impl Gossip {
         let mut package = package_of(pool.ancestors(key), pool);
         package.retain(|ancestor| {
             self.inventory.recent(Fingerprint::of(ancestor)).is_some_and(|recent| {
-                let rides = recent.rides_with == Some(Fingerprint::of(tx).prefix);
+                let rides =
+                    recent.rides_with == Fingerprint::of(tx).prefix && recent.rides_to.remove(slot);
                 let is_unknown = !recent.known.contains(slot);
                 recent.known.insert(slot);
                 rides || is_unknown

@@ -31,6 +31,9 @@ const LISTING_COST_BYTES: u64 = 64;
 pub(super) struct Sweeps {
     /// When to ask for the next page. Never, while one is owed.
     due: Moment,
+    asked: Moment,
+    /// The quickest that a page has come, which is as good as a ping.
+    pub(super) round_trip: Option<Duration>,
     /// How often the peer must still reach the end of its pool before we have seen all of it.
     ends_wanted: u8,
     /// The last routine page was from the top.
@@ -41,7 +44,14 @@ pub(super) struct Sweeps {
 
 impl Sweeps {
     pub(super) fn new(now: Moment) -> Self {
-        Self { due: now, ends_wanted: 1, was_from_top: false, cursor: ChunkCursor::default() }
+        Self {
+            due: now,
+            asked: now,
+            round_trip: None,
+            ends_wanted: 1,
+            was_from_top: false,
+            cursor: ChunkCursor::default(),
+        }
     }
 
     /// We dropped an offer, and do not know where in the peer's pool it is.
@@ -64,7 +74,7 @@ impl Gossip {
         }
         let is_full = sweeps.ends_wanted > 0;
         sweeps.was_from_top = !is_full && !sweeps.was_from_top;
-        sweeps.due = Moment::NEVER;
+        (sweeps.asked, sweeps.due) = (cx.clock.now, Moment::NEVER);
         let limit = if is_full { MAX_ITEMS as u16 } else { ROUTINE_OFFERS };
         let sweep =
             GossipMessage::Sweep { from_top: sweeps.was_from_top, limit, tip: tip_digest(cx) };
@@ -82,6 +92,8 @@ impl Gossip {
         if sweeps.due != Moment::NEVER {
             return Err("a page that was not asked for");
         }
+        let took = cx.clock.now - sweeps.asked;
+        sweeps.round_trip = Some(sweeps.round_trip.map_or(took, |best| best.min(took)));
         if end == PageEnd::Last && !sweeps.was_from_top {
             sweeps.ends_wanted = sweeps.ends_wanted.saturating_sub(1);
         }

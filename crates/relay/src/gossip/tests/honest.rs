@@ -1,5 +1,6 @@
 use super::mesh::Mesh;
 use super::*;
+use crate::gossip::GossipMessage;
 
 #[test]
 fn a_chain_under_the_floor_crosses_hops_and_each_body_arrives_once() {
@@ -106,4 +107,36 @@ fn a_lighter_witness_spreads_with_the_child_that_pays_for_it() {
     mesh.submit(0, &[&light, &paying]);
     mesh.run_ms(600);
     assert!(mesh.holds(2, &[&light, &paying]));
+}
+
+#[test]
+fn what_is_under_a_floor_that_a_block_is_about_to_lower_is_offered_when_it_falls() {
+    let mut mesh = Mesh::line(2);
+    mesh.say(1, 0, GossipMessage::Floor { sat_per_kvb: 40_000 });
+    mesh.connect_block(0);
+    let returning = payment(0, 5_000);
+    mesh.submit(0, &[&returning]);
+    mesh.run_ms(1_500);
+    assert_eq!(mesh.members[1].gossip.stats().offers, 0);
+    mesh.connect_block(1);
+    mesh.say(1, 0, GossipMessage::Floor { sat_per_kvb: 20_000 });
+    mesh.run_ms(300);
+    assert!(mesh.holds(1, &[&returning]));
+}
+
+#[test]
+fn an_express_package_reaches_every_builder_without_a_tick_and_only_once() {
+    let mut mesh = Mesh::with_builders(6, 3);
+    for (from, to) in [(0, 1), (0, 2), (1, 2), (3, 0), (4, 3), (5, 4)] {
+        mesh.link(from, to);
+    }
+    mesh.run_ms(3_500);
+    let parent = payment(0, 0);
+    let package = [&parent, &child(&parent, 0, 2_000)];
+    mesh.submit(5, &package);
+    mesh.express(5, &package);
+    mesh.run_ms(4 * 30);
+    assert!((0..3).all(|builder| mesh.holds(builder, &package)));
+    mesh.run_ms(1_000);
+    assert!(mesh.members[..5].iter().all(|member| member.gossip.stats().bodies == 2));
 }

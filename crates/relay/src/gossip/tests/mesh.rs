@@ -26,6 +26,7 @@ pub(super) struct Member {
 /// past the last member is a puppet: a test speaks for it, and reads what it was sent.
 pub(super) struct Mesh {
     pub(super) members: Vec<Member>,
+    builders: usize,
     now: Moment,
     in_flight: BTreeMap<(Moment, u64), (usize, usize, GossipMessage)>,
     sent: u64,
@@ -37,14 +38,20 @@ pub(super) struct Mesh {
 
 impl Mesh {
     pub(super) fn new(count: u8) -> Self {
+        Self::with_builders(count, 0)
+    }
+
+    /// The first `builders` members are builders.
+    pub(super) fn with_builders(count: u8, builders: u8) -> Self {
         let member = |index| Member {
             pool: Pool::new(Limits::default(), Arc::new(StandInVerifier::new(0)), index as u64),
-            gossip: Gossip::new(Settings::default(), [index; 32], Moment::START),
+            gossip: Gossip::new(Settings::default(), index < builders, [index; 32], Moment::START),
             view: MemoryView::new(),
             outbox: Outbox::default(),
         };
         Self {
             members: (0..count).map(member).collect(),
+            builders: builders.into(),
             now: Moment::START,
             in_flight: BTreeMap::new(),
             sent: 0,
@@ -74,7 +81,7 @@ impl Mesh {
                 address: ([127, 0, 0, 1], 1).into(),
                 direction,
                 purpose: Purpose::Gossip,
-                is_builder: false,
+                is_builder: them < self.builders,
             };
             if us < self.members.len() {
                 self.drive(us, |gossip, cx| gossip.handle_peer_up(&peer, cx));
@@ -86,6 +93,20 @@ impl Mesh {
         let txs: Vec<Tx> = txs.iter().copied().cloned().collect();
         self.drive(index, |_, cx| {
             cx.pool.submit(&txs, cx.view, Options::default()).expect("the pool accepts");
+        });
+    }
+
+    pub(super) fn express(&mut self, index: usize, txs: &[&Tx]) {
+        let txs: Vec<Tx> = txs.iter().copied().cloned().collect();
+        self.drive(index, |gossip, cx| gossip.express(&txs, cx));
+    }
+
+    /// An empty block reaches one member.
+    pub(super) fn connect_block(&mut self, index: usize) {
+        self.members[index].view.connect(&[]);
+        self.drive(index, |gossip, cx| {
+            cx.pool.apply_tip_change(&[], &[&[]], cx.view, 0);
+            gossip.handle_tip_change(cx.clock.now);
         });
     }
 
