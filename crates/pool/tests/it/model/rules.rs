@@ -41,11 +41,7 @@ impl Model {
         }
 
         // Rule 9: swap as many lighter witnesses as are paid for.
-        let mut ways = Vec::new();
-        for (swaps, is_tied) in self.swap_choices(package, chain) {
-            let verdicts = self.judge_swapping(package, &swaps, chain).into_iter();
-            ways.extend(verdicts.map(|way| Verdict { is_tied: is_tied || way.is_tied, ..way }));
-        }
+        let mut ways = self.with_headroom(|model| model.every_way(package, chain));
         let has_twin_way = ways[0].lacks_only_fee() || ways[0].is_accepted();
         let sure = ways.iter().filter(|way| way.is_accepted() && !way.is_tied);
         let sure: Vec<_> = sure.map(|way| txids_of(&way.swapped)).collect();
@@ -61,6 +57,16 @@ impl Model {
             way.marks.push(
                 ["kept the twin", "swapped a witness", "swapped several"][way.swapped.len().min(2)],
             );
+        }
+        ways
+    }
+
+    /// The verdicts on each choice of swaps, starting with none.
+    fn every_way(&self, package: &[Tx], chain: &Chain) -> Vec<Verdict> {
+        let mut ways = Vec::new();
+        for (swaps, is_tied) in self.swap_choices(package, chain) {
+            let verdicts = self.judge_as_it_stands(package, &swaps, chain).into_iter();
+            ways.extend(verdicts.map(|way| Verdict { is_tied: is_tied || way.is_tied, ..way }));
         }
         ways
     }
@@ -93,27 +99,33 @@ impl Model {
         let vbytes: u32 = package.iter().map(Tx::vsize).sum();
         faults_among([
             (package.len() > self.limits.package_txs, Reason::PackageTooManyTransactions),
-            (vbytes > self.limits.package_vbytes, Reason::PackageTooLarge),
-            (package.len() == 1 && vbytes > self.limits.package_vbytes, Reason::TxSize),
+            // A lone transaction of that size breaks rule 1, and is refused by that.
+            (package.len() > 1 && vbytes > self.limits.package_vbytes, Reason::PackageTooLarge),
             (any_pair(|a, b| a.txid() == b.txid()), Reason::PackageContainsDuplicates),
             (any_pair(collide), Reason::ConflictInPackage),
             (alone.clusters(&alone.txids()).len() != 1, Reason::PackageNotConnected),
         ])
     }
 
-    /// Rule 6: a replacement that would overrun the headroom meets the pool as a drain leaves it.
+    /// The verdicts on members that need not be connected, with exactly these swaps.
     pub fn judge_swapping(&self, package: &[Tx], swaps: &[&Tx], chain: &Chain) -> Vec<Verdict> {
-        let verdicts = self.judge_as_it_stands(package, swaps, chain);
-        let first = &verdicts[0];
-        if !first.is_replacement()
-            || !(first.is_accepted() || first.lacks_only_fee())
-            || first.apply(&self.ledger).total().size <= self.ceiling_vbytes().into()
-        {
+        self.with_headroom(|model| model.judge_as_it_stands(package, swaps, chain))
+    }
+
+    /// Rule 6: a package that could overrun the headroom meets the pool as a drain leaves it.
+    fn with_headroom(&self, judge: impl Fn(&Self) -> Vec<Verdict>) -> Vec<Verdict> {
+        let verdicts = judge(self);
+        let overruns = |way: &Verdict| {
+            way.is_replacement()
+                && (way.is_accepted() || way.lacks_only_fee())
+                && way.apply(&self.ledger).total().size > self.ceiling_vbytes().into()
+        };
+        if !verdicts.iter().any(overruns) {
             return verdicts;
         }
         let mut drained = self.clone();
         let gone = drained.drain();
-        let mut verdicts = drained.judge_as_it_stands(package, swaps, chain);
+        let mut verdicts = judge(&drained);
         for verdict in &mut verdicts {
             verdict.drained = gone.clone();
             verdict.marks.push("headroom ran out");

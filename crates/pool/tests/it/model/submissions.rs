@@ -150,6 +150,6 @@ fn matching<'a>(
         }
     };
     verdicts.iter().find(agrees).unwrap_or_else(|| {
-        panic!("for {package:#?}\nthe pool says {answer:#?}\nbut the model {verdicts:#?}")
+        panic!("the verdicts differ on {package:#?}\npool: {answer:#?}\nmodel: {verdicts:#?}")
     })
 }
