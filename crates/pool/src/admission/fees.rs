@@ -41,6 +41,8 @@ impl FeeJudge<'_> {
             return underpaid(Reason::MempoolMinFee);
         }
         if !proposal.is_replacement() {
+            // A drain can cut a staged cluster in two, and the far part can make room like any other.
+            proposal.stage.solve_all(self.solver);
             let stays = self.has_room(proposal, feerate);
             return if stays { Ok(()) } else { underpaid(Reason::MempoolMinFee) };
         }

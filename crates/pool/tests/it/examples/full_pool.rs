@@ -88,3 +88,21 @@ fn spent_headroom_is_drained_first_and_only_for_a_replacement_that_passes() {
     let expected = [&[Some(RemoveCause::Evicted); 6][..], &[Some(RemoveCause::Replaced), None]];
     assert_eq!(rig.changes.iter().map(cause).collect::<Vec<_>>(), expected.concat());
 }
+
+#[test]
+fn a_relative_that_the_drain_cuts_off_can_still_make_room() {
+    let mut rig = Rig::with(|limits| (limits.max_vbytes, limits.cluster_vbytes) = (2_000, 1_500));
+    let cheap = spend([coin(0)]).pad(800).fee_sat(5_000).build();
+    let parent = pay([coin(1)], 5_000);
+    let bridge = pay([Utxo::of(&cheap, 0), Utxo::of(&parent, 0)], 200);
+    let dear = spend([coin(2)]).pad(500).fee_sat(60_000).build();
+    rig.accept(&[&cheap, &parent, &bridge]);
+    rig.accept(&[&dear]);
+    rig.accept(&[&pay([coin(3)], 200)]);
+    rig.accept(&[&spend([coin(3)]).pad(1_300).fee_sat(4_000).build()]);
+
+    // It overruns the headroom. The drain takes its only conflict, so it is no replacement after all.
+    let child = spend([Utxo::of(&parent, 0)]).pad(800).fee_sat(40_000).build();
+    rig.accept(&[&child]);
+    rig.assert_holds_only(&[&parent, &child, &dear]);
+}
