@@ -36,7 +36,7 @@ impl Pool {
             if let Gate::At(txid, Obstacle::Spender(vout)) = gate
                 && let Some(holder) = self.spender_of(&OutPoint { txid, vout })
             {
-                self.displaced.stir(Gate::At(self.tx_at(holder).txid(), Obstacle::Outspent));
+                self.displaced.stir(Gate::At(self.tx_at(holder).txid(), Obstacle::Absent));
             }
             let Some(exile) = self.displaced.take_passing(gate, self.level(gate)) else { continue };
             steps += exile.txs.iter().map(Tx::input_count).sum::<usize>();
@@ -45,7 +45,12 @@ impl Pool {
                 continue;
             }
             match self.admit(&exile.txs, chain, options, AddCause::Restored) {
-                Ok(accepted) => self.tally.restorations += u64::from(accepted.has_added()),
+                Ok(accepted) => {
+                    self.tally.restorations += u64::from(accepted.has_added());
+                    for tx in &exile.txs {
+                        self.displaced.stir(Gate::At(tx.txid(), Obstacle::Absent));
+                    }
+                }
                 // A conflict of it has confirmed.
                 Err(refusal) if refusal.reason == Reason::MissingInputs => {}
                 Err(_) => self.park(exile),
@@ -112,10 +117,9 @@ impl Pool {
                 waits.filter(|&(_, level)| level > 0).collect::<SmallVec<_>>()
             }
         };
-        let has_rival = |tx: &&Tx| tx.outpoints().any(|spent| self.spender_of(&spent).is_some());
         let ancestors = exile.txs[..exile.txs.len() - 1].iter();
-        let outspent = ancestors.filter(|tx| self.slot_of(&tx.txid()).is_none()).filter(has_rival);
-        waits.extend(outspent.map(|tx| (Gate::At(tx.txid(), Obstacle::Outspent), 1)));
+        let absent = ancestors.filter(|tx| self.slot_of(&tx.txid()).is_none());
+        waits.extend(absent.map(|tx| (Gate::At(tx.txid(), Obstacle::Absent), 1)));
         self.displaced.insert(exile, waits);
     }
 
@@ -170,7 +174,7 @@ impl Pool {
             Obstacle::Spender(vout) => self.spender_of(&OutPoint { txid, vout }),
             _ => self.slot_of(&txid),
         };
-        slot.map_or(u64::from(obstacle == Obstacle::Outspent), |slot| self.level_at(slot, obstacle))
+        slot.map_or(u64::from(obstacle == Obstacle::Absent), |slot| self.level_at(slot, obstacle))
     }
 
     fn level_at(&self, slot: Slot, obstacle: Obstacle) -> u64 {
@@ -180,7 +184,7 @@ impl Pool {
         let price =
             |txs: TxSet| cluster.total(txs).fee.cast_unsigned() + u64::from(!txs.is_empty());
         match obstacle {
-            Obstacle::Outspent => 0,
+            Obstacle::Absent => 0,
             Obstacle::Spender(_) => price(cluster.descendants(position)),
             Obstacle::Child => price(cluster.descendants(position) - TxSet::single(position)),
             Obstacle::ClusterTxs => cluster.members.len() as u64,

@@ -31,9 +31,9 @@ pub enum Gate {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Obstacle {
-    /// It is one of the package's own, and a rival keeps it out. If it gets in by another way, it
-    /// holds the rival's gate itself, and that gate's level no longer means anything.
-    Outspent,
+    /// It is one of the package's own ancestors, and is not pooled. If it gets in by another way,
+    /// it raises the package's other gates without being in the way.
+    Absent,
     /// It is version 3, and has a child.
     Child,
     /// Its cluster has too many transactions to take more.

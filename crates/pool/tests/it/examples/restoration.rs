@@ -151,3 +151,15 @@ fn each_cycle_adds_the_victim_s_whole_fee_to_the_pool() {
         assert_eq!(rig.pool.totals().fee_sat, before_sat + 10_600);
     }
 }
+
+#[test]
+fn a_victim_returns_when_its_parent_does_with_a_richer_child() {
+    let mut rig = Rig::new();
+    let parent = spend([coin(0)]).outputs(2).build();
+    let victim = pay([Utxo::of(&parent, 0)], 10_000);
+    rig.accept(&[&parent, &victim]);
+    rig.accept(&[&pay([coin(0), coin(LEVER)], 20_000)]);
+    let sibling = pay([Utxo::of(&parent, 1)], 30_000);
+    rig.accept(&[&parent, &sibling]);
+    rig.assert_holds_only(&[&parent, &sibling, &victim]);
+}
