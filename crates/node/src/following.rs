@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ferro_chain::{Block, Chain, ChainEvent, ChainOutcome, ChainView, TipChange, Tx};
+use ferro_chain::{Block, Chain, ChainEvent, ChainOutcome, ChainView, StoreError, TipChange, Tx};
 use ferro_relay::Moment;
 use ferro_relay::blocks::{Blocks, Context};
 
@@ -54,6 +54,10 @@ impl Node {
             Some(ChainEvent::Invalid(hash, error)) => {
                 tracing::warn!(%hash, %error, "a builder signed an invalid block");
                 self.orders.note_invalid(hash, error);
+            }
+            // Trying again cannot help, and would leave the node serving a stale tip for ever.
+            Some(ChainEvent::StoreFailed(damage @ StoreError::Damaged(_))) => {
+                panic!("stopping rather than fall behind the chain: {damage}")
             }
             Some(ChainEvent::StoreFailed(error)) => tracing::error!(%error, "will try again"),
             None => {}
