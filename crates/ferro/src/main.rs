@@ -9,6 +9,7 @@ mod node;
 mod rpc;
 mod scenarios;
 mod sim;
+mod watchtower;
 
 use std::process::ExitCode;
 
@@ -31,6 +32,8 @@ enum Command {
     Load(load::Args),
     /// Run the main benchmark: start a network, load it, and clean up
     Bench(bench::Args),
+    /// Measure one node that holds a watchtower's 900,000 saved packages
+    Watchtower(watchtower::Args),
     /// Act out every known attack on a rescue, with and without its defence
     Scenarios(scenarios::Args),
     /// Simulate a large network, exactly repeatably
@@ -45,6 +48,7 @@ fn main() -> ExitCode {
         Command::Net(args) => net::run(args),
         Command::Load(args) => load::run(args),
         Command::Bench(args) => bench::run(args),
+        Command::Watchtower(args) => watchtower::run(args),
         Command::Scenarios(args) => scenarios::run(args),
         Command::Sim(args) => sim::run(args),
     };

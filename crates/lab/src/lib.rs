@@ -5,6 +5,7 @@
 //! - [`network`] starts real nodes, one process each, and [`client`] calls them.
 //! - [`load`] runs a workload against such a network, and observes it from outside.
 //! - [`scenario`] acts out the known attacks on a rescue, and [`demo`] narrates a few.
+//! - [`watchtower`] measures one node with 900,000 saved packages.
 
 pub mod attack;
 pub mod client;
@@ -13,6 +14,7 @@ pub mod load;
 pub mod measure;
 pub mod network;
 pub mod scenario;
+pub mod watchtower;
 pub mod workload;
 
 /// The address of the faucet's key, to which blocks that are made on request pay.

@@ -10,7 +10,7 @@
 
 mod closing;
 mod monitor;
-mod process;
+pub(crate) mod process;
 mod recorder;
 mod sender;
 mod survey;

@@ -9,32 +9,32 @@ const TICK_US: u64 = 10_000;
 
 /// A process on this machine.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Process {
+pub(crate) struct Process {
     pid: u32,
 }
 
 impl Process {
     /// The listed process, unless that number now belongs to something else, as it does when the
     /// node was restarted or runs on another machine.
-    pub(super) fn find(entry: &NodeEntry) -> Option<Self> {
+    pub(crate) fn find(entry: &NodeEntry) -> Option<Self> {
         let process = Self { pid: entry.pid };
         process.read("cmdline")?.split_terminator('\0').eq(&entry.command).then_some(process)
     }
 
     /// Whether a signal has stopped it.
-    pub(super) fn is_paused(self) -> bool {
+    pub(crate) fn is_paused(self) -> bool {
         self.stat_fields().is_some_and(|fields| fields.starts_with('T'))
     }
 
     /// User and kernel time of all its threads.
-    pub(super) fn cpu_us(self) -> Option<u64> {
+    pub(crate) fn cpu_us(self) -> Option<u64> {
         let fields = self.stat_fields()?;
         let user_and_kernel = fields.split(' ').skip(11).take(2);
         user_and_kernel.map(|ticks| Some(ticks.parse::<u64>().ok()? * TICK_US)).sum()
     }
 
     /// The most memory that it has ever had resident.
-    pub(super) fn peak_memory_bytes(self) -> Option<u64> {
+    pub(crate) fn peak_memory_bytes(self) -> Option<u64> {
         let status = self.read("status")?;
         let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
         Some(line.split_whitespace().next()?.parse::<u64>().ok()? * 1024)
