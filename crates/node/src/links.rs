@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use ferro_relay::peers::{PeerMessage, Peers};
+use ferro_relay::peers::{Farewell, PeerMessage, Peers};
 use ferro_relay::wire::Message;
 use ferro_relay::{CloseReason, Contact, LinkAction, LinkId, NodeId, Peer, Purpose};
 
@@ -33,7 +33,7 @@ impl Node {
     pub(crate) fn handle_message(&mut self, link: LinkId, message: Message) {
         let now = self.clock.now;
         if let Message::Peer(message) = message {
-            if matches!(message, PeerMessage::Goodbye(_)) {
+            if matches!(message, PeerMessage::Goodbye(Farewell::Busy)) {
                 self.courier.handle_dismissal(link);
             }
             if let Some(peer) = self.peers.handle_message(&mut self.outbox, now, link, message) {

@@ -10,9 +10,11 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use super::dialer::Need;
-use super::parcel::childless;
+use super::message::MAX_PARCEL_TXS;
+use super::parcel::{childless, offer_cost_bytes};
 use super::route::{Errand, Route};
 use super::{CourierMessage, ParcelId, Settings};
+use crate::wire::MAX_MESSAGE_BYTES;
 use crate::{CloseReason, Contact, LinkId, Moment, NodeId, Outbox};
 
 /// Carries one node's packages to the builders, and keeps their answers.
@@ -236,7 +238,10 @@ impl Courier {
     }
 
     fn insert(&mut self, id: ParcelId, txs: Arc<[Tx]>) {
-        if self.builders.is_empty() {
+        // Only a deep reorganization makes a package this large, and no pool would take it whole.
+        let fits =
+            txs.len() <= MAX_PARCEL_TXS && offer_cost_bytes(&txs) <= MAX_MESSAGE_BYTES as u64;
+        if self.builders.is_empty() || !fits {
             return;
         }
         let unused = self.parcels.len();

@@ -163,18 +163,21 @@ impl Saved {
     /// Climbs to the rung that enough builders ask for. One builder alone is believed only if there
     /// is no other, and a liar among several cannot raise the price above an honest one's quote.
     pub(super) fn heed_builders(&mut self, slot: Slot, receipts: &Receipts, builder_count: usize) {
-        let Some(rung) = self.shelf[slot].rung.as_deref().copied() else { return };
-        let for_fee = receipts.refusing.iter().filter(|(_, refusal)| refusal.reason.is_fee());
-        let mut quotes: Vec<u64> = for_fee.map(|(_, it)| it.shortfall_sat.unwrap_or(1)).collect();
-        quotes.sort_unstable_by(|a, b| b.cmp(a));
-        let quorum = (builder_count / 10).max(2).min(builder_count.max(1));
-        let Some(shortfall_sat) = quotes.get(quorum - 1) else { return };
+        let Some(rung) = self.shelf[slot].rung.as_deref() else { return };
         let ladder = self.ladders.by_id.get_mut(&rung.ladder).expect("every rung has a ladder");
-        let needed_sat = rung.fee_sat.saturating_add(*shortfall_sat);
-        let is_short =
-            |slot: &Slot| self.shelf[*slot].rung.as_ref().is_some_and(|it| it.fee_sat < needed_sat);
-        ladder.least = ladder.rungs.partition_point(is_short).min(ladder.rungs.len() - 1);
-        if ladder.least > ladder.shown {
+        // A price that no rung meets is ignored. Climbing would only cost more once the pin is gone.
+        let rung_to_pay = |shortfall_sat: u64| {
+            let needed_sat = rung.fee_sat.saturating_add(shortfall_sat);
+            let mut rungs = ladder.rungs.iter().flat_map(|slot| &self.shelf[*slot].rung);
+            rungs.position(|rung| rung.fee_sat >= needed_sat)
+        };
+        let for_fee = receipts.refusing.iter().filter(|(_, refusal)| refusal.reason.is_fee());
+        let mut asked: Vec<usize> =
+            for_fee.filter_map(|(_, it)| rung_to_pay(it.shortfall_sat.unwrap_or(1))).collect();
+        asked.sort_unstable_by(|a, b| b.cmp(a));
+        let quorum = (builder_count / 10).max(2).min(builder_count.max(1));
+        if let Some(&least) = asked.get(quorum - 1).filter(|least| **least > ladder.shown) {
+            ladder.least = least;
             self.make_due(slot);
         }
     }

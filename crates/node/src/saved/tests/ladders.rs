@@ -87,9 +87,11 @@ fn it_keeps_up_with_the_price_of_the_next_block() {
 #[test]
 fn one_builder_of_several_cannot_move_it() {
     let mut rig = with_ladder(Limits::default(), 50);
-    rig.hear_quotes(&[u64::MAX], 4);
+    rig.hear_quotes(&[400_000], 4);
     assert_eq!(rig.rung(), (0, Pooled));
-    rig.hear_quotes(&[u64::MAX, 7_000], 4);
+    rig.hear_quotes(&[u64::MAX; 4], 4);
+    assert_eq!(rig.rung(), (0, Pooled), "nor can all of them, with a price that no rung meets");
+    rig.hear_quotes(&[400_000, 7_000], 4);
     assert_eq!(rig.rung(), (2, Pooled));
     rig.hear_quotes(&[1], 1);
     assert_eq!(rig.rung(), (3, Pooled));
