@@ -1,0 +1,95 @@
+//! `ferro net up` and `ferro node` as processes: how they start, refuse and end.
+
+use std::process::{Command, Stdio};
+use std::{fs, thread};
+
+use ferro_lab::network::{LocalNetwork, NodeEntry, Options};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::json;
+use tempfile::TempDir;
+
+use crate::harness::{FERRO, Network, RUNTIME, hexes, payment, until};
+
+fn gossip_links(node: &NodeEntry) -> Option<usize> {
+    let peers = RUNTIME.block_on(node.client().unwrap().call("getpeerinfo", ()));
+    let peers: Vec<serde_json::Value> = peers.ok()?;
+    Some(peers.iter().filter(|peer| peer["purpose"] == "gossip").count())
+}
+
+fn start(dir: &TempDir, nodes: usize) -> LocalNetwork {
+    let options = Options { nodes, block_interval_s: 0, ..Options::default() };
+    LocalNetwork::start(FERRO.as_ref(), dir.path(), &options).unwrap()
+}
+
+/// What a command that must fail says.
+fn complaint(program: &[String], flags: &str) -> String {
+    let output = Command::new(&program[0]).args(&program[1..]).args(flags.split(' ')).output();
+    let output = output.unwrap();
+    assert!(!output.status.success());
+    String::from_utf8(output.stderr).unwrap()
+}
+
+#[test]
+fn no_node_outlives_its_launcher_even_if_paused() {
+    // Only Linux can tie a process to a parent that is killed outright.
+    let endings = [Signal::TERM, Signal::INT, Signal::KILL];
+    for ending in &endings[..if cfg!(target_os = "linux") { 3 } else { 2 }] {
+        let dir = TempDir::new().unwrap();
+        let mut launcher = Command::new(FERRO);
+        launcher.args(["net", "up", "--nodes", "3", "--dir"]).arg(dir.path());
+        let mut launcher = launcher.stdout(Stdio::null()).spawn().unwrap();
+        until("nodes.json", || dir.path().join("nodes.json").exists());
+        let nodes = NodeEntry::load_all(dir.path()).unwrap();
+        kill_process(Pid::from_raw(nodes[2].pid.cast_signed()).unwrap(), Signal::STOP).unwrap();
+
+        kill_process(Pid::from_child(&launcher), *ending).unwrap();
+        assert_eq!(launcher.wait().unwrap().success(), *ending != Signal::KILL);
+        let is_unlocked = |it: &NodeEntry| fs::File::open(&it.datadir).unwrap().try_lock().is_ok();
+        until("the nodes to end", || nodes.iter().all(is_unlocked));
+    }
+}
+
+#[test]
+fn networks_that_start_together_get_ports_of_their_own() {
+    let networks: Vec<Network> = thread::scope(|scope| {
+        let starts = [(); 4].map(|()| scope.spawn(|| Network::start("--nodes 4 --builders 2")));
+        starts.into_iter().map(|start| start.join().unwrap()).collect()
+    });
+    for network in &networks {
+        network.until_all("a full mesh", |node| gossip_links(&node.entry) == Some(3));
+    }
+}
+
+#[test]
+fn a_network_started_again_in_its_directory_keeps_what_was_saved() {
+    let (dir, tx) = (TempDir::new().unwrap(), payment(0, 1_000));
+    let call = |node: &NodeEntry, method, params| -> serde_json::Value {
+        RUNTIME.block_on(node.client().unwrap().call(method, params)).unwrap()
+    };
+    call(&start(&dir, 3).nodes()[2], "submitpackage", json!([hexes([&tx])]));
+    let again = start(&dir, 3);
+    until("the builder", || call(&again.nodes()[0], "getrawmempool", json!([])) != json!([]));
+
+    let second = LocalNetwork::start(FERRO.as_ref(), dir.path(), &Options::default());
+    assert!(second.unwrap_err().to_string().contains("already running"));
+}
+
+#[test]
+fn a_paused_peer_is_dropped_and_linked_again_when_it_resumes() {
+    let dir = TempDir::new().unwrap();
+    let network = start(&dir, 3);
+    network.signal(2, Signal::STOP);
+    until("the silence to be noticed", || gossip_links(&network.nodes()[0]) == Some(1));
+    network.signal(2, Signal::CONT);
+    until("the links", || network.nodes().iter().all(|node| gossip_links(node) == Some(2)));
+}
+
+#[test]
+fn a_node_that_cannot_start_says_why() {
+    let network = Network::solo();
+    let command = &network[0].entry.command;
+    assert!(complaint(command, "--log info").contains("another node is already using"));
+    let elsewhere = format!("--datadir {}", network.dir().join("other").display());
+    assert!(complaint(command, &elsewhere).contains("Choose another with `listen`"));
+    assert!(complaint(command, "--set pool.size=1").contains("expected one of `max_vbytes`"));
+}
