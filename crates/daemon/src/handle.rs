@@ -1,5 +1,7 @@
 //! How other threads reach the main loop.
 
+use std::thread::{self, Thread};
+
 use ferro_node::{Call, Input, Node, Reply};
 use tokio::sync::{mpsc, oneshot};
 
@@ -12,6 +14,8 @@ use crate::Gauges;
 #[derive(Clone, Debug)]
 pub struct NodeHandle {
     requests: mpsc::UnboundedSender<Request>,
+    /// Parked while it lets messages gather.
+    main_thread: Thread,
 }
 
 /// The node stopped before it answered.
@@ -30,9 +34,10 @@ pub(crate) enum Request {
 type Reader = Box<dyn FnOnce(&Node, Gauges<'_>) + Send>;
 
 impl NodeHandle {
+    /// Must be called on the main loop's thread.
     pub(crate) fn new() -> (Self, mpsc::UnboundedReceiver<Request>) {
         let (requests, receiver) = mpsc::unbounded_channel();
-        (Self { requests }, receiver)
+        (Self { requests, main_thread: thread::current() }, receiver)
     }
 
     /// Looks at the node between two inputs. The main loop waits, so take only a cheap snapshot.
@@ -74,5 +79,6 @@ impl NodeHandle {
     /// If the main loop is gone the request is dropped, which is how its caller learns so.
     pub(crate) fn request(&self, request: Request) {
         drop(self.requests.send(request));
+        self.main_thread.unpark();
     }
 }

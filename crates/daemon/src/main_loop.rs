@@ -3,13 +3,15 @@
 //! A *turn* takes everything that is ready, from links and from other threads alternately, then
 //! fires the node's timer if it is due, and only then writes to the sockets. So all that a turn
 //! says to one peer leaves in one write, and a busy node makes fewer system calls for each message
-//! than an idle one.
+//! than an idle one. Waking up costs more still, so a relay then sleeps for a few milliseconds
+//! through whatever its peers send, and takes it all in the next turn.
 
 use std::collections::HashMap;
 use std::future::poll_fn;
 use std::ops::ControlFlow;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll};
+use std::thread;
 use std::time::{Duration, SystemTime};
 
 use ferro_node::{CallId, Input, Node, Output, Reply};
@@ -89,12 +91,12 @@ impl MainLoop {
         }
     }
 
-    /// Runs until asked to stop.
-    pub(crate) async fn run(&mut self) {
+    /// Runs until asked to stop. Peers alone can start a turn at most once in `gather`.
+    pub(crate) async fn run(&mut self, gather: Duration) {
         self.carry_out();
         let mut timer = pin!(sleep(Duration::ZERO));
         // Turns bound themselves, so tokio need not ration them.
-        unconstrained(poll_fn(|cx| self.poll_turn(cx, timer.as_mut()))).await;
+        unconstrained(poll_fn(|cx| self.poll_turn(cx, timer.as_mut(), gather))).await;
     }
 
     /// Hangs up on peers and callers, and waits for the writes that are under way.
@@ -105,7 +107,12 @@ impl MainLoop {
         std::mem::forget(self.node);
     }
 
-    fn poll_turn(&mut self, cx: &mut Context<'_>, mut timer: Pin<&mut Sleep>) -> Poll<()> {
+    fn poll_turn(
+        &mut self,
+        cx: &mut Context<'_>,
+        mut timer: Pin<&mut Sleep>,
+        gather: Duration,
+    ) -> Poll<()> {
         let started = self.transport.now();
         let ControlFlow::Continue(has_more) = self.take_inputs(cx, started + TURN) else {
             return Poll::Ready(());
@@ -121,8 +128,11 @@ impl MainLoop {
             self.alarm = due;
             timer.as_mut().reset(self.transport.instant(due));
         }
-        if has_more || due <= now || timer.poll(cx).is_ready() {
+        if has_more || self.transport.has_work() || due <= now || timer.poll(cx).is_ready() {
             cx.waker().wake_by_ref();
+        } else if started + gather > now {
+            // Blocking is the point: no socket can wake a parked thread, and any request does.
+            thread::park_timeout((started + gather).min(due) - now);
         }
         Poll::Pending
     }

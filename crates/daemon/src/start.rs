@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use ferro_node::Node;
 use ferro_store::{LockError, SavedError};
@@ -93,7 +94,9 @@ async fn serve(config: Config) -> Result<(), StartError> {
 
     info!(id = %identity.id(), %address, is_builder = config.is_builder(), "started");
     let mut main_loop = MainLoop::new(node, transport, storage, events, (handle, requests));
-    main_loop.run().await;
+    // Couriers arrive at builders, and those must not wait.
+    let gather_ms = if config.is_builder() { 0 } else { config.node.gather_ms };
+    main_loop.run(Duration::from_millis(gather_ms.into())).await;
     main_loop.finish();
     drop(rpc);
     info!("stopped");

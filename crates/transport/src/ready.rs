@@ -38,6 +38,11 @@ impl ReadyLinks {
         ticket
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        let queues = lock(&self.queues);
+        queues.open.is_empty() && queues.handshaking.is_empty()
+    }
+
     /// The link to serve next. If there is none, `sleeper` is woken when there is.
     pub(crate) fn next(&mut self, sleeper: &Waker) -> Option<LinkId> {
         let mut queues = lock(&self.queues);

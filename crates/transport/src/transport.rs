@@ -251,6 +251,11 @@ impl Transport {
         Poll::Pending
     }
 
+    /// Whether polling again would get somewhere without waiting for a socket.
+    pub fn has_work(&self) -> bool {
+        !self.failures.is_empty() || !self.ready.is_empty()
+    }
+
     /// Bytes queued for a link or half received from it.
     pub fn buffered_bytes(&self, link: LinkId) -> usize {
         self.links.get(&link).map_or(0, Link::buffered_bytes)

@@ -27,6 +27,8 @@ pub struct NodeFile {
     pub log: String,
     /// Whether each event is logged as a line of JSON.
     pub log_json: bool,
+    /// How long a relay lets its peers' messages gather before it wakes for them.
+    pub gather_ms: u8,
     /// Where clients connect.
     pub rpc: RpcSection,
     /// How many links the node opens and takes.
@@ -95,6 +97,7 @@ impl Default for NodeFile {
             listen: (Ipv4Addr::UNSPECIFIED, 18_644).into(),
             log: "info".to_owned(),
             log_json: false,
+            gather_ms: 4,
             rpc: RpcSection::default(),
             peers: peers::Settings::default(),
             chain: ChainSettings::default(),
