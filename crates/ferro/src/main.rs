@@ -15,6 +15,10 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
+/// Chosen by measurement: see `journal/main-loop.md`.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Ferrocoin's pool and relay: gets a wallet's rescue to the builders, and keeps it there.
 #[derive(Debug, Parser)]
 #[command(name = "ferro", version)]
