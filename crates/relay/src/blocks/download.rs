@@ -71,6 +71,11 @@ impl Download {
         }
     }
 
+    /// Whether every transaction is being fetched, because there was nothing to match against.
+    pub(super) fn is_coming_in_full(&self) -> bool {
+        matches!(self, Self::Body(Body { ids: None, .. }))
+    }
+
     /// The bytes of transactions that peers have sent for it.
     pub(super) fn received_bytes(&self) -> u64 {
         if let Self::Body(body) = self { body.received_bytes } else { 0 }

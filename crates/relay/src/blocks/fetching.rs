@@ -9,7 +9,7 @@ use ferro_chain::{BlockReader, Chain, HeaderId, Outline, Tx};
 use super::download::{Body, Download, IdList, Lie};
 use super::matching::{Matches, Matching};
 use super::message::{BlockMessage, BlockRequest, BlockResponse, FULL_RESPONSE_BYTES};
-use super::neighbour::Ask;
+use super::neighbour::{Ask, Neighbour};
 use super::{Blocks, Context, Misbehaviour};
 use crate::{CloseReason, Direction, LinkId, Moment};
 
@@ -35,6 +35,35 @@ pub(super) struct Fetch {
     pub(super) download: Download,
     source: Option<LinkId>,
     turn_ends_at: Moment,
+}
+
+impl Fetch {
+    /// Of the peers that could serve the block, those to ask now, in order.
+    ///
+    /// That is one peer, so that only a withholder who is chosen can delay the block. But a body
+    /// that comes in full would be held to one window for each round trip, so then our other
+    /// outbound peers take what the first has no room for.
+    fn choose_sources<'a>(
+        &mut self,
+        mut able: Vec<(LinkId, &'a mut Neighbour)>,
+        now: Moment,
+    ) -> Vec<(LinkId, &'a mut Neighbour)> {
+        let is_turn_over = now >= self.turn_ends_at;
+        able.sort_by_key(|(link, peer)| {
+            let is_second_choice = (self.source == Some(*link)) == is_turn_over;
+            (is_second_choice, peer.direction == Direction::Inbound, peer.strikes, peer.asked.len())
+        });
+        let Some(&(source, _)) = able.first() else { return able };
+        if self.source.replace(source) != Some(source) || is_turn_over {
+            self.turn_ends_at = now + TURN;
+        }
+        let is_shared = self.download.is_coming_in_full();
+        able.retain(|(link, peer)| {
+            *link == source
+                || (is_shared && peer.direction == Direction::Outbound && peer.strikes == 0)
+        });
+        able
+    }
 }
 
 impl Blocks {
@@ -71,24 +100,15 @@ impl Blocks {
             txs_ahead += fetch.download.tx_count();
             bytes_ahead += fetch.download.received_bytes();
 
-            let able = self.neighbours.iter_mut();
+            let able = self.neighbours.iter_mut().map(|(link, peer)| (*link, peer));
             let able = able.filter(|(_, peer)| peer.is_usable(now) && peer.has(id, chain));
-            let is_turn_over = now >= fetch.turn_ends_at;
-            let Some((&link, neighbour)) = able.min_by_key(|(link, peer)| {
-                let is_second_choice = (fetch.source == Some(**link)) == is_turn_over;
-                let is_inbound = peer.direction == Direction::Inbound;
-                (is_second_choice, is_inbound, peer.strikes, peer.asked.len())
-            }) else {
-                continue;
-            };
-            if fetch.source.replace(link) != Some(link) || is_turn_over {
-                fetch.turn_ends_at = now + TURN;
-            }
-            while neighbour.has_window()
-                && let Some(request) = fetch.download.next_request(chain.tree()[id].hash())
-            {
-                context.outbox.send(link, BlockMessage::Request(request.clone()));
-                neighbour.note_ask(request, Some(id), now);
+            for (link, neighbour) in fetch.choose_sources(able.collect(), now) {
+                while neighbour.has_window()
+                    && let Some(request) = fetch.download.next_request(chain.tree()[id].hash())
+                {
+                    context.outbox.send(link, BlockMessage::Request(request.clone()));
+                    neighbour.note_ask(request, Some(id), now);
+                }
             }
         }
     }

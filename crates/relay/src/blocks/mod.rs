@@ -1,7 +1,7 @@
 //! Spreads blocks and catches up with the chain.
 //!
 //! A node announces its best block by its signed header. Everything else is pulled, in small
-//! pieces, from one peer at a time:
+//! pieces, each from one peer:
 //!
 //! 1. the headers in between, if the parent is unknown (`headers`);
 //! 2. the block's [`Outline`](ferro_chain::Outline), which the header proves;

@@ -128,3 +128,20 @@ fn a_node_that_was_paused_does_not_blame_its_peers() {
     net.run_for(seconds(2));
     assert_eq!((net.height(1), net.nodes[1].blocks.stats().timeouts), (300, 0));
 }
+
+#[test]
+fn a_body_that_comes_in_full_uses_every_outbound_peer() {
+    let round_trips = |peers: usize| {
+        let mut net = Net::new(peers + 1);
+        let holders: Vec<usize> = (1..=peers).collect();
+        net.mine(&holders, payments(0..23_000));
+        holders.iter().for_each(|holder| net.link(0, *holder));
+        let count = (1..).find(|_| {
+            net.run_for(2 * ONE_WAY);
+            net.height(0) == 1
+        });
+        assert_eq!(net.nodes[0].blocks.stats().transactions_fetched, 23_000);
+        count.unwrap()
+    };
+    assert_eq!([1, 4].map(round_trips), [10, 4]);
+}
