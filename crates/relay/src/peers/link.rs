@@ -5,19 +5,21 @@ use std::time::Duration;
 use rand::Rng;
 
 use super::PeerMessage;
-use crate::{Moment, Peer, Purpose};
+use crate::{Direction, Moment, Peer, Purpose};
 
 // Silence is counted in ticks and not on the clock, so that a node that was itself paused or
 // stalled does not blame its peers.
 
-/// Ticks of silence before a ping. A builder holds thousands of courier links, so those wait longer.
+/// Ticks of silence before a ping. A builder holds thousands of courier links, so those wait longer,
+/// and the builder's end longer still: while all is well, only the courier pings.
 const GOSSIP_QUIET_TICKS: u8 = 2;
 const COURIER_QUIET_TICKS: u8 = 15;
+const BUILDER_QUIET_TICKS: u8 = 30;
 /// Further ticks of silence before the link counts as dead.
 const ANSWER_TICKS: u8 = 5;
 /// Ticks that a connection may take to greet. Stops sockets that shake hands and then idle.
 const GREETING_TICKS: u8 = 5;
-/// How often the round trip of a busy link is measured.
+/// How often the round trip of a busy gossip link is measured.
 const MEASURE_EVERY: Duration = Duration::from_secs(30);
 /// Pings and requests for contacts answered in a tick. Stops cheap requests for costly answers.
 const ANSWERS_PER_TICK: u8 = 4;
@@ -139,16 +141,17 @@ impl Link {
             return Pulse::Send(self.ping(now, rng));
         }
         self.silent_ticks = self.silent_ticks.saturating_add(1);
-        let quiet = match self.info.peer.purpose {
-            Purpose::Gossip => GOSSIP_QUIET_TICKS,
-            Purpose::Courier => COURIER_QUIET_TICKS,
+        let (quiet, is_unmeasured) = match (self.info.peer.purpose, self.info.peer.direction) {
+            (Purpose::Gossip, _) => (GOSSIP_QUIET_TICKS, self.next_measurement <= now),
+            (Purpose::Courier, Direction::Outbound) => (COURIER_QUIET_TICKS, false),
+            (Purpose::Courier, Direction::Inbound) => (BUILDER_QUIET_TICKS, false),
         };
         match self.stage {
             // The transport ends a dial that takes too long.
             Stage::Dialling => Pulse::Fine,
             Stage::Greeting if self.silent_ticks > GREETING_TICKS => Pulse::Dead,
             Stage::Up if self.silent_ticks > quiet + ANSWER_TICKS => Pulse::Dead,
-            Stage::Up if self.silent_ticks == quiet + 1 || self.next_measurement <= now => {
+            Stage::Up if self.silent_ticks == quiet + 1 || is_unmeasured => {
                 Pulse::Send(self.ping(now, rng))
             }
             Stage::Greeting | Stage::Up => Pulse::Fine,

@@ -47,6 +47,9 @@ const REVIEW_EVERY: Duration = Duration::from_secs(60);
 /// The least time between two requests to remember contacts, which cost a write each.
 const REMEMBER_EVERY: Duration = Duration::from_secs(5);
 
+/// Ticks without a gossip link after which the operator is told.
+const LONELY_TICKS: u8 = 10;
+
 /// A node's links, and its knowledge of other nodes.
 ///
 /// Its owner must show it every dial, pause and close in the [`Outbox`], whichever part asked:
@@ -64,6 +67,7 @@ pub struct Peers {
     stats: Stats,
     rng: ChaCha8Rng,
     next_tick: Moment,
+    ticks_alone: u8,
     last_review: Moment,
     contacts_changed: bool,
     next_remember: Moment,
@@ -103,6 +107,7 @@ impl Peers {
             stats: Stats::default(),
             rng: ChaCha8Rng::from_seed(seed),
             next_tick: now + TICK,
+            ticks_alone: 0,
             last_review: now,
             contacts_changed: false,
             next_remember: now + TICK,
@@ -298,9 +303,23 @@ impl Peers {
             }
         }
         self.settle_lost(now);
+        self.warn_if_alone();
         if self.settings.rotate_outbound && now - self.last_review >= REVIEW_EVERY {
             let since = std::mem::replace(&mut self.last_review, now);
             self.review_outbound(since);
+        }
+    }
+
+    fn warn_if_alone(&mut self) {
+        let is_alone = self.is_active
+            && self.has_configured_peers()
+            && self.links.gossip().all(|link| link.stage != Stage::Up);
+        self.ticks_alone = if is_alone { self.ticks_alone.saturating_add(1) } else { 0 };
+        if self.ticks_alone == LONELY_TICKS {
+            tracing::warn!(
+                "no peer takes a link: check that the bootstrap nodes can be reached, \
+                 and that they have the same network file and version"
+            );
         }
     }
 

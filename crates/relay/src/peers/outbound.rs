@@ -198,12 +198,13 @@ impl Peers {
         });
     }
 
-    /// Offers the slot of one outbound peer that brought nothing while others brought plenty.
-    /// Slowness is not enough: the slow one may be the only honest one.
+    /// Offers the slot of one outbound peer that brought nothing while the other outbound peers
+    /// brought plenty. Slowness is not enough: the slow one may be the only honest one. Nor does
+    /// news from inbound peers count: the quiet link may be their only way out.
     pub(super) fn review_outbound(&mut self, since: Moment) {
         const PLENTY: u64 = 100;
         let gain = |link: &Link| link.usefulness.saturating_sub(link.reviewed_usefulness);
-        let is_busy = self.links.gossip().map(gain).sum::<u64>() >= PLENTY;
+        let is_busy = self.links.with_role(Role::Chosen).map(gain).sum::<u64>() >= PLENTY;
         let is_idle = |it: &&Link| it.stage == Stage::Up && it.info.since <= since && gain(it) == 0;
         let idle = self.links.with_role(Role::Chosen).filter(is_idle).choose(&mut self.rng);
         let idle = idle.filter(|_| is_busy).map(|link| link.info.peer.link);

@@ -104,6 +104,17 @@ fn only_a_peer_that_brings_nothing_loses_its_slot() {
     assert_eq!(after.len(), 8);
 }
 
+#[test]
+fn a_nodes_only_way_out_is_never_rotated() {
+    let mut net = settled(Plan { nodes: 30, outbound: 1, ..Plan::default() });
+    let has_guests = |node: &usize| net.neighbours(*node).len() > 1;
+    let node = (3..30).find(has_guests).unwrap();
+    let before = net.chosen(node);
+    net.withholder = Some(before[0]);
+    net.run(125 * SECOND);
+    assert_eq!(net.chosen(node), before);
+}
+
 /// One builder, greeted by hand.
 struct Door {
     peers: Peers,
@@ -172,7 +183,7 @@ fn other_versions_other_networks_and_the_banned_are_refused() {
 fn shape_at_full_size() {
     let measure = |seed, join_s: u32| {
         let joining = join_s * SECOND;
-        let plan = Plan { nodes: 12_000, builders: 40, per_host: 47, joining, seed };
+        let plan = Plan { nodes: 12_000, builders: 40, per_host: 47, joining, seed, outbound: 8 };
         let mut net = Net::new(plan);
         net.run(joining + 10 * SECOND);
         let mut degrees: Vec<usize> = (40..12_000).map(|it| net.neighbours(it).len()).collect();

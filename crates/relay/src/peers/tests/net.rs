@@ -16,6 +16,7 @@ pub struct Plan {
     pub nodes: usize,
     pub builders: usize,
     pub per_host: usize,
+    pub outbound: usize,
     /// The nodes start one after another, over this long.
     pub joining: Duration,
     pub seed: u64,
@@ -23,7 +24,14 @@ pub struct Plan {
 
 impl Default for Plan {
     fn default() -> Self {
-        Self { nodes: 2, builders: 2, per_host: 1, joining: Duration::from_millis(20), seed: 0 }
+        Self {
+            nodes: 2,
+            builders: 2,
+            per_host: 1,
+            outbound: 8,
+            joining: Duration::from_millis(20),
+            seed: 0,
+        }
     }
 }
 
@@ -99,7 +107,7 @@ impl Net {
 
     pub fn start(&mut self, node: usize, keeps_disk: bool) {
         let bootstrap = (0..self.plan.nodes.min(3)).map(|node| self.plan.contact(node)).collect();
-        let settings = Settings { bootstrap, ..Settings::default() };
+        let settings = Settings { bootstrap, outbound: self.plan.outbound, ..Settings::default() };
         let listen_port = self.plan.contact(node).address.port();
         let me = Membership { id: id(node), listen_port, network: Arc::clone(&self.network) };
         let Node { peers, remembered, .. } = &mut self.nodes[node];
