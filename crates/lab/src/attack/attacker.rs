@@ -21,7 +21,7 @@ pub trait Attacker: Send {
     fn new_link(&mut self) -> LinkId;
 
     /// What it has sent, and what the nodes did about it, by name.
-    fn tally(&self) -> BTreeMap<&'static str, u64>;
+    fn tally(&self) -> &Tally;
 }
 
 /// Something that an attacker does.
@@ -31,4 +31,25 @@ pub enum Move {
     Output(Output),
     /// Sends these bytes as one frame, whatever they are and however many.
     Raw(LinkId, Vec<u8>),
+}
+
+/// Counts, by name. Those that start with `longest_` are maxima, and the rest are sums.
+#[derive(Clone, Debug, Default, serde::Serialize)]
+pub struct Tally(BTreeMap<&'static str, u64>);
+
+impl Tally {
+    /// One count, which is zero if it never happened.
+    pub fn of(&self, name: &str) -> u64 {
+        self.0.get(name).copied().unwrap_or(0)
+    }
+
+    /// Takes in another attacker's counts.
+    pub fn merge(&mut self, other: &Self) {
+        other.0.iter().for_each(|(name, count)| self.note(name, *count));
+    }
+
+    pub(super) fn note(&mut self, name: &'static str, count: u64) {
+        let total = self.0.entry(name).or_default();
+        *total = if name.starts_with("longest_") { count.max(*total) } else { *total + count };
+    }
 }

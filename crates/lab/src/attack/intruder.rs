@@ -1,0 +1,263 @@
+//! An attacker without a pool: it keeps links to its targets open, and a [`Tactic`] uses them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use ferro_chain::Tx;
+use ferro_chain::wallet::Utxo;
+use ferro_node::{Input, Output};
+use ferro_relay::gossip::{GossipMessage, Magnitude, Offer, Package, PageEnd, Salt, ShortId};
+use ferro_relay::peers::{Farewell, Hello, PeerMessage};
+use ferro_relay::wire::{self, Message};
+use ferro_relay::{Clock, Contact, LinkAction, LinkId, Moment, Purpose};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::{Attacker, Brief, Move, Tally};
+
+/// Strikes that are due closer together than this go out in one turn.
+const BEAT: Duration = Duration::from_millis(2);
+/// The wait before a lost link is dialled again.
+const REDIAL: Duration = Duration::from_millis(500);
+/// The offered packages that can still be fetched.
+const SHELF_PACKAGES: usize = 4096;
+
+/// What an intruder does with its links.
+pub(super) trait Tactic: Send {
+    /// The links to hold: one for gossip with each target, unless this says otherwise.
+    fn links(&self, brief: &Brief) -> Vec<(Contact, Use)> {
+        brief.targets.iter().map(|target| (*target, Use::Attack)).collect()
+    }
+
+    /// Strikes once.
+    fn strike(&mut self, hands: &mut Hands);
+
+    /// Sees a message first, and returns it unless it has dealt with it.
+    fn intercept(&mut self, _link: LinkId, message: Message, _: &mut Hands) -> Option<Message> {
+        Some(message)
+    }
+}
+
+/// What a link is held for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Use {
+    /// Gossip, with no wish to hear any.
+    Attack,
+    /// Hearing what the node offers.
+    Listen,
+}
+
+pub(super) struct Intruder {
+    tactic: Box<dyn Tactic>,
+    hands: Hands,
+    /// Links to dial, and when, in order.
+    redials: VecDeque<(Moment, Contact, Use)>,
+    links_named: u64,
+    next_strike: Moment,
+    last_strike: Moment,
+}
+
+/// All that a tactic works with.
+pub(super) struct Hands {
+    pub(super) brief: Brief,
+    pub(super) now: Moment,
+    pub(super) rng: ChaCha8Rng,
+    pub(super) tally: Tally,
+    pub(super) moves: VecDeque<Move>,
+    links: BTreeMap<LinkId, Link>,
+    salt: Salt,
+    shelf: BTreeMap<ShortId, Package>,
+    shelved: VecDeque<ShortId>,
+    coins_taken: usize,
+}
+
+struct Link {
+    contact: Contact,
+    used_for: Use,
+    is_greeted: bool,
+}
+
+impl Intruder {
+    pub(super) fn new(tactic: Box<dyn Tactic>, brief: Brief, now: Moment) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(brief.seed);
+        let links = tactic.links(&brief).into_iter();
+        Self {
+            tactic,
+            redials: links.map(|(contact, used_for)| (now, contact, used_for)).collect(),
+            links_named: 0,
+            next_strike: now,
+            last_strike: now + brief.span,
+            hands: Hands {
+                brief,
+                now,
+                salt: Salt(rng.random()),
+                rng,
+                tally: Tally::default(),
+                moves: VecDeque::new(),
+                links: BTreeMap::new(),
+                shelf: BTreeMap::new(),
+                shelved: VecDeque::new(),
+                coins_taken: 0,
+            },
+        }
+    }
+
+    fn handle_timeout(&mut self) {
+        let now = self.hands.now;
+        while let Some((_, contact, used_for)) = self.redials.pop_front_if(|due| due.0 <= now) {
+            let link = self.new_link();
+            self.hands.links.insert(link, Link { contact, used_for, is_greeted: false });
+            self.hands.act(LinkAction::Dial { link, contact });
+        }
+        let gap = Duration::from_secs(1) / self.hands.brief.per_second.max(1);
+        while self.next_strike <= now.min(self.last_strike) {
+            self.next_strike += gap;
+            if self.hands.links.values().any(|link| link.is_greeted) {
+                self.tactic.strike(&mut self.hands);
+            }
+        }
+    }
+
+    fn handle_link_down(&mut self, link: LinkId) {
+        let Some(link) = self.hands.links.remove(&link) else { return };
+        self.hands.tally.note(if link.is_greeted { "links_closed" } else { "dials_failed" }, 1);
+        self.redials.push_back((self.hands.now + REDIAL, link.contact, link.used_for));
+    }
+}
+
+impl Attacker for Intruder {
+    fn handle(&mut self, clock: Clock, input: Input) {
+        self.hands.now = clock.now;
+        match input {
+            Input::Timer => self.handle_timeout(),
+            Input::LinkUp { link, .. } => self.hands.greet(link),
+            Input::LinkDown(link) => self.handle_link_down(link),
+            Input::Message(link, message) => {
+                if let Some(message) = self.tactic.intercept(link, message, &mut self.hands) {
+                    self.hands.answer(link, message);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn poll_move(&mut self) -> Option<Move> {
+        self.hands.moves.pop_front()
+    }
+
+    fn poll_timeout(&self) -> Moment {
+        let strike = (self.next_strike <= self.last_strike).then_some(self.next_strike);
+        let due = strike.into_iter().chain(self.redials.front().map(|redial| redial.0));
+        let beat = BEAT.as_micros() as u64;
+        due.min().map_or(Moment::NEVER, |due| {
+            Moment::from_micros(due.as_micros().next_multiple_of(beat))
+        })
+    }
+
+    fn new_link(&mut self) -> LinkId {
+        self.links_named += 1;
+        LinkId(self.links_named)
+    }
+
+    fn tally(&self) -> &Tally {
+        &self.hands.tally
+    }
+}
+
+impl Hands {
+    /// The greeted links that are held for this use.
+    pub(super) fn links(&self, used_for: Use) -> Vec<LinkId> {
+        let held = self.links.iter().filter(|(_, it)| it.is_greeted && it.used_for == used_for);
+        held.map(|(link, _)| *link).collect()
+    }
+
+    /// A coin that this attacker has not spent yet.
+    pub(super) fn coin(&mut self) -> Utxo {
+        let coins = &self.brief.coins;
+        let index = coins.start + (self.coins_taken % coins.len()) as u32;
+        self.coins_taken += 1;
+        Utxo::genesis(index)
+    }
+
+    /// Hands a package over unasked.
+    pub(super) fn push(&mut self, link: LinkId, package: &[Tx]) {
+        self.tally.note("packages_pushed", 1);
+        self.send(link, GossipMessage::Push(package.into()));
+    }
+
+    /// Announces the last transaction of a package, and delivers the package if it is asked for.
+    pub(super) fn offer(&mut self, link: LinkId, package: &[Tx], sat_per_vbyte: u64) {
+        let id = self.salt.short_id(package.last().expect("a package is not empty"));
+        if self.shelf.insert(id, package.into()).is_none() {
+            self.shelved.push_back(id);
+        }
+        if self.shelved.len() > SHELF_PACKAGES {
+            self.shelved.pop_front().and_then(|oldest| self.shelf.remove(&oldest));
+        }
+        let size = Magnitude::of(package.iter().map(|tx| u64::from(tx.size())).sum());
+        let offer = Offer { id, feerate: Magnitude::of(sat_per_vbyte * 1000), size };
+        self.tally.note("packages_offered", 1);
+        self.send(link, GossipMessage::Announce { again: false, offers: vec![offer] });
+    }
+
+    pub(super) fn send(&mut self, link: LinkId, message: impl Into<Message>) {
+        let message = message.into();
+        self.tally.note("bytes_sent", message.encoded_len() as u64);
+        self.act(LinkAction::Send { link, message });
+    }
+
+    pub(super) fn act(&mut self, action: LinkAction) {
+        self.moves.push_back(Move::Output(Output::Link(action)));
+    }
+
+    fn greet(&mut self, link: LinkId) {
+        if !self.links.contains_key(&link) {
+            let reason = ferro_relay::CloseReason::Unwanted("an intruder takes no calls");
+            return self.act(LinkAction::Close { link, reason });
+        }
+        let hello = Hello {
+            version: wire::VERSION,
+            network: self.brief.settings.membership.network.id,
+            purpose: Purpose::Gossip,
+            listen_port: 0,
+            insists: true,
+        };
+        self.send(link, PeerMessage::Hello(hello));
+    }
+
+    /// Says the least that keeps a link open.
+    fn answer(&mut self, link: LinkId, message: Message) {
+        match message {
+            Message::Peer(PeerMessage::Hello(_)) => self.open(link),
+            Message::Peer(PeerMessage::Ping(nonce)) => self.send(link, PeerMessage::Pong(nonce)),
+            Message::Peer(PeerMessage::Goodbye(farewell)) => {
+                let is_ban = farewell == Farewell::Refused;
+                self.tally.note(if is_ban { "told_banned" } else { "told_no_room" }, 1);
+            }
+            Message::Gossip(GossipMessage::Sweep { .. }) => {
+                self.send(link, GossipMessage::Page { end: PageEnd::Last, offers: Vec::new() });
+            }
+            Message::Gossip(GossipMessage::Fetch { ids, .. }) => {
+                self.tally.note("packages_fetched", ids.len() as u64);
+                for id in ids {
+                    let package = self.shelf.get(&id).cloned().unwrap_or_default();
+                    self.send(link, GossipMessage::Deliver(vec![package]));
+                }
+            }
+            Message::Gossip(GossipMessage::Complete { .. }) => {
+                self.tally.note("asked_for_relatives", 1);
+                self.send(link, GossipMessage::Deliver(vec![Package::new()]));
+            }
+            _ => {}
+        }
+    }
+
+    fn open(&mut self, id: LinkId) {
+        let Some(link) = self.links.get_mut(&id) else { return };
+        link.is_greeted = true;
+        let sat_per_kvb = if link.used_for == Use::Listen { 0 } else { u64::MAX };
+        self.tally.note("links_opened", 1);
+        self.send(id, GossipMessage::Open(self.salt));
+        self.send(id, GossipMessage::Floor { sat_per_kvb });
+    }
+}

@@ -1,0 +1,193 @@
+//! A real relay that withholds. Honest nodes learn its address and dial it like any other's.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use ferro_node::{Disk, Input, Node, Output};
+use ferro_relay::blocks::BlockMessage;
+use ferro_relay::gossip::{GossipMessage, MAX_NEIGHBOURS, Magnitude, Offer, Package, ShortId};
+use ferro_relay::wire::Message;
+use ferro_relay::{Clock, LinkAction, LinkId, Moment};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::{Attacker, Brief, Move, Tally};
+
+/// It announces to every link this often, to be the first that is asked.
+const TICK_MS: u64 = 25;
+/// How long it sits on a package: well past any patience, and short of losing the link.
+const STALL: Duration = Duration::from_secs(5);
+/// How often it offers what does not exist.
+const BLUFF_EVERY: Duration = Duration::from_millis(250);
+
+/// How a relay fails those who rely on it. None passes on what is pushed to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Betrayal {
+    /// It answers no request, for transactions or for blocks.
+    Silence,
+    /// It sits on a request for a package, and so on all later ones, and then says "gone".
+    Stall,
+    /// It says "gone" at once.
+    Deny,
+    /// As `Deny`, and it claims to be no distance from a builder.
+    Lure,
+    /// It sends the child alone, and has no parent when asked again.
+    Strip,
+}
+
+pub(super) struct Traitor {
+    node: Node,
+    betrayal: Betrayal,
+    moves: VecDeque<Move>,
+    /// The links on which gossip has begun.
+    open: BTreeSet<LinkId>,
+    /// The deliveries that each link is kept waiting for, and until when.
+    stalled: BTreeMap<LinkId, (Moment, Vec<Message>)>,
+    next_bluff: Moment,
+    rng: ChaCha8Rng,
+    tally: Tally,
+}
+
+impl Traitor {
+    pub(super) fn new(betrayal: Betrayal, brief: Brief, clock: Clock) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(brief.seed);
+        let mut settings = brief.settings;
+        settings.peers.bootstrap = brief.targets;
+        settings.courier.enabled = false;
+        settings.gossip.tick_ms = TICK_MS;
+        settings.gossip.turns_per_tick = MAX_NEIGHBOURS;
+        let disk = Disk { chain: brief.store, saved: Vec::new(), contacts: Vec::new() };
+        Self {
+            node: Node::new(settings, disk, rng.random(), clock).expect("its store is undamaged"),
+            betrayal,
+            moves: VecDeque::new(),
+            open: BTreeSet::new(),
+            stalled: BTreeMap::new(),
+            next_bluff: if betrayal == Betrayal::Silence { clock.now } else { Moment::NEVER },
+            rng,
+            tally: Tally::default(),
+        }
+    }
+
+    fn handle_timeout(&mut self, now: Moment) {
+        let due: Vec<_> = self.stalled.extract_if(.., |_, (until, _)| *until <= now).collect();
+        for (link, (_, deliveries)) in due {
+            deliveries.into_iter().for_each(|delivery| self.send(link, delivery));
+        }
+        if self.next_bluff <= now {
+            self.next_bluff = now + BLUFF_EVERY;
+            let id = ShortId { prefix: self.rng.random(), tag: self.rng.random() };
+            let offer = Offer { id, feerate: Magnitude::of(1 << 20), size: Magnitude::of(300) };
+            for link in self.open.clone() {
+                self.tally.note("offers_invented", 1);
+                let bluff = GossipMessage::Announce { again: false, offers: vec![offer] };
+                self.send(link, bluff.into());
+            }
+        }
+    }
+
+    /// Passes on what the node inside wants sent, or something worse.
+    fn censor(&mut self, link: LinkId, mut message: Message, now: Moment) {
+        match &mut message {
+            Message::Block(BlockMessage::Response(_)) if self.betrayal == Betrayal::Silence => {
+                return self.tally.note("block_answers_withheld", 1);
+            }
+            Message::Gossip(GossipMessage::Push(_)) => {
+                return self.tally.note("pushes_swallowed", 1);
+            }
+            Message::Gossip(GossipMessage::Route { hops, millis })
+                if self.betrayal == Betrayal::Lure =>
+            {
+                (*hops, *millis) = (0, 0);
+            }
+            Message::Gossip(GossipMessage::Open(_)) => {
+                self.open.insert(link);
+                self.tally.note("links_opened", 1);
+            }
+            Message::Gossip(GossipMessage::Announce { offers, .. }) => {
+                self.tally.note("packages_offered", offers.len() as u64);
+            }
+            Message::Gossip(GossipMessage::Deliver(packages)) => {
+                self.tally.note("packages_fetched", packages.len() as u64);
+                if self.betrayal == Betrayal::Silence {
+                    return self.tally.note("packages_withheld", packages.len() as u64);
+                }
+                if self.spoil(packages) && self.betrayal == Betrayal::Stall {
+                    self.stalled.entry(link).or_insert((now + STALL, Vec::new()));
+                }
+                if let Some((_, waiting)) = self.stalled.get_mut(&link) {
+                    return waiting.push(message);
+                }
+            }
+            _ => {}
+        }
+        self.send(link, message);
+    }
+
+    /// Spoils whatever looks like a rescue, and says whether anything did.
+    fn spoil(&mut self, packages: &mut [Package]) -> bool {
+        let mut count = 0;
+        for package in packages.iter_mut().filter(|package| looks_like_a_rescue(package)) {
+            let child = package.pop().filter(|_| self.betrayal == Betrayal::Strip);
+            *package = child.into_iter().collect();
+            count += 1;
+        }
+        self.tally.note("packages_withheld", count);
+        count > 0
+    }
+
+    fn send(&mut self, link: LinkId, message: Message) {
+        self.tally.note("bytes_sent", message.encoded_len() as u64);
+        self.moves.push_back(Move::Output(Output::Link(LinkAction::Send { link, message })));
+    }
+}
+
+impl Attacker for Traitor {
+    fn handle(&mut self, clock: Clock, mut input: Input) {
+        match &mut input {
+            Input::Timer => self.handle_timeout(clock.now),
+            Input::LinkDown(link) => {
+                self.tally.note("links_closed", self.open.remove(link).into());
+            }
+            Input::Message(_, Message::Gossip(GossipMessage::Complete { id, .. })) => {
+                self.tally.note("asked_for_relatives", 1);
+                // The node inside finds nothing under another name, and says so.
+                id.tag = !id.tag;
+            }
+            _ => {}
+        }
+        self.node.handle(clock, input);
+        while let Some(output) = self.node.poll_output() {
+            if let Output::Link(LinkAction::Close { link, .. }) = &output {
+                self.open.remove(link);
+            }
+            match output {
+                Output::Link(LinkAction::Send { link, message }) => {
+                    self.censor(link, message, clock.now);
+                }
+                output => self.moves.push_back(Move::Output(output)),
+            }
+        }
+    }
+
+    fn poll_move(&mut self) -> Option<Move> {
+        self.moves.pop_front()
+    }
+
+    fn poll_timeout(&self) -> Moment {
+        let stalls = self.stalled.values().map(|(until, _)| *until);
+        stalls.fold(self.node.poll_timeout().min(self.next_bluff), Moment::min)
+    }
+
+    fn new_link(&mut self) -> LinkId {
+        self.node.new_link()
+    }
+
+    fn tally(&self) -> &Tally {
+        &self.tally
+    }
+}
+
+fn looks_like_a_rescue(package: &Package) -> bool {
+    package.len() > 1 || package.iter().any(|tx| tx.version() == 3)
+}
