@@ -1,6 +1,7 @@
 //! The pool's place in the node: gossip feeds it, and its changes reach all who watch it.
 
-use ferro_pool::Pool;
+use ferro_chain::prefetch;
+use ferro_pool::{Change, Pool};
 use ferro_relay::Moment;
 use ferro_relay::gossip::{Context, Gossip};
 
@@ -45,7 +46,14 @@ impl Node {
     /// Lets back in what the last input freed, and tells the other parts of every change.
     pub(crate) fn publish_pool_changes(&mut self) {
         self.pool.restore(&self.chain, self.clock.unix_s().into());
-        for change in self.pool.drain_changes() {
+        let mut changes = self.pool.drain_changes().into_iter();
+        while let Some(change) = changes.next() {
+            if changes.len().is_multiple_of(prefetch::BATCH) {
+                let next = changes.as_slice().iter().take(prefetch::BATCH);
+                prefetch::touch_ids(
+                    next.map(|(Change::Added { tx, .. } | Change::Removed { tx, .. })| tx),
+                );
+            }
             self.gossip.handle_pool_change(&change, self.clock.now);
             self.door.handle_pool_change(&change, &mut self.outbox);
             self.saved.handle_pool_change(&change, &self.pool, self.clock.now);

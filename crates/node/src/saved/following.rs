@@ -3,7 +3,7 @@
 //! Each transaction of a block is looked up in the index, so the work follows the size of the block
 //! and the number of records that it touches, not the number saved.
 
-use ferro_chain::{ChainView, OutPoint, Tx};
+use ferro_chain::{ChainView, OutPoint, Tx, prefetch};
 use ferro_relay::Moment;
 
 use super::record::{Fate, State};
@@ -36,7 +36,7 @@ impl Saved {
             self.handle_disconnected(tx, fork_height, chain);
         }
         for (txs, height) in connected.iter().zip(fork_height + 1..) {
-            for tx in *txs {
+            for tx in prefetch::with_bytes(txs) {
                 self.handle_connected(tx, height, now);
             }
         }
