@@ -31,11 +31,31 @@ flips every bit of an outline.
 | Choice | Why |
 |---|---|
 | Short ids keyed by the block's hash, not by the link | One list serves every peer. Someone can grind a collision once the block is out, but must get it into a pool within the second, and wins one page. |
-| One source for a block at a time | Spreading requests over all announcers would let every withholder among them delay every block. The source changes after 2 s of silence, and after 4 s anyway if there is another. |
+| One source for a block at a time | Spreading requests over all announcers would let every withholder among them delay every block. The source changes after 2 s of silence, and after 4 s anyway if there is another. Only a body that comes in full is shared, among outbound peers (see below). |
 | A late answer still counts | If a timeout threw it away, a link slower than the timeout would never finish a block. |
 | Announce when the pages check, before validation | Validation and the pool's update would otherwise be paid at every hop. A client's `generateblock` or `submitblock` is validated first. |
 | Tell peers one after another, 40 ms apart for an ample block | Forty lists leaving one 100 Mbit/s link together all arrive after 3 s. This is arithmetic: we have not measured it against telling all at once. |
 | Forward pages before the block is whole | **Not built.** It would save most of a hop's time, but a node would be promising what it may never get, and one withholder would cause timeouts down the whole path. |
+
+## On real processes
+
+    ferro net up --dir D --nodes 8 --builders 2 --outbound 2 --latency world [--block-interval 30]
+    ferro load --dir D --seconds 190 --no-history --seed 2      # 200 s and seed 3 with 30 s blocks
+
+One run each, on a machine shared with other builds. Times are from the nodes' "new tip" lines.
+
+| Blocks | Load average, of 32 cores | From the first node's tip to the last's |
+|---|--:|--:|
+| 4 of about 165,000 transactions | about 60 | 1.5 to 3.1 s |
+| 6 of 95,000 to 115,000 | 11 to 30 | 1.0 to 1.5 s |
+| An earlier run, 3 of 165,000 | over 100 | 2.4 to 8.8 s, and rescues were late |
+
+In the first row a relay fetched 45 to 62 of the 656,637 transactions, and no request timed out.
+
+We then emptied a relay's disk and restarted it. Its 200 MB took 34 s, with 5 s of CPU: one window of
+0.9 MB for each round trip. With its two outbound peers sharing each body, a chain of the same size
+took 19 s, though on a quieter machine. In virtual time, four peers take a block from 10 round trips
+to 4. The node's memory peaked at 223 MiB.
 
 ## When a node may answer
 
