@@ -29,7 +29,7 @@ enum Command {
     Node(node::Args),
     /// Call a node
     Rpc(rpc::Args),
-    /// Run a network on this machine
+    /// Run a network, on this machine or on many
     #[command(subcommand)]
     Net(net::Args),
     /// Send traffic and rescues to a running network, and measure rescue time

@@ -1,9 +1,13 @@
-//! `ferro net up`: runs a whole network on this machine.
+//! `ferro net`: runs a whole network on this machine, or one host's share of a larger one.
 
-use std::path::PathBuf;
+use std::env::current_exe;
+use std::fs;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::Duration;
 
-use ferro_lab::network::{LocalNetwork, Options};
+use anyhow::Context;
+use ferro_lab::network::{Directory, Layout, LocalNetwork, Options, Plan};
 use tokio::signal::unix::{SignalKind, signal};
 
 #[derive(Debug, clap::Subcommand)]
@@ -16,23 +20,111 @@ pub enum Args {
         #[command(flatten)]
         options: Options,
     },
+    /// Spread a network over many hosts: write the one secret file that each of them needs
+    Plan {
+        /// The hosts' names or addresses, one to a line
+        #[arg(long, value_name = "FILE")]
+        hosts: PathBuf,
+        /// The file to write
+        #[arg(long, value_name = "FILE")]
+        plan: PathBuf,
+        #[command(flatten)]
+        options: Options,
+        #[command(flatten)]
+        layout: Layout,
+    },
+    /// Start this host's share of a plan, or start it again, and stay until interrupted
+    Host {
+        #[command(flatten)]
+        share: Share,
+        /// The wait between starting one node and the next
+        #[arg(long, value_name = "MS", default_value_t = 100)]
+        stagger_ms: u64,
+    },
+    /// List all the nodes of a --remote-rpc plan in DIR, so that any machine can load or attack them
+    List {
+        /// What `ferro net plan` wrote
+        #[arg(long, value_name = "FILE")]
+        plan: PathBuf,
+        /// Where to write nodes.json and the nodes' settings
+        #[arg(long)]
+        dir: PathBuf,
+    },
 }
 
-pub fn run(Args::Up { dir, options }: Args) -> anyhow::Result<ExitCode> {
+/// The flags that name one host's share of a network.
+#[derive(Debug, clap::Args)]
+pub struct Share {
+    /// What `ferro net plan` wrote
+    #[arg(long, value_name = "FILE")]
+    plan: PathBuf,
+    /// This host's name or address
+    #[arg(long)]
+    host: String,
+    /// Where its nodes' keys, settings, logs and data go
+    #[arg(long)]
+    pub dir: PathBuf,
+}
+
+impl Share {
+    /// The plan, and this host's number in it.
+    pub fn load(&self) -> anyhow::Result<(Plan, usize)> {
+        let plan = Plan::load(&self.plan)?;
+        let host = plan.find_host(&self.host)?;
+        Ok((plan, host))
+    }
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    match args {
+        Args::Up { dir, options } => keep(|| up(&dir, &options))?,
+        Args::Plan { hosts, plan, options, layout } => {
+            let list = fs::read_to_string(&hosts).with_context(|| hosts.display().to_string())?;
+            Plan::new(&list, &options, &layout)?.save(&plan)?;
+            println!("Copy {} to every host, and run `ferro net host` there.", plan.display());
+        }
+        Args::Host { share, stagger_ms } => {
+            keep(|| host(&share, Duration::from_millis(stagger_ms)))?;
+        }
+        Args::List { plan, dir } => {
+            Plan::load(&plan)?.write_overview(&Directory::new(&dir)?, &current_exe()?)?;
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn up(dir: &Path, options: &Options) -> anyhow::Result<LocalNetwork> {
+    let network = LocalNetwork::start(&current_exe()?, dir, options)?;
+    for node in network.nodes() {
+        println!("{:<12} {:<24} pid {}", node.name, node.rpc, node.pid);
+    }
+    println!("The network is up, and listed in {}/nodes.json. Ctrl-C stops it.", dir.display());
+    Ok(network)
+}
+
+fn host(share: &Share, stagger: Duration) -> anyhow::Result<LocalNetwork> {
+    let (plan, host) = share.load()?;
+    let network = LocalNetwork::start_share(&current_exe()?, &share.dir, &plan, host, stagger)?;
+    // One node in trouble is no reason to stop the others.
+    match network.wait_for_links() {
+        Ok(()) => println!("{} nodes are up and linked. Ctrl-C stops them.", network.nodes().len()),
+        Err(error) => eprintln!("warning: {error}"),
+    }
+    Ok(network)
+}
+
+/// Starts some nodes, and stops them on SIGINT or SIGTERM.
+fn keep(start: impl FnOnce() -> anyhow::Result<LocalNetwork>) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
         // Caught before any node starts, so that an early signal is not lost.
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
-        let network = LocalNetwork::start(&std::env::current_exe()?, &dir, &options)?;
-        for node in network.nodes() {
-            println!("{:<12} {:<24} pid {}", node.name, node.rpc, node.pid);
-        }
-        println!("The network is up, and listed in {}/nodes.json. Ctrl-C stops it.", dir.display());
+        let _network = start()?;
         tokio::select! {
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
         }
-        Ok(ExitCode::SUCCESS)
+        Ok(())
     })
 }

@@ -60,20 +60,14 @@ impl Directory {
     ) -> Result<Vec<String>, NetworkError> {
         options.check()?;
         self.check_continues(options)?;
-        let mut network = NetworkFile {
-            block_vbytes: options.block_vbytes,
-            block_interval_s: options.block_interval_s,
-            latency: options.latency,
-            ..NetworkFile::default()
-        };
+        let mut network = options.network_file();
         let mut names = Vec::new();
         for (index, placement) in placements.iter().enumerate() {
             let is_builder = index < options.builders;
-            let name = format!("{}-{index}", if is_builder { "builder" } else { "relay" });
-            let home = self.path.join(&name);
-            fs::create_dir_all(&home).map_err(at(&home))?;
-            let id = key_in(&home, Region::ALL[index % Region::ALL.len()])?.id();
-            write_node_file(&self.config_path(&name), *placement, options, is_builder)?;
+            let name = node_name(index, is_builder);
+            let settings = options.node_settings(is_builder)?;
+            self.write_node_file(&name, *placement, &Secret::random(), &settings)?;
+            let id = key_at(&self.key_path(&name), Region::ALL[index % Region::ALL.len()])?.id();
             if is_builder {
                 network.builders.push(Builder { id, address: Some(placement.listen) });
             }
@@ -82,10 +76,7 @@ impl Directory {
             }
             names.push(name);
         }
-        let text = toml::to_string_pretty(&network).map_err(io::Error::other)?;
-        let about = "# What every node of this network agrees on. See docs/network.toml.";
-        let path = self.network_path();
-        fs::write(&path, format!("{about}\n{text}")).map_err(at(&path))?;
+        self.write_network_file(&network)?;
         Ok(names)
     }
 
@@ -111,7 +102,57 @@ impl Directory {
         self.path.join(name).join("node.log")
     }
 
-    pub(super) fn config_path(&self, name: &str) -> PathBuf {
+    /// Reads a node's settings, and describes it as not yet started.
+    pub(super) fn entry(&self, name: &str, program: &Path) -> Result<NodeEntry, NetworkError> {
+        let program = path::absolute(program).map_err(at(program))?.display().to_string();
+        let (config, file) = (self.config(name)?, self.config_path(name).display().to_string());
+        Ok(NodeEntry {
+            name: name.to_owned(),
+            builder: config.is_builder(),
+            rpc: format!("http://{}", config.node.rpc.listen),
+            auth: config.node.rpc.auth.unwrap_or_default(),
+            pid: 0,
+            datadir: config.node.datadir,
+            command: vec![program, "node".to_owned(), "--config".to_owned(), file],
+        })
+    }
+
+    pub(super) fn write_network_file(&self, network: &NetworkFile) -> Result<(), NetworkError> {
+        let text = toml::to_string_pretty(network).map_err(io::Error::other)?;
+        let about = "# What every node of this network agrees on. See docs/network.toml.";
+        let path = self.network_path();
+        fs::write(&path, format!("{about}\n{text}")).map_err(at(&path))
+    }
+
+    /// Writes a node's file. `settings` have the last word, except on where the node listens.
+    pub(super) fn write_node_file(
+        &self,
+        name: &str,
+        placement: Placement,
+        password: &Secret,
+        settings: &toml::Table,
+    ) -> Result<(), NetworkError> {
+        let mut table = settings.clone();
+        let mut own = vec![
+            Override::new("network", "../network.toml"),
+            Override::new("listen", placement.listen.to_string()),
+            Override::new("rpc.listen", placement.rpc.to_string()),
+        ];
+        if settings.get("rpc").and_then(|rpc| rpc.get("auth")).is_none() {
+            own.push(Override::new("rpc.auth", format!("ferro:{}", password.0[..16].as_hex())));
+        }
+        own.iter().try_for_each(|setting| setting.apply(&mut table))?;
+        let home = self.path.join(name);
+        fs::create_dir_all(&home).map_err(at(&home))?;
+        let about = "# Settings left out have their defaults. docs/node.toml explains them all.";
+        write_private(&self.config_path(name), &format!("{about}\n{table}"))
+    }
+
+    pub(super) fn key_path(&self, name: &str) -> PathBuf {
+        self.path.join(name).join("node.key")
+    }
+
+    fn config_path(&self, name: &str) -> PathBuf {
         self.path.join(name).join("node.toml")
     }
 
@@ -158,39 +199,22 @@ impl Directory {
     }
 }
 
+pub(super) fn node_name(index: usize, is_builder: bool) -> String {
+    format!("{}-{index}", if is_builder { "builder" } else { "relay" })
+}
+
 /// The node's key. A new one is drawn until it falls in `region`, to spread the nodes evenly.
-fn key_in(home: &Path, region: Region) -> Result<Secret, NetworkError> {
-    let path = home.join("node.key");
+fn key_at(path: &Path, region: Region) -> Result<Secret, NetworkError> {
     if !path.exists() {
         let mut draws = std::iter::repeat_with(Secret::random);
         let secret = draws.find(|it| Region::of(it.id()) == region).expect("the draws never end");
-        secret.create(&path).map_err(at(&path))?;
+        secret.create(path).map_err(at(path))?;
     }
-    Ok(Secret::load_or_create(&path)?)
-}
-
-fn write_node_file(
-    path: &Path,
-    placement: Placement,
-    options: &Options,
-    is_builder: bool,
-) -> Result<(), NetworkError> {
-    let own = [
-        Override::new("network", "../network.toml"),
-        Override::new("listen", placement.listen.to_string()),
-        Override::new("rpc.listen", placement.rpc.to_string()),
-        Override::new("rpc.auth", format!("ferro:{}", Secret::random().0[..16].as_hex())),
-    ];
-    let mut table = toml::Table::new();
-    for setting in own.into_iter().chain(options.node_settings(is_builder)) {
-        setting.apply(&mut table)?;
-    }
-    let about = "# Settings left out have their defaults. docs/node.toml explains them all.";
-    write_private(path, &format!("{about}\n{table}"))
+    Ok(Secret::load_or_create(path)?)
 }
 
 /// Replaces a file that holds passwords, in one step.
-fn write_private(path: &Path, text: &str) -> Result<(), NetworkError> {
+pub(super) fn write_private(path: &Path, text: &str) -> Result<(), NetworkError> {
     let draft = path.with_added_extension("new");
     let file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft);
     file.and_then(|mut file| file.write_all(text.as_bytes())).map_err(at(&draft))?;

@@ -2,13 +2,14 @@
 
 use std::fs::{self, File};
 use std::ops::Range;
-use std::path::{self, Path};
+use std::path::Path;
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use super::directory::BOOTSTRAP_NODES;
 use super::keeper::Keeper;
 use super::ports::{self, Claim};
-use super::{Directory, NetworkError, NodeEntry, Options, Signal, at, readiness};
+use super::{Directory, NetworkError, NodeEntry, Options, Plan, Signal, at, readiness};
 
 /// Running nodes, one process each. Dropping it stops them. Its methods block.
 #[derive(Debug)]
@@ -44,15 +45,29 @@ impl LocalNetwork {
         Ok(network)
     }
 
-    /// Runs the named nodes of a network that has been [made](Directory::create). Returns once
-    /// each answers and has a link, and `nodes.json` lists them.
-    pub fn start_share(program: &Path, dir: &Path, names: &[String]) -> Result<Self, NetworkError> {
+    /// Runs one host's share of `plan`, starting a node every `stagger`, and lists it in
+    /// `nodes.json`. It does not [wait](Self::wait_for_links) for them: other hosts may be late.
+    pub fn start_share(
+        program: &Path,
+        dir: &Path,
+        plan: &Plan,
+        host: usize,
+        stagger: Duration,
+    ) -> Result<Self, NetworkError> {
         let mut network = Self::empty(Directory::new(dir)?, Vec::new())?;
-        network.describe(program, names)?;
-        network.spawn(0..names.len())?;
-        network.wait(0..names.len(), |_| 1)?;
+        let names = plan.write(&network.directory, &plan.share(host))?;
+        network.describe(program, &names)?;
+        for index in 0..names.len() {
+            network.spawn(index..index + 1)?;
+            std::thread::sleep(stagger);
+        }
         network.directory.write_listing(&network.nodes)?;
         Ok(network)
+    }
+
+    /// Waits until every node has a link and has caught up.
+    pub fn wait_for_links(&self) -> Result<(), NetworkError> {
+        self.wait(0..self.nodes.len(), |_| 1)
     }
 
     /// The nodes, builders first.
@@ -101,19 +116,8 @@ impl LocalNetwork {
 
     /// Reads every node's settings, which finds any mistake in them before anything is started.
     fn describe(&mut self, program: &Path, names: &[String]) -> Result<(), NetworkError> {
-        let program = path::absolute(program).map_err(at(program))?.display().to_string();
         for name in names {
-            let config = self.directory.config(name)?;
-            let file = self.directory.config_path(name).display().to_string();
-            self.nodes.push(NodeEntry {
-                name: name.clone(),
-                builder: config.is_builder(),
-                rpc: format!("http://{}", config.node.rpc.listen),
-                auth: config.node.rpc.auth.unwrap_or_default(),
-                pid: 0,
-                datadir: config.node.datadir,
-                command: vec![program.clone(), "node".to_owned(), "--config".to_owned(), file],
-            });
+            self.nodes.push(self.directory.entry(name, program)?);
         }
         self.nodes.sort_by_key(|node| !node.builder);
         Ok(())

@@ -1,13 +1,13 @@
 //! Networks of real processes, for tests, benchmarks and `ferro net up`.
 //!
-//! Making a network and running it are separate steps. [`Directory::create`] writes keys and
-//! settings for nodes at any addresses. [`LocalNetwork::start_share`] runs those of them that
-//! belong on this machine. [`LocalNetwork::start`] does both, on free loopback ports.
+//! [`LocalNetwork::start`] makes a network on free loopback ports, and runs it. A [`Plan`] describes
+//! one that is spread over hosts, each of which calls [`LocalNetwork::start_share`].
 
 mod directory;
 mod keeper;
 mod local;
 mod options;
+mod plan;
 mod ports;
 mod readiness;
 mod scratch;
@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 pub use self::directory::{Directory, Placement};
 pub use self::local::LocalNetwork;
 pub use self::options::Options;
+pub use self::plan::{Layout, Member, Plan};
 pub use self::scratch::ScratchNetwork;
 
 /// One element of `nodes.json`: a running node, and how to reach and restart it.

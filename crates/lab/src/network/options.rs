@@ -62,8 +62,14 @@ impl Options {
         Err(NetworkError::Options(problem.to_owned()))
     }
 
+    /// What these options put into the network file.
+    pub(super) fn network_file(&self) -> NetworkFile {
+        let Self { block_vbytes, block_interval_s, latency, .. } = *self;
+        NetworkFile { block_vbytes, block_interval_s, latency, ..NetworkFile::default() }
+    }
+
     /// What these options put into the file of a builder or a relay.
-    pub(super) fn node_settings(&self, is_builder: bool) -> impl Iterator<Item = Override> {
+    pub(super) fn node_settings(&self, is_builder: bool) -> Result<toml::Table, NetworkError> {
         let number = |value: u64| i64::try_from(value).unwrap_or(i64::MAX);
         let pool_vbytes = if is_builder {
             self.builder_pool_vbytes.or(Some(BUILDER_POOL_VBYTES))
@@ -75,7 +81,11 @@ impl Options {
             pool_vbytes.map(|vbytes| Override::new("pool.max_vbytes", number(vbytes))),
             (!self.courier).then(|| Override::new("courier.enabled", false)),
         ];
-        chosen.into_iter().flatten().chain(self.overrides.iter().cloned())
+        let mut table = toml::Table::new();
+        for setting in chosen.iter().flatten().chain(&self.overrides) {
+            setting.apply(&mut table)?;
+        }
+        Ok(table)
     }
 }
 
