@@ -1,6 +1,7 @@
 //! The `ferro` program. Each subcommand has a file of its own, with its `Args` and its `run`.
 
 mod bench;
+mod check;
 mod demo;
 mod interrupt;
 mod load;
@@ -40,6 +41,8 @@ enum Command {
     Watchtower(watchtower::Args),
     /// Act out every known attack on a rescue, with and without its defence
     Scenarios(scenarios::Args),
+    /// Judge a recorded history against the promises
+    Check(check::Args),
     /// Simulate a large network, exactly repeatably
     Sim(sim::Args),
 }
@@ -54,6 +57,7 @@ fn main() -> ExitCode {
         Command::Bench(args) => bench::run(args),
         Command::Watchtower(args) => watchtower::run(args),
         Command::Scenarios(args) => scenarios::run(args),
+        Command::Check(args) => check::run(args),
         Command::Sim(args) => sim::run(args),
     };
     outcome.unwrap_or_else(|error| {

@@ -1,0 +1,67 @@
+//! The ten seconds.
+
+use std::collections::HashMap;
+
+use crate::event::{Event, Fault};
+use crate::{Check, History, Report};
+
+const PROMISED_US: u64 = 10_000_000;
+/// How long `ferro load` watches for a package.
+const WATCHED_US: u64 = 30_000_000;
+
+/// The clock starts at the acknowledgement. A fault may cost time, so one that touches the wallet's
+/// node, a builder or the links before the time is up starts the clock again when it ends. What
+/// happens to any other relay is no excuse.
+pub(super) fn judge(history: &History, report: &mut Report) {
+    let disturbances = disturbances(history);
+    for package in history.packages.iter().filter(|package| package.eligible) {
+        let Some(answer) = package.acknowledgements().last() else {
+            report.skip(Check::Delivery);
+            continue;
+        };
+        let matters = |node: &usize| *node == answer.node || *node < history.builders;
+        let mut due_us = answer.at_us + PROMISED_US;
+        for fault in
+            disturbances.iter().filter(|it| it.nodes.is_empty() || it.nodes.iter().any(matters))
+        {
+            if fault.from_us <= due_us {
+                due_us = due_us.max(fault.until_us.saturating_add(PROMISED_US));
+            }
+        }
+        let problem = match package.arrived_us {
+            Some(at_us) if at_us <= answer.at_us + PROMISED_US => None,
+            Some(at_us) if at_us > due_us => {
+                Some(format!("it arrived {} ms late", (at_us - due_us) / 1_000))
+            }
+            None if due_us < package.sent_us + WATCHED_US => Some("it never arrived".to_owned()),
+            _ => {
+                report.skip(Check::Delivery);
+                continue;
+            }
+        };
+        report.judge(Check::Delivery, problem, [&package.line, &answer.line]);
+    }
+}
+
+/// The noted faults and the times that nodes were seen down, earliest first.
+fn disturbances(history: &History) -> Vec<Fault> {
+    let (mut faults, mut down) = (Vec::new(), HashMap::new());
+    for (event, line) in &history.observations {
+        match *event {
+            Event::Fault(ref fault) => faults.push(fault.clone()),
+            Event::Liveness { at_us, node, running: false } => {
+                down.insert((line.file(), node), faults.len());
+                let (kind, nodes) = (String::new(), vec![node]);
+                faults.push(Fault { kind, nodes, from_us: at_us, until_us: at_us });
+            }
+            Event::Liveness { at_us, node, running: true } => {
+                down.remove(&(line.file(), node))
+                    .into_iter()
+                    .for_each(|it| faults[it].until_us = at_us);
+            }
+            _ => {}
+        }
+    }
+    faults.sort_by_key(|fault| fault.from_us);
+    faults
+}

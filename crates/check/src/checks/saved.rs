@@ -1,0 +1,193 @@
+//! Acknowledged packages: whether their nodes keep them, and what becomes of them.
+
+use std::collections::{HashMap, HashSet};
+
+use bitcoin::Txid;
+
+use crate::chain::Branch;
+use crate::event::{Event, State, Status};
+use crate::history::{Answer, Line, Package};
+use crate::reply::Verdict;
+use crate::{Check, History, Report};
+
+/// A record may end once what decided it has this many confirmations.
+const BURIED_DEPTH: u32 = 24;
+
+/// A history, indexed for asking whether a node still owes a wallet its package.
+struct Debts<'a> {
+    history: &'a History,
+    holding: HashMap<Txid, Vec<&'a Package>>,
+    disk_losses: Vec<(usize, u64, u64)>,
+}
+
+pub(super) fn judge(history: &History, report: &mut Report) {
+    let debts = Debts::new(history);
+    let mut displaced: HashSet<Txid> = HashSet::new();
+    for (event, line) in &history.observations {
+        let Event::Statuses { asked_us, node, tip, statuses } = event else { continue };
+        let branch = history.chain.branch(tip);
+        for (txid, status) in statuses {
+            let Some(branch) = &branch else {
+                report.skip(Check::Records);
+                continue;
+            };
+            if let Some(status) = status {
+                displaced.extend((status.state == State::Waiting).then_some(*txid));
+                report.judge(Check::Records, None, []);
+                report.judge(Check::Statuses, untrue_status(history, branch, txid, status), [line]);
+            } else {
+                debts.judge_missing(branch, *node, *asked_us, txid, line, report);
+            }
+        }
+    }
+    for answer in history.packages.iter().flat_map(|package| &package.answers) {
+        if let Verdict::Acknowledged(Some(replacement)) = &answer.verdict {
+            displaced.extend(&replacement.replaced);
+        }
+    }
+    debts.judge_fates(&displaced, report);
+}
+
+fn untrue_status(history: &History, at: &Branch, txid: &Txid, status: &Status) -> Option<String> {
+    let confirmed = at.confirmed_depth(&status.txids);
+    let conflicted = at.conflicted_depth(&history.ledger, &status.txids);
+    let is_true = status.txids.contains(txid)
+        && match status.state {
+            State::Confirmed => confirmed > 0 && status.confirmations == i64::from(confirmed),
+            State::Conflicted => conflicted > 0,
+            State::Pooled | State::Waiting => confirmed == 0 && conflicted == 0,
+        };
+    (!is_true).then(|| {
+        format!("{txid} is confirmed {confirmed} and conflicted {conflicted} deep, not {status:?}")
+    })
+}
+
+impl<'a> Debts<'a> {
+    fn new(history: &'a History) -> Self {
+        let mut holding: HashMap<_, Vec<_>> = HashMap::new();
+        for package in &history.packages {
+            package.txids.iter().for_each(|txid| holding.entry(*txid).or_default().push(package));
+        }
+        let disk_losses = history.observations.iter().filter_map(|(event, _)| match event {
+            Event::DiskLost { node, from_us, until_us } => Some((*node, *from_us, *until_us)),
+            _ => None,
+        });
+        Self { history, holding, disk_losses: disk_losses.collect() }
+    }
+
+    /// A node has no record that holds `txid`. Each that it acknowledged must have had cause to end.
+    fn judge_missing(
+        &self,
+        branch: &Branch,
+        node: usize,
+        asked_us: u64,
+        txid: &Txid,
+        line: &Line,
+        report: &mut Report,
+    ) {
+        let owed = self.holding.get(txid).into_iter().flatten().find_map(|package| {
+            let mut answers = package.acknowledgements();
+            let answer = answers.find(|answer| {
+                answer.node == node && answer.at_us < asked_us && self.is_owed(package, answer)
+            })?;
+            let is_buried =
+                branch.settled_depth(&self.history.ledger, &package.txids) >= BURIED_DEPTH;
+            (!is_buried).then_some([&package.line, &answer.line, line])
+        });
+        match owed {
+            Some(evidence) => {
+                report.judge(
+                    Check::Records,
+                    Some(format!("node {node} has lost {txid}")),
+                    evidence,
+                );
+            }
+            None => report.skip(Check::Records),
+        }
+    }
+
+    /// After a drain, every package that is still owed must be decided. Without one, all that can
+    /// be asked is that an undisturbed network with room to spare has it in a builder's pool.
+    fn judge_fates(&self, displaced: &HashSet<Txid>, report: &mut Report) {
+        let Some((branch, pooled, line)) = self.ending() else { return };
+        let (ledger, chain) = (&self.history.ledger, &self.history.chain);
+        for package in &self.history.packages {
+            if package.acknowledgements().next().is_none() {
+                continue;
+            }
+            let was_displaced = package.txids.iter().any(|txid| displaced.contains(txid));
+            let check = if was_displaced { Check::Comebacks } else { Check::Fates };
+            let is_pooled = |txid| {
+                pooled.contains(&txid) || ledger.rivals(txid).any(|rival| pooled.contains(&rival))
+            };
+            let family = || branch.unconfirmed_family(ledger, &package.txids);
+            if branch.settled_depth(ledger, &package.txids) > 0 || family().all(is_pooled) {
+                report.judge(check, None, []);
+                continue;
+            }
+            // An ancestor that was confirmed at the time was not saved with it.
+            let lost_its_footing = family().any(|txid| {
+                !package.txids.contains(&txid) && chain.holding(&txid).next().is_some()
+            });
+            match package.acknowledgements().find(|answer| self.is_owed(package, answer)) {
+                Some(answer) if !lost_its_footing => {
+                    let txid = package.txids[package.txids.len() - 1];
+                    let problem =
+                        format!("{txid}, saved by node {}, never got through", answer.node);
+                    report.judge(check, Some(problem), [&package.line, &answer.line, line]);
+                }
+                _ => report.skip(check),
+            }
+        }
+    }
+
+    /// The last chain, what may stay pooled on it, and the line that ends the history.
+    fn ending(&self) -> Option<(Branch<'a>, HashSet<Txid>, &'a Line)> {
+        let chain = &self.history.chain;
+        let (mut tip, mut pooled, mut last_pool, mut is_calm) = (None, HashSet::new(), None, true);
+        for (event, line) in &self.history.observations {
+            match event {
+                Event::Drained { tips, .. } => {
+                    let tips = tips.iter().filter_map(|(_, tip)| *tip);
+                    let best = tips.max_by_key(|tip| chain.height(tip))?;
+                    return Some((chain.branch(&best)?, HashSet::new(), line));
+                }
+                Event::Tip { hash, .. }
+                    if chain.height(hash) >= tip.and_then(|it| chain.height(it)) =>
+                {
+                    tip = Some(hash);
+                }
+                Event::Pool { tip: None, txids, .. } => {
+                    pooled.extend(txids);
+                    last_pool = Some(line);
+                }
+                Event::PoolFull { .. } | Event::Liveness { .. } | Event::Fault(_) => {
+                    is_calm = false
+                }
+                _ => {}
+            }
+        }
+        Some((chain.branch(tip?)?, pooled, last_pool.filter(|_| is_calm)?))
+    }
+
+    /// Whether an acknowledgement still binds its node: we did not take its disk away, and the
+    /// wallet did not replace the package there.
+    fn is_owed(&self, package: &Package, answer: &Answer) -> bool {
+        let was_wiped = self.disk_losses.iter().any(|&(node, from_us, until_us)| {
+            node == answer.node && answer.at_us >= from_us && package.sent_us <= until_us
+        });
+        let ledger = &self.history.ledger;
+        let coins: HashSet<_> = package.txids.iter().flat_map(|txid| ledger.inputs(txid)).collect();
+        let supersedes = |later: &&Package| {
+            let may_be_saved = |it: &Answer| {
+                it.node == answer.node && it.at_us > package.sent_us && !it.is_refusal()
+            };
+            let is_inside = |txid| package.txids.contains(&txid) || later.txids.contains(&txid);
+            let mut inputs = later.txids.iter().flat_map(|txid| ledger.inputs(txid));
+            later.answers.iter().any(may_be_saved)
+                && inputs.all(|coin| coins.contains(&coin) || is_inside(coin.txid))
+        };
+        let rivals = package.txids.iter().flat_map(|txid| ledger.rivals(*txid));
+        !was_wiped && !rivals.flat_map(|rival| &self.holding[&rival]).any(supersedes)
+    }
+}

@@ -1,0 +1,134 @@
+//! The lines of a history file: a [`Setup`], then one [`Event`] to a line, as JSON.
+//!
+//! Nodes are named by their place in the network's list. Times are microseconds from the setup's
+//! `unix_us`. Members that the judge has no use for are ignored.
+
+use bitcoin::{BlockHash, Txid};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+/// The first line. A file that only notes faults needs nothing but `unix_us`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Setup {
+    /// The wall-clock time from which the file's times count.
+    pub unix_us: u64,
+    /// How many nodes, from the first on, are builders.
+    pub builders: Option<usize>,
+    /// The height of the tip at the start.
+    pub height: Option<u32>,
+    /// The network's settings.
+    pub terrain: Option<Terrain>,
+}
+
+/// The settings that the judge needs.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Terrain {
+    /// The size of the largest block.
+    pub block_vbytes: u64,
+}
+
+/// One thing that a client did or saw.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[expect(missing_docs, reason = "each variant explains its fields")]
+pub enum Event {
+    /// A submission left for a node.
+    Sent { at_us: u64, submission: Submission },
+    /// A node's result or error for submission `id` of this file, or none if it was silent.
+    Answered { at_us: u64, id: u64, node: usize, reply: Option<Value> },
+    /// An eligible submission was held by 95% of the running builders at once.
+    Arrived { at_us: u64, id: u64 },
+    /// A node showed a new tip.
+    Tip { at_us: u64, node: usize, hash: BlockHash },
+    /// A block, whether or not it stayed in the chain.
+    Block(Block),
+    /// A node stopped answering, or answers again.
+    Liveness { at_us: u64, node: usize, running: bool },
+    /// The first tip that a node showed after a restart. Its port was still closed at `absent_us`.
+    Returned { at_us: u64, node: usize, absent_us: u64, hash: BlockHash },
+    /// A node's pool was seen at its cap, or with a raised floor.
+    PoolFull { at_us: u64, node: usize },
+    /// A whole pool. Without a `tip`, it belongs to one of the last two that the node showed.
+    Pool { node: usize, tip: Option<BlockHash>, txids: Vec<Txid> },
+    /// A block template: each transaction in order, with the fee that the node gave for it.
+    Template { node: usize, previous: BlockHash, txs: Vec<(Txid, i64)> },
+    /// What a node said of some saved packages, all at one `tip`. `None` is error -5.
+    Statuses { asked_us: u64, node: usize, tip: BlockHash, statuses: Vec<(Txid, Option<Status>)> },
+    /// A node's totals over all the replacements that it has accepted, those from peers too.
+    Replacements { node: usize, fee_gain_sat: u64, bytes: u64 },
+    /// Something was done to the network.
+    Fault(Fault),
+    /// Whatever a node had written between these times was taken from it.
+    DiskLost { node: usize, from_us: u64, until_us: u64 },
+    /// A node's process ended unasked. `damaged` says that one of its files had been corrupted.
+    Exited { at_us: u64, node: usize, damaged: bool, log: String },
+    /// Traffic and faults ended, and blocks were made until no more would confirm. These are the
+    /// last tips of the nodes that still exist; `None` stands for one that does not answer.
+    Drained { at_us: u64, tips: Vec<(usize, Option<BlockHash>)> },
+    /// What a node consumed, which no promise is about.
+    Usage(Value),
+}
+
+/// The transactions of one call.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Submission {
+    /// Its number within its file.
+    pub id: u64,
+    /// Raw transactions in hex, parents first.
+    pub txs: Vec<String>,
+    /// Whether it beats every floor and conflict, and its arrival is watched for.
+    pub eligible: bool,
+}
+
+/// A block, by its transactions' ids.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Block {
+    /// Its hash.
+    pub hash: BlockHash,
+    /// Its parent.
+    #[serde(alias = "previousblockhash")]
+    pub previous: BlockHash,
+    /// Its height.
+    pub height: u32,
+    /// Its transactions, from the coinbase on.
+    #[serde(alias = "tx")]
+    pub txids: Vec<Txid>,
+}
+
+/// An answer to `getpackagestatus`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    /// Where the package stands.
+    pub state: State,
+    /// Its members.
+    pub txids: Vec<Txid>,
+    /// How deep it is.
+    pub confirmations: i64,
+}
+
+/// The states of a saved package.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    /// What is unconfirmed of it is in the node's pool.
+    Pooled,
+    /// It is displaced, evicted, or not valid at present.
+    Waiting,
+    /// All of it is in the chain.
+    Confirmed,
+    /// A conflict of it, or of an ancestor, is in the chain.
+    Conflicted,
+}
+
+/// A fault, and when it was in force.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fault {
+    /// What was done.
+    pub kind: String,
+    /// To whom. Empty if it was done to the links, which may affect anyone.
+    pub nodes: Vec<usize>,
+    /// When it began.
+    pub from_us: u64,
+    /// When it was undone.
+    pub until_us: u64,
+}

@@ -1,0 +1,189 @@
+//! Reads history files, and merges them onto one clock.
+
+use std::collections::HashMap;
+use std::fmt;
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::rc::Rc;
+
+use bitcoin::Txid;
+use bitcoin::consensus::encode::deserialize_hex;
+
+use crate::chain::Chain;
+use crate::event::{Event, Setup, Submission};
+use crate::ledger::Ledger;
+use crate::reply::Verdict;
+
+/// Enough of a line to recognize it. The rest is in the file.
+const EXCERPT_CHARS: usize = 200;
+
+/// Everything that was recorded of one network. Times are microseconds of Unix time, so the
+/// clocks of the recording hosts must agree; those of the nodes need not.
+#[derive(Debug, Default)]
+pub struct History {
+    pub(crate) builders: usize,
+    pub(crate) block_vbytes: Option<u64>,
+    pub(crate) ledger: Ledger,
+    pub(crate) chain: Chain,
+    pub(crate) packages: Vec<Package>,
+    /// The events that are about nodes rather than submissions or blocks, file after file.
+    pub(crate) observations: Vec<(Event, Line)>,
+}
+
+/// One submission, and what came of it.
+#[derive(Debug)]
+pub(crate) struct Package {
+    pub txids: Vec<Txid>,
+    pub eligible: bool,
+    pub sent_us: u64,
+    pub arrived_us: Option<u64>,
+    pub answers: Vec<Answer>,
+    pub line: Line,
+}
+
+#[derive(Debug)]
+pub(crate) struct Answer {
+    pub at_us: u64,
+    pub node: usize,
+    pub verdict: Verdict,
+    pub line: Line,
+}
+
+/// Where an event was read, to be quoted as evidence.
+#[derive(Clone, Debug)]
+pub(crate) struct Line {
+    file: Rc<str>,
+    number: usize,
+    excerpt: Box<str>,
+}
+
+/// A file that is not a history.
+#[derive(Debug, thiserror::Error)]
+#[error("{place}: {problem}")]
+pub struct ReadError {
+    place: String,
+    problem: String,
+}
+
+/// What is known of the file that is being read.
+#[derive(Default)]
+struct Source {
+    origin_us: Option<u64>,
+    packages: HashMap<u64, usize>,
+}
+
+impl History {
+    /// Reads and merges files that were recorded of the same network.
+    pub fn from_files(paths: &[impl AsRef<Path>]) -> Result<Self, ReadError> {
+        let mut history = Self::default();
+        for path in paths {
+            let place = path.as_ref().display().to_string();
+            match File::open(path) {
+                Ok(file) => history.read(&place, BufReader::new(file))?,
+                Err(error) => return Err(ReadError { place, problem: error.to_string() }),
+            }
+        }
+        Ok(history)
+    }
+
+    /// Adds one file's lines, to be quoted under `name`.
+    pub fn read(&mut self, name: &str, text: impl BufRead) -> Result<(), ReadError> {
+        let (file, mut source) = (Rc::<str>::from(name), Source::default());
+        for (number, text) in (1..).zip(text.lines()) {
+            let added = text.map_err(Into::into).and_then(|text| {
+                let excerpt = text.chars().take(EXCERPT_CHARS).collect();
+                self.add_line(&mut source, &text, Line { file: file.clone(), number, excerpt })
+            });
+            added.map_err(|problem| ReadError {
+                place: format!("{name}:{number}"),
+                problem: problem.to_string(),
+            })?;
+        }
+        Ok(())
+    }
+
+    fn add_line(
+        &mut self,
+        source: &mut Source,
+        text: &str,
+        line: Line,
+    ) -> Result<(), Box<dyn std::error::Error>> {
+        let Some(origin_us) = source.origin_us else {
+            let setup: Setup = serde_json::from_str(text)?;
+            source.origin_us = Some(setup.unix_us);
+            self.builders = setup.builders.unwrap_or(self.builders);
+            self.block_vbytes = setup.terrain.map(|it| it.block_vbytes).or(self.block_vbytes);
+            setup.height.into_iter().for_each(|height| self.chain.start_from(height));
+            return Ok(());
+        };
+        let mut event: Event = serde_json::from_str(text)?;
+        times(&mut event).into_iter().for_each(|time| *time = time.saturating_add(origin_us));
+        let place_of = |id| source.packages.get(&id).copied().ok_or("that id was never sent");
+        match event {
+            Event::Sent { at_us: sent_us, submission: Submission { id, txs, eligible } } => {
+                let txids =
+                    txs.iter().map(|hex| deserialize_hex(hex).map(|tx| self.ledger.add(tx)));
+                let txids = txids.collect::<Result<_, _>>()?;
+                source.packages.insert(id, self.packages.len());
+                let (arrived_us, answers) = (None, Vec::with_capacity(1));
+                self.packages.push(Package { txids, eligible, sent_us, arrived_us, answers, line });
+            }
+            Event::Answered { at_us, id, node, reply } => {
+                let package = &mut self.packages[place_of(id)?];
+                let verdict = Verdict::read(reply, &package.txids);
+                package.answers.push(Answer { at_us, node, verdict, line });
+            }
+            Event::Arrived { at_us, id } => self.packages[place_of(id)?].arrived_us = Some(at_us),
+            Event::Block(block) => self.chain.add(block, line),
+            event => self.observations.push((event, line)),
+        }
+        Ok(())
+    }
+}
+
+fn times(event: &mut Event) -> Vec<&mut u64> {
+    match event {
+        Event::Sent { at_us, .. }
+        | Event::Answered { at_us, .. }
+        | Event::Arrived { at_us, .. }
+        | Event::Tip { at_us, .. }
+        | Event::Liveness { at_us, .. }
+        | Event::PoolFull { at_us, .. }
+        | Event::Statuses { asked_us: at_us, .. }
+        | Event::Exited { at_us, .. }
+        | Event::Drained { at_us, .. } => vec![at_us],
+        Event::Returned { at_us, absent_us, .. } => vec![at_us, absent_us],
+        Event::Fault(fault) => vec![&mut fault.from_us, &mut fault.until_us],
+        Event::DiskLost { from_us, until_us, .. } => vec![from_us, until_us],
+        Event::Block(_)
+        | Event::Pool { .. }
+        | Event::Template { .. }
+        | Event::Replacements { .. }
+        | Event::Usage(_) => Vec::new(),
+    }
+}
+
+impl Package {
+    pub fn acknowledgements(&self) -> impl Iterator<Item = &Answer> {
+        self.answers.iter().filter(|answer| matches!(answer.verdict, Verdict::Acknowledged(_)))
+    }
+}
+
+impl Answer {
+    pub fn is_refusal(&self) -> bool {
+        matches!(self.verdict, Verdict::Refused(_))
+    }
+}
+
+impl Line {
+    pub fn file(&self) -> &str {
+        &self.file
+    }
+}
+
+impl fmt::Display for Line {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}:{}: {}", self.file, self.number, self.excerpt)
+    }
+}
