@@ -4,6 +4,7 @@ mod clients;
 mod command_line;
 mod harness;
 mod http;
+mod lab;
 mod launcher;
 mod lightning;
 mod network;

@@ -2,6 +2,9 @@
 
 use super::{Off, Scenario, displacement, free_relay, pins};
 
+/// A saved package returns both through its own node's pool and straight to the builders.
+const NO_SAVED_PACKAGES: &[&str] = &["saved.restore=false", "courier.enabled=false"];
+
 /// All scenarios, in the order of the table.
 pub static SCENARIOS: &[Scenario] = &[
     Scenario {
@@ -31,13 +34,13 @@ pub static SCENARIOS: &[Scenario] = &[
     Scenario {
         name: "residual-v3-sibling",
         defence: "sibling eviction",
-        off: Off::Setting("pool.defences.sibling_eviction=false"),
+        off: Off::Settings(&["pool.defences.sibling_eviction=false"]),
         play: |stage| Box::pin(pins::sibling(stage)),
     },
     Scenario {
         name: "cluster-limit",
         defence: "cluster eviction",
-        off: Off::Setting("pool.defences.cluster_eviction=false"),
+        off: Off::Settings(&["pool.defences.cluster_eviction=false"]),
         play: |stage| Box::pin(pins::cluster_limit(stage)),
     },
     Scenario {
@@ -55,19 +58,19 @@ pub static SCENARIOS: &[Scenario] = &[
     Scenario {
         name: "anyonecanpay-later",
         defence: "the feerate diagram",
-        off: Off::Setting("pool.defences.feerate_diagram=false"),
+        off: Off::Settings(&["pool.defences.feerate_diagram=false"]),
         play: |stage| Box::pin(pins::anyone_can_pay_later(stage)),
     },
     Scenario {
         name: "witness-inflation",
         defence: "witness swap",
-        off: Off::Setting("pool.defences.witness_swap=false"),
+        off: Off::Settings(&["pool.defences.witness_swap=false"]),
         play: |stage| Box::pin(pins::witness_inflation(stage)),
     },
     Scenario {
         name: "partition-receipts",
         defence: "receipts",
-        off: Off::Setting("courier.enabled=false"),
+        off: Off::Settings(&["courier.enabled=false"]),
         play: |stage| Box::pin(pins::partition_with_receipts(stage)),
     },
     Scenario {
@@ -79,22 +82,19 @@ pub static SCENARIOS: &[Scenario] = &[
     Scenario {
         name: "cycling-input",
         defence: "restoration by every node",
-        off: Off::Setting("pool.defences.restoration=false"),
+        off: Off::Settings(&["pool.defences.restoration=false"]),
         play: |stage| Box::pin(displacement::cycling_by_input(stage)),
     },
     Scenario {
         name: "cycling-child",
         defence: "the saved package",
-        off: Off::LastResort {
-            without: "pool.defences.restoration=false",
-            off: "saved.restore=false",
-        },
+        off: Off::LastResort { without: "pool.defences.restoration=false", off: NO_SAVED_PACKAGES },
         play: |stage| Box::pin(displacement::cycling_by_child(stage)),
     },
     Scenario {
         name: "pool-flushing",
         defence: "the saved package",
-        off: Off::Setting("saved.restore=false"),
+        off: Off::Settings(NO_SAVED_PACKAGES),
         play: |stage| Box::pin(displacement::pool_flushing(stage)),
     },
     Scenario {
@@ -106,7 +106,7 @@ pub static SCENARIOS: &[Scenario] = &[
     Scenario {
         name: "free-relay",
         defence: "paying for every byte",
-        off: Off::Setting("pool.incremental_sat_per_byte=0"),
+        off: Off::Settings(&["pool.incremental_sat_per_byte=0"]),
         play: |stage| Box::pin(free_relay::bump_loop(stage)),
     },
     Scenario {

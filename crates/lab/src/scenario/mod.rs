@@ -42,10 +42,10 @@ pub struct Scenario {
 enum Off {
     /// The wallet does not use it.
     Wallet,
-    /// Every node gets this setting.
-    Setting(&'static str),
+    /// Every node gets these settings.
+    Settings(&'static [&'static str]),
     /// Another defence would act first, so both runs go `without` that one.
-    LastResort { without: &'static str, off: &'static str },
+    LastResort { without: &'static str, off: &'static [&'static str] },
     /// It is not a separate mechanism, and there is nothing to switch.
     Impossible,
 }
@@ -67,8 +67,8 @@ impl Scenario {
     async fn play_once(&self, program: &Path, defended: bool) -> Result<Outcome, StoryError> {
         let settings = match (self.off, defended) {
             (Off::LastResort { without, .. }, true) => vec![without],
-            (Off::LastResort { without, off }, false) => vec![without, off],
-            (Off::Setting(off), false) => vec![off],
+            (Off::LastResort { without, off }, false) => [&[without], off].concat(),
+            (Off::Settings(off), false) => off.to_vec(),
             _ => Vec::new(),
         };
         let parse = |setting: &str| setting.parse().expect("the catalogue's settings are valid");
