@@ -1,118 +1,167 @@
 //! Every scenario, with its defence and how that is turned off. `docs/attacks.md` discusses them.
 
-use super::{Off, Scenario, displacement, free_relay, pins};
+use super::{Off, Scenario, censorship, displacement, free_relay, pins};
 
 /// A saved package returns both through its own node's pool and straight to the builders.
 const NO_SAVED_PACKAGES: &[&str] = &["saved.restore=false", "courier.enabled=false"];
+
+/// Leaves a rescue to be announced and fetched like any payment.
+const NO_SHORTCUTS: &[&str] = &["courier.enabled=false", "gossip.express=false"];
 
 /// All scenarios, in the order of the table.
 pub static SCENARIOS: &[Scenario] = &[
     Scenario {
         name: "absolute-fee",
         defence: "version 3",
+        without: &[],
         off: Off::Wallet,
         play: |stage| Box::pin(pins::absolute_fee(stage)),
     },
     Scenario {
         name: "absolute-fee-v2",
         defence: "the quote",
+        without: &[],
         off: Off::Wallet,
         play: |stage| Box::pin(pins::priced(stage, 2, [0, 100_000])),
     },
     Scenario {
         name: "residual-v3",
         defence: "the quote",
+        without: &[],
         off: Off::Wallet,
         play: |stage| Box::pin(pins::priced(stage, 3, [0, 1_000])),
     },
     Scenario {
         name: "residual-v3-htlcs",
         defence: "the quote",
+        without: &[],
         off: Off::Wallet,
         play: |stage| Box::pin(pins::priced(stage, 3, [10_000, 1_000])),
     },
     Scenario {
         name: "residual-v3-sibling",
         defence: "sibling eviction",
+        without: &[],
         off: Off::Settings(&["pool.defences.sibling_eviction=false"]),
         play: |stage| Box::pin(pins::sibling(stage)),
     },
     Scenario {
         name: "cluster-limit",
         defence: "cluster eviction",
+        without: &[],
         off: Off::Settings(&["pool.defences.cluster_eviction=false"]),
         play: |stage| Box::pin(pins::cluster_limit(stage)),
     },
     Scenario {
         name: "conflict-count",
         defence: "splitting on the reason",
+        without: &[],
         off: Off::Wallet,
         play: |stage| Box::pin(pins::conflict_count(stage)),
     },
     Scenario {
         name: "anyonecanpay-first",
         defence: "version 3",
+        without: &[],
         off: Off::Wallet,
         play: |stage| Box::pin(pins::anyone_can_pay_first(stage)),
     },
     Scenario {
         name: "anyonecanpay-later",
         defence: "the feerate diagram",
+        without: &[],
         off: Off::Settings(&["pool.defences.feerate_diagram=false"]),
         play: |stage| Box::pin(pins::anyone_can_pay_later(stage)),
     },
     Scenario {
         name: "witness-inflation",
         defence: "witness swap",
+        without: &[],
         off: Off::Settings(&["pool.defences.witness_swap=false"]),
         play: |stage| Box::pin(pins::witness_inflation(stage)),
     },
     Scenario {
         name: "partition-receipts",
         defence: "receipts",
+        without: &[],
         off: Off::Settings(&["courier.enabled=false"]),
         play: |stage| Box::pin(pins::partition_with_receipts(stage)),
     },
     Scenario {
         name: "partition-ladder",
         defence: "the ladder",
+        without: &[],
         off: Off::Wallet,
         play: |stage| Box::pin(pins::partition_with_ladder(stage)),
     },
     Scenario {
         name: "cycling-input",
         defence: "restoration by every node",
+        without: &[],
         off: Off::Settings(&["pool.defences.restoration=false"]),
         play: |stage| Box::pin(displacement::cycling_by_input(stage)),
     },
     Scenario {
         name: "cycling-child",
         defence: "the saved package",
-        off: Off::LastResort { without: "pool.defences.restoration=false", off: NO_SAVED_PACKAGES },
+        without: &["pool.defences.restoration=false"],
+        off: Off::Settings(NO_SAVED_PACKAGES),
         play: |stage| Box::pin(displacement::cycling_by_child(stage)),
     },
     Scenario {
         name: "pool-flushing",
         defence: "the saved package",
+        without: &[],
         off: Off::Settings(NO_SAVED_PACKAGES),
         play: |stage| Box::pin(displacement::pool_flushing(stage)),
     },
     Scenario {
         name: "flood-and-loot",
         defence: "the ladder",
+        without: &[],
         off: Off::Wallet,
         play: |stage| Box::pin(displacement::flood_and_loot(stage)),
     },
     Scenario {
         name: "free-relay",
         defence: "paying for every byte",
+        without: &[],
         off: Off::Settings(&["pool.incremental_sat_per_byte=0"]),
         play: |stage| Box::pin(free_relay::bump_loop(stage)),
     },
     Scenario {
         name: "replace-by-feerate",
         defence: "paying the total fee",
+        without: &[],
         off: Off::Impossible,
         play: |stage| Box::pin(free_relay::feerate_loop(stage)),
+    },
+    Scenario {
+        name: "reject-cache",
+        defence: "refusals kept by wtxid",
+        without: NO_SHORTCUTS,
+        off: Off::Impossible,
+        play: |stage| Box::pin(censorship::reject_cache_poisoning(stage)),
+    },
+    Scenario {
+        name: "withholding",
+        defence: "requests that move on",
+        without: NO_SHORTCUTS,
+        off: Off::Settings(&["gossip.move_on=false"]),
+        play: |stage| Box::pin(censorship::withholding(stage)),
+    },
+    Scenario {
+        name: "orphan-jamming",
+        defence: "senders ship packages",
+        without: NO_SHORTCUTS,
+        off: Off::Impossible,
+        play: |stage| Box::pin(censorship::orphan_jamming(stage)),
+    },
+    Scenario {
+        name: "queue-overflow",
+        defence: "a queue for each peer",
+        without: NO_SHORTCUTS,
+        off: Off::Impossible,
+        play: |stage| Box::pin(censorship::queue_overflow(stage)),
     },
 ];

@@ -7,9 +7,11 @@
 
 pub(crate) mod actor;
 mod catalogue;
+mod censorship;
 pub(crate) mod channel;
 mod displacement;
 mod free_relay;
+mod intruder;
 mod pins;
 mod stage;
 mod table;
@@ -33,6 +35,8 @@ pub struct Scenario {
     /// What it is called on the command line.
     pub name: &'static str,
     defence: &'static str,
+    /// Settings for both runs, which take away other defences that would act first.
+    without: &'static [&'static str],
     off: Off,
     play: fn(&mut Stage) -> LocalBoxFuture<'_, Result<(), StoryError>>,
 }
@@ -44,8 +48,6 @@ enum Off {
     Wallet,
     /// Every node gets these settings.
     Settings(&'static [&'static str]),
-    /// Another defence would act first, so both runs go `without` that one.
-    LastResort { without: &'static str, off: &'static [&'static str] },
     /// It is not a separate mechanism, and there is nothing to switch.
     Impossible,
 }
@@ -65,15 +67,13 @@ impl Scenario {
     }
 
     async fn play_once(&self, program: &Path, defended: bool) -> Result<Outcome, StoryError> {
-        let settings = match (self.off, defended) {
-            (Off::LastResort { without, .. }, true) => vec![without],
-            (Off::LastResort { without, off }, false) => [&[without], off].concat(),
-            (Off::Settings(off), false) => off.to_vec(),
-            _ => Vec::new(),
+        let off = match self.off {
+            Off::Settings(off) if !defended => off,
+            _ => &[],
         };
-        let parse = |setting: &str| setting.parse().expect("the catalogue's settings are valid");
-        let mut stage =
-            Stage::set(program, defended, settings.into_iter().map(parse).collect()).await?;
+        let parse = |setting: &&str| setting.parse().expect("the catalogue's settings are valid");
+        let overrides = self.without.iter().chain(off).map(parse).collect();
+        let mut stage = Stage::set(program, defended, overrides).await?;
         (self.play)(&mut stage).await?;
         while stage.is_open() {
             stage.next_block().await?;

@@ -4,12 +4,15 @@ use std::collections::{HashMap, HashSet};
 use std::path::Path;
 use std::time::Duration;
 
+use ferro_chain::hashing::sha256;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{COIN_SAT, OutPoint, Tx, Txid};
 use serde::de::IgnoredAny;
+use tokio::task::JoinSet;
 
 use super::actor::{Actor, Refusal, until, within};
 use super::channel::{Channel, padded, paying};
+use super::intruder::Intruder;
 use super::{Outcome, StoryError};
 use crate::measure::Block;
 use crate::network::{self, Override, ScratchNetwork};
@@ -39,7 +42,8 @@ pub(super) struct Stage {
     pub(super) attacker: Actor,
     pub(super) wallet: Actor,
     everyone: Vec<Actor>,
-    _network: ScratchNetwork,
+    intruders: JoinSet<()>,
+    network: ScratchNetwork,
     next_coin: u32,
     backlog: [HashSet<Txid>; 2],
     /// What has to confirm: one transaction out of each list.
@@ -77,7 +81,8 @@ impl Stage {
             attacker: everyone[4].clone(),
             wallet: everyone[5].clone(),
             everyone,
-            _network: network,
+            intruders: JoinSet::new(),
+            network,
             next_coin: 0,
             backlog: Default::default(),
             claims: Vec::new(),
@@ -133,6 +138,17 @@ impl Stage {
         let staked_sat = pool.iter().filter_map(|txid| self.attacker_fees_sat.get(txid)).sum();
         self.outcome.attacker_staked_sat = self.outcome.attacker_staked_sat.max(staked_sat);
         Ok(())
+    }
+
+    /// A new hostile peer of every node.
+    pub(super) async fn intruder(&mut self) -> Result<Intruder, StoryError> {
+        let secret = sha256(&[&self.attacker_coin().outpoint.vout.to_le_bytes()]);
+        Intruder::join(self.network.directory(), secret).await
+    }
+
+    /// Leaves a hostile peer linked until the scenario ends.
+    pub(super) fn leave(&mut self, intruder: Intruder) {
+        self.intruders.spawn(intruder.linger());
     }
 
     /// The wallet submits `package` at its usual fee. While it is refused with a quote that keeps
