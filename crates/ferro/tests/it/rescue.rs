@@ -1,6 +1,20 @@
 //! Keeping a rescue alive: receipts, replacement cycling and the ladder.
 
+use ferro_chain::Tx;
+use serde_json::json;
+
 use crate::harness::*;
+
+#[test]
+fn every_builder_gives_a_receipt() {
+    let network = Network::start("--nodes 6 --builders 3");
+    let package = rescue(0, 1, 10_000);
+    network[5].accept(&package);
+
+    let all_holding = json!({"total": 3, "holding": 3, "refusing": []});
+    until("three receipts", || network[5].status(&package[1])["builders"] == all_holding);
+    assert!(network[..3].iter().all(|builder| builder.holds(&package)));
+}
 
 #[test]
 fn a_rescue_comes_back_after_replacement_cycling() {
@@ -19,4 +33,23 @@ fn a_rescue_comes_back_after_replacement_cycling() {
 
     attacker.accept([&payment(2, 12_000)]);
     until("its return", || builder.holds(package) && wallet.status(child)["state"] == "pooled");
+}
+
+#[test]
+fn a_ladder_climbs_only_as_far_as_it_must() {
+    let network = Network::start("--nodes 5 --builders 2");
+    let (builder, attacker, wallet) = (&network[0], &network[3], &network[4]);
+    let parent = commitment(0);
+    let rungs: [Tx; 4] = [2_000, 8_000, 32_000, 128_000].map(|fee| bump(&parent, 1, fee).build());
+
+    let upside_down = json!([[hex(&parent)], hexes(rungs.iter().rev()), 50]);
+    assert_eq!(wallet.error("submitladder", upside_down).code, -8);
+    let result = wallet.call("submitladder", json!([[hex(&parent)], hexes(&rungs), 50]));
+    assert_eq!(result["package_msg"], "success");
+    assert_eq!(result["tx-results"].as_object().unwrap().len(), 2);
+    assert_eq!(result["tx-results"][rungs[0].wtxid().to_string()]["txid"], id(&rungs[0]));
+    network.until_all("the cheapest rung", |node| node.holds([&rungs[0]]));
+
+    attacker.accept([&bump(&parent, 2, 10_000).pad(800).build()]);
+    until("the first rung that wins", || builder.holds([&rungs[2]]));
 }
