@@ -5,24 +5,24 @@
 //!
 //! `PROGRAM` is another build of `ferro` to measure instead. Linux only: it reads `/proc`.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
-use std::{env, fs};
+use std::{env, fs, thread};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bitcoin::hex::DisplayHex;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{Tx, genesis_outpoint};
 use ferro_lab::client::Client;
-use ferro_lab::network::{LocalNetwork, Options};
+use ferro_lab::network::{LocalNetwork, NodeEntry, Options};
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 
 const CALLS: usize = 10_000;
 const BATCH: usize = 500;
-const READS: usize = 5;
+const READS: u32 = 3;
 
-#[tokio::main(worker_threads = 2)]
+#[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
     let mut args = env::args().skip(1).filter(|arg| arg != "--bench");
     let pooled: usize = args.next().map_or(Ok(1_000_000), |count| count.parse())?;
@@ -31,7 +31,7 @@ async fn main() -> Result<()> {
     let options = Options { nodes: 1, builders: 1, block_interval_s: 0, ..Options::default() };
     let network = LocalNetwork::start(Path::new(&program), dir.path(), &options)?;
     let node = &network.nodes()[0];
-    let mut bench = Bench { client: node.client()?, pid: node.pid, next_coin: 0 };
+    let mut bench = Bench { client: node.client()?, node: node.clone(), next_coin: 0 };
 
     while bench.client.call::<Value>("getmempoolinfo", ()).await?["size"].as_u64()
         < Some(pooled as u64)
@@ -45,18 +45,19 @@ async fn main() -> Result<()> {
 
 struct Bench {
     client: Client,
-    pid: u32,
+    node: NodeEntry,
     next_coin: u32,
 }
 
 impl Bench {
     async fn cpu_for_each_call(&mut self) -> Result<()> {
-        println!("{:<44}{:>12}{:>12}", "CPU for each call, µs", "RPC thread", "process");
+        println!("{:<44}{:>12}{:>12}", "CPU for each call, µs", "RPC thread", "main loop");
         let txids: Vec<Value> = self.client.call("getrawmempool", ()).await?;
         for batch in [1, BATCH] {
             let watched = |call| (0..20).map(move |k| genesis_outpoint((call * 20 + k) as u32));
             let watched = |call| watched(call).map(|it| json!({"txid": it.txid, "vout": it.vout}));
-            let rows: [(&str, Vec<Value>); 4] = [
+            let rows: [(&str, Vec<Value>); 5] = [
+                ("uptime", vec![json!([]); CALLS]),
                 ("getbestblockhash", vec![json!([]); CALLS]),
                 ("getmempoolentry", txids.iter().rev().take(CALLS).map(|id| json!([id])).collect()),
                 (
@@ -69,9 +70,12 @@ impl Bench {
                 let before = self.cpu()?;
                 self.run(method, &calls, batch).await?;
                 let after = self.cpu()?;
-                let [rpc, all] = [0, 1]
+                let [rpc, main] = [0, 1]
                     .map(|at| (after[at] - before[at]).as_secs_f64() * 1e6 / calls.len() as f64);
-                println!("{:<44}{rpc:>12.1}{all:>12.1}", format!("{method}, {batch} in a request"));
+                println!(
+                    "{:<44}{rpc:>12.1}{main:>12.1}",
+                    format!("{method}, {batch} in a request")
+                );
             }
         }
         Ok(())
@@ -90,15 +94,8 @@ impl Bench {
             ("getmempoolfeeratediagram", json!([])),
             ("estimatesmartfee", json!([3])),
         ] {
-            let (label, reader) = (format!("{method} {params}"), self.client.clone());
-            let reading = tokio::spawn(async move {
-                let (started, mut reads) = (Instant::now(), 0);
-                while reads < READS as u32 || started.elapsed() < Duration::from_secs(1) {
-                    reader.call::<IgnoredAny>(method, &params).await?;
-                    reads += 1;
-                }
-                anyhow::Ok(started.elapsed() / reads)
-            });
+            let (label, node) = (format!("{method} {params}"), self.node.clone());
+            let reading = thread::spawn(move || read_repeatedly(&node, method, params));
             let mut waits = Vec::new();
             while !reading.is_finished() {
                 let (package, started) = (self.package(), Instant::now());
@@ -106,7 +103,11 @@ impl Bench {
                 waits.push(started.elapsed());
             }
             waits.sort();
-            let times = [reading.await??, waits[waits.len() / 2], waits[waits.len() - 1]];
+            let times = [
+                reading.join().expect("the reader does not panic")?,
+                waits[waits.len() / 2],
+                waits[waits.len() - 1],
+            ];
             let [read, median, longest] = times.map(|time| time.as_secs_f64() * 1e3);
             println!("{label:<44}{read:>12.1}{median:>12.1}{longest:>12.1}");
         }
@@ -142,20 +143,27 @@ impl Bench {
         json!([Value::from_iter(txs.iter().map(|tx| tx.bytes().to_lower_hex_string()))])
     }
 
-    /// The time on a CPU so far of the RPC thread, and of all living threads.
+    /// The time on a CPU so far of the RPC thread, and of the main loop.
     fn cpu(&self) -> Result<[Duration; 2]> {
-        let mut totals = [Duration::ZERO; 2];
-        for thread in fs::read_dir(format!("/proc/{}/task", self.pid))? {
-            let path = thread?.path();
-            let stat = fs::read_to_string(path.join("schedstat"))?;
-            let time = Duration::from_nanos(stat.split(' ').next().unwrap_or_default().parse()?);
-            totals[0] += if fs::read_to_string(path.join("comm"))? == "rpc\n" {
-                time
-            } else {
-                Duration::ZERO
-            };
-            totals[1] += time;
-        }
-        Ok(totals)
+        let process = format!("/proc/{}", self.node.pid);
+        let is_rpc = |path: &PathBuf| fs::read(path.join("comm")).is_ok_and(|it| it == b"rpc\n");
+        let mut threads = fs::read_dir(format!("{process}/task"))?.flatten().map(|it| it.path());
+        let time = |thread: PathBuf| -> Result<Duration> {
+            let stat = fs::read_to_string(thread.join("schedstat"))?;
+            Ok(Duration::from_nanos(stat.split(' ').next().unwrap_or_default().parse()?))
+        };
+        Ok([time(threads.find(is_rpc).context("no RPC thread")?)?, time(process.into())?])
     }
+}
+
+/// Returns the mean time of a read. It has a runtime of its own, or parsing these replies would hold
+/// up the wallet on the client's side.
+#[tokio::main(flavor = "current_thread")]
+async fn read_repeatedly(node: &NodeEntry, method: &str, params: Value) -> Result<Duration> {
+    let (client, started, mut reads) = (node.client()?, Instant::now(), 0);
+    while reads < READS || started.elapsed() < Duration::from_secs(1) {
+        client.call::<IgnoredAny>(method, &params).await?;
+        reads += 1;
+    }
+    Ok(started.elapsed() / reads)
 }
