@@ -61,6 +61,7 @@ mod pool;
 mod reads;
 mod refusal;
 mod restoration;
+mod survey;
 mod tip_change;
 
 pub use admission::{Accepted, Member, Options, Replacement, Standing};
@@ -71,3 +72,4 @@ pub use limits::{Defences, Limits};
 pub use pool::{Pool, Totals};
 pub use reads::{Chunk, ChunkCursor, Entry, Template};
 pub use refusal::{Reason, Refusal};
+pub use survey::Survey;

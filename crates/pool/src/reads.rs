@@ -188,7 +188,7 @@ impl Pool {
         template
     }
 
-    fn entry_at(&self, slot: Slot) -> Entry<'_> {
+    pub(crate) fn entry_at(&self, slot: Slot) -> Entry<'_> {
         let stored = self.graph.payload(slot);
         Entry {
             key: self.graph.key(slot),

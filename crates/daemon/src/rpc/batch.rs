@@ -109,7 +109,7 @@ async fn submit_together(
     outcomes
 }
 
-pub(super) async fn on_worker<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+async fn on_worker<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     spawn_blocking(work).await.expect("workers outlive the tasks that wait for them")
 }
 

@@ -1,12 +1,12 @@
 //! The HTTP side: connections, authentication, size limits and routes.
 
-use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{io, mem};
 
 use axum::Router;
-use axum::body::{HttpBody, to_bytes};
+use axum::body::{Bytes, HttpBody, to_bytes};
 use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use axum::http::header::{AUTHORIZATION, CONTENT_TYPE, WWW_AUTHENTICATE};
@@ -18,6 +18,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::graceful::GracefulShutdown;
 use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpSocket};
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
@@ -34,6 +35,7 @@ const WRONG_PASSWORD_DELAY: Duration = Duration::from_millis(250);
 const SHUTDOWN_GRACE: Duration = Duration::from_secs(1);
 /// `accept` fails when the process is out of descriptors, and then fails again at once.
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+const LARGE_REPLY_BYTES: usize = 1 << 20;
 
 /// Listens with a long queue. The usual 128 would make a burst of clients wait a second to retry.
 pub(crate) fn bind(address: SocketAddr) -> io::Result<std::net::TcpListener> {
@@ -107,5 +109,26 @@ async fn call(State(backend): State<Backend>, request: Request) -> Response {
         return (StatusCode::PAYLOAD_TOO_LARGE, complaint).into_response();
     };
     let (status, json) = batch::run(&backend, body).await;
-    (status, [(CONTENT_TYPE, "application/json")], json).into_response()
+    (status, [(CONTENT_TYPE, "application/json")], Bytes::from_owner(Sent(json))).into_response()
+}
+
+/// A reply's bytes. Handing a large buffer back to the system takes long enough to hold up every
+/// other connection, so a worker does that.
+struct Sent(Vec<u8>);
+
+impl AsRef<[u8]> for Sent {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl Drop for Sent {
+    fn drop(&mut self) {
+        if self.0.len() > LARGE_REPLY_BYTES
+            && let Ok(runtime) = Handle::try_current()
+        {
+            let bytes = mem::take(&mut self.0);
+            runtime.spawn_blocking(|| drop(bytes));
+        }
+    }
 }

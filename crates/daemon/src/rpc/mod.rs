@@ -10,7 +10,8 @@
 //! 5. the `json` shapes write the answer.
 //!
 //! All other steps run on this module's own thread, or on its workers if they are long. So a large
-//! request or reply costs other clients nothing but the snapshot. `docs/rpc.md` is the reference.
+//! request or reply costs other clients nothing but the snapshot, and a snapshot of the whole pool
+//! is taken in slices. `docs/rpc.md` is the reference.
 
 mod amount;
 mod args;

@@ -4,7 +4,10 @@
 //! arguments are decoded into a [`Plan`]; the plan takes a snapshot or makes a change, and gives an
 //! [`Answer`]; the answer is written as JSON.
 
+use std::ops::ControlFlow;
+
 use ferro_node::{Call, Node, Reply};
+use ferro_pool::{Entry, Pool, Survey};
 use futures_util::future::BoxFuture;
 use serde::Serialize;
 
@@ -35,9 +38,34 @@ impl Plan {
         Self::Read(Box::new(when_ready(read)))
     }
 
-    /// Like [`Self::read`], for a snapshot that grows with the pool.
-    pub fn long_read(read: impl FnOnce(&Node) -> Outcome + Send + 'static) -> Self {
-        Self::task(|backend| async move { long_read(&backend, read).await })
+    /// Copies something about every pooled transaction, a slice at a time, and gives `finish` the
+    /// copy at the moment when it matches the pool.
+    pub fn survey<T: Send + 'static>(
+        copy: fn(&Pool, Entry) -> T,
+        finish: fn(&Pool, Survey<T>) -> Outcome,
+    ) -> Self {
+        Self::sliced(Survey::default(), move |node, mut survey| {
+            let pool = node.pool();
+            if pool.survey(&mut survey, |entry| copy(pool, entry)) {
+                return ControlFlow::Break(finish(pool, survey));
+            }
+            ControlFlow::Continue(survey)
+        })
+    }
+
+    /// Reads in slices until `slice` has an outcome, with other work in between.
+    pub fn sliced<S: Send + 'static>(
+        mut state: S,
+        slice: impl Fn(&Node, S) -> ControlFlow<Outcome, S> + Copy + Send + 'static,
+    ) -> Self {
+        Self::task(move |backend| async move {
+            loop {
+                match long_read(&backend, move |node| Ok(slice(node, state))).await? {
+                    ControlFlow::Break(outcome) => return outcome,
+                    ControlFlow::Continue(next) => state = next,
+                }
+            }
+        })
     }
 
     /// Reads the node and what the daemon measures around it, ready or not.
@@ -67,10 +95,10 @@ impl Plan {
 }
 
 /// Long reads take turns, so however many clients ask at once, a submission waits for at most one.
-pub(super) async fn long_read(
+pub(super) async fn long_read<T: Send + 'static>(
     backend: &Backend,
-    read: impl FnOnce(&Node) -> Outcome + Send + 'static,
-) -> Outcome {
+    read: impl FnOnce(&Node) -> Result<T, RpcError> + Send + 'static,
+) -> Result<T, RpcError> {
     let _turn = backend.long_reads.lock().await;
     backend.node.read(when_ready(read)).await?
 }

@@ -256,6 +256,16 @@ impl<T> TxGraph<T> {
         self.nodes.iter().map(|(index, node)| (Slot(index), &node.payload))
     }
 
+    /// A stripe's number moves when one of its transactions comes, goes or is attached again, and
+    /// any change to a cluster attaches all of its members again.
+    pub fn stripe_versions(&self) -> &[u32] {
+        self.nodes.stripe_versions()
+    }
+
+    pub fn stripe(&self, number: usize) -> impl Iterator<Item = Slot> {
+        self.nodes.stripe(number).map(Slot)
+    }
+
     pub fn index(&self) -> &ChunkIndex {
         &self.index
     }

@@ -4,12 +4,16 @@ use std::ops::{Index, IndexMut};
 
 /// Growth copies at most one page, so it never stalls.
 const PAGE_LEN: usize = 1024;
+/// The cells that share a count of changes. It divides a page.
+const STRIPE_LEN: usize = 64;
 
 /// Values in numbered cells. A freed cell is used again, under a new generation.
 pub struct Slab<T> {
     pages: Vec<Vec<Cell<T>>>,
     free: Vec<u32>,
     len: usize,
+    /// For each stripe, how often one of its cells may have changed.
+    versions: Vec<u32>,
 }
 
 struct Cell<T> {
@@ -19,7 +23,7 @@ struct Cell<T> {
 
 impl<T> Slab<T> {
     pub fn new() -> Self {
-        Self { pages: Vec::new(), free: Vec::new(), len: 0 }
+        Self { pages: Vec::new(), free: Vec::new(), len: 0, versions: Vec::new() }
     }
 
     pub fn insert(&mut self, value: T) -> u32 {
@@ -33,8 +37,13 @@ impl<T> Slab<T> {
             // The first page grows by doubling, so that a small pool stays small.
             self.pages.push(Vec::with_capacity(index.min(PAGE_LEN)));
         }
-        self.pages[index / PAGE_LEN].push(Cell { generation: 0, value: Some(value) });
-        u32::try_from(index).expect("memory runs out before the numbers do")
+        if index.is_multiple_of(STRIPE_LEN) {
+            self.versions.push(0);
+        }
+        self.pages[index / PAGE_LEN].push(Cell { generation: 0, value: None });
+        let index = u32::try_from(index).expect("memory runs out before the numbers do");
+        self.cell_mut(index).value = Some(value);
+        index
     }
 
     pub fn remove(&mut self, index: u32) -> T {
@@ -61,16 +70,29 @@ impl<T> Slab<T> {
         cells.filter_map(|(index, cell)| Some((index, cell.value.as_ref()?)))
     }
 
+    pub fn stripe_versions(&self) -> &[u32] {
+        &self.versions
+    }
+
+    /// The cells of a stripe that are in use.
+    pub fn stripe(&self, number: usize) -> impl Iterator<Item = u32> {
+        let first = (number * STRIPE_LEN) as u32;
+        (first..first + STRIPE_LEN as u32).filter(|&index| self.generation(index).is_some())
+    }
+
     pub fn len(&self) -> usize {
         self.len
     }
 
     pub fn allocated_bytes(&self) -> usize {
         let cells: usize = self.pages.iter().map(Vec::capacity).sum();
-        cells * size_of::<Cell<T>>() + self.free.capacity() * size_of::<u32>()
+        cells * size_of::<Cell<T>>()
+            + (self.free.capacity() + self.versions.capacity()) * size_of::<u32>()
     }
 
     fn cell_mut(&mut self, index: u32) -> &mut Cell<T> {
+        let version = &mut self.versions[index as usize / STRIPE_LEN];
+        *version = version.wrapping_add(1);
         &mut self.pages[index as usize / PAGE_LEN][index as usize % PAGE_LEN]
     }
 }

@@ -6,16 +6,14 @@
 use std::collections::HashMap;
 
 use ferro_chain::{Tx, Txid};
-use ferro_pool::{Chunk, FeeRate};
+use ferro_pool::{FeeRate, Pool};
 use serde::Serialize;
 
 use super::Id;
 use crate::rpc::amount::Coins;
 
-/// A copy of some whole clusters.
-pub struct Snapshot(Vec<Pooled>);
-
-struct Pooled {
+/// What the main loop copies about a pooled transaction.
+pub struct Pooled {
     tx: Tx,
     fee_sat: u64,
     unix_s: u64,
@@ -23,46 +21,28 @@ struct Pooled {
     chunk: FeeRate,
 }
 
-impl Snapshot {
-    pub fn take<'a>(chunks: impl Iterator<Item = Chunk<'a>>) -> Self {
-        let members = chunks.flat_map(|chunk| {
-            chunk.entries().map(move |ferro_pool::Entry { tx, fee_sat, unix_s, height, .. }| {
-                Pooled { tx: tx.clone(), fee_sat, unix_s, height, chunk: chunk.feerate() }
-            })
-        });
-        Self(members.collect())
-    }
-
-    pub fn len(&self) -> usize {
-        self.0.len()
-    }
-
-    /// Finds the edges.
-    pub fn link(self) -> Linked {
-        let parents = parents_within(self.0.iter().map(|member| &member.tx));
-        let mut children = vec![Vec::new(); parents.len()];
-        for (child, parents) in parents.iter().enumerate() {
-            parents.iter().for_each(|&parent| children[parent].push(child));
-        }
-        Linked { members: self.0, parents, children }
+impl Pooled {
+    pub fn copy(pool: &Pool, entry: ferro_pool::Entry) -> Self {
+        let ferro_pool::Entry { key, tx, fee_sat, unix_s, height } = entry;
+        let chunk = pool.chunk_feerate(key).expect("an entry is pooled");
+        Self { tx: tx.clone(), fee_sat, unix_s, height, chunk }
     }
 }
 
-/// For each transaction, the positions of those that it spends. Parents must come first.
-pub fn parents_within<'a>(txs: impl ExactSizeIterator<Item = &'a Tx>) -> Vec<Vec<usize>> {
-    let mut positions = HashMap::with_capacity(txs.len());
-    let parents_of = |(position, tx): (usize, &Tx)| {
+/// For each transaction, the positions of those that it spends.
+pub fn parents_within<'a>(txs: impl Iterator<Item = &'a Tx> + Clone) -> Vec<Vec<usize>> {
+    let positions: HashMap<Txid, usize> = txs.clone().map(Tx::txid).zip(0..).collect();
+    let parents_of = |tx: &Tx| {
         let spent = tx.outpoints().filter_map(|outpoint| positions.get(&outpoint.txid).copied());
         let mut parents: Vec<usize> = spent.collect();
         parents.sort_unstable();
         parents.dedup();
-        positions.insert(tx.txid(), position);
         parents
     };
-    txs.enumerate().map(parents_of).collect()
+    txs.map(parents_of).collect()
 }
 
-/// A [`Snapshot`] with its edges.
+/// Some whole clusters, with their edges.
 pub struct Linked {
     members: Vec<Pooled>,
     parents: Vec<Vec<usize>>,
@@ -106,6 +86,15 @@ struct Family {
 }
 
 impl Linked {
+    pub fn new(members: Vec<Pooled>) -> Self {
+        let parents = parents_within(members.iter().map(|member| &member.tx));
+        let mut children = vec![Vec::new(); parents.len()];
+        for (child, parents) in parents.iter().enumerate() {
+            parents.iter().for_each(|&parent| children[parent].push(child));
+        }
+        Self { members, parents, children }
+    }
+
     pub fn txid(&self, position: usize) -> Txid {
         self.members[position].tx.txid()
     }
@@ -114,7 +103,11 @@ impl Linked {
         let Pooled { tx, fee_sat, unix_s, height, chunk } = &self.members[position];
         let ancestors = self.family(position, &self.parents);
         let descendants = self.family(position, &self.children);
-        let ids = |positions: &[usize]| positions.iter().map(|&at| self.txid(at).into()).collect();
+        let ids = |positions: &[usize]| {
+            let mut txids: Vec<Txid> = positions.iter().map(|&at| self.txid(at)).collect();
+            txids.sort_unstable();
+            txids.into_iter().map(Id::from).collect()
+        };
         Entry {
             vsize: tx.vsize(),
             weight: tx.weight(),

@@ -1,6 +1,8 @@
 //! What to pay, read from the pool as it is now.
 
-use ferro_pool::Pool;
+use std::ops::ControlFlow;
+
+use ferro_pool::{ChunkCursor, Pool};
 use serde::Serialize;
 
 use crate::rpc::amount::Coins;
@@ -13,6 +15,8 @@ const MAX_TARGET_BLOCKS: u32 = 1_008;
 /// To outrank the last chunk that fits is no use unless there is room, so this much is left free
 /// for the caller's own package.
 const OWN_VBYTES: u64 = 1_000;
+/// How far one trip to the main loop walks. A scarce block is within the first.
+const CHUNKS_PER_SLICE: usize = 8_192;
 
 pub(super) const METHODS: &[Method] = &[Method {
     name: "estimatesmartfee",
@@ -52,23 +56,39 @@ fn estimatesmartfee(args: &Args) -> Result<Plan, RpcError> {
             return Err(Code::InvalidParameter.because(choices));
         }
     };
-    Ok(Plan::long_read(move |node| {
+    Ok(Plan::sliced(Walk::default(), move |node, walk| {
         let room_vbytes = node.chain().params().template_vbytes() * u64::from(blocks);
         let depth_vbytes = (room_vbytes * percent / 100).saturating_sub(OWN_VBYTES);
-        Answer::of(Estimate { feerate: feerate_within(node.pool(), depth_vbytes), blocks })
+        let step = walk.toward(node.pool(), depth_vbytes);
+        step.map_break(|feerate| Answer::of(Estimate { feerate, blocks }))
     }))
 }
 
-/// The least feerate that is admitted, and has at most `depth_vbytes` ahead of it.
-fn feerate_within(pool: &Pool, depth_vbytes: u64) -> Coins {
-    let floor = Coins::at_least_per_kvb(pool.floor());
-    if pool.totals().vbytes <= depth_vbytes {
-        return floor;
+/// A walk down the pool's chunks, best first.
+#[derive(Default)]
+struct Walk {
+    place: ChunkCursor,
+    ahead_vbytes: u64,
+}
+
+impl Walk {
+    /// Ends with the least feerate that is admitted, and has at most `depth_vbytes` ahead of it.
+    fn toward(mut self, pool: &Pool, depth_vbytes: u64) -> ControlFlow<Coins, Self> {
+        let floor = Coins::at_least_per_kvb(pool.floor());
+        if pool.totals().vbytes <= depth_vbytes {
+            return ControlFlow::Break(floor);
+        }
+        for (walked, chunk) in pool.chunks_after(self.place).enumerate() {
+            if walked == CHUNKS_PER_SLICE {
+                return ControlFlow::Continue(self);
+            }
+            self.place = chunk.cursor();
+            self.ahead_vbytes += u64::from(chunk.feerate().size);
+            if self.ahead_vbytes > depth_vbytes {
+                let Coins(to_beat) = Coins::per_kvb(chunk.feerate());
+                return ControlFlow::Break(floor.max(Coins(to_beat.saturating_add(1))));
+            }
+        }
+        ControlFlow::Break(floor)
     }
-    let mut ahead_vbytes = 0;
-    let to_beat = pool.chunks().map(|chunk| chunk.feerate()).find(|chunk| {
-        ahead_vbytes += u64::from(chunk.size);
-        ahead_vbytes > depth_vbytes
-    });
-    to_beat.map_or(floor, |chunk| floor.max(Coins(Coins::per_kvb(chunk).0.saturating_add(1))))
 }

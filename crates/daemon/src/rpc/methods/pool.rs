@@ -1,14 +1,16 @@
 //! Reading the pool.
 
+use std::iter;
+
 use ferro_chain::Txid;
 use ferro_node::Node;
-use ferro_pool::{Chunk, FeeRate, Pool, TxKey};
+use ferro_pool::{Chunk, Entry, FeeRate, Pool, TxKey};
 use serde::Serialize;
 
 use crate::rpc::amount::Coins;
 use crate::rpc::args::{Args, Verbosity};
 use crate::rpc::error::{Code, RpcError};
-use crate::rpc::json::entry::{Snapshot, weight_of};
+use crate::rpc::json::entry::{Linked, Pooled, weight_of};
 use crate::rpc::json::{Id, Lazy, Object};
 use crate::rpc::plan::{Answer, Outcome, Plan};
 use crate::rpc::table::{Kind, Method, Param};
@@ -63,7 +65,7 @@ pub(super) const METHODS: &[Method] = &[
         about: "Gives the pool's running totals after each chunk, best first, starting from zero.",
         params: &[],
         result: "`[{weight, fee}]`.",
-        plan: |_| Ok(Plan::long_read(getmempoolfeeratediagram)),
+        plan: getmempoolfeeratediagram,
     },
 ];
 
@@ -118,32 +120,28 @@ pub(super) fn relay_feerates(pool: &Pool) -> (Coins, Coins) {
 
 fn getrawmempool(args: &Args) -> Result<Plan, RpcError> {
     #[derive(Serialize)]
-    struct Sequenced {
-        txids: Vec<Id>,
+    struct Sequenced<Txids> {
+        txids: Txids,
         mempool_sequence: u64,
     }
-    fn txids(pool: &Pool) -> Vec<Id> {
-        let mut txids = Vec::with_capacity(pool.len());
-        txids.extend(pool.entries().map(|entry| Id::from(entry.tx.txid())));
-        txids
-    }
+    let txid = |_: &Pool, entry: Entry| Id::from(entry.tx.txid());
     let is_verbose = args.optional("verbose")?.is_some_and(|Verbosity(level)| level > 0);
     match (is_verbose, args.optional("mempool_sequence")?.unwrap_or(false)) {
-        (false, false) => Ok(Plan::long_read(|node| {
-            let txids = txids(node.pool());
-            Answer::later(txids.len(), || Ok(txids))
+        (false, false) => Ok(Plan::survey(txid, |pool, txids| {
+            Answer::later(pool.len(), || Ok(Lazy::new(txids.into_items())))
         })),
-        (false, true) => Ok(Plan::long_read(|node| {
-            let (txids, mempool_sequence) = (txids(node.pool()), node.pool().totals().changes);
-            Answer::later(txids.len(), move || Ok(Sequenced { txids, mempool_sequence }))
+        (false, true) => Ok(Plan::survey(txid, |pool, txids| {
+            let mempool_sequence = pool.totals().changes;
+            Answer::later(pool.len(), move || {
+                Ok(Sequenced { txids: Lazy::new(txids.into_items()), mempool_sequence })
+            })
         })),
-        (true, false) => Ok(Plan::long_read(|node| {
-            let snapshot = Snapshot::take(node.pool().chunks());
-            Answer::later(snapshot.len(), || {
-                let (positions, pool) = (0..snapshot.len(), snapshot.link());
-                Ok(Object(Lazy::new(
-                    positions.map(move |at| (Id::from(pool.txid(at)), pool.entry(at))),
-                )))
+        (true, false) => Ok(Plan::survey(Pooled::copy, |pool, members| {
+            let count = pool.len();
+            Answer::later(count, move || {
+                let pool = Linked::new(members.into_items().collect());
+                let entries = (0..count).map(move |at| (Id::from(pool.txid(at)), pool.entry(at)));
+                Ok(Object(Lazy::new(entries)))
             })
         })),
         (true, true) => Err(Code::InvalidParameter
@@ -154,9 +152,11 @@ fn getrawmempool(args: &Args) -> Result<Plan, RpcError> {
 fn getmempoolentry(args: &Args) -> Result<Plan, RpcError> {
     let txid = args.required("txid")?;
     Ok(Plan::read(move |node| {
-        let snapshot = Snapshot::take(node.pool().cluster_chunks(pooled(node.pool(), &txid)?));
-        Answer::later(snapshot.len(), move || {
-            let (mut positions, cluster) = (0..snapshot.len(), snapshot.link());
+        let pool = node.pool();
+        let entries = pool.cluster_of(pooled(pool, &txid)?).filter_map(|key| pool.entry(key));
+        let members: Vec<Pooled> = entries.map(|entry| Pooled::copy(pool, entry)).collect();
+        Answer::later(members.len(), move || {
+            let (mut positions, cluster) = (0..members.len(), Linked::new(members));
             Ok(positions.find(|&at| cluster.txid(at) == txid).map(|at| cluster.entry(at)))
         })
     }))
@@ -192,25 +192,30 @@ fn getmempoolcluster(args: &Args) -> Result<Plan, RpcError> {
     }))
 }
 
-fn getmempoolfeeratediagram(node: &Node) -> Outcome {
+fn getmempoolfeeratediagram(_: &Args) -> Result<Plan, RpcError> {
     #[derive(Clone, Copy, Serialize)]
     struct Point {
         weight: u64,
         fee: Coins,
     }
-    let mut chunks = Vec::with_capacity(node.pool().totals().chunks + 1);
-    chunks.push(FeeRate::ZERO);
-    chunks.extend(node.pool().chunks().map(|chunk| chunk.feerate()));
-    Answer::later(chunks.len(), || {
-        Ok(Lazy::new(chunks.into_iter().scan(
-            Point { weight: 0, fee: Coins(0) },
-            |total, chunk| {
-                total.weight += weight_of(chunk);
-                total.fee.0 += Coins::fee_of(chunk).0;
-                Some(*total)
-            },
-        )))
-    })
+    fn add(total: &mut Point, chunk: FeeRate) -> Option<Point> {
+        total.weight += weight_of(chunk);
+        total.fee.0 += Coins::fee_of(chunk).0;
+        Some(*total)
+    }
+    Ok(Plan::survey(
+        |pool, entry| pool.chunk_of(entry.key).map(|chunk| (chunk.cursor(), chunk.feerate())),
+        |pool, chunks| {
+            Answer::later(pool.len(), move || {
+                // Each chunk was copied once for each of its members.
+                let mut chunks: Vec<_> = chunks.into_items().flatten().collect();
+                chunks.sort_unstable_by_key(|(place, _)| *place);
+                chunks.dedup();
+                let steps = iter::once(FeeRate::ZERO).chain(chunks.into_iter().map(|(_, it)| it));
+                Ok(Lazy::new(steps.scan(Point { weight: 0, fee: Coins(0) }, add)))
+            })
+        },
+    ))
 }
 
 fn pooled(pool: &Pool, txid: &Txid) -> Result<TxKey, RpcError> {

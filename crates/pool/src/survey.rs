@@ -1,0 +1,117 @@
+//! Copying the whole pool as it is at one moment, without holding it still.
+//!
+//! To copy a million transactions at once takes long enough to delay a rescue. A survey copies
+//! them a slice at a time, while the pool goes on changing in between. The store counts the changes
+//! to each stripe of its cells, and a stripe whose count has moved is copied again. The slice that
+//! leaves no stripe behind is the survey's moment.
+
+use crate::{Entry, Pool};
+
+/// What one slice copies, at first: a few thousand transactions.
+const STRIPES_PER_SLICE: usize = 64;
+
+/// A copy of something about each pooled transaction, made by [`Pool::survey`].
+pub struct Survey<T> {
+    stripes: Vec<Stripe<T>>,
+    /// Where the next slice starts.
+    next: usize,
+    /// How often the slices have come round to the first stripe.
+    laps: u32,
+}
+
+struct Stripe<T> {
+    /// Its count of changes when it was copied.
+    version: Option<u32>,
+    items: Vec<T>,
+}
+
+impl Pool {
+    /// Does one slice of `survey`. Returns whether it now matches the pool exactly.
+    ///
+    /// `copy` may look at the transaction and its cluster, and at nothing else. Slices double with
+    /// each lap, so a survey ends however fast the pool changes.
+    pub fn survey<T>(&self, survey: &mut Survey<T>, copy: impl Fn(Entry<'_>) -> T) -> bool {
+        let versions = self.graph.stripe_versions();
+        survey.stripes.resize_with(versions.len(), || Stripe { version: None, items: Vec::new() });
+        let (start, mut budget) = (survey.next, STRIPES_PER_SLICE << survey.laps);
+        for number in (start..versions.len()).chain(0..start) {
+            let stripe = &mut survey.stripes[number];
+            if stripe.version == Some(versions[number]) {
+                continue;
+            }
+            if budget == 0 {
+                survey.laps += u32::from(number < start);
+                survey.next = number;
+                return false;
+            }
+            budget -= 1;
+            stripe.version = Some(versions[number]);
+            stripe.items.clear();
+            stripe.items.extend(self.graph.stripe(number).map(|slot| copy(self.entry_at(slot))));
+        }
+        true
+    }
+}
+
+impl<T> Survey<T> {
+    /// The copies, in no particular order.
+    pub fn into_items(self) -> impl Iterator<Item = T> {
+        self.stripes.into_iter().flat_map(|stripe| stripe.items)
+    }
+}
+
+impl<T> Default for Survey<T> {
+    fn default() -> Self {
+        Self { stripes: Vec::new(), next: 0, laps: 0 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use ferro_chain::wallet::{TxBuilder, Utxo};
+    use ferro_chain::{AcceptAllVerifier, MemoryView, Tx};
+
+    use super::*;
+    use crate::{Limits, Options};
+
+    const COINS: u32 = 20_000;
+
+    #[test]
+    fn a_survey_ends_and_matches_the_pool_however_fast_that_changes() {
+        for changes_per_slice in [0, 10, 2_000] {
+            let mut pool = Pool::new(Limits::default(), Arc::new(AcceptAllVerifier), 1);
+            let mut chain = MemoryView::new();
+            let spend = |utxo, fee_sat| TxBuilder::new([utxo]).fee_sat(fee_sat).build();
+            let txs: Vec<Tx> = (0..COINS).map(|coin| spend(Utxo::genesis(coin), 500)).collect();
+            for tx in &txs {
+                pool.submit(std::slice::from_ref(tx), &chain, Options::default()).unwrap();
+            }
+            let describe = |pool: &Pool, entry: Entry| {
+                (entry.tx.txid(), pool.chunk_feerate(entry.key).unwrap().fee)
+            };
+
+            // Scattered transactions are replaced, confirmed, or joined in their chunk by a child.
+            let mut victims = (0..COINS).map(|step| step * 7_919 % COINS);
+            let (mut survey, mut slices) = (Survey::default(), 1);
+            while !pool.survey(&mut survey, |entry| describe(&pool, entry)) {
+                slices += 1;
+                for coin in victims.by_ref().take(changes_per_slice) {
+                    let tx = &txs[coin as usize];
+                    if coin % 3 == 0 {
+                        let block = std::slice::from_ref(tx);
+                        chain.connect(block);
+                        pool.apply_tip_change(&[], &[block], &chain, 0);
+                        continue;
+                    }
+                    let utxo = if coin % 3 == 1 { Utxo::genesis(coin) } else { Utxo::of(tx, 0) };
+                    pool.submit(&[spend(utxo, 5_000)], &chain, Options::default()).unwrap();
+                }
+            }
+            assert!((2..=10).contains(&slices), "{slices} slices");
+            let wanted: Vec<_> = pool.entries().map(|entry| describe(&pool, entry)).collect();
+            assert!(survey.into_items().eq(wanted));
+        }
+    }
+}
