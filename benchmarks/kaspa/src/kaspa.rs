@@ -98,7 +98,8 @@ impl Contender for Kaspa {
 
     fn admit(&mut self, tx: Transaction) {
         let (priority, orphan, rbf) = (Priority::Low, Orphan::Forbidden, RbfPolicy::Allowed);
-        let result = self.manager.validate_and_insert_transaction(&self.chain, tx, priority, orphan, rbf);
+        let result =
+            self.manager.validate_and_insert_transaction(&self.chain, tx, priority, orphan, rbf);
         assert_eq!(result.expect("it pays").accepted.len(), 1);
     }
 
@@ -161,7 +162,9 @@ impl ConsensusApi for Chain {
         txs: &mut [MutableTransaction],
         _: &TransactionValidationBatchArgs,
     ) -> Vec<TxResult<()>> {
-        txs.iter_mut().map(|tx| self.validate_mempool_transaction(tx, &Default::default())).collect()
+        txs.iter_mut()
+            .map(|tx| self.validate_mempool_transaction(tx, &Default::default()))
+            .collect()
     }
 
     fn calculate_transaction_non_contextual_masses(
