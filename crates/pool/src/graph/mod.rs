@@ -15,6 +15,7 @@ use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 use ferro_linearize::{FeeRate, TxSet};
+use smallvec::SmallVec;
 
 pub use cluster::Cluster;
 pub use index::{ChunkIndex, ChunkKey};
@@ -100,10 +101,11 @@ impl<T> TxGraph<T> {
         &mut node.payload
     }
 
-    /// Takes out the clusters that `stage` has copied.
+    /// Takes out the clusters that `stage` has copied. Their chunks stay in the index until the
+    /// stage is attached, because most of them will be the same.
     pub fn detach(&mut self, stage: &Stage) {
         for slot in stage.loaded_clusters() {
-            self.detach_cluster(slot);
+            self.take_cluster(slot);
         }
     }
 
@@ -125,14 +127,19 @@ impl<T> TxGraph<T> {
 
     /// Puts in the clusters of `stage`, whose transactions must all have slots by now.
     pub fn attach(&mut self, stage: Stage) {
-        self.attach_clusters(stage.into_clusters());
+        self.attach_clusters(&stage.old_chunks(), stage.into_clusters());
     }
 
-    fn attach_clusters(&mut self, clusters: impl IntoIterator<Item = Cluster>) {
+    fn attach_clusters(
+        &mut self,
+        old_chunks: &[ChunkKey],
+        clusters: impl IntoIterator<Item = Cluster>,
+    ) {
+        let mut new_chunks = SmallVec::<[ChunkKey; 4]>::new();
         for mut cluster in clusters {
             let arrivals = cluster.members.iter().map(|tx| self.nodes[tx.slot.0].arrival);
             cluster.arrival = arrivals.min().expect("a cluster is not empty");
-            cluster.keys().for_each(|key| self.index.insert(key));
+            new_chunks.extend(cluster.keys());
             if let [tx] = cluster.members[..] {
                 self.nodes[tx.slot.0].cluster = ALONE;
                 continue;
@@ -144,7 +151,8 @@ impl<T> TxGraph<T> {
                 self.unfinished.insert(number);
             }
         }
-        self.index.follow_block_end();
+        new_chunks.sort_unstable();
+        self.index.replace(old_chunks, &new_chunks);
     }
 
     /// Takes out transactions that include all their own ancestors, as a block's do, and leaves
@@ -175,7 +183,7 @@ impl<T> TxGraph<T> {
             keys.extend(self.take_cluster(member).keys());
         }
         self.index.remove_all(keys);
-        self.attach_clusters(remains);
+        self.attach_clusters(&[], remains);
     }
 
     /// Makes the cluster of `slot` optimal.
