@@ -52,8 +52,7 @@ impl FeeJudge<'_> {
         // Only now, when they are paid for, are the remains of up to 100 clusters linearized.
         proposal.stage.solve_all(self.solver);
         self.solver.spent_ops += proposal.stage.nodes().len() as u64;
-        let old_diagram = proposal.stage.old_chunks().into_iter().map(|key| key.feerate());
-        match compare_diagrams(proposal.stage.new_diagram(), old_diagram) {
+        match compare_diagrams(proposal.stage.new_diagram(), proposal.stage.old_diagram()) {
             Some(Ordering::Greater) => Ok(()),
             _ if !self.limits.defences.feerate_diagram => Ok(()),
             _ => underpaid(Reason::ReplacementFailed),

@@ -64,11 +64,9 @@ impl Resolver<'_> {
                 resolved.pooled.push(Twin { tx, position, slot });
                 continue;
             }
-            // Right after the lookup above, so that their cache misses overlap.
-            let rivals: SmallVec<[Slot; 4]> =
-                tx.outpoints().filter_map(|spent| self.spender(&spent)).collect();
             match self.check(tx, &resolved.newcomers) {
                 Ok((fee_sat, sources)) => {
+                    let rivals = tx.outpoints().filter_map(|outpoint| self.spender(&outpoint));
                     resolved.rivals.extend(rivals);
                     resolved.newcomers.push(Newcomer { tx, position, fee_sat, sources });
                 }

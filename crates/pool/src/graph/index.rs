@@ -60,12 +60,6 @@ impl ChunkKey {
     pub fn positions(&self) -> Range<usize> {
         usize::from((self.rank >> 8) as u8)..usize::from(self.rank as u8)
     }
-
-    /// Two chunks can have the same place in the order and still differ.
-    fn is_in(&self, sorted: &[Self]) -> bool {
-        let twin = sorted.binary_search(self).map(|at| sorted[at]);
-        twin.is_ok_and(|twin| (twin.feerate(), twin.slot) == (self.feerate(), self.slot))
-    }
 }
 
 impl Ord for ChunkKey {
@@ -100,14 +94,7 @@ impl ChunkIndex {
         }
     }
 
-    /// Exchanges one sorted list of chunks for another, and leaves alone those that are in both.
-    pub fn replace(&mut self, old: &[ChunkKey], new: &[ChunkKey]) {
-        old.iter().filter(|key| !key.is_in(new)).for_each(|&key| self.remove(key));
-        new.iter().filter(|key| !key.is_in(old)).for_each(|&key| self.insert(key));
-        self.follow_block_end();
-    }
-
-    fn insert(&mut self, key: ChunkKey) {
+    pub fn insert(&mut self, key: ChunkKey) {
         assert!(self.keys.insert(key), "a chunk is indexed once");
         self.vbytes += key.vbytes();
         self.least_vbytes = self.least_vbytes.min(key.size);
@@ -157,7 +144,7 @@ impl ChunkIndex {
     }
 
     /// Moves the mark back to the end of the next block, if it has drifted.
-    fn follow_block_end(&mut self) {
+    pub fn follow_block_end(&mut self) {
         if self.ahead_vbytes.abs_diff(self.vbytes.min(self.block_vbytes)) > MAX_DRIFT_VBYTES {
             (self.mark, self.ahead_vbytes) = self.block_end();
         }

@@ -15,7 +15,6 @@ use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 use ferro_linearize::{FeeRate, TxSet};
-use smallvec::SmallVec;
 
 pub use cluster::Cluster;
 pub use index::{ChunkIndex, ChunkKey};
@@ -101,11 +100,10 @@ impl<T> TxGraph<T> {
         &mut node.payload
     }
 
-    /// Takes out the clusters that `stage` has copied. Their chunks stay in the index until the
-    /// stage is attached, because most of them will be the same.
+    /// Takes out the clusters that `stage` has copied.
     pub fn detach(&mut self, stage: &Stage) {
         for slot in stage.loaded_clusters() {
-            self.take_cluster(slot);
+            self.detach_cluster(slot);
         }
     }
 
@@ -127,19 +125,14 @@ impl<T> TxGraph<T> {
 
     /// Puts in the clusters of `stage`, whose transactions must all have slots by now.
     pub fn attach(&mut self, stage: Stage) {
-        self.attach_clusters(&stage.old_chunks(), stage.into_clusters());
+        self.attach_clusters(stage.into_clusters());
     }
 
-    fn attach_clusters(
-        &mut self,
-        old_chunks: &[ChunkKey],
-        clusters: impl IntoIterator<Item = Cluster>,
-    ) {
-        let mut new_chunks = SmallVec::<[ChunkKey; 4]>::new();
+    fn attach_clusters(&mut self, clusters: impl IntoIterator<Item = Cluster>) {
         for mut cluster in clusters {
             let arrivals = cluster.members.iter().map(|tx| self.nodes[tx.slot.0].arrival);
             cluster.arrival = arrivals.min().expect("a cluster is not empty");
-            new_chunks.extend(cluster.keys());
+            cluster.keys().for_each(|key| self.index.insert(key));
             if let [tx] = cluster.members[..] {
                 self.nodes[tx.slot.0].cluster = ALONE;
                 continue;
@@ -151,8 +144,7 @@ impl<T> TxGraph<T> {
                 self.unfinished.insert(number);
             }
         }
-        new_chunks.sort_unstable();
-        self.index.replace(old_chunks, &new_chunks);
+        self.index.follow_block_end();
     }
 
     /// Takes out transactions that include all their own ancestors, as a block's do, and leaves
@@ -183,7 +175,7 @@ impl<T> TxGraph<T> {
             keys.extend(self.take_cluster(member).keys());
         }
         self.index.remove_all(keys);
-        self.attach_clusters(&[], remains);
+        self.attach_clusters(remains);
     }
 
     /// Makes the cluster of `slot` optimal.

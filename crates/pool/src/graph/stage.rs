@@ -154,11 +154,11 @@ impl Stage {
     }
 
     /// The chunks that the copied clusters have in the graph, best first.
-    pub fn old_chunks(&self) -> SmallVec<[ChunkKey; 4]> {
-        let mut keys: SmallVec<_> = self.nodes.iter().filter_map(|node| node.old_chunk).collect();
+    pub fn old_diagram(&self) -> Vec<FeeRate> {
+        let mut keys: Vec<_> = self.nodes.iter().filter_map(|node| node.old_chunk).collect();
         keys.dedup();
         keys.sort_unstable();
-        keys
+        keys.iter().map(ChunkKey::feerate).collect()
     }
 
     /// One member of each copied cluster.
