@@ -3,6 +3,7 @@
 mod bench;
 mod check;
 mod demo;
+mod faults;
 mod interrupt;
 mod load;
 mod net;
@@ -41,6 +42,8 @@ enum Command {
     Watchtower(watchtower::Args),
     /// Act out every known attack on a rescue, with and without its defence
     Scenarios(scenarios::Args),
+    /// Kill, pause, damage and cut off nodes under load, and judge what their clients saw
+    Faults(faults::Args),
     /// Judge a recorded history against the promises
     Check(check::Args),
     /// Simulate a large network, exactly repeatably
@@ -57,6 +60,7 @@ fn main() -> ExitCode {
         Command::Bench(args) => bench::run(args),
         Command::Watchtower(args) => watchtower::run(args),
         Command::Scenarios(args) => scenarios::run(args),
+        Command::Faults(args) => faults::run(args),
         Command::Check(args) => check::run(args),
         Command::Sim(args) => sim::run(args),
     };

@@ -10,6 +10,7 @@ use base64::engine::general_purpose::STANDARD as BASE64;
 use http_body_util::{BodyExt, Full};
 use hyper::body::Bytes;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
+use hyper::http::request::Builder;
 use hyper::{Request, StatusCode, Uri};
 use hyper_util::client::legacy::{self, connect::HttpConnector};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
@@ -81,8 +82,18 @@ impl Client {
         Ok(replies)
     }
 
+    /// The node's metrics, as Prometheus text.
+    pub async fn metrics(&self) -> Result<String, CallError> {
+        let request = Request::get(format!("{}metrics", self.url));
+        Ok(String::from_utf8_lossy(&self.send(request, Vec::new()).await?).into_owned())
+    }
+
     async fn post(&self, body: Vec<u8>) -> Result<Bytes, CallError> {
-        let request = Request::post(self.url.clone())
+        self.send(Request::post(self.url.clone()), body).await
+    }
+
+    async fn send(&self, request: Builder, body: Vec<u8>) -> Result<Bytes, CallError> {
+        let request = request
             .header(AUTHORIZATION, self.authorization.clone())
             .header(CONTENT_TYPE, HeaderValue::from_static("application/json"))
             .body(Full::from(body))

@@ -18,4 +18,4 @@ pub mod watchtower;
 pub mod workload;
 
 /// The address of the faucet's key, to which blocks that are made on request pay.
-const FAUCET_ADDRESS: &str = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080";
+pub const FAUCET_ADDRESS: &str = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080";

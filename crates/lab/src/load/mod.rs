@@ -21,7 +21,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use ferro_chain::BlockHash;
+use ferro_chain::{BlockHash, Txid};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Deserialize;
 use tokio::sync::{Semaphore, mpsc, watch};
@@ -56,6 +56,8 @@ pub struct Options {
     pub mine_at_end: bool,
     /// Where to write the history: the [`Setup`], then each [`Event`], as lines of JSON.
     pub history: Option<PathBuf>,
+    /// Where to announce each acknowledgement: the node, and the submission's last txid.
+    pub acknowledgements: Option<mpsc::UnboundedSender<(usize, Txid)>>,
     /// Whether to show progress on a terminal.
     pub show_progress: bool,
 }
@@ -70,6 +72,7 @@ impl Options {
             alone: false,
             mine_at_end: false,
             history: None,
+            acknowledgements: None,
             show_progress: false,
         }
     }
@@ -144,6 +147,7 @@ pub async fn run(directory: &Directory, options: &Options) -> Result<Report, Loa
         setup,
         new_tips,
         feedback,
+        acknowledgements: options.acknowledgements.clone(),
     });
 
     let mut observers = JoinSet::new();
@@ -170,6 +174,7 @@ struct Run {
     watchlist: Mutex<Watchlist>,
     new_tips: mpsc::UnboundedSender<(usize, BlockHash)>,
     feedback: mpsc::UnboundedSender<sender::Feedback>,
+    acknowledgements: Option<mpsc::UnboundedSender<(usize, Txid)>>,
 }
 
 impl Run {

@@ -111,6 +111,9 @@ async fn submit(run: &Run, node: usize, submission: &Submission, is_retry: bool)
         }
         Err(error) => (Answer::Nonsense(error.to_string()), None),
     };
+    if let (Answer::Accepted, Some(listener)) = (&answer, &run.acknowledgements) {
+        _ = listener.send((node, submission.txs[submission.txs.len() - 1].txid()));
+    }
     let id = submission.id;
     run.recorder.record(Event::Answered { at_us, id, node, answer: answer.clone(), reply });
     answer

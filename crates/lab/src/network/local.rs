@@ -9,7 +9,7 @@ use std::time::Duration;
 use super::directory::BOOTSTRAP_NODES;
 use super::keeper::Keeper;
 use super::ports::{self, Claim};
-use super::{Directory, NetworkError, NodeEntry, Options, Plan, Signal, at, readiness};
+use super::{Directory, NetworkError, NodeEntry, Options, Placement, Plan, Signal, at, readiness};
 
 /// Running nodes, one process each. Dropping it stops them. Its methods block.
 #[derive(Debug)]
@@ -27,9 +27,22 @@ impl LocalNetwork {
     /// Returns once every node answers and is linked, and `nodes.json` is written.
     pub fn start(program: &Path, dir: &Path, options: &Options) -> Result<Self, NetworkError> {
         options.check()?;
-        let mut network = Self::empty(Directory::new(dir)?, ports::claim(options.nodes)?)?;
-        let placements: Vec<_> = network.ports.iter().map(|claim| claim.placement).collect();
-        let names = network.directory.create(options, &placements)?;
+        let ports = ports::claim(options.nodes)?;
+        let placements: Vec<_> = ports.iter().map(|claim| claim.placement).collect();
+        let mut network = Self::start_at(program, dir, options, &placements)?;
+        network.ports = ports;
+        Ok(network)
+    }
+
+    /// The same, with one node at each of these addresses, which must be free.
+    pub fn start_at(
+        program: &Path,
+        dir: &Path,
+        options: &Options,
+        placements: &[Placement],
+    ) -> Result<Self, NetworkError> {
+        let mut network = Self::empty(Directory::new(dir)?)?;
+        let names = network.directory.create(options, placements)?;
         network.describe(program, &names)?;
 
         // The bootstrap nodes link up first, so that even with one link each no island can form.
@@ -54,7 +67,7 @@ impl LocalNetwork {
         host: usize,
         stagger: Duration,
     ) -> Result<Self, NetworkError> {
-        let mut network = Self::empty(Directory::new(dir)?, Vec::new())?;
+        let mut network = Self::empty(Directory::new(dir)?)?;
         let names = plan.write(&network.directory, &plan.share(host))?;
         network.describe(program, &names)?;
         for index in 0..names.len() {
@@ -107,11 +120,17 @@ impl LocalNetwork {
         self.wait(index..index + 1, |_| 0)
     }
 
-    fn empty(directory: Directory, ports: Vec<Claim>) -> Result<Self, NetworkError> {
+    fn empty(directory: Directory) -> Result<Self, NetworkError> {
         let lock = directory.lock()?;
         // A launcher that was killed leaves its listing behind.
         drop(fs::remove_file(directory.listing_path()));
-        Ok(Self { keeper: Keeper::start()?, directory, nodes: Vec::new(), ports, _lock: lock })
+        Ok(Self {
+            keeper: Keeper::start()?,
+            directory,
+            nodes: Vec::new(),
+            ports: Vec::new(),
+            _lock: lock,
+        })
     }
 
     /// Reads every node's settings, which finds any mistake in them before anything is started.

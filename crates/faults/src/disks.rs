@@ -1,0 +1,48 @@
+//! What can happen to a stopped node's files.
+
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+/// Most of a database file may be free space, so one changed byte would usually test nothing.
+const DAMAGED_BYTES: usize = 16;
+
+pub(crate) fn copy(from: &Path, to: &Path) -> io::Result<()> {
+    if from.is_file() {
+        return fs::copy(from, to).map(drop);
+    }
+    fs::create_dir(to)?;
+    entries(from)?
+        .iter()
+        .try_for_each(|path| copy(path, &to.join(path.file_name().unwrap_or_default())))
+}
+
+/// Walks down from `path` at random, and damages the file that it comes to, which it returns.
+pub(crate) fn damage(path: &Path, rng: &mut impl Rng) -> io::Result<Option<PathBuf>> {
+    if path.is_dir() {
+        return entries(path)?.choose(rng).map_or(Ok(None), |entry| damage(entry, rng));
+    }
+    let mut bytes = fs::read(path)?;
+    if bytes.is_empty() {
+        return Ok(None);
+    }
+    if rng.random_ratio(1, 4) {
+        bytes.truncate(rng.random_range(0..bytes.len()));
+    } else {
+        for _ in 0..DAMAGED_BYTES {
+            let place = rng.random_range(0..bytes.len());
+            bytes[place] ^= rng.random_range(1..=u8::MAX);
+        }
+    }
+    fs::write(path, bytes)?;
+    Ok(Some(path.to_owned()))
+}
+
+fn entries(dir: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut paths =
+        dir.read_dir()?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+    paths.sort();
+    Ok(paths)
+}

@@ -1,0 +1,132 @@
+//! The nodes' processes, and the operator who starts them again.
+
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+use std::{fs, io};
+
+use ferro_check::event::Event;
+use ferro_lab::network::{LocalNetwork, Options, Placement, Signal};
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
+use tokio::task::block_in_place;
+use tokio::time::sleep;
+
+use crate::Error;
+use crate::links::address;
+use crate::witness::{Witness, lock};
+
+const PORTS: [u16; 2] = [18_644, 18_643];
+const MAX_NODES: usize = 250;
+const POLL_PERIOD: Duration = Duration::from_millis(20);
+/// After this long the run goes on without waiting. The judge has the last word on such a node.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+pub(crate) struct Processes {
+    network: Mutex<LocalNetwork>,
+    /// Each node's files that we have damaged.
+    damaged: Mutex<Vec<Vec<PathBuf>>>,
+}
+
+impl Processes {
+    pub fn start(program: &Path, dir: &Path, options: &Options) -> Result<Self, Error> {
+        if options.nodes > MAX_NODES || dir.join("network.toml").exists() {
+            return Err(Error::Plan("faults need a fresh directory, and at most 250 nodes"));
+        }
+        let placements: Vec<_> = (0..options.nodes).map(placement).collect();
+        let network =
+            block_in_place(|| LocalNetwork::start_at(program, dir, options, &placements))?;
+        Ok(Self { network: network.into(), damaged: vec![Vec::new(); options.nodes].into() })
+    }
+
+    pub fn datadir(&self, node: usize) -> PathBuf {
+        lock(&self.network).nodes()[node].datadir.clone()
+    }
+
+    pub fn is_running(&self, node: usize) -> bool {
+        lock(&self.network).is_running(node)
+    }
+
+    pub fn signal(&self, node: usize, signal: Signal) {
+        lock(&self.network).signal(node, signal);
+    }
+
+    /// Sends a signal that ends the node, and waits until it has.
+    pub async fn stop(&self, witness: &Witness, node: usize, signal: Signal) {
+        if !self.is_running(node) {
+            self.note_exit(witness, node);
+        }
+        self.signal(node, signal);
+        let start = Instant::now();
+        while self.is_running(node) && start.elapsed() < PATIENCE {
+            sleep(POLL_PERIOD).await;
+        }
+        lock(&self.network).kill(node);
+    }
+
+    /// Makes every write to a file fail, or lets it succeed again.
+    pub fn set_disk_full(&self, node: usize, is_full: bool) -> io::Result<()> {
+        let network = lock(&self.network);
+        let usual = getrlimit(Resource::Fsize);
+        let limit = if is_full { Rlimit { current: Some(0), ..usual } } else { usual };
+        match Pid::from_raw(network.nodes()[node].pid as i32) {
+            Some(pid) if network.is_running(node) => {
+                Ok(prlimit(Some(pid), Resource::Fsize, limit).map(drop)?)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn note_damage(&self, node: usize, file: PathBuf) {
+        lock(&self.damaged)[node].push(file);
+    }
+
+    pub fn wipe(&self, witness: &Witness, node: usize) -> io::Result<()> {
+        witness.record(Event::DiskLost { node, from_us: 0, until_us: witness.now_us() });
+        lock(&self.damaged)[node].clear();
+        block_in_place(|| fs::remove_dir_all(self.datadir(node)))
+    }
+
+    /// Starts a stopped node and waits for it to answer. One that stops again is started again,
+    /// and after that with an empty disk, as its operator would have to.
+    pub async fn bring_up(&self, witness: &Witness, node: usize) -> Result<(), Error> {
+        for attempt in 0..4 {
+            if attempt == 3 {
+                self.wipe(witness, node)?;
+            }
+            *lock(&witness.nodes[node].absent_us) = Some(witness.now_us());
+            lock(&self.network).restart(node)?;
+            let start = Instant::now();
+            while self.is_running(node) {
+                if witness.tip(node).await.is_ok() || start.elapsed() > PATIENCE {
+                    return Ok(());
+                }
+                sleep(POLL_PERIOD).await;
+            }
+            self.note_exit(witness, node);
+            if attempt == 1 {
+                // The chain can be fetched again, so only saved packages are cause to stay down.
+                let saved = self.datadir(node).join("saved");
+                lock(&self.damaged)[node].retain(|file| file.starts_with(&saved));
+            }
+        }
+        Err(Error::Plan("a node will not start, even with an empty disk"))
+    }
+
+    /// Damage excuses an exit only if the node says that this is why.
+    pub fn note_exit(&self, witness: &Witness, node: usize) {
+        let path = {
+            let network = lock(&self.network);
+            network.directory().log_path(&network.nodes()[node].name)
+        };
+        let log = fs::read_to_string(path).unwrap_or_default();
+        let lines: Vec<_> = log.lines().collect();
+        let log = lines[lines.len().saturating_sub(4)..].join("\n");
+        let damaged = !lock(&self.damaged)[node].is_empty() && log.contains("damage");
+        witness.record(Event::Exited { at_us: witness.now_us(), node, damaged, log });
+    }
+}
+
+fn placement(node: usize) -> Placement {
+    let [listen, rpc] = PORTS.map(|port| (address(node), port).into());
+    Placement { listen, rpc }
+}

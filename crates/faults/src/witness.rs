@@ -1,0 +1,182 @@
+//! The clients, and the history that they write.
+
+use std::collections::{HashMap, HashSet};
+use std::fs::File;
+use std::io::{self, BufWriter, Write};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use bitcoin::hex::DisplayHex;
+use ferro_chain::{BlockHash, Tx, Txid};
+use ferro_check::event::{Event, Setup, Submission};
+use ferro_lab::FAUCET_ADDRESS;
+use ferro_lab::client::{CallError, Client, Reply};
+use ferro_lab::network::NodeEntry;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use tokio::sync::Notify;
+
+use crate::Error;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What the tasks of one run share. It keeps every acknowledgement and block hash of the run.
+pub(crate) struct Witness {
+    pub nodes: Vec<Node>,
+    pub builders: usize,
+    pub start_height: u32,
+    pub blocks: Mutex<Blocks>,
+    start: Instant,
+    next_id: AtomicU64,
+    path: PathBuf,
+    /// After a failed write it takes no more, so the history never has a hole.
+    file: Mutex<io::Result<BufWriter<File>>>,
+}
+
+pub(crate) struct Node {
+    pub client: Client,
+    pub address: String,
+    /// When it was last known not to exist, until it has answered again.
+    pub absent_us: Mutex<Option<u64>>,
+    pub returned: Notify,
+    /// The last txid of each package that it acknowledged, oldest first.
+    owed: Mutex<Vec<Txid>>,
+}
+
+#[derive(Default)]
+pub(crate) struct Blocks {
+    pub recorded: HashSet<BlockHash>,
+    /// Those still to be read, each with a node that had it.
+    pub wanted: HashMap<BlockHash, usize>,
+}
+
+#[derive(Deserialize)]
+struct ChainInfo {
+    bestblockhash: BlockHash,
+    blocks: u32,
+}
+
+impl Witness {
+    pub async fn open(dir: &Path) -> Result<Arc<Self>, Error> {
+        let entries = NodeEntry::load_all(dir)?;
+        let nodes = entries.iter().map(Node::new).collect::<Result<Vec<_>, _>>()?;
+        let first = nodes.first().ok_or(Error::Plan("the network has no nodes"))?;
+        let tip: ChainInfo = first.client.call("getblockchaininfo", ()).await?;
+        let path = dir.join("faults.jsonl");
+        let unix_time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let witness = Self {
+            start: Instant::now(),
+            builders: entries.iter().filter(|entry| entry.builder).count(),
+            nodes,
+            start_height: tip.blocks,
+            blocks: Mutex::new(Blocks {
+                recorded: [tip.bestblockhash].into(),
+                ..Blocks::default()
+            }),
+            next_id: AtomicU64::new(0),
+            file: Mutex::new(Ok(BufWriter::new(File::create(&path)?))),
+            path,
+        };
+        let unix_us = unix_time.as_micros() as u64;
+        witness.write(&Setup { unix_us, height: Some(tip.blocks), ..Setup::default() });
+        Ok(Arc::new(witness))
+    }
+
+    pub fn now_us(&self) -> u64 {
+        self.start.elapsed().as_micros() as u64
+    }
+
+    pub fn record(&self, event: Event) {
+        self.write(&event);
+    }
+
+    /// Ends the history, and says where it is.
+    pub fn close(&self) -> io::Result<PathBuf> {
+        let closed = Err(io::Error::other("the history is closed"));
+        std::mem::replace(&mut *lock(&self.file), closed)?.flush()?;
+        Ok(self.path.clone())
+    }
+
+    /// Has the chain that ends in `hash` recorded, in due course.
+    pub fn want(&self, hash: BlockHash, node: usize) {
+        let mut blocks = lock(&self.blocks);
+        if !blocks.recorded.contains(&hash) {
+            blocks.wanted.insert(hash, node);
+        }
+    }
+
+    /// Submits a package, and returns the reply if there was one.
+    pub async fn submit(&self, node: usize, txs: &[Tx]) -> Option<Value> {
+        let id = self.next_id.fetch_add(1, Ordering::Relaxed);
+        let hex: Vec<_> = txs.iter().map(|tx| tx.bytes().to_lower_hex_string()).collect();
+        let submission = Submission { id, txs: hex.clone(), eligible: false };
+        self.record(Event::Sent { at_us: self.now_us(), submission });
+        let reply = match self.nodes[node].client.call("submitpackage", (hex, 0)).await {
+            Ok(result) => Some(result),
+            Err(CallError::Rpc(error)) => Some(json!(error)),
+            Err(_) => None,
+        };
+        self.record(Event::Answered { at_us: self.now_us(), id, node, reply: reply.clone() });
+        if reply.as_ref().is_some_and(|reply| reply["package_msg"] == "success") {
+            self.nodes[node].owed().extend(txs.last().map(Tx::txid));
+        }
+        reply
+    }
+
+    /// Asks a builder for a block, which it may be in no state to make.
+    pub async fn mine(&self, builder: usize) -> Option<BlockHash> {
+        let call = self.nodes[builder].client.call("generatetoaddress", (1, FAUCET_ADDRESS));
+        let [hash]: [BlockHash; 1] = call.await.ok()?;
+        self.want(hash, builder);
+        Some(hash)
+    }
+
+    pub async fn tip(&self, node: usize) -> Result<BlockHash, CallError> {
+        self.nodes[node].client.call("getbestblockhash", ()).await
+    }
+
+    /// Makes calls between two readings of the tip. Gives their replies if it did not move.
+    pub async fn at_one_tip(
+        &self,
+        node: usize,
+        calls: impl Iterator<Item = (&'static str, Value)>,
+    ) -> Option<(BlockHash, Vec<Reply>)> {
+        let ask_tip = || [("getbestblockhash", json!([]))].into_iter();
+        let calls: Vec<_> = ask_tip().chain(calls).chain(ask_tip()).collect();
+        let mut replies = self.nodes[node].client.batch(calls).await.ok()?;
+        let (before, after) = (replies.remove(0).parse().ok()?, replies.pop()?.parse().ok()?);
+        self.want(after, node);
+        (after == before).then_some((before, replies))
+    }
+
+    fn write(&self, line: &impl Serialize) {
+        let mut line = serde_json::to_vec(line).expect("events have no maps");
+        line.push(b'\n');
+        let mut file = lock(&self.file);
+        if let Ok(Err(error)) = file.as_mut().map(|file| file.write_all(&line)) {
+            *file = Err(error);
+        }
+    }
+}
+
+impl Node {
+    fn new(entry: &NodeEntry) -> Result<Self, CallError> {
+        Ok(Self {
+            client: entry.client()?.with_timeout(CALL_TIMEOUT),
+            address: entry.rpc.trim_start_matches("http://").to_owned(),
+            absent_us: Mutex::default(),
+            returned: Notify::new(),
+            owed: Mutex::default(),
+        })
+    }
+
+    pub fn owed(&self) -> MutexGuard<'_, Vec<Txid>> {
+        lock(&self.owed)
+    }
+}
+
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("nothing panics while it holds a lock")
+}

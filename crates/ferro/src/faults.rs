@@ -1,0 +1,60 @@
+//! `ferro faults`: breaks a network under load, and judges what its clients saw.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use clap::value_parser;
+use ferro_faults::Plan;
+use ferro_lab::load;
+use ferro_lab::network;
+use ferro_lab::workload::Profile;
+
+use crate::check::Judging;
+use crate::interrupt::until_interrupted;
+
+#[derive(Debug, clap::Args)]
+#[command(mut_arg("nodes", |it| it.default_value("6")))]
+#[command(mut_arg("builders", |it| it.default_value("2")))]
+#[command(mut_arg("block_interval_s", |it| it.default_value("10")))]
+#[command(
+    after_help = "To drop packets too, run it in a network of its own: unshare -rn ferro faults ..."
+)]
+pub struct Args {
+    /// A fresh directory for the network, its logs, the histories and `measurements.txt`
+    #[arg(long)]
+    dir: PathBuf,
+    /// Start and break nothing: load and record the network that DIR lists, while others break it
+    #[arg(long)]
+    watch: bool,
+    /// How long the traffic and the faults last. Then blocks are made until all is confirmed
+    #[arg(long, value_name = "S", default_value_t = 60, value_parser = value_parser!(u32).range(1..=3_600))]
+    seconds: u32,
+    /// Ordinary transactions a second, outside bursts
+    #[arg(long, value_name = "TX/S", default_value_t = 3_000)]
+    rate: u32,
+    /// Decides the traffic and the faults
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    #[command(flatten)]
+    plan: Plan,
+    #[command(flatten)]
+    judging: Judging,
+    #[command(flatten)]
+    network: network::Options,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let Args { dir, watch, seconds, rate, seed, plan, judging, network } = args;
+    let profile = Profile::peak(rate.into(), Duration::from_secs(seconds.into()));
+    let traffic = load::Options { seed, show_progress: true, ..load::Options::new(profile) };
+    let program = std::env::current_exe()?;
+    until_interrupted(async {
+        let recording = match watch {
+            true => ferro_faults::watch(&dir, traffic).await?,
+            false => ferro_faults::inject(&program, &dir, &network, traffic, &plan).await?,
+        };
+        std::fs::write(dir.join("measurements.txt"), format!("{}\n", recording.measurements))?;
+        tokio::task::block_in_place(|| judging.conclude(&recording.histories))
+    })
+}
