@@ -166,7 +166,9 @@ impl LightningNode {
     }
 
     async fn follow_chain(&mut self) -> anyhow::Result<()> {
-        let lightning = (&*self.monitors, &*self.channels);
+        // The channels must see a block first. If a monitor has seen its channel closed and the
+        // manager has not, a `commitment_signed` from the peer in between makes LDK 0.2.9 panic.
+        let lightning = (&*self.channels, &*self.monitors);
         let listeners = (&*self.wallet, &lightning);
         let poller = ChainPoller::new(self.ferro.rpc(), Network::Regtest);
         let mut client = SpvClient::new(self.tip, poller, &mut self.headers, &listeners);
