@@ -188,7 +188,11 @@ impl Gossip {
         let missing = refusal.missing.first().map(|outpoint| outpoint.txid);
         let scope = scope_for(&case.txs, refusal, cx.pool);
         if scope.is_none() {
-            self.inventory.refuse(target);
+            // The floor moves, and offers state their feerate, so it is not held against anything.
+            match refusal.reason {
+                Reason::MempoolMinFee => _ = self.inventory.touch(target),
+                _ => self.inventory.refuse(target),
+            }
         } else if scope > case.scope {
             case.exhausted = SlotSet::default();
         }

@@ -84,8 +84,7 @@ impl Gossip {
                 self.inventory.remove_pooled(fingerprint.prefix, key);
                 if cause != RemoveCause::Confirmed {
                     self.parking.wake(fingerprint.prefix);
-                    let was_spreading = self.inventory.recent(fingerprint).is_some();
-                    if was_spreading || cause == RemoveCause::Replaced {
+                    if cause == RemoveCause::Replaced {
                         self.inventory.refuse(fingerprint);
                     }
                 }

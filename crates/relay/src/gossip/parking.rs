@@ -21,8 +21,9 @@ use crate::Moment;
 const QUOTA_BYTES: u64 = 512 << 10;
 /// The same, in packages, for floods of tiny ones.
 const QUOTA_PACKAGES: usize = 256;
-/// Long enough to see the next block.
-const LIFETIME: Duration = Duration::from_secs(90);
+/// Long enough for any race. A parked package is not fetched again, so it must not be longer: a
+/// full pool can gain room without anything that would wake it.
+const LIFETIME: Duration = Duration::from_secs(12);
 /// How often a package is judged again. This keeps a bump loop from retrying its losers for ever.
 const MAX_RETRIES: u8 = 6;
 

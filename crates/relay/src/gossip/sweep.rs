@@ -22,8 +22,9 @@ const FULL_PAGE_GAP: Duration = Duration::from_millis(150);
 const OTHER_TIP_GAP: Duration = Duration::from_millis(500);
 /// The mean pause between one link's routine pages.
 const ROUTINE_GAP: Duration = Duration::from_secs(8);
-/// A routine page. Sixteen links then cost about half a percent of peak traffic.
-const ROUTINE_OFFERS: u16 = 256;
+/// A routine page from the top, and one from further down. Sixteen links then cost about a
+/// hundredth of peak traffic.
+const ROUTINE_OFFERS: (u16, u16) = (256, 1024);
 /// What listing one transaction is charged, so that a peer cannot have us walk the pool for ever.
 const LISTING_COST_BYTES: u64 = 64;
 
@@ -75,7 +76,11 @@ impl Gossip {
         let is_full = sweeps.ends_wanted > 0;
         sweeps.was_from_top = !is_full && !sweeps.was_from_top;
         (sweeps.asked, sweeps.due) = (cx.clock.now, Moment::NEVER);
-        let limit = if is_full { MAX_ITEMS as u16 } else { ROUTINE_OFFERS };
+        let limit = match (is_full, sweeps.was_from_top) {
+            (true, _) => MAX_ITEMS as u16,
+            (false, true) => ROUTINE_OFFERS.0,
+            (false, false) => ROUTINE_OFFERS.1,
+        };
         let sweep =
             GossipMessage::Sweep { from_top: sweeps.was_from_top, limit, tip: tip_digest(cx) };
         cx.outbox.send(neighbour.link, sweep);
