@@ -2,36 +2,55 @@
 
 use std::process::ExitCode;
 
-use ferro_sim::{Plan, Progress};
+use ferro_sim::{Plan, Progress, Summary};
 use indicatif::ProgressBar;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
     #[command(flatten)]
     plan: Plan,
-    /// Gossip settings for every node, as a line of TOML such as `tick_ms = 50`
-    #[arg(long, value_name = "TOML")]
+    /// Run this many seeds, from --seed up
+    #[arg(long, default_value_t = 1, value_name = "COUNT")]
+    seeds: u64,
+    /// A gossip setting for every node, such as `tick_ms=50`; may be repeated
+    #[arg(long, value_name = "NAME=VALUE")]
     gossip: Vec<String>,
-    /// Print one line of JSON instead of a table
+    /// Print one line of JSON for each run, instead of a table
     #[arg(long)]
     json: bool,
 }
 
-pub fn run(Args { mut plan, gossip, json }: Args) -> anyhow::Result<ExitCode> {
-    anyhow::ensure!(plan.nodes > 0 && plan.seconds > 0, "--nodes and --seconds must be at least 1");
+pub fn run(Args { mut plan, seeds, gossip, json }: Args) -> anyhow::Result<ExitCode> {
     plan.gossip = toml::from_str(&gossip.join("\n"))?;
-    let bar = ProgressBar::new_spinner();
-    let summary = ferro_sim::run(&plan, |progress| {
+    let mut failures = 0;
+    for seed in (0..seeds).map(|nth| plan.seed.wrapping_add(nth)) {
+        let summary = run_with_progress(&Plan { seed, ..plan.clone() });
+        if json {
+            println!("{}", serde_json::to_string(&summary)?);
+        } else if seeds == 1 || !summary.passed() {
+            println!("{summary}");
+        }
+        if !summary.passed() {
+            failures += 1;
+            eprintln!("seed {seed} failed: replay it with the same options and --seed {seed}");
+        }
+    }
+    if seeds > 1 && !json {
+        println!("{} seeds passed, {failures} failed", seeds - failures);
+    }
+    Ok(if failures == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn run_with_progress(plan: &Plan) -> Summary {
+    let (bar, Plan { seed, seconds, .. }) = (ProgressBar::new_spinner(), plan);
+    let summary = ferro_sim::run(plan, |progress| {
         bar.set_message(match progress {
-            Progress::Linking(time) => format!("linking {} nodes: {time:.1?}", plan.nodes),
-            Progress::Running(time) => format!("{time:.1?} of {} s of traffic", plan.seconds),
+            Progress::Linking(time) => format!("seed {seed}: linking up, {time:.1?}"),
+            Progress::Running(time) => {
+                format!("seed {seed}: {time:.1?}, traffic until {seconds} s")
+            }
         });
     });
     bar.finish_and_clear();
-    if json {
-        println!("{}", serde_json::to_string(&summary)?);
-    } else {
-        println!("{summary}");
-    }
-    Ok(if summary.passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    summary
 }

@@ -2,15 +2,21 @@
 //!
 //! The [`engine`] gives every node virtual time, links and a disk. A [`Plan`] says what to run:
 //! `network` starts its nodes, `traffic` plays the same workload as `ferro load` and keeps the same
-//! ledger, and [`run`] gives the [`Summary`]. A seed replays a run exactly, on any number of cores.
+//! ledger, and the [`Scenario`] adds attackers, reorganizations or faults. Meanwhile `audit` checks
+//! the pools with code of its own. [`run`] gives the [`Summary`], and a seed replays a run exactly, on
+//! any number of cores.
 
+mod audit;
 pub mod engine;
 mod network;
 mod plan;
 mod run;
+mod scenario;
+mod stage;
 mod summary;
 mod traffic;
 
-pub use plan::{Plan, Scenario};
+pub use plan::{Plan, Planted};
 pub use run::{Progress, run};
+pub use scenario::Scenario;
 pub use summary::Summary;

@@ -5,16 +5,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_chain::{BlockLibrary, BuilderKey, ChainParams, MemoryStore};
+use ferro_lab::attack::{Brief, Kind, recruit};
 use ferro_node::{Disk, Node, Settings};
 use ferro_relay::peers::{self, Membership};
 use ferro_relay::{Contact, Direction, Moment, NodeId, Purpose};
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::Plan;
 use crate::engine::{Costs, Host, Process, World};
+use crate::{Plan, Planted, Scenario};
 
 const BOOTSTRAP_NODES: usize = 3;
+/// Wallets are attached to at most this many nodes. The rest only relay, and keep no courier warm.
+const WALLET_NODES: usize = 400;
+/// The nodes that each intruder dials.
+const TARGETS: usize = 8;
 const PORT: u16 = 18_644;
 /// Nodes join at this rate, as fast as three bootstrap nodes can shake hands with room to spare.
 const JOINS_PER_S: f64 = 2_000.0;
@@ -26,7 +32,10 @@ pub(crate) struct Network {
     pub(crate) world: World,
     pub(crate) builders: usize,
     pub(crate) nodes: usize,
+    /// The attackers, whose hosts follow those of the honest nodes.
+    pub(crate) attackers: Vec<Kind>,
     plan: Plan,
+    library: BlockLibrary,
     secrets: Vec<[u8; 32]>,
     stores: Vec<Arc<MemoryStore>>,
     shared: Arc<peers::Network>,
@@ -38,9 +47,9 @@ impl Network {
     /// Hosts for the plan's nodes, builders first, with nothing running.
     pub(crate) fn new(plan: &Plan) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(plan.seed);
-        let builders = plan.builders();
+        let (builders, attackers) = (plan.builders(), plan.scenario.attackers(plan.nodes));
         let secrets: Vec<[u8; 32]> = (0..builders).map(|_| rng.random()).collect();
-        let contacts: Vec<Contact> = (0..plan.nodes)
+        let contacts: Vec<Contact> = (0..plan.nodes + attackers.len())
             .map(|index| Contact {
                 id: NodeId(secrets.get(index).map_or_else(|| rng.random(), BuilderKey::public_key)),
                 address: address_of(index),
@@ -57,41 +66,57 @@ impl Network {
             params: ChainParams {
                 builders: ids.iter().map(|id| id.0).collect(),
                 block_vbytes: plan.block_vbytes,
-                block_interval_s: plan.block_interval,
+                block_interval_s: plan.block_interval_s(),
             },
             shared: Arc::new(peers::Network { id: plan.seed, builders: ids, published }),
             world: World::new(contacts, Costs::default()),
+            attackers,
             plan: plan.clone(),
+            library,
             rng,
         }
     }
 
     /// Starts every node, and runs until they have found each other as real ones would.
     pub(crate) fn link_up(&mut self, mut on_step: impl FnMut(Moment)) {
-        let mut started = 0;
-        let mut next_look = Moment::START;
+        // Hostile relays join among the honest ones, so that they are dialled as often.
+        let is_relay = |index: &usize| self.kind_of(*index).is_none_or(Kind::is_relay);
+        let mut joiners: Vec<usize> = (0..self.world.contacts().len()).filter(is_relay).collect();
+        let founders = self.builders.max(BOOTSTRAP_NODES).min(self.nodes);
+        joiners[founders..].shuffle(&mut self.rng);
+        let (mut started, mut next_look, mut was_linked) = (0, Moment::START, false);
         while self.world.now() - Moment::START < LINKING_LIMIT {
             let due = ((self.world.now() - Moment::START).as_secs_f64() * JOINS_PER_S) as usize;
-            while started < self.nodes.min(due) {
-                self.start(started);
+            while started < joiners.len().min(due) {
+                self.start(joiners[started]);
                 started += 1;
             }
             self.world.step();
             on_step(self.world.now());
             if self.world.now() >= next_look {
                 next_look += Duration::from_secs(1);
-                let wanted = peers::Settings::default().outbound.min((self.nodes - 1) / 4);
-                if self.world.survey(|_, host| is_linked(host, wanted)).into_iter().all(|is| is) {
+                let wanted = self.plan.outbound.min((self.nodes - 1) / 4);
+                let linked = self.world.survey(|_, host| is_linked(host, wanted));
+                let is_linked = linked[..self.nodes].iter().all(|is_linked| *is_linked);
+                // One more second lets routes and courier links form.
+                if std::mem::replace(&mut was_linked, is_linked) && started == joiners.len() {
                     break;
                 }
             }
         }
     }
 
-    /// Starts a node from what is on its disk.
+    /// Starts a host's process, from what is on its disk.
     pub(crate) fn start(&mut self, index: usize) {
+        if let Some(kind) = self.kind_of(index) {
+            return self.start_attacker(index, kind, Duration::MAX);
+        }
         let (settings, seed) = (self.settings(index), self.rng.random());
         let host = self.world.host_mut(index);
+        host.storage.lies = self.plan.plant == Some(Planted::LyingDisk);
+        if self.plan.scenario == Scenario::OneHonestPeer {
+            host.besiege(self.builders);
+        }
         let disk = Disk {
             chain: self.stores[index].clone(),
             saved: host.storage.saved.clone().into_iter().collect(),
@@ -101,32 +126,93 @@ impl Network {
         host.start(Process::Honest(Box::new(node)));
     }
 
-    pub(crate) fn settings(&self, index: usize) -> Settings {
-        let contacts = self.world.contacts();
+    /// Starts the attackers that are not relays.
+    pub(crate) fn loose_intruders(&mut self, span: Duration) {
+        for index in self.nodes..self.world.contacts().len() {
+            if let Some(kind) = self.kind_of(index).filter(|kind| !kind.is_relay()) {
+                self.start_attacker(index, kind, span);
+            }
+        }
+    }
+
+    /// Gives a host an empty disk for its chain. Its process must be started again.
+    pub(crate) fn wipe_chain(&mut self, index: usize) {
+        self.stores[index] = Arc::new(MemoryStore::sharing(&self.library));
+    }
+
+    pub(crate) fn set_chain_disk_full(&mut self, index: usize, is_full: bool) {
+        self.stores[index].set_full(is_full);
+    }
+
+    /// The nodes that wallets are attached to: relays, if there are any.
+    pub(crate) fn wallet_nodes(&self) -> impl Iterator<Item = usize> {
+        let (first, stride) = self.wallet_spacing();
+        (first..self.nodes).step_by(stride)
+    }
+
+    /// The builders that are running.
+    pub(crate) fn running_builders(&self) -> impl Iterator<Item = (usize, &Node)> {
+        (0..self.builders).filter_map(|index| Some((index, self.world.host(index).node()?)))
+    }
+
+    fn wallet_spacing(&self) -> (usize, usize) {
+        let first = self.builders.min(self.nodes - 1);
+        (first, (self.nodes - first).div_ceil(WALLET_NODES))
+    }
+
+    fn kind_of(&self, index: usize) -> Option<Kind> {
+        self.attackers.get(index.checked_sub(self.nodes)?).copied()
+    }
+
+    fn start_attacker(&mut self, index: usize, kind: Kind, span: Duration) {
+        let (settings, honest) = (self.settings(index), &self.world.contacts()[..self.nodes]);
+        let targets = match kind.is_relay() {
+            true => settings.peers.bootstrap.clone(),
+            false => honest.choose_multiple(&mut self.rng, TARGETS).copied().collect(),
+        };
+        // The low bits of the seed choose its coins.
+        let seed = self.rng.random::<u64>() << 16 | (index - self.nodes) as u64;
+        let store = self.stores[index].clone();
+        let brief = Brief { span, store, ..Brief::new(kind, settings, targets, seed) };
+        let host = self.world.host_mut(index);
+        host.start(Process::Hostile(recruit(brief, host.clock())));
+    }
+
+    fn settings(&self, index: usize) -> Settings {
+        let (plan, contacts) = (&self.plan, self.world.contacts());
         let id = contacts[index].id;
-        let bootstrap = contacts.iter().take(BOOTSTRAP_NODES).filter(|other| other.id != id);
-        Settings {
+        let founders = contacts[..self.nodes].iter().take(BOOTSTRAP_NODES);
+        let mut settings = Settings {
             membership: Membership { id, listen_port: PORT, network: self.shared.clone() },
             peers: peers::Settings {
-                bootstrap: bootstrap.copied().collect(),
+                bootstrap: founders.filter(|other| other.id != id).copied().collect(),
+                outbound: plan.outbound,
                 ..Default::default()
             },
             params: self.params.clone(),
             builder_secret: self.secrets.get(index).copied(),
             chain: Default::default(),
             pool: Default::default(),
-            gossip: self.plan.gossip.clone(),
+            gossip: plan.gossip.clone(),
             saved: Default::default(),
-            courier: ferro_relay::courier::Settings {
-                enabled: self.plan.courier,
-                ..Default::default()
-            },
+            courier: Default::default(),
+        };
+        let (first, stride) = self.wallet_spacing();
+        settings.pool.max_vbytes = plan.pool_vbytes * if index < self.builders { 4 } else { 1 };
+        settings.courier.enabled = plan.courier;
+        settings.courier.warm_from_start = index >= first && (index - first).is_multiple_of(stride);
+        match plan.plant {
+            Some(Planted::FreeReplacement) => settings.pool.incremental_sat_per_byte = 0,
+            Some(Planted::Patience) => {
+                (settings.gossip.move_on, settings.gossip.express) = (false, false)
+            }
+            Some(Planted::NoRestoration) => {
+                (settings.pool.defences.restoration, settings.saved.restore) = (false, false);
+                settings.courier.enabled = false;
+            }
+            Some(Planted::LyingDisk) | None => {}
         }
-    }
-
-    /// The builders that are running.
-    pub(crate) fn running_builders(&self) -> impl Iterator<Item = (usize, &Node)> {
-        (0..self.builders).filter_map(|index| Some((index, self.world.host(index).node()?)))
+        settings
     }
 }
 

@@ -1,21 +1,27 @@
 //! What to simulate.
 
 use ferro_relay::gossip;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
+
+use crate::Scenario;
 
 /// Ferrocoin's peak.
 pub const PEAK_TX_PER_S: f64 = 3_000.0;
+/// Closing all 900,000 channels in an hour.
+const EXITS_PER_S: f64 = 250.0;
+/// Admissions that a run affords, over all its nodes. They fit in 24 GiB even if none confirms.
+const ADMISSIONS: f64 = 30e6;
 
-/// The transactions that all simulated pools can hold together in about 12 GiB.
-const POOLED_TXS: f64 = 30e6;
-
-/// One run.
+/// One run. Whatever is not given follows from the scenario and the number of nodes.
 #[derive(Clone, Debug, Serialize, clap::Args)]
 pub struct Plan {
     /// What happens to the network
     pub scenario: Scenario,
     /// Honest nodes, builders included
-    #[arg(long, default_value_t = 200)]
+    #[arg(long, default_value_t = 100, value_parser = at_least_one::<usize>)]
     pub nodes: usize,
     /// Builders [default: a sixth of the nodes, and at most 40]
     #[arg(long)]
@@ -24,31 +30,47 @@ pub struct Plan {
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
     /// Simulated seconds of traffic
-    #[arg(long, default_value_t = 20)]
+    #[arg(long, default_value_t = 20, value_parser = at_least_one::<u64>)]
     pub seconds: u64,
-    /// Ordinary transactions a second [default: 3,000, or as many as fit in memory]
+    /// Ordinary transactions a second [default: 3,000, thinned to what fits in memory]
     #[arg(long)]
     pub tx_per_s: Option<f64>,
-    /// Seconds between blocks
-    #[arg(long, default_value_t = 10)]
-    pub block_interval: u32,
+    /// Seconds between blocks [default: 10, or 2 before a reorganization]
+    #[arg(long, value_parser = at_least_one::<u32>)]
+    pub block_interval: Option<u32>,
     /// The size of a block
     #[arg(long, default_value_t = 30_000_000)]
     pub block_vbytes: u64,
+    /// The size of a relay's pool; a builder's is four times that
+    #[arg(long, default_value_t = 75_000_000)]
+    pub pool_vbytes: u64,
+    /// Gossip links that each node opens
+    #[arg(long, default_value_t = 8)]
+    pub outbound: usize,
     /// Whether packages also go straight to the builders
-    #[arg(long, default_value = "on", action = clap::ArgAction::Set, value_parser = clap::builder::BoolishValueParser::new())]
+    #[arg(long, default_value = "on", action = clap::ArgAction::Set)]
+    #[arg(value_parser = clap::builder::BoolishValueParser::new())]
     pub courier: bool,
+    /// Break every node on purpose, to see that the checks notice
+    #[arg(long)]
+    pub plant: Option<Planted>,
     /// Every node's gossip settings.
     #[arg(skip)]
     pub gossip: gossip::Settings,
 }
 
-/// What happens to the network.
+/// A fault that the checks must catch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
-pub enum Scenario {
-    /// Peak traffic with rescues, and nobody hostile
-    Peak,
+pub enum Planted {
+    /// Replacements need not pay for their bytes
+    FreeReplacement,
+    /// Requests wait for ever on a silent peer, and nothing is pushed
+    Patience,
+    /// Disks acknowledge writes and keep nothing
+    LyingDisk,
+    /// Nothing that is displaced comes back, by the pool, the wallet's node or the courier
+    NoRestoration,
 }
 
 impl Plan {
@@ -60,7 +82,57 @@ impl Plan {
     /// The rate of ordinary traffic. Every node pools every transaction, so a large network gets
     /// thinned traffic.
     pub fn tx_per_s(&self) -> f64 {
-        let affordable = POOLED_TXS / self.nodes as f64 / self.seconds as f64;
-        self.tx_per_s.unwrap_or(affordable.min(PEAK_TX_PER_S).round())
+        let share = if self.scenario == Scenario::Everything { 0.3 } else { 1.0 };
+        self.tx_per_s.unwrap_or((share * self.affordable_tx_per_s()).min(PEAK_TX_PER_S).ceil())
     }
+
+    /// The rate of the mass exit.
+    pub fn exits_per_s(&self) -> f64 {
+        if self.scenario == Scenario::Everything { EXITS_PER_S } else { 0.0 }
+    }
+
+    /// The time between blocks, or 0 if the scenario makes them.
+    pub fn block_interval_s(&self) -> u32 {
+        match self.scenario {
+            Scenario::Faults => 0,
+            scenario => self.block_interval.unwrap_or(if scenario.reorganizes() { 2 } else { 10 }),
+        }
+    }
+
+    /// The plan that is really run. For `faults`, the seed draws the settings too, and `nodes` is
+    /// the most that there can be.
+    pub(crate) fn drawn(&self) -> Self {
+        if self.scenario != Scenario::Faults {
+            return self.clone();
+        }
+        let rng = &mut ChaCha8Rng::seed_from_u64(self.seed.rotate_left(32));
+        let nodes = rng.random_range(self.nodes.min(3)..=self.nodes);
+        let mut pick = |choices: &[u64]| choices.choose(rng).copied().unwrap_or_default();
+        Self {
+            nodes,
+            builders: Some(pick(&[1, 2, 3, 5]) as usize),
+            tx_per_s: Some(self.tx_per_s.unwrap_or(pick(&[1, 10, 40]) as f64)),
+            block_vbytes: pick(&[20_000, 100_000, 30_000_000]),
+            pool_vbytes: pick(&[120_000, 75_000_000, 75_000_000]),
+            outbound: pick(&[3, 4, 8]) as usize,
+            courier: pick(&[0, 1]) == 1,
+            gossip: gossip::Settings {
+                tick_ms: pick(&[20, 100, 300]),
+                turns_per_tick: pick(&[1, 2, 64]) as usize,
+                ..self.gossip.clone()
+            },
+            ..self.clone()
+        }
+    }
+
+    fn affordable_tx_per_s(&self) -> f64 {
+        ADMISSIONS / self.nodes as f64 / self.seconds as f64
+    }
+}
+
+fn at_least_one<T: std::str::FromStr + Default + PartialEq>(text: &str) -> Result<T, &'static str> {
+    text.parse()
+        .ok()
+        .filter(|value| *value != T::default())
+        .ok_or("must be a whole number from 1 up")
 }

@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use ferro_relay::Moment;
 
+use crate::engine::Note;
 use crate::network::Network;
+use crate::stage::Stage;
 use crate::traffic::Traffic;
-use crate::{Plan, Summary};
+use crate::{Plan, Scenario, Summary};
 
-/// Wallets are attached to at most this many nodes. The rest only relay.
-const WALLET_NODES: usize = 400;
 /// After the traffic, the time for the last of it to spread.
 const SETTLING: Duration = Duration::from_secs(3);
 
@@ -24,32 +24,49 @@ pub enum Progress {
 
 /// Runs a plan on all the machine's cores.
 pub fn run(plan: &Plan, mut on_progress: impl FnMut(Progress)) -> Summary {
+    let plan = &plan.drawn();
     let mut network = Network::new(plan);
     network.link_up(|now| on_progress(Progress::Linking(now - Moment::START)));
-    let relays = network.builders.min(network.nodes - 1)..network.nodes;
-    let stride = relays.len().div_ceil(WALLET_NODES);
-    let mut traffic = Traffic::new(plan, &mut network, relays.step_by(stride).collect());
+    let mut stage = Stage::new(plan, network);
+    let mut traffic = Traffic::new(&mut stage);
+    let mut scripts = plan.scenario.scripts();
 
-    let start = network.world.now();
-    let duration = Duration::from_secs(plan.seconds);
-    let limit = duration + Duration::from_secs(10 + 5 * u64::from(plan.block_interval));
+    // By then everything that is still under way is late, or has missed its deadline.
+    let limit = stage.duration() + Duration::from_secs(12 + 5 * u64::from(plan.block_interval_s()));
     let mut is_measuring = true;
     loop {
-        traffic.submit(&mut network);
-        for (node, note) in network.world.step() {
-            traffic.handle_note(node, note);
+        scripts.iter_mut().for_each(|script| script.step(&mut stage));
+        traffic.submit(&mut stage);
+        for (host, note) in stage.network.world.step() {
+            match note {
+                Note::Broke(promise) => stage.violations.push(format!("node {host}: {promise}")),
+                Note::Replied(at, id, reply) => {
+                    if stage.note_reply(id, &reply) {
+                        traffic.handle_reply(host, at, id, *reply);
+                    }
+                }
+            }
         }
-        traffic.observe(&mut network);
-        let elapsed = network.world.now() - start;
-        on_progress(Progress::Running(elapsed));
-        if is_measuring && elapsed >= duration + SETTLING {
+        stage.observe();
+        traffic.observe(&mut stage.network);
+        on_progress(Progress::Running(stage.elapsed()));
+        if is_measuring && stage.elapsed() >= stage.duration() + SETTLING {
             is_measuring = false;
-            traffic.record_usage(&mut network);
+            traffic.record_usage(&mut stage.network);
         }
-        if !is_measuring && (traffic.is_done() && traffic.tips_agree() || elapsed >= limit) {
+        let have_arrived = stage.watches.iter().all(|watch| watch.took.is_some());
+        let is_over = traffic.is_done() && have_arrived || stage.elapsed() >= limit;
+        let may_disagree = stage.elapsed() >= limit * 2 || plan.scenario == Scenario::Faults;
+        if !is_measuring
+            && is_over
+            && scripts.iter().all(|script| script.is_done(&stage))
+            && (may_disagree || traffic.tips_agree(&mut stage.network))
+        {
             break;
         }
     }
-    let report = traffic.report(&mut network);
-    Summary::new(plan, report, &mut network)
+    stage.audit_all();
+    let report = traffic.report(&mut stage.network);
+    scripts.iter_mut().for_each(|script| script.finish(&mut stage));
+    Summary::new(stage, report)
 }

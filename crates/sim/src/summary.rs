@@ -1,35 +1,50 @@
 //! What a run showed.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
-use ferro_lab::measure::Report;
+use ferro_chain::hashing::sha256;
+use ferro_lab::attack::Tally;
+use ferro_lab::measure::{PROMISED_S, Percentiles, Report, Seconds};
 use serde::Serialize;
 
-use crate::Plan;
-use crate::network::Network;
+use crate::engine::{Probe, Process};
 use crate::plan::PEAK_TX_PER_S;
+use crate::stage::Stage;
+use crate::{Plan, Scenario};
+
+/// The violations that are described. The rest are only counted.
+const EXAMPLES: usize = 5;
 
 /// The outcome of a run. Every figure in it is simulated.
 #[derive(Clone, Debug, Serialize)]
 pub struct Summary {
     /// Honest nodes.
     pub nodes: usize,
-    /// Broken promises and wrong answers.
+    /// Broken promises, wrong answers and missed deadlines.
     pub violations: usize,
     /// Packages that were timed.
     pub eligible: usize,
     /// Those that were refused, or took over ten seconds.
     pub late: usize,
-    /// The p99 rescue time of the worst class.
+    /// The p99 rescue time of the worst class; `null` in JSON if that is never.
     pub p99_s: f64,
     /// The longest that any eligible package took.
     pub max_s: f64,
-    /// A hash of the whole run.
+    /// A hash of the whole run: when each node received how much.
     pub digest: String,
     /// The share of peak traffic that was offered. Under 1, the background was thinned.
     pub traffic_share: f64,
-    /// Transactions downloaded for each one that was new, over all nodes.
+    /// How often the average relay downloaded each of the workload's transactions by gossip.
     pub downloads_per_tx: f64,
+    /// The first few violations.
+    pub examples: Vec<String>,
+    /// What the scenario measured of its own.
+    pub figures: BTreeMap<&'static str, f64>,
+    /// The times of the scenario's own packages.
+    pub contested: BTreeMap<&'static str, Percentiles>,
+    /// What the attackers sent, and what the nodes did about it.
+    pub attackers: Tally,
     /// What was run.
     pub plan: Plan,
     /// The same report that `ferro load` gives of a real network.
@@ -37,26 +52,44 @@ pub struct Summary {
 }
 
 impl Summary {
-    pub(crate) fn new(plan: &Plan, report: Report, network: &mut Network) -> Self {
-        let hosts = network.world.survey(|_, host| {
-            let stats = host.node().map(|node| node.gossip().stats());
-            (host.usage().digest, stats.map_or((0, 0), |stats| (stats.bodies, stats.accepted)))
-        });
-        let digests: Vec<u8> = hosts.iter().flat_map(|host| host.0.to_le_bytes()).collect();
-        let digest = ferro_chain::hashing::sha256(&[&digests]);
-        let total =
-            |pick: fn((u64, u64)) -> u64| hosts.iter().map(|h| pick(h.1)).sum::<u64>() as f64;
+    pub(crate) fn new(stage: Stage, mut report: Report) -> Self {
+        let plan = stage.plan.clone();
+        report.violations.0.retain(|kind, _| !plan.scenario.excuses(*kind));
+        let mut examples: Vec<String> = stage.violations.iter().take(EXAMPLES).cloned().collect();
+        examples.extend(
+            report.violations.0.iter().map(|(kind, (_, case))| format!("{kind:?}: {case}")),
+        );
+
+        // Under faults a rescue may cost time, so nothing is timed.
+        let mut times: BTreeMap<&'static str, Vec<f64>> = BTreeMap::new();
+        for watch in stage.watches.iter().filter(|_| plan.scenario != Scenario::Faults) {
+            let took_s = watch.took.map_or(f64::INFINITY, |took| took.as_secs_f64());
+            times.entry(watch.label).or_default().push(took_s);
+        }
+        let own = || times.values().flatten().copied();
+        let contested: BTreeMap<_, Percentiles> = times
+            .iter()
+            .map(|(label, took_s)| (*label, took_s.iter().copied().collect()))
+            .collect();
+        let rescues = contested.iter().filter(|(label, _)| **label != "best version");
+        let (digest, downloads, attackers) = take_stock(&stage);
         Self {
             nodes: plan.nodes,
-            violations: report.violations.count() + report.gates.deadlines_missed,
-            eligible: report.gates.eligible,
-            late: report.gates.late,
-            p99_s: report.p99_s,
-            max_s: report.times.iter().map(|row| row.time.max_s).fold(0.0, f64::max),
-            digest: digest[..16].iter().map(|byte| format!("{byte:02x}")).collect(),
+            violations: stage.violations.len()
+                + report.violations.count()
+                + report.gates.deadlines_missed,
+            eligible: report.gates.eligible + own().count(),
+            late: report.gates.late + own().filter(|took_s| *took_s > PROMISED_S).count(),
+            p99_s: rescues.map(|(_, time)| time.p99_s).fold(report.p99_s, f64::max),
+            max_s: report.times.iter().map(|row| row.time.max_s).chain(own()).fold(0.0, f64::max),
+            digest,
             traffic_share: plan.tx_per_s() / PEAK_TX_PER_S,
-            downloads_per_tx: total(|pair| pair.0) / total(|pair| pair.1),
-            plan: plan.clone(),
+            downloads_per_tx: downloads / report.traffic.accepted_txs as f64,
+            examples,
+            figures: stage.figures,
+            contested,
+            attackers,
+            plan,
             report,
         }
     }
@@ -67,14 +100,36 @@ impl Summary {
     }
 }
 
+/// The digest, the average relay's downloads of honest transactions, and the attackers' counts.
+fn take_stock(Stage { network, .. }: &Stage) -> (String, f64, Tally) {
+    let hosts = (0..network.world.contacts().len()).map(|index| network.world.host(index));
+    let digests: Vec<u8> =
+        hosts.clone().flat_map(|host| host.usage().digest.to_le_bytes()).collect();
+    let digest = sha256(&[&digests])[..16].iter().map(|byte| format!("{byte:02x}")).collect();
+    let relays = hosts.clone().take(network.nodes).skip(network.builders);
+    let downloads: u64 = relays.map(|host| host.usage().probed[Probe::Workload as usize]).sum();
+    let mut tally = Tally::default();
+    for host in hosts {
+        if let Some(Process::Hostile(attacker)) = host.process() {
+            tally.merge(attacker.tally());
+        }
+    }
+    (digest, downloads as f64 / (network.nodes - network.builders) as f64, tally)
+}
+
 impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "SIMULATED, with {:.1}% of peak traffic", self.traffic_share * 100.0)?;
-        writeln!(f, "{}", self.report)?;
-        write!(
-            f,
-            "{:.3} downloads for each transaction; digest {}",
-            self.downloads_per_tx, self.digest
-        )
+        let percent = self.traffic_share * 100.0;
+        writeln!(f, "SIMULATED: {} nodes, with {percent:.1}% of peak traffic\n", self.nodes)?;
+        writeln!(f, "{}\n", self.report)?;
+        for (label, time) in &self.contested {
+            let (p99, max) = (Seconds(time.p99_s), Seconds(time.max_s));
+            writeln!(f, "{label}: {} timed, p99 {p99} s, max {max} s", time.count)?;
+        }
+        writeln!(f, "downloads_per_tx: {:.3}", self.downloads_per_tx)?;
+        self.figures.iter().try_for_each(|(name, value)| writeln!(f, "{name}: {value:.3}"))?;
+        self.examples.iter().try_for_each(|example| writeln!(f, "VIOLATION: {example}"))?;
+        let Self { violations, late, eligible, digest, .. } = self;
+        write!(f, "{violations} violations, {late} of {eligible} late, digest {digest}")
     }
 }

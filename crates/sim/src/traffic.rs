@@ -3,15 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ferro_chain::{BlockHash, ChainView, Txid};
-use ferro_lab::measure::{self, Answer, Event, Ledger, Percentiles, Report, Setup, quorum};
-use ferro_lab::workload::{FIRST_ATTACKER_COIN, Profile, Terrain, Workload};
-use ferro_node::{Call, CallId, Node, Reply, Submission};
+use ferro_chain::{BlockHash, ChainView, Tx, Txid};
+use ferro_lab::measure::{self, Answer, Event, Ledger, Percentiles, Report, Setup};
+use ferro_lab::workload::{Profile, Terrain, Workload};
+use ferro_node::{CallId, Node, Reply};
 use ferro_relay::Moment;
 
-use crate::Plan;
-use crate::engine::Note;
+use crate::Scenario;
+use crate::engine::{Probe, Usage};
 use crate::network::Network;
+use crate::stage::{self, Stage, have_arrived, holds};
 
 /// How often the tips of nodes other than builders are looked at.
 const TIP_POLL: Duration = Duration::from_millis(100);
@@ -25,17 +26,20 @@ pub(crate) struct Traffic {
     tips: Vec<Option<BlockHash>>,
     next_tip_poll: Moment,
     blocks_seen: BTreeSet<BlockHash>,
-    usage_before: Vec<crate::engine::Usage>,
+    usage_before: Vec<Usage>,
 }
 
 impl Traffic {
-    pub(crate) fn new(plan: &Plan, network: &mut Network, entry_nodes: Vec<usize>) -> Self {
-        let profile = Profile::peak(plan.tx_per_s(), Duration::from_secs(plan.seconds));
+    pub(crate) fn new(stage: &mut Stage) -> Self {
+        let peak = Profile::peak(stage.plan.tx_per_s(), stage.duration());
+        let Stage { plan, network, wallet_nodes, .. } = stage;
+        let profile = Profile { exits_per_s: plan.exits_per_s(), ..peak };
+        let interval = Duration::from_secs(plan.block_interval_s().into());
         let terrain = Terrain {
-            entry_nodes,
+            entry_nodes: wallet_nodes.clone(),
             block_vbytes: plan.block_vbytes,
-            block_interval: Some(Duration::from_secs(plan.block_interval.into())),
-            pool_vbytes: network.settings(0).pool.max_vbytes,
+            block_interval: Some(interval).filter(|interval| !interval.is_zero()),
+            pool_vbytes: plan.pool_vbytes,
         };
         let tips = network.running_builders().map(|(_, node)| node.chain().tip());
         let tip = tips.max_by_key(|tip| tip.height).expect("a builder runs");
@@ -45,7 +49,7 @@ impl Traffic {
             builders: network.builders,
             height: tip.height,
             tip: tip.hash,
-            alone: true,
+            alone: plan.scenario == Scenario::Peak,
             seed: plan.seed,
             first_coin: 0,
             profile,
@@ -55,7 +59,7 @@ impl Traffic {
             workload: Workload::new(
                 &setup.profile,
                 &setup.terrain,
-                0..FIRST_ATTACKER_COIN,
+                0..stage::FIRST_COIN,
                 plan.seed,
             ),
             ledger: Ledger::new(setup),
@@ -69,23 +73,40 @@ impl Traffic {
     }
 
     /// Hands each node the submissions that fall due in the next step.
-    pub(crate) fn submit(&mut self, network: &mut Network) {
-        let horizon = network.world.horizon();
+    pub(crate) fn submit(&mut self, stage: &mut Stage) {
+        let (horizon, scenario) = (stage.network.world.horizon(), stage.plan.scenario);
         while self.workload.next_at().is_some_and(|at| self.start + at < horizon) {
-            let Some(submission) = self.workload.next() else { break };
+            let Some(mut submission) = self.workload.next() else { break };
+            // Promise 3 does not hold under faults, nor for gossip among islands: see §4.
+            submission.eligible &= match scenario {
+                Scenario::Faults => false,
+                Scenario::OneHonestPeer => submission.is_package(),
+                _ => true,
+            };
+            if let Some(blocks) = &mut submission.deadline_blocks {
+                *blocks += scenario.lost_blocks();
+            }
             if submission.eligible {
                 self.travelling
-                    .insert(submission.id, submission.txs.iter().map(|tx| tx.txid()).collect());
+                    .insert(submission.id, submission.txs.iter().map(Tx::txid).collect());
             }
-            let (txs, by_courier) = (submission.txs.clone(), submission.is_package());
-            let call = Call::Submit(Submission { txs, max_feerate: None, by_courier });
+            for tx in &submission.txs {
+                stage.network.world.mark(tx.txid(), Probe::Workload);
+            }
             let at = self.start + Duration::from_micros(submission.scheduled_us);
-            network.world.host_mut(submission.entry_node).call(at, CallId(submission.id), call);
+            let call = stage::submission(&submission.txs);
+            stage.call_at(at, submission.entry_node, CallId(submission.id), call);
             self.ledger.record(Event::Sent { at_us: submission.scheduled_us, submission });
         }
     }
 
-    pub(crate) fn handle_note(&mut self, node: usize, Note::Replied(at, CallId(id), reply): Note) {
+    pub(crate) fn handle_reply(
+        &mut self,
+        node: usize,
+        at: Moment,
+        CallId(id): CallId,
+        reply: Reply,
+    ) {
         let answer = match reply {
             Reply::Judged(Ok(_)) => Answer::Accepted,
             Reply::Judged(Err(refusal)) => Answer::Refused(refusal.reason.as_str().into()),
@@ -105,11 +126,8 @@ impl Traffic {
     /// Looks at the builders after a step, and now and then at every tip.
     pub(crate) fn observe(&mut self, network: &mut Network) {
         let at_us = self.micros(network.world.now());
-        let builders: Vec<&Node> = network.running_builders().map(|(_, node)| node).collect();
-        let may_lack = builders.len().saturating_sub(quorum(builders.len()));
         self.travelling.retain(|&id, txids| {
-            let lacks = |node: &&&Node| !txids.iter().all(|txid| holds(node, txid));
-            let has_arrived = builders.iter().filter(lacks).nth(may_lack).is_none();
+            let has_arrived = have_arrived(network, |node| txids.iter().all(|id| holds(node, id)));
             if has_arrived {
                 self.ledger.record(Event::Arrived { at_us, id });
             }
@@ -128,8 +146,9 @@ impl Traffic {
             && !self.ledger.awaits_blocks()
     }
 
-    /// Whether all running nodes showed one tip when last looked at.
-    pub(crate) fn tips_agree(&self) -> bool {
+    /// Whether all running nodes are on one tip at this moment.
+    pub(crate) fn tips_agree(&mut self, network: &mut Network) -> bool {
+        self.observe_tips(network);
         let mut tips = self.tips.iter().flatten();
         tips.next().is_none_or(|first| tips.all(|tip| tip == first))
     }
@@ -192,8 +211,4 @@ impl Traffic {
     fn micros(&self, moment: Moment) -> u64 {
         (moment - self.start).as_micros() as u64
     }
-}
-
-fn holds(node: &Node, txid: &Txid) -> bool {
-    node.pool().contains(txid) || node.chain().confirmed_height(txid).is_some()
 }

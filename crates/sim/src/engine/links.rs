@@ -12,7 +12,11 @@ use super::event::{End, Frame};
 const BULK_PIECE_BYTES: u32 = 16 << 10;
 
 /// One end's view of a connection.
+#[derive(Default)]
 pub(super) struct Wire {
+    pub(super) is_outbound: bool,
+    /// It swallows transactions.
+    pub(super) is_hostile: bool,
     /// The other end, once it has answered.
     pub(super) remote: Option<End>,
     /// Something was lost in a partition. A stream cannot go on after a gap, so the rest is too.
@@ -21,13 +25,6 @@ pub(super) struct Wire {
     /// What arrived during a pause, and its bytes.
     pub(super) unread: VecDeque<Frame>,
     pub(super) unread_bytes: u32,
-}
-
-impl Wire {
-    pub(super) fn new(remote: Option<End>) -> Self {
-        let unread = VecDeque::new();
-        Self { remote, is_broken: false, paused_until: Moment::START, unread, unread_bytes: 0 }
-    }
 }
 
 #[derive(Default)]

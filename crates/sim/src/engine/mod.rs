@@ -12,10 +12,11 @@ mod host;
 mod links;
 mod process;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use ferro_chain::{Tx, Txid};
 use ferro_relay::{Contact, Moment};
 use ferro_transport::Region;
 use rayon::prelude::*;
@@ -44,6 +45,20 @@ pub(crate) struct Atlas {
     /// The side of a partition that each host is on. Different sides cannot reach each other.
     sides: Vec<u8>,
     costs: Costs,
+    /// The [`Probe`]s that each transaction is counted under, one bit for each.
+    marks: HashMap<Txid, u8>,
+    is_bump: fn(&Tx) -> bool,
+}
+
+/// A kind of transaction whose downloads are counted.
+#[derive(Clone, Copy, Debug)]
+pub enum Probe {
+    /// What honest wallets sent.
+    Workload,
+    /// What a reorganization returned.
+    Returned,
+    /// The versions of a bump loop.
+    Bump,
 }
 
 impl Atlas {
@@ -96,6 +111,8 @@ impl World {
                 sides: vec![0; contacts.len()],
                 contacts,
                 costs,
+                marks: HashMap::new(),
+                is_bump: |_| false,
             },
         }
     }
@@ -135,6 +152,16 @@ impl World {
             .collect();
         found.sort_by_key(|(index, _)| *index);
         found.into_iter().map(|(_, result)| result).collect()
+    }
+
+    /// From now on, hosts count their downloads of this transaction.
+    pub fn mark(&mut self, txid: Txid, probe: Probe) {
+        *self.atlas.marks.entry(txid).or_default() |= 1 << probe as u8;
+    }
+
+    /// The same for bumps, whose txids are not known ahead.
+    pub fn mark_bumps(&mut self, is_bump: fn(&Tx) -> bool) {
+        self.atlas.is_bump = is_bump;
     }
 
     /// Moves a host to one side of a partition. All start on side 0.

@@ -8,6 +8,7 @@ use ferro_node::{Input, Node, StorageError, Write};
 use ferro_relay::{Clock, Contact, LinkId, Moment};
 
 use super::Costs;
+use crate::audit::Balance;
 
 /// A running program.
 pub enum Process {
@@ -18,17 +19,22 @@ pub enum Process {
 }
 
 impl Process {
-    /// Takes an input, and says how long the main loop was busy with it.
-    pub(super) fn handle(&mut self, clock: Clock, input: Input, costs: &Costs) -> Duration {
+    /// Takes an input. Says how long the main loop was busy with it, and if it broke promise 2.
+    pub(super) fn handle(
+        &mut self,
+        clock: Clock,
+        input: Input,
+        costs: &Costs,
+    ) -> (Duration, Option<String>) {
         match self {
             Self::Honest(node) => {
-                let before = work_done(node, costs);
+                let (work, before) = (work_done(node, costs), Balance::of(node));
                 node.handle(clock, input);
-                work_done(node, costs) - before
+                (work_done(node, costs) - work, Balance::of(node).unpaid_since(&before))
             }
             Self::Hostile(attacker) => {
                 attacker.handle(clock, input);
-                Duration::ZERO
+                (Duration::ZERO, None)
             }
         }
     }
@@ -74,6 +80,8 @@ pub struct Storage {
     pub contacts: Vec<Contact>,
     /// Whether writes fail.
     pub is_full: bool,
+    /// A planted fault: writes are acknowledged and not kept.
+    pub lies: bool,
     /// How much longer than usual a sync takes.
     pub slowness: Duration,
 }
@@ -83,7 +91,7 @@ impl Storage {
         if self.is_full {
             return Input::Written(write.id, Err(StorageError("the disk is full".into())));
         }
-        for (key, record) in write.changes {
+        for (key, record) in write.changes.into_iter().filter(|_| !self.lies) {
             match record {
                 Some(record) => self.saved.insert(key, record),
                 None => self.saved.remove(&key),

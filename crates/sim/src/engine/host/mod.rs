@@ -1,29 +1,21 @@
 //! One machine: runs its process against its events, and carries out what the process wants.
 
+mod wiring;
+
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use ferro_lab::attack::Move;
 use ferro_node::{Call, CallId, Input, Node, Output, Reply};
-use ferro_relay::wire::{Lane, MAX_MESSAGE_BYTES, Message, WireError};
-use ferro_relay::{Clock, Contact, LinkAction, LinkId, Moment};
+use ferro_relay::wire::{MAX_MESSAGE_BYTES, Message, WireError};
+use ferro_relay::{Clock, LinkId, Moment};
 
-use super::event::{End, Event, Frame, Scheduled};
+use super::event::{End, Event, Scheduled};
 use super::links::{Links, Wire};
 use super::{Atlas, Mail, Process, Storage};
 
 /// The wall clock at the start of every run: 2027-01-01.
 const START_UNIX_MS: u64 = 1_798_761_600_000;
-/// One-way trips of TCP's handshake. With those of `Connect` and `Accepted`, the dialler's first
-/// message arrives two and a half round trips after the dial, as on a real link.
-const TCP_TRIPS: u32 = 2;
-/// How long a dial into a partition takes to fail.
-const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
-/// What the transport adds to each message, and to each write.
-const OVERHEAD_BYTES: (u32, u32) = (4, 30);
-/// A sender gives up on a link when this much is waiting for the reader.
-const UNREAD_BYTES: u32 = 16 << 20;
-
 /// One machine.
 pub struct Host {
     index: u32,
@@ -37,12 +29,19 @@ pub struct Host {
     queue: BinaryHeap<Scheduled>,
     events_caused: u64,
     links: Links,
+    siege: Option<Siege>,
     /// The processor is busy, or the process frozen, until then.
     now: Moment,
     last_sync: Moment,
     /// The links written to in this turn.
     written: Vec<LinkId>,
     usage: Usage,
+}
+
+/// See [`Host::besiege`].
+struct Siege {
+    honest_link: LinkId,
+    builders: u32,
 }
 
 /// What a host has consumed.
@@ -54,6 +53,8 @@ pub struct Usage {
     pub longest_turn: Duration,
     /// Bytes read from peers.
     pub received_bytes: u64,
+    /// Transactions received by gossip that each [`Probe`](super::Probe) picked out.
+    pub probed: [u64; 3],
     /// A hash of the time and size of everything that it received.
     pub digest: u64,
 }
@@ -62,7 +63,9 @@ pub struct Usage {
 #[derive(Debug)]
 pub enum Note {
     /// A call was answered at that moment.
-    Replied(Moment, CallId, Reply),
+    Replied(Moment, CallId, Box<Reply>),
+    /// The node broke a promise, as described.
+    Broke(String),
 }
 
 /// What a running host needs of the world.
@@ -83,6 +86,7 @@ impl Host {
             queue: BinaryHeap::new(),
             events_caused: 0,
             links: Links::default(),
+            siege: None,
             now: Moment::START,
             last_sync: Moment::START,
             written: Vec::new(),
@@ -141,6 +145,28 @@ impl Host {
     /// Makes a local client's call reach the node at `at`.
     pub fn call(&mut self, at: Moment, id: CallId, call: Call) {
         self.schedule_input(at, Input::Call(id, call));
+    }
+
+    /// Makes a call that is answered at once, and ignores all else that the node then wants. Only
+    /// for the end of a run.
+    pub fn ask(&mut self, call: Call) -> Option<Reply> {
+        let (clock, id) = (self.clock(), CallId(u64::MAX));
+        let Some(Process::Honest(node)) = &mut self.process else { return None };
+        node.handle(clock, Input::Call(id, call));
+        std::iter::from_fn(|| node.poll_output()).find_map(|output| match output {
+            Output::Reply(answered, reply) if answered == id => Some(reply),
+            _ => None,
+        })
+    }
+
+    /// From now on, all but one of the gossip links that it opens are hostile.
+    pub fn besiege(&mut self, builders: usize) {
+        self.siege = Some(Siege { honest_link: LinkId(0), builders: builders as u32 });
+    }
+
+    /// Forgets the longest turn so far.
+    pub fn reset_longest_turn(&mut self) {
+        self.usage.longest_turn = Duration::ZERO;
     }
 
     /// Breaks one connection, chosen by `draw`, as a middlebox might.
@@ -233,72 +259,12 @@ impl Host {
         }
     }
 
-    fn link_up(&mut self, link: LinkId, remote: End, world: &mut Surroundings<'_>) {
-        self.links.wires.insert(link, Wire::new(Some(remote)));
-        let Contact { id: peer, address } = world.atlas.contacts[remote.host as usize];
-        self.feed(Input::LinkUp { link, peer, address }, world.atlas.costs.handshake, world);
-    }
-
-    /// A frame has reached the card. On a paused link it waits at the sender, in effect.
-    fn arrive(&mut self, to: End, frame: Frame, at: Moment, world: &mut Surroundings<'_>) {
-        if self.wire(to).is_some_and(|wire| wire.paused_until > at || !wire.unread.is_empty()) {
-            return self.hold(to, frame, world);
-        }
-        let costs = &world.atlas.costs;
-        let lane = frame.content.as_ref().map_or(Lane::Urgent, Message::lane);
-        let through = self.links.downlink.pass(at, lane, |n| costs.on_the_wire(n), frame.bytes);
-        self.schedule(through, Event::Received { to, frame });
-    }
-
-    fn read(&mut self, to: End, frame: Frame, world: &mut Surroundings<'_>) {
-        let now = self.now;
-        match self.wire(to) {
-            Some(wire) if wire.paused_until > now || !wire.unread.is_empty() => {
-                self.hold(to, frame, world)
-            }
-            Some(_) => self.deliver(to.link, frame, world),
-            None => {}
-        }
-    }
-
-    fn hold(&mut self, to: End, frame: Frame, world: &mut Surroundings<'_>) {
-        let Some(wire) = self.wire(to) else { return };
-        wire.unread_bytes += frame.bytes;
-        wire.unread.push_back(frame);
-        if let Some(remote) = wire.remote.filter(|_| wire.unread_bytes > UNREAD_BYTES) {
-            self.reset(remote, world);
-            self.schedule(self.now, Event::Reset { to });
-        }
-    }
-
-    /// Reads one frame that waited, and comes back for the next when the card would have it.
-    fn resume(&mut self, to: End, world: &mut Surroundings<'_>) {
-        let now = self.now;
-        let Some(wire) = self.wire(to).filter(|wire| wire.paused_until <= now) else { return };
-        let Some(frame) = wire.unread.pop_front() else { return };
-        wire.unread_bytes -= frame.bytes;
-        self.schedule(now + world.atlas.costs.on_the_wire(frame.bytes), Event::Resume { to });
-        self.deliver(to.link, frame, world);
-    }
-
-    fn deliver(&mut self, link: LinkId, frame: Frame, world: &mut Surroundings<'_>) {
-        let costs = &world.atlas.costs;
-        let call = if frame.starts_write { costs.turn + costs.read } else { Duration::ZERO };
-        self.usage.received_bytes += u64::from(frame.bytes);
-        let mixed = self.usage.digest ^ self.now.as_micros() ^ u64::from(frame.bytes) << 40;
-        self.usage.digest = mixed.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
-        let input = match frame.content {
-            Ok(message) => Input::Message(link, message),
-            Err(error) => Input::Malformed(link, error),
-        };
-        self.feed(input, call + costs.kilobyte * frame.bytes / 1000, world);
-    }
-
     /// One turn of the main loop.
     fn feed(&mut self, input: Input, overhead: Duration, world: &mut Surroundings<'_>) {
         let (started, clock) = (self.now, self.clock());
         let Some(process) = &mut self.process else { return };
-        let work = process.handle(clock, input, &world.atlas.costs);
+        let (work, broken) = process.handle(clock, input, &world.atlas.costs);
+        world.notes.extend(broken.map(|promise| (self.index as usize, Note::Broke(promise))));
         self.spend(overhead + work);
         self.written.clear();
         while let Some(next) = self.process.as_mut().and_then(Process::poll_move) {
@@ -314,7 +280,7 @@ impl Host {
         match next {
             Move::Output(Output::Link(action)) => self.act(action, world),
             Move::Output(Output::Reply(id, reply)) => {
-                world.notes.push((self.index(), Note::Replied(self.now, id, reply)));
+                world.notes.push((self.index(), Note::Replied(self.now, id, Box::new(reply))));
             }
             Move::Output(Output::Job(job)) => {
                 let took = costs.turn + costs.job_transaction * job.tx_count() as u32;
@@ -331,85 +297,6 @@ impl Host {
                 self.send(link, Err(WireError::Invalid("length")), 0, world);
             }
             Move::Raw(link, bytes) => self.send(link, Message::decode(&bytes), bytes.len(), world),
-        }
-    }
-
-    fn act(&mut self, action: LinkAction, world: &mut Surroundings<'_>) {
-        match action {
-            LinkAction::Dial { link, contact } => {
-                self.links.wires.insert(link, Wire::new(None));
-                let from = self.end(link);
-                let host = world.atlas.by_address.get(&contact.address).copied();
-                match host.filter(|&host| world.atlas.can_reach(self.index, host)) {
-                    Some(host) => {
-                        let trips = world.atlas.one_way(self.index, host) * TCP_TRIPS;
-                        self.post(
-                            host,
-                            self.now + trips,
-                            Event::Connect { from, expected: contact.id },
-                            world,
-                        );
-                    }
-                    None => self.schedule(self.now + DIAL_TIMEOUT, Event::Reset { to: from }),
-                }
-            }
-            LinkAction::Send { link, message } => {
-                let bytes = message.encoded_len();
-                assert!(
-                    bytes <= MAX_MESSAGE_BYTES,
-                    "host {} sent {bytes} bytes at once",
-                    self.index
-                );
-                self.send(link, Ok(message), bytes, world);
-            }
-            LinkAction::Pause { link, until } => {
-                if let Some(wire) = self.links.wires.get_mut(&link) {
-                    wire.paused_until = until;
-                    self.schedule(until, Event::Resume { to: self.end(link) });
-                }
-            }
-            LinkAction::Close { link, .. } => {
-                if let Some(remote) = self.links.wires.remove(&link).and_then(|wire| wire.remote) {
-                    self.reset(remote, world);
-                }
-            }
-        }
-    }
-
-    fn send(
-        &mut self,
-        link: LinkId,
-        content: Result<Message, WireError>,
-        len: usize,
-        world: &mut Surroundings<'_>,
-    ) {
-        let (from, costs) = (self.end(link), &world.atlas.costs);
-        let Some(wire) = self.links.wires.get_mut(&link) else { return };
-        let Some(to) = wire.remote else { return };
-        if !world.atlas.can_reach(from.host, to.host) {
-            wire.is_broken = true;
-            return;
-        } else if wire.is_broken {
-            return self.schedule(self.now, Event::Reset { to: from });
-        }
-        let starts_write = self.written.last() != Some(&link) && !self.written.contains(&link);
-        let bytes = len as u32 + OVERHEAD_BYTES.0 + u32::from(starts_write) * OVERHEAD_BYTES.1;
-        if starts_write {
-            self.written.push(link);
-            self.spend(costs.write);
-        }
-        self.spend(costs.kilobyte * bytes / 1000);
-        let lane = content.as_ref().map_or(Lane::Urgent, Message::lane);
-        let leaves = self.links.uplink.pass(self.now, lane, |n| costs.on_the_wire(n), bytes);
-        let frame = Frame { content, bytes, starts_write };
-        self.post(to.host, leaves, Event::Arrived { to, from, frame }, world);
-    }
-
-    /// Tells the other end that a connection is gone, after whatever was sent on it.
-    fn reset(&mut self, to: End, world: &mut Surroundings<'_>) {
-        let leaves = self.links.uplink.idle_at().max(self.now) + Duration::from_millis(1);
-        if world.atlas.can_reach(self.index, to.host) {
-            self.post(to.host, leaves, Event::Reset { to }, world);
         }
     }
 

@@ -1,0 +1,225 @@
+//! A host's side of its connections: dialling, sending, queueing and reading.
+
+use std::time::Duration;
+
+use ferro_node::Input;
+use ferro_relay::gossip::GossipMessage;
+use ferro_relay::peers::PeerMessage;
+use ferro_relay::wire::{Lane, MAX_MESSAGE_BYTES, Message, WireError};
+use ferro_relay::{Contact, LinkAction, LinkId, Moment, Purpose};
+
+use super::{Host, Surroundings};
+use crate::engine::Probe;
+use crate::engine::event::{End, Event, Frame};
+use crate::engine::links::Wire;
+
+/// One-way trips of TCP's handshake. With those of `Connect` and `Accepted`, the dialler's first
+/// message arrives two and a half round trips after the dial, as on a real link.
+const TCP_TRIPS: u32 = 2;
+/// How long a dial into a partition takes to fail.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// What the transport adds to each message, and to each write.
+const OVERHEAD_BYTES: (u32, u32) = (4, 30);
+/// A sender gives up on a link when this much is waiting for the reader.
+const UNREAD_BYTES: u32 = 16 << 20;
+
+impl Host {
+    pub(super) fn link_up(&mut self, link: LinkId, remote: End, world: &mut Surroundings<'_>) {
+        self.links.wires.entry(link).or_default().remote = Some(remote);
+        let Contact { id: peer, address } = world.atlas.contacts[remote.host as usize];
+        self.feed(Input::LinkUp { link, peer, address }, world.atlas.costs.handshake, world);
+    }
+
+    /// A frame has reached the card. On a paused link it waits at the sender, in effect.
+    pub(super) fn arrive(
+        &mut self,
+        to: End,
+        frame: Frame,
+        at: Moment,
+        world: &mut Surroundings<'_>,
+    ) {
+        if self.wire(to).is_some_and(|wire| wire.paused_until > at || !wire.unread.is_empty()) {
+            return self.hold(to, frame, world);
+        }
+        let costs = &world.atlas.costs;
+        let lane = frame.content.as_ref().map_or(Lane::Urgent, Message::lane);
+        let through = self.links.downlink.pass(at, lane, |n| costs.on_the_wire(n), frame.bytes);
+        self.schedule(through, Event::Received { to, frame });
+    }
+
+    pub(super) fn read(&mut self, to: End, frame: Frame, world: &mut Surroundings<'_>) {
+        let now = self.now;
+        match self.wire(to) {
+            Some(wire) if wire.paused_until > now || !wire.unread.is_empty() => {
+                self.hold(to, frame, world)
+            }
+            Some(_) => self.deliver(to.link, frame, world),
+            None => {}
+        }
+    }
+
+    fn hold(&mut self, to: End, frame: Frame, world: &mut Surroundings<'_>) {
+        let Some(wire) = self.wire(to) else { return };
+        wire.unread_bytes += frame.bytes;
+        wire.unread.push_back(frame);
+        if let Some(remote) = wire.remote.filter(|_| wire.unread_bytes > UNREAD_BYTES) {
+            self.reset(remote, world);
+            self.schedule(self.now, Event::Reset { to });
+        }
+    }
+
+    /// Reads one frame that waited, and comes back for the next when the card would have it.
+    pub(super) fn resume(&mut self, to: End, world: &mut Surroundings<'_>) {
+        let now = self.now;
+        let Some(wire) = self.wire(to).filter(|wire| wire.paused_until <= now) else { return };
+        let Some(frame) = wire.unread.pop_front() else { return };
+        wire.unread_bytes -= frame.bytes;
+        self.schedule(now + world.atlas.costs.on_the_wire(frame.bytes), Event::Resume { to });
+        self.deliver(to.link, frame, world);
+    }
+
+    fn deliver(&mut self, link: LinkId, frame: Frame, world: &mut Surroundings<'_>) {
+        if self.swallows(link, &frame.content) {
+            return;
+        }
+        let costs = &world.atlas.costs;
+        let call = if frame.starts_write { costs.turn + costs.read } else { Duration::ZERO };
+        self.usage.received_bytes += u64::from(frame.bytes);
+        let mixed = self.usage.digest ^ self.now.as_micros() ^ u64::from(frame.bytes) << 40;
+        self.usage.digest = mixed.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
+        let input = match frame.content {
+            Ok(message) => {
+                self.probe(&message, world);
+                Input::Message(link, message)
+            }
+            Err(error) => Input::Malformed(link, error),
+        };
+        self.feed(input, call + costs.kilobyte * frame.bytes / 1000, world);
+    }
+
+    pub(super) fn act(&mut self, action: LinkAction, world: &mut Surroundings<'_>) {
+        match action {
+            LinkAction::Dial { link, contact } => {
+                self.links.wires.insert(link, Wire { is_outbound: true, ..Wire::default() });
+                let from = self.end(link);
+                let host = world.atlas.by_address.get(&contact.address).copied();
+                match host.filter(|&host| world.atlas.can_reach(self.index, host)) {
+                    Some(host) => {
+                        let trips = world.atlas.one_way(self.index, host) * TCP_TRIPS;
+                        self.post(
+                            host,
+                            self.now + trips,
+                            Event::Connect { from, expected: contact.id },
+                            world,
+                        );
+                    }
+                    None => self.schedule(self.now + DIAL_TIMEOUT, Event::Reset { to: from }),
+                }
+            }
+            LinkAction::Send { link, message } => {
+                let bytes = message.encoded_len();
+                assert!(
+                    bytes <= MAX_MESSAGE_BYTES,
+                    "host {} sent {bytes} bytes at once",
+                    self.index
+                );
+                self.send(link, Ok(message), bytes, world);
+            }
+            LinkAction::Pause { link, until } => {
+                if let Some(wire) = self.links.wires.get_mut(&link) {
+                    wire.paused_until = until;
+                    self.schedule(until, Event::Resume { to: self.end(link) });
+                }
+            }
+            LinkAction::Close { link, .. } => {
+                if let Some(remote) = self.links.wires.remove(&link).and_then(|wire| wire.remote) {
+                    self.reset(remote, world);
+                }
+            }
+        }
+    }
+
+    pub(super) fn send(
+        &mut self,
+        link: LinkId,
+        content: Result<Message, WireError>,
+        len: usize,
+        world: &mut Surroundings<'_>,
+    ) {
+        if self.swallows(link, &content) {
+            return;
+        }
+        let (from, costs) = (self.end(link), &world.atlas.costs);
+        let Some(wire) = self.links.wires.get_mut(&link) else { return };
+        let Some(to) = wire.remote else { return };
+        if !world.atlas.can_reach(from.host, to.host) {
+            wire.is_broken = true;
+            return;
+        } else if wire.is_broken {
+            return self.schedule(self.now, Event::Reset { to: from });
+        }
+        let starts_write = self.written.last() != Some(&link) && !self.written.contains(&link);
+        let bytes = len as u32 + OVERHEAD_BYTES.0 + u32::from(starts_write) * OVERHEAD_BYTES.1;
+        if starts_write {
+            self.written.push(link);
+            self.spend(costs.write);
+        }
+        self.spend(costs.kilobyte * bytes / 1000);
+        let lane = content.as_ref().map_or(Lane::Urgent, Message::lane);
+        let leaves = self.links.uplink.pass(self.now, lane, |n| costs.on_the_wire(n), bytes);
+        let frame = Frame { content, bytes, starts_write };
+        self.post(to.host, leaves, Event::Arrived { to, from, frame }, world);
+    }
+
+    /// Tells the other end that a connection is gone, after whatever was sent on it.
+    pub(super) fn reset(&mut self, to: End, world: &mut Surroundings<'_>) {
+        let leaves = self.links.uplink.idle_at().max(self.now) + Duration::from_millis(1);
+        if world.atlas.can_reach(self.index, to.host) {
+            self.post(to.host, leaves, Event::Reset { to }, world);
+        }
+    }
+
+    /// Whether a link is hostile and swallows this message, in either direction.
+    ///
+    /// A besieged host has one honest outbound gossip link at a time. The others act as peers that
+    /// offer everything and hand over nothing. Links between two builders are left alone.
+    fn swallows(&mut self, link: LinkId, content: &Result<Message, WireError>) -> bool {
+        let Some(siege) = &mut self.siege else { return false };
+        let is_honest_link_up = self.links.wires.contains_key(&siege.honest_link);
+        let Some(wire) = self.links.wires.get_mut(&link).filter(|wire| wire.is_outbound) else {
+            return false;
+        };
+        let remote = wire.remote.map_or(0, |remote| remote.host);
+        match content {
+            Ok(Message::Peer(PeerMessage::Hello(hello))) if hello.purpose == Purpose::Gossip => {
+                if self.index.max(remote) >= siege.builders {
+                    if !is_honest_link_up {
+                        siege.honest_link = link;
+                    }
+                    wire.is_hostile = link != siege.honest_link;
+                }
+                false
+            }
+            Ok(Message::Gossip(GossipMessage::Deliver(_) | GossipMessage::Push(_))) => {
+                wire.is_hostile
+            }
+            _ => false,
+        }
+    }
+
+    /// Counts the transactions in a message that the run is looking out for.
+    fn probe(&mut self, message: &Message, world: &Surroundings<'_>) {
+        let packages = match message {
+            Message::Gossip(GossipMessage::Deliver(packages)) => &packages[..],
+            Message::Gossip(GossipMessage::Push(package)) => std::slice::from_ref(package),
+            _ => return,
+        };
+        for tx in packages.iter().flatten() {
+            let bump = || u8::from((world.atlas.is_bump)(tx)) << Probe::Bump as u8;
+            let marks = world.atlas.marks.get(&tx.txid()).copied().unwrap_or_else(bump);
+            for (bit, count) in self.usage.probed.iter_mut().enumerate() {
+                *count += u64::from(marks >> bit & 1);
+            }
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! Random faults, and then a healed network in which nothing acknowledged may be missing and the
+//! pools must agree.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use ferro_chain::wallet::TxBuilder;
+use ferro_chain::{ChainView, Script as Payout, Tx};
+use ferro_node::{BlockCall, Call, Reply};
+use ferro_relay::Purpose;
+use rand::Rng;
+
+use super::Script;
+use crate::engine::Storage;
+use crate::network::Network;
+use crate::stage::{Stage, holds};
+
+/// The time that a healed network is given.
+const HEALING: Duration = Duration::from_secs(45);
+/// No block is made in this last part of it. Two routine sweeps of each link fit in here.
+const QUIET: Duration = Duration::from_secs(25);
+
+#[derive(Default)]
+pub(super) struct Faults {
+    next_fault: Duration,
+    next_block: Duration,
+    repairs: Vec<(Duration, Repair)>,
+    /// The hosts whose saved packages were taken from them, and so are excused from promise 4.
+    robbed: BTreeSet<usize>,
+    injected: u32,
+}
+
+enum Repair {
+    Restart(usize),
+    /// Restarts a host with these records and no chain.
+    Replace(usize, Box<Storage>),
+    MendDisk(usize),
+    Heal,
+}
+
+impl Script for Faults {
+    fn step(&mut self, stage: &mut Stage) {
+        let (now, is_stormy) = (stage.elapsed(), stage.elapsed() < stage.duration());
+        stage.submissions.get_or_insert_default();
+        if is_stormy && now >= self.next_fault {
+            self.next_fault = now + Duration::from_millis(stage.rng.random_range(50..1_500));
+            self.injected += 1;
+            self.inject(stage);
+        }
+        if now >= self.next_block && now + QUIET < stage.duration() + HEALING {
+            self.next_block = now + Duration::from_millis(stage.rng.random_range(300..12_000));
+            let builder = stage.rng.random_range(0..stage.network.builders);
+            let block = BlockCall::Generate { payout: Payout::faucet(), txs: None, submit: true };
+            stage.call(builder, Call::Block(block));
+        }
+        let due = self.repairs.extract_if(.., |(at, _)| *at <= now || !is_stormy);
+        due.for_each(|(_, repair)| repair.carry_out(stage));
+    }
+
+    fn is_done(&self, stage: &Stage) -> bool {
+        stage.elapsed() >= stage.duration() + HEALING
+    }
+
+    fn finish(&mut self, stage: &mut Stage) {
+        stage.figures.insert("faults", self.injected.into());
+        let submissions = stage.submissions.take().unwrap_or_default();
+        let acknowledged: Vec<_> =
+            submissions.into_values().filter(|it| it.is_acknowledged).collect();
+        stage.figures.insert("acknowledged", acknowledged.len() as f64);
+        for saved in acknowledged.into_iter().filter(|it| !self.robbed.contains(&it.host)) {
+            check_not_wanting(stage, saved.host, saved.txs, "promise 4 or 6: a saved package");
+        }
+        let heights = stage.network.world.survey(|_, host| {
+            host.node().filter(|node| node.is_ready()).map(|node| node.chain().tip().height)
+        });
+        if heights.iter().any(|height| height.is_none() || *height != heights[0]) {
+            stage.violations.push(format!("not all nodes have caught up: {heights:?}"));
+        }
+        for (index, other) in pairs_that_must_agree(stage) {
+            compare(stage, index, other);
+        }
+    }
+}
+
+impl Faults {
+    fn inject(&mut self, stage: &mut Stage) {
+        let index = stage.rng.random_range(0..stage.network.nodes);
+        let span = Duration::from_millis(stage.rng.random_range(1..8_000));
+        let (kind, draw) = (stage.rng.random_range(0..12), stage.rng.random::<u32>());
+        let host = stage.network.world.host_mut(index);
+        let repair = match kind {
+            0..=2 => {
+                host.cut_power();
+                Repair::Restart(index)
+            }
+            // Builders keep their chain: if the last holder of a block lost it, none could know.
+            3 if index >= stage.network.builders => {
+                let storage = if draw % 2 == 0 { Storage::default() } else { host.storage.clone() };
+                self.robbed.insert(index);
+                Repair::Replace(index, Box::new(storage))
+            }
+            3 | 4 => return host.freeze(span),
+            5 => {
+                return (0..=draw % 8)
+                    .for_each(|turn| host.drop_connection((draw + turn) as usize));
+            }
+            6 => {
+                host.storage.is_full = true;
+                stage.network.set_chain_disk_full(index, true);
+                Repair::MendDisk(index)
+            }
+            7 => {
+                host.storage.slowness = span / 8;
+                Repair::MendDisk(index)
+            }
+            8 => return host.skew_ms = i64::from(draw % 600_000) - 300_000,
+            9 => {
+                for other in 0..stage.network.nodes {
+                    stage.network.world.set_side(other, stage.rng.random_range(0..2));
+                }
+                Repair::Heal
+            }
+            _ => return race(stage, index),
+        };
+        self.repairs.push((stage.elapsed() + span, repair));
+    }
+}
+
+impl Repair {
+    fn carry_out(self, stage: &mut Stage) {
+        let network = &mut stage.network;
+        match self {
+            Self::Restart(index) => network.start(index),
+            Self::Replace(index, storage) => {
+                network.world.host_mut(index).storage =
+                    Storage { is_full: false, slowness: Duration::ZERO, ..*storage };
+                network.wipe_chain(index);
+                network.start(index);
+            }
+            Self::MendDisk(index) => {
+                let storage = &mut network.world.host_mut(index).storage;
+                (storage.is_full, storage.slowness) = (false, Duration::ZERO);
+                network.set_chain_disk_full(index, false);
+            }
+            Self::Heal => (0..network.nodes).for_each(|index| network.world.set_side(index, 0)),
+        }
+    }
+}
+
+/// Gives two nodes conflicting payments at once.
+fn race(stage: &mut Stage, first: usize) {
+    let (coin, second) = (stage.coin(), stage.rng.random_range(0..stage.network.nodes));
+    for host in [first, second] {
+        let fee_sat = stage.rng.random_range(5_000..5_600);
+        stage.submit(host, &[TxBuilder::new([coin.clone()]).fee_sat(fee_sat).build()]);
+    }
+}
+
+/// The two ends of every gossip link. Unless a pool is full, and so does not pass on what others
+/// have room for, also each node with the next, linked or not.
+fn pairs_that_must_agree(stage: &Stage) -> BTreeSet<(usize, usize)> {
+    let Network { world, nodes, .. } = &stage.network;
+    let running = || (0..*nodes).filter_map(|index| Some((index, world.host(index).node()?)));
+    let index_of = |id| world.contacts().iter().position(|contact| contact.id == id);
+    let mut pairs = BTreeSet::new();
+    for (index, node) in running() {
+        let peers = node.peers().iter().filter(|info| info.peer.purpose == Purpose::Gossip);
+        pairs.extend(peers.filter_map(|info| Some((index, index_of(info.peer.id)?))));
+    }
+    if running().all(|(_, node)| node.pool().totals().vbytes < stage.plan.pool_vbytes / 2) {
+        pairs.extend((0..*nodes).map(|index| (index, (index + 1) % nodes)));
+    }
+    pairs
+}
+
+/// The other node must have all that this one has and it would accept.
+fn compare(stage: &mut Stage, index: usize, other: usize) {
+    let [Some(node), Some(next)] = [index, other].map(|it| stage.network.world.host(it).node())
+    else {
+        return;
+    };
+    if node.chain().tip() == next.chain().tip() {
+        for package in packages_of(node.pool()) {
+            check_not_wanting(stage, other, package, "pools disagree: another node's package");
+        }
+    }
+}
+
+/// Each chunk's last transaction, with its ancestors.
+fn packages_of(pool: &ferro_pool::Pool) -> Vec<Vec<Tx>> {
+    let with_ancestors =
+        |key| pool.ancestors(key).chain([key]).filter_map(|key| pool.tx(key).cloned());
+    pool.chunks().filter_map(|chunk| Some(with_ancestors(chunk.keys().last()?).collect())).collect()
+}
+
+/// A node may lack a package only if it would refuse it.
+fn check_not_wanting(stage: &mut Stage, index: usize, txs: Vec<Tx>, what: &str) {
+    let host = stage.network.world.host_mut(index);
+    let lacking = host.node().and_then(|node| txs.iter().map(Tx::txid).find(|id| !holds(node, id)));
+    if let Some(txid) = lacking
+        && let Some(Reply::Judged(Ok(_))) = host.ask(Call::Test { txs, max_feerate: None })
+    {
+        stage.violations.push(format!("{what} is acceptable to node {index}, which lacks {txid}"));
+    }
+}

@@ -1,0 +1,118 @@
+//! What happens to the network, beside its traffic.
+
+mod faults;
+mod pins;
+mod reorg;
+mod storms;
+
+use ferro_lab::attack::Kind;
+use ferro_lab::measure::Violation;
+use serde::Serialize;
+
+use self::faults::Faults;
+use self::pins::Pins;
+use self::reorg::Reorg;
+use self::storms::Storms;
+use crate::stage::Stage;
+
+const BUMPERS: [Kind; 3] = [Kind::Bumps, Kind::BumpsUnderpaying, Kind::BumpsSplit];
+const WITHHOLDERS: [Kind; 4] =
+    [Kind::Withhold, Kind::WithholdStall, Kind::WithholdGone, Kind::WithholdRoute];
+/// Each orphan flooder has eight links, and there is one for every this many nodes.
+const NODES_PER_FLOODER: usize = 400;
+
+/// What happens to the network.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Scenario {
+    /// Peak traffic with rescues, and nobody hostile
+    Peak,
+    /// Three loops of 500 bumps a second: paying, underpaying, and a rival version for each peer
+    Bumps,
+    /// Orphan floods, and relays that hand over children without their parents
+    Orphans,
+    /// Six blocks are undone while bumps arrive
+    Reorg,
+    /// Closes that are pinned, outbid and then cycled
+    Pins,
+    /// A fifth of the relays withhold, in four ways
+    Withhold,
+    /// Every outbound link of every node is hostile, but one
+    OneHonestPeer,
+    /// The three storms, pins, a mass exit and withholding relays, all at once
+    Everything,
+    /// The other attackers: garbage, forgeries, collisions, slow readers and the rest
+    Mischief,
+    /// Random settings and random faults, and then a healed network
+    Faults,
+}
+
+/// A part of a scenario. It acts between the steps of the world.
+pub(crate) trait Script {
+    fn step(&mut self, stage: &mut Stage);
+
+    /// Whether the run may end, as far as this script is concerned.
+    fn is_done(&self, _stage: &Stage) -> bool {
+        true
+    }
+
+    /// Makes the last checks and measurements.
+    fn finish(&mut self, _stage: &mut Stage) {}
+}
+
+impl Scenario {
+    /// The attackers that join a network of this many honest nodes.
+    pub(crate) fn attackers(self, nodes: usize) -> Vec<Kind> {
+        let flooders = vec![Kind::Orphans; nodes.div_ceil(NODES_PER_FLOODER)];
+        let withholders = || WITHHOLDERS.into_iter().cycle().take(nodes / 4);
+        match self {
+            Self::Peak | Self::Pins | Self::OneHonestPeer | Self::Faults => Vec::new(),
+            Self::Bumps => BUMPERS.to_vec(),
+            Self::Orphans => [flooders, vec![Kind::Parentless; nodes.div_ceil(50)]].concat(),
+            Self::Reorg => vec![Kind::Bumps],
+            Self::Withhold => withholders().collect(),
+            Self::Everything => BUMPERS.into_iter().chain(flooders).chain(withholders()).collect(),
+            Self::Mischief => {
+                let kinds = <Kind as clap::ValueEnum>::value_variants().iter().copied();
+                kinds.filter(|kind| !kind.is_relay() && !BUMPERS.contains(kind)).collect()
+            }
+        }
+    }
+
+    pub(crate) fn scripts(self) -> Vec<Box<dyn Script>> {
+        let mut scripts: Vec<Box<dyn Script>> = vec![Box::new(Storms::default())];
+        if self.reorganizes() {
+            scripts.push(Box::new(Reorg::default()));
+        }
+        if matches!(self, Self::Pins | Self::Everything | Self::Faults) {
+            scripts.push(Box::new(Pins::default()));
+        }
+        if self == Self::Faults {
+            scripts.push(Box::new(Faults::default()));
+        }
+        scripts
+    }
+
+    pub(crate) fn reorganizes(self) -> bool {
+        matches!(self, Self::Reorg | Self::Everything)
+    }
+
+    /// The blocks that a deadline grows by. A rescue cannot be in those of a hostile branch.
+    pub(crate) fn lost_blocks(self) -> u32 {
+        if self.reorganizes() { reorg::NEW_BLOCKS } else { 0 }
+    }
+
+    /// Whether the ledger's finding is no fault here.
+    pub(crate) fn excuses(self, violation: Violation) -> bool {
+        match self {
+            // Gossip is only promised to deliver where the honest nodes are well connected.
+            Self::OneHonestPeer => violation == Violation::Undelivered,
+            // The ledger knows nothing of partitions and full disks. The script checks these.
+            Self::Faults => matches!(
+                violation,
+                Violation::Undelivered | Violation::WrongAnswer | Violation::TipsDisagree
+            ),
+            _ => false,
+        }
+    }
+}

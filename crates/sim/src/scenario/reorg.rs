@@ -1,0 +1,108 @@
+//! A builder undoes six blocks, and spends some of their coins in another way.
+
+use std::time::Duration;
+
+use ferro_chain::wallet::{TxBuilder, Utxo};
+use ferro_chain::{BlockHash, ChainView, Script as Payout, Tx};
+use ferro_node::{BlockCall, Call, Node};
+
+use super::Script;
+use crate::engine::Probe;
+use crate::stage::Stage;
+
+/// The blocks that are undone.
+pub(crate) const DEPTH: u32 = 6;
+/// The new branch is two longer, in case the old one grows meanwhile.
+pub(crate) const NEW_BLOCKS: u32 = DEPTH + 2;
+const CONFLICTS: usize = 20;
+/// The builder that does it.
+const BUILDER: usize = 0;
+
+#[derive(Default)]
+pub(super) struct Reorg {
+    /// Each is spent once in the old branch, with a child, and once in the new.
+    contested: Vec<Utxo>,
+    first_height: u32,
+    undone: Option<Undone>,
+}
+
+struct Undone {
+    at: Duration,
+    /// The lowest block of the old branch.
+    hash: BlockHash,
+    has_spread: bool,
+}
+
+impl Script for Reorg {
+    fn step(&mut self, stage: &mut Stage) {
+        let Some(builder) = stage.network.world.host(BUILDER).node() else { return };
+        let height = builder.chain().tip().height;
+        if self.contested.is_empty() {
+            self.first_height = height + 1;
+            self.contested = (0..CONFLICTS).map(|_| stage.coin()).collect();
+            for coin in &self.contested {
+                let parent = TxBuilder::new([coin.clone()]).fee_sat(50_000).build();
+                let child = TxBuilder::new([Utxo::of(&parent, 0)]).fee_sat(50_000).build();
+                stage.submit(stage.wallet_nodes[0], &[parent, child]);
+            }
+        } else if self.undone.is_none() && height + 1 >= self.first_height + DEPTH {
+            self.undone = self.undo(stage);
+        } else if let Some(undone) = self.undone.as_mut().filter(|undone| !undone.has_spread) {
+            undone.has_spread =
+                stage.network.running_builders().all(|(_, node)| has_left(node, undone.hash));
+            if undone.has_spread {
+                stage
+                    .figures
+                    .insert("reorg_at_builders_s", (stage.elapsed() - undone.at).as_secs_f64());
+                stage.audit_all();
+            }
+        }
+    }
+
+    fn finish(&mut self, stage: &mut Stage) {
+        if !self.undone.as_ref().is_some_and(|undone| undone.has_spread) {
+            return stage.violations.push("the reorganization did not happen".into());
+        }
+        let hosts = stage.network.world.survey(|_, host| host.usage());
+        let hosts = &hosts[..stage.network.nodes];
+        let downloads: u64 = hosts.iter().map(|usage| usage.probed[Probe::Returned as usize]).sum();
+        let longest = hosts.iter().map(|usage| usage.longest_turn).max().unwrap_or_default();
+        stage.figures.insert("reorg_downloads_per_node", downloads as f64 / hosts.len() as f64);
+        stage.figures.insert("longest_template_wait_ms", longest.as_secs_f64() * 1e3);
+    }
+}
+
+impl Reorg {
+    fn undo(&self, stage: &mut Stage) -> Option<Undone> {
+        let chain = stage.network.world.host(BUILDER).node()?.chain();
+        let heights = chain.tip().height + 1 - DEPTH..=chain.tip().height;
+        let blocks: Vec<_> = heights
+            .filter_map(|height| chain.reader(chain.active_at(height)?)?.block().ok())
+            .collect();
+        let hash = blocks.first()?.hash();
+        let returned: usize = blocks.iter().map(|block| block.txs().len() - 1).sum();
+        stage.figures.insert("reorg_txs", returned as f64);
+        // The newest block's transactions are still on their way to many nodes for the first time.
+        for tx in blocks.iter().rev().skip(1).flat_map(|block| block.txs()) {
+            stage.network.world.mark(tx.txid(), Probe::Returned);
+        }
+        (0..stage.network.nodes)
+            .for_each(|index| stage.network.world.host_mut(index).reset_longest_turn());
+
+        stage.call(BUILDER, Call::Block(BlockCall::Invalidate(hash)));
+        let double_spend = |coin: &Utxo| TxBuilder::new([coin.clone()]).fee_sat(200).build();
+        let mut txs: Vec<Tx> = self.contested.iter().map(double_spend).collect();
+        for _ in 0..NEW_BLOCKS {
+            let txs = Some(std::mem::take(&mut txs));
+            stage.call(
+                BUILDER,
+                Call::Block(BlockCall::Generate { payout: Payout::faucet(), txs, submit: true }),
+            );
+        }
+        Some(Undone { at: stage.elapsed(), hash, has_spread: false })
+    }
+}
+
+fn has_left(node: &Node, hash: BlockHash) -> bool {
+    node.chain().tree().find(&hash).is_none_or(|id| !node.chain().is_active(id))
+}

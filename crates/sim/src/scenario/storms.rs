@@ -1,0 +1,73 @@
+//! Lets the intruders loose when the traffic begins, and measures what they achieve.
+
+use std::time::Duration;
+
+use ferro_chain::{GENESIS_TXID, Tx};
+use ferro_lab::attack::Kind;
+use ferro_lab::workload::FIRST_ATTACKER_COIN;
+
+use super::Script;
+use crate::engine::Probe;
+use crate::stage::Stage;
+
+/// The time for a loop's last version to get from the attacker to its first node.
+const LAST_HOP: Duration = Duration::from_millis(300);
+/// How often the nodes' parked packages are weighed.
+const WEIGH_EVERY: Duration = Duration::from_secs(1);
+/// The first attacker's coins: those of the paying bump loop, if there is one.
+const LOOP_COINS: std::ops::Range<u32> = FIRST_ATTACKER_COIN..FIRST_ATTACKER_COIN + (1 << 20);
+
+#[derive(Default)]
+pub(super) struct Storms {
+    has_begun: bool,
+    has_ended: bool,
+    next_weighing: Duration,
+    most_parked_bytes: u64,
+}
+
+impl Script for Storms {
+    fn step(&mut self, stage: &mut Stage) {
+        let is_bumping = stage.network.attackers.first() == Some(&Kind::Bumps);
+        if !std::mem::replace(&mut self.has_begun, true) {
+            stage.network.loose_intruders(stage.duration());
+            stage.network.world.mark_bumps(is_in_loop);
+        }
+        if stage.elapsed() >= self.next_weighing && !self.has_ended {
+            self.next_weighing += WEIGH_EVERY;
+            let parked =
+                stage.network.world.survey(|_, host| Some(host.node()?.gossip().parked_bytes()));
+            self.most_parked_bytes =
+                parked.into_iter().flatten().fold(self.most_parked_bytes, u64::max);
+        }
+        if stage.elapsed() >= stage.duration() + LAST_HOP && !self.has_ended {
+            self.has_ended = true;
+            stage.figures.insert("most_parked_kib", self.most_parked_bytes as f64 / 1024.0);
+            if is_bumping {
+                measure_loop(stage);
+            }
+        }
+    }
+}
+
+/// Counts the versions that got around, and times the best of them to the builders.
+fn measure_loop(stage: &mut Stage) {
+    let hosts = stage.network.world.survey(|_, host| {
+        let versions = host.node()?.pool().entries().filter(|entry| is_in_loop(entry.tx));
+        let newest = versions.max_by_key(|entry| (entry.tx.outpoints().next(), entry.fee_sat));
+        let best =
+            newest.map(|entry| ((entry.tx.outpoints().next(), entry.fee_sat), entry.tx.clone()));
+        Some((host.usage().probed[Probe::Bump as usize], best))
+    });
+    let (mut downloads, versions): (Vec<u64>, Vec<_>) = hosts.into_iter().flatten().unzip();
+    downloads.sort_unstable();
+    // All of a node's links together, so no one link can have carried more.
+    let typical = downloads[downloads.len() / 2] as f64 / stage.duration().as_secs_f64();
+    stage.figures.insert("loop_versions_per_s_at_median_node", typical);
+    if let Some((_, best)) = versions.into_iter().flatten().max_by_key(|(rank, _)| *rank) {
+        stage.watch_since("best version", vec![best], stage.start + stage.duration());
+    }
+}
+
+fn is_in_loop(tx: &Tx) -> bool {
+    tx.outpoints().any(|spent| spent.txid == *GENESIS_TXID && LOOP_COINS.contains(&spent.vout))
+}

@@ -1,0 +1,202 @@
+//! What a scenario acts on: the network, the clients' calls, and the findings so far.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ferro_chain::wallet::Utxo;
+use ferro_chain::{ChainView, Tx};
+use ferro_lab::measure::quorum;
+use ferro_node::{Call, CallId, Node, Reply, Submission};
+use ferro_relay::Moment;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::network::Network;
+use crate::{Plan, audit};
+
+/// Calls from this number up are the scenario's, and those below are the workload's.
+const FIRST_CALL: u64 = 1 << 62;
+/// The scenario's own wallets spend from here up, clear of the workload and of the attackers.
+pub(crate) const FIRST_COIN: u32 = 1 << 30;
+/// How often some pools are audited.
+const AUDIT_EVERY: Duration = Duration::from_millis(250);
+/// The pooled transactions audited each time. A small network is covered whole, a large one in turns.
+const AUDIT_TXS: usize = 20_000;
+
+pub(crate) struct Stage {
+    pub(crate) network: Network,
+    pub(crate) plan: Plan,
+    pub(crate) rng: ChaCha8Rng,
+    /// The nodes that wallets are attached to.
+    pub(crate) wallet_nodes: Vec<usize>,
+    /// When the traffic began.
+    pub(crate) start: Moment,
+    pub(crate) violations: Vec<String>,
+    /// What the scenario measured, beside the common figures.
+    pub(crate) figures: BTreeMap<&'static str, f64>,
+    /// The scenario's own timed packages.
+    pub(crate) watches: Vec<Watch>,
+    /// Every submission, by its call, for those scenarios that judge them at the end.
+    pub(crate) submissions: Option<BTreeMap<CallId, Submitted>>,
+    next_call: u64,
+    next_coin: u32,
+    next_audit: Moment,
+    next_audited: usize,
+}
+
+/// A package that must reach the builders.
+pub(crate) struct Watch {
+    pub(crate) label: &'static str,
+    txs: Vec<Tx>,
+    since: Moment,
+    pub(crate) took: Option<Duration>,
+}
+
+/// A package that a node was given.
+pub(crate) struct Submitted {
+    pub(crate) host: usize,
+    pub(crate) txs: Vec<Tx>,
+    pub(crate) is_acknowledged: bool,
+}
+
+impl Stage {
+    pub(crate) fn new(plan: &Plan, network: Network) -> Self {
+        Self {
+            plan: plan.clone(),
+            rng: ChaCha8Rng::seed_from_u64(!plan.seed),
+            wallet_nodes: network.wallet_nodes().collect(),
+            start: network.world.now(),
+            network,
+            violations: Vec::new(),
+            figures: BTreeMap::new(),
+            watches: Vec::new(),
+            submissions: None,
+            next_call: FIRST_CALL,
+            next_coin: FIRST_COIN,
+            next_audit: Moment::START,
+            next_audited: 0,
+        }
+    }
+
+    /// The time since the traffic began.
+    pub(crate) fn elapsed(&self) -> Duration {
+        self.network.world.now() - self.start
+    }
+
+    /// How long the traffic lasts.
+    pub(crate) fn duration(&self) -> Duration {
+        Duration::from_secs(self.plan.seconds)
+    }
+
+    /// A genesis coin that nobody has spent.
+    pub(crate) fn coin(&mut self) -> Utxo {
+        self.next_coin += 1;
+        Utxo::genesis(self.next_coin)
+    }
+
+    /// Makes a call of the scenario's own, now.
+    pub(crate) fn call(&mut self, host: usize, call: Call) {
+        self.next_call += 1;
+        self.call_at(self.network.world.now(), host, CallId(self.next_call), call);
+    }
+
+    /// Submits a package as a wallet would: by courier too, if it has several transactions.
+    pub(crate) fn submit(&mut self, host: usize, txs: &[Tx]) {
+        self.call(host, submission(txs));
+    }
+
+    pub(crate) fn call_at(&mut self, at: Moment, host: usize, id: CallId, call: Call) {
+        if let (Some(submissions), Call::Submit(Submission { txs, .. })) =
+            (&mut self.submissions, &call)
+        {
+            submissions.insert(id, Submitted { host, txs: txs.clone(), is_acknowledged: false });
+        }
+        self.network.world.host_mut(host).call(at, id, call);
+    }
+
+    /// Notes an answer, and says whether it is for the workload.
+    pub(crate) fn note_reply(&mut self, id: CallId, reply: &Reply) -> bool {
+        if let Some(submitted) = self.submissions.as_mut().and_then(|all| all.get_mut(&id)) {
+            submitted.is_acknowledged = matches!(reply, Reply::Judged(Ok(_)));
+        }
+        id.0 < FIRST_CALL
+    }
+
+    /// Times a package from now until the builders hold it, or it can never confirm.
+    pub(crate) fn watch(&mut self, label: &'static str, txs: Vec<Tx>) {
+        self.watch_since(label, txs, self.network.world.now());
+    }
+
+    pub(crate) fn watch_since(&mut self, label: &'static str, txs: Vec<Tx>, since: Moment) {
+        self.watches.push(Watch { label, txs, since, took: None });
+    }
+
+    /// Looks at the builders after a step, and audits some pools when it is time.
+    pub(crate) fn observe(&mut self) {
+        let now = self.network.world.now();
+        for watch in self.watches.iter_mut().filter(|watch| watch.took.is_none()) {
+            if have_arrived(&self.network, |node| is_held_or_dead(node, &watch.txs)) {
+                watch.took = Some(now - watch.since);
+            }
+        }
+        if now >= self.next_audit {
+            self.next_audit = now + AUDIT_EVERY;
+            let mut audited_txs = 0;
+            for _ in 0..self.network.nodes {
+                self.next_audited = (self.next_audited + 1) % self.network.nodes;
+                audited_txs += 20 + self.audit(self.next_audited);
+                if audited_txs > AUDIT_TXS {
+                    break;
+                }
+            }
+        }
+    }
+
+    /// Audits every node's pool.
+    pub(crate) fn audit_all(&mut self) {
+        let block_vbytes = self.plan.block_vbytes;
+        let faults =
+            self.network.world.survey(|index, host| fault_of(index, host.node()?, block_vbytes));
+        self.violations.extend(faults.into_iter().flatten());
+    }
+
+    /// Audits one node's pool, and says how many transactions it has.
+    fn audit(&mut self, index: usize) -> usize {
+        let Some(node) = self.network.world.host(index).node() else { return 0 };
+        self.violations.extend(fault_of(index, node, self.plan.block_vbytes));
+        node.pool().len()
+    }
+}
+
+pub(crate) fn submission(txs: &[Tx]) -> Call {
+    Call::Submit(Submission { txs: txs.to_vec(), max_feerate: None, by_courier: txs.len() > 1 })
+}
+
+/// Whether `has_it` is true of 95% of the running builders.
+pub(crate) fn have_arrived(network: &Network, has_it: impl Fn(&Node) -> bool) -> bool {
+    let running = network.running_builders().count();
+    let mut lacking = network.running_builders().filter(|(_, node)| !has_it(node));
+    running > 0 && lacking.nth(running - quorum(running)).is_none()
+}
+
+/// Whether a node has the transaction in its pool or its chain.
+pub(crate) fn holds(node: &Node, txid: &ferro_chain::Txid) -> bool {
+    node.pool().contains(txid) || node.chain().confirmed_height(txid).is_some()
+}
+
+/// A package is dead once the chain has spent one of its coins in another way.
+fn is_held_or_dead(node: &Node, txs: &[Tx]) -> bool {
+    let chain = node.chain();
+    let is_gone = |outpoint: ferro_chain::OutPoint| {
+        let was_there = outpoint.txid == *ferro_chain::GENESIS_TXID
+            || chain.confirmed_height(&outpoint.txid).is_some();
+        was_there && chain.coin(&outpoint).is_none()
+    };
+    let mut lacking = txs.iter().filter(|tx| !holds(node, &tx.txid())).peekable();
+    lacking.peek().is_none() || lacking.flat_map(Tx::outpoints).any(is_gone)
+}
+
+fn fault_of(index: usize, node: &Node, block_vbytes: u64) -> Option<String> {
+    let fault = audit::check_pool(node.pool(), node.chain(), block_vbytes).err()?;
+    Some(format!("node {index}: promise 1 or 5: {fault}"))
+}
