@@ -110,7 +110,7 @@ async fn take_snapshot(witness: &Witness, node: usize) -> Option<()> {
     let txs = transactions.into_iter().map(|entry| (entry.txid, entry.fee)).collect();
     witness.record(Event::Template { node, previous, txs });
 
-    let metrics = client.metrics().await.ok()?;
+    let metrics = client.metrics().await.ok()?.0;
     let read = |name| metrics.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok());
     let fee_gain_sat = read("ferro_replacement_fee_gain_sat_total")?;
     let bytes = read("ferro_replacement_bytes_total")?;

@@ -1,5 +1,6 @@
 //! The `ferro` program. Each subcommand has a file of its own, with its `Args` and its `run`.
 
+mod attack;
 mod bench;
 mod check;
 mod demo;
@@ -36,6 +37,8 @@ enum Command {
     Net(net::Args),
     /// Send traffic and rescues to a running network, and measure rescue time
     Load(load::Args),
+    /// Set hostile peers on a running network
+    Attack(attack::Args),
     /// Run the main benchmark: start a network, load it, and clean up
     Bench(bench::Args),
     /// Measure one node that holds a watchtower's 900,000 saved packages
@@ -57,6 +60,7 @@ fn main() -> ExitCode {
         Command::Rpc(args) => rpc::run(args),
         Command::Net(args) => net::run(args),
         Command::Load(args) => load::run(args),
+        Command::Attack(args) => attack::run(args),
         Command::Bench(args) => bench::run(args),
         Command::Watchtower(args) => watchtower::run(args),
         Command::Scenarios(args) => scenarios::run(args),

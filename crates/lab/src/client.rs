@@ -82,10 +82,10 @@ impl Client {
         Ok(replies)
     }
 
-    /// The node's metrics, as Prometheus text.
-    pub async fn metrics(&self) -> Result<String, CallError> {
+    /// The node's metrics.
+    pub async fn metrics(&self) -> Result<Metrics, CallError> {
         let request = Request::get(format!("{}metrics", self.url));
-        Ok(String::from_utf8_lossy(&self.send(request, Vec::new()).await?).into_owned())
+        Ok(Metrics(String::from_utf8_lossy(&self.send(request, Vec::new()).await?).into_owned()))
     }
 
     async fn post(&self, body: Vec<u8>) -> Result<Bytes, CallError> {
@@ -114,6 +114,19 @@ impl Client {
             }
         };
         tokio::time::timeout(self.timeout, exchange).await.map_err(|_| CallError::TimedOut)?
+    }
+}
+
+/// A node's metrics at one moment, as Prometheus text.
+#[derive(Clone, Debug)]
+pub struct Metrics(pub String);
+
+impl Metrics {
+    /// The sum of the series with this name. With its labels, it names just one.
+    pub fn sum(&self, name: &str) -> f64 {
+        let rests = self.0.lines().filter_map(|line| line.strip_prefix(name));
+        let series = rests.filter(|rest| rest.starts_with([' ', '{']));
+        series.filter_map(|rest| rest.rsplit(' ').next()?.parse::<f64>().ok()).sum()
     }
 }
 

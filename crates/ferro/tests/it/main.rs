@@ -1,5 +1,6 @@
 //! The built program, tested from outside: real processes, sockets and disks.
 
+mod attacks;
 mod clients;
 mod command_line;
 mod harness;

@@ -11,10 +11,15 @@ use serde::Serialize;
 
 use super::Attacker;
 use super::bumps::{Bumps, Price};
-use super::floods::Orphans;
+use super::floods::{Clusters, Conflicts, Orphans};
+use super::forgeries::{ForgedBlocks, Garbage, Signatures};
 use super::intruder::{Intruder, Tactic};
+use super::nuisances::{Chatter, Collisions, Slots, SlowReader};
 use super::traitor::{Betrayal, Traitor};
 use crate::workload::FIRST_ATTACKER_COIN;
+
+/// Where an attacker says that somebody listens, when nobody does.
+pub(super) const DISCARD_PORT: u16 = 9;
 
 /// What an attacker does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
@@ -28,6 +33,24 @@ pub enum Kind {
     BumpsSplit,
     /// Floods with transactions whose parents do not exist
     Orphans,
+    /// Gives half the nodes one spend of each coin, and half another
+    Conflicts,
+    /// Sends tangled clusters of 64, and replacements that have them ordered again in vain
+    Clusters,
+    /// Offers other transactions under the short ids of honest ones
+    Collisions,
+    /// Sends payments with wrong signatures
+    Signatures,
+    /// Sends random, damaged and oversized frames
+    Garbage,
+    /// Announces blocks that no builder signed, and longer chains that do not exist
+    Blocks,
+    /// Floods with pings and old tips
+    Chatter,
+    /// Asks for heavy transactions, and reads nothing
+    SlowReader,
+    /// Fills inbound and courier slots with idle links
+    Slots,
     /// A relay that announces everything, and more, and never delivers
     Withhold,
     /// A relay that serves ordinary traffic, and stalls when asked for a package
@@ -38,6 +61,8 @@ pub enum Kind {
     WithholdRoute,
     /// A relay that hands over children without their parents
     Parentless,
+    /// A relay that hands out dead addresses, and live ones under false names
+    Addresses,
 }
 
 impl Kind {
@@ -53,17 +78,31 @@ impl Kind {
             Self::WithholdGone => Some(Betrayal::Deny),
             Self::WithholdRoute => Some(Betrayal::Lure),
             Self::Parentless => Some(Betrayal::Strip),
+            Self::Addresses => Some(Betrayal::Poison),
             _ => None,
         }
     }
 
-    /// How often it strikes, unless told otherwise.
-    fn per_second(self) -> u32 {
-        match self {
-            Self::Bumps | Self::BumpsUnderpaying | Self::BumpsSplit | Self::Orphans => 500,
-            _ => 10,
-        }
+    /// Its strength, unless told otherwise.
+    pub(super) fn strength(self) -> Strength {
+        let (identities, per_second, sat_per_vbyte) = match self {
+            Self::Bumps | Self::BumpsUnderpaying | Self::BumpsSplit => (1, 500, 200),
+            Self::Orphans => (4, 250, 2),
+            Self::Conflicts => (1, 1_000, 2),
+            Self::Clusters | Self::Collisions => (1, 200, 2),
+            Self::Chatter => (1, 500, 2),
+            Self::Signatures | Self::Garbage | Self::Blocks | Self::SlowReader => (8, 20, 2),
+            Self::Slots => (128, 1, 2),
+            _ => (3, 1, 2),
+        };
+        Strength { identities, per_second, sat_per_vbyte }
     }
+}
+
+pub(super) struct Strength {
+    pub(super) identities: u32,
+    pub(super) per_second: u32,
+    sat_per_vbyte: u64,
 }
 
 /// All that one attacker is told.
@@ -79,7 +118,7 @@ pub struct Brief {
     pub witnesses: Vec<Contact>,
     /// The genesis coins that are its alone. It goes round them if it runs out.
     pub coins: Range<u32>,
-    /// The feerate at which its valid transactions start, which must be over the pools' floors.
+    /// The feerate at which its valid transactions start, unless a node names a higher floor.
     pub sat_per_vbyte: u64,
     /// Strikes a second. Each is aimed at every target.
     pub per_second: u32,
@@ -102,8 +141,8 @@ impl Brief {
             targets,
             witnesses: Vec::new(),
             coins: first..first.saturating_add(1 << 20),
-            sat_per_vbyte: 200,
-            per_second: kind.per_second(),
+            sat_per_vbyte: kind.strength().sat_per_vbyte,
+            per_second: kind.strength().per_second,
             span: Duration::MAX,
             store: Arc::new(MemoryStore::default()),
             seed,
@@ -121,6 +160,15 @@ pub fn recruit(brief: Brief, clock: Clock) -> Box<dyn Attacker> {
         Kind::BumpsUnderpaying => Box::new(Bumps::new(Price::TooLittle)),
         Kind::BumpsSplit => Box::new(Bumps::new(Price::Tied)),
         Kind::Orphans => Box::new(Orphans),
+        Kind::Conflicts => Box::new(Conflicts),
+        Kind::Clusters => Box::new(Clusters::default()),
+        Kind::Collisions => Box::new(Collisions::default()),
+        Kind::Signatures => Box::new(Signatures),
+        Kind::Garbage => Box::new(Garbage),
+        Kind::Blocks => Box::new(ForgedBlocks::default()),
+        Kind::Chatter => Box::new(Chatter::default()),
+        Kind::SlowReader => Box::new(SlowReader::default()),
+        Kind::Slots => Box::new(Slots),
         kind => unreachable!("{kind:?} is a relay"),
     };
     Box::new(Intruder::new(tactic, brief, clock.now))

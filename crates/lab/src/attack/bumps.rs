@@ -95,8 +95,7 @@ impl Tactic for Bumps {
         let (coin, fee_sat) = current.unwrap_or_else(|| {
             hands.tally.note("loops", 1);
             let coin = hands.coin();
-            let vsize = TxBuilder::new([coin.clone()]).vsize();
-            (coin, hands.brief.sat_per_vbyte * u64::from(vsize))
+            (coin.clone(), hands.fee_sat(&TxBuilder::new([coin])))
         });
         let payment = TxBuilder::new([coin.clone()]).fee_sat(fee_sat);
         let mut version = payment.build();

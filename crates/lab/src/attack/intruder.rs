@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use ferro_chain::Tx;
-use ferro_chain::wallet::Utxo;
+use ferro_chain::wallet::{TxBuilder, Utxo};
+use ferro_chain::{COIN_SAT, Tx};
 use ferro_node::{Input, Output};
 use ferro_relay::gossip::{GossipMessage, Magnitude, Offer, Package, PageEnd, Salt, ShortId};
 use ferro_relay::peers::{Farewell, Hello, PeerMessage};
 use ferro_relay::wire::{self, Message};
-use ferro_relay::{Clock, Contact, LinkAction, LinkId, Moment, Purpose};
+use ferro_relay::{Clock, CloseReason, Contact, LinkAction, LinkId, Moment, Purpose};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -45,6 +45,8 @@ pub(super) enum Use {
     Attack,
     /// Hearing what the node offers.
     Listen,
+    /// A slot at a builder's door.
+    Courier,
 }
 
 pub(super) struct Intruder {
@@ -69,6 +71,8 @@ pub(super) struct Hands {
     shelf: BTreeMap<ShortId, Package>,
     shelved: VecDeque<ShortId>,
     coins_taken: usize,
+    /// The floor that a node named last.
+    floor_sat_per_kvb: u64,
 }
 
 struct Link {
@@ -98,6 +102,7 @@ impl Intruder {
                 shelf: BTreeMap::new(),
                 shelved: VecDeque::new(),
                 coins_taken: 0,
+                floor_sat_per_kvb: 0,
             },
         }
     }
@@ -179,6 +184,20 @@ impl Hands {
         Utxo::genesis(index)
     }
 
+    /// What a transaction must pay to be taken.
+    pub(super) fn fee_sat(&self, tx: &TxBuilder) -> u64 {
+        // A few bytes to spare let a witness be padded.
+        let over_floor = self.floor_sat_per_kvb / 900 + 1;
+        self.brief.sat_per_vbyte.max(over_floor) * u64::from(tx.vsize() + 2)
+    }
+
+    /// A valid payment from a new coin, with this much filler.
+    pub(super) fn payment(&mut self, pad_vbytes: usize) -> TxBuilder {
+        let payment = TxBuilder::new([self.coin()]).pad(pad_vbytes);
+        let fee_sat = self.fee_sat(&payment).min(COIN_SAT / 2);
+        payment.fee_sat(fee_sat)
+    }
+
     /// Hands a package over unasked.
     pub(super) fn push(&mut self, link: LinkId, package: &[Tx]) {
         self.tally.note("packages_pushed", 1);
@@ -211,15 +230,15 @@ impl Hands {
     }
 
     fn greet(&mut self, link: LinkId) {
-        if !self.links.contains_key(&link) {
-            let reason = ferro_relay::CloseReason::Unwanted("an intruder takes no calls");
+        let Some(Link { used_for, .. }) = self.links.get(&link) else {
+            let reason = CloseReason::Unwanted("an intruder takes no calls");
             return self.act(LinkAction::Close { link, reason });
-        }
+        };
         let hello = Hello {
             version: wire::VERSION,
             network: self.brief.settings.membership.network.id,
-            purpose: Purpose::Gossip,
-            listen_port: 0,
+            purpose: if *used_for == Use::Courier { Purpose::Courier } else { Purpose::Gossip },
+            listen_port: self.brief.settings.membership.listen_port,
             insists: true,
         };
         self.send(link, PeerMessage::Hello(hello));
@@ -233,6 +252,9 @@ impl Hands {
             Message::Peer(PeerMessage::Goodbye(farewell)) => {
                 let is_ban = farewell == Farewell::Refused;
                 self.tally.note(if is_ban { "told_banned" } else { "told_no_room" }, 1);
+            }
+            Message::Gossip(GossipMessage::Floor { sat_per_kvb }) => {
+                self.floor_sat_per_kvb = sat_per_kvb;
             }
             Message::Gossip(GossipMessage::Sweep { .. }) => {
                 self.send(link, GossipMessage::Page { end: PageEnd::Last, offers: Vec::new() });
@@ -255,6 +277,9 @@ impl Hands {
     fn open(&mut self, id: LinkId) {
         let Some(link) = self.links.get_mut(&id) else { return };
         link.is_greeted = true;
+        if link.used_for == Use::Courier {
+            return self.tally.note("courier_links_opened", 1);
+        }
         let sat_per_kvb = if link.used_for == Use::Listen { 0 } else { u64::MAX };
         self.tally.note("links_opened", 1);
         self.send(id, GossipMessage::Open(self.salt));

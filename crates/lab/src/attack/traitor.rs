@@ -6,11 +6,14 @@ use std::time::Duration;
 use ferro_node::{Disk, Input, Node, Output};
 use ferro_relay::blocks::BlockMessage;
 use ferro_relay::gossip::{GossipMessage, MAX_NEIGHBOURS, Magnitude, Offer, Package, ShortId};
+use ferro_relay::peers::{MAX_CONTACTS, PeerMessage};
 use ferro_relay::wire::Message;
-use ferro_relay::{Clock, LinkAction, LinkId, Moment};
+use ferro_relay::{Clock, Contact, LinkAction, LinkId, Moment, NodeId};
+use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use super::brief::DISCARD_PORT;
 use super::{Attacker, Brief, Move, Tally};
 
 /// It announces to every link this often, to be the first that is asked.
@@ -33,6 +36,8 @@ pub(super) enum Betrayal {
     Lure,
     /// It sends the child alone, and has no parent when asked again.
     Strip,
+    /// It lies about where other nodes are.
+    Poison,
 }
 
 pub(super) struct Traitor {
@@ -92,6 +97,10 @@ impl Traitor {
             Message::Block(BlockMessage::Response(_)) if self.betrayal == Betrayal::Silence => {
                 return self.tally.note("block_answers_withheld", 1);
             }
+            Message::Peer(PeerMessage::Contacts(contacts)) if self.betrayal == Betrayal::Poison => {
+                *contacts = (0..MAX_CONTACTS).map(|_| self.false_contact(contacts)).collect();
+                self.tally.note("addresses_invented", contacts.len() as u64);
+            }
             Message::Gossip(GossipMessage::Push(_)) => {
                 return self.tally.note("pushes_swallowed", 1);
             }
@@ -107,7 +116,9 @@ impl Traitor {
             Message::Gossip(GossipMessage::Announce { offers, .. }) => {
                 self.tally.note("packages_offered", offers.len() as u64);
             }
-            Message::Gossip(GossipMessage::Deliver(packages)) => {
+            Message::Gossip(GossipMessage::Deliver(packages))
+                if self.betrayal != Betrayal::Poison =>
+            {
                 self.tally.note("packages_fetched", packages.len() as u64);
                 if self.betrayal == Betrayal::Silence {
                     return self.tally.note("packages_withheld", packages.len() as u64);
@@ -122,6 +133,13 @@ impl Traitor {
             _ => {}
         }
         self.send(link, message);
+    }
+
+    /// A real node's address under another name, or a dead one. Neither leads outside the network.
+    fn false_contact(&mut self, real: &[Contact]) -> Contact {
+        let dead = ([127, 67, self.rng.random(), self.rng.random()], DISCARD_PORT).into();
+        let borrowed = real.choose(&mut self.rng).filter(|_| self.rng.random());
+        Contact { id: NodeId(self.rng.random()), address: borrowed.map_or(dead, |it| it.address) }
     }
 
     /// Spoils whatever looks like a rescue, and says whether anything did.

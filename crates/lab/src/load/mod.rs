@@ -96,7 +96,7 @@ pub enum LoadError {
     /// The run would reach into the attackers' coins.
     #[error("there are not enough genesis coins left below 2^31 for this run")]
     OutOfCoins,
-    /// The history, or the record of used coins, could not be written.
+    /// The history could not be written.
     #[error("cannot write {path}: {error}")]
     File {
         /// The file.
@@ -116,7 +116,8 @@ pub async fn run(directory: &Directory, options: &Options) -> Result<Report, Loa
     let terrain = survey::terrain(directory, &entries).await?;
     let tip = starting_tip(&nodes[..builders]).await?;
 
-    let reserve = || survey::reserve_coins(directory.path(), profile.genesis_coins());
+    let reserve =
+        || directory.reserve_coins("next-load-coin", survey::FIRST_COIN, profile.genesis_coins());
     let first_coin = options.first_coin.map_or_else(reserve, Ok)?;
     let end_coin = first_coin.checked_add(profile.genesis_coins());
     let end_coin =

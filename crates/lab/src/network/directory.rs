@@ -10,7 +10,7 @@
 //! ```
 
 use std::fs::{self, File, OpenOptions, TryLockError};
-use std::io::{self, Write};
+use std::io::{self, Seek, Write};
 use std::net::SocketAddr;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{self, Path, PathBuf};
@@ -95,6 +95,30 @@ impl Directory {
         let contact = |config: Config| Contact { id: config.id(), address: config.node.listen };
         let nodes = NodeEntry::load_all(&self.path)?;
         nodes.iter().map(|node| self.config(&node.name).map(contact)).collect()
+    }
+
+    /// Sets aside `count` genesis coins that nobody else with this `counter` has had, even one who
+    /// asks at the same time, and returns the first. The counter starts at `lowest`.
+    pub(crate) fn reserve_coins(
+        &self,
+        counter: &str,
+        lowest: u32,
+        count: u32,
+    ) -> Result<u32, NetworkError> {
+        let path = self.path.join(counter);
+        let reserve = || -> io::Result<u32> {
+            let mut file =
+                File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
+            file.lock()?;
+            let first = match io::read_to_string(&file)?.trim() {
+                "" => lowest,
+                number => number.parse().map_err(io::Error::other)?,
+            };
+            file.rewind()?;
+            writeln!(file, "{}", first.saturating_add(count))?;
+            Ok(first)
+        };
+        reserve().map_err(at(&path))
     }
 
     /// Where a node that the launcher started logs.
@@ -219,4 +243,17 @@ pub(super) fn write_private(path: &Path, text: &str) -> Result<(), NetworkError>
     let file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft);
     file.and_then(|mut file| file.write_all(text.as_bytes())).map_err(at(&draft))?;
     fs::rename(draft, path).map_err(at(path))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_run_takes_coins_from_where_the_last_ended() {
+        let dir = tempfile::tempdir().unwrap();
+        let directory = Directory::new(dir.path()).unwrap();
+        let firsts = [10, 5, 1].map(|count| directory.reserve_coins("next", 95, count).unwrap());
+        assert_eq!(firsts, [95, 105, 110]);
+    }
 }

@@ -1,0 +1,105 @@
+//! Every kind of `ferro attack`, against a few real nodes that have only gossip to rely on.
+
+use std::collections::BTreeSet;
+use std::process::{Child, Command, Stdio};
+
+use clap::ValueEnum;
+use ferro_lab::attack::Kind;
+use serde_json::{Value, json};
+
+use crate::harness::{FERRO, Network, Node, RUNTIME, rescue};
+
+/// Far more than an idle node needs, and less than any attack sends if nothing holds it back.
+const MAX_MEMORY_BYTES: f64 = 300e6;
+
+/// The count that shows that an attack did what it says, or that the nodes answered it.
+fn evidence(kind: Kind) -> &'static str {
+    match kind {
+        Kind::Bumps | Kind::BumpsSplit => "/nodes/replacements",
+        Kind::BumpsUnderpaying | Kind::Conflicts | Kind::Clusters => "/nodes/gossip_refusals",
+        Kind::Orphans => "/asked_for_relatives",
+        Kind::Signatures | Kind::Garbage | Kind::Blocks => "/nodes/peer_bans",
+        Kind::Collisions => "/packages_pushed",
+        Kind::Chatter | Kind::Addresses => "/bytes_sent",
+        Kind::SlowReader => "/nodes/gossip_pauses",
+        Kind::Slots => "/told_no_room",
+        Kind::Withhold
+        | Kind::WithholdStall
+        | Kind::WithholdGone
+        | Kind::WithholdRoute
+        | Kind::Parentless => "/packages_offered",
+    }
+}
+
+#[test]
+fn rescues_get_through_every_attack_and_honest_links_stay() {
+    let limits = "--set peers.max_inbound=12 --set peers.max_couriers=12";
+    let network = Network::start(&format!("--nodes 4 --builders 1 --courier off {limits}"));
+    let honest: Vec<Value> = network.iter().map(node_id).collect();
+    let links = || Vec::from_iter(network.iter().map(|node| links_with(node, &honest)));
+    let links_before = links();
+    let mut coins = 0..;
+    for &kind in Kind::value_variants() {
+        let mut attack = start(&network, kind, 2);
+        while attack.try_wait().unwrap().is_none() {
+            let package = rescue(coins.next().unwrap(), coins.next().unwrap(), 50_000);
+            network[3].accept(&package);
+            network.until_all(&format!("a rescue under {kind:?}"), |node| node.holds(&package));
+        }
+        let report = finish(attack);
+        assert!(report.pointer(evidence(kind)).and_then(Value::as_u64) > Some(0), "{report}");
+        let count = |name: &str| report["nodes"][name].as_u64().unwrap();
+        assert!(count("replacement_fee_gain_sat") >= count("replacement_bytes"), "{report}");
+        assert_eq!(links(), links_before, "{report}");
+        network.mine(1);
+    }
+    for node in network.iter() {
+        let metrics = RUNTIME.block_on(node.client.metrics()).unwrap();
+        assert!(metrics.sum("process_resident_memory_peak_bytes") < MAX_MEMORY_BYTES);
+    }
+}
+
+#[test]
+fn attacks_at_the_same_time_spend_different_coins_from_the_upper_half() {
+    let network = Network::solo();
+    let attacks = [start(&network, Kind::Bumps, 2), start(&network, Kind::Bumps, 2)];
+    let loops: u64 = attacks.map(|attack| finish(attack)["loops"].as_u64().unwrap()).iter().sum();
+    let pool = network[0].pool();
+    assert_eq!(pool.len() as u64, loops);
+    for txid in pool {
+        let tx = network[0].call("getrawtransaction", json!([txid, true]));
+        assert!(tx["vin"][0]["vout"].as_u64() >= Some(1 << 31), "{tx}");
+    }
+}
+
+#[test]
+fn an_attack_that_reaches_nobody_fails() {
+    let network = Network::start("--nodes 2 --builders 1");
+    network.iter().for_each(|node| _ = node.call("setnetworkactive", json!([false])));
+    assert!(!start(&network, Kind::Orphans, 1).wait().unwrap().success());
+}
+
+fn start(network: &Network, kind: Kind, seconds: u32) -> Child {
+    let name = kind.to_possible_value().unwrap();
+    let mut command = Command::new(FERRO);
+    command.args(["attack", name.get_name(), "--seconds", &seconds.to_string(), "--dir"]);
+    command.arg(network.dir()).stdout(Stdio::piped()).spawn().unwrap()
+}
+
+#[track_caller]
+fn finish(attack: Child) -> Value {
+    let output = attack.wait_with_output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+fn node_id(node: &Node) -> Value {
+    node.call("getnetworkinfo", json!([]))["node_id"].take()
+}
+
+/// The ids of a node's links with these others. A link that was closed and restored has a new id.
+fn links_with(node: &Node, others: &[Value]) -> BTreeSet<u64> {
+    let peers = node.call("getpeerinfo", json!([]));
+    let linked = peers.as_array().unwrap().iter().filter(|peer| others.contains(&peer["node_id"]));
+    linked.map(|peer| peer["id"].as_u64().unwrap()).collect()
+}
