@@ -63,8 +63,8 @@ impl Tactic for SlowReader {
         let links = hands.links(Use::Attack);
         self.ids.retain(|link, _| links.contains(link));
         for (link, id) in &self.ids {
-            hands.tally.note("packages_asked_for", 4);
-            hands.send(*link, GossipMessage::Fetch { whole_chunks: false, ids: vec![*id; 4] });
+            hands.tally.note("packages_asked_for", 16);
+            hands.send(*link, GossipMessage::Fetch { whole_chunks: false, ids: vec![*id; 16] });
         }
     }
 
