@@ -11,7 +11,7 @@ use ferro_transport::Latency;
 use tokio::time::{sleep, timeout};
 
 use crate::interrupt::until_interrupted;
-use crate::load::Traffic;
+use crate::load::{Output, Traffic};
 
 /// Block sizes, for a block a minute.
 const AMPLE_VBYTES: u64 = 30_000_000;
@@ -43,6 +43,8 @@ pub struct Args {
     courier: Switch,
     #[command(flatten)]
     traffic: Traffic,
+    #[command(flatten)]
+    output: Output,
     /// Record what was sent and what came back
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
@@ -91,7 +93,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         if !report.passed() {
             print_logs(&network);
         }
-        args.traffic.conclude(&report)
+        args.output.conclude(&report, report.passed())
     })
 }
 

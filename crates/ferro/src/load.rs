@@ -1,14 +1,15 @@
 //! `ferro load`: traffic and rescues against a running network.
 
+use std::fmt::Display;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use clap::value_parser;
 use ferro_lab::load::{self, Options};
-use ferro_lab::measure::Report;
 use ferro_lab::network::Directory;
 use ferro_lab::workload::Profile;
+use serde::Serialize;
 
 use crate::interrupt::until_interrupted;
 
@@ -22,6 +23,8 @@ pub struct Args {
     seconds: u32,
     #[command(flatten)]
     traffic: Traffic,
+    #[command(flatten)]
+    output: Output,
     /// Where to record what was sent and what came back [default: DIR/history.jsonl]
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
@@ -39,7 +42,7 @@ pub struct Args {
     first_coin: Option<u32>,
 }
 
-/// The flags that `load` and `bench` share.
+/// The flags that describe the traffic.
 #[derive(Debug, clap::Args)]
 pub struct Traffic {
     /// Ordinary transactions a second, outside bursts
@@ -57,6 +60,11 @@ pub struct Traffic {
     /// Decides the schedule, the wallets and the transactions
     #[arg(long, default_value_t = 1)]
     seed: u64,
+}
+
+/// The flags that say where a report goes.
+#[derive(Debug, clap::Args)]
+pub struct Output {
     /// Print the report as one line of JSON instead of a table
     #[arg(long)]
     json: bool,
@@ -76,15 +84,21 @@ impl Traffic {
         };
         Options { seed: self.seed, show_progress: true, ..Options::new(profile) }
     }
+}
 
-    /// Prints the report, and fails if a gate or a check did.
-    pub fn conclude(&self, report: &Report) -> anyhow::Result<ExitCode> {
+impl Output {
+    /// Prints the report, and fails unless it `passed`.
+    pub fn conclude(
+        &self,
+        report: &(impl Serialize + Display),
+        passed: bool,
+    ) -> anyhow::Result<ExitCode> {
         let json = serde_json::to_string(report)?;
         println!("{}", if self.json { json.clone() } else { report.to_string() });
         if let Some(path) = &self.report {
             std::fs::write(path, json + "\n")?;
         }
-        Ok(if report.passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 }
 
@@ -96,6 +110,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let history = args.history.unwrap_or_else(|| args.dir.join("history.jsonl"));
     options.history = (!args.no_history).then_some(history);
     until_interrupted(async {
-        args.traffic.conclude(&load::run(&Directory::new(&args.dir)?, &options).await?)
+        let report = load::run(&Directory::new(&args.dir)?, &options).await?;
+        args.output.conclude(&report, report.passed())
     })
 }

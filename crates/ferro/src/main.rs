@@ -12,6 +12,7 @@ mod node;
 mod rpc;
 mod scenarios;
 mod sim;
+mod spread;
 mod watchtower;
 
 use std::process::ExitCode;

@@ -7,8 +7,11 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Context;
+use ferro_lab::load::spread::serve_clock;
 use ferro_lab::network::{Directory, Layout, LocalNetwork, Options, Plan};
 use tokio::signal::unix::{SignalKind, signal};
+
+use crate::spread;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Args {
@@ -41,6 +44,10 @@ pub enum Args {
         #[arg(long, value_name = "MS", default_value_t = 100)]
         stagger_ms: u64,
     },
+    /// Send this host's share of a run's traffic, watch its builders, and keep a small record
+    Load(spread::LoadArgs),
+    /// Merge the hosts' records into one report
+    Merge(spread::MergeArgs),
     /// List all the nodes of a --remote-rpc plan in DIR, so that any machine can load or attack them
     List {
         /// What `ferro net plan` wrote
@@ -86,6 +93,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Args::Host { share, stagger_ms } => {
             keep(|| host(&share, Duration::from_millis(stagger_ms)))?;
         }
+        Args::Load(args) => return spread::load(args),
+        Args::Merge(args) => return spread::merge(args),
         Args::List { plan, dir } => {
             Plan::load(&plan)?.write_overview(&Directory::new(&dir)?, &current_exe()?)?;
         }
@@ -104,6 +113,8 @@ fn up(dir: &Path, options: &Options) -> anyhow::Result<LocalNetwork> {
 
 fn host(share: &Share, stagger: Duration) -> anyhow::Result<LocalNetwork> {
     let (plan, host) = share.load()?;
+    let address = plan.clock_address(host);
+    serve_clock(address).with_context(|| format!("cannot listen at {address}"))?;
     let network = LocalNetwork::start_share(&current_exe()?, &share.dir, &plan, host, stagger)?;
     // One node in trouble is no reason to stop the others.
     match network.wait_for_links() {

@@ -4,6 +4,7 @@ mod attacks;
 mod clients;
 mod command_line;
 mod harness;
+mod hosts;
 mod http;
 mod lab;
 mod launcher;

@@ -52,8 +52,11 @@ pub(super) async fn close(run: &Run, mine: bool, start_meters: Vec<Option<Meter>
     for builder in run.running_builders() {
         _ = record_pool(run, builder).await;
     }
+    judge(run).await
+}
 
-    // A block may come at any time, so the tips are compared and judged in one step.
+/// A block may come at any time, so the tips are compared and judged in one step.
+pub(super) async fn judge(run: &Run) -> Report {
     let polling_gap = run.watchlist().polling_gap();
     let give_up = Instant::now() + AGREEMENT_PATIENCE;
     loop {
@@ -87,14 +90,14 @@ async fn see_out_deadlines(run: &Run, mine: bool) {
     }
 }
 
-async fn await_agreement(run: &Run) {
+pub(super) async fn await_agreement(run: &Run) {
     let give_up = Instant::now() + AGREEMENT_PATIENCE;
     while !run.recorder.read(Ledger::tips_agree).await && Instant::now() < give_up {
         sleep(MONITOR_PERIOD).await;
     }
 }
 
-async fn record_usage(run: &Run, start_meters: Vec<Option<Meter>>) {
+pub(super) async fn record_usage(run: &Run, start_meters: Vec<Option<Meter>>) {
     let meters = start_meters.into_iter().zip(read_meters(&run.nodes).await);
     for (node, meters) in meters.enumerate() {
         let (Some(start), Some(end)) = meters else { continue };

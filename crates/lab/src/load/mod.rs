@@ -7,12 +7,15 @@
 //! - `monitor` notices nodes that stop, tips that move and pools that fill, and reads new blocks.
 //! - `recorder` feeds the events to the ledger and the history file, on a thread of its own.
 //! - `closing` sees the deadlines out after the traffic ends, and reads the costs and final pools.
+//!
+//! [`spread`] makes of the same parts a run on many hosts.
 
 mod closing;
 mod monitor;
 pub(crate) mod process;
 mod recorder;
 mod sender;
+pub mod spread;
 mod survey;
 mod watcher;
 
@@ -30,6 +33,7 @@ use tokio::time::Instant;
 
 use self::process::Process;
 use self::recorder::Recorder;
+pub use self::survey::FIRST_COIN;
 use self::watcher::Watchlist;
 use crate::client::{CallError, Client};
 use crate::measure::{Event, Report, Seconds, Setup};
@@ -96,6 +100,17 @@ pub enum LoadError {
     /// The run would reach into the attackers' coins.
     #[error("there are not enough genesis coins left below 2^31 for this run")]
     OutOfCoins,
+    /// The run that a host was to join is over.
+    #[error("the run is over already: is the start time right?")]
+    TooLate,
+    /// A host's record cannot be merged.
+    #[error("{path}: {problem}")]
+    Record {
+        /// The file.
+        path: PathBuf,
+        /// What is wrong with it.
+        problem: String,
+    },
     /// The history could not be written.
     #[error("cannot write {path}: {error}")]
     File {
@@ -138,18 +153,9 @@ pub async fn run(directory: &Directory, options: &Options) -> Result<Report, Loa
         profile: profile.clone(),
         terrain,
     };
-    let (new_tips, tips) = mpsc::unbounded_channel();
-    let (feedback, feedback_inbox) = mpsc::unbounded_channel();
-    let run = Arc::new(Run {
-        start: Instant::now(),
-        recorder: Recorder::start(setup.clone(), options.history.as_deref())?,
-        watchlist: Mutex::new(Watchlist::new(builders)),
-        nodes,
-        setup,
-        new_tips,
-        feedback,
-        acknowledgements: options.acknowledgements.clone(),
-    });
+    let recorder = Recorder::start(setup.clone(), options.history.as_deref())?;
+    let (run, tips, feedback_inbox) = Run::new(Instant::now(), setup, nodes, recorder);
+    let run = Arc::new(Run { acknowledgements: options.acknowledgements.clone(), ..run });
 
     let mut observers = JoinSet::new();
     (0..builders).for_each(|builder| _ = observers.spawn(watcher::watch(run.clone(), builder)));
@@ -178,7 +184,32 @@ struct Run {
     acknowledgements: Option<mpsc::UnboundedSender<(usize, Txid)>>,
 }
 
+type Inbox<T> = mpsc::UnboundedReceiver<T>;
+
 impl Run {
+    /// Also returns where the builders' new tips come out, and what the wallets learn.
+    fn new(
+        start: Instant,
+        setup: Setup,
+        nodes: Vec<Node>,
+        recorder: Recorder,
+    ) -> (Self, Inbox<(usize, BlockHash)>, Inbox<sender::Feedback>) {
+        let (new_tips, tips) = mpsc::unbounded_channel();
+        let (feedback, feedback_inbox) = mpsc::unbounded_channel();
+        let watchlist = Mutex::new(Watchlist::new(setup.builders));
+        let run = Self {
+            start,
+            setup,
+            nodes,
+            recorder,
+            watchlist,
+            new_tips,
+            feedback,
+            acknowledgements: None,
+        };
+        (run, tips, feedback_inbox)
+    }
+
     fn now_us(&self) -> u64 {
         self.start.elapsed().as_micros() as u64
     }

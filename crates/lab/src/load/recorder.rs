@@ -24,7 +24,19 @@ enum Request {
 
 impl Recorder {
     pub(super) fn start(setup: Setup, history: Option<&Path>) -> Result<Self, LoadError> {
-        let mut history = history.map(History::create).transpose()?;
+        Ok(Self::spawn(setup, history.map(History::create).transpose()?, |_| {}))
+    }
+
+    /// Keeps no history, but shows each event to `tap`.
+    pub(super) fn with_tap(setup: Setup, tap: impl FnMut(&Event) + Send + 'static) -> Self {
+        Self::spawn(setup, None, tap)
+    }
+
+    fn spawn(
+        setup: Setup,
+        mut history: Option<History>,
+        mut tap: impl FnMut(&Event) + Send + 'static,
+    ) -> Self {
         let (requests, inbox) = mpsc::channel();
         std::thread::spawn(move || {
             history.iter_mut().for_each(|history| history.append(&setup));
@@ -33,6 +45,7 @@ impl Recorder {
                 match request {
                     Request::Record(event) => {
                         history.iter_mut().for_each(|history| history.append(&event));
+                        tap(&event);
                         ledger.record(event);
                     }
                     Request::Read(read) => read(&ledger),
@@ -42,7 +55,7 @@ impl Recorder {
                 }
             }
         });
-        Ok(Self { requests })
+        Self { requests }
     }
 
     pub(super) fn record(&self, event: Event) {
@@ -72,13 +85,13 @@ impl Recorder {
 }
 
 /// The history file. After a failed write it takes no more, so it never has a hole.
-struct History {
+pub(super) struct History {
     path: PathBuf,
     file: io::Result<BufWriter<File>>,
 }
 
 impl History {
-    fn create(path: &Path) -> Result<Self, LoadError> {
+    pub(super) fn create(path: &Path) -> Result<Self, LoadError> {
         let path = path.to_owned();
         match File::create(&path) {
             Ok(file) => Ok(Self { path, file: Ok(BufWriter::with_capacity(1 << 20, file)) }),
@@ -86,7 +99,7 @@ impl History {
         }
     }
 
-    fn append(&mut self, line: &impl Serialize) {
+    pub(super) fn append(&mut self, line: &impl Serialize) {
         let Ok(file) = &mut self.file else { return };
         let written = serde_json::to_writer(&mut *file, line).map_err(io::Error::from);
         if let Err(error) = written.and_then(|()| file.write_all(b"\n")) {
@@ -94,7 +107,7 @@ impl History {
         }
     }
 
-    fn end(self) -> Result<(), LoadError> {
+    pub(super) fn end(self) -> Result<(), LoadError> {
         let flushed = self.file.and_then(|mut file| file.flush());
         flushed.map_err(|error| LoadError::File { path: self.path, error })
     }

@@ -18,7 +18,7 @@ use crate::measure::{Answer, Event};
 use crate::workload::{Submission, Workload};
 
 /// How often the wallet of a timed package checks that its node is still there.
-const WALLET_PATIENCE: Duration = Duration::from_millis(200);
+pub(super) const WALLET_PATIENCE: Duration = Duration::from_millis(200);
 /// Core's code for a transaction that has confirmed, as one may have before a second try.
 const ALREADY_IN_CHAIN: i32 = -27;
 
@@ -82,12 +82,28 @@ async fn see_through(run: Arc<Run>, submission: Submission) {
 }
 
 /// `wanted` if it runs, or else the next node that does.
-fn running_node(run: &Run, wanted: usize) -> usize {
+pub(super) fn running_node(run: &Run, wanted: usize) -> usize {
     let mut nodes = (wanted..run.nodes.len()).chain((0..wanted).rev());
     nodes.find(|node| run.nodes[*node].is_running()).unwrap_or(wanted)
 }
 
 async fn submit(run: &Run, node: usize, submission: &Submission, is_retry: bool) -> Answer {
+    let (answer, reply) = call(run, node, submission, is_retry).await;
+    if let (Answer::Accepted, Some(listener)) = (&answer, &run.acknowledgements) {
+        _ = listener.send((node, submission.txs[submission.txs.len() - 1].txid()));
+    }
+    let (at_us, id) = (run.now_us(), submission.id);
+    run.recorder.record(Event::Answered { at_us, id, node, answer: answer.clone(), reply });
+    answer
+}
+
+/// What the node's reply comes to, and the reply itself.
+pub(super) async fn call(
+    run: &Run,
+    node: usize,
+    submission: &Submission,
+    is_retry: bool,
+) -> (Answer, Option<Box<RawValue>>) {
     let target = &run.nodes[node];
     let hex: Vec<_> = submission.txs.iter().map(|tx| tx.bytes().to_lower_hex_string()).collect();
     let call = async {
@@ -100,8 +116,7 @@ async fn submit(run: &Run, node: usize, submission: &Submission, is_retry: bool)
         }
     };
     let result: Result<Box<RawValue>, _> = target.unless_stopped(call).await;
-    let at_us = run.now_us();
-    let (answer, reply) = match result {
+    match result {
         Ok(result) => (read_result(&result, &submission.txs), Some(result)),
         Err(CallError::Rpc(error)) => {
             (read_error(&error, is_retry), serde_json::value::to_raw_value(&error).ok())
@@ -110,13 +125,7 @@ async fn submit(run: &Run, node: usize, submission: &Submission, is_retry: bool)
             (Answer::None(error.to_string()), None)
         }
         Err(error) => (Answer::Nonsense(error.to_string()), None),
-    };
-    if let (Answer::Accepted, Some(listener)) = (&answer, &run.acknowledgements) {
-        _ = listener.send((node, submission.txs[submission.txs.len() - 1].txid()));
     }
-    let id = submission.id;
-    run.recorder.record(Event::Answered { at_us, id, node, answer: answer.clone(), reply });
-    answer
 }
 
 #[derive(Deserialize)]

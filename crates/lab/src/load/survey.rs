@@ -8,7 +8,7 @@ use crate::network::{Directory, NodeEntry};
 use crate::workload::Terrain;
 
 /// Coins below this are left for people and their scripts.
-pub(super) const FIRST_COIN: u32 = 1 << 20;
+pub const FIRST_COIN: u32 = 1 << 20;
 
 /// Reads the settings that a workload needs. Wallets use the relays, if there are any.
 pub(super) async fn terrain(

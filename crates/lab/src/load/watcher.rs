@@ -22,7 +22,7 @@ const POLL_PERIOD: Duration = Duration::from_millis(5);
 /// Older packages are in only every tenth poll, so a network in trouble is not buried in questions.
 const YOUNG_US: u64 = 3_000_000;
 /// Three times what is promised. What has not arrived by then counts as never arriving.
-const GIVE_UP_US: u64 = 30_000_000;
+pub(super) const GIVE_UP_US: u64 = 30_000_000;
 
 /// The packages being timed, shared by all the builders' watchers.
 pub(super) struct Watchlist {
@@ -31,9 +31,9 @@ pub(super) struct Watchlist {
     gaps_us: Vec<u32>,
 }
 
-struct Watched {
-    id: u64,
-    scheduled_us: u64,
+pub(super) struct Watched {
+    pub(super) id: u64,
+    pub(super) scheduled_us: u64,
     probes: Vec<Probe>,
 }
 
@@ -44,12 +44,8 @@ struct Probe {
     unspent: OutPoint,
 }
 
-impl Watchlist {
-    pub(super) fn new(builders: usize) -> Self {
-        Self { arrivals: Arrivals::new(builders), packages: BTreeMap::new(), gaps_us: Vec::new() }
-    }
-
-    pub(super) fn watch(&mut self, submission: &Submission) {
+impl Watched {
+    pub(super) fn new(submission: &Submission) -> Self {
         let Submission { id, scheduled_us, ref txs, .. } = *submission;
         let spent: HashSet<OutPoint> = txs.iter().flat_map(Tx::outpoints).collect();
         let probe = |tx: &Tx| {
@@ -57,9 +53,23 @@ impl Watchlist {
             let unspent = outputs.find(|output| !spent.contains(output))?;
             Some(Probe { spent: tx.outpoints().next()?, unspent })
         };
-        let probes = txs.iter().filter_map(probe).collect();
-        self.packages.insert(id, Arc::new(Watched { id, scheduled_us, probes }));
-        self.arrivals.watch(id);
+        Self { id, scheduled_us, probes: txs.iter().filter_map(probe).collect() }
+    }
+
+    /// Whether this round of polls asks about it.
+    pub(super) fn is_due(&self, now_us: u64, round: u64) -> bool {
+        self.scheduled_us + YOUNG_US > now_us || round.is_multiple_of(10)
+    }
+}
+
+impl Watchlist {
+    pub(super) fn new(builders: usize) -> Self {
+        Self { arrivals: Arrivals::new(builders), packages: BTreeMap::new(), gaps_us: Vec::new() }
+    }
+
+    pub(super) fn watch(&mut self, submission: &Submission) {
+        self.packages.insert(submission.id, Arc::new(Watched::new(submission)));
+        self.arrivals.watch(submission.id);
     }
 
     pub(super) fn is_watching(&self, id: u64) -> bool {
@@ -75,6 +85,10 @@ impl Watchlist {
         self.arrivals.set_running(builder, running, now_us);
     }
 
+    pub(super) fn note_gap(&mut self, gap_us: u64) {
+        self.gaps_us.push(gap_us as u32);
+    }
+
     /// The times between successive answers from one builder.
     pub(super) fn polling_gap(&self) -> Percentiles {
         self.gaps_us.iter().map(|gap_us| f64::from(*gap_us) / 1e6).collect()
@@ -86,10 +100,7 @@ impl Watchlist {
         {
             self.forget(oldest.id);
         }
-        let is_due = |package: &&Arc<Watched>| {
-            package.scheduled_us + YOUNG_US > now_us || round.is_multiple_of(10)
-        };
-        self.packages.values().filter(is_due).cloned().collect()
+        self.packages.values().filter(|package| package.is_due(now_us, round)).cloned().collect()
     }
 }
 
@@ -113,7 +124,7 @@ pub(super) async fn watch(run: Arc<Run>, builder: usize) {
         last_answer_us = Some(poll.answered_us);
 
         let mut watchlist = run.watchlist();
-        watchlist.gaps_us.extend(previous_us.map(|previous| (poll.answered_us - previous) as u32));
+        previous_us.inspect(|previous_us| watchlist.note_gap(poll.answered_us - previous_us));
         for (id, held) in due.iter().map(|package| package.id).zip(held) {
             if let Some(at_us) = watchlist.arrivals.observe(id, builder, held, poll) {
                 watchlist.forget(id);
@@ -125,7 +136,7 @@ pub(super) async fn watch(run: Arc<Run>, builder: usize) {
 
 /// Which transactions are known to be in one builder's chain, or known not to be.
 #[derive(Default)]
-struct BuilderView {
+pub(super) struct BuilderView {
     tip: Option<BlockHash>,
     is_confirmed: HashMap<Txid, bool>,
 }
@@ -137,7 +148,7 @@ struct Spender {
 
 impl BuilderView {
     /// Asks, in one request, whether the builder holds each of `packages`.
-    async fn poll(
+    pub(super) async fn poll(
         &mut self,
         client: &Client,
         packages: &[Arc<Watched>],

@@ -12,6 +12,7 @@ use super::report::{
     Violations,
 };
 use super::stats::{Percentiles, seconds};
+use super::subtotal::Subtotal;
 use crate::workload::{Class, Footing, Submission};
 
 /// The running account of one run. It holds no transaction bodies.
@@ -30,6 +31,7 @@ pub struct Ledger {
     pools_read: usize,
     holders: HashMap<Txid, usize>,
     usage: Vec<Usage>,
+    subtotals: Vec<Subtotal>,
     tally: Tally,
 }
 
@@ -92,6 +94,7 @@ impl Ledger {
             pools_read: 0,
             holders: HashMap::new(),
             usage: Vec::new(),
+            subtotals: Vec::new(),
             tally: Tally::default(),
         }
     }
@@ -137,6 +140,11 @@ impl Ledger {
         }
     }
 
+    /// Counts traffic that another ledger has judged. It has no part in any percentile.
+    pub fn add_subtotal(&mut self, subtotal: Subtotal) {
+        self.subtotals.push(subtotal);
+    }
+
     /// How far the run has got.
     pub fn tally(&self) -> Tally {
         self.tally
@@ -158,8 +166,19 @@ impl Ledger {
         let mut violations = Violations::default();
         let is_running = |node| !self.stopped.contains(&node);
         let chain = self.chain.audit(is_running, self.setup.alone, &mut violations);
-        let traffic = self.traffic(&chain, &mut violations);
-        let delivery = self.delivery(&chain, &mut violations);
+        let mut traffic = self.traffic(&chain, &mut violations);
+        let mut delivery = self.delivery(&chain, &mut violations);
+        let spreads = self.chain.spreads_us().map(|spread| seconds(spread.end() - spread.start()));
+        let mut blocks = Blocks {
+            count: chain.blocks,
+            stale: chain.stale_blocks,
+            confirmed_txs: chain.heights.len(),
+            foreign_txs: chain.foreign_txs,
+            spread: spreads.collect(),
+        };
+        for subtotal in &self.subtotals {
+            subtotal.add_to(&mut traffic, &mut delivery, &mut blocks, &mut violations);
+        }
         for node in self.ever_stopped.iter().filter(|_| self.setup.alone) {
             violations.add(Violation::NodeStopped, || format!("node {node}"));
         }
@@ -170,7 +189,6 @@ impl Ledger {
             });
             Costs::new(&usage.copied().collect::<Vec<_>>(), &traffic)
         };
-        let spreads = self.chain.spreads_us().map(|spread| seconds(spread.end() - spread.start()));
         let times = self.times();
         let rescues =
             times.iter().filter(|row| row.class.is_rescue() && row.condition == Condition::Any);
@@ -180,13 +198,7 @@ impl Ledger {
             gates: self.gates(&chain),
             times,
             polling_gap,
-            blocks: Blocks {
-                count: chain.blocks,
-                stale: chain.stale_blocks,
-                confirmed_txs: chain.heights.len(),
-                foreign_txs: chain.foreign_txs,
-                spread: spreads.collect(),
-            },
+            blocks,
             relays: costs(false),
             builders: costs(true),
             traffic,

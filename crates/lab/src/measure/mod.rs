@@ -12,6 +12,7 @@ mod event;
 mod ledger;
 mod report;
 mod stats;
+mod subtotal;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -24,3 +25,4 @@ pub use report::{
     Violation, Violations,
 };
 pub use stats::{Percentiles, Seconds};
+pub use subtotal::Subtotal;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::event::{Setup, Usage};
 use super::stats::Percentiles;
@@ -121,7 +121,7 @@ pub struct Traffic {
 }
 
 /// Acknowledged ordinary transactions that were not bumped, by where they ended up.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Delivery {
     /// In the chain.
     pub confirmed: usize,
@@ -195,7 +195,7 @@ pub struct AcrossNodes {
 }
 
 /// The ways in which a run can show the network to be wrong.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Violation {
     /// A submission got a verdict that nothing in the run explains.
@@ -215,7 +215,7 @@ pub enum Violation {
 }
 
 /// For each kind of violation that occurred: how often, and the first case.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Violations(pub BTreeMap<Violation, (usize, String)>);
 
 impl Violations {

@@ -11,7 +11,7 @@ use std::path::Path;
 
 use bitcoin::hex::{DisplayHex, FromHex};
 use ferro_chain::hashing::sha256;
-use ferro_daemon::config::{Builder, NetworkFile, Secret};
+use ferro_daemon::config::{Builder, NetworkFile, NodeFile, Secret};
 use ferro_relay::Contact;
 use ferro_transport::Region;
 use serde::{Deserialize, Serialize};
@@ -143,6 +143,15 @@ impl Plan {
         indices.enumerate().map(member).collect()
     }
 
+    /// The cap of the smallest pool.
+    pub fn smallest_pool_vbytes(&self) -> Result<u64, NetworkError> {
+        let cap = |settings: &toml::Table| match settings.clone().try_into::<NodeFile>() {
+            Ok(node) => Ok(node.pool.max_vbytes),
+            Err(error) => Err(NetworkError::Options(format!("a setting is wrong: {error}"))),
+        };
+        Ok(cap(&self.builder_settings)?.min(cap(&self.relay_settings)?))
+    }
+
     /// Where a host tells the time.
     pub fn clock_address(&self, host: usize) -> SocketAddr {
         (self.hosts[host].address, self.first_port).into()
@@ -222,7 +231,8 @@ impl Plan {
         } else if self.builders() == 0 {
             "there must be a host, with a builder"
         } else {
-            return Ok(());
+            // Reading one setting checks them all, before the plan is copied anywhere.
+            return self.smallest_pool_vbytes().map(drop);
         };
         Err(NetworkError::Options(problem.to_owned()))
     }

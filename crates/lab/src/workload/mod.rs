@@ -40,6 +40,8 @@ pub const FIRST_ATTACKER_COIN: u32 = 1 << 31;
 
 /// One ordinary submission is timed in each such period, if an eligible one comes along.
 const SAMPLE_PERIOD: Duration = Duration::from_millis(100);
+/// The ordinary traffic from which a run on many hosts draws that sample.
+const SAMPLED_TX_PER_S: f64 = 30.0;
 /// A node's courier is taken to be cold after this long without a package, until `WARM_UP` after
 /// the next one.
 const COOL_DOWN: Duration = Duration::from_secs(30);
@@ -51,12 +53,30 @@ pub struct Workload {
     schedule: Schedule,
     wallets: Wallets,
     mint: Mint,
+    part: Option<Part>,
     next_id: u64,
     next_sample: Duration,
     /// What a wallet will gain when its submission is acknowledged.
     unanswered: HashMap<u64, (Change, Option<Draft>)>,
     /// For each node, the first and last moments of its present run of packages.
     courier_use: HashMap<usize, Range<Duration>>,
+}
+
+/// One of the workloads that make up a run on many hosts. They share a market, and burst together.
+#[derive(Clone, Copy, Debug)]
+pub enum Part {
+    /// All the rescues, and enough ordinary traffic to draw the timed sample from. Left without
+    /// feedback, it is the same wherever it is made.
+    Timed,
+    /// Ordinary traffic, none of which is timed.
+    Untimed {
+        /// Whose it is. Each number gives different traffic.
+        host: usize,
+        /// How much of the profile's ordinary traffic it is.
+        share: f64,
+        /// What is due before this is left out.
+        from: Duration,
+    },
 }
 
 /// A submission's content, before it has a time and a number.
@@ -80,11 +100,42 @@ impl Workload {
             schedule: Schedule::new(profile, wallets.quiet_nodes().len(), schedule_rng),
             wallets,
             mint: Mint::new(Market::new(profile, terrain), coins, rng),
+            part: None,
             next_id: 0,
             next_sample: Duration::ZERO,
             unanswered: HashMap::new(),
             courier_use: HashMap::new(),
         }
+    }
+
+    /// One part of the traffic of `profile`. All parts take the same seed, and coins of their own.
+    pub fn part(
+        profile: &Profile,
+        terrain: &Terrain,
+        coins: Range<u32>,
+        seed: u64,
+        part: Part,
+    ) -> Self {
+        let (stream, share, rescue_share, from) = match part {
+            Part::Timed => (0, (SAMPLED_TX_PER_S / profile.tx_per_s).min(0.1), 1.0, Duration::ZERO),
+            Part::Untimed { host, share, from } => (host as u64 + 1, share, 0.0, from),
+        };
+        let own = Profile {
+            tx_per_s: profile.tx_per_s * share,
+            burst_tx_per_s: profile.burst_tx_per_s * share,
+            rescues_per_s: profile.rescues_per_s * rescue_share,
+            exits_per_s: profile.exits_per_s * rescue_share,
+            ..profile.clone()
+        };
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut workload = Self::new(&own, terrain, coins, rng.random::<u64>() ^ stream);
+        workload.part = Some(part);
+        workload.mint.market = Market::new(profile, terrain);
+        workload.schedule.redraw_bursts(&mut rng);
+        while workload.schedule.next_at().is_some_and(|at| at < from) {
+            workload.schedule.pop();
+        }
+        workload
     }
 
     /// When the next submission is due. Take it no sooner, so that it uses the latest feedback.
@@ -170,7 +221,8 @@ impl Workload {
     }
 
     fn is_timed(&mut self, order: &Order, at: Duration) -> bool {
-        if !self.mint.market.is_eligible(order.built.feerate, at) {
+        let is_untimed = matches!(self.part, Some(Part::Untimed { .. }));
+        if is_untimed || !self.mint.market.is_eligible(order.built.feerate, at) {
             return false;
         }
         let sampled =
@@ -208,6 +260,11 @@ impl Iterator for Workload {
         let Order { entry_node, class, footing, built, legacy } = order;
         // What is timed is left alone, so that nothing but the network decides how it fares.
         self.unanswered.extend(legacy.filter(|_| !eligible).map(|legacy| (id, legacy)));
+        let cold = match self.part {
+            // A part cannot see which couriers the others use, but all keep off the quiet nodes.
+            Some(_) => matches!(due, Due::QuietRescue(_)),
+            None => built.txs.len() > 1 && self.use_courier(entry_node, at),
+        };
         Some(Submission {
             id,
             scheduled_us: at.as_micros() as u64,
@@ -217,7 +274,7 @@ impl Iterator for Workload {
             eligible,
             deadline_blocks: self.mint.market.deadline_blocks().filter(|_| class.is_rescue()),
             in_burst: self.schedule.in_burst(at.as_secs_f64()),
-            cold: built.txs.len() > 1 && self.use_courier(entry_node, at),
+            cold,
             txs: built.txs,
         })
     }

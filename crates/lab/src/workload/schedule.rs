@@ -36,18 +36,7 @@ pub(super) struct Schedule {
 
 impl Schedule {
     pub(super) fn new(profile: &Profile, quiet_nodes: usize, mut rng: ChaCha8Rng) -> Self {
-        let run_s = profile.duration.as_secs_f64();
-        let mut bursts_s = Vec::new();
-        if profile.burst_tx_per_s > profile.tx_per_s {
-            let periods = (run_s / BURST_PERIOD_S).round().max(1.0);
-            let period_s = run_s / periods;
-            let length_s = period_s * Profile::BURST_SHARE;
-            bursts_s.extend((0..periods as u32).map(|period| {
-                let offset_s = rng.random::<f64>() * (period_s - length_s);
-                let start_s = f64::from(period) * period_s + offset_s;
-                start_s..start_s + length_s
-            }));
-        }
+        let bursts_s = draw_bursts(profile, &mut rng);
         let streams = [Due::Ordinary(Shape::Payment), Due::Rescue, Due::Exit, Due::QuietRescue(0)];
         let streams = streams.map(|due| (0.0, due));
         let mut schedule = Self { profile: profile.clone(), rng, bursts_s, quiet_nodes, streams };
@@ -56,6 +45,11 @@ impl Schedule {
         }
         schedule.streams[3] = schedule.quiet_rescue(0);
         schedule
+    }
+
+    /// Moves the bursts to where `rng` puts them, so that several schedules can burst together.
+    pub(super) fn redraw_bursts(&mut self, rng: &mut ChaCha8Rng) {
+        self.bursts_s = draw_bursts(&self.profile, rng);
     }
 
     /// When the next submission is due, unless the run is over.
@@ -104,4 +98,19 @@ impl Schedule {
         let share = if self.profile.rescues_per_s > 0.0 { share } else { f64::INFINITY };
         (share * self.profile.duration.as_secs_f64(), Due::QuietRescue(node))
     }
+}
+
+fn draw_bursts(profile: &Profile, rng: &mut ChaCha8Rng) -> Vec<Range<f64>> {
+    if profile.burst_tx_per_s <= profile.tx_per_s {
+        return Vec::new();
+    }
+    let run_s = profile.duration.as_secs_f64();
+    let periods = (run_s / BURST_PERIOD_S).round().max(1.0);
+    let period_s = run_s / periods;
+    let length_s = period_s * Profile::BURST_SHARE;
+    let burst = |period| {
+        let start_s = f64::from(period) * period_s + rng.random::<f64>() * (period_s - length_s);
+        start_s..start_s + length_s
+    };
+    (0..periods as u32).map(burst).collect()
 }

@@ -1,0 +1,94 @@
+//! `ferro net load` and `ferro net merge`: one run, spread over the hosts of a plan.
+
+use std::fmt;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use clap::value_parser;
+use ferro_check::History;
+use ferro_lab::load::FIRST_COIN;
+use ferro_lab::load::spread::{self, Merged, Script};
+use ferro_lab::network::{Directory, Plan};
+use serde::Serialize;
+
+use crate::interrupt::until_interrupted;
+use crate::load::{Output, Traffic};
+use crate::net::Share;
+
+#[derive(Debug, clap::Args)]
+pub struct LoadArgs {
+    #[command(flatten)]
+    share: Share,
+    /// The file to append this host's record to
+    #[arg(long, value_name = "FILE")]
+    record: PathBuf,
+    /// When the traffic starts, as `date +%s` gives it. This and the flags below describe the whole
+    /// network's run, and must be the same on every host
+    #[arg(long, value_name = "UNIX_TIME")]
+    start: u32,
+    /// How long to send for
+    #[arg(long, value_name = "S", default_value_t = 300, value_parser = value_parser!(u32).range(1..))]
+    seconds: u32,
+    /// How much longer the run goes on, while the pools are emptied into blocks
+    #[arg(long, value_name = "S", default_value_t = 60, value_parser = value_parser!(u32).range(20..))]
+    settle: u32,
+    #[command(flatten)]
+    traffic: Traffic,
+    /// The first genesis coin to spend. A second run on one network needs others
+    #[arg(long, value_name = "K", default_value_t = FIRST_COIN)]
+    first_coin: u32,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct MergeArgs {
+    /// What `ferro net plan` wrote
+    #[arg(long, value_name = "FILE")]
+    plan: PathBuf,
+    /// What `ferro net load` wrote on each host
+    #[arg(value_name = "RECORD", required = true)]
+    records: Vec<PathBuf>,
+    /// Where to write the history of the timed packages, which `ferro check` then judges
+    #[arg(long, value_name = "FILE", default_value = "history.jsonl")]
+    history: PathBuf,
+    #[command(flatten)]
+    output: Output,
+}
+
+/// What the two judges make of a run.
+#[derive(Serialize)]
+struct Verdict {
+    check: ferro_check::Report,
+    #[serde(flatten)]
+    merged: Merged,
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Of the timed packages, {}\n\n{}", self.check, self.merged)
+    }
+}
+
+pub fn load(args: LoadArgs) -> anyhow::Result<ExitCode> {
+    let (plan, host) = args.share.load()?;
+    let options = args.traffic.options(Duration::from_secs(args.seconds.into()));
+    let script = Script {
+        start_unix_s: args.start.into(),
+        profile: options.profile,
+        seed: options.seed,
+        first_coin: args.first_coin,
+        settle: Duration::from_secs(args.settle.into()),
+    };
+    until_interrupted(async {
+        spread::run(&plan, host, &Directory::new(&args.share.dir)?, &script, &args.record).await?;
+        println!("The run is over. Give {} to `ferro net merge`.", args.record.display());
+        Ok(ExitCode::SUCCESS)
+    })
+}
+
+pub fn merge(args: MergeArgs) -> anyhow::Result<ExitCode> {
+    let merged = spread::merge(&Plan::load(&args.plan)?, &args.records, &args.history)?;
+    let check = ferro_check::judge(&History::from_files(&[args.history])?, true);
+    let passed = merged.passed() && check.broken().is_empty();
+    args.output.conclude(&Verdict { check, merged }, passed)
+}

@@ -1,0 +1,103 @@
+//! The commands of `docs/deploy.md`, with three loopback addresses for hosts.
+
+use std::fs;
+use std::process::{Child, Command, Stdio};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::harness::{FERRO, until};
+
+/// A directory with a plan in it.
+struct Deployment {
+    dir: TempDir,
+    hosts: [String; 3],
+}
+
+/// A command that is stopped when this is dropped.
+struct Running(Child);
+
+impl Deployment {
+    /// Two builders, on the first two hosts, and five relays.
+    fn plan() -> Self {
+        // Addresses that no other test process uses.
+        let [.., high, low] = std::process::id().to_be_bytes();
+        let hosts = [201, 202, 203].map(|host| format!("127.{high}.{low}.{host}"));
+        let deployment = Self { dir: TempDir::new().unwrap(), hosts };
+        fs::write(deployment.dir.path().join("hosts"), deployment.hosts.join("\n")).unwrap();
+        let flags = "--hosts hosts --nodes 7 --builders 2 --block-interval 0";
+        assert!(deployment.ferro("plan", flags).status().unwrap().success());
+        deployment
+    }
+
+    fn ferro(&self, verb: &str, flags: &str) -> Command {
+        let mut command = Command::new(FERRO);
+        command.args(["net", verb, "--plan", "plan.toml"]).args(flags.split(' '));
+        command.current_dir(self.dir.path()).stdout(Stdio::piped());
+        command
+    }
+
+    fn on(&self, host: usize, verb: &str, flags: &str) -> Running {
+        let flags = format!("--host {} --dir {host} {flags}", self.hosts[host]);
+        Running(self.ferro(verb, &flags).spawn().unwrap())
+    }
+
+    fn start(&self, host: usize) -> Running {
+        let running = self.on(host, "host", "--stagger-ms 10");
+        until("the listing", || self.dir.path().join(format!("{host}/nodes.json")).exists());
+        running
+    }
+
+    fn has_recorded(&self, host: usize, what: &str) -> bool {
+        let record = fs::read_to_string(self.dir.path().join(format!("{host}.jsonl")));
+        record.is_ok_and(|record| record.contains(what))
+    }
+
+    fn merge(&self, records: &str) -> (bool, Value) {
+        let output = self.ferro("merge", &format!("--json {records}")).output().unwrap();
+        (output.status.success(), serde_json::from_slice(&output.stdout).unwrap_or_default())
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        if let Ok(None) = self.0.try_wait() {
+            kill_process(Pid::from_child(&self.0), Signal::TERM).unwrap();
+            self.0.wait().unwrap();
+        }
+    }
+}
+
+#[test]
+fn hosts_run_their_shares_and_one_report_is_made_of_their_records() {
+    let deployment = Deployment::plan();
+    let [_first, _second, third] = [0, 1, 2].map(|host| deployment.start(host));
+    let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 8;
+    let run = format!("--start {start} --seconds 8 --settle 24 --rate 100");
+    let load = |host| deployment.on(host, "load", &format!("{run} --record {host}.jsonl"));
+    let [first_load, second_load, third_load] = [0, 1, 2].map(load);
+
+    // The third host goes down in the middle, and comes back with the same commands.
+    until("the first call", || deployment.has_recorded(2, "call"));
+    drop((third_load, third));
+    let _third = deployment.start(2);
+    for mut load in [first_load, second_load, load(2)] {
+        assert!(load.0.wait().unwrap().success());
+    }
+
+    let (_, report) = deployment.merge("0.jsonl 1.jsonl 2.jsonl");
+    let count = |pointer| report.pointer(pointer).and_then(Value::as_u64).expect(pointer);
+    assert_eq!((count("/hosts_missing"), count("/setup/nodes")), (0, 7), "{report}");
+    assert!(count("/hosts_interrupted") >= 1 && count("/clocks/unanswered") == 0, "{report}");
+    assert_eq!(report["violations"], serde_json::json!({}), "{report}");
+    assert!(count("/gates/eligible") > 0 && report["times"][0]["p50_s"].is_number(), "{report}");
+    assert!(count("/check/findings/replies/judged") > 0, "{report}");
+    assert!(count("/delivery/confirmed") > 0 && count("/delivery/missing") == 0, "{report}");
+
+    // Leaving out a builder's record cannot make a run look better.
+    let (passed, report) = deployment.merge("0.jsonl 2.jsonl");
+    assert!(!passed && report["hosts_missing"] == 1 && report["p99_s"].is_null(), "{report}");
+    assert_eq!(deployment.merge("0.jsonl 0.jsonl"), (false, Value::Null));
+}
