@@ -25,6 +25,8 @@ pub(crate) struct Processes {
     network: Mutex<LocalNetwork>,
     /// Each node's files that we have damaged.
     damaged: Mutex<Vec<Vec<PathBuf>>>,
+    /// How long each node's log was when it was last started.
+    log_starts: Mutex<Vec<usize>>,
 }
 
 impl Processes {
@@ -35,7 +37,11 @@ impl Processes {
         let placements: Vec<_> = (0..options.nodes).map(placement).collect();
         let network =
             block_in_place(|| LocalNetwork::start_at(program, dir, options, &placements))?;
-        Ok(Self { network: network.into(), damaged: vec![Vec::new(); options.nodes].into() })
+        Ok(Self {
+            network: network.into(),
+            damaged: vec![Vec::new(); options.nodes].into(),
+            log_starts: vec![0; options.nodes].into(),
+        })
     }
 
     pub fn datadir(&self, node: usize) -> PathBuf {
@@ -93,6 +99,8 @@ impl Processes {
             if attempt == 3 {
                 self.wipe(witness, node)?;
             }
+            let log_bytes = fs::metadata(self.log_path(node))?.len();
+            lock(&self.log_starts)[node] = log_bytes as usize;
             *lock(&witness.nodes[node].absent_us) = Some(witness.now_us());
             lock(&self.network).restart(node)?;
             let start = Instant::now();
@@ -114,15 +122,19 @@ impl Processes {
 
     /// Damage excuses an exit only if the node says that this is why.
     pub fn note_exit(&self, witness: &Witness, node: usize) {
-        let path = {
-            let network = lock(&self.network);
-            network.directory().log_path(&network.nodes()[node].name)
-        };
-        let log = fs::read_to_string(path).unwrap_or_default();
-        let lines: Vec<_> = log.lines().collect();
-        let log = lines[lines.len().saturating_sub(4)..].join("\n");
+        let log = fs::read(self.log_path(node)).unwrap_or_default();
+        let since_start = log.get(lock(&self.log_starts)[node]..).unwrap_or_default();
+        let log = String::from_utf8_lossy(since_start);
+        // A backtrace is indented, and would hide the message before it.
+        let lines: Vec<_> = log.lines().filter(|line| !line.starts_with(' ')).collect();
+        let log = lines[lines.len().saturating_sub(5)..].join("\n");
         let damaged = !lock(&self.damaged)[node].is_empty() && log.contains("damage");
         witness.record(Event::Exited { at_us: witness.now_us(), node, damaged, log });
+    }
+
+    fn log_path(&self, node: usize) -> PathBuf {
+        let network = lock(&self.network);
+        network.directory().log_path(&network.nodes()[node].name)
     }
 }
 

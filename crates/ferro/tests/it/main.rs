@@ -3,6 +3,7 @@
 mod attacks;
 mod clients;
 mod command_line;
+mod faults;
 mod harness;
 mod hosts;
 mod http;

@@ -1,0 +1,224 @@
+//! Shows that each check can fail, and that it holds its peace where the documents allow.
+
+mod story;
+
+use ferro_check::{Check, History};
+use serde_json::{Value, json};
+
+use self::story::{SECOND, Story, block, hash, judge_files, refused, tip};
+
+/// Doctors the honest story, and expects exactly these checks to fail, each with its evidence.
+#[track_caller]
+fn expect(broken: &[Check], doctor: impl FnOnce(&mut Story)) {
+    let mut story = Story::new();
+    doctor(&mut story);
+    let report = story.judge();
+    assert_eq!(report.broken(), broken, "{report}");
+    assert!(broken.iter().all(|check| !report.findings[check].examples[0].evidence.is_empty()));
+}
+
+fn forget_package(story: &mut Story) {
+    story.set("audit", "/statuses/statuses/0/1", Value::Null);
+}
+
+fn disk_lost(node: usize, from_us: u64) -> Value {
+    json!({"disk_lost": {"node": node, "from_us": from_us, "until_us": 20 * SECOND}})
+}
+
+#[test]
+fn the_honest_story_passes_and_gives_every_check_something_to_judge() {
+    let report = Story::new().judge();
+    assert_eq!(report.broken(), [], "{report}");
+    assert!(Check::ALL.iter().all(|(check, ..)| report.findings[check].judged > 0), "{report}");
+    assert_eq!((report.totals.acknowledged, report.totals.reorganizations), (4, 1));
+}
+
+#[test]
+fn a_pool_with_an_orphan_a_conflict_or_a_forgery() {
+    expect(&[Check::Pools], |it| it.set("pool", "/pool/txids", json!([it.child])));
+    expect(&[Check::Pools], |it| {
+        it.set("pool", "/pool/tip", json!(hash(0)));
+        it.set("pool", "/pool/txids", json!([it.victim, it.stranger]));
+    });
+    expect(&[Check::Pools, Check::Refusals], |it| {
+        it.set("pool", "/pool/txids", json!([it.forged]))
+    });
+}
+
+#[test]
+fn a_pool_that_lags_its_chain() {
+    expect(&[Check::Reorganizations], |it| it.set("pool", "/pool/txids", json!([it.victim])));
+    expect(&[Check::Reorganizations], |it| it.set("pool", "/pool/tip", json!(hash(1))));
+}
+
+#[test]
+fn an_invalid_template() {
+    let expect_invalid = |txs: fn(&Story) -> Value| {
+        expect(&[Check::Templates], |it| it.set("template", "/template/txs", txs(it)));
+    };
+    expect_invalid(|it| json!([[it.child, 1_000], [it.parent, 0]]));
+    expect_invalid(|it| json!([[it.parent, 0], [it.parent, 0]]));
+    expect_invalid(|it| json!([[it.victim, 1_000]]));
+    expect_invalid(|it| json!([[it.parent, 1]]));
+}
+
+#[test]
+fn an_invalid_block() {
+    expect(&[Check::Blocks], |it| it.add("", block(3, 2, 3, &[it.stranger])));
+    expect(&[Check::Blocks], |it| it.set("setup", "/terrain/block_vbytes", json!(250)));
+}
+
+#[test]
+fn a_replacement_that_underpays_or_misstates_its_figures() {
+    let figures = "/answered/reply/replacement";
+    for (member, value) in
+        [("/fee_gain_sat", json!(4_001)), ("/bytes", json!(1)), ("", Value::Null)]
+    {
+        expect(&[Check::Replacements], |it| it.set("stranger", &[figures, member].concat(), value));
+    }
+    expect(&[Check::Replacements], |it| it.set("totals", "/replacements/bytes", json!(10)));
+}
+
+#[test]
+fn a_refusal_without_a_true_reason() {
+    let replies: [fn(&Story) -> Value; 5] = [
+        |_| json!({"code": -26, "message": "no"}),
+        |_| refused("because", &[], None),
+        |_| refused("mempool-script-verify-flag-failed", &[], None),
+        |it| refused("insufficient fee", &[it.victim], Some(1)),
+        |it| json!(it.victim),
+    ];
+    for reply in replies {
+        expect(&[Check::Replies], |it| it.set("cheap", "/answered/reply", reply(it)));
+    }
+}
+
+#[test]
+fn an_acknowledged_forgery() {
+    expect(&[Check::Fates, Check::Admissions], |it| {
+        it.set("forged", "/answered/reply", json!(it.forged));
+    });
+}
+
+#[test]
+fn a_refused_transaction_that_confirms() {
+    expect(&[Check::Refusals], |it| {
+        it.set("victim", "/answered/reply", refused("storage-failed", &[], None));
+    });
+    expect(&[], |it| it.set("victim", "/answered/reply", Value::Null));
+}
+
+#[test]
+fn a_late_package_is_excused_only_by_a_fault_that_concerns_it() {
+    expect(&[Check::Delivery], |it| it.remove("arrival"));
+    for (node, broken) in [(0, &[][..]), (1, &[]), (2, &[Check::Delivery])] {
+        expect(broken, |it| {
+            it.set("arrival", "/arrived/at_us", json!(11 * SECOND));
+            let pause = json!({"kind": "pause", "nodes": [node], "from_us": 0, "until_us": SECOND});
+            it.add("", json!({"fault": pause}));
+        });
+    }
+}
+
+#[test]
+fn a_lost_record_is_excused_only_by_the_loss_of_the_disk_that_held_it() {
+    expect(&[Check::Records], forget_package);
+    for (loss, broken) in
+        [((1, 0), &[][..]), ((0, 0), &[Check::Records]), ((1, SECOND), &[Check::Records])]
+    {
+        expect(broken, |it| {
+            forget_package(it);
+            it.add("", disk_lost(loss.0, loss.1));
+        });
+    }
+}
+
+#[test]
+fn a_record_may_end_at_24_confirmations_and_no_sooner() {
+    for (height, broken) in [(24, &[Check::Records][..]), (25, &[])] {
+        expect(broken, |it| {
+            (3..=height).for_each(|height| it.add("", block(height, height - 1, height, &[])));
+            it.set("audit", "/statuses/tip", json!(hash(height)));
+            it.set("audit", "/statuses/statuses", json!([[it.child, null]]));
+        });
+    }
+}
+
+#[test]
+fn a_record_ends_when_its_own_wallet_replaces_it_but_not_when_a_stranger_does() {
+    expect(&[], |it| {
+        it.set("audit", "/statuses/node", json!(0));
+        it.set("audit", "/statuses/statuses", json!([[it.stranger, null]]));
+    });
+    expect(&[Check::Records], |it| {
+        it.set("stranger", "/answered/node", json!(1));
+        it.set("audit", "/statuses/statuses", json!([[it.victim, null]]));
+    });
+}
+
+#[test]
+fn a_status_that_the_chain_belies() {
+    for (entry, state) in [(0, "confirmed"), (0, "conflicted"), (1, "pooled"), (1, "waiting")] {
+        let pointer = format!("/statuses/statuses/{entry}/1/state");
+        expect(&[Check::Statuses], |it| it.set("audit", &pointer, json!(state)));
+    }
+}
+
+#[test]
+fn a_package_that_never_confirms() {
+    expect(&[Check::Fates], |it| it.set("second", "/block/txids", json!([it.victim, it.retreat])));
+    expect(&[Check::Comebacks], |it| {
+        it.set("second", "/block/txids", json!([it.child, it.retreat]))
+    });
+}
+
+#[test]
+fn without_a_drain_a_calm_network_must_still_hold_what_is_unconfirmed() {
+    let end_with_pool = |it: &mut Story, txids: Value| {
+        ["end", "down", "kill"].into_iter().for_each(|name| it.remove(name));
+        it.set("second", "/block/txids", json!([it.victim, it.retreat]));
+        it.add("", tip(24 * SECOND, 0, 2));
+        it.add("", json!({"pool": {"node": 0, "txids": txids}}));
+    };
+    expect(&[], |it| end_with_pool(it, json!([it.child])));
+    expect(&[Check::Fates], |it| end_with_pool(it, json!([])));
+}
+
+#[test]
+fn a_node_that_answers_before_it_has_caught_up() {
+    expect(&[Check::Readiness], |it| it.set("return", "/returned/hash", json!(hash(0))));
+}
+
+#[test]
+fn a_tip_that_does_not_advance_or_agree() {
+    expect(&[Check::Tips], |it| it.add("", tip(2 * SECOND, 0, 101)));
+    expect(&[Check::Tips], |it| it.set("end", "/drained/tips/1/1", json!(hash(1))));
+    expect(&[Check::Tips], |it| it.set("end", "/drained/tips/1/1", Value::Null));
+}
+
+#[test]
+fn a_node_may_stop_only_over_damage() {
+    let exit = |damaged| json!({"exited": {"at_us": 0, "node": 1, "damaged": damaged, "log": ""}});
+    expect(&[Check::Survival], |it| it.add("", exit(false)));
+    expect(&[], |it| it.add("", exit(true)));
+}
+
+#[test]
+fn files_are_merged_onto_one_clock() {
+    let mut story = Story::new();
+    forget_package(&mut story);
+    for (unix_us, broken) in [(0, &[][..]), (SECOND, &[Check::Records])] {
+        let notes = format!("{}\n{}\n", json!({"unix_us": unix_us}), disk_lost(1, 0));
+        assert_eq!(judge_files(&[story.text(), notes]).broken(), broken);
+    }
+}
+
+#[test]
+fn a_file_that_is_not_a_history_is_an_error_that_names_the_line() {
+    let unsent = r#"{"arrived": {"at_us": 0, "id": 5}}"#;
+    for line in ["{\"sent\": ", "{\"gossip\": {}}", unsent] {
+        let text = format!("{{\"unix_us\": 0}}\n{line}");
+        let error = History::default().read("notes", text.as_bytes()).unwrap_err();
+        assert!(error.to_string().starts_with("notes:2: "), "{error}");
+    }
+}
