@@ -6,7 +6,7 @@
 //!
 //! - `witness` holds the clients and writes the history.
 //! - `observer` follows every node's tip and restarts, and takes pools, templates and blocks.
-//! - `rivals` fights over coins: fee bumps, double spends and replacement cycles.
+//! - `rivals` fights over coins: fee bumps, ladders, double spends and replacement cycles.
 //! - `auditor` asks nodes for what they acknowledged, and drains the network at the end.
 //! - `saboteur` draws the [`Kind`]s of fault, and acts on `processes`, `disks` and `links`.
 

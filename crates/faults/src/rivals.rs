@@ -38,10 +38,11 @@ pub(crate) async fn fight(witness: &Arc<Witness>, duration: Duration, seed: u64)
         let [home, away] = [(); 2].map(|()| rng.random_range(0..witness.nodes.len()));
         let (witness, fight) = (witness.clone(), Fight::new(seed, number, home, away));
         fights.spawn(async move {
-            match number % 4 {
+            match number % 5 {
                 0 => fight.bump(&witness).await,
                 1 => fight.outbid(&witness).await,
                 2 => fight.double_spend(&witness).await,
+                3 => fight.ladder(&witness).await,
                 _ => fight.cycle(&witness).await,
             }
         });
@@ -97,6 +98,19 @@ impl Fight {
         sleep(MOVE_PAUSE).await;
         let retreat = TxBuilder::new([self.coins[2].clone()]).fee_sat(3 * FEE_SAT).build();
         witness.submit(self.away, &[retreat]).await;
+    }
+
+    /// The wallet leaves a ladder whose lowest rung is too cheap for a scarce block, and whose
+    /// highest beats the other side's bid.
+    async fn ladder(&self, witness: &Witness) {
+        let client = &witness.nodes[self.home].client;
+        let Ok(height) = client.call::<u32>("getblockcount", ()).await else { return };
+        let [parent, _] = self.close(0, 1, 0);
+        let rungs =
+            [FEE_SAT / 50, FEE_SAT, 3 * FEE_SAT].map(|fee| self.close(0, 1, fee)[1].clone());
+        witness.submit_ladder(self.home, &parent, &rungs, height + 6).await;
+        sleep(MOVE_PAUSE).await;
+        witness.submit(self.away, &self.close(1, 2, 2 * FEE_SAT)).await;
     }
 
     /// One `side`'s commitment, and a child on its anchor that pays from coin `payer`.

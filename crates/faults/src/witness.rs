@@ -41,7 +41,7 @@ pub(crate) struct Node {
     /// When it was last known not to exist, until it has answered again.
     pub absent_us: Mutex<Option<u64>>,
     pub returned: Notify,
-    /// The last txid of each package that it acknowledged, oldest first.
+    /// A txid of each package that it acknowledged, oldest first.
     owed: Mutex<Vec<Txid>>,
 }
 
@@ -109,20 +109,22 @@ impl Witness {
 
     /// Submits a package, and returns the reply if there was one.
     pub async fn submit(&self, node: usize, txs: &[Tx]) -> Option<Value> {
-        let id = self.next_id.fetch_add(1, Ordering::Relaxed);
-        let hex: Vec<_> = txs.iter().map(|tx| tx.bytes().to_lower_hex_string()).collect();
-        let submission = Submission { id, txs: hex.clone(), eligible: false };
-        self.record(Event::Sent { at_us: self.now_us(), submission });
-        let reply = match self.nodes[node].client.call("submitpackage", (hex, 0)).await {
-            Ok(result) => Some(result),
-            Err(CallError::Rpc(error)) => Some(json!(error)),
-            Err(_) => None,
-        };
-        self.record(Event::Answered { at_us: self.now_us(), id, node, reply: reply.clone() });
-        if reply.as_ref().is_some_and(|reply| reply["package_msg"] == "success") {
-            self.nodes[node].owed().extend(txs.last().map(Tx::txid));
-        }
+        let id = self.note_sent(self.now_us(), txs);
+        let reply = self.reply_to(node, "submitpackage", json!([hex(txs), 0])).await;
+        self.note_answer(id, node, txs[txs.len() - 1].txid(), reply.clone());
         reply
+    }
+
+    /// Submits a ladder. It is recorded as a package for each rung, of which the reply answers one.
+    pub async fn submit_ladder(&self, node: usize, parent: &Tx, rungs: &[Tx], deadline: u32) {
+        let sent_us = self.now_us();
+        let params = json!([hex(std::slice::from_ref(parent)), hex(rungs), deadline]);
+        let reply = self.reply_to(node, "submitladder", params).await;
+        for rung in rungs {
+            let id = self.note_sent(sent_us, &[parent.clone(), rung.clone()]);
+            let is_named = |it: &Value| it["tx-results"].get(rung.wtxid().to_string()).is_some();
+            self.note_answer(id, node, parent.txid(), reply.clone().filter(is_named));
+        }
     }
 
     /// Asks a builder for a block, which it may be in no state to make.
@@ -151,6 +153,28 @@ impl Witness {
         (after == before).then_some((before, replies))
     }
 
+    async fn reply_to(&self, node: usize, method: &str, params: Value) -> Option<Value> {
+        match self.nodes[node].client.call(method, params).await {
+            Ok(result) => Some(result),
+            Err(CallError::Rpc(error)) => Some(json!(error)),
+            Err(_) => None,
+        }
+    }
+
+    fn note_sent(&self, at_us: u64, txs: &[Tx]) -> u64 {
+        let id = self.next_id.fetch_add(1, Ordering::Relaxed);
+        let submission = Submission { id, txs: hex(txs), eligible: false };
+        self.record(Event::Sent { at_us, submission });
+        id
+    }
+
+    /// If it is an acknowledgement, audits will ask for the package by the txid `name`.
+    fn note_answer(&self, id: u64, node: usize, name: Txid, reply: Option<Value>) {
+        let is_acknowledged = reply.as_ref().is_some_and(|it| it["package_msg"] == "success");
+        self.record(Event::Answered { at_us: self.now_us(), id, node, reply });
+        self.nodes[node].owed().extend(is_acknowledged.then_some(name));
+    }
+
     fn write(&self, line: &impl Serialize) {
         let mut line = serde_json::to_vec(line).expect("events have no maps");
         line.push(b'\n');
@@ -175,6 +199,10 @@ impl Node {
     pub fn owed(&self) -> MutexGuard<'_, Vec<Txid>> {
         lock(&self.owed)
     }
+}
+
+fn hex(txs: &[Tx]) -> Vec<String> {
+    txs.iter().map(|tx| tx.bytes().to_lower_hex_string()).collect()
 }
 
 pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
