@@ -6,7 +6,7 @@ use crate::event::{Event, Fault};
 use crate::{Check, History, Report};
 
 const PROMISED_US: u64 = 10_000_000;
-/// How long `ferro load` watches for a package.
+/// How long `ferro load` watches for a package. It stops sooner if a second node refuses it.
 const WATCHED_US: u64 = 30_000_000;
 
 /// The clock starts at the acknowledgement. A fault may cost time, so one that touches the wallet's
@@ -28,12 +28,14 @@ pub(super) fn judge(history: &History, report: &mut Report) {
                 due_us = due_us.max(fault.until_us.saturating_add(PROMISED_US));
             }
         }
+        let refusal = package.answers.iter().find(|answer| answer.is_refusal());
+        let watched_until_us = refusal.map_or(package.sent_us + WATCHED_US, |it| it.at_us);
         let problem = match package.arrived_us {
             Some(at_us) if at_us <= answer.at_us + PROMISED_US => None,
             Some(at_us) if at_us > due_us => {
                 Some(format!("it arrived {} ms late", (at_us - due_us) / 1_000))
             }
-            None if due_us < package.sent_us + WATCHED_US => Some("it never arrived".to_owned()),
+            None if due_us < watched_until_us => Some("it never arrived".to_owned()),
             _ => {
                 report.skip(Check::Delivery);
                 continue;

@@ -121,6 +121,17 @@ fn a_late_package_is_excused_only_by_a_fault_that_concerns_it() {
 }
 
 #[test]
+fn a_package_is_not_late_if_a_refusal_ended_the_watch_before_its_time_was_up() {
+    for (at_us, broken) in [(9 * SECOND, &[][..]), (11 * SECOND, &[Check::Delivery])] {
+        expect(broken, |it| {
+            it.remove("arrival");
+            let reply = refused("storage-failed", &[], None);
+            it.add("", json!({"answered": {"at_us": at_us, "id": 1, "node": 2, "reply": reply}}));
+        });
+    }
+}
+
+#[test]
 fn a_lost_record_is_excused_only_by_the_loss_of_the_disk_that_held_it() {
     expect(&[Check::Records], forget_package);
     for (loss, broken) in
