@@ -24,10 +24,9 @@ use lightning::util::logger::{Logger, Record};
 use lightning_block_sync::poll::{ChainPoller, ChainTip, ValidatedBlockHeader};
 use lightning_block_sync::{SpvClient, UnboundedCache, init};
 use lightning_net_tokio::SocketDescriptor;
-use lightning_persister::fs_store::FilesystemStore;
 use tokio::net::TcpListener;
 
-use crate::{Bumper, Ferro, Submission, Wallet};
+use crate::{Bumper, Ferro, Store, Submission, Wallet};
 
 type ChainMonitor = chainmonitor::ChainMonitor<
     InMemorySigner,
@@ -35,7 +34,7 @@ type ChainMonitor = chainmonitor::ChainMonitor<
     Arc<Ferro>,
     Arc<Ferro>,
     Arc<Log>,
-    Arc<FilesystemStore>,
+    Arc<Store>,
     Arc<KeysManager>,
 >;
 type ChannelManager = SimpleArcChannelManager<ChainMonitor, Ferro, Ferro, Log>;
@@ -85,7 +84,7 @@ impl LightningNode {
             ferro.clone(),
             log.clone(),
             ferro.clone(),
-            Arc::new(FilesystemStore::new(dir)),
+            Arc::new(Store::new(dir)),
             keys.clone(),
             keys.get_peer_storage_key(),
         ));
@@ -158,6 +157,7 @@ impl LightningNode {
         self.channels.process_pending_events(&collect);
         self.monitors.process_pending_events(&collect);
         events.into_inner().into_iter().try_for_each(|event| self.handle(event))?;
+        self.confirm_writes()?;
         self.peers.process_events();
 
         let submissions = self.ferro.flush().await?;
@@ -166,15 +166,23 @@ impl LightningNode {
     }
 
     async fn follow_chain(&mut self) -> anyhow::Result<()> {
-        // The channels must see a block first. If a monitor has seen its channel closed and the
-        // manager has not, a `commitment_signed` from the peer in between makes LDK 0.2.9 panic.
-        let lightning = (&*self.channels, &*self.monitors);
+        let lightning = (&*self.monitors, &*self.channels);
         let listeners = (&*self.wallet, &lightning);
         let poller = ChainPoller::new(self.ferro.rpc(), Network::Regtest);
         let mut client = SpvClient::new(self.tip, poller, &mut self.headers, &listeners);
         let (tip, _) = client.poll_best_tip().await.map_err(|error| anyhow!("{error:?}"))?;
         if let ChainTip::Better(tip) = tip {
             self.tip = tip;
+        }
+        Ok(())
+    }
+
+    /// Call this only after the events: they close any channel whose funding a block has spent, so
+    /// confirming a write cannot resume it.
+    fn confirm_writes(&self) -> anyhow::Result<()> {
+        for (channel, updates) in self.monitors.list_pending_monitor_updates() {
+            let confirm = |update| self.monitors.channel_monitor_updated(channel, update);
+            updates.into_iter().try_for_each(confirm).map_err(|error| anyhow!("{error:?}"))?;
         }
         Ok(())
     }
