@@ -61,6 +61,9 @@ impl Node {
                 Effect::Resume(id, txs) => self.courier.resume(id, txs),
                 Effect::Retry(id) => self.courier.retry(id),
                 Effect::Forget(id) => self.courier.forget(id),
+                Effect::Remind(txs) => {
+                    self.gossip.remind(txs.iter().filter_map(|tx| self.pool.key_of(&tx.txid())));
+                }
                 Effect::Reoffer(txs) => {
                     for key in txs.iter().filter_map(|tx| self.pool.key_of(&tx.txid())) {
                         self.gossip.reoffer(key, &self.pool, self.clock.now);

@@ -46,7 +46,7 @@ impl Saved {
         }
         // A block that passed over our best packages may mean that they never arrived.
         for (_, slot) in self.pooled.iter().take(REOFFERS_PER_BLOCK) {
-            self.effects.push_back(Effect::Reoffer(self.shelf[*slot].txs.clone()));
+            self.effects.push_back(Effect::Remind(self.shelf[*slot].txs.clone()));
         }
     }
 

@@ -124,6 +124,8 @@ impl Context<'_> {
 pub(crate) enum Effect {
     /// Announce these pooled transactions again.
     Reoffer(Arc<[Tx]>),
+    /// The same, once the new tip has had time to spread.
+    Remind(Arc<[Tx]>),
     /// Send this package to the builders now, and keep it there.
     Send(ParcelId, Arc<[Tx]>),
     /// Keep this package at the builders, who may have it already.

@@ -245,8 +245,7 @@ impl Gossip {
     /// Whether asking this peer for this offer could bring anything.
     fn lacks(&mut self, slot: Slot, want: Want, cx: &Context<'_>) -> bool {
         let offered = (want.offer.id, self.salt_of(slot));
-        let again = want.source == Source::Again;
-        !self.inventory.settles(offered, slot, again, cx.pool)
+        !self.inventory.settles(offered, slot, want.source, cx.pool)
             && self.parking.find(offered).is_none_or(|case| case.may_ask(slot))
     }
 

@@ -7,6 +7,7 @@ use ferro_chain::table::ShardedTable;
 use ferro_pool::{Pool, TxKey};
 use hashbrown::HashTable;
 
+use super::fetching::Source;
 use super::id::Fingerprint;
 use super::neighbour::{Slot, SlotSet};
 use super::{Salt, ShortId};
@@ -17,6 +18,8 @@ use crate::Moment;
 const RECENT_SPAN: Duration = Duration::from_secs(4);
 /// The entries in one generation of either table. This bounds memory under a flood.
 const GENERATION_ENTRIES: usize = 100_000;
+/// More than the largest block confirms.
+const CONFIRMED_ENTRIES: usize = 1 << 18;
 /// Refusals remembered for one prefix. Without it, thousands of witnesses for a victim's txid
 /// would cover the tag of the real one.
 const REFUSALS_PER_PREFIX: usize = 2;
@@ -42,6 +45,34 @@ pub(super) struct Inventory {
     recent_since: Moment,
     /// Refused or displaced since the last block, then before it.
     refused: [HashTable<Fingerprint>; 2],
+    pub(super) confirmed: Confirmed,
+}
+
+/// What has just left the pool for a block. A neighbour that lacks the block may offer it again,
+/// and a page of a sweep may have crossed the block. That is rare and a block is large, so the list
+/// is only sorted when it is first searched.
+#[derive(Default)]
+pub(super) struct Confirmed {
+    fingerprints: Vec<Fingerprint>,
+    is_sorted: bool,
+}
+
+impl Confirmed {
+    pub(super) fn insert(&mut self, fingerprint: Fingerprint) {
+        if self.fingerprints.len() < CONFIRMED_ENTRIES {
+            self.fingerprints.push(fingerprint);
+            self.is_sorted = false;
+        }
+    }
+
+    fn contains(&mut self, id: ShortId, salt: Salt) -> bool {
+        if !std::mem::replace(&mut self.is_sorted, true) {
+            self.fingerprints.sort_unstable_by_key(|fingerprint| fingerprint.prefix);
+        }
+        let first = self.fingerprints.partition_point(|other| other.prefix < id.prefix);
+        let mut twins = self.fingerprints[first..].iter().take_while(|it| it.prefix == id.prefix);
+        twins.any(|twin| salt.shorten(*twin) == id)
+    }
 }
 
 impl Inventory {
@@ -52,19 +83,20 @@ impl Inventory {
             recent: Default::default(),
             recent_since: now,
             refused: Default::default(),
+            confirmed: Confirmed::default(),
         }
     }
 
     /// Whether a neighbour's offer is of nothing new. If it is of a recent transaction, this also
-    /// notes that the neighbour has it. An offer made `again` is settled only by the pool.
+    /// notes that the neighbour has it. An offer made `again` is settled only by the pool or a new block.
     pub(super) fn settles(
         &mut self,
         (id, salt): (ShortId, Salt),
         slot: Slot,
-        again: bool,
+        source: Source,
         pool: &Pool,
     ) -> bool {
-        let hash = self.hasher.hash(&id.prefix);
+        let (hash, again) = (self.hasher.hash(&id.prefix), source == Source::Again);
         let is_it = |recent: &Recent| salt.shorten(recent.fingerprint) == id;
         if let Some(recent) = self.recent.iter_mut().find_map(|table| table.find_mut(hash, is_it)) {
             recent.known.insert(slot);
@@ -75,7 +107,9 @@ impl Inventory {
         let is_refused = |table: &HashTable<Fingerprint>| {
             table.find(hash, |refused| salt.shorten(*refused) == id).is_some()
         };
-        self.find_pooled(id, salt, pool).is_some() || !again && self.refused.iter().any(is_refused)
+        self.find_pooled(id, salt, pool).is_some()
+            || !again && self.refused.iter().any(is_refused)
+            || source != Source::Fresh && self.confirmed.contains(id, salt)
     }
 
     pub(super) fn find_pooled(&self, id: ShortId, salt: Salt, pool: &Pool) -> Option<TxKey> {

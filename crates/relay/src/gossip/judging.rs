@@ -62,7 +62,12 @@ impl Gossip {
         let salt = self.salt_of(slot);
         if !cx.is_ready {
             self.neighbours[slot].sweeps.note_missed();
-        } else if !self.inventory.settles((salt.shorten(target), salt), slot, false, cx.pool) {
+        } else if !self.inventory.settles(
+            (salt.shorten(target), salt),
+            slot,
+            Source::Fresh,
+            cx.pool,
+        ) {
             if let Some(accepted) = self.judge(Case::new(package, target, slot, false), None, cx) {
                 self.pass_on(slot, txid, &accepted, cx);
             }

@@ -38,7 +38,7 @@ use std::time::Duration;
 
 use ferro_chain::ChainView;
 use ferro_chain::hashing::KeyedHasher;
-use ferro_pool::Pool;
+use ferro_pool::{Pool, TxKey};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use serde::{Deserialize, Serialize};
@@ -59,8 +59,6 @@ use crate::{Clock, CloseReason, LinkId, Moment, Outbox, Peer};
 const MESSAGE_COST_BYTES: u64 = 64;
 /// With nothing in hand, gossip wakes once in this many ticks, for sweeps and expiry.
 const IDLE_TICKS: u32 = 10;
-/// A block lowers every floor, and by this long after it the neighbours have said so.
-const FLOORS_SETTLE: Duration = Duration::from_secs(6);
 
 /// Gossip's settings.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,8 +104,9 @@ pub struct Gossip {
     /// What the pool has accepted in the last round of turns.
     backlog: Vec<Unannounced>,
     ticks_taken: u64,
-    /// Until then, what is under a neighbour's floor stays in the backlog.
-    floors_settle_at: Moment,
+    tip_changed: Moment,
+    /// What is to be offered again on this tip. Each block starts the list afresh.
+    reminders: Vec<TxKey>,
     /// The neighbour that is nearest to a builder, and how far that makes us.
     next_hop: Option<Slot>,
     route: Route,
@@ -138,7 +137,8 @@ impl Gossip {
             inventory: Inventory::new(rng.random(), now),
             backlog: Vec::new(),
             ticks_taken: 0,
-            floors_settle_at: now,
+            tip_changed: now,
+            reminders: Vec::new(),
             next_hop: None,
             route: Route::NONE,
             flights: HashMap::with_hasher(KeyedHasher::new(rng.random())),
@@ -197,7 +197,9 @@ impl Gossip {
 
     /// The tip has moved, so what was refused may now be acceptable.
     pub fn handle_tip_change(&mut self, now: Moment) {
-        self.floors_settle_at = now + FLOORS_SETTLE;
+        self.tip_changed = now;
+        self.reminders.clear();
+        self.inventory.confirmed = Default::default();
         self.inventory.age_refusals();
         self.parking.wake_all();
     }

@@ -1,11 +1,13 @@
 //! From the pool's changes to announcements.
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
 use ferro_chain::Tx;
 use ferro_pool::{AddCause, Change, Chunk, Pool, RemoveCause, TxKey};
 
 use super::id::{Fingerprint, sat_per_kvb};
+use super::inventory::Confirmed;
 use super::neighbour::{Slot, SlotSet};
 use super::{Context, Gossip, GossipMessage, MAX_ITEMS, Magnitude, Offer, Salt};
 use crate::{Direction, Moment};
@@ -14,6 +16,12 @@ use crate::{Direction, Moment};
 const OFFERS_PER_TICK: usize = 32_768;
 /// However many links a node has, each gets its turn within this many ticks.
 const MAX_TICKS_PER_ROUND: usize = 8;
+
+/// By this long after a block, nearly all neighbours have it too.
+const TIP_SPREADS: Duration = Duration::from_secs(2);
+/// A block lowers every floor. What is under a neighbour's stays in the backlog until then, by when
+/// even a slow one has said what its floor has fallen to.
+const FLOORS_SETTLE: Duration = Duration::from_secs(6);
 
 /// An [`Offer`] before it is salted for a link.
 #[derive(Clone, Copy)]
@@ -73,7 +81,9 @@ impl Gossip {
                 self.inventory.insert_pooled(fingerprint.prefix, key);
                 self.parking.wake(fingerprint.prefix);
                 // Whoever saw the old branch has its transactions already.
-                if cause != AddCause::Returned {
+                if cause == AddCause::Returned {
+                    self.inventory.confirmed = Confirmed::default();
+                } else {
                     let again =
                         cause == AddCause::Restored || self.inventory.was_refused(fingerprint);
                     self.queue_offer(key, fingerprint, again, now);
@@ -82,7 +92,9 @@ impl Gossip {
             Change::Removed { key, ref tx, cause } => {
                 let fingerprint = Fingerprint::of(tx);
                 self.inventory.remove_pooled(fingerprint.prefix, key);
-                if cause != RemoveCause::Confirmed {
+                if cause == RemoveCause::Confirmed {
+                    self.inventory.confirmed.insert(fingerprint);
+                } else {
                     self.parking.wake(fingerprint.prefix);
                     if cause == RemoveCause::Replaced {
                         self.inventory.refuse(fingerprint);
@@ -101,6 +113,12 @@ impl Gossip {
         }
     }
 
+    /// As [`reoffer`](Self::reoffer), once the neighbours have had time to reach our new tip. Until
+    /// then they may have these in a block that we have undone, and would download them again.
+    pub fn remind(&mut self, keys: impl Iterator<Item = TxKey>) {
+        self.reminders.extend(keys);
+    }
+
     fn queue_offer(&mut self, key: TxKey, fingerprint: Fingerprint, again: bool, now: Moment) {
         let recent = self.inventory.touch(fingerprint);
         if again {
@@ -114,6 +132,11 @@ impl Gossip {
     /// Sends the neighbours whose turn it is the part of the backlog that they do not know of,
     /// best first.
     pub(super) fn announce(&mut self, cx: &mut Context<'_>) {
+        if cx.clock.now >= self.tip_changed + TIP_SPREADS {
+            for key in std::mem::take(&mut self.reminders) {
+                self.reoffer(key, cx.pool, cx.clock.now);
+            }
+        }
         let (due, present) = (self.take_turns(), self.neighbours.present());
         let mut listings = Vec::new();
         for entry in std::mem::take(&mut self.backlog) {
@@ -128,7 +151,10 @@ impl Gossip {
         let mut floors: Vec<(u64, Slot)> =
             due.iter().map(|slot| (self.neighbours[slot].floor_sat_per_kvb, slot)).collect();
         floors.sort_unstable();
-        let floors_are_falling = cx.clock.now < self.floors_settle_at;
+        let floors_are_falling = cx.clock.now < self.tip_changed + FLOORS_SETTLE;
+        if !floors_are_falling {
+            self.inventory.confirmed = Confirmed::default();
+        }
         let mut interested = due;
         let mut announcements = Vec::with_capacity(listings.len());
         for (listing, mut to) in listings {
