@@ -35,6 +35,9 @@ pub struct Plan {
     /// Ordinary transactions a second [default: 3,000, thinned to what fits in memory]
     #[arg(long)]
     pub tx_per_s: Option<f64>,
+    /// Channels closed each second [default: 250 in `everything`, thinned likewise]
+    #[arg(long)]
+    pub exits_per_s: Option<f64>,
     /// Seconds between blocks [default: 10, or 2 before a reorganization]
     #[arg(long, value_parser = at_least_one::<u32>)]
     pub block_interval: Option<u32>,
@@ -88,7 +91,12 @@ impl Plan {
 
     /// The rate of the mass exit.
     pub fn exits_per_s(&self) -> f64 {
-        if self.scenario == Scenario::Everything { EXITS_PER_S } else { 0.0 }
+        let affordable = (self.affordable_tx_per_s() / 4.0).min(EXITS_PER_S).ceil();
+        self.exits_per_s.unwrap_or(if self.scenario == Scenario::Everything {
+            affordable
+        } else {
+            0.0
+        })
     }
 
     /// The time between blocks, or 0 if the scenario makes them.

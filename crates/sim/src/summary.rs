@@ -120,7 +120,8 @@ fn take_stock(Stage { network, .. }: &Stage) -> (String, f64, Tally) {
 impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let percent = self.traffic_share * 100.0;
-        writeln!(f, "SIMULATED: {} nodes, with {percent:.1}% of peak traffic\n", self.nodes)?;
+        write!(f, "SIMULATED: {} nodes, with {percent:.1}% of peak traffic", self.nodes)?;
+        writeln!(f, " and a mass exit of {} packages a second\n", self.plan.exits_per_s())?;
         writeln!(f, "{}\n", self.report)?;
         for (label, time) in &self.contested {
             let (p99, max) = (Seconds(time.p99_s), Seconds(time.max_s));
