@@ -1,16 +1,20 @@
 //! Saved packages: opaque records that are on disk before anyone is told so.
 //!
-//! The records live in a redb file ([`table`]). One thread commits whatever has queued up since its
-//! last sync as one transaction, so the more writers there are, the more share each sync.
+//! The records live in a redb file ([`table`]), and the newest in a short [`log`] in front of it.
+//! One thread commits whatever has queued up since its last sync as one transaction, so the more
+//! writers there are, the more share each sync.
 
 mod backend;
+mod log;
 mod table;
+#[cfg(test)]
+mod test_disk;
 
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread::{self, JoinHandle};
 
-use table::Table;
+use log::LoggedTable;
 
 /// A group stops taking writes at this size, so that a backlog is answered as it is worked off.
 const GROUP_BYTES: usize = 4 << 20;
@@ -63,7 +67,7 @@ impl SavedStore {
     /// Every record is checked. A write that a crash cut short is dropped: nobody was told that it
     /// was saved. Any other loss is [`SavedError::Damaged`].
     pub fn open(path: &Path) -> Result<(Self, Vec<Record>), SavedError> {
-        let (table, records) = Table::open(path)?;
+        let (table, records) = LoggedTable::open(path)?;
         let (queue, writes) = mpsc::channel();
         let writer = thread::Builder::new()
             .name("saved".into())
@@ -96,7 +100,7 @@ impl Drop for SavedStore {
     }
 }
 
-fn commit_groups(mut table: Table, writes: &Receiver<Write>) {
+fn commit_groups(mut table: LoggedTable, writes: &Receiver<Write>) {
     while let Ok(first) = writes.recv() {
         let mut bytes = first.size_bytes();
         let mut group = vec![first];
@@ -106,7 +110,8 @@ fn commit_groups(mut table: Table, writes: &Receiver<Write>) {
             bytes += write.size_bytes();
             group.push(write);
         }
-        let result = table.commit(group.iter().flat_map(|write| &write.changes));
+        let result =
+            table.commit(group.iter_mut().flat_map(|write| write.changes.drain(..)).collect());
         for write in group {
             (write.done)(result.clone());
         }

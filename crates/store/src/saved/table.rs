@@ -51,7 +51,7 @@ impl Table {
     pub fn open(path: &Path) -> Result<(Self, Vec<Record>), SavedError> {
         let open_file = || -> Result<_, redb::Error> {
             let file = path.join(DATABASE_FILE);
-            if !file.try_exists()? && !path.join(ACKNOWLEDGED_FILE).try_exists()? {
+            if !Self::exists(path)? {
                 create(path)?;
             }
             Ok(FileBackend::new(File::options().read(true).write(true).open(file)?))
@@ -75,6 +75,16 @@ impl Table {
             Ok((table, records))
         };
         open().map_err(|error| classify(path, error))
+    }
+
+    /// Whether the directory `path` has, or has had, a database.
+    pub fn exists(path: &Path) -> io::Result<bool> {
+        Ok(path.join(DATABASE_FILE).try_exists()? || path.join(ACKNOWLEDGED_FILE).try_exists()?)
+    }
+
+    /// The number of the last commit.
+    pub fn commits(&self) -> u64 {
+        self.summary.commits
     }
 
     /// Makes and syncs `changes`, or leaves no trace of them.
@@ -236,14 +246,14 @@ fn unseal_record(key: u64, sealed: &[u8]) -> Result<(&[u8], u64), redb::Error> {
 }
 
 /// Sorts an error into the disk's failures, which may pass, and damage, which will not.
-fn classify(path: &Path, error: redb::Error) -> SavedError {
+pub fn classify(path: &Path, error: redb::Error) -> SavedError {
     use ErrorKind::{InvalidData, NotFound, UnexpectedEof};
     let path = path.to_owned();
     match error {
         redb::Error::Io(error)
             if matches!(error.kind(), InvalidData | NotFound | UnexpectedEof) =>
         {
-            SavedError::Damaged { path, detail: format!("{DATABASE_FILE}: {error}") }
+            SavedError::Damaged { path, detail: format!("a file is missing or cut short: {error}") }
         }
         redb::Error::Io(error) => SavedError::Io { path, detail: error.to_string() },
         redb::Error::PreviousIo | redb::Error::Backend(_) | redb::Error::ValueTooLarge(_) => {
