@@ -35,6 +35,9 @@ pub struct LoadArgs {
     settle: u32,
     #[command(flatten)]
     traffic: Traffic,
+    /// This far into the run, make six blocks a second apart and then undo them
+    #[arg(long, value_name = "S")]
+    reorg_at: Option<u32>,
     /// The first genesis coin to spend. A second run on one network needs others
     #[arg(long, value_name = "K", default_value_t = FIRST_COIN)]
     first_coin: u32,
@@ -78,6 +81,7 @@ pub fn load(args: LoadArgs) -> anyhow::Result<ExitCode> {
         seed: options.seed,
         first_coin: args.first_coin,
         settle: Duration::from_secs(args.settle.into()),
+        reorg_at: args.reorg_at.map(|at_s| Duration::from_secs(at_s.into())),
     };
     until_interrupted(async {
         spread::run(&plan, host, &Directory::new(&args.share.dir)?, &script, &args.record).await?;

@@ -75,7 +75,7 @@ fn hosts_run_their_shares_and_one_report_is_made_of_their_records() {
     let deployment = Deployment::plan();
     let [_first, _second, third] = [0, 1, 2].map(|host| deployment.start(host));
     let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 8;
-    let run = format!("--start {start} --seconds 8 --settle 24 --rate 100");
+    let run = format!("--start {start} --seconds 10 --settle 24 --rate 100 --reorg-at 1");
     let load = |host| deployment.on(host, "load", &format!("{run} --record {host}.jsonl"));
     let [first_load, second_load, third_load] = [0, 1, 2].map(load);
 
@@ -93,6 +93,7 @@ fn hosts_run_their_shares_and_one_report_is_made_of_their_records() {
     assert!(count("/hosts_interrupted") >= 1 && count("/clocks/unanswered") == 0, "{report}");
     assert_eq!(report["violations"], serde_json::json!({}), "{report}");
     assert!(count("/gates/eligible") > 0 && report["times"][0]["p50_s"].is_number(), "{report}");
+    assert!(count("/reorganized_txs") > 0 && count("/blocks/stale") == 6, "{report}");
     assert!(count("/check/findings/replies/judged") > 0, "{report}");
     assert!(count("/delivery/confirmed") > 0 && count("/delivery/missing") == 0, "{report}");
 

@@ -32,6 +32,8 @@ pub struct Merged {
     pub unsent: usize,
     /// Times that a builder had a package, and ten seconds later did not.
     pub dropped: usize,
+    /// Transactions that the script's reorganization undid.
+    pub reorganized_txs: usize,
     /// How well the hosts' clocks agreed.
     pub clocks: Clocks,
     /// The figures and the checks.
@@ -59,8 +61,9 @@ impl Merged {
 
 impl fmt::Display for Merged {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { hosts, hosts_missing, hosts_interrupted, unsent, dropped, clocks, report } =
-            self;
+        let Self {
+            hosts, hosts_missing, hosts_interrupted, unsent, dropped, clocks, report, ..
+        } = self;
         let Clocks { largest_offset_ms, error_ms, unanswered } = clocks;
         let Setup { nodes, builders, .. } = report.setup;
         writeln!(f, "Network   {nodes} nodes on {hosts} hosts; {builders} are builders")?;
@@ -69,6 +72,7 @@ impl fmt::Display for Merged {
             (hosts_interrupted, "hosts were absent for a time, and lost count of untimed traffic"),
             (unsent, "timed packages were not sent, since their wallet's host was absent"),
             (dropped, "times a builder no longer had a package after ten seconds"),
+            (&self.reorganized_txs, "transactions were undone by the reorganization"),
             (unanswered, "comparisons of clocks got no answer"),
         ] {
             if *count > 0 {
@@ -121,6 +125,7 @@ struct Merger<'a> {
     sent: BTreeSet<usize>,
     subtotals: Vec<Subtotal>,
     backlog_txs: usize,
+    reorganized_txs: usize,
     hosts: BTreeSet<usize>,
     interrupted: BTreeSet<usize>,
     dropped: usize,
@@ -150,6 +155,7 @@ impl<'a> Merger<'a> {
             sent: BTreeSet::new(),
             subtotals: Vec::new(),
             backlog_txs: 0,
+            reorganized_txs: 0,
             hosts: BTreeSet::new(),
             interrupted: BTreeSet::new(),
             dropped: 0,
@@ -215,6 +221,7 @@ impl<'a> Merger<'a> {
                 self.blocks.insert(hash, Block { hash, previous, height, txids });
             }
             Entry::Event(event) => self.add_event(event),
+            Entry::Reorganized { txs } => self.reorganized_txs = txs,
             Entry::Backlog { txs } => self.backlog_txs = txs,
             Entry::Ended(subtotal) => {
                 stay.has_ended = true;
@@ -281,6 +288,7 @@ impl<'a> Merger<'a> {
             hosts_interrupted: self.interrupted.len(),
             unsent: self.timed.len() - self.sent.len(),
             dropped: self.dropped,
+            reorganized_txs: self.reorganized_txs,
             clocks: self.clocks,
             report: ledger.report(polling_gap.unwrap_or_else(|| [].into_iter().collect())),
         })

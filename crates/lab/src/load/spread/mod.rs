@@ -5,8 +5,10 @@
 //!   its own share of the other traffic, which it also judges by itself.
 //! - `observer` notes when a builder on this host first held each timed package.
 //! - `record` is the little that a host writes down, and `merge` makes one report of them all.
+//! - `blocks` has the first builder reorganize the chain, and empty the pools at the end.
 //! - `clock` measures how far this host's clock is from the first host's.
 
+mod blocks;
 mod clock;
 mod merge;
 mod observer;
@@ -19,8 +21,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ferro_chain::{BlockHash, Txid};
-use serde::Deserialize;
+use ferro_chain::Txid;
 use serde_json::value::RawValue;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -32,9 +33,7 @@ pub use self::script::Script;
 use super::recorder::Recorder;
 use super::watcher::GIVE_UP_US;
 use super::{LoadError, Node, Run, closing, monitor, sender, starting_tip};
-use crate::FAUCET_ADDRESS;
-use crate::client::CallError;
-use crate::measure::{Answer, Event, PROMISED_S, Setup, Usage};
+use crate::measure::{Answer, Event, Setup, Usage};
 use crate::network::{Directory, Member, NodeEntry, Plan};
 use crate::workload::Submission;
 
@@ -87,15 +86,16 @@ pub async fn run(
             sender::send_all(&run, workload, feedback).await;
         }
     };
-    let (meters, (), ()) = tokio::join!(
+    let blocks = async {
+        if share[0].index == 0 { blocks::make(&run, script, &record).await } else { Ok(()) }
+    };
+    let (meters, made_blocks, (), ()) = tokio::join!(
         closing::read_meters(&run.nodes),
+        blocks,
         untimed,
         send_timed(&run, &share, &timed, at_us, &record),
     );
 
-    if share[0].index == 0 {
-        _ = empty_the_pool(&run, script, &record).await;
-    }
     sleep_until(start + script.length()).await;
     closing::await_agreement(&run).await;
     closing::record_usage(&run, meters).await;
@@ -103,7 +103,8 @@ pub async fn run(
     observers.shutdown().await;
     record.add(Entry::Clock(clock::measure(plan.clock_address(0)).await));
     record.add(Entry::Ended(report.subtotal()));
-    record.close().await
+    record.close().await?;
+    made_blocks.map_err(LoadError::Unreachable)
 }
 
 /// Waits for the host's nodes, and completes `setup` for a ledger of this host's own.
@@ -204,25 +205,4 @@ async fn insist(
         is_retry = true;
         sleep(sender::WALLET_PATIENCE).await;
     }
-}
-
-/// Has the first builder mine what is left, so that every host can tell from the chain alone
-/// whether its traffic was delivered. The last block leaves time for all to connect it.
-async fn empty_the_pool(run: &Run, script: &Script, record: &Record) -> Result<(), CallError> {
-    #[derive(Deserialize)]
-    struct PoolInfo {
-        size: usize,
-    }
-    let client = &run.nodes[0].client;
-    let pooled = async || client.call::<PoolInfo>("getmempoolinfo", ()).await.map(|it| it.size);
-    let first = script.profile.duration + Duration::from_secs_f64(PROMISED_S);
-    let room = (script.length() - script.quiet()).saturating_sub(first);
-    for third in 0..3 {
-        sleep_until(run.start + first + room * third / 3).await;
-        if pooled().await? > 0 {
-            client.call::<Vec<BlockHash>>("generatetoaddress", (1, FAUCET_ADDRESS)).await?;
-        }
-    }
-    record.add(Entry::Backlog { txs: pooled().await? });
-    Ok(())
 }

@@ -48,6 +48,8 @@ pub(super) enum Entry {
     Block { hash: BlockHash, previous: BlockHash, height: u32, timed_txs: Vec<usize> },
     /// A node's tip, liveness, full pool or costs.
     Event(Event),
+    /// The first builder undid blocks that held this many transactions.
+    Reorganized { txs: usize },
     /// The first builder still had this many transactions after its last block.
     Backlog { txs: usize },
     /// The host saw the run out, and this is its judgement of its own untimed traffic.

@@ -7,10 +7,14 @@ use bitcoin::hashes::Hash;
 use ferro_chain::BlockHash;
 use serde::{Deserialize, Serialize};
 
+use super::blocks::REORG_BLOCKS;
 use crate::load::LoadError;
 use crate::measure::Setup;
 use crate::network::Plan;
 use crate::workload::{FIRST_ATTACKER_COIN, Part, Profile, Submission, Terrain, Workload};
+
+/// A reorganization is over, and has reached everyone, within this time of its start.
+const REORG_REACH: Duration = Duration::from_secs(30);
 
 /// A run, as all its hosts must describe it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,6 +29,8 @@ pub struct Script {
     pub first_coin: u32,
     /// How long the run goes on after the traffic, while the pools are emptied into blocks.
     pub settle: Duration,
+    /// When the first builder begins six blocks that it will then undo.
+    pub reorg_at: Option<Duration>,
 }
 
 impl Script {
@@ -60,7 +66,14 @@ impl Script {
         let workload =
             Workload::part(&self.profile, &terrain(plan)?, coins, self.seed, Part::Timed);
         let timed = workload.filter(|package| package.eligible || package.class.is_rescue());
-        Ok(timed.zip(0..).map(|(package, id)| Submission { id, ..package }).collect())
+        Ok(timed
+            .zip(0..)
+            .map(|(package, id)| Submission {
+                id,
+                deadline_blocks: self.deadline_blocks(&package),
+                ..package
+            })
+            .collect())
     }
 
     /// One host's other traffic from `joined` on, addressed by the nodes' places in its share.
@@ -87,6 +100,13 @@ impl Script {
         let coins = coins.start + (coins.len() as f64 * passed) as u32..coins.end;
         let terrain = Terrain { entry_nodes: own, ..terrain(plan)? };
         Ok(Some(Workload::part(&self.profile, &terrain, coins, self.seed, part)))
+    }
+
+    /// A rescue that meets the reorganization is given its blocks on top.
+    fn deadline_blocks(&self, package: &Submission) -> Option<u32> {
+        let due = Duration::from_micros(package.scheduled_us);
+        let meets = self.reorg_at.is_some_and(|at| at.abs_diff(due) < REORG_REACH);
+        package.deadline_blocks.map(|blocks| blocks + if meets { REORG_BLOCKS } else { 0 })
     }
 
     /// The coins of one host, or of the timed packages.
