@@ -12,6 +12,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::interrupt::until_interrupted;
 use crate::load::{Output, Traffic};
+use crate::storms::Storms;
 
 /// Block sizes, for a block a minute.
 const AMPLE_VBYTES: u64 = 30_000_000;
@@ -45,6 +46,8 @@ pub struct Args {
     traffic: Traffic,
     #[command(flatten)]
     output: Output,
+    #[command(flatten)]
+    storms: Storms,
     /// Record what was sent and what came back
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
@@ -65,7 +68,7 @@ enum Switch {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let interval = Duration::from_secs(args.block_interval.into());
     let options = load::Options {
-        alone: true,
+        alone: args.storms.is_calm(),
         mine_at_end: true,
         history: args.history.clone(),
         ..args.traffic.options(interval * args.blocks)
@@ -81,19 +84,22 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             shape.block_vbytes,
             shape.block_interval_s,
         );
-        let network = ScratchNetwork::start(&program, shape).await?;
+        let slots = shape.outbound;
+        let mut network = ScratchNetwork::start(&program, shape).await?;
         // Every run meets its blocks at the same moments: five sixths into each interval.
         eprintln!("Waiting for a block, to start in step with the schedule");
         let first_block =
             timeout(3 * interval + Duration::from_secs(10), next_block(&network.nodes()[0]));
         first_block.await.map_err(|_| anyhow::anyhow!("the builders make no blocks"))??;
-        sleep(interval / 6).await;
+        let timing = (interval, options.profile.duration);
+        let weather = args.storms.gather(&mut network, slots, timing).await?;
 
         let report = load::run(network.directory(), &options).await?;
+        let has_weathered = weather.conclude().await?;
         if !report.passed() {
             print_logs(&network);
         }
-        args.output.conclude(&report, report.passed())
+        args.output.conclude(&report, report.passed() && has_weathered)
     })
 }
 

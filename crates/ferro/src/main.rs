@@ -13,6 +13,7 @@ mod rpc;
 mod scenarios;
 mod sim;
 mod spread;
+mod storms;
 mod watchtower;
 
 use std::process::ExitCode;

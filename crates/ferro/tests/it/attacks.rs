@@ -16,12 +16,12 @@ const MAX_MEMORY_BYTES: f64 = 300e6;
 fn evidence(kind: Kind) -> &'static str {
     match kind {
         Kind::Bumps | Kind::BumpsSplit => "/nodes/replacements",
-        Kind::BumpsUnderpaying | Kind::Conflicts | Kind::Clusters => "/nodes/gossip_refusals",
+        Kind::BumpsUnderpaying | Kind::Conflicts | Kind::Clusters => "/nodes/refusals",
         Kind::Orphans => "/asked_for_relatives",
-        Kind::Signatures | Kind::Garbage | Kind::Blocks => "/nodes/peer_bans",
+        Kind::Signatures | Kind::Garbage | Kind::Blocks => "/nodes/bans",
         Kind::Collisions => "/packages_pushed",
         Kind::Chatter | Kind::Addresses => "/bytes_sent",
-        Kind::SlowReader => "/nodes/gossip_pauses",
+        Kind::SlowReader => "/nodes/pauses",
         Kind::Slots => "/told_no_room",
         Kind::Withhold
         | Kind::WithholdStall

@@ -12,16 +12,17 @@ use ferro_node::Settings;
 use ferro_relay::peers::Membership;
 use ferro_relay::{Contact, NodeId};
 use ferro_transport::{Config, Identity, Transport};
-use futures_util::future::join_all;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::Serialize;
+use tokio::sync::mpsc::UnboundedSender;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use super::brief::{DISCARD_PORT, Strength};
+use super::counters::Counters;
 use super::sockets::{drive, read_clock};
 use super::{Brief, Kind, Tally, recruit};
-use crate::client::{CallError, Client};
+use crate::client::CallError;
 use crate::network::{Directory, NetworkError, NodeEntry};
 use crate::workload::FIRST_ATTACKER_COIN;
 
@@ -29,21 +30,6 @@ use crate::workload::FIRST_ATTACKER_COIN;
 const AFTERMATH: Duration = Duration::from_secs(1);
 /// The nodes, builders first, at which a bump loop listens.
 const MAX_WITNESSES: usize = 16;
-/// The nodes' counters that a report shows, without `ferro_` and `_total`.
-const COUNTERS: [&str; 12] = [
-    "accepted_transactions",
-    "block_timeouts",
-    "block_transactions",
-    "gossip_duplicates",
-    "gossip_pauses",
-    "gossip_refusals",
-    "gossip_timeouts",
-    "gossip_transactions",
-    "peer_bans",
-    "replacement_bytes",
-    "replacement_fee_gain_sat",
-    "replacements",
-];
 
 /// What to do to a network.
 #[derive(Clone, Debug)]
@@ -58,13 +44,15 @@ pub struct Options {
     pub targets: usize,
     /// Each attacker's strikes a second.
     pub per_second: u32,
+    /// If present, hostile relays dial nobody, and say here where they wait to be dialled.
+    pub ambush: Option<UnboundedSender<Contact>>,
 }
 
 impl Options {
     /// The kind's usual strength.
     pub fn new(kind: Kind, span: Duration) -> Self {
         let Strength { identities, per_second, .. } = kind.strength();
-        Self { kind, span, identities, targets: 8, per_second }
+        Self { kind, span, identities, targets: 8, per_second, ambush: None }
     }
 }
 
@@ -89,15 +77,18 @@ impl Report {
     }
 }
 
-/// Why an attack could not start.
+/// Why an attack could not be made.
 #[derive(Debug, thiserror::Error)]
 pub enum AttackError {
     /// The network's files could not be read, or written.
     #[error(transparent)]
     Network(#[from] NetworkError),
-    /// A node's address is not valid.
+    /// A call to a node failed.
     #[error(transparent)]
-    Address(#[from] CallError),
+    Call(#[from] CallError),
+    /// A reorganization needs a builder for each branch, and one to watch.
+    #[error("a reorganization needs three builders")]
+    Builders,
     /// Earlier attacks on this network have had nearly all the coins.
     #[error("there are not enough genesis coins left above 2^31 for this attack")]
     OutOfCoins,
@@ -123,7 +114,7 @@ pub async fn run(directory: &Directory, options: &Options) -> Result<Report, Att
 
     let limit = getrlimit(Resource::Nofile);
     _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
-    let before = read_counters(&clients).await;
+    let before = Counters::read(&clients).await;
     let campaign = Arc::new(Campaign {
         options: options.clone(),
         network: directory.network_file()?,
@@ -141,13 +132,7 @@ pub async fn run(directory: &Directory, options: &Options) -> Result<Report, Att
         tally.merge(&counted?);
     }
 
-    let mut nodes = BTreeMap::new();
-    for (before, after) in before.iter().zip(read_counters(&clients).await) {
-        let (Some(before), Some(after)) = (before, after) else { continue };
-        for (index, name) in COUNTERS.into_iter().enumerate() {
-            *nodes.entry(name).or_default() += after[index].saturating_sub(before[index]);
-        }
-    }
+    let nodes = Counters::read(&clients).await.since(&before);
     Ok(Report { kind: options.kind, seconds: options.span.as_secs_f64(), tally, nodes })
 }
 
@@ -172,12 +157,16 @@ impl Campaign {
             let source = self.source(secret.id());
             let config = Config { latency: self.network.latency, source, ..Config::default() };
             let mut transport = Transport::new(&Identity::from_secret(secret.0), config);
-            let listen_port = match kind.is_relay() {
-                true => transport.listen((source.unwrap_or([0; 4].into()), 0).into())?.port(),
-                // Nothing answers there, so a node that believes it has a dead address in its book.
-                false => DISCARD_PORT,
-            };
-            let settings = self.settings(secret.id(), listen_port);
+            // Nothing answers on the discard port, so whoever believes an intruder has a dead address.
+            let mut settings = self.settings(secret.id(), DISCARD_PORT);
+            if kind.is_relay() {
+                let address = transport.listen((source.unwrap_or([0; 4].into()), 0).into())?;
+                settings.membership.listen_port = address.port();
+                if let Some(ambush) = &self.options.ambush {
+                    settings.peers.outbound = 0;
+                    _ = ambush.send(Contact { id: secret.id(), address });
+                }
+            }
             let brief = Brief {
                 witnesses: self.witnesses.clone(),
                 coins: coins.clone(),
@@ -217,13 +206,4 @@ impl Campaign {
             courier: Default::default(),
         }
     }
-}
-
-/// The [`COUNTERS`] of each node that answers.
-async fn read_counters(clients: &[Client]) -> Vec<Option<[u64; COUNTERS.len()]>> {
-    let read = |client: Client| async move {
-        let metrics = client.with_timeout(Duration::from_secs(2)).metrics().await.ok()?;
-        Some(COUNTERS.map(|name| metrics.sum(&format!("ferro_{name}_total")) as u64))
-    };
-    join_all(clients.iter().cloned().map(read)).await
 }

@@ -6,19 +6,24 @@
 //!   its *tactic* says what to send on them: `bumps`, `floods`, `forgeries` and `nuisances`.
 //! - A `traitor` is a real node with a real address, which bends only some of what it says.
 //!
-//! Neither does any I/O. [`run`] sets a crowd of them on a running network.
+//! Neither does any I/O. [`run`] sets a crowd of them on a running network, [`besiege`] has
+//! its nodes dial them, and [`reorg`] undoes six of its blocks.
 
 mod attacker;
 mod brief;
 mod bumps;
 mod campaign;
+mod counters;
 mod floods;
 mod forgeries;
 mod intruder;
 mod nuisances;
+pub mod reorg;
+mod siege;
 mod sockets;
 mod traitor;
 
 pub use attacker::{Attacker, Move, Tally};
 pub use brief::{Brief, Kind, recruit};
 pub use campaign::{AttackError, Options, Report, run};
+pub use siege::besiege;

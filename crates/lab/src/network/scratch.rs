@@ -1,6 +1,6 @@
 //! A network that leaves nothing behind.
 
-use std::ops::Deref;
+use std::ops::{Deref, DerefMut};
 use std::path::Path;
 
 use tempfile::TempDir;
@@ -33,5 +33,11 @@ impl Deref for ScratchNetwork {
 
     fn deref(&self) -> &LocalNetwork {
         &self.network
+    }
+}
+
+impl DerefMut for ScratchNetwork {
+    fn deref_mut(&mut self) -> &mut LocalNetwork {
+        &mut self.network
     }
 }
