@@ -45,6 +45,8 @@ pub(crate) struct Link {
     pub(crate) meter: Arc<Meter>,
     /// Bytes queued or half received, as last added to the transport's total.
     pub(crate) counted_bytes: usize,
+    /// Orders the links by when those bytes were last none.
+    pub(crate) backlog_number: u64,
     /// Whether it is on the transport's list of links to flush.
     pub(crate) is_unflushed: bool,
     stage: Stage,
@@ -89,6 +91,7 @@ impl Link {
             direction,
             meter,
             counted_bytes: 0,
+            backlog_number: 0,
             is_unflushed: false,
             stage: Stage::Handshaking(handshake),
             timer: Some(Box::pin(sleep_until(deadline))),

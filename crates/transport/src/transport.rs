@@ -41,7 +41,7 @@ pub struct Config {
     /// Bytes buffered for one link. A peer that asks and does not read loses its link.
     pub max_link_bytes: usize,
     /// Bytes buffered for all links. Against thousands of slow readers and half-sent messages, the
-    /// link that holds the most goes first.
+    /// link whose buffers were empty longest ago goes first. The fullest would be an honest one.
     pub max_total_bytes: usize,
 }
 
@@ -113,6 +113,7 @@ pub struct Transport {
     /// Ends to report, at most one for each link.
     failures: VecDeque<(LinkId, LinkError)>,
     buffered_bytes: usize,
+    backlogs_begun: u64,
     /// The traffic of links that are gone.
     past_traffic: Traffic,
 }
@@ -133,6 +134,7 @@ impl Transport {
             unflushed: Vec::new(),
             failures: VecDeque::new(),
             buffered_bytes: 0,
+            backlogs_begun: 0,
             past_traffic: Traffic::default(),
         }
     }
@@ -330,14 +332,20 @@ impl Transport {
         let Some(link) = self.links.get_mut(&id) else { return };
         let bytes = link.buffered_bytes();
         self.buffered_bytes = self.buffered_bytes + bytes - link.counted_bytes;
+        if link.counted_bytes == 0 {
+            self.backlogs_begun += 1;
+            link.backlog_number = self.backlogs_begun;
+        }
         link.counted_bytes = bytes;
         if bytes > self.config.max_link_bytes {
             self.fail(id, LinkError::Overflow);
         }
-        while self.buffered_bytes > self.config.max_total_bytes
-            && let Some((&fullest, _)) = self.links.iter().max_by_key(|(_, it)| it.counted_bytes)
-        {
-            self.fail(fullest, LinkError::Overflow);
+        while self.buffered_bytes > self.config.max_total_bytes {
+            let holders = self.links.iter().filter(|(_, link)| link.counted_bytes > 0);
+            let Some((&stalest, _)) = holders.min_by_key(|(_, link)| link.backlog_number) else {
+                break;
+            };
+            self.fail(stalest, LinkError::Overflow);
         }
     }
 

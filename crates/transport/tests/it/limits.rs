@@ -31,17 +31,25 @@ async fn a_peer_that_does_not_read_loses_its_link() {
 }
 
 #[tokio::test]
-async fn when_buffers_are_full_the_link_that_holds_most_goes() {
+async fn when_buffers_are_full_the_link_that_has_held_them_longest_goes() {
     let mut node = End::new(1, Config { max_total_bytes: 300_000, ..Config::default() });
-    let mut attacker = End::new(2, Config::default());
-    let (small, _) = attacker.link(&mut node).await;
-    let (large, hog) = attacker.link(&mut node).await;
-    for (link, len) in [(small, 100_000), (large, 250_000)] {
-        attacker.transport.send_unframed(link, Lane::Urgent, &500_000_u32.to_le_bytes());
-        attacker.transport.send_unframed(link, Lane::Urgent, &vec![0; len]);
+    let mut peers = End::new(2, Config::default());
+    let (stuck, stuck_at_node) = peers.link(&mut node).await;
+    let (busy, _) = peers.link(&mut node).await;
+    let start_frame = |peers: &mut End, link, len| {
+        peers.transport.send_unframed(link, Lane::Bulk, &500_000_u32.to_le_bytes());
+        peers.transport.send_unframed(link, Lane::Bulk, &vec![0; len]);
+    };
+    start_frame(&mut peers, stuck, 100_000);
+    while node.transport.buffered_bytes(stuck_at_node) == 0 {
+        peers.transport.send(stuck, &ping(0));
+        node.next_beside(&mut peers).await;
     }
-    let (_, event) = tokio::join!(attacker.next(), node.next());
-    assert!(matches!(event, Event::Down { link, error: LinkError::Overflow } if link == hog));
+    start_frame(&mut peers, busy, 250_000);
+    let (_, event) = tokio::join!(peers.next(), node.next());
+    assert!(
+        matches!(event, Event::Down { link, error: LinkError::Overflow } if link == stuck_at_node)
+    );
 }
 
 #[tokio::test]
