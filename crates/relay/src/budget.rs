@@ -22,10 +22,15 @@ impl Budget {
     }
 
     pub(crate) fn spend(&mut self, amount: u64, now: Moment) {
-        let micros = now.as_micros().saturating_sub(self.as_of.as_micros());
-        let left = self.spent_micro.saturating_sub(micros.saturating_mul(self.per_second));
-        self.spent_micro = left.saturating_add(amount.saturating_mul(1_000_000));
+        self.spent_micro =
+            self.spent_micro_at(now).saturating_add(amount.saturating_mul(1_000_000));
         self.as_of = now;
+    }
+
+    /// Refills at another rate from now on.
+    pub(crate) fn set_rate(&mut self, per_second: u64, now: Moment) {
+        self.spend(0, now);
+        self.per_second = per_second;
     }
 
     /// Spends only if that leaves no debt.
@@ -43,9 +48,9 @@ impl Budget {
         self.spent_micro = self.spent_micro.saturating_sub(amount.saturating_mul(1_000_000));
     }
 
-    /// Whether more than half was gone at the last [`spend`](Self::spend).
-    pub(crate) fn is_low(&self) -> bool {
-        self.spent_micro > self.burst * 500_000
+    /// What can be spent without debt.
+    pub(crate) fn left(&self, now: Moment) -> u64 {
+        self.burst.saturating_sub(self.spent_micro_at(now) / 1_000_000)
     }
 
     /// When the budget is out of debt.
@@ -57,6 +62,11 @@ impl Budget {
     pub(crate) fn debt(&self) -> Duration {
         let over = self.spent_micro.saturating_sub(self.burst * 1_000_000);
         Duration::from_micros(over / self.per_second)
+    }
+
+    fn spent_micro_at(&self, now: Moment) -> u64 {
+        let micros = now.as_micros().saturating_sub(self.as_of.as_micros());
+        self.spent_micro.saturating_sub(micros.saturating_mul(self.per_second))
     }
 }
 
@@ -71,7 +81,6 @@ mod tests {
         assert_eq!(budget.debt(), Duration::ZERO);
         budget.spend(250, Moment::START + Duration::from_secs(1));
         assert_eq!(budget.debt(), Duration::from_millis(1500));
-        budget.spend(0, Moment::START + Duration::from_secs(60));
-        assert!(!budget.is_low());
+        assert_eq!(budget.left(Moment::START + Duration::from_secs(3)), 50);
     }
 }

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::fetching::{Source, Want};
+use super::judging::REFUSAL_COST_BYTES;
 use super::{GossipMessage, MAX_ITEMS, ShortId};
 use crate::{LinkId, Moment, Outbox};
 
@@ -24,6 +25,10 @@ const MAX_PATIENCE: Duration = Duration::from_millis(650);
 const STRIKE: Duration = Duration::from_secs(10);
 /// A peer whose record is this far back has lost its turn. One slow moment is forgiven.
 const BENCHED: Duration = Duration::from_secs(20);
+/// Each answer of "gone" takes this many useful ones to live down.
+const LETDOWN: u16 = 4;
+/// A peer with this much to live down is in doubt. Four times as much is the most it can have.
+const DOUBTED: u16 = 64;
 
 /// One request.
 pub(super) struct Ask {
@@ -46,6 +51,7 @@ pub(super) struct Asks {
     earned_window: usize,
     usual_answer: Option<Duration>,
     record_clean_at: Moment,
+    letdowns: u16,
 }
 
 impl Asks {
@@ -55,6 +61,13 @@ impl Asks {
             && self.owed_bytes < WINDOW_BYTES
     }
 
+    /// What the peer would be charged if all that it owes, and this too, were refused.
+    pub(super) fn cost_if_refused(&self, want: Want) -> u64 {
+        let bytes = self.owed_bytes + want.offer.size.value().min(WINDOW_BYTES);
+        // Offered sizes are rounded down.
+        bytes * 9 / 8 + REFUSAL_COST_BYTES * (self.owed.len() as u64 + 1)
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.owed.is_empty()
     }
@@ -62,6 +75,12 @@ impl Asks {
     /// Whether the peer has been late so often that others should get the first chance.
     pub(super) fn is_benched(&self, now: Moment) -> bool {
         self.record_clean_at - now > BENCHED
+    }
+
+    /// Whether what the peer offers so seldom comes that nobody else should wait for it. It loses
+    /// nothing by that, so it does not matter if it is only unlucky.
+    pub(super) fn is_doubted(&self, now: Moment) -> bool {
+        self.letdowns >= DOUBTED || self.is_benched(now)
     }
 
     /// Whether the peer is answering, and has a good record.
@@ -116,6 +135,12 @@ impl Asks {
     /// Widens the window, for a delivery that the pool accepted.
     pub(super) fn reward(&mut self) {
         self.earned_window = (self.earned_window + 1).min(WINDOW.1 - WINDOW.0);
+        self.letdowns = self.letdowns.saturating_sub(1);
+    }
+
+    /// Notes that something the peer offered was gone when we asked.
+    pub(super) fn note_gone(&mut self) {
+        self.letdowns = (self.letdowns + LETDOWN).min(4 * DOUBTED);
     }
 
     /// Stops waiting for what has taken too long, and returns the prefixes.

@@ -15,9 +15,6 @@ use crate::{CloseReason, Direction};
 const QUEUED_WANTS: usize = 16_384;
 /// What looking up one offer is charged.
 const OFFER_COST_BYTES: u64 = 2;
-/// A peer that is low on budget is asked for nothing larger. Relaying both sides of a large
-/// conflict then cannot drive an honest peer into debt, and its small packages keep flowing.
-const LARGE_BYTES: u64 = 16 << 10;
 /// The offers of one peer that a flight keeps. More than one needs a collision or a second witness.
 const RESERVES_PER_PEER: usize = 2;
 /// The most peers asked for one transaction at once.
@@ -103,8 +100,10 @@ impl Gossip {
 
     /// Asks for what waits in a peer's queue, best first, while there is room.
     pub(super) fn drain_queue(&mut self, slot: Slot, cx: &mut Context<'_>) {
-        while self.neighbours[slot].asks.has_room() {
-            let Some(want) = self.neighbours[slot].queue.pop() else { break };
+        while let Some(&want) = self.neighbours[slot].queue.peek()
+            && self.neighbours[slot].can_take(want, cx.clock.now)
+        {
+            self.neighbours[slot].queue.pop();
             self.pursue(slot, want, true, cx);
         }
     }
@@ -162,7 +161,7 @@ impl Gossip {
         if in_flight {
             flight.add_reserve(slot, want);
             self.holds.push_back((cx.clock.now + HOLD, prefix));
-        } else if self.neighbours[slot].asks.has_room() {
+        } else if self.neighbours[slot].can_take(want, cx.clock.now) {
             flight.asked.insert(slot);
             self.ask(slot, want, cx);
         } else {
@@ -197,7 +196,7 @@ impl Gossip {
         flight.asked = SlotSet::default();
         for (slot, want) in reserves {
             let is_needed = flight.asked.len() < parallel && !flight.asked.contains(slot);
-            if is_needed && self.neighbours[slot].asks.has_room() {
+            if is_needed && self.neighbours[slot].can_take(want, cx.clock.now) {
                 flight.asked.insert(slot);
                 self.ask(slot, want, cx);
             } else {
@@ -228,17 +227,24 @@ impl Gossip {
         if !self.lacks(slot, want, cx) {
             return;
         }
-        let prefix = want.offer.id.prefix;
-        let neighbour = &mut self.neighbours[slot];
-        if neighbour.waste.is_low() && want.offer.size.value() > LARGE_BYTES {
-            neighbour.sweeps.note_missed();
-        } else if let Some(flight) = self.flights.get_mut(&prefix) {
-            flight.add_reserve(slot, want);
-        } else if is_its_turn && neighbour.asks.has_room() {
-            self.flights.entry(prefix).or_default().asked.insert(slot);
-            self.ask(slot, want, cx);
-        } else {
-            self.enqueue(slot, want);
+        let (prefix, now) = (want.offer.id.prefix, cx.clock.now);
+        let (neighbours, neighbour) = (&self.neighbours, &self.neighbours[slot]);
+        let may_ask = || {
+            let is_best = neighbour.queue.peek().is_none_or(|queued| want >= *queued);
+            is_its_turn && is_best && neighbour.can_take(want, now)
+        };
+        let is_doubted = |slot| neighbours[slot].asks.is_doubted(now);
+        let is_worth_waiting = |flight: &Flight| {
+            let asked = flight.asked & neighbours.present();
+            asked.is_empty() || !asked.iter().all(is_doubted) || is_doubted(slot) || !may_ask()
+        };
+        match self.flights.get_mut(&prefix) {
+            Some(flight) if is_worth_waiting(flight) => flight.add_reserve(slot, want),
+            _ if may_ask() => {
+                self.flights.entry(prefix).or_default().asked.insert(slot);
+                self.ask(slot, want, cx);
+            }
+            _ => self.enqueue(slot, want),
         }
     }
 

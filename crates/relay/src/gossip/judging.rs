@@ -13,7 +13,7 @@ use super::{Context, Gossip, Magnitude, Offer, Package, Scope};
 use crate::CloseReason;
 
 /// What judging a package in vain is charged, beside its bytes.
-const REFUSAL_COST_BYTES: u64 = 1024;
+pub(super) const REFUSAL_COST_BYTES: u64 = 1024;
 /// The same for a second try, which was our idea.
 const RETRY_COST_BYTES: u64 = 128;
 /// The pool's work on a refused package is charged too. At this rate a peer's whole budget buys
@@ -106,7 +106,10 @@ impl Gossip {
             }
         }
         if package.is_empty() {
-            self.stats.gone += u64::from(!ask.completes);
+            if !ask.completes {
+                self.stats.gone += 1;
+                self.neighbours[slot].asks.note_gone();
+            }
             self.neighbours[slot].charge(GONE_COST_BYTES, cx.clock.now);
             return Ok(None);
         }

@@ -53,6 +53,7 @@ use self::neighbour::{Neighbour, Neighbours, Slot, SlotSet};
 use self::offering::Unannounced;
 use self::parking::Parking;
 pub use self::stats::{GossipStats, PeerStats};
+use crate::budget::Budget;
 use crate::{Clock, CloseReason, LinkId, Moment, Outbox, Peer};
 
 /// What any message is charged, so that a flood of empty ones is paid for too.
@@ -100,6 +101,8 @@ pub struct Gossip {
     is_builder: bool,
     rng: ChaCha12Rng,
     neighbours: Neighbours,
+    /// New guests that may start with full allowances.
+    welcomes: Budget,
     inventory: Inventory,
     /// What the pool has accepted in the last round of turns.
     backlog: Vec<Unannounced>,
@@ -134,6 +137,7 @@ impl Gossip {
             settings,
             is_builder,
             neighbours: Neighbours::default(),
+            welcomes: Budget::new(1, 16, now),
             inventory: Inventory::new(rng.random(), now),
             backlog: Vec::new(),
             ticks_taken: 0,
@@ -156,9 +160,14 @@ impl Gossip {
     /// A gossip link has been greeted.
     pub fn handle_peer_up(&mut self, peer: &Peer, cx: &mut Context<'_>) {
         let salt = Salt(self.rng.random());
-        let Some(slot) = self.neighbours.insert(Neighbour::new(peer, salt, cx.clock.now)) else {
+        let mut neighbour = Neighbour::new(peer, salt, cx.clock.now);
+        if neighbour.is_guest() && !self.welcomes.try_spend(1, cx.clock.now) {
+            neighbour.start_thin(cx.clock.now);
+        }
+        let Some(slot) = self.neighbours.insert(neighbour) else {
             return cx.outbox.close(peer.link, CloseReason::Unwanted("too many gossip links"));
         };
+        self.neighbours.share_allowances(cx.clock.now);
         cx.outbox.send(peer.link, GossipMessage::Open(salt));
         self.announce_floor(slot, cx);
         self.announce_route(slot, cx);
@@ -167,6 +176,7 @@ impl Gossip {
     /// A link is gone, whether or not it was ours. What it owed is asked of others at once.
     pub fn handle_peer_down(&mut self, link: LinkId, cx: &mut Context<'_>) {
         let Some((slot, mut neighbour)) = self.neighbours.remove(link) else { return };
+        self.neighbours.share_allowances(cx.clock.now);
         self.unflushed.remove(slot);
         self.choose_route(cx);
         self.parking.remove_owner(slot);

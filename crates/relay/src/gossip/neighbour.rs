@@ -22,6 +22,14 @@ const WASTE_BYTES: (u64, u64) = (512 << 10, 4 << 20);
 /// What a peer may have us send, beyond what we offered it. This stops a few bytes of requests
 /// from filling our uplink, and still refills a restarted peer's pool in seconds.
 const SERVED_BYTES: (u64, u64) = (4 << 20, 8 << 20);
+/// Inbound peers get this many of those allowances between them, or a hundred links that each keep
+/// within their own would take the whole node.
+const GUEST_SHARES: u64 = 12;
+/// What is left of its allowances to a guest who comes in a rush of newcomers, so that hanging up
+/// and dialling again is no way to get fresh ones.
+const THIN_START_BYTES: u64 = 96 << 10;
+/// What requests leave of the waste allowance, for the peer's offers and pushes.
+const SPARE_BYTES: u64 = 32 << 10;
 
 /// One peer on a gossip link.
 pub(super) struct Neighbour {
@@ -76,6 +84,24 @@ impl Neighbour {
     pub(super) fn charge(&mut self, bytes: u64, now: Moment) {
         self.waste.spend(bytes, now);
         self.stats.wasted_bytes += bytes;
+    }
+
+    /// Whether it may be asked for this: there is room, and it would stay out of debt even if all
+    /// that it owes were refused. An honest peer cannot know what we will refuse, so the waste that
+    /// we ask for is ours to ration.
+    pub(super) fn can_take(&self, want: Want, now: Moment) -> bool {
+        let at_risk = self.asks.cost_if_refused(want) + SPARE_BYTES;
+        self.asks.has_room() && at_risk <= self.waste.left(now)
+    }
+
+    /// Whether anyone could have opened this link.
+    pub(super) fn is_guest(&self) -> bool {
+        self.direction == Direction::Inbound && !self.is_builder
+    }
+
+    pub(super) fn start_thin(&mut self, now: Moment) {
+        self.waste.spend(WASTE_BYTES.1 - THIN_START_BYTES, now);
+        self.serving.spend(SERVED_BYTES.1 - THIN_START_BYTES, now);
     }
 
     /// How long until the peer is within both of its budgets.
@@ -187,6 +213,17 @@ impl Neighbours {
         let slot = self.by_link.remove(&link)?;
         self.present.remove(slot);
         Some((slot, self.slots[usize::from(slot.0)].take()?))
+    }
+
+    /// Divides the guests' allowances anew, after one has come or gone.
+    pub(super) fn share_allowances(&mut self, now: Moment) {
+        let all = self.slots.iter_mut().flatten();
+        let guests: Vec<_> = all.filter(|neighbour| neighbour.is_guest()).collect();
+        let shares = GUEST_SHARES.max(guests.len() as u64);
+        for guest in guests {
+            guest.waste.set_rate(WASTE_BYTES.0 * GUEST_SHARES / shares, now);
+            guest.serving.set_rate(SERVED_BYTES.0 * GUEST_SHARES / shares, now);
+        }
     }
 
     pub(super) fn slot_of(&self, link: LinkId) -> Option<Slot> {

@@ -120,3 +120,56 @@ fn what_no_honest_peer_sends_ends_the_link() {
         assert!(matches!(mesh.closed[..], [(1, 2, CloseReason::Misbehaved(_))]), "{offence:?}");
     }
 }
+
+#[test]
+fn cheap_double_spends_on_both_sides_of_an_honest_link_do_not_hold_up_a_better_payment() {
+    let mut mesh = Mesh::line(2);
+    for coins in (0..20).map(|round| round * 500..(round + 1) * 500) {
+        for coin in coins {
+            let spend = TxBuilder::new([Utxo::genesis(coin)]).fee_sat(200);
+            mesh.submit(0, &[&spend.build()]);
+            mesh.submit(1, &[&spend.sequence(0x8000_0000).build()]);
+        }
+        mesh.run_ms(100);
+    }
+    let better = TxBuilder::new([Utxo::genesis(20_000)]).pad(50_000).fee_sat(500_000).build();
+    mesh.submit(0, &[&better]);
+    mesh.run_ms(400);
+    assert!(mesh.holds(1, &[&better]));
+    assert!(mesh.members.iter().all(|member| member.gossip.stats().pauses == 0));
+}
+
+#[test]
+fn nobody_waits_for_a_peer_whose_offers_are_always_gone() {
+    let mut mesh = with_puppets(1);
+    for prefix in 0..20 {
+        mesh.say(2, 1, announce(ShortId { prefix, tag: 0 }));
+        mesh.run_ms(500);
+        mesh.say(2, 1, GossipMessage::Deliver(vec![smallvec![]]));
+    }
+    let tx = payment(0, 5_000);
+    mesh.say(2, 1, announce(SALT.short_id(&tx)));
+    mesh.submit(0, &[&tx]);
+    mesh.run_ms(200);
+    assert!(mesh.holds(1, &[&tx]));
+}
+
+#[test]
+fn a_hundred_links_cannot_waste_a_hundred_allowances() {
+    let mut mesh = with_puppets(100);
+    let wasted_bytes = |mesh: &mut Mesh, coins: &mut std::ops::RangeFrom<u32>| {
+        let before = mesh.members[1].gossip.stats().bodies;
+        for puppet in 2..102 {
+            let pauses = mesh.members[1].gossip.stats().pauses;
+            while mesh.members[1].gossip.stats().pauses == pauses {
+                let junk = TxBuilder::new([Utxo::genesis(coins.next().unwrap())]).pad(9_000);
+                mesh.say(puppet, 1, GossipMessage::Push(smallvec![junk.build()]));
+            }
+        }
+        (mesh.members[1].gossip.stats().bodies - before) * 10_000
+    };
+    let mut coins = 0..;
+    assert!(wasted_bytes(&mut mesh, &mut coins) < 80 << 20, "at once");
+    mesh.run_ms(1_000);
+    assert!(wasted_bytes(&mut mesh, &mut coins) < 8 << 20, "a second later");
+}
