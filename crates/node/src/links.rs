@@ -41,7 +41,11 @@ impl Node {
             }
             return;
         }
-        let Some(peer) = self.peers.handle_traffic(now, link) else { return };
+        let Some(peer) = self.peers.handle_traffic(now, link) else {
+            return self
+                .outbox
+                .close(link, CloseReason::Misbehaved("it spoke before the greeting"));
+        };
         let direction = peer.direction;
         match (message, peer.purpose) {
             (Message::Block(message), Purpose::Gossip) => {

@@ -50,6 +50,9 @@ fn rescues_get_through_every_attack_and_honest_links_stay() {
         assert!(report.pointer(evidence(kind)).and_then(Value::as_u64) > Some(0), "{report}");
         let count = |name: &str| report["nodes"][name].as_u64().unwrap();
         assert!(count("replacement_fee_gain_sat") >= count("replacement_bytes"), "{report}");
+        if kind == Kind::Chatter {
+            assert!(Some(4 * count("bytes_read")) < report["bytes_sent"].as_u64(), "{report}");
+        }
         assert_eq!(links(), links_before, "{report}");
         network.mine(1);
     }

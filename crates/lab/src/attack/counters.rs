@@ -8,7 +8,8 @@ use futures_util::future::join_all;
 use crate::client::Client;
 
 /// Each name in a report, and the metric behind it.
-const COUNTERS: [(&str, &str); 12] = [
+const COUNTERS: [(&str, &str); 13] = [
+    ("bytes_read", "ferro_peer_received_bytes_total"),
     ("accepted", "ferro_accepted_transactions_total"),
     ("downloaded", "ferro_gossip_transactions_total"),
     ("downloaded_twice", "ferro_gossip_duplicates_total"),

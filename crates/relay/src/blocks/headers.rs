@@ -63,6 +63,9 @@ impl Blocks {
         match context.chain.add_header(&header) {
             Ok(id) => {
                 neighbour.claim = Some(id);
+                if neighbour.repeats_itself(context.chain.tree()[id].height(), context.now) {
+                    context.outbox.pause(link, context.now + Duration::from_secs(1));
+                }
                 if is_new {
                     self.progress_at = context.now;
                 }

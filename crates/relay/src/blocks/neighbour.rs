@@ -7,6 +7,7 @@ use ferro_chain::{Chain, HeaderId, SignedHeader};
 
 use super::message::BlockRequest;
 use super::serving::Client;
+use crate::budget::Budget;
 use crate::{Direction, Moment, Peer};
 
 /// Unanswered requests on a link. About a megabyte can then be in flight, which is a whole list of
@@ -18,11 +19,16 @@ pub(super) const PATIENCE: Duration = Duration::from_secs(2);
 /// How long a peer that could not serve is left alone, for each of its strikes.
 const REST: Duration = Duration::from_millis(500);
 const MAX_STRIKES: u32 = 20;
+/// Tips that are read, each second and at once, of those that go no higher than the peer has been.
+/// Stops a flood of old headers, and leaves room for any reorganization.
+const OLD_TIPS: (u64, u64) = (20, 500);
 
 pub(super) struct Neighbour {
     pub(super) direction: Direction,
     /// The last tip that it announced, among those that we could place in the tree.
     pub(super) claim: Option<HeaderId>,
+    highest_claim: u32,
+    old_tips: Budget,
     pub(super) pruned_height: u32,
     pub(super) search: Option<HeaderSearch>,
     /// Oldest first, which is the order of the responses.
@@ -61,6 +67,8 @@ impl Neighbour {
         Self {
             direction: peer.direction,
             claim: None,
+            highest_claim: 0,
+            old_tips: Budget::new(OLD_TIPS.0, OLD_TIPS.1, now),
             pruned_height: 0,
             search: None,
             asked: VecDeque::new(),
@@ -71,6 +79,13 @@ impl Neighbour {
             needs_our_tip: false,
             client: Client::default(),
         }
+    }
+
+    /// Notes the height of a tip that it announced, and says whether it is flooding.
+    pub(super) fn repeats_itself(&mut self, height: u32, now: Moment) -> bool {
+        let is_old = height <= self.highest_claim;
+        self.highest_claim = self.highest_claim.max(height);
+        is_old && !self.old_tips.try_spend(1, now)
     }
 
     /// The best block that it has shown and we could follow, if that beats all that we have.

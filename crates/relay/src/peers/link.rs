@@ -5,6 +5,7 @@ use std::time::Duration;
 use rand::Rng;
 
 use super::PeerMessage;
+use crate::budget::Budget;
 use crate::{Direction, Moment, Peer, Purpose};
 
 // Silence is counted in ticks and not on the clock, so that a node that was itself paused or
@@ -23,6 +24,8 @@ const GREETING_TICKS: u8 = 5;
 const MEASURE_EVERY: Duration = Duration::from_secs(30);
 /// Pings and requests for contacts answered in a tick. Stops cheap requests for costly answers.
 const ANSWERS_PER_TICK: u8 = 4;
+/// Messages of upkeep that are read, each second and at once. Stops a flood of pings.
+const UPKEEP_MESSAGES: (u64, u64) = (20, 100);
 
 /// A greeted link, as an operator sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,6 +82,7 @@ pub(super) struct Link {
     pub(super) owes_contacts: bool,
     /// One end is closing it on purpose.
     pub(super) is_dismissed: bool,
+    pub(super) upkeep: Budget,
     silent_ticks: u8,
     answers: u8,
     ping: Option<(u32, Moment)>,
@@ -105,6 +109,7 @@ impl Link {
             is_useless: false,
             owes_contacts: false,
             is_dismissed: false,
+            upkeep: Budget::new(UPKEEP_MESSAGES.0, UPKEEP_MESSAGES.1, now),
             silent_ticks: 0,
             answers: 0,
             ping: None,

@@ -157,6 +157,13 @@ impl Peers {
         if is_up {
             link.hear();
         }
+        if !link.upkeep.try_spend(1, now) {
+            if !is_up {
+                out.close(id, CloseReason::Misbehaved("chatter before the greeting"));
+                return None;
+            }
+            out.pause(id, now + TICK);
+        }
         match message {
             PeerMessage::Hello(hello) => return self.handle_hello(out, now, id, hello),
             PeerMessage::Goodbye(farewell) => {
