@@ -105,7 +105,9 @@ impl Processes {
             lock(&self.network).restart(node)?;
             let start = Instant::now();
             while self.is_running(node) {
-                if witness.tip(node).await.is_ok() || start.elapsed() > PATIENCE {
+                // The observer must see every life, or a node could pass for down while it is not.
+                let has_answered = lock(&witness.nodes[node].absent_us).is_none();
+                if has_answered || start.elapsed() > PATIENCE {
                     return Ok(());
                 }
                 sleep(POLL_PERIOD).await;

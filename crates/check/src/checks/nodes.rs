@@ -43,7 +43,13 @@ pub(super) fn judge(history: &History, report: &mut Report) {
                 *report.totals.faults.entry(fault.kind.clone()).or_default() += 1;
                 report.judge(Check::Survival, None, []);
             }
-            Event::Exited { damaged: true, .. } => report.skip(Check::Survival),
+            Event::Exited { at_us, node, damaged: true, .. } => {
+                // It may have been starting, and meeting peers, ever since it last answered.
+                let life = lives.entry(*node).or_default();
+                let last_seen_us = life.heights.range(..at_us).next_back().map_or(0, |(at, _)| *at);
+                life.starts.push((last_seen_us, *at_us));
+                report.skip(Check::Survival);
+            }
             Event::Exited { node, log, .. } => {
                 report.judge(Check::Survival, Some(format!("node {node} stopped: {log}")), [line]);
             }
