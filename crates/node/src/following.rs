@@ -113,7 +113,7 @@ impl Node {
     }
 
     fn start_chain_jobs(&mut self) {
-        let pooled = || self.pool.entries().map(|entry| entry.tx.clone()).collect();
+        let pooled = || self.pool.all_txs();
         while let Some(job) = self.blocks.poll_job(&self.chain, pooled) {
             self.outputs.push_back(Output::Job(Job::Blocks(job)));
         }
@@ -129,10 +129,14 @@ impl Node {
         let (disconnected, connected) =
             (contents(&change.disconnected), contents(&change.connected));
         let unix_s = self.clock.unix_s().into();
+        self.publish_confirmed(usize::MAX);
         self.pool.apply_tip_change(&disconnected, &connected, &self.chain, unix_s);
-        self.saved.handle_tip_change(&disconnected, &connected, &self.chain, self.clock.now);
-        self.courier.handle_block();
-        self.gossip.handle_tip_change(self.clock.now);
+        let now = self.clock.now;
+        match (&*change.disconnected, &*change.connected) {
+            ([], [block]) => self.saved.handle_next_block(block.clone(), now),
+            _ => self.saved.handle_tip_change(&disconnected, &connected, &self.chain, now),
+        }
+        self.gossip.handle_tip_change(now);
         let tip = self.chain.tip();
         tracing::info!(
             height = tip.height,

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use ferro_chain::{Chain, ChainStore, ChainView, StandInVerifier, StoreError};
-use ferro_pool::{Limits, Pool};
+use ferro_pool::{Change, Limits, Pool};
 use ferro_relay::blocks::Blocks;
 use ferro_relay::courier::{Courier, Door};
 use ferro_relay::gossip::Gossip;
@@ -26,6 +26,8 @@ pub struct Node {
     pub(crate) outputs: VecDeque<Output>,
     pub(crate) peers: Peers,
     pub(crate) pool: Pool,
+    /// What the last tip change took out of the pool, and the other parts have yet to hear of.
+    pub(crate) confirmed: Vec<Change>,
     pub(crate) gossip: Gossip,
     pub(crate) chain: Chain,
     pub(crate) blocks: Blocks,
@@ -89,6 +91,7 @@ impl Node {
             outputs: VecDeque::new(),
             peers,
             pool,
+            confirmed: Vec::new(),
             gossip: Gossip::new(settings.gossip, orders.can_sign(), seeds.random(), clock.now),
             blocks: Blocks::new(&chain, seeds.random()),
             chain,

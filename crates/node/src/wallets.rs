@@ -64,6 +64,7 @@ impl Node {
                 Effect::Remind(txs) => {
                     self.gossip.remind(txs.iter().filter_map(|tx| self.pool.key_of(&tx.txid())));
                 }
+                Effect::Audit => self.courier.handle_block(),
                 Effect::Reoffer(txs) => {
                     for key in txs.iter().filter_map(|tx| self.pool.key_of(&tx.txid())) {
                         self.gossip.reoffer(key, &self.pool, self.clock.now);

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use ferro_chain::{OutPoint, Tx, Txid};
+use ferro_chain::{OutPoint, Tx, Txid, prefetch};
 use ferro_linearize::{FeeRate, TxSet};
 
 use crate::eviction::higher;
@@ -90,6 +90,17 @@ impl Pool {
     /// Every pooled transaction, in no particular order.
     pub fn entries(&self) -> impl Iterator<Item = Entry<'_>> {
         self.graph.iter().map(|(slot, _)| self.entry_at(slot))
+    }
+
+    /// A share in every pooled transaction, in no particular order.
+    pub fn all_txs(&self) -> Vec<Tx> {
+        let pooled: Vec<&Tx> = self.graph.iter().map(|(_, stored)| &stored.tx).collect();
+        let mut txs = Vec::with_capacity(pooled.len());
+        for batch in pooled.chunks(BATCH_TXS) {
+            prefetch::touch_ids(batch.iter().copied());
+            txs.extend(batch.iter().copied().cloned());
+        }
+        txs
     }
 
     /// Whether it has a pooled parent or child. This is cheap.

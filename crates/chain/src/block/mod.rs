@@ -34,6 +34,12 @@ pub struct Block {
     index: OnceLock<BlockIndex>,
 }
 
+impl AsRef<[Tx]> for Block {
+    fn as_ref(&self) -> &[Tx] {
+        self.txs()
+    }
+}
+
 impl Block {
     /// The block of `header`, if `txs` is the body that it commits to.
     pub fn new(header: SignedHeader, txs: Vec<Tx>) -> Result<Self, BlockError> {

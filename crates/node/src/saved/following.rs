@@ -1,7 +1,11 @@
 //! What blocks and reorganizations do to the records.
 //!
 //! Each transaction of a block is looked up in the index, so the work follows the size of the block
-//! and the number of records that it touches, not the number saved.
+//! and the number of records that it touches, not the number saved. An ordinary next block is read
+//! in slices, because a rescue must not wait for it. Meanwhile no record is offered to the pool, and
+//! whoever needs a record's fate asks the chain.
+
+use std::sync::Arc;
 
 use ferro_chain::{ChainView, OutPoint, Tx, prefetch};
 use ferro_relay::Moment;
@@ -16,9 +20,31 @@ const MAX_TXS_PER_RECORD: usize = 512;
 /// How many pooled records are announced again after a block. A node with more has paid too little
 /// for the rest, and announcing them all every minute would be a flood.
 const REOFFERS_PER_BLOCK: usize = 64;
+/// About a millisecond. In tests, so few that everything happens between two slices.
+const TXS_PER_SLICE: usize = if cfg!(test) { 1 } else { 1_024 };
+
+/// The tip's block, while some of it has yet to be looked up.
+pub(super) struct Reading {
+    block: Arc<dyn AsRef<[Tx]> + Send + Sync>,
+    position: usize,
+}
 
 impl Saved {
-    /// Follows the chain to its new tip. Both lists are lowest block first.
+    /// Follows the chain to a child of its last tip.
+    pub(crate) fn handle_next_block(
+        &mut self,
+        block: Arc<dyn AsRef<[Tx]> + Send + Sync>,
+        now: Moment,
+    ) {
+        self.read_block(usize::MAX, now);
+        self.tip_height += 1;
+        if !self.shelf.is_empty() {
+            self.reading = Some(Reading { block, position: 0 });
+            self.read_slice(now);
+        }
+    }
+
+    /// Follows the chain to any new tip, at once. Both lists are lowest block first.
     pub(crate) fn handle_tip_change(
         &mut self,
         disconnected: &[&[Tx]],
@@ -26,6 +52,7 @@ impl Saved {
         chain: &dyn ChainView,
         now: Moment,
     ) {
+        self.read_block(usize::MAX, now);
         self.tip_height = chain.tip().height;
         if self.shelf.is_empty() {
             return;
@@ -40,6 +67,28 @@ impl Saved {
                 self.handle_connected(tx, height, now);
             }
         }
+        self.review_after_block(now);
+    }
+
+    pub(super) fn read_slice(&mut self, now: Moment) {
+        self.read_block(TXS_PER_SLICE, now);
+    }
+
+    fn read_block(&mut self, max_txs: usize, now: Moment) {
+        let Some(Reading { block, position }) = self.reading.take() else { return };
+        let unread = &(*block).as_ref()[position..];
+        for tx in prefetch::with_bytes(&unread[..unread.len().min(max_txs)]) {
+            self.handle_connected(tx, self.tip_height, now);
+        }
+        if unread.len() > max_txs {
+            self.reading = Some(Reading { block, position: position + max_txs });
+        } else {
+            self.review_after_block(now);
+        }
+    }
+
+    fn review_after_block(&mut self, now: Moment) {
+        self.effects.push_back(Effect::Audit);
         self.review_all_ladders();
         for slot in self.agenda.handle_block() {
             self.wake(slot, now);

@@ -46,6 +46,7 @@ use crate::{CallId, Output, Write, WriteId};
 use agenda::{Agenda, Rank};
 use chores::Chores;
 pub use event::{Ending, Event, EventKind};
+use following::Reading;
 pub use format::DamagedRecord;
 use format::Stored;
 use ladder::Ladders;
@@ -80,7 +81,6 @@ impl Default for SavedSettings {
 }
 
 /// Every saved package of one node.
-#[derive(Debug)]
 pub(crate) struct Saved {
     settings: SavedSettings,
     shelf: Shelf,
@@ -98,6 +98,7 @@ pub(crate) struct Saved {
     effects: VecDeque<Effect>,
     stats: SavedStats,
     tip_height: u32,
+    reading: Option<Reading>,
     next_record: RecordId,
     next_write: WriteId,
 }
@@ -134,6 +135,8 @@ pub(crate) enum Effect {
     Retry(ParcelId),
     /// Stop looking after this package.
     Forget(ParcelId),
+    /// A block has come, so ask the builders about the packages that it left.
+    Audit,
 }
 
 impl Saved {
@@ -159,6 +162,7 @@ impl Saved {
             effects: VecDeque::new(),
             stats: SavedStats::default(),
             tip_height,
+            reading: None,
             next_record: RecordId(stored.last().map_or(0, |(key, _)| key / 2 + 1)),
             next_write: WriteId(0),
         };
@@ -184,7 +188,8 @@ impl Saved {
     /// would broadcast what has confirmed, and end records on the word of a stale tip.
     pub(crate) fn handle_timeout(&mut self, cx: &mut Context<'_>) {
         self.start_chores(cx.clock.now);
-        if !cx.is_ready {
+        self.read_slice(cx.clock.now);
+        if !cx.is_ready || self.reading.is_some() {
             return;
         }
         for _ in 0..ENDINGS_PER_SLICE {
@@ -202,6 +207,7 @@ impl Saved {
 
     pub(crate) fn poll_timeout(&self, is_ready: bool) -> Moment {
         match (is_ready, self.next_ending()) {
+            _ if self.reading.is_some() => Moment::START,
             (false, _) => self.chores.poll_timeout(),
             (true, Some(_)) => Moment::START,
             (true, None) => self

@@ -89,16 +89,16 @@ impl Record {
     /// What the chain has made of it.
     pub(super) fn verdict(&self, chain: &dyn ChainView) -> Verdict {
         let fate = match self.state {
-            State::Unjudged { .. } | State::Spare => return self.judge(chain),
-            State::Due | State::Waiting | State::Pooled => Fate::Open,
             State::Confirmed { height } => Fate::Confirmed { height },
             State::Conflicted { height } => Fate::Conflicted { height },
+            _ => return self.judge(chain),
         };
         Verdict { unconfirmed: self.txs.to_vec(), fate }
     }
 
     /// Asks the chain about every transaction and coin. Blocks are followed without this: it is
-    /// for the first look after a restart or a reorganization.
+    /// for the first look after a restart or a reorganization, and for clients' questions, which
+    /// may come while the last block is still being read.
     fn judge(&self, chain: &dyn ChainView) -> Verdict {
         let heights: Option<Vec<u32>> =
             self.members.iter().map(|txid| chain.confirmed_height(txid)).collect();

@@ -111,10 +111,14 @@ impl Rig {
         undone.reverse();
         blocks.iter().for_each(|block| self.chain.connect(block));
         let undone: Vec<&[Tx]> = undone.iter().map(Vec::as_slice).collect();
+        let next_block = (undone.is_empty() && blocks.len() == 1).then(|| blocks[0].clone());
         let blocks: Vec<&[Tx]> = blocks.iter().map(Vec::as_slice).collect();
         self.with(|saved, cx| {
             cx.pool.apply_tip_change(&undone, &blocks, cx.chain, 0);
-            saved.handle_tip_change(&undone, &blocks, cx.chain, cx.clock.now);
+            match next_block {
+                Some(block) => saved.handle_next_block(Arc::new(block), cx.clock.now),
+                None => saved.handle_tip_change(&undone, &blocks, cx.chain, cx.clock.now),
+            }
         });
     }
 
