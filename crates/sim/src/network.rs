@@ -135,6 +135,13 @@ impl Network {
         }
     }
 
+    /// Holds the builders' wall clocks back by most of a step. Blocks can come faster than they cross
+    /// a large network, and all tips can only be seen to agree if there is a lull.
+    pub(crate) fn slow_the_builders(&mut self) {
+        let step_ms = (self.world.horizon() - self.world.now()).as_millis() as i64;
+        (0..self.builders).for_each(|index| self.world.host_mut(index).skew_ms -= step_ms);
+    }
+
     /// Gives a host an empty disk for its chain. Its process must be started again.
     pub(crate) fn wipe_chain(&mut self, index: usize) {
         self.stores[index] = Arc::new(MemoryStore::sharing(&self.library));
