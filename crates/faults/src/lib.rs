@@ -49,6 +49,9 @@ pub struct Plan {
     /// The mean calm before each fault
     #[arg(long, value_name = "MS", default_value_t = 1_000)]
     pub gap_ms: u64,
+    /// The mean length of a pause, a full disk or a split. Silent links are closed after 7 s
+    #[arg(long, value_name = "MS", default_value_t = 5_000)]
+    pub silence_ms: u64,
 }
 
 /// What a run leaves.
@@ -95,8 +98,8 @@ pub async fn inject(
     let kinds = plan.kinds(links.is_some())?;
     let processes = Processes::start(program, dir, network)?;
     let witness = Witness::open(dir).await?;
-    let saboteur = Saboteur::new(witness.clone(), processes, links, traffic.seed);
-    let sabotage = saboteur.run(plan, &kinds, traffic.profile.duration);
+    let saboteur = Saboteur::new(witness.clone(), processes, links, plan.clone(), traffic.seed);
+    let sabotage = saboteur.run(&kinds, traffic.profile.duration);
     tokio::select! {
         recording = record(witness, dir, traffic, sabotage) => recording,
         error = saboteur.supervise() => Err(error),

@@ -26,8 +26,6 @@ use crate::{Error, Kind, Plan, disks};
 /// The traffic starts first, since it needs a builder to answer.
 const HEAD_START: Duration = Duration::from_secs(2);
 const MASS_OUTAGE: Duration = Duration::from_secs(20);
-/// Long enough, sometimes, for silent links to be closed: that takes 7 s.
-const SILENCE_MS: Range<u64> = 500..9_000;
 const OUTAGE_MS: Range<u64> = 0..2_000;
 
 pub(crate) struct Saboteur {
@@ -37,6 +35,7 @@ pub(crate) struct Saboteur {
     /// A node suffers one fault at a time, and so do the links. Taken in that order: links first.
     claims: Vec<Mutex<()>>,
     links_claim: Mutex<()>,
+    plan: Plan,
     seed: u64,
     next_fight: AtomicU32,
 }
@@ -46,16 +45,26 @@ impl Saboteur {
         witness: Arc<Witness>,
         processes: Processes,
         links: Option<Links>,
+        plan: Plan,
         seed: u64,
     ) -> Self {
         let claims = witness.nodes.iter().map(|_| Mutex::new(())).collect();
         let next_fight = AtomicU32::new(Fight::FIRST_SPARE_NUMBER);
-        Self { witness, processes, links, claims, links_claim: Mutex::new(()), seed, next_fight }
+        Self {
+            witness,
+            processes,
+            links,
+            claims,
+            links_claim: Mutex::new(()),
+            plan,
+            seed,
+            next_fight,
+        }
     }
 
     /// Returns once `duration` has passed and every fault is undone. The seed fixes the order of
     /// the faults, their victims and their lengths, but not how the system interleaves with them.
-    pub async fn run(&self, plan: &Plan, kinds: &[Kind], duration: Duration) -> Result<(), Error> {
+    pub async fn run(&self, kinds: &[Kind], duration: Duration) -> Result<(), Error> {
         let end = Instant::now() + duration;
         sleep(HEAD_START).await;
         let lane = async |lane| {
@@ -65,7 +74,7 @@ impl Saboteur {
             loop {
                 deck.shuffle(&mut rng);
                 for kind in &deck {
-                    wait(&mut rng, plan.gap_ms / 2..plan.gap_ms * 3 / 2 + 1).await;
+                    wait(&mut rng, around(self.plan.gap_ms)).await;
                     if Instant::now() > end {
                         return Ok::<_, Error>(());
                     }
@@ -73,7 +82,7 @@ impl Saboteur {
                 }
             }
         };
-        try_join_all((0..plan.at_once).map(lane)).await.map(drop)
+        try_join_all((0..self.plan.at_once).map(lane)).await.map(drop)
     }
 
     /// Notes and restarts, for ever, any node that stops by itself.
@@ -137,13 +146,16 @@ impl Saboteur {
         match kind {
             Kind::Pause => {
                 processes.signal(node, Signal::STOP);
-                wait(rng, SILENCE_MS).await;
+                wait(rng, around(self.plan.silence_ms)).await;
                 processes.signal(node, Signal::CONT);
                 return Ok(());
             }
             Kind::FullDisk => {
                 processes.set_disk_full(node, true)?;
-                tokio::join!(witness.mine(self.draw_builder(rng)), wait(rng, SILENCE_MS));
+                tokio::join!(
+                    witness.mine(self.draw_builder(rng)),
+                    wait(rng, around(self.plan.silence_ms))
+                );
                 // Half the time it dies with its disk still full.
                 if rng.random() {
                     return Ok(processes.set_disk_full(node, false)?);
@@ -208,7 +220,7 @@ impl Saboteur {
             (Some(links), _) => links.cut(side, &rest).and_then(|()| links.cut(&rest, side))?,
             (None, _) => self.set_network_active(side[0], false).await,
         }
-        let silence = wait(rng, SILENCE_MS);
+        let silence = wait(rng, around(self.plan.silence_ms));
         if kind == Kind::PacketLoss {
             silence.await;
         } else {
@@ -287,4 +299,8 @@ impl Saboteur {
 /// A wait whose length is drawn at once, so that the draws stay in order.
 fn wait<R: Rng>(rng: &mut R, ms: Range<u64>) -> impl Future<Output = ()> + use<R> {
     sleep(Duration::from_millis(rng.random_range(ms)))
+}
+
+fn around(mean: u64) -> Range<u64> {
+    mean / 5..2 * mean - mean / 5 + 1
 }
