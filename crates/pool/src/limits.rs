@@ -56,6 +56,8 @@ pub struct Defences {
     pub witness_swap: bool,
     /// A replacement must improve the feerate diagram, and not only pay more in all.
     pub feerate_diagram: bool,
+    /// A replacement must pay all that its conflicts paid, and not only a higher feerate.
+    pub total_fee: bool,
     /// Displaced transactions come back when their conflicts go.
     pub restoration: bool,
     /// The floor halves with each block, so that flushing the pool does not keep it high.
@@ -114,6 +116,7 @@ impl Default for Defences {
             cluster_eviction: true,
             witness_swap: true,
             feerate_diagram: true,
+            total_fee: true,
             restoration: true,
             floor_halving: true,
         }

@@ -133,14 +133,17 @@ pub static SCENARIOS: &[Scenario] = &[
         name: "replace-by-feerate",
         defence: "paying the total fee",
         without: &[],
-        off: Off::Impossible,
+        off: Off::Settings(&[
+            "pool.defences.total_fee=false",
+            "pool.defences.feerate_diagram=false",
+        ]),
         play: |stage| Box::pin(free_relay::feerate_loop(stage)),
     },
     Scenario {
         name: "reject-cache",
         defence: "refusals kept by wtxid",
         without: NO_SHORTCUTS,
-        off: Off::Impossible,
+        off: Off::Settings(&["gossip.refuse_by_witness=false"]),
         play: |stage| Box::pin(censorship::reject_cache_poisoning(stage)),
     },
     Scenario {
@@ -152,16 +155,16 @@ pub static SCENARIOS: &[Scenario] = &[
     },
     Scenario {
         name: "orphan-jamming",
-        defence: "senders ship packages",
+        defence: "a quota for each peer",
         without: NO_SHORTCUTS,
-        off: Off::Impossible,
+        off: Off::Settings(&["gossip.limit_each_peer=false"]),
         play: |stage| Box::pin(censorship::orphan_jamming(stage)),
     },
     Scenario {
         name: "queue-overflow",
         defence: "a queue for each peer",
         without: NO_SHORTCUTS,
-        off: Off::Impossible,
+        off: Off::Settings(&["gossip.limit_each_peer=false"]),
         play: |stage| Box::pin(censorship::queue_overflow(stage)),
     },
 ];

@@ -48,21 +48,14 @@ enum Off {
     Wallet,
     /// Every node gets these settings.
     Settings(&'static [&'static str]),
-    /// It is not a separate mechanism, and there is nothing to switch.
-    Impossible,
 }
 
 impl Scenario {
     /// Plays the scenario with its defence and without, each on a network of its own that is run
     /// by `program`, the `ferro` binary.
     pub async fn run(&self, program: &Path) -> Result<Trial, StoryError> {
-        let undefended = async {
-            match self.off {
-                Off::Impossible => Ok(None),
-                _ => self.play_once(program, false).await.map(Some),
-            }
-        };
-        let (defended, undefended) = tokio::try_join!(self.play_once(program, true), undefended)?;
+        let (defended, undefended) =
+            tokio::try_join!(self.play_once(program, true), self.play_once(program, false))?;
         Ok(Trial { name: self.name, defence: self.defence, defended, undefended })
     }
 
@@ -91,15 +84,15 @@ pub struct Trial {
     pub defence: &'static str,
     /// What happened with the defence.
     pub defended: Outcome,
-    /// What happened without, if it can be turned off.
-    pub undefended: Option<Outcome>,
+    /// What happened without.
+    pub undefended: Outcome,
 }
 
 impl Trial {
     /// Whether the attack failed against the defence, and succeeded without it. The second half
     /// shows that the script is a real attack.
     pub fn passed(&self) -> bool {
-        self.defended.held() && !self.undefended.as_ref().is_some_and(Outcome::held)
+        self.defended.held() && !self.undefended.held()
     }
 }
 

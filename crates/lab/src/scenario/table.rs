@@ -20,7 +20,7 @@ impl fmt::Display for Trial {
              | {attacker_staked_sat:>15} | {:<11} |",
             defended.verdict(),
             format!("{defender_paid_sat} ({times:.1}×)"),
-            undefended.as_ref().map_or("no switch".to_owned(), Outcome::verdict),
+            undefended.verdict(),
         )
     }
 }
@@ -28,10 +28,8 @@ impl fmt::Display for Trial {
 impl Trial {
     /// What else was counted, as a line to go under the table.
     pub fn footnote(&self) -> Option<String> {
-        let without =
-            self.undefended.as_ref().map(|it| format!("; with the defence off, {}", it.remark));
-        let footnote =
-            format!("{}: {}{}", self.name, self.defended.remark, without.unwrap_or_default());
+        let (with, without) = (&self.defended.remark, &self.undefended.remark);
+        let footnote = format!("{}: {with}; with the defence off, {without}", self.name);
         (!self.defended.remark.is_empty()).then_some(footnote)
     }
 }

@@ -55,7 +55,9 @@ impl Proposal {
             swaps,
             bytes: relayed().map(Tx::size).map(u64::from).sum(),
             conflicts,
-            conflict_fee_sat: stage.removed().map(|slot| pool.fee_at(slot)).sum(),
+            conflict_fee_sat: (stage.removed().map(|slot| pool.fee_at(slot)))
+                .filter(|_| pool.limits.defences.total_fee)
+                .sum(),
             pool_vbytes: outlook.vbytes + added_vbytes - freed_vbytes,
             stage,
         })

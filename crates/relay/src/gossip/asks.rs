@@ -68,6 +68,10 @@ impl Asks {
         bytes * 9 / 8 + REFUSAL_COST_BYTES * (self.owed.len() as u64 + 1)
     }
 
+    pub(super) fn len(&self) -> usize {
+        self.owed.len()
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.owed.is_empty()
     }

@@ -224,7 +224,7 @@ impl Gossip {
         is_its_turn: bool,
         cx: &mut Context<'_>,
     ) {
-        if !self.lacks(slot, want, cx) {
+        if !self.lacks(slot, want, cx) || self.is_undefended_against(want) {
             return;
         }
         let (prefix, now) = (want.offer.id.prefix, cx.clock.now);

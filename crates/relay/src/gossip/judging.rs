@@ -184,6 +184,7 @@ impl Gossip {
         cx: &mut Context<'_>,
     ) {
         let (owner, target) = (case.owner, case.target);
+        self.hold_against_txids(&case.txs);
         if let Some(culprit) = invalid_member(refusal) {
             if case.was_sent_by_owner(culprit) {
                 let offence = CloseReason::Misbehaved(refusal.reason.as_str());

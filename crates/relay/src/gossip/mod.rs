@@ -32,8 +32,9 @@ mod stats;
 mod sweep;
 #[cfg(test)]
 mod tests;
+mod undefended;
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::time::Duration;
 
 use ferro_chain::ChainView;
@@ -73,11 +74,24 @@ pub struct Settings {
     pub express: bool,
     /// Whether a request moves on from a peer that does not answer. Off only to show the attack.
     pub move_on: bool,
+    /// Whether each peer has its own limit on unanswered requests. Off, all share one, and offers
+    /// are ignored while it is reached: only to show the attacks.
+    pub limit_each_peer: bool,
+    /// Whether a refusal is held only against the exact bytes. Off, it is held against the txids:
+    /// only to show the attack.
+    pub refuse_by_witness: bool,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { tick_ms: 100, turns_per_tick: 2, express: true, move_on: true }
+        Self {
+            tick_ms: 100,
+            turns_per_tick: 2,
+            express: true,
+            move_on: true,
+            limit_each_peer: true,
+            refuse_by_witness: true,
+        }
     }
 }
 
@@ -118,6 +132,8 @@ pub struct Gossip {
     /// Flights that wait for a parent which is already on its way, and until when.
     holds: VecDeque<(Moment, u32)>,
     parking: Parking,
+    /// Empty, unless a defence is off.
+    refused_txids: BTreeSet<u32>,
     /// The neighbours that have requests yet to be sent.
     unflushed: SlotSet,
     wants_seen: u64,
@@ -148,6 +164,7 @@ impl Gossip {
             flights: HashMap::with_hasher(KeyedHasher::new(rng.random())),
             holds: VecDeque::new(),
             parking: Parking::default(),
+            refused_txids: BTreeSet::new(),
             unflushed: SlotSet::default(),
             wants_seen: 0,
             last_tick: now + phase,
