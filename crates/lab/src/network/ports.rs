@@ -2,8 +2,8 @@
 //!
 //! A node must find its ports free when it starts, and again when it is restarted. Asking the
 //! kernel for a port and letting go of it gives neither: another launcher, or any outgoing
-//! connection, may take it. So ports are drawn from below the range that outgoing connections use,
-//! and a launcher claims a pair of TCP ports by holding the *UDP* port of the same number. The
+//! connection, may take it. So ports are drawn from outside the range that outgoing connections
+//! use, and a launcher claims a pair of TCP ports by holding the *UDP* port of the same number. The
 //! claim ends with the process, and leaves no file behind.
 
 use std::io;
@@ -12,7 +12,7 @@ use std::ops::Range;
 
 use super::Placement;
 
-/// Linux hands out ports from 32,768 and other systems from 49,152.
+/// Unless told otherwise, Linux hands out ports from 32,768 and other systems from 49,152.
 const PORTS: Range<u16> = 10_240..32_768;
 
 /// A claim on two ports, which lasts until it is dropped.
@@ -24,10 +24,11 @@ pub(super) struct Claim {
 
 /// Claims ports for `nodes` nodes.
 pub(super) fn claim(nodes: usize) -> io::Result<Vec<Claim>> {
-    let pairs = PORTS.step_by(2);
+    let outgoing = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range");
+    let pairs = usable_pairs(&outgoing.unwrap_or_default());
     // Starting anywhere makes it unlikely that a port of a network that just ended is reused.
     let start = getrandom::u32().unwrap_or_default() as usize % pairs.len();
-    let candidates = pairs.clone().cycle().skip(start).take(pairs.len());
+    let candidates = pairs.iter().copied().cycle().skip(start).take(pairs.len());
     let claims: Vec<Claim> =
         candidates.filter_map(|port| try_claim(port).ok()).take(nodes).collect();
     if claims.len() < nodes {
@@ -37,6 +38,15 @@ pub(super) fn claim(nodes: usize) -> io::Result<Vec<Claim>> {
         )));
     }
     Ok(claims)
+}
+
+/// The first port of each pair that lies outside the `outgoing` range, as the kernel prints it. If
+/// that leaves none, any pair has to do.
+fn usable_pairs(outgoing: &str) -> Vec<u16> {
+    let bounds: Vec<u16> = outgoing.split_whitespace().filter_map(|it| it.parse().ok()).collect();
+    let is_clear = |port: &u16| matches!(bounds[..], [low, high] if port + 1 < low || *port > high);
+    let clear: Vec<u16> = PORTS.step_by(2).filter(is_clear).collect();
+    if clear.is_empty() { PORTS.step_by(2).collect() } else { clear }
 }
 
 fn try_claim(port: u16) -> io::Result<Claim> {
@@ -49,6 +59,12 @@ fn try_claim(port: u16) -> io::Result<Claim> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn ports_keep_clear_of_a_lowered_outgoing_range() {
+        assert_eq!(usable_pairs("16384\t32767\n").last(), Some(&16_382));
+        assert_eq!(usable_pairs("1024 65535"), usable_pairs(""));
+    }
 
     #[test]
     fn claimed_ports_are_free_for_the_node_and_taken_for_other_launchers() {
