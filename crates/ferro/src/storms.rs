@@ -20,7 +20,7 @@ pub struct Storms {
     /// Give this many of each node's outbound slots to the hostile relays of --attack
     #[arg(long, value_name = "K", requires = "attacks")]
     hostile_outbound: Option<usize>,
-    /// Undo six blocks: rushed ones a third into the first interval, or the run's first six
+    /// Undo six blocks. Those that are not scheduled are made a third of an interval into the run
     #[arg(long, value_name = "WHICH")]
     reorg: Option<Undone>,
 }
@@ -80,7 +80,7 @@ impl Storms {
         if let Some(undone) = self.reorg {
             weather.spawn(async move {
                 sleep_until(start).await;
-                sleep(interval / 3 * u32::from(undone == Undone::Rushed)).await;
+                sleep(interval / 3 * u32::from(undone != Undone::Scheduled)).await;
                 let report = reorg::run(&directory, undone).await?;
                 outcome(&report, report.passed())
             })?;

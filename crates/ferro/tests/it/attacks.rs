@@ -5,6 +5,8 @@ use std::process::{Child, Command, Stdio};
 
 use clap::ValueEnum;
 use ferro_lab::attack::Kind;
+use ferro_lab::attack::reorg::{self, Undone};
+use ferro_lab::network::Directory;
 use serde_json::{Value, json};
 
 use crate::harness::{FERRO, Network, Node, RUNTIME, rescue};
@@ -80,6 +82,19 @@ fn an_attack_that_reaches_nobody_fails() {
     let network = Network::start("--nodes 2 --builders 1");
     network.iter().for_each(|node| _ = node.call("setnetworkactive", json!([false])));
     assert!(!start(&network, Kind::Orphans, 1).wait().unwrap().success());
+}
+
+#[test]
+fn a_reorganization_under_a_bump_loop_leaves_valid_templates_and_no_conflict() {
+    let network = Network::start("--nodes 4 --builders 3");
+    let bumps = start(&network, Kind::Bumps, 5);
+    let directory = Directory::new(network.dir()).unwrap();
+    let report = RUNTIME.block_on(reorg::run(&directory, Undone::Rushed)).unwrap();
+    assert!(
+        report.passed() && report.undone_txs >= 200 && report.templates_valid > 0,
+        "{report:?}"
+    );
+    finish(bumps);
 }
 
 fn start(network: &Network, kind: Kind, seconds: u32) -> Child {

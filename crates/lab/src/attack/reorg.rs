@@ -1,7 +1,8 @@
 //! A six-block reorganization on a running network, watched through its templates.
 //!
-//! The first builder's six blocks are outgrown by seven of the second's, which confirm little of
-//! what the six held, and spend a hundred of their coins differently.
+//! The first builder's six blocks are outgrown by seven of the second's, which spend a hundred of
+//! their coins differently. Seven that are nearly empty return the most to the pools, and can make
+//! a rescue miss its deadline whatever the relays do.
 
 use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
@@ -26,7 +27,7 @@ use crate::workload::FIRST_ATTACKER_COIN;
 
 const DEPTH: u32 = 6;
 const DOUBLE_SPENDS: u32 = 100;
-/// What the new branch takes from the top of the pool, so that rescues keep their deadlines.
+/// What a nearly empty branch takes from the top of the pool.
 const FIRST_BLOCK_TXS: usize = 2_000;
 const LATER_BLOCK_TXS: usize = 100;
 /// The gap between one node's template calls.
@@ -40,9 +41,11 @@ const INVALID_BLOCK: i32 = -25;
 /// Which blocks are undone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Undone {
-    /// Six that a builder is asked to make at once
+    /// Six that a builder is asked to make at once, by nearly empty ones
     Rushed,
-    /// The next six of the schedule
+    /// The same six, by full ones
+    Raced,
+    /// The next six of the schedule, by nearly empty ones
     Scheduled,
 }
 
@@ -92,9 +95,13 @@ pub async fn run(directory: &Directory, undone: Undone) -> Result<Report, Attack
 
     let doomed: HashSet<Txid> = victims.iter().flatten().map(Tx::txid).collect();
     new.call::<()>("invalidateblock", [fork]).await?;
-    make_block(new, &rivals, FIRST_BLOCK_TXS, &doomed).await?;
+    let (first_txs, later_txs) = match undone {
+        Undone::Raced => (usize::MAX, usize::MAX),
+        Undone::Rushed | Undone::Scheduled => (FIRST_BLOCK_TXS, LATER_BLOCK_TXS),
+    };
+    make_block(new, &rivals, first_txs, &doomed).await?;
     for _ in 1..DEPTH {
-        make_block(new, &[], LATER_BLOCK_TXS, &doomed).await?;
+        make_block(new, &[], later_txs, &doomed).await?;
     }
 
     let (stop, stopped) = watch::channel(false);
@@ -103,7 +110,7 @@ pub async fn run(directory: &Directory, undone: Undone) -> Result<Report, Attack
     let (before, watched_from) = (Counters::read(&clients).await, Instant::now());
     sleep(Duration::from_secs(1)).await;
     let decided_at = Instant::now();
-    await_tip(&clients, make_block(new, &[], LATER_BLOCK_TXS, &doomed).await?).await?;
+    await_tip(&clients, make_block(new, &[], later_txs, &doomed).await?).await?;
     let switch_s = decided_at.elapsed().as_secs_f64();
     sleep(AFTERMATH).await;
     stop.send_replace(true);
@@ -156,7 +163,7 @@ async fn grow_old_branch(
     }
     while builder.call::<u32>("getblockcount", ()).await? < base + DEPTH {
         match undone {
-            Undone::Rushed => {
+            Undone::Rushed | Undone::Raced => {
                 builder.call::<IgnoredAny>("generatetoaddress", (1, FAUCET_ADDRESS)).await?;
             }
             Undone::Scheduled => sleep(Duration::from_secs(1)).await,
