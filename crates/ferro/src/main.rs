@@ -14,6 +14,7 @@ mod scenarios;
 mod sim;
 mod spread;
 mod storms;
+mod throughput;
 mod watchtower;
 
 use std::process::ExitCode;
@@ -43,6 +44,8 @@ enum Command {
     Attack(attack::Args),
     /// Run the main benchmark: start a network, load it, and clean up
     Bench(bench::Args),
+    /// Measure how much a node takes from peers and passes on, and what it does past that
+    Throughput(throughput::Args),
     /// Measure one node that holds a watchtower's 900,000 saved packages
     Watchtower(watchtower::Args),
     /// Act out every known attack on a rescue, with and without its defence
@@ -64,6 +67,7 @@ fn main() -> ExitCode {
         Command::Load(args) => load::run(args),
         Command::Attack(args) => attack::run(args),
         Command::Bench(args) => bench::run(args),
+        Command::Throughput(args) => throughput::run(args),
         Command::Watchtower(args) => watchtower::run(args),
         Command::Scenarios(args) => scenarios::run(args),
         Command::Faults(args) => faults::run(args),

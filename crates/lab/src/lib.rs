@@ -5,6 +5,7 @@
 //! - [`network`] starts real nodes, one process each, and [`client`] calls them.
 //! - [`load`] runs a workload against such a network, and observes it from outside.
 //! - [`scenario`] acts out the known attacks on a rescue, and [`demo`] narrates a few.
+//! - [`throughput`] feeds a node as fast as it can take, and faster.
 //! - [`watchtower`] measures one node with 900,000 saved packages.
 
 pub mod attack;
@@ -14,6 +15,7 @@ pub mod load;
 pub mod measure;
 pub mod network;
 pub mod scenario;
+pub mod throughput;
 pub mod watchtower;
 pub mod workload;
 

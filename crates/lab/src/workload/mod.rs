@@ -138,6 +138,12 @@ impl Workload {
         workload
     }
 
+    /// The same traffic, with real signatures in place of simulated ones if `is_real`.
+    pub fn with_ecdsa(mut self, is_real: bool) -> Self {
+        self.mint.signs_with_ecdsa = is_real;
+        self
+    }
+
     /// When the next submission is due. Take it no sooner, so that it uses the latest feedback.
     pub fn next_at(&self) -> Option<Duration> {
         self.schedule.next_at().filter(|_| self.mint.has_coins())

@@ -78,6 +78,7 @@ pub(super) struct Built {
 pub(super) struct Mint {
     pub(super) rng: ChaCha8Rng,
     pub(super) market: Market,
+    pub(super) signs_with_ecdsa: bool,
     coins: Range<u32>,
     parents: u64,
     parents_under_floor: u64,
@@ -85,7 +86,7 @@ pub(super) struct Mint {
 
 impl Mint {
     pub(super) fn new(market: Market, coins: Range<u32>, rng: ChaCha8Rng) -> Self {
-        Self { rng, market, coins, parents: 0, parents_under_floor: 0 }
+        Self { rng, market, signs_with_ecdsa: false, coins, parents: 0, parents_under_floor: 0 }
     }
 
     /// Whether there are coins enough for the largest package.
@@ -144,7 +145,8 @@ impl Mint {
     /// A zero-fee version 3 commitment, usually without HTLCs, and the child on its anchor.
     pub(super) fn rescue(&mut self) -> Built {
         let htlcs = heavy_tailed(&mut self.rng, 1.8, 221) - 1;
-        let commitment = TxBuilder::new([self.fresh()]).version(3).outputs(2).anchor();
+        let funding = self.fresh();
+        let commitment = self.spending(&[funding]).version(3).outputs(2).anchor();
         let add_htlc = |tx: TxBuilder, _| tx.pay(PAYMENT_SAT, Script::p2wsh(WITNESS_SCRIPT));
         let parent = (0..htlcs).fold(commitment, add_htlc).build();
         let feerate = self.market.rescue_feerate(&mut self.rng);
@@ -186,7 +188,7 @@ impl Mint {
         finish: impl Fn(TxBuilder) -> TxBuilder,
     ) -> Draft {
         loop {
-            let unpriced = finish(TxBuilder::new(inputs.iter().cloned()));
+            let unpriced = finish(self.spending(&inputs));
             let vsize = unpriced.vsize();
             let fee_sat = (feerate * f64::from(vsize + unpaid_vbytes)).ceil() as u64;
             // No output is under 31 vbytes, which bounds what the payees take.
@@ -196,6 +198,11 @@ impl Mint {
             }
             inputs.push(self.fresh());
         }
+    }
+
+    fn spending(&self, inputs: &[Utxo]) -> TxBuilder {
+        let builder = TxBuilder::new(inputs.iter().cloned());
+        if self.signs_with_ecdsa { builder.ecdsa() } else { builder }
     }
 
     fn fresh(&mut self) -> Utxo {
