@@ -140,16 +140,22 @@ impl MainLoop {
     /// Breaks if the node must stop, and otherwise says whether inputs may be left.
     fn take_inputs(&mut self, cx: &mut Context<'_>, until: Moment) -> ControlFlow<(), bool> {
         loop {
-            let mut is_idle = true;
-            if let Poll::Ready(Some(request)) = self.requests.poll_recv(cx) {
-                self.handle_request(request)?;
-                is_idle = false;
-            }
+            let (started, mut is_idle) = (self.transport.now(), true);
             if let Poll::Ready(event) = self.transport.poll_event(cx) {
                 self.handle_event(event);
                 is_idle = false;
             }
-            if is_idle || self.transport.now() >= until {
+            // One message can be hundreds of transactions, so the two share time and not inputs.
+            let mut now = self.transport.now();
+            let share_ends = now + (now - started);
+            while let Poll::Ready(Some(request)) = self.requests.poll_recv(cx) {
+                self.handle_request(request)?;
+                (now, is_idle) = (self.transport.now(), false);
+                if now >= share_ends {
+                    break;
+                }
+            }
+            if is_idle || now >= until {
                 return ControlFlow::Continue(!is_idle);
             }
         }

@@ -12,6 +12,7 @@ use axum::body::Bytes;
 use axum::http::StatusCode;
 use tokio::task::spawn_blocking;
 
+use super::admission::Lane;
 use super::args::Args;
 use super::envelope::{Body, Envelope, Request};
 use super::error::{Code, RpcError};
@@ -94,12 +95,17 @@ async fn submit_together(
     plans: &mut Plans,
 ) -> Vec<Outcome> {
     let started = Instant::now();
-    let mut pending = vec![(backend.node.call(call), finish)];
-    while pending.len() < CALLS_PER_TRIP
-        && let Some(Plan::Submit(call, finish)) = plans.next_if(|it| matches!(it, Plan::Submit(..)))
+    let lane = Lane::of(&call);
+    let is_alike = |plan: &Plan| matches!(plan, Plan::Submit(call, _) if Lane::of(call) == lane);
+    let mut calls = vec![(call, finish)];
+    while calls.len() < CALLS_PER_TRIP
+        && let Some(Plan::Submit(call, finish)) = plans.next_if(is_alike)
     {
-        pending.push((backend.node.call(call), finish));
+        calls.push((call, finish));
     }
+    let _places = backend.admission.enter(lane, calls.len()).await;
+    let pending: Vec<_> =
+        calls.into_iter().map(|(call, finish)| (backend.node.call(call), finish)).collect();
     let mut outcomes = Vec::with_capacity(pending.len());
     for (reply, finish) in pending {
         let reply =

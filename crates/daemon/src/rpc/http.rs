@@ -100,9 +100,12 @@ async fn turn_away() -> Response {
 /// The request's `Content-Type` is ignored: clients send several, or none.
 async fn call(State(backend): State<Backend>, request: Request) -> Response {
     let (body, limit) = (request.into_body(), backend.max_request_bytes);
-    let body = match body.size_hint().lower() {
-        announced if announced > limit as u64 => None,
-        _ => to_bytes(body, limit).await.ok(),
+    let announced = body.size_hint().lower();
+    let (body, _room) = if announced > limit as u64 {
+        (None, None)
+    } else {
+        let room = backend.admission.make_room(announced).await;
+        (to_bytes(body, limit).await.ok(), room)
     };
     let Some(body) = body else {
         let complaint = format!("A request is limited to {limit} bytes, and must arrive whole\n");

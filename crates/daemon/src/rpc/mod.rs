@@ -13,6 +13,7 @@
 //! request or reply costs other clients nothing but the snapshot, and a snapshot of the whole pool
 //! is taken in slices. `docs/rpc.md` is the reference.
 
+mod admission;
 mod amount;
 mod args;
 mod auth;
@@ -62,6 +63,7 @@ struct Backend(Arc<Shared>);
 struct Shared {
     node: NodeHandle,
     events: EventLog,
+    admission: admission::Admission,
     submissions: metrics::Submissions,
     /// Held while a snapshot that grows with the pool is being taken.
     long_reads: Mutex<()>,
@@ -86,6 +88,7 @@ impl Server {
         let backend = Backend(Arc::new(Shared {
             node,
             events,
+            admission: admission::Admission::new(),
             submissions: metrics::Submissions::new(),
             long_reads: Mutex::default(),
             max_request_bytes: MAX_REQUEST_BYTES.max(block_digits + (1 << 10)),
