@@ -10,6 +10,9 @@ use crate::hashing::sha256;
 use crate::script::hash160;
 use crate::{Coin, Input, ScriptKind, Tx};
 
+/// About ten microseconds, which is what it costs to hand a check to another thread and back.
+const COSTLY_EXTRA_HASHES: u32 = 128;
+
 /// The one interface that a real chain's script interpreter would replace.
 pub trait Verifier: Send + Sync {
     /// Checks every input of `tx`. `spent` holds the coin of each input, in order.
@@ -17,6 +20,12 @@ pub trait Verifier: Send + Sync {
     /// The answer must depend on nothing else, so that a block need not check again what the pool
     /// has checked.
     fn verify(&self, tx: &Tx, spent: &[Coin]) -> Result<(), SpendError>;
+
+    /// How many signatures of `tx` take so long that they are better checked on another thread.
+    /// It is a guess made without the coins, and decides only where the work is done.
+    fn costly_signatures(&self, _tx: &Tx) -> usize {
+        0
+    }
 }
 
 /// The first input of a transaction that may not spend its coin.
@@ -132,6 +141,15 @@ impl Verifier for StandInVerifier {
             spend.input += 1;
         }
         Ok(())
+    }
+
+    fn costly_signatures(&self, tx: &Tx) -> usize {
+        let is_costly = |input: &Input| match input.witness.iter().next() {
+            _ if input.witness.len() != 2 => false,
+            Some([0, ..]) => self.extra_hashes >= COSTLY_EXTRA_HASHES,
+            _ => true,
+        };
+        tx.inputs().filter(is_costly).count()
     }
 }
 

@@ -7,6 +7,7 @@ use ferro_chain::{Block, BlockError, ChainJob, ChainOutcome, InvalidateError, Tx
 use ferro_linearize::FeeRate;
 use ferro_pool::{Accepted, Refusal};
 use ferro_relay::blocks::{BlockJob, BlockOutcome};
+use ferro_relay::gossip::{SignatureJob, SignatureOutcome};
 use ferro_relay::wire::{Message, WireError};
 use ferro_relay::{Contact, LinkAction, LinkId, NodeId};
 
@@ -119,6 +120,8 @@ pub enum Job {
     Blocks(BlockJob),
     /// Hash and sign a new block.
     Assemble(Box<Assembly>),
+    /// Check costly signatures that peers have sent.
+    Signatures(SignatureJob),
 }
 
 impl Job {
@@ -128,6 +131,7 @@ impl Job {
             Self::Chain(job) => job.tx_count(),
             Self::Blocks(job) => job.tx_count(),
             Self::Assemble(job) => job.tx_count(),
+            Self::Signatures(job) => job.package_count(),
         }
     }
 
@@ -137,6 +141,7 @@ impl Job {
             Self::Chain(job) => JobOutcome::Chain(job.run()),
             Self::Blocks(job) => JobOutcome::Blocks(job.run()),
             Self::Assemble(job) => JobOutcome::Assembled(job.run()),
+            Self::Signatures(job) => JobOutcome::Signatures(job.run()),
         }
     }
 }
@@ -150,6 +155,8 @@ pub enum JobOutcome {
     Blocks(BlockOutcome),
     /// Of a [`Job::Assemble`].
     Assembled(Result<Arc<Block>, BlockError>),
+    /// Of a [`Job::Signatures`].
+    Signatures(SignatureOutcome),
 }
 
 /// Ties an [`Input::Written`] to its [`Write`]. The node chooses it.

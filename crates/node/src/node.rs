@@ -17,7 +17,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::building::Orders;
 use crate::following::Following;
 use crate::saved::{Request, Saved};
-use crate::{Call, CallId, DamagedRecord, Input, JobOutcome, Output, Reply, Settings};
+use crate::{Call, CallId, DamagedRecord, Input, Job, JobOutcome, Output, Reply, Settings};
 
 /// One node. See the [crate documentation](crate) for how to drive it.
 pub struct Node {
@@ -122,6 +122,9 @@ impl Node {
                 self.drive_blocks(|blocks, context| blocks.finish(outcome, context))
             }
             Input::JobDone(JobOutcome::Assembled(block)) => self.handle_assembled(block),
+            Input::JobDone(JobOutcome::Signatures(outcome)) => {
+                self.drive_gossip(|gossip, context| gossip.handle_checked(outcome, context))
+            }
             Input::Written(id, result) => {
                 self.drive_saved(|saved, cx| saved.handle_written(id, result, cx))
             }
@@ -186,6 +189,9 @@ impl Node {
         self.apply_saved_effects();
         while let Some(action) = self.outbox.poll() {
             self.handle_link_action(action);
+        }
+        while let Some(job) = self.gossip.poll_job() {
+            self.outputs.push_back(Output::Job(Job::Signatures(job)));
         }
     }
 }

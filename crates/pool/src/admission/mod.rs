@@ -5,6 +5,7 @@ mod fees;
 mod inputs;
 mod package;
 mod proposal;
+mod signatures;
 pub(crate) mod truc;
 
 use ferro_chain::{ChainView, Tx};
@@ -16,6 +17,7 @@ use fees::{FeeJudge, new_fee_sat};
 use inputs::{Resolved, Resolver, Twin};
 use package::Package;
 use proposal::{Proposal, conflict_txids, stage_package};
+pub use signatures::Signatures;
 
 use crate::eviction::Outlook;
 use crate::pool::{Locks, Stored};

@@ -43,6 +43,9 @@ pub(super) struct Ask {
 pub(super) struct Asks {
     owed: VecDeque<Ask>,
     owed_bytes: u64,
+    /// What it has delivered that waits for its signatures to be checked.
+    held: usize,
+    held_bytes: u64,
     /// How many at the front we have stopped waiting for.
     overdue: usize,
     /// The newest requests, which are yet to be sent as one message.
@@ -57,15 +60,20 @@ pub(super) struct Asks {
 impl Asks {
     pub(super) fn has_room(&self) -> bool {
         self.overdue == 0
-            && self.owed.len() < WINDOW.0 + self.earned_window
-            && self.owed_bytes < WINDOW_BYTES
+            && self.owed.len() < self.window()
+            && self.owed_bytes + self.held_bytes < WINDOW_BYTES
+    }
+
+    /// How many requests the peer may owe.
+    pub(super) fn window(&self) -> usize {
+        WINDOW.0 + self.earned_window
     }
 
     /// What the peer would be charged if all that it owes, and this too, were refused.
     pub(super) fn cost_if_refused(&self, want: Want) -> u64 {
-        let bytes = self.owed_bytes + want.offer.size.value().min(WINDOW_BYTES);
+        let bytes = self.owed_bytes + self.held_bytes + want.offer.size.value().min(WINDOW_BYTES);
         // Offered sizes are rounded down.
-        bytes * 9 / 8 + REFUSAL_COST_BYTES * (self.owed.len() as u64 + 1)
+        bytes * 9 / 8 + REFUSAL_COST_BYTES * (self.owed.len() + self.held + 1) as u64
     }
 
     pub(super) fn len(&self) -> usize {
@@ -134,6 +142,22 @@ impl Asks {
         self.owed_bytes -= ask.want.offer.size.value();
         self.overdue = self.overdue.saturating_sub(1);
         Some(ask)
+    }
+
+    /// Keeps a delivery in the window until it is [`release`](Self::release)d.
+    pub(super) fn hold(&mut self, bytes: u64) {
+        self.held += 1;
+        self.held_bytes += bytes;
+    }
+
+    pub(super) fn release(&mut self, bytes: u64) {
+        self.held -= 1;
+        self.held_bytes -= bytes;
+    }
+
+    /// Whether more deliveries may wait. Only a peer that sends far more than it offered is told no.
+    pub(super) fn may_hold(&self) -> bool {
+        self.held_bytes < 2 * WINDOW_BYTES
     }
 
     /// Widens the window, for a delivery that the pool accepted.

@@ -2,6 +2,7 @@
 //! reserve.
 
 use std::cmp::{Ordering, Reverse};
+use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use smallvec::SmallVec;
@@ -13,6 +14,9 @@ use crate::{CloseReason, Direction};
 /// The offers of one peer that can wait for room. Past this the cheapest half is dropped, so a
 /// flood costs a bounded amount of memory and never pushes out what pays better.
 const QUEUED_WANTS: usize = 16_384;
+/// A peer that has earned a wide window may queue this many windows instead. One announcement of a
+/// peer that carries 50,000 transactions a second must fit.
+const QUEUED_WINDOWS: usize = 16;
 /// What looking up one offer is charged.
 const OFFER_COST_BYTES: u64 = 2;
 /// The offers of one peer that a flight keeps. More than one needs a collision or a second witness.
@@ -98,11 +102,23 @@ impl Gossip {
         }
     }
 
+    /// A peer's window has room again.
+    pub(super) fn ask_for_more(&mut self, slot: Slot, cx: &mut Context<'_>) {
+        if !self.neighbours[slot].asks.is_benched(cx.clock.now) {
+            self.drain_queue(slot, cx);
+        }
+    }
+
     /// Asks for what waits in a peer's queue, best first, while there is room.
     pub(super) fn drain_queue(&mut self, slot: Slot, cx: &mut Context<'_>) {
+        let floor = Magnitude::of_feerate(cx.pool.floor());
         while let Some(&want) = self.neighbours[slot].queue.peek()
             && self.neighbours[slot].can_take(want, cx.clock.now)
         {
+            if want.offer.feerate < floor {
+                // The floor has risen past the best that is left.
+                return self.neighbours[slot].queue = BinaryHeap::new();
+            }
             self.neighbours[slot].queue.pop();
             self.pursue(slot, want, true, cx);
         }
@@ -275,13 +291,14 @@ impl Gossip {
     fn enqueue(&mut self, slot: Slot, want: Want) {
         let neighbour = &mut self.neighbours[slot];
         neighbour.queue.push(want);
-        if neighbour.queue.len() >= QUEUED_WANTS {
+        let queued = neighbour.queue.len();
+        if queued >= QUEUED_WANTS.max(QUEUED_WINDOWS * neighbour.asks.window()) {
             let mut wants = std::mem::take(&mut neighbour.queue).into_vec();
-            wants.select_nth_unstable_by(QUEUED_WANTS / 2, |a, b| b.cmp(a));
-            wants.truncate(QUEUED_WANTS / 2);
+            wants.select_nth_unstable_by(queued / 2, |a, b| b.cmp(a));
+            wants.truncate(queued / 2);
             neighbour.queue = wants.into();
             neighbour.sweeps.note_missed();
-            self.stats.offers_shed += (QUEUED_WANTS / 2) as u64;
+            self.stats.offers_shed += queued.div_ceil(2) as u64;
         }
     }
 

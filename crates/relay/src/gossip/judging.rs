@@ -18,7 +18,9 @@ pub(super) const REFUSAL_COST_BYTES: u64 = 1024;
 const RETRY_COST_BYTES: u64 = 128;
 /// The pool's work on a refused package is charged too. At this rate a peer's whole budget buys
 /// about three hundredths of a core.
-const OPS_PER_BYTE: u64 = 4;
+pub(super) const OPS_PER_BYTE: u64 = 4;
+/// At that rate, a costly signature that was checked in vain.
+const SIGNATURE_COST_BYTES: u64 = 800;
 /// What an empty answer is charged.
 const GONE_COST_BYTES: u64 = 32;
 /// The parked packages judged in one turn, so that waking thousands holds nothing else up.
@@ -37,17 +39,20 @@ impl Gossip {
                 self.neighbours[slot].asks.pop().ok_or("a delivery that was not asked for")?;
             self.stats.bodies += package.len() as u64;
             match self.open_case(slot, &ask, package, cx)? {
-                // Far in debt, a peer gets no more of our time out of this one message.
-                Some(case) if self.neighbours[slot].waste.debt().as_secs() == 0 => {
-                    self.judge(case, Some(ask.want), cx);
-                }
-                _ => self.note_failure(ask.want.offer.id.prefix, slot, cx),
+                Some(case) => self.check(case, ask.want, cx),
+                None => self.note_failure(ask.want.offer.id.prefix, slot, cx),
             }
         }
-        if !self.neighbours[slot].asks.is_benched(cx.clock.now) {
-            self.drain_queue(slot, cx);
-        }
+        self.ask_for_more(slot, cx);
         Ok(())
+    }
+
+    pub(super) fn judge_delivery(&mut self, case: Case, want: Want, cx: &mut Context<'_>) {
+        if self.neighbours[case.owner].is_far_in_debt() {
+            self.note_failure(want.offer.id.prefix, case.owner, cx);
+        } else {
+            self.judge(case, Some(want), cx);
+        }
     }
 
     pub(super) fn handle_push(
@@ -130,13 +135,18 @@ impl Gossip {
         cx: &mut Context<'_>,
     ) -> Option<Accepted> {
         let (bytes, ops_before) = (bytes_of(&case.txs), cx.pool.spent_ops());
-        let mut verdict = submit(&case.txs, cx);
+        let is_checked = std::mem::take(&mut case.is_checked);
+        let mut verdict = submit(&case.txs, is_checked, cx);
         // Relatives that were meant to help may be the trouble.
         if let Err(refusal) = &verdict
             && invalid_member(refusal).is_none()
             && case.keep_only_ancestors()
         {
-            verdict = submit(&case.txs, cx);
+            verdict = submit(&case.txs, is_checked, cx);
+        }
+        if is_checked && !verdict.as_ref().is_ok_and(Accepted::has_added) {
+            let cost = SIGNATURE_COST_BYTES * cx.pool.costly_signatures(&case.txs) as u64;
+            self.neighbours[case.owner].charge(cost, cx.clock.now);
         }
         match &verdict {
             Ok(accepted) => self.handle_accepted(&case, accepted, cx),
@@ -208,7 +218,7 @@ impl Gossip {
         case.scope = scope.and(scope.max(case.scope));
         case.obstacle = missing.or(refusal.conflicts.first().copied()).map(prefix_of);
         let may_ask_owner = case.may_ask(owner);
-        let want = want.unwrap_or_else(|| self.want_for(&case));
+        let want = want.unwrap_or_else(|| self.want_for(&case, cx.pool));
         if scope.is_some() || case.obstacle.is_some() || may_pass_with_time(refusal.reason) {
             self.parking.insert(case, cx.clock.now);
         }
@@ -221,17 +231,19 @@ impl Gossip {
     }
 
     /// Stands in for the offer of a package that was never offered.
-    fn want_for(&self, case: &Case) -> Want {
+    fn want_for(&self, case: &Case, pool: &Pool) -> Want {
         let id = self.salt_of(case.owner).shorten(case.target);
-        let offer = Offer { id, feerate: Magnitude(0), size: Magnitude::of(bytes_of(&case.txs)) };
+        let feerate = Magnitude::of_feerate(pool.floor());
+        let offer = Offer { id, feerate, size: Magnitude::of(bytes_of(&case.txs)) };
         let source = if case.again { Source::Again } else { Source::Fresh };
         Want { offer, source, serial: self.wants_seen }
     }
 }
 
 /// Submits transactions that may be connected only through pooled ones, which nobody sends twice.
-fn submit(txs: &[Tx], cx: &mut Context<'_>) -> Result<Accepted, Refusal> {
-    let options = Options { unix_s: cx.clock.unix_s().into(), ..Options::default() };
+fn submit(txs: &[Tx], skip_signatures: bool, cx: &mut Context<'_>) -> Result<Accepted, Refusal> {
+    let options =
+        Options { unix_s: cx.clock.unix_s().into(), skip_signatures, ..Options::default() };
     let verdict = cx.pool.submit(txs, cx.view, options);
     if !verdict.as_ref().is_err_and(|refusal| refusal.reason == Reason::PackageNotConnected) {
         return verdict;

@@ -6,8 +6,9 @@
 //!    others in reserve in case that one stalls ([`asks`]).
 //! 2. The neighbour sends it with the ancestors that we are not known to have ([`serving`]), so a
 //!    parent that cannot pay for itself never travels alone.
-//! 3. [`judging`] hands it to the pool. If it may become acceptable, it waits in its sender's own
-//!    quota ([`parking`]) while we ask for what it lacks.
+//! 3. [`judging`] hands it to the pool, once a job has been [`checking`] any costly signatures. If
+//!    it may become acceptable, it waits in its sender's own quota ([`parking`]) while we ask for
+//!    what it lacks.
 //! 4. Once pooled it joins one backlog, which [`offering`] announces to a few links each tick,
 //!    best first. A version that is replaced before a link's turn is never mentioned.
 //!
@@ -18,6 +19,7 @@
 //! paid.
 
 mod asks;
+mod checking;
 mod express;
 mod fetching;
 mod id;
@@ -44,6 +46,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use serde::{Deserialize, Serialize};
 
+use self::checking::Checking;
+pub use self::checking::{SignatureJob, SignatureOutcome};
 use self::express::Route;
 use self::fetching::{Flight, Source};
 pub use self::id::{Magnitude, Salt, ShortId};
@@ -131,6 +135,7 @@ pub struct Gossip {
     flights: HashMap<u32, Flight, KeyedHasher>,
     /// Flights that wait for a parent which is already on its way, and until when.
     holds: VecDeque<(Moment, u32)>,
+    checking: Checking,
     parking: Parking,
     /// Empty, unless a defence is off.
     refused_txids: BTreeSet<u32>,
@@ -163,6 +168,7 @@ impl Gossip {
             route: Route::NONE,
             flights: HashMap::with_hasher(KeyedHasher::new(rng.random())),
             holds: VecDeque::new(),
+            checking: Checking::default(),
             parking: Parking::default(),
             refused_txids: BTreeSet::new(),
             unflushed: SlotSet::default(),
@@ -197,6 +203,7 @@ impl Gossip {
         self.unflushed.remove(slot);
         self.choose_route(cx);
         self.parking.remove_owner(slot);
+        self.drop_held(slot, cx);
         while let Some(ask) = neighbour.asks.pop() {
             self.note_failure(ask.want.offer.id.prefix, slot, cx);
         }
@@ -213,12 +220,7 @@ impl Gossip {
             cx.outbox.close(link, CloseReason::Misbehaved(offence));
         }
         self.flush(cx);
-        let debt = self.neighbours[slot].debt();
-        if !debt.is_zero() {
-            // A longer pause than the debt lets the peer's messages be read in batches.
-            cx.outbox.pause(link, now + debt + self.tick());
-            self.stats.pauses += 1;
-        }
+        self.pause_if_in_debt(slot, cx);
         self.wake_at_next_tick(now);
     }
 
@@ -309,6 +311,15 @@ impl Gossip {
             (_, GossipMessage::Page { end, offers }) => self.handle_page(slot, end, &offers, cx)?,
         }
         Ok(())
+    }
+
+    fn pause_if_in_debt(&mut self, slot: Slot, cx: &mut Context<'_>) {
+        let debt = self.neighbours[slot].debt();
+        if !debt.is_zero() {
+            // A longer pause than the debt lets the peer's messages be read in batches.
+            cx.outbox.pause(self.neighbours[slot].link, cx.clock.now + debt + self.tick());
+            self.stats.pauses += 1;
+        }
     }
 
     fn flush(&mut self, cx: &mut Context<'_>) {

@@ -104,6 +104,11 @@ impl Neighbour {
         self.serving.spend(SERVED_BYTES.1 - THIN_START_BYTES, now);
     }
 
+    /// Whether it has wasted so much that what it has already sent gets no more of our time.
+    pub(super) fn is_far_in_debt(&self) -> bool {
+        self.waste.debt().as_secs() > 0
+    }
+
     /// How long until the peer is within both of its budgets.
     pub(super) fn debt(&self) -> Duration {
         self.waste.debt().max(self.serving.debt())

@@ -42,6 +42,8 @@ pub(super) struct Case {
     /// The prefix of the transaction whose coming or going may help.
     pub(super) obstacle: Option<u32>,
     pub(super) retries: u8,
+    /// A job has just found its signatures valid. This holds for one verdict.
+    pub(super) is_checked: bool,
     /// The members that came from an earlier owner.
     inherited: Vec<Txid>,
 }
@@ -58,6 +60,7 @@ impl Case {
             exhausted,
             obstacle: None,
             retries: 0,
+            is_checked: false,
             inherited: Vec::new(),
         }
     }

@@ -5,7 +5,7 @@ use super::*;
 use crate::CloseReason;
 use crate::gossip::{GossipMessage, Magnitude, Offer, Salt, ShortId};
 
-const SALT: Salt = Salt(0x1234_5678_9abc_def1);
+pub(super) const SALT: Salt = Salt(0x1234_5678_9abc_def1);
 
 /// Two honest members, and puppets from 2 up that have dialled member 1.
 fn with_puppets(count: usize) -> Mesh {
@@ -17,7 +17,7 @@ fn with_puppets(count: usize) -> Mesh {
     mesh
 }
 
-fn announce(id: ShortId) -> GossipMessage {
+pub(super) fn announce(id: ShortId) -> GossipMessage {
     let offer = Offer { id, feerate: Magnitude(200), size: Magnitude::of(300) };
     GossipMessage::Announce { again: false, offers: vec![offer] }
 }

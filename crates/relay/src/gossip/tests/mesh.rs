@@ -1,13 +1,13 @@
 //! A few pools joined by gossip, under virtual time.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_chain::{MemoryView, StandInVerifier, Tx};
 use ferro_pool::{Limits, Options, Pool};
 
-use crate::gossip::{Context, Gossip, GossipMessage, Settings};
+use crate::gossip::{Context, Gossip, GossipMessage, Settings, SignatureJob};
 use crate::wire::Message;
 use crate::{
     Clock, CloseReason, Direction, LinkAction, LinkId, Moment, NodeId, Outbox, Peer, Purpose,
@@ -18,6 +18,9 @@ const DELAY: Duration = Duration::from_millis(30);
 pub(super) struct Member {
     pub(super) pool: Pool,
     pub(super) gossip: Gossip,
+    /// Its signature jobs, which finish one each `job_ms`.
+    jobs: VecDeque<SignatureJob>,
+    pub(super) job_ms: u64,
     view: MemoryView,
     outbox: Outbox,
 }
@@ -46,6 +49,8 @@ impl Mesh {
         let member = |index| Member {
             pool: Pool::new(Limits::default(), Arc::new(StandInVerifier::new(0)), index as u64),
             gossip: Gossip::new(Settings::default(), index < builders, [index; 32], Moment::START),
+            jobs: VecDeque::new(),
+            job_ms: 1,
             view: MemoryView::new(),
             outbox: Outbox::default(),
         };
@@ -67,6 +72,11 @@ impl Mesh {
         (1..usize::from(count)).for_each(|index| mesh.link(index - 1, index));
         mesh.run_ms(300);
         mesh
+    }
+
+    /// Gives a member an empty pool, in which simulated signatures count as costly.
+    pub(super) fn make_signatures_costly(&mut self, index: usize, limits: Limits) {
+        self.members[index].pool = Pool::new(limits, Arc::new(StandInVerifier::new(128)), 0);
     }
 
     /// `from` dials `to`.
@@ -132,19 +142,25 @@ impl Mesh {
                 if self.members[index].gossip.poll_timeout() <= self.now {
                     self.drive(index, Gossip::handle_timeout);
                 }
+                let member = &mut self.members[index];
+                let is_due = (self.now.as_micros() / 1000).is_multiple_of(member.job_ms);
+                if let Some(job) = member.jobs.pop_front_if(|_| is_due) {
+                    self.drive(index, |gossip, cx| gossip.handle_checked(job.run(), cx));
+                }
             }
         }
     }
 
     /// Does what a node does around each call into gossip.
     fn drive(&mut self, index: usize, call: impl FnOnce(&mut Gossip, &mut Context<'_>)) {
-        let Member { pool, gossip, view, outbox } = &mut self.members[index];
+        let Member { pool, gossip, view, outbox, jobs, .. } = &mut self.members[index];
         let clock = Clock { now: self.now, unix_ms: 0 };
         call(gossip, &mut Context { clock, pool, view, is_ready: true, outbox });
         pool.restore(view, 0);
         for change in pool.drain_changes() {
             gossip.handle_pool_change(&change, self.now);
         }
+        jobs.extend(std::iter::from_fn(|| gossip.poll_job()));
         while let Some(action) = self.members[index].outbox.poll() {
             match action {
                 LinkAction::Send { link, message } => self.carry(index, link.0 as usize, &message),

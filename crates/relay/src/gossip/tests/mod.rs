@@ -3,6 +3,7 @@
 mod honest;
 mod hostile;
 mod mesh;
+mod overload;
 
 use ferro_chain::Tx;
 use ferro_chain::wallet::{TxBuilder, Utxo};

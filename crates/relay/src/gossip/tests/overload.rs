@@ -1,0 +1,96 @@
+//! More than a node can check, or hold.
+
+use ferro_pool::Limits;
+use smallvec::smallvec;
+
+use super::hostile::{SALT, announce};
+use super::mesh::Mesh;
+use super::*;
+use crate::CloseReason;
+use crate::gossip::GossipMessage;
+
+/// Member 0 feeds member 1, which checks 64 signatures in `job_ms`.
+fn with_slow_checks(job_ms: u64, limits: Limits) -> Mesh {
+    let mut mesh = Mesh::line(2);
+    mesh.make_signatures_costly(1, limits);
+    mesh.members[1].job_ms = job_ms;
+    mesh
+}
+
+/// Gives member 0 three times what member 1 can check, for three seconds, at fees from 1,000 to
+/// 10,999 sat. Each tenth of a second also has a rescue, which must cross within half a second.
+fn overload(mesh: &mut Mesh) -> Vec<(u64, Tx)> {
+    let (mut payments, mut rescues) = (Vec::new(), Vec::new());
+    for tenth in 0..30 {
+        for coin in tenth * 960..(tenth + 1) * 960 {
+            let fee_sat = 1_000 + u64::from(coin) * 7_919 % 10_000;
+            payments.push((fee_sat, payment(coin, fee_sat)));
+            mesh.submit(0, &[&payments[payments.len() - 1].1]);
+        }
+        let parent = payment(1_000_000 + tenth, 0);
+        let child = child(&parent, 0, 90_000);
+        mesh.submit(0, &[&parent, &child]);
+        rescues.push(child);
+        mesh.run_ms(100);
+        assert!(rescues.iter().rev().skip(4).all(|child| mesh.holds(1, &[child])), "{tenth}");
+    }
+    payments
+}
+
+fn share_held(mesh: &Mesh, payments: &[(u64, Tx)], fees_sat: std::ops::Range<u64>) -> f64 {
+    let band = || payments.iter().filter(|(fee_sat, _)| fees_sat.contains(fee_sat));
+    band().filter(|(_, tx)| mesh.holds(1, &[tx])).count() as f64 / band().count() as f64
+}
+
+#[test]
+fn a_node_that_cannot_keep_up_takes_rescues_and_the_dearest_and_then_catches_up() {
+    let mut mesh = with_slow_checks(20, Limits::default());
+    let payments = overload(&mut mesh);
+    assert!(share_held(&mesh, &payments, 9_000..11_000) > 0.9);
+    assert!(share_held(&mesh, &payments, 1_000..6_000) < 0.1);
+
+    mesh.run_ms(8_000);
+    assert_eq!(mesh.members[1].pool.len(), mesh.members[0].pool.len());
+    let stats = mesh.members[1].gossip.stats();
+    assert_eq!((stats.pauses, stats.timeouts, stats.duplicate_bodies), (0, 0, 0));
+}
+
+#[test]
+fn what_falls_under_the_floor_while_it_waits_is_not_fetched() {
+    let mut mesh = with_slow_checks(20, Limits { max_vbytes: 1_000_000, ..Limits::default() });
+    let payments = overload(&mut mesh);
+    mesh.run_ms(3_000);
+    assert_eq!(share_held(&mesh, &payments, 9_500..11_000), 1.0);
+    let stats = mesh.members[1].gossip.stats();
+    assert!(stats.bodies < payments.len() as u64 / 2 && stats.pauses == 0, "{stats:?}");
+}
+
+#[test]
+fn a_child_waits_for_the_check_of_its_parent() {
+    let mut mesh = with_slow_checks(50, Limits::default());
+    let mut chain = vec![payment(0, 9_000)];
+    (1..8).for_each(|link| chain.push(child(&chain[link - 1], 0, 5_000 - 500 * link as u64)));
+    let chain: Vec<&Tx> = chain.iter().collect();
+    mesh.submit(0, &chain);
+    mesh.run_ms(800);
+    assert!(mesh.holds(1, &chain));
+    assert!(mesh.members[1].gossip.stats().refusals.is_empty());
+}
+
+#[test]
+fn a_job_that_finds_a_bad_signature_ends_the_link_and_what_waited_is_asked_of_others() {
+    let mut mesh = with_slow_checks(300, Limits::default());
+    let forged = TxBuilder::new([Utxo::genesis(0)]).fee_sat(9_000).bad_signature().build();
+    let sound = payment(1, 5_000);
+    mesh.link(2, 1);
+    mesh.say(2, 1, GossipMessage::Open(SALT));
+    for tx in [&forged, &sound] {
+        mesh.say(2, 1, announce(SALT.short_id(tx)));
+        mesh.say(2, 1, GossipMessage::Deliver(vec![smallvec![tx.clone()]]));
+    }
+    assert!(mesh.closed.is_empty(), "nothing has been checked yet");
+    mesh.submit(0, &[&sound]);
+    mesh.run_ms(1_000);
+    assert!(matches!(mesh.closed[..], [(1, 2, CloseReason::Misbehaved(_))]));
+    assert!(mesh.holds(1, &[&sound]) && !mesh.holds(1, &[&forged]));
+}
