@@ -16,6 +16,10 @@ use crate::{LinkId, Moment, Outbox};
 const WINDOW: (usize, usize) = (256, 4096);
 /// The offered bytes that a peer may owe, so that a rescue never queues behind more than this.
 const WINDOW_BYTES: u64 = 512 << 10;
+/// An answer that takes this much longer than the peer's quickest has stood in a queue: on its side,
+/// or unread on ours. Rescues would too, so the window narrows, and the wait moves to where the best
+/// goes first.
+const QUEUEING: Duration = Duration::from_millis(80);
 /// What a peer gets, beyond its usual answering time, before another is asked too.
 const SLACK: Duration = Duration::from_millis(200);
 /// The longest wait. It covers the world's longest round trip, and no peer can earn more by being
@@ -53,6 +57,8 @@ pub(super) struct Asks {
     unsent_whole_chunks: bool,
     earned_window: usize,
     usual_answer: Option<Duration>,
+    quickest_answer: Option<Duration>,
+    is_queueing: bool,
     record_clean_at: Moment,
     letdowns: u16,
 }
@@ -60,13 +66,8 @@ pub(super) struct Asks {
 impl Asks {
     pub(super) fn has_room(&self) -> bool {
         self.overdue == 0
-            && self.owed.len() < self.window()
+            && self.owed.len() < WINDOW.0 + self.earned_window
             && self.owed_bytes + self.held_bytes < WINDOW_BYTES
-    }
-
-    /// How many requests the peer may owe.
-    pub(super) fn window(&self) -> usize {
-        WINDOW.0 + self.earned_window
     }
 
     /// What the peer would be charged if all that it owes, and this too, were refused.
@@ -133,6 +134,11 @@ impl Asks {
         if let Some(oldest) = self.owed.front() {
             let took = (now - oldest.sent).min(MAX_PATIENCE);
             self.usual_answer = Some(self.usual_answer.map_or(took, |old| (old * 7 + took) / 8));
+            // If the narrowest window did not cure a delay, it is the path that has become longer.
+            let known = self.quickest_answer.filter(|_| self.earned_window > 0);
+            let quickest = known.map_or(took, |old| old.min(took));
+            self.quickest_answer = Some(quickest);
+            self.is_queueing = took > quickest + QUEUEING;
         }
     }
 
@@ -160,9 +166,11 @@ impl Asks {
         self.held_bytes < 2 * WINDOW_BYTES
     }
 
-    /// Widens the window, for a delivery that the pool accepted.
+    /// Widens the window for a delivery that the pool accepted, unless that stood in a queue.
     pub(super) fn reward(&mut self) {
-        self.earned_window = (self.earned_window + 1).min(WINDOW.1 - WINDOW.0);
+        let step = if self.is_queueing { -1 } else { 1 };
+        self.earned_window =
+            self.earned_window.saturating_add_signed(step).min(WINDOW.1 - WINDOW.0);
         self.letdowns = self.letdowns.saturating_sub(1);
     }
 

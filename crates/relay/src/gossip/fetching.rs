@@ -8,15 +8,15 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use super::neighbour::{Slot, SlotSet};
+use super::offering::OFFERS_PER_TICK;
 use super::{Context, Gossip, GossipMessage, Magnitude, Offer, Salt};
 use crate::{CloseReason, Direction};
 
 /// The offers of one peer that can wait for room. Past this the cheapest half is dropped, so a
 /// flood costs a bounded amount of memory and never pushes out what pays better.
-const QUEUED_WANTS: usize = 16_384;
-/// A peer that has earned a wide window may queue this many windows instead. One announcement of a
-/// peer that carries 50,000 transactions a second must fit.
-const QUEUED_WINDOWS: usize = 16;
+const QUEUED_WANTS: usize = OFFERS_PER_TICK;
+/// The same for all peers together, which is what binds once there are more than 64.
+const ALL_QUEUED_WANTS: usize = 1 << 21;
 /// What looking up one offer is charged.
 const OFFER_COST_BYTES: u64 = 2;
 /// The offers of one peer that a flight keeps. More than one needs a collision or a second witness.
@@ -289,10 +289,11 @@ impl Gossip {
     }
 
     fn enqueue(&mut self, slot: Slot, want: Want) {
+        let share = ALL_QUEUED_WANTS / self.neighbours.present().len().next_power_of_two() as usize;
         let neighbour = &mut self.neighbours[slot];
         neighbour.queue.push(want);
         let queued = neighbour.queue.len();
-        if queued >= QUEUED_WANTS.max(QUEUED_WINDOWS * neighbour.asks.window()) {
+        if queued >= QUEUED_WANTS.min(share) {
             let mut wants = std::mem::take(&mut neighbour.queue).into_vec();
             wants.select_nth_unstable_by(queued / 2, |a, b| b.cmp(a));
             wants.truncate(queued / 2);

@@ -55,6 +55,8 @@ pub(super) struct Neighbour {
     pub(super) sweeps: Sweeps,
     pub(super) waste: Budget,
     pub(super) serving: Budget,
+    /// What is left of our last announcement to it. Fetching that is free, however much it was.
+    pub(super) offered_bytes: u64,
     pub(super) stats: PeerStats,
 }
 
@@ -76,6 +78,7 @@ impl Neighbour {
             sweeps: Sweeps::new(now),
             waste: Budget::new(WASTE_BYTES.0, WASTE_BYTES.1, now),
             serving: Budget::new(SERVED_BYTES.0, SERVED_BYTES.1, now),
+            offered_bytes: 0,
             stats: PeerStats::default(),
         }
     }
@@ -84,6 +87,13 @@ impl Neighbour {
     pub(super) fn charge(&mut self, bytes: u64, now: Moment) {
         self.waste.spend(bytes, now);
         self.stats.wasted_bytes += bytes;
+    }
+
+    /// Charges the peer for a package that it fetched.
+    pub(super) fn charge_for_serving(&mut self, bytes: u64, now: Moment) {
+        let free = bytes.min(self.offered_bytes);
+        self.offered_bytes -= free;
+        self.serving.spend(bytes - free, now);
     }
 
     /// Whether it may be asked for this: there is room, and it would stay out of debt even if all

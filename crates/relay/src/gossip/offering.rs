@@ -13,7 +13,7 @@ use super::{Context, Gossip, GossipMessage, MAX_ITEMS, Magnitude, Offer, Salt};
 use crate::{Direction, Moment};
 
 /// The most offers in one tick. A longer backlog keeps its cheaper part for later.
-const OFFERS_PER_TICK: usize = 32_768;
+pub(super) const OFFERS_PER_TICK: usize = 32_768;
 /// However many links a node has, each gets its turn within this many ticks.
 const MAX_TICKS_PER_ROUND: usize = 8;
 
@@ -234,10 +234,13 @@ impl Gossip {
             .filter(|each| each.again == again && each.audience.contains(slot))
             .map(|each| each.listing.offer(neighbour.our_salt))
             .peekable();
+        if offers.peek().is_some() {
+            neighbour.serving.refund(std::mem::take(&mut neighbour.offered_bytes));
+        }
         while offers.peek().is_some() {
             let offers: Vec<Offer> = offers.by_ref().take(MAX_ITEMS).collect();
             // Sizes are rounded down, and fetching what we offer must never put a peer in debt.
-            neighbour.serving.refund(offers.iter().map(|offer| offer.size.value() * 9 / 8).sum());
+            neighbour.offered_bytes += offers.iter().map(|it| it.size.value() * 9 / 8).sum::<u64>();
             cx.outbox.send(neighbour.link, GossipMessage::Announce { again, offers });
         }
     }

@@ -34,7 +34,7 @@ impl Gossip {
                 None => Package::new(),
             };
             let cost = bytes_of(&package).max(LOOKUP_COST_BYTES);
-            self.neighbours[slot].serving.spend(cost, cx.clock.now);
+            self.neighbours[slot].charge_for_serving(cost, cx.clock.now);
             bytes += cost;
             packages.push(package);
             if bytes >= DELIVERY_BYTES || index + 1 == ids.len() {
