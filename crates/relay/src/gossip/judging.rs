@@ -21,6 +21,9 @@ const RETRY_COST_BYTES: u64 = 128;
 pub(super) const OPS_PER_BYTE: u64 = 4;
 /// At that rate, a costly signature that was checked in vain.
 const SIGNATURE_COST_BYTES: u64 = 800;
+/// What an accepted transaction earns back. It pays for 32 offers, so a peer that is first with a
+/// fair share of the traffic can offer all of it, at any rate.
+const ACCEPTED_CREDIT_BYTES: u64 = 64;
 /// What an empty answer is charged.
 const GONE_COST_BYTES: u64 = 32;
 /// The parked packages judged in one turn, so that waking thousands holds nothing else up.
@@ -170,6 +173,7 @@ impl Gossip {
                 self.stats.accepted += 1;
                 neighbour.stats.accepted += 1;
                 neighbour.asks.reward();
+                neighbour.waste.refund(ACCEPTED_CREDIT_BYTES);
             } else {
                 self.stats.duplicate_bodies += 1;
                 neighbour.charge(tx.size().into(), cx.clock.now);
