@@ -1,7 +1,7 @@
 //! Runs the calls of one HTTP request, as if one after another.
 //!
 //! Neighbouring reads share a trip to the main loop. Neighbouring submissions are handed over
-//! without waiting, so that they share a sync; the node keeps those that touch each other in order.
+//! together, so that they share a sync; the node keeps those that touch each other in order.
 //! A change of kind is a barrier, so a read sees every submission before it and none after it.
 
 use std::iter::Peekable;

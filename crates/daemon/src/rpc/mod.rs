@@ -5,8 +5,8 @@
 //! 1. `http` takes the connection, and `auth` checks the credentials;
 //! 2. `envelope` splits the body into calls;
 //! 3. `table` finds each call's method, which decodes its `args` into a `plan`;
-//! 4. `batch` carries the plans out. This is the only step on the main loop, which copies a
-//!    snapshot or makes a change, and nothing else;
+//! 4. `batch` carries the plans out, as `admission` lets it. This is the only step on the main loop,
+//!    which copies a snapshot or makes a change, and nothing else;
 //! 5. the `json` shapes write the answer.
 //!
 //! All other steps run on this module's own thread, or on its workers if they are long. So a large
