@@ -94,8 +94,7 @@ impl Gossip {
             return self.neighbours[slot].sweeps.note_missed();
         }
         let floor = Magnitude::of_feerate(cx.pool.floor());
-        let is_its_turn =
-            !self.neighbours[slot].asks.is_benched(cx.clock.now) && !self.pushes_bodies();
+        let is_its_turn = !self.neighbours[slot].asks.is_benched(cx.clock.now);
         for &offer in offers.iter().filter(|offer| offer.feerate >= floor) {
             self.wants_seen += 1;
             self.pursue(slot, Want { offer, source, serial: self.wants_seen }, is_its_turn, cx);
@@ -104,17 +103,10 @@ impl Gossip {
 
     /// Asks for what waits in a peer's queue, best first, while there is room.
     pub(super) fn drain_queue(&mut self, slot: Slot, cx: &mut Context<'_>) {
-        let mut early = Vec::new();
         while self.neighbours[slot].asks.has_room() {
             let Some(want) = self.neighbours[slot].queue.pop() else { break };
-            // Where bodies are pushed, an offer waits to see whether the push comes.
-            if self.pushes_bodies() && want.serial > self.wants_seen_by_tick[0] {
-                early.push(want);
-            } else {
-                self.pursue(slot, want, true, cx);
-            }
+            self.pursue(slot, want, true, cx);
         }
-        self.neighbours[slot].queue.extend(early);
     }
 
     /// As [`drain_queue`](Self::drain_queue), but a benched peer gets only what is left after the

@@ -39,13 +39,12 @@ impl Gossip {
             match self.open_case(slot, &ask, package, cx)? {
                 // Far in debt, a peer gets no more of our time out of this one message.
                 Some(case) if self.neighbours[slot].waste.debt().as_secs() == 0 => {
-                    self.neighbours[slot].branch.fetched += 1;
                     self.judge(case, Some(ask.want), cx);
                 }
                 _ => self.note_failure(ask.want.offer.id.prefix, slot, cx),
             }
         }
-        if !self.neighbours[slot].asks.is_benched(cx.clock.now) && !self.pushes_bodies() {
+        if !self.neighbours[slot].asks.is_benched(cx.clock.now) {
             self.drain_queue(slot, cx);
         }
         Ok(())
@@ -70,14 +69,11 @@ impl Gossip {
             cx.pool,
         ) {
             if let Some(accepted) = self.judge(Case::new(package, target, slot, false), None, cx) {
-                self.neighbours[slot].branch.pushed += 1;
-                if self.settings.push_to_few == 0 && !self.settings.push_tree {
-                    self.pass_on(slot, txid, &accepted, cx);
-                }
+                self.pass_on(slot, txid, &accepted, cx);
             }
         } else {
             self.stats.duplicate_bodies += package.len() as u64;
-            self.neighbours[slot].branch.duplicates += 1;
+            self.neighbours[slot].charge(bytes_of(&package), cx.clock.now);
         }
         Ok(())
     }

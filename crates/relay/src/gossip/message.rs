@@ -72,17 +72,6 @@ pub enum GossipMessage {
         /// In time, one way.
         millis: u16,
     },
-    /// The link is now part of the tree, or no longer.
-    Graft(bool),
-    /// The coded symbols of what the sender would have announced.
-    Sketch(Vec<super::Symbol>),
-    /// Answers a sketch.
-    Sketched {
-        /// If not, both sides announce their whole sets.
-        decoded: bool,
-        /// How far apart the sets were.
-        difference: u32,
-    },
     /// Answers a [`Sweep`](Self::Sweep).
     Page {
         /// What follows this page.
@@ -153,12 +142,6 @@ impl GossipMessage {
                 offers: reader.list(MAX_ITEMS, read_offer)?,
             },
             9 => Self::Route { hops: reader.u8()?, millis: reader.u16()? },
-            10 => Self::Graft(reader.flag()?),
-            11 => Self::Sketch(reader.list(super::sketch::MAX_SYMBOLS, |reader| {
-                let ids = u64::from(reader.u32()?) << 16 | u64::from(reader.u16()?);
-                Ok(super::Symbol { ids, checks: reader.u32()?, count: reader.u8()? })
-            })?),
-            12 => Self::Sketched { decoded: reader.flag()?, difference: reader.u32()? },
             kind => return Err(WireError::UnknownKind(kind)),
         })
     }
@@ -180,15 +163,6 @@ impl GossipMessage {
                 writer.u8(7).flag(*from_top).u16(*limit).u64(*tip)
             }
             Self::Route { hops, millis } => writer.u8(9).u8(*hops).u16(*millis),
-            Self::Graft(is_eager) => writer.u8(10).flag(*is_eager),
-            Self::Sketch(symbols) => writer.u8(11).list(symbols, |writer, symbol| {
-                writer
-                    .u32((symbol.ids >> 16) as u32)
-                    .u16(symbol.ids as u16)
-                    .u32(symbol.checks)
-                    .u8(symbol.count)
-            }),
-            Self::Sketched { decoded, difference } => writer.u8(12).flag(*decoded).u32(*difference),
             Self::Page { end, offers } => writer.u8(8).u8(*end as u8).list(offers, write_offer),
         };
     }

@@ -20,7 +20,6 @@
 mod asks;
 mod express;
 mod fetching;
-mod flooding;
 mod id;
 mod inventory;
 mod judging;
@@ -29,7 +28,6 @@ mod neighbour;
 mod offering;
 mod parking;
 mod serving;
-mod sketch;
 mod stats;
 mod sweep;
 #[cfg(test)]
@@ -54,7 +52,6 @@ pub use self::neighbour::MAX_NEIGHBOURS;
 use self::neighbour::{Neighbour, Neighbours, Slot, SlotSet};
 use self::offering::Unannounced;
 use self::parking::Parking;
-pub use self::sketch::Symbol;
 pub use self::stats::{GossipStats, PeerStats};
 use crate::{Clock, CloseReason, LinkId, Moment, Outbox, Peer};
 
@@ -73,27 +70,13 @@ pub struct Settings {
     pub turns_per_tick: usize,
     /// Whether local packages that the courier cannot carry are pushed toward the builders.
     pub express: bool,
-    /// A trial: push each body to this many peers.
-    pub push_to_few: u32,
-    /// A trial: push bodies along a tree.
-    pub push_tree: bool,
-    /// A trial: reconcile most links this often, instead of announcing on them.
-    pub reconcile_ms: u64,
     /// Whether a request moves on from a peer that does not answer. Off only to show the attack.
     pub move_on: bool,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self {
-            tick_ms: 100,
-            turns_per_tick: 2,
-            express: true,
-            push_to_few: 0,
-            push_tree: false,
-            reconcile_ms: 0,
-            move_on: true,
-        }
+        Self { tick_ms: 100, turns_per_tick: 2, express: true, move_on: true }
     }
 }
 
@@ -135,7 +118,6 @@ pub struct Gossip {
     /// The neighbours that have requests yet to be sent.
     unflushed: SlotSet,
     wants_seen: u64,
-    wants_seen_by_tick: [u64; 4],
     /// When the last tick was due. Ticks keep their rhythm whatever the traffic, so the time of an
     /// announcement says nothing of where a payment began.
     last_tick: Moment,
@@ -164,7 +146,6 @@ impl Gossip {
             parking: Parking::default(),
             unflushed: SlotSet::default(),
             wants_seen: 0,
-            wants_seen_by_tick: [0; 4],
             last_tick: now + phase,
             next_tick: now + phase,
             stats: GossipStats::default(),
@@ -199,8 +180,7 @@ impl Gossip {
     pub fn handle_message(&mut self, link: LinkId, message: GossipMessage, cx: &mut Context<'_>) {
         let Some(slot) = self.neighbours.slot_of(link) else { return };
         let now = cx.clock.now;
-        let cost = if matches!(message, GossipMessage::Push(_)) { 0 } else { MESSAGE_COST_BYTES };
-        self.neighbours[slot].waste.spend(cost, now);
+        self.neighbours[slot].waste.spend(MESSAGE_COST_BYTES, now);
         self.neighbours[slot].serving.spend(0, now);
         if let Err(offence) = self.dispatch(slot, message, cx) {
             cx.outbox.close(link, CloseReason::Misbehaved(offence));
@@ -240,14 +220,10 @@ impl Gossip {
             }
             self.announce(cx);
             self.release_holds(cx);
-            self.review_tree(cx);
-            self.wants_seen_by_tick.rotate_left(1);
-            self.wants_seen_by_tick[3] = self.wants_seen;
             self.choose_route(cx);
             for slot in self.neighbours.present().iter() {
                 self.drain_queue_in_turn(slot, cx);
                 self.sweep_if_due(slot, cx);
-                self.sketch_if_due(slot, cx);
             }
             self.inventory.age_recent(now);
             self.parking.expire(now);
@@ -288,11 +264,6 @@ impl Gossip {
             (None, _) | (Some(_), GossipMessage::Open(_)) => return Err("gossip must open once"),
             (_, GossipMessage::Floor { sat_per_kvb }) => neighbour.floor_sat_per_kvb = sat_per_kvb,
             (_, GossipMessage::Route { hops, millis }) => neighbour.route = Route { millis, hops },
-            (_, GossipMessage::Graft(is_eager)) => neighbour.branch.is_eager = is_eager,
-            (_, GossipMessage::Sketch(symbols)) => self.handle_sketch(slot, symbols, cx),
-            (_, GossipMessage::Sketched { decoded, difference }) => {
-                self.handle_sketched(slot, decoded, difference, cx)
-            }
             (_, GossipMessage::Announce { again, offers }) => {
                 let source = if again { Source::Again } else { Source::Fresh };
                 self.handle_offers(slot, &offers, source, cx);

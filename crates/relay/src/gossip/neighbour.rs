@@ -44,8 +44,6 @@ pub(super) struct Neighbour {
     /// Its offers that we have not yet had room to ask for.
     pub(super) queue: BinaryHeap<Want>,
     pub(super) asks: Asks,
-    pub(super) branch: super::flooding::Branch,
-    pub(super) unreconciled: super::sketch::Unreconciled,
     pub(super) sweeps: Sweeps,
     pub(super) waste: Budget,
     pub(super) serving: Budget,
@@ -67,8 +65,6 @@ impl Neighbour {
             express: express::allowances(now),
             queue: BinaryHeap::new(),
             asks: Asks::default(),
-            branch: Default::default(),
-            unreconciled: Default::default(),
             sweeps: Sweeps::new(now),
             waste: Budget::new(WASTE_BYTES.0, WASTE_BYTES.1, now),
             serving: Budget::new(SERVED_BYTES.0, SERVED_BYTES.1, now),

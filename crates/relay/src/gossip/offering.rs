@@ -187,7 +187,7 @@ impl Gossip {
             let mut line = Vec::new();
             for slot in self.neighbours.present().iter() {
                 let neighbour = &self.neighbours[slot];
-                if self.is_builder && neighbour.is_builder || neighbour.branch.is_eager {
+                if self.is_builder && neighbour.is_builder {
                     due.insert(slot);
                 } else if neighbour.direction == direction {
                     line.push(slot);
@@ -229,24 +229,11 @@ impl Gossip {
     }
 
     fn send_offers(&mut self, slot: Slot, again: bool, all: &[Announcement], cx: &mut Context<'_>) {
-        let mut listings = Vec::new();
-        for each in all.iter().filter(|each| each.again == again && each.audience.contains(slot)) {
-            if !again
-                && self.is_pushed_to(
-                    slot,
-                    each.listing.fingerprint.prefix ^ self.neighbours[slot].our_salt.0 as u32,
-                )
-            {
-                self.push_whole(slot, each.listing.key, cx);
-            } else if !again && self.reconciles(slot) {
-                self.neighbours[slot].serving.refund(each.listing.size.value());
-                self.neighbours[slot].unreconciled.listings.push(each.listing);
-            } else {
-                listings.push(each.listing);
-            }
-        }
         let neighbour = &mut self.neighbours[slot];
-        let mut offers = listings.iter().map(|each| each.offer(neighbour.our_salt)).peekable();
+        let mut offers = (all.iter())
+            .filter(|each| each.again == again && each.audience.contains(slot))
+            .map(|each| each.listing.offer(neighbour.our_salt))
+            .peekable();
         while offers.peek().is_some() {
             let offers: Vec<Offer> = offers.by_ref().take(MAX_ITEMS).collect();
             // Sizes are rounded down, and fetching what we offer must never put a peer in debt.
