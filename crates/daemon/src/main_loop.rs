@@ -131,8 +131,11 @@ impl MainLoop {
         if has_more || self.transport.has_work() || due <= now || timer.poll(cx).is_ready() {
             cx.waker().wake_by_ref();
         } else if started + gather > now {
-            // Blocking is the point: no socket can wake a parked thread, and any request does.
-            thread::park_timeout((started + gather).min(due) - now);
+            let until = (started + gather).min(due).min(self.transport.may_rest_until());
+            if until > now {
+                // Blocking is the point: no socket can wake a parked thread, and any request does.
+                thread::park_timeout(until - now);
+            }
         }
         Poll::Pending
     }

@@ -43,6 +43,8 @@ pub(crate) struct Link {
     pub(crate) address: SocketAddr,
     pub(crate) direction: Direction,
     pub(crate) meter: Arc<Meter>,
+    /// The pretended delay, if this end adds it.
+    pub(crate) one_way: Duration,
     /// Bytes queued or half received, as last added to the transport's total.
     pub(crate) counted_bytes: usize,
     /// Orders the links by when those bytes were last none.
@@ -90,6 +92,7 @@ impl Link {
             address,
             direction,
             meter,
+            one_way: Duration::ZERO,
             counted_bytes: 0,
             backlog_number: 0,
             is_unflushed: false,

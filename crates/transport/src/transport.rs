@@ -1,6 +1,6 @@
 //! All of one node's links.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::future::poll_fn;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -26,6 +26,9 @@ const QUIET_TURNS: usize = 32;
 
 /// The listener gets one turn in this many while links are busy.
 const TURNS_PER_ACCEPT: u32 = 16;
+
+/// How late the runtime's timers can be, since they count whole milliseconds.
+const TIMER_SLACK: Duration = Duration::from_millis(2);
 
 /// The limits of a [`Transport`].
 #[derive(Clone, Debug)]
@@ -110,6 +113,8 @@ pub struct Transport {
     /// Inbound handshakes, oldest first.
     accepting: Vec<(LinkId, IpAddr)>,
     unflushed: Vec<LinkId>,
+    /// When the pretended delays of express messages end. None is further off than the longest.
+    departures: BTreeSet<Moment>,
     /// Ends to report, at most one for each link.
     failures: VecDeque<(LinkId, LinkError)>,
     buffered_bytes: usize,
@@ -132,6 +137,7 @@ impl Transport {
             turns: 0,
             accepting: Vec::new(),
             unflushed: Vec::new(),
+            departures: BTreeSet::new(),
             failures: VecDeque::new(),
             buffered_bytes: 0,
             backlogs_begun: 0,
@@ -170,6 +176,7 @@ impl Transport {
         self.start(link, (contact.address, Direction::Outbound), |handshaker, meter| {
             handshaker.dial(contact, meter, one_way)
         });
+        self.links.entry(link).and_modify(|link| link.one_way = one_way);
     }
 
     /// Shakes hands with a caller. The link is reported only if it comes up.
@@ -185,6 +192,13 @@ impl Transport {
 
     /// Queues a message until the next [`flush`](Self::flush).
     pub fn send(&mut self, link: LinkId, message: &Message) {
+        if message.is_express()
+            && let Some(one_way) = self.links.get(&link).map(|link| link.one_way)
+            && !one_way.is_zero()
+        {
+            self.forget_departures();
+            self.departures.insert(self.now() + one_way);
+        }
         self.queue(link, message.lane(), |frames| frames.push(|bytes| message.encode(bytes)));
     }
 
@@ -258,6 +272,17 @@ impl Transport {
         !self.failures.is_empty() || !self.ready.is_empty()
     }
 
+    /// Until when the transport may go unpolled without making a rescue late. A dial may be a cold
+    /// courier's, and a message under a pretended delay has not really left.
+    pub fn may_rest_until(&mut self) -> Moment {
+        let is_dial = |link: &Link| link.direction == Direction::Outbound && link.is_handshaking();
+        if self.links.values().any(is_dial) {
+            return Moment::START;
+        }
+        self.forget_departures();
+        self.departures.first().copied().unwrap_or(Moment::NEVER)
+    }
+
     /// Bytes queued for a link or half received from it.
     pub fn buffered_bytes(&self, link: LinkId) -> usize {
         self.links.get(&link).map_or(0, Link::buffered_bytes)
@@ -294,6 +319,13 @@ impl Transport {
             self.unflushed.push(id);
         }
         self.recount(id);
+    }
+
+    fn forget_departures(&mut self) {
+        let now = self.now();
+        while self.departures.first().is_some_and(|due| *due + TIMER_SLACK < now) {
+            self.departures.pop_first();
+        }
     }
 
     fn poll_accept(&mut self, cx: &mut Context<'_>) -> Poll<Event> {

@@ -66,6 +66,14 @@ impl Message {
         }
     }
 
+    /// Whether this is a wallet's package on its quickest way to a builder.
+    pub fn is_express(&self) -> bool {
+        matches!(
+            self,
+            Self::Courier(CourierMessage::Offer(..)) | Self::Gossip(GossipMessage::Push(_))
+        )
+    }
+
     fn write(&self, writer: &mut impl Writer) {
         match self {
             Self::Peer(message) => message.write(writer.u8(0)),
