@@ -1,6 +1,7 @@
 //! Following the chain: blocks and reorganizations (rule 8).
 
 use std::cmp::Reverse;
+use std::hint::black_box;
 
 use ferro_chain::table::ShardedMap;
 use ferro_chain::{ChainView, Coin, OutPoint, Tip, Tx, Txid, rules};
@@ -36,7 +37,7 @@ impl Pool {
     }
 
     fn remove_confirmed(&mut self, blocks: &[&[Tx]], budget_ops: &mut u64) {
-        let mut confirmed = Vec::new();
+        let mut confirmed = Vec::with_capacity(blocks.iter().map(|block| block.len()).sum());
         let mut conflicts = Vec::new();
         for batch in blocks.iter().flat_map(|block| block.chunks(BATCH_TXS)) {
             for (tx, slot) in batch.iter().zip(self.lookup.slots_of(&self.graph, batch)) {
@@ -52,7 +53,10 @@ impl Pool {
         self.graph.detach_confirmed(&confirmed, &mut self.solver, budget_ops);
         self.lookup.remove_all(&self.graph, &confirmed);
         self.changes.reserve(confirmed.len());
-        confirmed.into_iter().for_each(|slot| self.release(slot, RemoveCause::Confirmed));
+        for batch in confirmed.chunks(BATCH_TXS) {
+            black_box(batch.iter().map(|&slot| self.tx_at(slot).allocated_bytes()).sum::<usize>());
+            batch.iter().for_each(|&slot| self.release(slot, RemoveCause::Confirmed));
+        }
         self.remove_with_descendants(conflicts, RemoveCause::Conflicted, budget_ops);
     }
 
