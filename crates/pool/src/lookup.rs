@@ -3,8 +3,6 @@
 //! The tables hold no keys. An entry is 32 bits of keyed hash and a slot, and a hit is confirmed
 //! against the transaction's own bytes, which the caller is about to read anyway.
 
-use std::hint::black_box;
-
 use ferro_chain::hashing::KeyedHasher;
 use ferro_chain::table::{ShardedMap, ShardedTable};
 use ferro_chain::{OutPoint, Tx, Txid};
@@ -14,8 +12,6 @@ use crate::pool::Stored;
 
 /// Few enough transactions that what one pass over them loads is still cached for the next.
 pub const BATCH_TXS: usize = 256;
-/// Stops a sender from buying much work with a transaction that has not been looked at yet.
-const PREFETCHED_INPUTS: usize = 4;
 
 pub struct Lookup {
     hasher: KeyedHasher,
@@ -78,16 +74,6 @@ impl Lookup {
                 && graph.payload(entry.slot).tx.outpoint(entry.input) == Some(*outpoint)
         };
         self.spends.find(print.spread(), is_match).map(|entry| entry.slot)
-    }
-
-    /// Brings into the cache the places where admitting `tx` will look first.
-    pub fn prefetch(&self, tx: &Tx) {
-        let by_txid = |txid| self.txids.candidates(self.fingerprint(&txid).spread()).next();
-        black_box(by_txid(tx.txid()).map(|entry| entry.slot));
-        for outpoint in tx.outpoints().take(PREFETCHED_INPUTS) {
-            black_box(self.spends.candidates(self.fingerprint(&outpoint).spread()).next());
-            black_box(by_txid(outpoint.txid).map(|entry| entry.slot));
-        }
     }
 
     pub fn insert(&mut self, tx: &Tx, slot: Slot) {

@@ -94,7 +94,6 @@ impl Gossip {
         if !cx.is_ready {
             return self.neighbours[slot].sweeps.note_missed();
         }
-        self.inventory.prefetch(offers.iter().map(|offer| offer.id.prefix));
         let floor = Magnitude::of_feerate(cx.pool.floor());
         let is_its_turn = !self.neighbours[slot].asks.is_benched(cx.clock.now);
         for &offer in offers.iter().filter(|offer| offer.feerate >= floor) {

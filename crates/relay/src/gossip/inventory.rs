@@ -1,6 +1,5 @@
 //! What this node holds, has lately accepted, and has refused, all found by prefix.
 
-use std::hint::black_box;
 use std::time::Duration;
 
 use ferro_chain::hashing::KeyedHasher;
@@ -85,17 +84,6 @@ impl Inventory {
             recent_since: now,
             refused: Default::default(),
             confirmed: Confirmed::default(),
-        }
-    }
-
-    /// Brings what is known of these prefixes into the cache. A loop that does nothing else lets
-    /// the processor wait for all of its misses at once.
-    pub(super) fn prefetch(&self, prefixes: impl Iterator<Item = u32>) {
-        for hash in prefixes.map(|prefix| self.hasher.hash(&prefix)) {
-            for table in &self.recent {
-                black_box(table.iter_hash(hash).next().map(|it| (it.fingerprint, it.known)));
-            }
-            black_box(self.pooled.candidates(hash).next().copied());
         }
     }
 

@@ -138,8 +138,6 @@ impl Gossip {
             }
         }
         let (due, present) = (self.take_turns(), self.neighbours.present());
-        let is_due = |entry: &&Unannounced| !(entry.to & due).is_empty();
-        cx.pool.prefetch_entries(self.backlog.iter().filter(is_due).map(|entry| entry.key));
         let mut listings = Vec::new();
         for entry in std::mem::take(&mut self.backlog) {
             if (entry.to & due).is_empty() {
@@ -150,7 +148,6 @@ impl Gossip {
         }
         listings.sort_by_key(|(listing, _)| Reverse(listing.sat_per_kvb));
 
-        self.inventory.prefetch(listings.iter().map(|(listing, _)| listing.fingerprint.prefix));
         let mut floors: Vec<(u64, Slot)> =
             due.iter().map(|slot| (self.neighbours[slot].floor_sat_per_kvb, slot)).collect();
         floors.sort_unstable();
