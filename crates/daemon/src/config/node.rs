@@ -97,7 +97,7 @@ impl Default for NodeFile {
             listen: (Ipv4Addr::UNSPECIFIED, 18_644).into(),
             log: "info".to_owned(),
             log_json: false,
-            gather_ms: 4,
+            gather_ms: 12,
             rpc: RpcSection::default(),
             peers: peers::Settings::default(),
             chain: ChainSettings::default(),
