@@ -3,6 +3,7 @@
 mod attack;
 mod bench;
 mod check;
+mod completions;
 mod demo;
 mod faults;
 mod interrupt;
@@ -56,6 +57,8 @@ enum Command {
     Check(check::Args),
     /// Simulate a large network, exactly repeatably
     Sim(sim::Args),
+    /// Print a script that makes a shell complete these commands
+    Completions(completions::Args),
 }
 
 fn main() -> ExitCode {
@@ -73,6 +76,7 @@ fn main() -> ExitCode {
         Command::Faults(args) => faults::run(args),
         Command::Check(args) => check::run(args),
         Command::Sim(args) => sim::run(args),
+        Command::Completions(args) => completions::run(args),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::load::{self, LoadError};
 use crate::measure::{Report, Seconds};
-use crate::network::{self, ScratchNetwork};
+use crate::network::{self, NodeEntry, ScratchNetwork};
 use crate::scenario::StoryError;
 use crate::scenario::actor::{Actor, until};
 use crate::scenario::channel::{Channel, anchor_child};
@@ -173,8 +173,12 @@ async fn traffic(network: &ScratchNetwork, duration: Duration) -> Result<Report,
 async fn linger(network: &ScratchNetwork, builder: &Actor) -> Result<(), StoryError> {
     let dir = network.directory().path().display();
     println!("\nThe network stays up, with traffic and a block every 10 s, until Ctrl-C.");
+    let address = |node: &NodeEntry| node.rpc.replace("://", &format!("://{}@", node.auth));
     for node in network.nodes() {
-        println!("  {:<10} {}", node.name, node.rpc.replace("://", &format!("://{}@", node.auth)));
+        println!("  {:<10} {}", node.name, address(node));
+    }
+    if let Some(alice) = network.nodes().last() {
+        println!("Each has a dashboard. Open Alice's in a browser: {}", address(alice));
     }
     println!("Try: ferro rpc --dir {dir} getmempoolinfo");
     let blocks = async {

@@ -138,14 +138,13 @@ impl Node {
         }
         self.gossip.handle_tip_change(now);
         let tip = self.chain.tip();
-        tracing::info!(
-            height = tip.height,
-            hash = %tip.hash,
-            disconnected = disconnected.len(),
-            connected = connected.len(),
-            transactions = connected.iter().map(|txs| txs.len()).sum::<usize>(),
-            "new tip",
-        );
+        let (height, hash) = (tip.height, tip.hash);
+        match (disconnected.len(), connected.len()) {
+            (0, connected) => tracing::debug!(height, %hash, connected, "new tip"),
+            (disconnected, connected) => {
+                tracing::info!(height, %hash, disconnected, connected, "reorganized");
+            }
+        }
     }
 
     fn with_blocks(&mut self, input: impl FnOnce(&mut Blocks, &mut Context<'_>)) {

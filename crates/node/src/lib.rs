@@ -25,7 +25,8 @@ pub use api::{Call, CallId, Input, Job, JobOutcome, Output, Reply, StorageError,
 pub use building::{Assembly, BlockCall, BlockRefusal};
 pub use node::{Disk, DiskError, Node};
 pub use saved::{
-    AbandonError, BadLadder, Builders, DamagedRecord, Ending, Event, EventKind, LadderSubmission,
-    LadderVerdict, PackageState, PackageStatus, SavedSettings, SavedStats, Submission,
+    AbandonError, BadLadder, Builders, DamagedRecord, Ending, Event, EventKind, LadderPosition,
+    LadderSubmission, LadderVerdict, Listed, Listing, PackageState, PackageStatus, SavedSettings,
+    SavedStats, Submission,
 };
 pub use settings::{ChainSettings, Settings};

@@ -5,12 +5,29 @@ use ferro_linearize::FeeRate;
 use ferro_relay::courier::{ParcelId, Receipts};
 
 use crate::saved::{Context, Effect, Request, Saved};
-use crate::{Builders, CallId, Node, PackageState, PackageStatus, Reply, SavedStats};
+use crate::{
+    Builders, CallId, Listed, Listing, Node, PackageState, PackageStatus, Reply, SavedStats,
+};
 
 impl Node {
     /// How many packages are saved, by state.
     pub fn saved_stats(&self) -> SavedStats {
         self.saved.stats()
+    }
+
+    /// The lowest deadline height among the ladders that are still open.
+    pub fn nearest_deadline(&self) -> Option<u32> {
+        self.saved.nearest_deadline()
+    }
+
+    /// Does one slice of `listing`. Returns whether it is complete.
+    pub fn list_saved(&self, listing: &mut Listing) -> bool {
+        self.saved.list(listing)
+    }
+
+    /// The saved package that [`Call::PackageStatus`](crate::Call::PackageStatus) would describe.
+    pub fn find_saved(&self, txid: &Txid) -> Option<Listed> {
+        self.saved.look_up(txid, &self.chain)
     }
 
     /// Gives the saved packages an input.

@@ -226,6 +226,11 @@ impl<'a> Chunk<'a> {
         self.key.feerate()
     }
 
+    /// The number of its transactions. This is cheap.
+    pub fn tx_count(&self) -> usize {
+        self.key.positions().len()
+    }
+
     /// Its transactions, parents first.
     pub fn keys(&self) -> impl Iterator<Item = TxKey> + use<'a> {
         let graph = &self.pool.graph;

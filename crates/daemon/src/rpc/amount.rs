@@ -78,6 +78,11 @@ impl Serialize for Coins {
     }
 }
 
+/// A feerate for people and charts. Nothing is decided by it.
+pub(super) fn sat_per_vbyte(rate: FeeRate) -> f64 {
+    rate.fee as f64 / f64::from(rate.size)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

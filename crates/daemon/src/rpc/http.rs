@@ -8,8 +8,8 @@ use std::{io, mem};
 use axum::Router;
 use axum::body::{Bytes, HttpBody, to_bytes};
 use axum::extract::{Request, State};
-use axum::http::StatusCode;
-use axum::http::header::{AUTHORIZATION, CONTENT_TYPE, WWW_AUTHENTICATE};
+use axum::http::header::{AUTHORIZATION, CONTENT_TYPE, HOST, ORIGIN, WWW_AUTHENTICATE};
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use hyper::server::conn::http1;
@@ -23,7 +23,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 use super::auth::Gate;
-use super::{Backend, batch, events, health, metrics};
+use super::{Backend, batch, dashboard, events, health, metrics};
 
 /// Stops clients from using up the file descriptors that peers and the disk need.
 const MAX_CONNECTIONS: usize = 4_096;
@@ -52,6 +52,7 @@ pub(super) async fn serve(listener: TcpListener, gate: Gate, backend: Backend) {
         .route("/events", get(events::stream))
         .route("/health", get(health::report))
         .route("/metrics", get(metrics::scrape))
+        .merge(dashboard::routes())
         .with_state(backend.clone());
     let (routes, gate) = (TowerToHyperService::new(routes), Arc::new(gate));
     let service = service_fn(move |request: Request<_>| {
@@ -99,6 +100,10 @@ async fn turn_away() -> Response {
 
 /// The request's `Content-Type` is ignored: clients send several, or none.
 async fn call(State(backend): State<Backend>, request: Request) -> Response {
+    if is_from_another_site(request.headers()) {
+        return (StatusCode::FORBIDDEN, "Another site's page may not call this node\n")
+            .into_response();
+    }
     let (body, limit) = (request.into_body(), backend.max_request_bytes);
     let announced = body.size_hint().lower();
     let (body, _room) = if announced > limit as u64 {
@@ -113,6 +118,15 @@ async fn call(State(backend): State<Backend>, request: Request) -> Response {
     };
     let (status, json) = batch::run(&backend, body).await;
     (status, [(CONTENT_TYPE, "application/json")], Bytes::from_owner(Sent(json))).into_response()
+}
+
+/// A browser that has opened the dashboard adds the password to every request for this address,
+/// whichever page makes it. It also names that page's origin, which other clients do not.
+fn is_from_another_site(headers: &HeaderMap) -> bool {
+    let text = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
+    text(ORIGIN).is_some_and(|origin| {
+        origin.split_once("://").is_none_or(|(_, host)| Some(host) != text(HOST))
+    })
 }
 
 /// A reply's bytes. Handing a large buffer back to the system takes long enough to hold up every

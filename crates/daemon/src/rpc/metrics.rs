@@ -11,7 +11,7 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use ferro_node::{LadderVerdict, Node, Reply};
-use ferro_pool::{FeeRate, Reason};
+use ferro_pool::Reason;
 use ferro_relay::{Direction, Purpose};
 use prometheus::core::Collector;
 use prometheus::{
@@ -21,9 +21,12 @@ use prometheus::{
 use rustix::time::{ClockId, clock_gettime};
 
 use super::Backend;
+use super::amount::sat_per_vbyte;
 use crate::Gauges;
 
 const LATENCY_BUCKETS_S: [f64; 11] = [0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1., 5.];
+/// Keeps a scrape short at a watchtower, whose cheapest packages no builder is expected to hold.
+const WATCHED_PACKAGES: usize = 1_024;
 
 /// What clients' submissions came to.
 pub(super) struct Submissions {
@@ -82,7 +85,6 @@ pub(super) async fn scrape(State(backend): State<Backend>) -> Response {
 #[rustfmt::skip]
 fn pool(page: &mut Page, node: &Node) {
     let (pool, totals) = (node.pool(), node.pool().totals());
-    let sat_per_vbyte = |rate: FeeRate| rate.fee as f64 / f64::from(rate.size);
     page.add("ferro_pool_transactions", "Pooled transactions.", totals.txs as f64);
     page.add("ferro_pool_vbytes", "Their size.", totals.vbytes as f64);
     page.add("ferro_pool_limit_vbytes", "The cap on their size.", pool.limits().max_vbytes as f64);
@@ -116,6 +118,8 @@ fn chain_and_saved(page: &mut Page, node: &Node) {
     page.add("ferro_chain_disk_bytes", "The chain's size on disk.", chain.size_on_disk() as f64);
     page.add("ferro_chain_store_failing", "Whether the last write of blocks failed.",
         chain.is_store_failing());
+    page.add("ferro_chain_block_interval_seconds", "The time between blocks; 0 if on request.",
+        chain.params().block_interval_s);
     let blocks = node.blocks().stats();
     page.add_by("ferro_block_transactions_total", "Transactions of peers' blocks.", "source", [
         ("held", blocks.transactions_matched),
@@ -131,6 +135,10 @@ fn chain_and_saved(page: &mut Page, node: &Node) {
         ("confirmed", saved.confirmed),
         ("conflicted", saved.conflicted),
     ]);
+    let blocks_left = |deadline| f64::from(deadline) - f64::from(tip.height());
+    page.add("ferro_saved_nearest_deadline_blocks",
+        "Blocks left until the nearest deadline of an unconfirmed ladder; +Inf if there is none.",
+        node.nearest_deadline().map_or(f64::INFINITY, blocks_left));
 }
 
 #[rustfmt::skip]
@@ -140,6 +148,11 @@ fn courier(page: &mut Page, node: &Node) {
         ("offer", courier.offers),
         ("ask", courier.asks),
     ]);
+    page.add("ferro_courier_builders", "Builders that the courier may dial.",
+        node.courier().builder_count() as f64);
+    page.add("ferro_courier_poorly_held_packages",
+        "Of the 1,024 best open packages, those that under half of those builders hold.",
+        node.courier().poorly_held(WATCHED_PACKAGES) as f64);
     page.add("ferro_courier_notices_total", "Receipts that a builder took back.",
         courier.notices as f64);
     page.add_by("ferro_door_offers_total", "Parcels that this builder judged.", "outcome", [

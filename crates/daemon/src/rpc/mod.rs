@@ -1,4 +1,5 @@
-//! What clients see: JSON-RPC in Bitcoin Core's dialect, `/events`, `/metrics` and `/health`.
+//! What clients see: JSON-RPC in Bitcoin Core's dialect, `/events`, `/metrics`, `/health` and
+//! the dashboard.
 //!
 //! A request passes through these files in order:
 //!
@@ -18,6 +19,7 @@ mod amount;
 mod args;
 mod auth;
 mod batch;
+mod dashboard;
 mod envelope;
 mod error;
 mod events;

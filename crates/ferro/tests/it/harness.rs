@@ -246,6 +246,14 @@ impl Node {
         block["hash"].as_str().unwrap().to_owned()
     }
 
+    /// The value of one series of `/metrics`.
+    #[track_caller]
+    pub fn metric(&self, series: &str) -> f64 {
+        let page = self.http("GET /metrics", "", "").text();
+        let value = page.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' '));
+        value.unwrap_or_else(|| panic!("no {series} in {page}")).parse().unwrap()
+    }
+
     pub fn answers(&self) -> bool {
         self.try_call("getblockcount", json!([])).is_ok()
     }

@@ -78,14 +78,28 @@ fn a_batch_behaves_as_if_run_in_order() {
 fn only_health_is_open_to_strangers() {
     let network = Network::solo();
     let wrong = "Authorization: Basic bm90OnRoaXM=\r\n";
-    for (request, headers) in
-        [("POST /", wrong), ("GET /", ""), ("GET /metrics", ""), ("GET /events", "")]
-    {
+    for (request, headers) in [
+        ("POST /", wrong),
+        ("GET /", ""),
+        ("GET /dashboard/peers", ""),
+        ("GET /metrics", ""),
+        ("GET /events", ""),
+    ] {
         let response = network[0].http_as_stranger(request, headers, "");
         assert_eq!(response.status, 401, "{request}");
         assert!(response.header("Www-Authenticate").is_some());
     }
     assert_eq!(network[0].http_as_stranger("GET /health", "", "").status, 200);
+}
+
+#[test]
+fn a_page_from_another_site_cannot_borrow_a_browsers_password() {
+    let network = Network::solo();
+    let body = r#"{"method": "uptime", "id": 1}"#;
+    for (origin, status) in [("https://example.com", 403), ("null", 403), ("http://ferro", 200)] {
+        let headers = format!("Origin: {origin}\r\nContent-Length: {}\r\n", body.len());
+        assert_eq!(network[0].http("POST /", &headers, body).status, status, "{origin}");
+    }
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod attacks;
 mod clients;
 mod command_line;
+mod dashboard;
 mod faults;
 mod harness;
 mod hosts;
@@ -11,6 +12,9 @@ mod lab;
 mod launcher;
 mod lightning;
 mod network;
+mod operating;
 mod pool;
 mod rescue;
+mod tools;
+mod wallets;
 mod watching;

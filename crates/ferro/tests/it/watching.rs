@@ -80,11 +80,6 @@ fn events_tell_a_packages_story_across_dropped_connections() {
 fn metrics_total_the_replacements_that_came_from_peers() {
     let network = Network::start("--nodes 2 --builders 1");
     let (builder, wallet) = (&network[0], &network[1]);
-    let metric = |node: &Node, series: &str| -> f64 {
-        let page = node.http("GET /metrics", "", "").text();
-        let value = page.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' '));
-        value.unwrap_or_else(|| panic!("no {series} in {page}")).parse().unwrap()
-    };
     let versions = [payment(0, 1_000), payment(0, 3_000)];
     for tx in &versions {
         wallet.call("sendrawtransaction", json!([hex(tx)]));
@@ -93,14 +88,14 @@ fn metrics_total_the_replacements_that_came_from_peers() {
     wallet.refuse("insufficient fee", &versions[..1]);
 
     let bytes = f64::from(versions[1].size());
-    assert_eq!(metric(builder, "ferro_replacement_fee_gain_sat_total"), 2_000.);
-    assert_eq!(metric(builder, "ferro_replacement_bytes_total"), bytes);
-    assert_eq!(metric(builder, "ferro_accepted_bytes_total"), 2. * bytes);
-    assert!(metric(builder, "ferro_peer_received_bytes_total") > 2. * bytes);
-    assert!(metric(builder, "process_cpu_seconds_total") > 0.);
-    assert_eq!(metric(wallet, r#"ferro_submissions_total{result="success"}"#), 2.);
-    assert_eq!(metric(wallet, r#"ferro_submissions_total{result="insufficient fee"}"#), 1.);
-    assert_eq!(metric(wallet, r#"ferro_saved_packages{state="pooled"}"#), 1.);
+    assert_eq!(builder.metric("ferro_replacement_fee_gain_sat_total"), 2_000.);
+    assert_eq!(builder.metric("ferro_replacement_bytes_total"), bytes);
+    assert_eq!(builder.metric("ferro_accepted_bytes_total"), 2. * bytes);
+    assert!(builder.metric("ferro_peer_received_bytes_total") > 2. * bytes);
+    assert!(builder.metric("process_cpu_seconds_total") > 0.);
+    assert_eq!(wallet.metric(r#"ferro_submissions_total{result="success"}"#), 2.);
+    assert_eq!(wallet.metric(r#"ferro_submissions_total{result="insufficient fee"}"#), 1.);
+    assert_eq!(wallet.metric(r#"ferro_saved_packages{state="pooled"}"#), 1.);
 }
 
 #[test]

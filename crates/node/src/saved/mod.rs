@@ -12,7 +12,8 @@
 //!
 //! A [`ladder`] is several records, of which one at a time takes part in all this.
 //!
-//! Nothing ever walks over all the records, because a watchtower has a million of them.
+//! None of this walks over all the records, because a watchtower has a million of them. Only an
+//! operator's [`listing`] does, a slice at a time.
 
 mod agenda;
 mod chores;
@@ -23,6 +24,7 @@ mod format;
 mod index;
 mod ladder;
 mod line;
+mod listing;
 mod record;
 mod restore;
 mod shelf;
@@ -52,6 +54,7 @@ use format::Stored;
 use ladder::Ladders;
 pub use ladder::{BadLadder, LadderSubmission, LadderVerdict};
 use line::Line;
+pub use listing::{LadderPosition, Listed, Listing};
 use record::{Record, RecordId, State};
 use shelf::{Shelf, Slot};
 pub use status::{Builders, PackageState, PackageStatus, SavedStats};
@@ -90,6 +93,8 @@ pub(crate) struct Saved {
     /// The confirmed and conflicted records, by the height that settled them.
     settled: BTreeSet<(u32, Slot)>,
     ladders: Ladders,
+    /// The open ladders' shown rungs, by deadline.
+    deadlines: BTreeSet<(u32, Slot)>,
     line: Line<(CallId, Request)>,
     /// What to do when each unfinished write is done, oldest first.
     pending: VecDeque<(WriteId, Pending)>,
@@ -97,6 +102,8 @@ pub(crate) struct Saved {
     outputs: VecDeque<Output>,
     effects: VecDeque<Effect>,
     stats: SavedStats,
+    /// Whether the last write failed, so that a failing disk is logged once.
+    is_disk_failing: bool,
     tip_height: u32,
     reading: Option<Reading>,
     next_record: RecordId,
@@ -155,12 +162,14 @@ impl Saved {
             pooled: BTreeSet::new(),
             settled: BTreeSet::new(),
             ladders: Ladders::default(),
+            deadlines: BTreeSet::new(),
             line: Line::new(seed),
             pending: VecDeque::new(),
             chores: Chores::default(),
             outputs: VecDeque::new(),
             effects: VecDeque::new(),
             stats: SavedStats::default(),
+            is_disk_failing: false,
             tip_height,
             reading: None,
             next_record: RecordId(stored.last().map_or(0, |(key, _)| key / 2 + 1)),
@@ -267,6 +276,7 @@ impl Saved {
     fn enter_state(&mut self, slot: Slot) {
         let Record { state, priority, .. } = self.shelf[slot];
         *self.stats.count_mut(state) += 1;
+        self.deadlines.extend(self.shelf[slot].open_deadline().map(|height| (height, slot)));
         match state {
             State::Unjudged { .. } | State::Due => self.agenda.add_due((Reverse(priority), slot)),
             State::Waiting | State::Spare => {}
@@ -280,6 +290,9 @@ impl Saved {
     fn leave_state(&mut self, slot: Slot) {
         let Record { state, priority, .. } = self.shelf[slot];
         *self.stats.count_mut(state) -= 1;
+        if let Some(height) = self.shelf[slot].open_deadline() {
+            self.deadlines.remove(&(height, slot));
+        }
         match state {
             State::Unjudged { .. } | State::Due => {
                 self.agenda.remove_due((Reverse(priority), slot))

@@ -63,6 +63,12 @@ impl Record {
         self.by_courier.then_some(ParcelId { priority: self.priority, serial: self.id.0 })
     }
 
+    /// Its ladder's deadline, if it is the rung that is shown and has yet to be settled.
+    pub(super) fn open_deadline(&self) -> Option<u32> {
+        let is_open = self.state != State::Spare && self.state.settled_height().is_none();
+        self.rung.as_ref().filter(|_| is_open).map(|rung| rung.deadline_height)
+    }
+
     pub(super) fn is_member(&self, txid: &Txid) -> bool {
         self.members.contains(txid)
     }

@@ -1,6 +1,6 @@
 //! The records, and the index that finds them by txid and by outpoint.
 
-use std::ops::{Index as IndexOp, IndexMut};
+use std::ops::{Index as IndexOp, IndexMut, Range};
 
 use ferro_chain::{OutPoint, Tx, Txid};
 use smallvec::SmallVec;
@@ -76,6 +76,16 @@ impl Shelf {
 
     pub(super) fn get(&self, slot: Slot) -> Option<&Record> {
         self.slots[slot.0 as usize].as_ref()
+    }
+
+    /// How many places there are, in use or not.
+    pub(super) fn places(&self) -> usize {
+        self.slots.len()
+    }
+
+    /// The records in these places, last place first.
+    pub(super) fn backwards(&self, places: Range<usize>) -> impl Iterator<Item = (Slot, &Record)> {
+        places.rev().filter_map(|place| Some((Slot(place as u32), self.slots[place].as_ref()?)))
     }
 
     pub(super) fn is_empty(&self) -> bool {

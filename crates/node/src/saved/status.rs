@@ -99,6 +99,10 @@ impl Saved {
         self.stats
     }
 
+    pub(crate) fn nearest_deadline(&self) -> Option<u32> {
+        self.deadlines.first().map(|(height, _)| *height)
+    }
+
     /// The status of the newest package that holds `txid`, without the builders' answers, and
     /// its name in the courier's hands. It does not depend on how far the background work has got.
     pub(crate) fn status(

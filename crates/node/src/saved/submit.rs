@@ -89,6 +89,11 @@ impl Saved {
     ) {
         let (oldest, pending) = self.pending.pop_front().expect("a write was asked for");
         assert_eq!(id, oldest, "writes finish in order");
+        match (std::mem::replace(&mut self.is_disk_failing, result.is_err()), &result) {
+            (false, Err(error)) => tracing::error!(%error, "packages cannot be saved"),
+            (true, Ok(())) => tracing::info!("packages are being saved again"),
+            _ => {}
+        }
         match (pending, result) {
             (Pending::Admit(caller, draft), Ok(())) => {
                 let (reply, dead_keys) = self.admit(*draft, cx);

@@ -227,6 +227,17 @@ impl Courier {
         }
     }
 
+    /// How many of the best `count` parcels are held by fewer than half of the builders.
+    pub fn poorly_held(&self, count: usize) -> usize {
+        let is_poor = |id: &&ParcelId| 2 * self.holding(**id) < self.builders.len();
+        self.parcels.keys().take(count).filter(is_poor).count()
+    }
+
+    /// The number of builders that it may dial.
+    pub fn builder_count(&self) -> usize {
+        self.builders.len()
+    }
+
     /// The number of builders that a link is open to.
     pub fn links(&self) -> usize {
         self.routes.iter().filter(|route| route.dialer.link().is_some()).count()

@@ -7,7 +7,7 @@ mod fees;
 mod lookup;
 mod network;
 mod pool;
-mod saved;
+pub(super) mod saved;
 mod submit;
 
 use super::table::Group;

@@ -58,7 +58,7 @@ fn abandonpackage(args: &Args) -> Result<Plan, RpcError> {
 
 #[skip_serializing_none]
 #[derive(Serialize)]
-struct Status {
+pub(in crate::rpc) struct Status {
     state: &'static str,
     txids: Vec<Id>,
     confirmations: u32,

@@ -18,7 +18,7 @@ use ferro_relay::courier::{Priority, Receipts, connected_parts};
 use super::draft::worst_chunk;
 use super::record::{Fate, RecordId, State};
 use super::shelf::{Slot, Slots};
-use super::{Context, EventKind, Saved};
+use super::{Context, EventKind, LadderPosition, Saved};
 pub use vetting::{BadLadder, LadderSubmission, LadderVerdict};
 
 /// The top rung is shown from this many blocks before the deadline.
@@ -105,7 +105,14 @@ impl Saved {
         self.ladder(slot).map_or(slot, |ladder| ladder.rungs[ladder.shown])
     }
 
-    /// The same, as the next review will find it if only the chain has a say.
+    /// Where its ladder stands, if it is on one.
+    pub(super) fn ladder_position(&self, slot: Slot) -> Option<LadderPosition> {
+        let (ladder, rung) = (self.ladder(slot)?, self.shelf[slot].rung.as_ref()?);
+        let deadline_height = rung.deadline_height;
+        Some(LadderPosition { rung: ladder.shown, rungs: ladder.rungs.len(), deadline_height })
+    }
+
+    /// The same as [`shown`](Self::shown), as the next review will find it if only the chain has a say.
     pub(super) fn viable(&self, slot: Slot, chain: &dyn ChainView) -> Slot {
         let candidate = |it: &Ladder| it.rungs[self.candidates(it, it.shown, chain).0[0]];
         self.ladder(slot).map_or(slot, candidate)

@@ -1,0 +1,92 @@
+// What `/metrics` and `/health` say: the headline figures, the warnings, and the refusals.
+
+import { readHealth, readMetrics } from "./node.js";
+import { bar, duration, empty, html, plural, rate, scaled, show, table, whole } from "./view.js";
+
+/** Rates are taken over this long. */
+const WINDOW_MS = 20000;
+/** A ladder is on its top rung from here on, and can do no more. */
+const LAST_BLOCKS = 2;
+const STATUSES = { ok: ["good", "healthy"], starting: ["warn", "catching up"] };
+
+export class Overview {
+  status = ["quiet", "connecting"];
+  warnings = [];
+  #samples = [];
+
+  constructor(root, refusals, share) {
+    Object.assign(this, { root, refusals, share });
+  }
+
+  load = () => Promise.all([readMetrics(), readHealth()]);
+
+  draw([metrics, health]) {
+    const sample = { ...metrics, at: performance.now() };
+    const isRecent = (old) =>
+      sample.at - old.at < WINDOW_MS && old.process_cpu_seconds_total <= sample.process_cpu_seconds_total;
+    this.#samples = [...this.#samples.filter(isRecent), sample];
+    this.status = STATUSES[health.status] ?? ["bad", health.status];
+    this.warnings = this.#warnings(sample, health);
+    show(this.root, this.#figures(sample).map(figure));
+    show(this.refusals.querySelector(".body"), refusals(sample));
+    this.share(sample);
+  }
+
+  /** Undefined until there are two samples. */
+  #perSecond(name) {
+    const [first, last] = [this.#samples[0], this.#samples.at(-1)];
+    return first === last ? undefined : (1000 * (last[name] - first[name])) / (last.at - first.at);
+  }
+
+  #figures(it) {
+    const accepted = this.#perSecond("ferro_accepted_transactions_total");
+    const cpu = this.#perSecond("process_cpu_seconds_total");
+    const memory = it.process_resident_memory_bytes;
+    const tipAge = `${duration(it.now - it.ferro_chain_tip_timestamp_seconds)} old`;
+    const builders = it.ferro_courier_builders;
+    return [
+      ["Next block", rate(it.ferro_next_block_sat_per_vbyte), "sat/vB",
+        `the floor is ${rate(it.ferro_pool_floor_sat_per_vbyte)}`],
+      ["Pool", whole(it.ferro_pool_transactions), "tx",
+        `${scaled(it.ferro_pool_vbytes, "vB")} of ${scaled(it.ferro_pool_limit_vbytes, "vB")}`],
+      ["Accepted", accepted === undefined ? "–" : rate(accepted), "tx/s",
+        `${plural(it.ferro_replacements_total, "replacement")} so far`],
+      ["Tip", whole(it.ferro_chain_height), "", it.ferro_chain_height ? tipAge : "no blocks yet"],
+      ["Courier", builders ? whole(it.ferro_links.courier_out) : "–", builders ? `of ${builders}` : "",
+        builders ? "builders linked" : "off, or no builder to dial"],
+      ["CPU", cpu === undefined ? "–" : whole(100 * cpu), "% of a core",
+        `${memory ? `${scaled(memory, "B")}, ` : ""}up ${duration(it.now - it.process_start_time_seconds)}`],
+    ];
+  }
+
+  #warnings(it, health) {
+    const left = it.ferro_saved_nearest_deadline_blocks;
+    const failed = (sample) => sample.ferro_submissions_total["storage-failed"];
+    // A package that has only just left has no receipts either, so one sample is not enough.
+    const recent = this.#samples.slice(-3);
+    const poorlyHeld = recent.length > 1 && Math.min(...recent.map((old) => old.ferro_courier_poorly_held_packages));
+    return [
+      ...health.warnings.map((text) => ["bad", `${text[0].toUpperCase()}${text.slice(1)}.`]),
+      failed(it) > failed(this.#samples[0]) && ["bad", "Packages are being refused because the disk fails."],
+      left <= LAST_BLOCKS && ["bad", left > 0
+        ? `An unconfirmed ladder is ${plural(left, "block")} from its deadline.`
+        : "An unconfirmed ladder has missed its deadline."],
+      poorlyHeld > 0 && ["warn", `Fewer than half of the builders hold ${plural(poorlyHeld, "saved package")}.`],
+    ].filter(Boolean);
+  }
+}
+
+const figure = ([title, value, unit, note]) =>
+  html("div", {}, html("dt", {}, title), html("dd", {}, value, html("small", {}, unit)), html("dd", {}, note));
+
+function refusals({ ferro_submissions_total: clients, ferro_gossip_refusals_total: peers }) {
+  const total = (reason) => clients[reason] + peers[reason];
+  const reasons = Object.keys(peers).filter(total).sort((a, b) => total(b) - total(a));
+  if (reasons.length === 0) return empty("Nothing has been refused.");
+  return table([
+    ["Reason", "prose", (reason) => reason],
+    ["", "", (reason) => bar(["quiet", total(reason) / total(reasons[0])])],
+    ["Wallets", "number", (reason) => whole(clients[reason])],
+    ["Peers", "number", (reason) => whole(peers[reason])],
+  ], reasons);
+}

@@ -1,0 +1,105 @@
+//! What `docs/operating.md` hands to an operator: metrics, alerts, logs, the unit and completions.
+
+use std::fs::{self, File};
+
+use serde_json::{Value, json};
+
+use crate::harness::*;
+use crate::tools;
+
+const ALERTS: &str = include_str!("../../../../deploy/alerts.yml");
+const GUIDE: &str = include_str!("../../../../docs/operating.md");
+const UNIT: &str = include_str!("../../../../deploy/ferro.service");
+
+fn words<'a>(text: &'a str, prefix: &str) -> impl Iterator<Item = &'a str> {
+    let words = text.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
+    words.filter(move |word| word.starts_with(prefix))
+}
+
+#[test]
+fn promtool_passes_the_metrics_and_the_alerts() {
+    if !tools::has("promtool", &["promtool", "--version"]) {
+        return;
+    }
+    let network = Network::solo();
+    let page = network.dir().join("metrics");
+    fs::write(&page, network[0].http("GET /metrics", "", "").text()).unwrap();
+    let promtool = || tools::command("promtool");
+    tools::output(promtool().args(["check", "metrics"]).stdin(File::open(page).unwrap()));
+    tools::output(promtool().args(["test", "rules", "deploy/alerts.test.yml"]));
+}
+
+#[test]
+fn every_metric_that_is_named_exists_and_every_alert_is_explained() {
+    let page = Network::solo()[0].http("GET /metrics", "", "").text();
+    for name in words(ALERTS, "ferro_").chain(words(GUIDE, "ferro_")) {
+        assert!(page.contains(&format!("# TYPE {name} ")), "there is no {name}");
+    }
+    words(ALERTS, "Ferro").for_each(|alert| assert!(GUIDE.contains(alert), "{alert}"));
+}
+
+#[test]
+fn the_alerts_metrics_follow_a_ladder_that_no_builder_hears_of() {
+    let network = Network::start("--nodes 2 --builders 1");
+    let (builder, wallet) = (&network[0], &network[1]);
+    let dangers = || {
+        ["ferro_saved_nearest_deadline_blocks", "ferro_courier_poorly_held_packages"]
+            .map(|series| wallet.metric(series))
+    };
+    assert_eq!(dangers(), [f64::INFINITY, 0.]);
+
+    wallet.call("setnetworkactive", json!([false]));
+    let parent = commitment(0);
+    let rungs = [2_000, 4_000].map(|fee_sat| bump(&parent, 1, fee_sat).build());
+    wallet.call("submitladder", json!([hexes([&parent]), hexes(&rungs), 5]));
+    assert_eq!(dangers(), [5., 1.]);
+
+    builder.mine(3);
+    wallet.call("setnetworkactive", json!([true]));
+    until("the top rung to be delivered", || builder.holds(&rungs[1..]) && dangers() == [2., 0.]);
+    let block = network.mine(1).remove(0);
+    until("the deadline to go", || dangers() == [f64::INFINITY, 0.]);
+    wallet.call("invalidateblock", json!([block]));
+    until("the deadline to return", || dangers()[0] == 2.);
+}
+
+#[test]
+fn a_healthy_node_logs_only_its_start_and_its_stop() {
+    let network = Network::solo();
+    let (node, log) = (&network[0], network.dir().join("log"));
+    node.kill();
+    let mut command = tools::command(FERRO);
+    command.args(&node.entry.command[1..]).args(["--set", "log_json=true"]);
+    let mut process = command.stderr(File::create(&log).unwrap()).spawn().unwrap();
+    until("the restart", || node.answers());
+    node.accept(&rescue(0, 1, 10_000));
+    node.refuse("min relay fee not met", [&payment(2, 0)]);
+    node.mine(3);
+    node.call("stop", json!([]));
+    assert!(process.wait().unwrap().success());
+
+    let log = fs::read_to_string(log).unwrap();
+    let lines = log.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let messages = lines.map(|line| line["message"].as_str().unwrap().to_owned());
+    // Whether a builder has enough file descriptors is up to the machine.
+    let mut messages: Vec<_> = messages.filter(|it| !it.contains("open-file limit")).collect();
+    messages.sort();
+    assert_eq!(messages, ["caught up with the chain", "started", "stopped"]);
+}
+
+#[test]
+fn the_units_command_accepts_the_documented_settings() {
+    let dir = tempfile::tempdir().unwrap();
+    let line = UNIT.lines().find_map(|line| line.strip_prefix("ExecStart=")).unwrap();
+    let line = line.replace("/etc/ferro", "docs");
+    let line = line.replace("/var/lib/ferro", dir.path().to_str().unwrap());
+    tools::output(tools::command(FERRO).args(line.split(' ').skip(1)).arg("--check"));
+    assert!(dir.path().join("node.key").exists());
+}
+
+#[test]
+fn bash_completes_a_subcommand() {
+    let script = r#"eval "$("$0" completions bash)"; COMP_WORDS=(ferro de) COMP_CWORD=1
+                    _ferro ferro de ferro; echo "${COMPREPLY[@]}""#;
+    assert_eq!(tools::output(tools::command("bash").args(["-c", script, FERRO])), "demo\n");
+}

@@ -1,0 +1,40 @@
+//! Programs that some tests need and a fresh machine may lack. `.ci/install-tools` installs them.
+
+use std::env;
+use std::io::{self, Write};
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+/// A command that runs at the root of the repository, and finds what was installed under it.
+pub fn command(program: &str) -> Command {
+    let mut command = Command::new(program);
+    command.current_dir(root()).env("PYTHONPATH", "target/tools/python");
+    command.env("NODE_PATH", "target/tools/node_modules");
+    command
+}
+
+pub fn root() -> &'static Path {
+    Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../.."))
+}
+
+/// Whether `probe` succeeds. If not, the test should return: it is skipped, or in CI it fails.
+pub fn has(tool: &str, probe: &[&str]) -> bool {
+    let mut command = command(probe[0]);
+    let status = command.args(&probe[1..]).stdout(Stdio::null()).stderr(Stdio::null()).status();
+    let is_there = status.is_ok_and(|status| status.success());
+    assert!(is_there || env::var_os("FERRO_CI").is_none(), "{tool} is missing");
+    if !is_there {
+        // The test harness would swallow `eprintln!`.
+        writeln!(io::stderr(), "SKIPPED a test that needs {tool}: run .ci/install-tools").unwrap();
+    }
+    is_there
+}
+
+/// What a command that must succeed printed.
+#[track_caller]
+pub fn output(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    let [out, err] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    assert!(output.status.success(), "{:?} failed:\n{out}{err}", command.get_program());
+    out.into_owned()
+}

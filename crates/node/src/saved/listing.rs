@@ -1,0 +1,114 @@
+//! A page of the saved packages, newest first, for an operator to look through.
+//!
+//! No index orders the records by age, and one would cost every submission something for the sake
+//! of a rare reader. So a page is a walk over the whole shelf, in slices, that keeps the newest.
+
+use ferro_chain::{ChainView, Txid};
+use ferro_relay::courier::Priority;
+
+use super::record::State;
+use super::shelf::Slot;
+use super::{PackageState, Saved};
+
+/// About a tenth of a millisecond.
+const PLACES_PER_SLICE: usize = 8_192;
+
+/// A page that is being gathered. A package that changes meanwhile may be on it or not.
+#[derive(Debug)]
+pub struct Listing {
+    state: Option<PackageState>,
+    before_serial: u64,
+    count: usize,
+    /// The places that have yet to be seen, from the first slice on.
+    places_left: Option<usize>,
+    page: Vec<Listed>,
+}
+
+/// What a package's status does not tell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Listed {
+    /// Counts up with each package that is saved.
+    pub serial: u64,
+    /// A member by which to ask for its status.
+    pub txid: Txid,
+    /// The feerate of its worst chunk when it was saved.
+    pub priority: Priority,
+    /// Whether the courier carries it. If not, there are no receipts.
+    pub by_courier: bool,
+    /// Present if it is the rung that a ladder shows.
+    pub ladder: Option<LadderPosition>,
+}
+
+/// How far a ladder has climbed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LadderPosition {
+    /// The rung that is shown, from 0.
+    pub rung: usize,
+    /// How many there are.
+    pub rungs: usize,
+    /// The height to be confirmed by.
+    pub deadline_height: u32,
+}
+
+impl Listing {
+    /// Asks for the newest `count` packages below a serial, in one state or in any. Those that have
+    /// not been judged since a restart count as waiting.
+    pub fn new(state: Option<PackageState>, before_serial: u64, count: usize) -> Self {
+        Self { state, before_serial, count, places_left: None, page: Vec::new() }
+    }
+
+    /// What was found, newest first.
+    pub fn into_page(self) -> Vec<Listed> {
+        self.page
+    }
+
+    fn wants(&self, state: State) -> bool {
+        let state = match state {
+            State::Spare => return false,
+            State::Unjudged { .. } | State::Due | State::Waiting => PackageState::Waiting,
+            State::Pooled => PackageState::Pooled,
+            State::Confirmed { .. } => PackageState::Confirmed,
+            State::Conflicted { .. } => PackageState::Conflicted,
+        };
+        self.state.is_none_or(|wanted| wanted == state)
+    }
+}
+
+impl Saved {
+    pub(crate) fn list(&self, listing: &mut Listing) -> bool {
+        let end = listing.places_left.unwrap_or(self.shelf.places());
+        let start = end.saturating_sub(PLACES_PER_SLICE);
+        listing.places_left = Some(start);
+
+        let is_full = listing.page.len() == listing.count;
+        let least = listing.page.last().filter(|_| is_full).map_or(0, |oldest| oldest.serial);
+        let mut found: Vec<(u64, Slot)> = (self.shelf.backwards(start..end))
+            .filter(|(_, it)| (least..listing.before_serial).contains(&it.id.0))
+            .filter(|(_, it)| listing.wants(it.state))
+            .map(|(slot, it)| (it.id.0, slot))
+            .collect();
+        found.sort_unstable();
+        let newest = found.iter().rev().take(listing.count);
+        listing.page.extend(newest.map(|(_, slot)| self.listed(*slot)));
+        listing.page.sort_unstable_by(|a, b| b.serial.cmp(&a.serial));
+        listing.page.truncate(listing.count);
+        start == 0
+    }
+
+    pub(crate) fn look_up(&self, txid: &Txid, chain: &dyn ChainView) -> Option<Listed> {
+        self.find(txid, chain).map(|(slot, _)| self.listed(slot))
+    }
+
+    fn listed(&self, slot: Slot) -> Listed {
+        let record = &self.shelf[slot];
+        // A txid names the newest record that holds it, so prefer one that no later record shares.
+        let is_own = |txid: &&Txid| self.shelf.newest(txid) == Some(slot);
+        Listed {
+            serial: record.id.0,
+            txid: *record.members.iter().rfind(is_own).unwrap_or(&record.members[0]),
+            priority: record.priority,
+            by_courier: record.by_courier,
+            ladder: self.ladder_position(slot),
+        }
+    }
+}

@@ -1,0 +1,136 @@
+# A check without `exp_alerts` expects silence.
+
+rule_files: [alerts.yml]
+
+tests:
+  - name: a quick restart is quiet, and an outage is not
+    interval: 1m
+    input_series:
+      - { series: 'up{job="ferro"}', values: 1 0 1 0x5 }
+    alert_rule_test:
+      - { alertname: FerroDown, eval_time: 2m }
+      - alertname: FerroDown
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { severity: page, job: ferro }
+            exp_annotations:
+              summary: The node is down or catching up, so nothing looks after its saved packages.
+
+  - name: a node that never catches up
+    interval: 1m
+    input_series:
+      - { series: 'ferro_ready', values: 0x5 }
+    alert_rule_test:
+      - { alertname: FerroDown, eval_time: 1m }
+      - alertname: FerroDown
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations:
+              summary: The node is down or catching up, so nothing looks after its saved packages.
+
+  - name: a ladder nears its deadline, and confirms
+    interval: 1m
+    input_series:
+      - { series: 'ferro_saved_nearest_deadline_blocks', values: Inf 4 3 2 1 Inf }
+    alert_rule_test:
+      - { alertname: FerroDeadlineNear, eval_time: 0m }
+      - { alertname: FerroDeadlineNear, eval_time: 2m }
+      - alertname: FerroDeadlineNear
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations:
+              summary: A ladder is unconfirmed and on its top rung. Blocks left, 2.
+      - { alertname: FerroDeadlineNear, eval_time: 5m }
+
+  - name: receipts on their way are quiet, and a pin at the builders is not
+    interval: 1m
+    input_series:
+      - { series: 'ferro_courier_poorly_held_packages', values: 1 0 1 1 1 1 }
+    alert_rule_test:
+      - { alertname: FerroFewReceipts, eval_time: 4m }
+      - alertname: FerroFewReceipts
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations:
+              summary: Under half of the builders hold some saved packages. At least 1.
+
+  - name: a courier in use loses its links, and a cold one has none
+    interval: 1m
+    input_series:
+      - { series: 'ferro_links{instance="used", kind="courier_out"}', values: 40 19x9 }
+      - { series: 'ferro_courier_builders{instance="used"}', values: 40x10 }
+      - { series: 'ferro_courier_requests_total{instance="used", kind="offer"}', values: 0 40x9 }
+      - { series: 'ferro_links{instance="cold", kind="courier_out"}', values: 0x10 }
+      - { series: 'ferro_courier_builders{instance="cold"}', values: 40x10 }
+      - { series: 'ferro_courier_requests_total{instance="cold", kind="offer"}', values: 0x10 }
+    alert_rule_test:
+      - { alertname: FerroBuildersUnreachable, eval_time: 4m }
+      - alertname: FerroBuildersUnreachable
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { severity: warn, instance: used }
+            exp_annotations:
+              summary: The courier has links to under half of the builders, so rescues rely on gossip.
+
+  - name: a package stays displaced
+    interval: 1m
+    input_series:
+      - { series: 'ferro_saved_packages{state="waiting"}', values: 0 3x20 }
+      - { series: 'ferro_saved_packages{state="pooled"}', values: 9x21 }
+    alert_rule_test:
+      - { alertname: FerroPackagesWaiting, eval_time: 15m }
+      - alertname: FerroPackagesWaiting
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: { severity: warn, state: waiting }
+            exp_annotations:
+              summary: Saved packages have been out of the pool for 15 minutes. Now, 3.
+
+  - name: one package cannot be saved
+    interval: 1m
+    input_series:
+      - { series: 'ferro_submissions_total{result="storage-failed"}', values: 0 0 1x10 }
+      - { series: 'ferro_submissions_total{result="dust"}', values: 0+5x12 }
+    alert_rule_test:
+      - { alertname: FerroCannotSave, eval_time: 1m }
+      - alertname: FerroCannotSave
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { severity: page, result: storage-failed }
+            exp_annotations:
+              summary: The disk fails, so wallets' packages are being refused.
+      - { alertname: FerroCannotSave, eval_time: 9m }
+
+  - name: blocks cannot be written
+    interval: 1m
+    input_series:
+      - { series: 'ferro_chain_store_failing', values: 0 1 1 }
+    alert_rule_test:
+      - { alertname: FerroCannotWriteBlocks, eval_time: 1m }
+      - alertname: FerroCannotWriteBlocks
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations:
+              summary: The disk fails, so blocks cannot be written.
+
+  - name: blocks stop, which matters only where they are due
+    interval: 1m
+    input_series:
+      - { series: 'ferro_chain_tip_timestamp_seconds{instance="timed"}', values: 0 60 120x20 }
+      - { series: 'ferro_chain_block_interval_seconds{instance="timed"}', values: 60x22 }
+      - { series: 'ferro_chain_height{instance="timed"}', values: 3x22 }
+      - { series: 'ferro_chain_tip_timestamp_seconds{instance="on-request"}', values: 0x22 }
+      - { series: 'ferro_chain_block_interval_seconds{instance="on-request"}', values: 0x22 }
+      - { series: 'ferro_chain_height{instance="on-request"}', values: 3x22 }
+    alert_rule_test:
+      - { alertname: FerroStaleTip, eval_time: 12m }
+      - alertname: FerroStaleTip
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: { severity: page, instance: timed }
+            exp_annotations:
+              summary: No block for ten intervals. Deadlines may be nearer than this node thinks.

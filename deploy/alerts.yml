@@ -1,0 +1,65 @@
+# Prometheus alerts for what can lose a wallet its money. docs/operating.md says what to do about
+# each, and `promtool test rules alerts.test.yml` tests them. The scrape job must be called `ferro`.
+
+groups:
+  - name: ferro
+    rules:
+      - alert: FerroDown
+        expr: up{job="ferro"} == 0 or ferro_ready == 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: The node is down or catching up, so nothing looks after its saved packages.
+
+      - alert: FerroDeadlineNear
+        expr: ferro_saved_nearest_deadline_blocks <= 2
+        labels: { severity: page }
+        annotations:
+          summary: A ladder is unconfirmed and on its top rung. Blocks left, {{ $value }}.
+
+      - alert: FerroFewReceipts
+        expr: ferro_courier_poorly_held_packages > 0
+        for: 3m
+        labels: { severity: page }
+        annotations:
+          summary: Under half of the builders hold some saved packages. At least {{ $value }}.
+
+      - alert: FerroBuildersUnreachable
+        # A courier with nothing to carry may have closed its links on purpose, and then it sends
+        # no requests either. So this asks that it has been in use.
+        expr: |
+          2 * sum without (kind) (ferro_links{kind="courier_out"}) < ferro_courier_builders
+            and sum without (kind) (increase(ferro_courier_requests_total[1h])) > 0
+        for: 5m
+        labels: { severity: warn }
+        annotations:
+          summary: The courier has links to under half of the builders, so rescues rely on gossip.
+
+      - alert: FerroPackagesWaiting
+        expr: ferro_saved_packages{state="waiting"} > 0
+        for: 15m
+        labels: { severity: warn }
+        annotations:
+          summary: Saved packages have been out of the pool for 15 minutes. Now, {{ $value }}.
+
+      - alert: FerroCannotSave
+        expr: increase(ferro_submissions_total{result="storage-failed"}[5m]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: The disk fails, so wallets' packages are being refused.
+
+      - alert: FerroCannotWriteBlocks
+        expr: ferro_chain_store_failing == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: The disk fails, so blocks cannot be written.
+
+      - alert: FerroStaleTip
+        expr: |
+          time() - ferro_chain_tip_timestamp_seconds > 10 * (ferro_chain_block_interval_seconds > 0)
+            and ferro_chain_height > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: No block for ten intervals. Deadlines may be nearer than this node thinks.
