@@ -43,7 +43,7 @@ export class Packages {
       ["sat/vB", "number", ({ feerate }) => rate(feerate)],
       ["Builders holding", "", receipts],
       ["Ladder", "", (it) => ladder(it, this.#metrics?.ferro_chain_height)],
-      ["What it lacks", "prose", lacks],
+      ["What it lacks", "prose", (it) => lacks(it, this.#metrics?.ferro_next_block_sat_per_vbyte)],
     ], packages));
   }
 
@@ -88,7 +88,7 @@ function ladder({ ladder, status }, height) {
   return [`rung ${ladder.rung + 1} of ${ladder.rungs}`, deadline];
 }
 
-function lacks({ by_courier, status }) {
+function lacks({ by_courier, feerate, status }, nextBlockFeerate) {
   if (status.state === "confirmed") return span("quiet", `Nothing: ${plural(status.confirmations, "confirmation")}`);
   if (status.state === "conflicted") return "A conflict of it is in the chain";
   const { total, holding, refusing } = status.builders;
@@ -102,7 +102,10 @@ function lacks({ by_courier, status }) {
   const silent = total - holding - refusing.length;
   if (by_courier && silent > 0) lines.push(html("div", { class: "quiet" }, `An answer from ${plural(silent, "builder")}`));
   if (lines.length > 0) return lines;
-  return span("quiet", status.state === "waiting" ? "Only its turn to be offered again" : "Only a block");
+  if (status.state === "waiting") return span("quiet", "Only its turn to be offered again");
+  // The node rounds this feerate down to a thousandth.
+  if (feerate + 0.001 < nextBlockFeerate) return `It pays less than the next block's ${rate(nextBlockFeerate)} sat/vB`;
+  return span("quiet", "Only a block");
 }
 
 function quote(who, { reason, detail, shortfall_sat, conflicts }) {

@@ -93,8 +93,12 @@ impl Bench {
             ("getblocktemplate", json!([{"rules": ["segwit"]}])),
             ("getmempoolfeeratediagram", json!([])),
             ("estimatesmartfee", json!([3])),
+            ("/metrics", Value::Null),
+            ("/dashboard/diagram", Value::Null),
+            ("/dashboard/packages", Value::Null),
         ] {
-            let (label, node) = (format!("{method} {params}"), self.node.clone());
+            let (label, node) =
+                (format!("{method} {params}").replace(" null", ""), self.node.clone());
             let reading = thread::spawn(move || read_repeatedly(&node, method, params));
             let mut waits = Vec::new();
             while !reading.is_finished() {
@@ -162,7 +166,11 @@ impl Bench {
 async fn read_repeatedly(node: &NodeEntry, method: &str, params: Value) -> Result<Duration> {
     let (client, started, mut reads) = (node.client()?, Instant::now(), 0);
     while reads < READS || started.elapsed() < Duration::from_secs(1) {
-        client.call::<IgnoredAny>(method, &params).await?;
+        if method.starts_with('/') {
+            client.page(method).await?;
+        } else {
+            client.call::<IgnoredAny>(method, &params).await?;
+        }
         reads += 1;
     }
     Ok(started.elapsed() / reads)

@@ -84,8 +84,13 @@ impl Client {
 
     /// The node's metrics.
     pub async fn metrics(&self) -> Result<Metrics, CallError> {
-        let request = Request::get(format!("{}metrics", self.url));
-        Ok(Metrics(String::from_utf8_lossy(&self.send(request, Vec::new()).await?).into_owned()))
+        Ok(Metrics(String::from_utf8_lossy(&self.page("/metrics").await?).into_owned()))
+    }
+
+    /// The body that a `GET` of `path` gives.
+    pub async fn page(&self, path: &str) -> Result<Bytes, CallError> {
+        let url = format!("{}{}", self.url, path.trim_start_matches('/'));
+        self.send(Request::get(url), Vec::new()).await
     }
 
     async fn post(&self, body: Vec<u8>) -> Result<Bytes, CallError> {
