@@ -5,8 +5,9 @@ import { read } from "./node.js";
 import { empty, html, plural, rate, scaled, show, svg, whole } from "./view.js";
 
 const BOX = { width: 92, height: 36 };
-const STEP = { x: 124, y: 48 };
-/** A graph shrinks to fit until its labels would be unreadable. After that it scrolls. */
+const STEP = { x: 120, y: 48 };
+const DOTS = { width: 480, stepY: 24, rows: 10, columns: 16 };
+/** Any smaller, and labels cannot be read. */
 const LEAST_SCALE = 0.7;
 
 /** The golden angle keeps neighbouring chunks far apart in hue, however many there are. */
@@ -58,46 +59,92 @@ function legend(chunk, position) {
   return html("li", { title }, swatch, `${rate(fee / vbytes)} sat/vB`);
 }
 
+/** Labelled boxes if they fit, and otherwise dots. */
 function graph(members, sought, frame) {
-  const { places, width, height } = layOut(members);
+  const fit = ({ width, height }) => Math.min(1.15, frame.clientWidth / (width + 1), frame.clientHeight / (height + 1));
+  const generations = inGenerations(members);
+  const boxed = place(generations, STEP, Infinity);
+  const isBoxed = fit(boxed) >= LEAST_SCALE;
+  const layout = isBoxed ? boxed : asDots(generations);
+  const [edge, shape] = isBoxed ? [curve, box] : [line, dot];
+  const { places, width, height } = layout;
   const edges = members.flatMap((member, at) => member.parents.map((parent) => edge(places[parent], places[at])));
-  const boxes = members.map((member, at) => box(member, places[at], member.txid === sought));
-  const fit = Math.min(1.15, frame.clientWidth / (width + 13), frame.clientHeight / (height + 13));
-  const scale = Math.max(LEAST_SCALE, fit);
-  const size = { width: scale * (width + 12), height: scale * (height + 12) };
-  return svg("svg", { viewBox: `-9 -9 ${width + 12} ${height + 12}`, ...size }, edges, boxes);
+  const nodes = members.map(({ txid, fee_sat, vbytes, chunk }, at) =>
+    svg("a", { href: `#${txid}`, class: txid === sought ? "sought" : "", style: tint(chunk) },
+      svg("title", {}, `${txid}\n${whole(fee_sat)} sat for ${whole(vbytes)} vB, in chunk ${chunk + 1}`),
+      shape(places[at], members[at])));
+  const scale = Math.max(LEAST_SCALE, fit(layout));
+  const size = { width: scale * width, height: scale * height };
+  return svg("svg", { viewBox: `0 0 ${width} ${height}`, ...size }, edges, nodes);
 }
 
-/** A column for each generation, each in the order of its parents, which avoids most crossings. */
-function layOut(members) {
-  const [depths, columns, places] = [[], [], []];
+/** The members' positions by generation, each in the order of its parents, which avoids most crossings. */
+function inGenerations(members) {
+  const [depths, generations, heights] = [[], [], []];
   members.forEach(({ parents }, at) => {
     depths[at] = Math.max(-1, ...parents.map((parent) => depths[parent])) + 1;
-    (columns[depths[at]] ??= []).push(at);
+    (generations[depths[at]] ??= []).push(at);
   });
-  const rows = Math.max(...columns.map((column) => column.length));
-  const pull = (at) => sum(members[at].parents.map((parent) => places[parent].y)) / (members[at].parents.length || 1);
-  columns.forEach((column, depth) => {
-    column.sort((a, b) => pull(a) - pull(b));
-    column.forEach((at, row) => (places[at] = { x: depth * STEP.x, y: (row + (rows - column.length) / 2) * STEP.y }));
-  });
-  return { places, width: (columns.length - 1) * STEP.x + BOX.width, height: (rows - 1) * STEP.y + BOX.height };
+  const pull = (at) => sum(members[at].parents.map((parent) => heights[parent])) / (members[at].parents.length || 1);
+  for (const generation of generations) {
+    generation.sort((a, b) => pull(a) - pull(b));
+    generation.forEach((at, row) => (heights[at] = row - generation.length / 2));
+  }
+  return generations;
 }
 
-function edge(from, to) {
-  const [x0, y0, x1, y1] = [from.x + BOX.width, from.y + BOX.height / 2, to.x, to.y + BOX.height / 2];
-  // One that skips a generation bows, so that it is not hidden behind the boxes in between.
-  const bow = to.x - from.x > STEP.x ? STEP.y * 0.7 : 0;
-  return svg("path", { d: `M${x0} ${y0}C${x0 + 18} ${y0 - bow} ${x1 - 18} ${y1 - bow} ${x1} ${y1}` });
+/** A large generation takes several columns, and a long chain winds back and forth. */
+function asDots(generations) {
+  const split = (generation) => {
+    const count = Math.ceil(generation.length / DOTS.rows);
+    return Array.from({ length: count }, (_, column) => generation.filter((_, at) => at % count === column));
+  };
+  const columns = generations.flatMap(split);
+  const x = DOTS.width / Math.min(columns.length, DOTS.columns);
+  return place(columns, { x, y: DOTS.stepY }, DOTS.columns);
 }
 
-function box({ txid, fee_sat, vbytes, chunk }, { x, y }, isSought) {
-  const label = (line, text) => svg("text", { x: x + BOX.width / 2, y: y + 15 + 14 * line }, text);
-  return svg("a", { href: `#${txid}`, class: isSought ? "sought" : "", style: tint(chunk) },
-    svg("title", {}, `${txid}\n${whole(fee_sat)} sat for ${whole(vbytes)} vB, in chunk ${chunk + 1}`),
-    svg("rect", { x, y, rx: 6, ...BOX }),
-    svg("circle", { cx: x + 1, cy: y + 1, r: 8 }),
-    svg("text", { x: x + 1, y: y + 5, class: "chunk" }, chunk + 1),
-    label(0, txid.slice(0, 8)),
-    label(1, `${rate(fee_sat / vbytes)} sat/vB`));
+/** The centre of each member, with `perLine` columns to a line. */
+function place(columns, step, perLine) {
+  const places = [];
+  let top = 0;
+  for (let start = 0, isBackwards = false; start < columns.length; start += perLine, isBackwards = !isBackwards) {
+    const line = columns.slice(start, start + perLine);
+    const rows = Math.max(...line.map((column) => column.length));
+    line.forEach((column, across) => {
+      const x = ((isBackwards ? perLine - 1 - across : across) + 0.5) * step.x;
+      const y = (row) => top + (row + (rows - column.length + 1) / 2) * step.y + 4;
+      column.forEach((at, row) => (places[at] = { x, y: y(row), column: start + across }));
+    });
+    top += (rows + 0.5) * step.y;
+  }
+  return { places, width: Math.min(columns.length, perLine) * step.x, height: top - step.y / 2 + 4 };
+}
+
+/** An edge that skips a column bows, or it would seem to join what lies in between. */
+const bowOf = (from, to, height) => (to.column - from.column > 1 ? height : 0);
+
+function line(from, to) {
+  const middle = `${(from.x + to.x) / 2} ${(from.y + to.y) / 2 - bowOf(from, to, DOTS.stepY)}`;
+  return svg("path", { d: `M${from.x} ${from.y}Q${middle} ${to.x} ${to.y}` });
+}
+
+function curve(from, to) {
+  const [x0, x1] = [from.x + BOX.width / 2, to.x - BOX.width / 2];
+  const bow = bowOf(from, to, STEP.y * 0.7);
+  return svg("path", { d: `M${x0} ${from.y}C${x0 + 18} ${from.y - bow} ${x1 - 18} ${to.y - bow} ${x1} ${to.y}` });
+}
+
+function dot({ x, y }, { chunk }) {
+  return [svg("circle", { cx: x, cy: y, r: 8 }), svg("text", { x, y: y + 3.5, class: "chunk" }, chunk + 1)];
+}
+
+function box({ x, y }, member) {
+  const corner = { x: x - BOX.width / 2, y: y - BOX.height / 2 };
+  return [
+    svg("rect", { ...corner, ...BOX, rx: 6 }),
+    dot(corner, member),
+    svg("text", { x, y: y - 3 }, member.txid.slice(0, 8)),
+    svg("text", { x, y: y + 11 }, `${rate(member.fee_sat / member.vbytes)} sat/vB`),
+  ];
 }

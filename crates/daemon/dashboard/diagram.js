@@ -115,8 +115,8 @@ export class Diagram {
     if (!hasRoom) rule(edge, top, edge, top + height);
     const side = edge > left + width / 2 ? -1 : 1;
     ctx.textAlign = side > 0 ? "left" : "right";
-    const price = hasRoom ? "has room for all of this" : `takes more than ${rate(next_block_feerate)} sat/vB`;
-    ctx.fillText(`The next block ${price}`, edge + side * 8 * px, top + 6 * px);
+    const price = hasRoom ? "room for all" : `over ${rate(next_block_feerate)} sat/vB`;
+    ctx.fillText(`Next block: ${price}`, edge + side * 8 * px, top + 6 * px);
     if (this.#isRate) {
       const y = plot.valToPos(floor_feerate, "y", true);
       ctx.fillStyle = ctx.strokeStyle = colour("text");
