@@ -3,6 +3,8 @@
 //! No index orders the records by age, and one would cost every submission something for the sake
 //! of a rare reader. So a page is a walk over the whole shelf, in slices, that keeps the newest.
 
+use std::cmp::Reverse;
+
 use ferro_chain::{ChainView, Txid};
 use ferro_relay::courier::Priority;
 
@@ -90,7 +92,7 @@ impl Saved {
         found.sort_unstable();
         let newest = found.iter().rev().take(listing.count);
         listing.page.extend(newest.map(|(_, slot)| self.listed(*slot)));
-        listing.page.sort_unstable_by(|a, b| b.serial.cmp(&a.serial));
+        listing.page.sort_unstable_by_key(|it| Reverse(it.serial));
         listing.page.truncate(listing.count);
         start == 0
     }
