@@ -25,7 +25,8 @@ pub fn has(tool: &str, probe: &[&str]) -> bool {
     assert!(is_there || env::var_os("FERRO_CI").is_none(), "{tool} is missing");
     if !is_there {
         // The test harness would swallow `eprintln!`.
-        writeln!(io::stderr(), "SKIPPED a test that needs {tool}: run .ci/install-tools").unwrap();
+        let notice = format!("SKIPPED a test that needs {tool}: run .ci/install-tools\n");
+        io::stderr().write_all(notice.as_bytes()).unwrap();
     }
     is_there
 }
