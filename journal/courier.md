@@ -54,8 +54,9 @@ for each rung.
 
 Climbing spends the user's money, so builders' refusals are weighed with care:
 
-- Two builders must ask for a rung (a tenth of them, if that is more), unless there is only one. The
-  ladder goes to the lower of their quotes. One liar can therefore do nothing. With two builders, a pin
-  at only one of them is answered only when a block passes the ladder over.
+- More than a twentieth of the builders must ask for a rung, and the ladder goes only as far as it takes
+  for 95% to hold it. Of 40 builders, two liars can do nothing. We first asked for at least two. That
+  left a pin at one of three builders unanswered, and a ladder on one of two builders' own node could
+  never climb. The price is that among fewer than 20 builders, one liar can call up the top rung.
 - Our first version went to the top rung when even that did not meet the quotes. Then an attacker could
   pin with a huge fee, withdraw the pin, and leave the user paying the most. Such quotes are now ignored.

@@ -13,7 +13,7 @@ use super::record::{Record, RecordId, State};
 use super::shelf::{Shelf, Slot};
 
 /// The first byte of every value.
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 /// A saved record that cannot be read. The node refuses to start rather than skip it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -39,8 +39,8 @@ pub(super) struct Note {
     conflict_height: Option<u32>,
     /// Its unconfirmed ancestors, which a reorganization can add to.
     ancestors: Vec<Tx>,
-    /// Whether it is the rung that its ladder has climbed to.
-    is_shown: bool,
+    /// If it is the rung that its ladder has climbed to, the tip when that was last decided.
+    chosen_at: Option<u32>,
 }
 
 impl RecordId {
@@ -59,7 +59,8 @@ impl Note {
         shelf[slot].has_note = true;
         shelf[slot].state = State::Unjudged { conflict_height: self.conflict_height };
         if let Some(rung) = &mut shelf[slot].rung {
-            rung.is_shown = self.is_shown;
+            rung.is_shown = self.chosen_at.is_some();
+            rung.chosen_at = self.chosen_at.unwrap_or(rung.chosen_at);
         }
         for tx in &self.ancestors {
             if !shelf[slot].holds(&tx.txid()) {
@@ -85,6 +86,7 @@ pub(super) fn encode_package(record: &Record) -> Vec<u8> {
     bytes.flag(record.rung.is_some());
     if let Some(rung) = &record.rung {
         bytes.u64(rung.ladder.0).u32(rung.deadline_height).u64(rung.fee_sat).flag(rung.is_shown);
+        bytes.u32(rung.chosen_at);
     }
     bytes
 }
@@ -95,7 +97,11 @@ pub(super) fn encode_note(record: &Record) -> Vec<u8> {
     let mut bytes = Vec::new();
     // Nothing conflicts at height 0.
     bytes.u8(VERSION).u32(record.state.conflict_height().unwrap_or(0));
-    bytes.list(&ancestors, Writer::tx).flag(record.rung.as_ref().is_some_and(|rung| rung.is_shown));
+    let shown = record.rung.as_ref().filter(|rung| rung.is_shown);
+    bytes.list(&ancestors, Writer::tx).flag(shown.is_some());
+    if let Some(rung) = shown {
+        bytes.u32(rung.chosen_at);
+    }
     bytes
 }
 
@@ -111,7 +117,8 @@ pub(super) fn decode(key: u64, bytes: &[u8]) -> Result<Stored, DamagedRecord> {
         } else {
             let conflict_height = Some(reader.u32()?).filter(|height| *height > 0);
             let ancestors = reader.list(usize::MAX, Reader::tx)?;
-            Stored::Note(id, Note { conflict_height, ancestors, is_shown: reader.flag()? })
+            let chosen_at = reader.flag()?.then(|| reader.u32()).transpose()?;
+            Stored::Note(id, Note { conflict_height, ancestors, chosen_at })
         };
         reader.finish().map(|()| stored)
     };
@@ -133,6 +140,7 @@ fn read_package(id: RecordId, reader: &mut Reader<'_>) -> Result<Record, WireErr
             deadline_height: reader.u32()?,
             fee_sat: reader.u64()?,
             is_shown: reader.flag()?,
+            chosen_at: reader.u32()?,
         }));
     }
     Ok(record)

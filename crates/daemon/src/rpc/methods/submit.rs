@@ -53,8 +53,8 @@ pub(super) const METHODS: &[Method] = &[
         name: "submitladder",
         about: "Saves alternative children of the same parents, and shows the network only the \
                 cheapest that this node accepts and that would make the next block (the dearest, if \
-                none would). The ladder climbs when outbid, when two or more builders refuse it for \
-                fee, and by a rung for each block that passes it over. It is on its top rung two \
+                none would). The ladder climbs when outbid, when over 5% of the builders refuse it \
+                for fee, and by a rung for each block that passes it over. It is on its top rung two \
                 blocks before the deadline. Error -8 unless each child can replace those before it.",
         params: &[
             Param::required("parents", Kind::Array, "in hex; those already known may be left out"),

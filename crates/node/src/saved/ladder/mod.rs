@@ -35,6 +35,8 @@ pub(super) struct Rung {
     /// The fee of its child.
     pub(super) fee_sat: u64,
     pub(super) is_shown: bool,
+    /// The tip when it was last chosen, from which a restarted node counts the blocks it missed.
+    pub(super) chosen_at: u32,
 }
 
 /// Every ladder.
@@ -69,6 +71,9 @@ impl Saved {
         let Some(rung) = self.shelf[slot].rung.as_deref().copied() else { return };
         let ladder = self.ladders.by_id.entry(rung.ladder).or_default();
         ladder.rungs.push(slot);
+        if rung.is_shown {
+            ladder.reviewed_at = Some(rung.chosen_at);
+        }
         let (old, new) = (ladder.rungs[ladder.shown], ladder.rungs.len() - 1);
         if new > 0 {
             ladder.shown = if rung.is_shown { new } else { ladder.shown };
@@ -167,8 +172,8 @@ impl Saved {
         }
     }
 
-    /// Climbs to the rung that enough builders ask for. One builder alone is believed only if there
-    /// is no other, and a liar among several cannot raise the price above an honest one's quote.
+    /// Climbs when so many builders ask for more that 95% of them cannot hold the rung, and only as
+    /// far as it takes for that many to. The rest can lie as they like.
     pub(super) fn heed_builders(&mut self, slot: Slot, receipts: &Receipts, builder_count: usize) {
         let Some(rung) = self.shelf[slot].rung.as_deref() else { return };
         let ladder = self.ladders.by_id.get_mut(&rung.ladder).expect("every rung has a ladder");
@@ -182,8 +187,8 @@ impl Saved {
         let mut asked: Vec<usize> =
             for_fee.filter_map(|(_, it)| rung_to_pay(it.shortfall_sat.unwrap_or(1))).collect();
         asked.sort_unstable_by(|a, b| b.cmp(a));
-        let quorum = (builder_count / 10).max(2).min(builder_count.max(1));
-        if let Some(&least) = asked.get(quorum - 1).filter(|least| **least > ladder.shown) {
+        let tolerated = builder_count / 20;
+        if let Some(&least) = asked.get(tolerated).filter(|least| **least > ladder.shown) {
             ladder.least = least;
             self.make_due(slot);
         }
@@ -213,9 +218,12 @@ impl Saved {
     }
 
     fn mark_reviewed(&mut self, slot: Slot, index: usize, is_open: bool) {
-        let record = &self.shelf[slot];
-        let id = record.rung.as_ref().expect("it is a rung").ladder;
-        let ladder = self.ladders.by_id.get_mut(&id).expect("every rung has a ladder");
+        let record = &mut self.shelf[slot];
+        let rung = record.rung.as_mut().expect("it is a rung");
+        if is_open && std::mem::replace(&mut rung.chosen_at, self.tip_height) != self.tip_height {
+            self.chores.write_note(slot);
+        }
+        let ladder = self.ladders.by_id.get_mut(&rung.ladder).expect("every rung has a ladder");
         (ladder.shown, ladder.reviewed_at) = (index, is_open.then_some(self.tip_height));
         if is_open && index + 1 < ladder.rungs.len() {
             self.ladders.climbing.insert((record.priority, slot));

@@ -105,6 +105,7 @@ impl LadderSubmission {
                 deadline_height: self.deadline_height,
                 fee_sat: trial.child.fee.cast_unsigned(),
                 is_shown: index == start,
+                chosen_at: cx.chain.tip().height,
             }));
         }
         Ok(draft)

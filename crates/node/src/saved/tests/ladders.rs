@@ -85,16 +85,28 @@ fn it_keeps_up_with_the_price_of_the_next_block() {
 }
 
 #[test]
-fn one_builder_of_several_cannot_move_it() {
+fn it_climbs_when_more_than_a_twentieth_of_the_builders_ask() {
     let mut rig = with_ladder(Limits::default(), 50);
-    rig.hear_quotes(&[400_000], 4);
+    rig.hear_quotes(&[400_000; 2], 40);
     assert_eq!(rig.rung(), (0, Pooled));
-    rig.hear_quotes(&[u64::MAX; 4], 4);
-    assert_eq!(rig.rung(), (0, Pooled), "nor can all of them, with a price that no rung meets");
-    rig.hear_quotes(&[400_000, 7_000], 4);
+    rig.hear_quotes(&[u64::MAX; 40], 40);
+    assert_eq!(rig.rung(), (0, Pooled), "all of them cannot, with a price that no rung meets");
+    rig.hear_quotes(&[400_000, 7_000, 400_000], 40);
     assert_eq!(rig.rung(), (2, Pooled));
-    rig.hear_quotes(&[1], 1);
+    rig.hear_quotes(&[1], 2);
     assert_eq!(rig.rung(), (3, Pooled));
+}
+
+#[test]
+fn blocks_that_pass_it_over_while_the_node_is_down_count_once() {
+    let mut rig = with_ladder(Limits::default(), 50);
+    for expected in [1, 2] {
+        rig.chain.connect(&[]);
+        for _ in 0..2 {
+            rig.restart();
+            assert_eq!(rig.rung(), (expected, Pooled));
+        }
+    }
 }
 
 #[test]
