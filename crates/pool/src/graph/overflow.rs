@@ -8,6 +8,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
+use ferro_linearize::FeeRate;
 use smallvec::SmallVec;
 
 use super::stage::Staged;
@@ -43,7 +44,8 @@ impl Stage {
     /// Removes what overfills a cluster after a reorganization.
     ///
     /// Such a group may be far too large to linearize. Its worst end is found by peeling: always
-    /// take, of the transactions with no children left, the one that pays least.
+    /// take, of the transactions with no children left, the one that pays least for itself and
+    /// for the ancestors that only it pays for.
     pub fn trim(&mut self, limit: ClusterLimit) {
         let mut groups = Groups::new(&self.nodes);
         self.kept().for_each(|node| groups.join_parents(&self.nodes, node));
@@ -52,7 +54,8 @@ impl Stage {
         let mut children = vec![0_u32; self.nodes.len()];
         let edges = crowded.iter().flat_map(|&node| &self.nodes[node].parents);
         edges.for_each(|&parent| children[parent] += 1);
-        let rank = |node: usize| (self.nodes[node].worth(), node);
+        let burdened = self.burdened_feerates(&crowded, &children);
+        let rank = |node: usize| (self.nodes[node].worth(burdened[node]), node);
         let mut childless: BinaryHeap<_> =
             crowded.iter().filter(|&&node| children[node] == 0).map(|&node| rank(node)).collect();
         let mut worst_first = Vec::with_capacity(crowded.len());
@@ -72,16 +75,32 @@ impl Stage {
         }
     }
 
+    /// The feerate of each of `nodes` together with the poorer parents that have no other child.
+    fn burdened_feerates(&self, nodes: &[usize], children: &[u32]) -> Vec<FeeRate> {
+        let mut feerates: Vec<_> = self.nodes.iter().map(|node| node.feerate).collect();
+        for &node in nodes {
+            let dependants = self.nodes[node].parents.iter().filter(|&&at| children[at] == 1);
+            let mut burdens: SmallVec<[FeeRate; 2]> = dependants.map(|&at| feerates[at]).collect();
+            burdens.sort_by(|a, b| a.cmp_rate(*b));
+            for burden in burdens {
+                if burden.cmp_rate(feerates[node]).is_lt() {
+                    feerates[node] += burden;
+                }
+            }
+        }
+        feerates
+    }
+
     fn kept(&self) -> impl Iterator<Item = usize> {
         (0..self.nodes.len()).filter(|&node| !self.nodes[node].is_removed)
     }
 }
 
 impl Staged {
-    /// What it pays once its children are gone, as a key: the greater, the worse. That is its own
-    /// feerate, or its chunk's if it was paying for ancestors.
-    fn worth(&self) -> ChunkKey {
-        let own = ChunkKey::new(self.feerate, Slot::NONE, 0, 0..1);
+    /// What it pays once its children are gone, as a key: the greater, the worse. That is
+    /// `burdened`, or its chunk's feerate if it was paying for yet more ancestors.
+    fn worth(&self, burdened: FeeRate) -> ChunkKey {
+        let own = ChunkKey::new(burdened, Slot::NONE, 0, 0..1);
         self.old_chunk.map_or(own, |chunk| chunk.max(own))
     }
 }

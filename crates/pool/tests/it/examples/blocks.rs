@@ -114,6 +114,19 @@ fn a_reorganization_trims_an_overfull_cluster_worst_first() {
 }
 
 #[test]
+fn a_returning_child_is_trimmed_at_the_feerate_that_it_shares_with_its_parent() {
+    let mut rig = Rig::new();
+    let root = spend([coin(0)]).outputs(63).fee_sat(900_000).build();
+    let singles: Vec<_> = (0..62).map(|vout| pay([Utxo::of(&root, vout)], 7_000)).collect();
+    let parent = pay([Utxo::of(&root, 62)], 0);
+    let child = pay([Utxo::of(&parent, 0)], 10_000);
+    let kept = [&[&root, &parent], &refs(&singles)[..]].concat();
+    rig.mine(&[&kept[..], &[&child]].concat());
+    rig.reorganize(1, &[]);
+    rig.assert_holds_only(&kept);
+}
+
+#[test]
 fn clusters_left_unfinished_are_optimal_before_any_verdict() {
     let mut rig = Rig::with(|limits| limits.tip_change_ops = 0);
     let family = |index| {

@@ -104,10 +104,14 @@ impl Run {
                 "removed what would have fitted"
             );
 
-            // Nothing childless stays where a returning transaction that pays more had to go.
+            // Nothing childless stays where a returning transaction that pays more had to go,
+            // unless that one was paying for a poorer ancestor.
             for &txid in topmost.iter().filter(|txid| !self.model.ledger.0.contains_key(**txid)) {
+                let is_poorer = |other: &_, than: &_| valid.rate([other]) < valid.rate([than]);
+                let family = valid.with_ancestors([*txid].into());
                 let is_worse = |other: &_| {
-                    valid.children(*other).is_empty() && valid.rate([other]) < valid.rate([txid])
+                    valid.children(*other).is_empty()
+                        && family.iter().all(|it| is_poorer(other, it))
                 };
                 assert!(!put_back(*txid).1.iter().any(is_worse), "the worst must go first");
             }
