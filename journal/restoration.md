@@ -54,7 +54,15 @@ whatever displaces the bump would displace it too. Evicted transactions are not 
 A package returns through ordinary admission, so its whole fee is added to the pool again, and the next
 cycle must outbid it again.
 
-## What remains
+## Waking in vain
 
-Packages that wait at two gates can be moved from one to the other, all of them, by an attacker who frees
-each in turn. That work is done in bounded slices between other inputs, but it is not charged to him.
+Packages that wait at two gates can be moved from one to the other, all of them, by one small replacement
+that frees each gate in turn. At first that cost the attacker nothing more, however full the store.
+
+A fixed number of tries for each package would let him use up a victim's tries for a few hundred sat. So a
+package may be woken in vain once for every 41 sat of its credit, which is one input's relay fee. The work
+is then bounded by the fees that the stored packages brought. A loop's versions are soon gone, while wearing
+out one victim costs more than its credit. A new tip wakes for free.
+
+With that alone the model test failed (history 94): an honest package was dropped before it was due. Every
+package now has eight more tries.

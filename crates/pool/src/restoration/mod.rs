@@ -23,6 +23,12 @@ use crate::{AddCause, Options, Pool, Reason};
 /// does not hold up the node.
 const STEPS_PER_CALL: usize = 512;
 
+/// A package may be woken in vain this often, and once more for each time that its credit would pay
+/// to relay an input, the least that it takes to hold a gate. With no limit, one small replacement
+/// could move a whole store of packages from one gate to another, again and again.
+const FREE_WAKINGS: u64 = 8;
+const INPUT_BYTES: u64 = 41;
+
 impl Pool {
     /// Admits again the displaced packages whose conflicts have gone. One call does a bounded
     /// amount of work: while [`wants_restore`](Self::wants_restore), call again soon.
@@ -41,7 +47,7 @@ impl Pool {
             let Some(exile) = self.displaced.take_passing(gate, self.level(gate)) else { continue };
             steps += exile.txs.iter().map(Tx::input_count).sum::<usize>();
             if self.wall(&exile).is_some() {
-                self.park(exile);
+                self.park_again(exile, gate);
                 continue;
             }
             match self.admit(&exile.txs, chain, options, AddCause::Restored) {
@@ -53,7 +59,7 @@ impl Pool {
                 }
                 // A conflict of it has confirmed.
                 Err(refusal) if refusal.reason == Reason::MissingInputs => {}
-                Err(_) => self.park(exile),
+                Err(_) => self.park_again(exile, gate),
             }
         }
     }
@@ -104,6 +110,7 @@ impl Pool {
             txs: cluster.slots(family).map(|slot| self.tx_at(slot).clone()).collect(),
             fee_sat: cluster.total(family).fee.cast_unsigned(),
             credit_sat: cluster.slots(txs).map(credit_sat).sum(),
+            vain_wakings: 0,
         }
     }
 
@@ -121,6 +128,15 @@ impl Pool {
         let absent = ancestors.filter(|tx| self.slot_of(&tx.txid()).is_none());
         waits.extend(absent.map(|tx| (Gate::At(tx.txid(), Obstacle::Absent), 1)));
         self.displaced.insert(exile, waits);
+    }
+
+    /// Puts back a package that `gate` woke in vain, unless that has happened too often.
+    fn park_again(&mut self, mut exile: Exile, gate: Gate) {
+        exile.vain_wakings += u64::from(gate != Gate::Tip);
+        let waking_sat = INPUT_BYTES * u64::from(self.limits.incremental_sat_per_byte);
+        if exile.vain_wakings.saturating_sub(FREE_WAKINGS) * waking_sat <= exile.credit_sat {
+            self.park(exile);
+        }
     }
 
     /// A gate whose fees alone are all that `exile` pays, or more. Until it falls, no other matters.

@@ -18,6 +18,8 @@ pub struct Exile {
     pub fee_sat: u64,
     /// What was paid for its place in the store.
     pub credit_sat: u64,
+    /// How often a change in the pool has woken it without letting it in.
+    pub vain_wakings: u64,
 }
 
 /// Something that keeps packages out, measured by a level that must fall before they may pass.

@@ -163,3 +163,19 @@ fn a_victim_returns_when_its_parent_does_with_a_richer_child() {
     rig.accept(&[&parent, &sibling]);
     rig.assert_holds_only(&[&parent, &sibling, &victim]);
 }
+
+#[test]
+fn moving_packages_between_two_gates_uses_up_their_credit() {
+    let mut rig = Rig::new();
+    for version in 0..50 {
+        let fee_sat = 100_000 + 600 * u64::from(version);
+        rig.accept(&[&pay([coin(0), coin(1), coin(100 + version)], fee_sat)]);
+    }
+    for turn in 0..30 {
+        rig.accept(&[&pay([coin(turn % 2), coin(LEVER)], 200_000 + 400 * u64::from(turn))]);
+    }
+    // Of the loop, only the first version brought the pool more than a bump's fee.
+    assert!(rig.pool.totals().displaced_packages <= 1 + 29);
+    rig.accept(&[&pay([coin(LEVER)], 900_000)]);
+    assert!(rig.pool.len() > 1);
+}
