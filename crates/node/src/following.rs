@@ -86,7 +86,10 @@ impl Node {
         let is_caught_up = blocks_until.is_none() && self.chain.is_settled();
         let mut look_at = blocks_until.unwrap_or(Moment::NEVER);
         if !self.following.is_ready {
-            let start_until = self.blocks.awaits_start_until(&self.chain, now);
+            // In a new network the builders go first.
+            let witness_until =
+                self.blocks.awaits_witness_until(now).filter(|_| !self.is_builder());
+            let start_until = self.blocks.awaits_start_until(&self.chain, now).max(witness_until);
             let has_heard = self.blocks.has_heard() || !self.peers.has_configured_peers();
             look_at = look_at.min(start_until.unwrap_or(Moment::NEVER));
             if has_heard && start_until.is_none() && is_caught_up {
@@ -103,6 +106,9 @@ impl Node {
         let is_in_doubt = self.orders.has_untrusted_block();
         let best = if is_in_doubt { self.chain.tip_id() } else { self.chain.best_block() };
         self.with_blocks(|blocks, context| blocks.announce(best, context));
+        if self.following.is_ready {
+            self.with_blocks(Blocks::announce_caught_up);
+        }
         if self.blocks.needs_unpruned_peer(&self.chain, now) {
             self.peers.reach_a_builder();
         }

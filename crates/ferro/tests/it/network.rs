@@ -1,5 +1,7 @@
 //! Several nodes: relay, reorganizations, restarts and partitions.
 
+use std::time::{Duration, Instant};
+
 use ferro_chain::Tx;
 use serde_json::json;
 
@@ -74,6 +76,19 @@ fn an_emptied_node_gives_no_answer_until_it_has_caught_up() {
         Err(error) => (assert!(error.node_is_down(), "{error}"), false).1,
     });
     until("the pool to refill", || node.holds([&pooled]));
+}
+
+#[test]
+fn emptied_nodes_do_not_take_each_other_s_word_at_once() {
+    let network = Network::start("--nodes 3 --builders 1");
+    network.mine(5);
+    network.iter().for_each(Node::kill);
+    let relays = [&network[1], &network[2]];
+    relays.iter().for_each(|node| node.wipe());
+    let start = Instant::now();
+    relays.iter().for_each(|node| node.spawn());
+    until("an answer, since nobody knows better", || relays[0].answers());
+    assert!(start.elapsed() >= Duration::from_secs(3), "they waited for no third opinion");
 }
 
 #[test]

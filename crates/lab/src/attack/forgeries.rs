@@ -79,7 +79,7 @@ impl Tactic for ForgedBlocks {
             bytes[..80].copy_from_slice(&serialize(&header));
             let header = Box::new(SignedHeader::decode(&bytes));
             hands.tally.note(if is_far_ahead { "chains_claimed" } else { "blocks_forged" }, 1);
-            hands.send(link, BlockMessage::Tip { header, pruned_height: 0 });
+            hands.send(link, BlockMessage::Tip { header, pruned_height: 0, is_caught_up: true });
         }
     }
 

@@ -18,16 +18,28 @@ impl Blocks {
     /// Makes `block` the tip that peers are told about. The node must have it and all before it.
     pub fn announce(&mut self, block: HeaderId, context: &mut Context<'_>) {
         if std::mem::replace(&mut self.announced, block) != block {
-            self.neighbours.values_mut().for_each(|neighbour| neighbour.needs_our_tip = true);
-            self.announce_at = context.now;
-            self.advance(context);
+            self.tell_all(context);
         }
+    }
+
+    /// Tells peers that this node has caught up, so that those who are starting can trust its tip.
+    pub fn announce_caught_up(&mut self, context: &mut Context<'_>) {
+        if !std::mem::replace(&mut self.is_caught_up, true) {
+            self.tell_all(context);
+        }
+    }
+
+    fn tell_all(&mut self, context: &mut Context<'_>) {
+        self.neighbours.values_mut().for_each(|neighbour| neighbour.needs_our_tip = true);
+        self.announce_at = context.now;
+        self.advance(context);
     }
 
     pub(super) fn send_tip(&self, link: LinkId, context: &mut Context<'_>) {
         let header = Box::new(context.chain.tree()[self.announced].header().clone());
         let pruned_height = context.chain.pruned_height();
-        context.outbox.send(link, BlockMessage::Tip { header, pruned_height });
+        let is_caught_up = self.is_caught_up;
+        context.outbox.send(link, BlockMessage::Tip { header, pruned_height, is_caught_up });
     }
 
     /// Tells the peers whose turn has come: outbound ones first.

@@ -30,6 +30,8 @@ pub enum BlockMessage {
         header: Box<SignedHeader>,
         /// The sender has no bodies at or below this height.
         pruned_height: u32,
+        /// Whether the sender has caught up since it started.
+        is_caught_up: bool,
     },
     /// A question. Each gets exactly one response, in order.
     Request(BlockRequest),
@@ -85,7 +87,11 @@ impl BlockMessage {
         let hash = |reader: &mut Reader<'_>| reader.array().map(BlockHash::from_byte_array);
         let header = |reader: &mut Reader<'_>| Ok(SignedHeader::decode(&reader.array()?));
         Ok(match reader.u8()? {
-            0 => Self::Tip { header: Box::new(header(reader)?), pruned_height: reader.u32()? },
+            0 => Self::Tip {
+                header: Box::new(header(reader)?),
+                pruned_height: reader.u32()?,
+                is_caught_up: reader.flag()?,
+            },
             1 => Self::Request(BlockRequest::Headers {
                 locator: reader.list(MAX_LOCATOR_HASHES, hash)?,
                 target: hash(reader)?,
@@ -118,8 +124,8 @@ impl BlockMessage {
 
     pub(crate) fn write(&self, writer: &mut impl Writer) {
         match self {
-            Self::Tip { header, pruned_height } => {
-                writer.u8(0).bytes(&header.encode()).u32(*pruned_height)
+            Self::Tip { header, pruned_height, is_caught_up } => {
+                writer.u8(0).bytes(&header.encode()).u32(*pruned_height).flag(*is_caught_up)
             }
             Self::Request(BlockRequest::Headers { locator, target }) => writer
                 .u8(1)

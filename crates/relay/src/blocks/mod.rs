@@ -60,6 +60,9 @@ pub struct Blocks {
     serving_jobs: usize,
     jobs: VecDeque<BlockJob>,
     has_heard: bool,
+    /// Whether this node has caught up since it started, and whether any peer has said so of itself.
+    is_caught_up: bool,
+    has_witness: bool,
     /// When a new piece of the chain last arrived.
     progress_at: Moment,
     wake_at: Moment,
@@ -108,6 +111,8 @@ impl Blocks {
             serving_jobs: 0,
             jobs: VecDeque::new(),
             has_heard: false,
+            is_caught_up: false,
+            has_witness: false,
             progress_at: Moment::START,
             wake_at: Moment::NEVER,
             stats: BlockStats::default(),
@@ -138,7 +143,8 @@ impl Blocks {
     ) {
         let Some(neighbour) = self.neighbours.get_mut(&link) else { return };
         let result = match message {
-            BlockMessage::Tip { header, pruned_height } => {
+            BlockMessage::Tip { header, pruned_height, is_caught_up } => {
+                self.has_witness |= is_caught_up;
                 neighbour.pruned_height = pruned_height;
                 self.handle_tip(link, *header, context)
             }

@@ -17,6 +17,8 @@ const SILENCE: Duration = Duration::from_secs(6);
 const INBOUND_WAIT: Duration = Duration::from_secs(10);
 /// The same for outbound peers. It is the time for finding an unpruned peer, if they are pruned.
 const OUTBOUND_WAIT: Duration = Duration::from_secs(60);
+/// How long it waits for a peer that is not starting too. When all are, someone must go first.
+const WITNESS_WAIT: Duration = Duration::from_secs(3);
 const HEARTBEAT: Duration = Duration::from_secs(1);
 
 impl Blocks {
@@ -39,6 +41,12 @@ impl Blocks {
             && self.neighbours.values().all(|neighbour| neighbour.claim != Some(best));
         let rest = is_half_way.then(|| self.progress_at + OUTBOUND_WAIT);
         greeting.max(rest).filter(|until| *until > now)
+    }
+
+    /// Until when to doubt the peers' tips because all of those peers are still catching up.
+    pub fn awaits_witness_until(&self, now: Moment) -> Option<Moment> {
+        let is_in_doubt = self.has_heard && !self.has_witness;
+        Some(self.progress_at + WITNESS_WAIT).filter(|until| is_in_doubt && *until > now)
     }
 
     /// Until when a better chain is worth waiting for if no more of it arrives, or `None` if the

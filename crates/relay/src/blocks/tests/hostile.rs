@@ -41,7 +41,7 @@ fn only_close(net: &Net) -> CloseReason {
 }
 
 fn tip(header: &SignedHeader) -> BlockMessage {
-    BlockMessage::Tip { header: Box::new(header.clone()), pruned_height: 0 }
+    BlockMessage::Tip { header: Box::new(header.clone()), pruned_height: 0, is_caught_up: true }
 }
 
 #[test]
