@@ -2,6 +2,7 @@
 
 use std::ops::ControlFlow;
 
+use ferro_chain::{BlockHash, ChainView};
 use ferro_pool::{ChunkCursor, Pool};
 use serde::Serialize;
 
@@ -57,6 +58,7 @@ fn estimatesmartfee(args: &Args) -> Result<Plan, RpcError> {
         }
     };
     Ok(Plan::sliced(Walk::default(), move |node, walk| {
+        let walk = walk.at(node.chain().tip().hash);
         let room_vbytes = node.chain().params().template_vbytes() * u64::from(blocks);
         let depth_vbytes = (room_vbytes * percent / 100).saturating_sub(OWN_VBYTES);
         let step = walk.toward(node.pool(), depth_vbytes);
@@ -67,11 +69,17 @@ fn estimatesmartfee(args: &Args) -> Result<Plan, RpcError> {
 /// A walk down the pool's chunks, best first.
 #[derive(Default)]
 struct Walk {
+    tip: Option<BlockHash>,
     place: ChunkCursor,
     ahead_vbytes: u64,
 }
 
 impl Walk {
+    /// Starts over if the tip has moved, since a block takes away what has been counted.
+    fn at(self, tip: BlockHash) -> Self {
+        if self.tip == Some(tip) { self } else { Self { tip: Some(tip), ..Self::default() } }
+    }
+
     /// Ends with the least feerate that is admitted, and has at most `depth_vbytes` ahead of it.
     fn toward(mut self, pool: &Pool, depth_vbytes: u64) -> ControlFlow<Coins, Self> {
         let floor = Coins::at_least_per_kvb(pool.floor());
@@ -90,5 +98,20 @@ impl Walk {
             }
         }
         ControlFlow::Break(floor)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::hashes::Hash;
+
+    use super::*;
+
+    #[test]
+    fn a_walk_starts_over_on_a_new_tip() {
+        let [old, new] = [0, 1].map(|byte| BlockHash::from_byte_array([byte; 32]));
+        let walk = Walk { ahead_vbytes: 7, ..Walk::default().at(old) }.at(old);
+        assert_eq!(walk.ahead_vbytes, 7);
+        assert_eq!(walk.at(new).ahead_vbytes, 0);
     }
 }
