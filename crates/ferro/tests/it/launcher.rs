@@ -93,3 +93,8 @@ fn a_node_that_cannot_start_says_why() {
     assert!(complaint(command, &elsewhere).contains("Choose another with `listen`"));
     assert!(complaint(command, "--set pool.size=1").contains("expected one of `max_vbytes`"));
 }
+
+#[test]
+fn more_outbound_links_than_a_node_may_open_count_as_the_most() {
+    Network::start("--nodes 3 --builders 1 --outbound 500").mine(1);
+}

@@ -52,7 +52,8 @@ impl LocalNetwork {
         network.spawn(first..names.len())?;
         network.wait(0..names.len(), |node| {
             let colleagues = if node.builder { (options.builders - 1).min(64) } else { 0 };
-            (options.outbound + colleagues).min(options.nodes - 1)
+            (options.outbound.min(ferro_relay::peers::MAX_OUTBOUND) + colleagues)
+                .min(options.nodes - 1)
         })?;
         network.directory.write_listing(&network.nodes)?;
         Ok(network)

@@ -34,7 +34,7 @@ pub struct Options {
     /// The size of a builder's pool [default: 300000000]
     #[arg(long, value_name = "V")]
     pub builder_pool_vbytes: Option<u64>,
-    /// Gossip links that each node opens
+    /// Gossip links that each node opens; more than 48 counts as 48
     #[arg(long, value_name = "K", default_value_t = Self::default().outbound)]
     pub outbound: usize,
     /// `world` delays every link as if the nodes sat in eight regions
@@ -77,7 +77,10 @@ impl Options {
             self.pool_vbytes
         };
         let chosen = [
-            Some(Override::new("peers.outbound", number(self.outbound as u64))),
+            Some(Override::new(
+                "peers.outbound",
+                number(self.outbound.min(peers::MAX_OUTBOUND) as u64),
+            )),
             pool_vbytes.map(|vbytes| Override::new("pool.max_vbytes", number(vbytes))),
             (!self.courier).then(|| Override::new("courier.enabled", false)),
         ];
