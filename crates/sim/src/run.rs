@@ -57,7 +57,7 @@ pub fn run(plan: &Plan, mut on_progress: impl FnMut(Progress)) -> Summary {
         let have_arrived = stage.watches.iter().all(|watch| watch.took.is_some());
         let is_over = traffic.is_done() && have_arrived || stage.elapsed() >= limit;
         if !is_measuring && is_over && scripts.iter().all(|script| script.is_done(&stage)) {
-            let may_disagree = stage.elapsed() >= limit * 4 || plan.scenario == Scenario::Faults;
+            let may_disagree = stage.elapsed() >= limit * 2 || plan.scenario == Scenario::Faults;
             if may_disagree || traffic.tips_agree(&mut stage.network) {
                 break;
             }

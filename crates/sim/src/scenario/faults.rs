@@ -76,7 +76,11 @@ impl Script for Faults {
         if heights.iter().any(|height| height.is_none() || *height != heights[0]) {
             stage.violations.push(format!("not all nodes have caught up: {heights:?}"));
         }
-        for (index, other) in pairs_that_must_agree(stage) {
+        let links = gossip_links(stage);
+        if !joins_all(&links, stage.network.nodes) {
+            stage.violations.push("the healed network's gossip links leave it in parts".to_owned());
+        }
+        for (index, other) in pairs_that_must_agree(stage, links) {
             compare(stage, index, other);
         }
     }
@@ -156,18 +160,37 @@ fn race(stage: &mut Stage, first: usize) {
     }
 }
 
-/// The two ends of every gossip link. Unless a pool is full, and so does not pass on what others
-/// have room for, also each node with the next, linked or not.
-fn pairs_that_must_agree(stage: &Stage) -> BTreeSet<(usize, usize)> {
+/// The two ends of every gossip link, as each end sees it.
+fn gossip_links(stage: &Stage) -> BTreeSet<(usize, usize)> {
     let Network { world, nodes, .. } = &stage.network;
-    let running = || (0..*nodes).filter_map(|index| Some((index, world.host(index).node()?)));
     let index_of = |id| world.contacts().iter().position(|contact| contact.id == id);
-    let mut pairs = BTreeSet::new();
-    for (index, node) in running() {
+    let mut links = BTreeSet::new();
+    for (index, node) in (0..*nodes).filter_map(|index| Some((index, world.host(index).node()?))) {
         let peers = node.peers().iter().filter(|info| info.peer.purpose == Purpose::Gossip);
-        pairs.extend(peers.filter_map(|info| Some((index, index_of(info.peer.id)?))));
+        links.extend(peers.filter_map(|info| Some((index, index_of(info.peer.id)?))));
     }
-    if running().all(|(_, node)| node.pool().totals().vbytes < stage.plan.pool_vbytes / 2) {
+    links
+}
+
+/// Comparing along links says nothing about nodes that no path joins.
+fn joins_all(links: &BTreeSet<(usize, usize)>, nodes: usize) -> bool {
+    let (mut reached, mut edge) = (BTreeSet::from([0]), vec![0]);
+    while let Some(index) = edge.pop() {
+        let peers = links.range((index, 0)..(index + 1, 0)).map(|&(_, peer)| peer);
+        edge.extend(peers.filter(|peer| reached.insert(*peer)));
+    }
+    reached.len() == nodes
+}
+
+/// Those that are linked. Unless a pool is full, and so does not pass on what others have room for,
+/// also each node with the next, linked or not.
+fn pairs_that_must_agree(
+    stage: &Stage,
+    mut pairs: BTreeSet<(usize, usize)>,
+) -> BTreeSet<(usize, usize)> {
+    let Network { world, nodes, .. } = &stage.network;
+    let mut running = (0..*nodes).filter_map(|index| world.host(index).node());
+    if running.all(|node| node.pool().totals().vbytes < stage.plan.pool_vbytes / 2) {
         pairs.extend((0..*nodes).map(|index| (index, (index + 1) % nodes)));
     }
     pairs
