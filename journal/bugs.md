@@ -1,0 +1,23 @@
+# Bugs
+
+Wrong answers that were found after the code had passed its own tests.
+
+## From reading the specification against the running program
+
+Someone who had written none of the code probed the release binary over RPC, rule by rule.
+Quotes, limits, states, receipts and a disk that refuses writes all held. These did not:
+
+| What a user saw | Cause | Test |
+|---|---|---|
+| A ladder pinned at one of three builders never climbed. On one of two builders' own node it could not climb for builders at all. | It waited for two refusals. Now it climbs for more than 5%. | `it_climbs_when_more_than_a_twentieth_of_the_builders_ask` |
+| A block that passed a ladder over while its node was down cost no rung. | The height at which the rung was chosen was only in memory. | `blocks_that_pass_it_over_while_the_node_is_down_count_once` |
+| With 11 of 12 nodes emptied and restarted together, one answered height 0 on a chain of 30. | It took the word of a peer that was catching up too. A tip now says whether its sender has. | `emptied_nodes_do_not_take_each_other_s_word_at_once` |
+| A reorganization trimmed a transaction that paid 7,000 sat, and kept a pair that paid 10,000 for twice the size. | A returning child was ranked without the parent that it paid for. The model asked for the same mistake. | `a_returning_child_is_trimmed_at_the_feerate_that_it_shares_with_its_parent` |
+| `net up --outbound 50` failed with an error about a file that the user had not written. | The launcher passed on more than a node accepts. | `more_outbound_links_than_a_node_may_open_count_as_the_most` |
+
+Two more came from the code, and were not seen from outside:
+
+| What could happen | Cause | Test |
+|---|---|---|
+| One small replacement made every node move its whole store of displaced packages, as often as it was repeated. | Waking a package in vain was free ([restoration](restoration.md)). | `moving_packages_between_two_gates_uses_up_their_credit` |
+| `estimatesmartfee` could quote too much if a block came during its walk. | It went on counting what had just confirmed. | `a_walk_starts_over_on_a_new_tip` |
