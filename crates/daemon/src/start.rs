@@ -57,10 +57,12 @@ pub enum StartError {
 /// afterwards: the pool's memory is left for the system to reclaim.
 pub fn run(config: Config) -> Result<(), StartError> {
     logs::start(&config.node);
+    let niceness = config.node.job_niceness;
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .max_blocking_threads(MAX_WORKERS)
         .thread_name("worker")
+        .on_thread_start(move || give_way(niceness))
         .build()?;
     runtime.block_on(serve(config))
 }
@@ -101,6 +103,13 @@ async fn serve(config: Config) -> Result<(), StartError> {
     drop(rpc);
     info!("stopped");
     Ok(())
+}
+
+/// Lowers the calling thread's priority. Only Linux keeps one for each thread.
+fn give_way(niceness: u8) {
+    if cfg!(target_os = "linux") && niceness > 0 {
+        _ = rustix::process::nice(niceness.into());
+    }
 }
 
 fn start_rpc(config: &Config, node: &NodeHandle, events: &EventLog) -> Result<Server, StartError> {

@@ -29,6 +29,8 @@ pub struct NodeFile {
     pub log_json: bool,
     /// How long a relay lets its peers' messages gather before it wakes for them.
     pub gather_ms: u8,
+    /// How far the threads that validate and save blocks give way to others, as in `nice`.
+    pub job_niceness: u8,
     /// Where clients connect.
     pub rpc: RpcSection,
     /// How many links the node opens and takes.
@@ -98,6 +100,7 @@ impl Default for NodeFile {
             log: "info".to_owned(),
             log_json: false,
             gather_ms: 12,
+            job_niceness: 0,
             rpc: RpcSection::default(),
             peers: peers::Settings::default(),
             chain: ChainSettings::default(),
