@@ -7,8 +7,9 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
+use ferro_relay::peers::PeerMessage;
 use ferro_relay::wire::{Message, WireError};
-use ferro_relay::{Direction, NodeId};
+use ferro_relay::{Direction, NodeId, Purpose};
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::handshake::Handshake;
@@ -107,6 +108,9 @@ impl Link {
         self.ticket.redeem();
         let waker = self.waker();
         let step = ready!(self.poll_step(&mut Context::from_waker(&waker)))?;
+        if matches!(&step, Step::Received(Ok(message)) if is_couriers(message)) {
+            self.ticket.mark_courier();
+        }
         if !matches!(step, Step::Connected(_)) {
             waker.wake();
         }
@@ -214,5 +218,13 @@ impl Link {
 
     fn waker(&self) -> Waker {
         Arc::clone(&self.ticket).into()
+    }
+}
+
+/// Whether it shows its link to be a courier's. The node closes a link that mixes the two kinds.
+fn is_couriers(message: &Message) -> bool {
+    match message {
+        Message::Peer(PeerMessage::Hello(hello)) => hello.purpose == Purpose::Courier,
+        message => matches!(message, Message::Courier(_)),
     }
 }
