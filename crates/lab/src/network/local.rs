@@ -6,10 +6,16 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
+use rustix::process::{Pid, setpriority_process};
+
 use super::directory::BOOTSTRAP_NODES;
 use super::keeper::Keeper;
 use super::ports::{self, Claim};
 use super::{Directory, NetworkError, NodeEntry, Options, Placement, Plan, Signal, at, readiness};
+
+/// A builder has several times a relay's work, and would have a machine to itself. On a shared host
+/// the relays give way to it, and to whatever measures them.
+const RELAY_NICENESS: i32 = 10;
 
 /// Running nodes, one process each. Dropping it stops them. Its methods block.
 #[derive(Debug)]
@@ -73,6 +79,10 @@ impl LocalNetwork {
         network.describe(program, &names)?;
         for index in 0..names.len() {
             network.spawn(index..index + 1)?;
+            let NodeEntry { builder, pid, .. } = network.nodes[index];
+            if !builder && let Some(pid) = Pid::from_raw(pid.cast_signed()) {
+                _ = setpriority_process(Some(pid), RELAY_NICENESS);
+            }
             std::thread::sleep(stagger);
         }
         network.directory.write_listing(&network.nodes)?;
