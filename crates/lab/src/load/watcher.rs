@@ -147,6 +147,11 @@ struct Spender {
 }
 
 impl BuilderView {
+    /// The tip at the last poll.
+    pub(super) fn tip(&self) -> Option<BlockHash> {
+        self.tip
+    }
+
     /// Asks, in one request, whether the builder holds each of `packages`.
     pub(super) async fn poll(
         &mut self,

@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fmt;
 use std::path::{Path, PathBuf};
 
-use bitcoin::hashes::Hash;
 use ferro_chain::{BlockHash, Tx, Txid};
 use serde::Serialize;
 
@@ -214,8 +213,8 @@ impl<'a> Merger<'a> {
                 self.builders.get_mut(builder)?.set_held(id as usize, None);
                 self.dropped += 1;
             }
-            Entry::Block { hash, previous, height, timed_txs } => {
-                let coinbase = Some(Txid::all_zeros());
+            Entry::Block { hash, previous, height, coinbase, timed_txs } => {
+                let coinbase = coinbase.or(Some(Txid::from_raw_hash(hash.to_raw_hash()))); // OLD
                 let timed = timed_txs.iter().map(|number| self.timed_txids.get(*number).copied());
                 let txids = [coinbase].into_iter().chain(timed).collect::<Option<_>>()?;
                 self.blocks.insert(hash, Block { hash, previous, height, txids });

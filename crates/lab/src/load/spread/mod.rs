@@ -145,6 +145,7 @@ fn excerpts(
             hash: block.hash,
             previous: block.previous,
             height: block.height,
+            coinbase: block.txids.first().copied(),
             timed_txs: block.txids.iter().filter_map(|txid| numbers.get(txid).copied()).collect(),
         }),
         Event::Tip { .. } | Event::Liveness { .. } | Event::PoolFull { .. } | Event::Usage(_) => {

@@ -50,6 +50,7 @@ pub(super) async fn observe(
         if due.is_empty() {
             continue;
         }
+        let tip = view.tip();
         let Ok(held) = node.unless_stopped(view.poll(&node.client, &due)).await else {
             awaited.extend(due.into_iter().take(first_looks));
             continue;
@@ -65,6 +66,8 @@ pub(super) async fn observe(
                 }
                 (true, false) => awaited.push(package),
                 (false, true) => {}
+                // A poll that meets a new tip cannot see what that block confirmed.
+                (false, false) if view.tip() != tip => seen.push_front((0, package)),
                 (false, false) => {
                     record.add(Entry::Dropped { builder, id: package.id });
                     awaited.push(package);

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
 
-use ferro_chain::BlockHash;
+use ferro_chain::{BlockHash, Txid};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tokio::sync::oneshot;
@@ -45,7 +45,13 @@ pub(super) enum Entry {
     /// A later look did not find one there, which cancels that.
     Dropped { builder: usize, id: u64 },
     /// A block, with those of its transactions that are timed, numbered through all the packages.
-    Block { hash: BlockHash, previous: BlockHash, height: u32, timed_txs: Vec<usize> },
+    Block {
+        hash: BlockHash,
+        previous: BlockHash,
+        height: u32,
+        coinbase: Option<Txid>,
+        timed_txs: Vec<usize>,
+    },
     /// A node's tip, liveness, full pool or costs.
     Event(Event),
     /// The first builder undid blocks that held this many transactions.
