@@ -12,7 +12,7 @@
 //!
 //! Sending only queues. [`Transport::flush`] then writes everything queued for a link at once, so
 //! a caller that handles all that is ready before it flushes pays one system call for each link.
-//! Links that have something to read take turns, one message each (`ready`).
+//! Links that have something to read take turns, one message each, and couriers get more (`ready`).
 
 mod delay;
 mod frames;

@@ -52,6 +52,7 @@ pub(crate) struct Link {
     pub(crate) backlog_number: u64,
     /// Whether it is on the transport's list of links to flush.
     pub(crate) is_unflushed: bool,
+    has_spoken: bool,
     stage: Stage,
     /// The end of the handshake's patience, of a pause, or of lingering, by stage.
     timer: Option<Pin<Box<Sleep>>>,
@@ -97,6 +98,7 @@ impl Link {
             counted_bytes: 0,
             backlog_number: 0,
             is_unflushed: false,
+            has_spoken: false,
             stage: Stage::Handshaking(handshake),
             timer: Some(Box::pin(sleep_until(deadline))),
             ticket,
@@ -108,7 +110,12 @@ impl Link {
         self.ticket.redeem();
         let waker = self.waker();
         let step = ready!(self.poll_step(&mut Context::from_waker(&waker)))?;
-        if matches!(&step, Step::Received(Ok(message)) if is_couriers(message)) {
+        // Only the first message counts, since the node holds a link to the purpose stated there.
+        if let Step::Received(message) = &step
+            && !std::mem::replace(&mut self.has_spoken, true)
+            && let Ok(Message::Peer(PeerMessage::Hello(hello))) = message
+            && (hello.purpose, self.direction) == (Purpose::Courier, Direction::Inbound)
+        {
             self.ticket.mark_courier();
         }
         if !matches!(step, Step::Connected(_)) {
@@ -218,13 +225,5 @@ impl Link {
 
     fn waker(&self) -> Waker {
         Arc::clone(&self.ticket).into()
-    }
-}
-
-/// Whether it shows its link to be a courier's. The node closes a link that mixes the two kinds.
-fn is_couriers(message: &Message) -> bool {
-    match message {
-        Message::Peer(PeerMessage::Hello(hello)) => hello.purpose == Purpose::Courier,
-        message => matches!(message, Message::Courier(_)),
     }
 }

@@ -149,11 +149,11 @@ mod tests {
 
     #[test]
     fn a_courier_does_not_wait_a_round_of_gossip_for_each_package() {
-        assert!(share_of_last(|link| link == 64, 1_000) > 800);
+        assert!(share_of_last(|link| link == 64, 10_000) > 9_000);
     }
 
     #[test]
     fn a_swarm_of_couriers_cannot_shut_gossip_out() {
-        assert!(share_of_last(|link| link != 64, 1_000) > 50);
+        assert!(share_of_last(|link| link != 64, 10_000) > 500);
     }
 }
