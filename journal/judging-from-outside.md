@@ -1,0 +1,49 @@
+# Judging the promises from outside
+
+The node's own tests were written by those who wrote the node, so they share its reading of the
+specification. We wanted a judge that does not. `crates/check` and `crates/faults` were written from
+the documents, and the judge depends on none of our crates. The counts are in
+[docs/reliability.md](../docs/reliability.md); all runs were of real processes.
+
+## Decisions
+
+**Record first, judge afterwards.** A checker that asks and concludes as it goes must know the chain
+at that moment, which during a fork it does not. A history can be judged again when a check turns out
+to be wrong, merged from several hosts, and doctored. The price is memory: every transaction of a
+run is held at once, so runs last minutes, and the hour-long run is sampled but not judged.
+
+**A pool is read between two readings of the tip.** Two replies of a batch need not describe one
+moment, and `getrawmempool` does not name its tip. If the readings differ the snapshot is dropped.
+The tip cannot leave and return in between, because heights only rise, which is itself checked.
+
+**End by draining.** "It is rebroadcast until it confirms" cannot be seen in a status, which is the
+node's own word. So a run ends by making blocks until nothing more confirms, and then every
+acknowledged package must be confirmed or conflicted. With scarce blocks this also tests promise 6
+on everything that was evicted: 67,183 packages in one run.
+
+**Real packets, in a network namespace.** `setnetworkactive` closes links politely, and a real
+partition is silent. The kernels at hand had neither `netem` nor a drop action, so packets are
+redirected into a dead-end cable, and loss is every packet whose IP identification is a multiple of
+eight. The runner touches the loopback device only if it finds it down, which means that the
+namespace is fresh. The one bug in delivery needed exactly this: a split too short for links to close.
+
+**A full disk is a file size limit of zero.** It needs no privileges and can be lifted from a running
+process. It gives `EFBIG`, not `ENOSPC`, so real full disks were tried on separate machines as well.
+
+## Where the checks were wrong
+
+- **An exit over damage was called a crash.** The runner looked for the word in the last four lines
+  of the log, and with `RUST_BACKTRACE=1` those were a backtrace. It now reads what was logged since
+  the last start, without the frames.
+- **Fifteen packages "never arrived"** (seed 1051). Their node had died, the wallet's retry met a full
+  disk, and at that refusal the load stopped watching. A package is now late only if its time ran
+  out while it was watched.
+- **A node answered with an old tip** (seeds 1067 and 2064). It had believed a peer that was itself
+  starting, which the specification allowed; the runner had killed that peer again before seeing it,
+  so the judge took it for dead. The runner now waits until each life is seen.
+
+## A wrong guess
+
+On 16 machines, packages took 8 to 20 s to arrive after a partition had healed. We blamed the
+backoff between dials. But at 50 tx/s on one machine, partitions of 25 to 43 s healed in about a
+second, and at 3,000 tx/s one of 2.4 s was enough to hold payments until the next block.
