@@ -1,0 +1,80 @@
+//! The decoders: messages, transactions and blocks.
+
+use std::sync::LazyLock;
+
+use bitcoin::Transaction;
+use bitcoin::consensus::{deserialize, serialize};
+use ferro_chain::{
+    Block, BuilderKey, ChainParams, ChainView, Draft, MemoryView, Outline, Script, Tx, rules,
+};
+use ferro_pool::{Limits, Options, Pool};
+use ferro_relay::wire::Message;
+
+use crate::choices::Choices;
+use crate::wallet::Wallet;
+
+/// A message has one encoding.
+pub(crate) fn message(bytes: &[u8]) {
+    let Ok(message) = Message::decode(bytes) else { return };
+    let mut encoded = Vec::new();
+    message.encode(&mut encoded);
+    assert_eq!(encoded, bytes, "{message:?}");
+    assert_eq!(message.encoded_len(), bytes.len());
+}
+
+/// We read what the `bitcoin` crate reads, but for a transaction without inputs. Then a pool
+/// judges it.
+pub(crate) fn transaction(bytes: &[u8]) {
+    let theirs = deserialize::<Transaction>(bytes).ok().filter(|tx| !tx.input.is_empty());
+    let ours = Tx::decode(bytes).ok();
+    assert_eq!(ours.as_ref().map(Tx::to_bitcoin), theirs);
+    let Some((ours, theirs)) = ours.zip(theirs) else { return };
+    assert_eq!(ours.bytes(), serialize(&theirs));
+    assert_eq!((ours.txid(), ours.wtxid()), (theirs.compute_txid(), theirs.compute_wtxid()));
+    assert_eq!(u64::from(ours.weight()), theirs.weight().to_wu());
+    assert_eq!(ours.is_coinbase(), theirs.is_coinbase());
+    assert!(ours.outputs().eq((0..).map_while(|vout| ours.output(vout))));
+    assert!(ours.outpoints().eq((0..).map_while(|index| ours.outpoint(index))));
+
+    let (chain, is_sound) = (MemoryView::new(), rules::check_tx(&ours).is_ok());
+    let verifier = std::sync::Arc::new(ferro_chain::StandInVerifier::new(0));
+    let mut pool = Pool::new(Limits::default(), verifier, 0);
+    for skip_signatures in [false, true] {
+        let options = Options { quote: true, skip_signatures, ..Options::default() };
+        assert!(pool.submit(std::slice::from_ref(&ours), &chain, options).is_err() || is_sound);
+    }
+    pool.assert_invariants(&chain);
+}
+
+/// A real block, damaged. What still decodes must be what its header commits to.
+pub(crate) fn block(input: &[u8]) {
+    static KEY: LazyLock<BuilderKey> = LazyLock::new(|| {
+        let builders = [BuilderKey::public_key(&[1; 32])].into();
+        BuilderKey::new(&[1; 32], &ChainParams { builders, ..ChainParams::default() }).unwrap()
+    });
+    let (mut choices, mut wallet) = (Choices(input), Wallet::default());
+    let txs = choices.list(8, |choices| wallet.package(choices)).concat();
+    let (parent, payout) = (MemoryView::new().tip(), Script::faucet());
+    let draft = Draft { parent, unix_s: 0, txs, fee_sat: 0, payout, extra_nonce: 0 };
+    let Ok(block) = draft.assemble(&KEY) else { return };
+    let mut damaged = |mut bytes: Vec<u8>| {
+        for _ in 0..choices.below(4) {
+            let at = choices.below(bytes.len());
+            choices.damage(&mut bytes, at);
+        }
+        bytes
+    };
+
+    if let Ok(outline) = Outline::decode(&damaged(block.outline().encode())) {
+        let original = block.outline();
+        assert_eq!(outline.tx_count(), original.tx_count());
+        assert_eq!(outline.coinbase(), original.coinbase());
+    }
+    for bytes in [&damaged(block.encode()), input] {
+        let Ok(ours) = Block::decode_and_sign(bytes, &KEY) else { continue };
+        let theirs: bitcoin::Block = deserialize(&ours.encode()).expect("Bitcoin's encoding");
+        assert!(theirs.check_merkle_root() && theirs.check_witness_commitment());
+        assert_eq!((ours.hash(), ours.weight()), (theirs.block_hash(), theirs.weight().to_wu()));
+        assert_eq!(Outline::decode(&ours.outline().encode()).as_ref(), Ok(&**ours.outline()));
+    }
+}

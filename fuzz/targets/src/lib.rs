@@ -1,0 +1,52 @@
+//! What the fuzzer runs. Each target takes any bytes, and panics if ferro does wrong by them.
+//!
+//! The targets are plain functions, so the ordinary test suite replays their corpus without
+//! libFuzzer. `docs/fuzzing.md` says what each one checks.
+
+mod choices;
+mod encodings;
+mod linearizer;
+mod network;
+mod rpc;
+mod stores;
+mod wallet;
+
+/// Runs one input.
+pub type Target = fn(&[u8]);
+
+const TARGETS: [(&str, Target); 8] = [
+    ("wire", encodings::message),
+    ("transaction", encodings::transaction),
+    ("block", encodings::block),
+    ("linearizer", linearizer::run),
+    ("saved_store", stores::saved),
+    ("chain_store", stores::chain),
+    ("rpc", rpc::run),
+    ("network", network::run),
+];
+
+/// The target of this name.
+pub fn target(name: &str) -> Option<Target> {
+    TARGETS.iter().find(|(known, _)| *known == name).map(|(_, target)| *target)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{fs, panic};
+
+    use super::*;
+
+    #[test]
+    fn the_corpus_passes() {
+        for (name, target) in TARGETS {
+            let path = format!("{}/../corpus/{name}.hex", env!("CARGO_MANIFEST_DIR"));
+            for (line, number) in fs::read_to_string(&path).unwrap().lines().zip(1..) {
+                if !line.starts_with('#') {
+                    let input = hex::decode(line).unwrap();
+                    assert!(panic::catch_unwind(|| target(&input)).is_ok(), "{path}:{number}");
+                }
+            }
+        }
+        rpc::clean_up();
+    }
+}
