@@ -58,7 +58,7 @@ impl World {
             LinkAction::Close { link, reason } => {
                 let end = End { host, link };
                 let is_honest =
-                    self.links.get(&end).is_some_and(|it| it.far.is_some() && !it.is_tampered);
+                    self.links.get(&end).is_some_and(|it| !it.is_tampered);
                 let is_blamed = matches!(reason, CloseReason::Misbehaved(_));
                 assert!(!(is_honest && is_blamed), "an honest node was blamed: {reason:?}");
                 self.hang_up(end);
@@ -68,7 +68,7 @@ impl World {
 
     pub(super) fn hang_up(&mut self, end: End) {
         if let Some(far) = self.links.remove(&end).and_then(|link| link.far) {
-            self.links.entry(far).and_modify(|far| far.is_closing = true);
+            self.links.entry(far).and_modify(|far| (far.far, far.is_closing) = (None, true));
         }
     }
 

@@ -28,6 +28,8 @@ const HOSTS: usize = 3;
 const MAX_ACTIONS: usize = 150;
 /// A node whose timer is still due after this many turns is spinning.
 const MAX_TIMER_TURNS: usize = 5_000;
+/// A node takes a longer jump of its clock for a pause of its own, and starts its waits over.
+const STEP: Duration = Duration::from_millis(900);
 
 pub(crate) fn run(input: &[u8]) {
     let mut choices = Choices(input);
@@ -45,8 +47,8 @@ pub(crate) fn run(input: &[u8]) {
         host.store.set_full(false);
     }
     // A call may wait for a block that a silent peer owes, until the node gives up on that.
-    for _ in 0..100 {
-        world.run_for(1, Duration::from_secs(20));
+    for _ in 0..600 {
+        world.run_for(1, STEP);
         if world.hosts.iter().all(|host| host.calls.is_empty()) {
             break;
         }
@@ -85,7 +87,8 @@ impl World {
             0..6 => self.call(index, choices),
             6 | 7 => self.call_about_blocks(index, choices),
             8..11 => self.settle(),
-            11 | 12 => self.run_for(choices.below(8) + 1, Duration::from_millis(100)),
+            11 => self.run_for(choices.below(8) + 1, Duration::from_millis(100)),
+            12 => self.run_for(1 << choices.below(7), STEP),
             13 => self.run_for(choices.below(4) + 1, Duration::from_millis(1 << choices.below(24))),
             14 => self.pass_time(Duration::from_millis(1 << choices.below(18))),
             15 => self.feed(index, Input::Timer),
