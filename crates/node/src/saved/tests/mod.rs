@@ -26,6 +26,8 @@ struct Rig {
     is_disk_full: bool,
     writes: VecDeque<Write>,
     replies: BTreeMap<CallId, Reply>,
+    /// How many events came before each reply.
+    events_before: BTreeMap<CallId, usize>,
     calls: u64,
     events: Vec<Event>,
 }
@@ -43,6 +45,7 @@ impl Rig {
             is_disk_full: false,
             writes: VecDeque::new(),
             replies: BTreeMap::new(),
+            events_before: BTreeMap::new(),
             calls: 0,
             events: Vec::new(),
         }
@@ -66,7 +69,10 @@ impl Rig {
         while let Some(output) = self.saved.poll_output() {
             match output {
                 Output::Write(write) => self.writes.push_back(write),
-                Output::Reply(id, reply) => _ = self.replies.insert(id, reply),
+                Output::Reply(id, reply) => {
+                    self.replies.insert(id, reply);
+                    self.events_before.insert(id, self.events.len());
+                }
                 Output::Event(event) => self.events.push(event),
                 _ => {}
             }

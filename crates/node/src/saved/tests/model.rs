@@ -86,22 +86,30 @@ impl World {
             2 => self.reorganize(1),
             _ => {}
         }
-        let verdicts: Vec<_> = calls.into_iter().map(|call| self.rig.verdict(call)).collect();
+        let verdicts = calls.iter().map(|call| self.rig.verdict(*call).ok());
+        let mut accepted: Vec<_> = (verdicts.zip(&packages).zip(&calls))
+            .filter_map(|((verdict, package), call)| Some((package, verdict?.replaced, call)))
+            .collect();
         self.rig.is_disk_full = false;
-        let mut accepted: Vec<_> =
-            packages.iter().zip(verdicts).filter(|it| it.1.is_ok()).collect();
-        let mut known = self.saved.clone();
         // Unrelated calls may overtake each other, and the events tell in which order they ended.
-        for event in self.rig.events.clone().iter().filter(|it| it.kind == EventKind::Saved) {
-            let at = accepted.iter().position(|(package, _)| txids(package) == *event.txids);
-            let (package, verdict) = accepted.remove(at.expect("what is saved is acknowledged"));
-            let (replaced, mut saved) = (verdict.unwrap().replaced, self.saved.clone());
-            saved.retain(|old| !self.supersedes(package, old, &replaced));
-            saved.push(package.clone());
-            self.saved = saved;
-            known.push(package.clone());
+        let mut saved_after_events = vec![self.saved.clone()];
+        for event in self.rig.events.clone() {
+            if event.kind == EventKind::Saved {
+                let at = accepted.iter().position(|(package, ..)| txids(package) == *event.txids);
+                let (new, replaced, _) =
+                    accepted.remove(at.expect("what is saved is acknowledged"));
+                let mut saved = self.saved.clone();
+                saved.retain(|old| !self.supersedes(new, old, &replaced));
+                saved.push(new.clone());
+                self.saved = saved;
+            }
+            saved_after_events.push(self.saved.clone());
         }
-        assert!(accepted.iter().all(|(package, _)| known.contains(package)), "it was not saved");
+        // What needed no write must have been saved at the moment of its reply.
+        for (package, _, call) in accepted {
+            let saved = &saved_after_events[self.rig.events_before[call]];
+            assert!(saved.contains(package), "it was acknowledged, and not saved");
+        }
     }
 
     fn supersedes(&self, new: &[Tx], old: &[Tx], replaced: &[Tx]) -> bool {
