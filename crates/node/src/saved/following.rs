@@ -8,8 +8,10 @@
 use std::sync::Arc;
 
 use ferro_chain::{ChainView, OutPoint, Tx, prefetch};
+use ferro_pool::Pool;
 use ferro_relay::Moment;
 
+use super::draft::with_ancestors;
 use super::record::{Fate, State};
 use super::shelf::Slot;
 use super::{Effect, EventKind, Saved};
@@ -109,6 +111,16 @@ impl Saved {
             Fate::Conflicted { height } => self.set_state(slot, State::Conflicted { height }),
         }
         verdict.fate == Fate::Open
+    }
+
+    /// Saves the ancestors that became unconfirmed without this record seeing it, and that the pool
+    /// now has.
+    pub(super) fn adopt_pooled_ancestors(&mut self, slot: Slot, pool: &Pool) {
+        let held = self.shelf[slot].txs.clone();
+        for ancestor in &with_ancestors(held.to_vec(), pool)[held.len()..] {
+            self.shelf.add_tx(slot, ancestor);
+            self.chores.write_note(slot);
+        }
     }
 
     fn handle_disconnected(&mut self, tx: &Tx, fork_height: u32, chain: &dyn ChainView) {

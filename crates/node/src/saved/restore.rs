@@ -3,6 +3,8 @@
 //! A refusal depends on little: the clusters that the package joins or displaces, the floor, and
 //! the tip. So a refused record is parked under exactly those, and costs nothing until one moves.
 
+use std::collections::BTreeSet;
+
 use ferro_chain::{Tx, Txid};
 use ferro_pool::{AddCause, Change, Options, Pool, Reason, Refusal, RemoveCause};
 use ferro_relay::Moment;
@@ -91,6 +93,8 @@ impl Saved {
             return;
         }
         self.set_state(slot, State::Due);
+        // A reorganization may have come while the node was down and its chain was wiped.
+        self.adopt_pooled_ancestors(slot, cx.pool);
         if is_first_look {
             self.hand_over(slot, if slot == earlier_rung { Effect::Resume } else { Effect::Send });
         }
@@ -101,6 +105,10 @@ impl Saved {
         for part in connected_parts(&self.shelf[slot].txs).into_iter().filter(|_| !was_pooled) {
             let options = Options { unix_s: cx.clock.unix_s().into(), ..Options::default() };
             if let Err(refusal) = cx.pool.submit(&part, cx.chain, options) {
+                if must_confirm_in_turns(refusal.reason) {
+                    offer_front(&part, options, cx);
+                    obstacle.next_block = true;
+                }
                 add_obstacle(&mut obstacle, &part, &refusal, cx.pool);
                 refused = Some(refusal);
             }
@@ -142,6 +150,41 @@ impl Saved {
             true => self.agenda.park(slot, &obstacle),
             false => {}
         }
+    }
+}
+
+/// Whether no pool can hold all of what was refused. A reorganization makes such a record, when it
+/// undoes ancestors that had confirmed over several blocks.
+fn must_confirm_in_turns(reason: Reason) -> bool {
+    matches!(
+        reason,
+        Reason::PackageTooManyTransactions
+            | Reason::PackageTooLarge
+            | Reason::TooLargeCluster
+            | Reason::NonBip68Final
+    )
+}
+
+/// Offers the oldest of `txs`, fewer each time until the pool takes them. If nobody else has these,
+/// the rest would wait for ever.
+fn offer_front(txs: &[Tx], options: Options, cx: &mut Context<'_>) {
+    let mut rest: BTreeSet<Txid> = txs.iter().map(Tx::txid).collect();
+    let mut take_oldest = || {
+        let is_next = |tx: &&Tx| {
+            rest.contains(&tx.txid()) && tx.outpoints().all(|coin| !rest.contains(&coin.txid))
+        };
+        let tx = txs.iter().rfind(is_next)?;
+        rest.remove(&tx.txid());
+        Some(tx.clone())
+    };
+    let most = cx.pool.limits().cluster_txs.min(txs.len() - 1);
+    let mut front: Vec<Tx> = (0..most).map_while(|_| take_oldest()).collect();
+    while !front.iter().all(|tx| cx.pool.contains(&tx.txid())) {
+        for part in connected_parts(&front) {
+            // The client is told of the refusal of the whole.
+            let _ = cx.pool.submit(&part, cx.chain, options);
+        }
+        front.truncate(front.len() * 3 / 4);
     }
 }
 

@@ -9,7 +9,7 @@ use ferro_chain::{Tx, Txid};
 use ferro_linearize::FeeRate;
 use ferro_pool::{Reason, Refusal};
 
-use super::draft::{Draft, with_ancestors};
+use super::draft::Draft;
 use super::line::Ticket;
 use super::record::{Record, RecordId, State};
 use super::shelf::{Slot, Slots};
@@ -210,11 +210,7 @@ impl Saved {
         for &slot in &slots {
             self.attach_rung(slot);
             // There may have been a reorganization during the write.
-            let held = self.shelf[slot].txs.clone();
-            for ancestor in &with_ancestors(held.to_vec(), cx.pool)[held.len()..] {
-                self.shelf.add_tx(slot, ancestor);
-                self.chores.write_note(slot);
-            }
+            self.adopt_pooled_ancestors(slot, cx.pool);
         }
         let slot = slots[draft.shown];
         self.emit(slot, EventKind::Saved);

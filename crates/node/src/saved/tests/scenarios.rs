@@ -131,6 +131,45 @@ fn an_ancestor_that_a_reorganization_undoes_is_saved_too() {
 }
 
 #[test]
+fn an_ancestor_that_was_undone_unseen_is_saved_when_a_peer_brings_it() {
+    let mut rig = rig();
+    let parent = spend(&[coin(0)], 1_000).build();
+    let child = spend(&[Utxo::of(&parent, 0)], 1_000).build();
+    rig.mine(&[&parent]);
+    rig.submit(&[&child]).unwrap();
+    rig.chain = MemoryView::new();
+    rig.restart();
+    rig.mine(&[]);
+    assert!(rig.relay(&[&parent]));
+    rig.settle();
+    rig.restart();
+    rig.mine(&[&spend(&[coin(0)], 0).build()]);
+    assert_eq!(rig.state(&child), Some(Conflicted));
+}
+
+#[test]
+fn a_record_that_no_pool_can_hold_is_offered_from_its_oldest_end() {
+    for (count, sequence) in [(150, 0), (3, 1)] {
+        let mut rig = rig();
+        let next = |coin| spend(&[coin], 1_000).sequence(sequence).build();
+        let line = std::iter::successors(Some(next(coin(0))), |tx| Some(next(Utxo::of(tx, 0))));
+        let txs: Vec<Tx> = line.take(count).collect();
+        let (last, ancestors) = txs.split_last().unwrap();
+        ancestors.iter().for_each(|tx| rig.mine(&[tx]));
+        rig.submit(&[last]).unwrap();
+        rig.reorganize(count - 1, &vec![Vec::new(); count]);
+        rig.settle();
+        rig.restart();
+        for _ in 0..3 {
+            rig.settle();
+            let block = rig.pool.template(u64::MAX).txs;
+            rig.mine(&block.iter().collect::<Vec<_>>());
+        }
+        assert_eq!(rig.state(last), Some(Confirmed), "with {count} transactions");
+    }
+}
+
+#[test]
 fn a_chain_that_is_behind_makes_a_record_wait_and_nothing_worse() {
     let mut rig = rig();
     let parent = spend(&[coin(0)], 1_000).build();
