@@ -14,6 +14,7 @@ use std::task::{Context, Poll};
 use std::thread;
 use std::time::{Duration, SystemTime};
 
+use ferro_chain::StoreError;
 use ferro_node::{CallId, Input, Node, Output, Reply};
 use ferro_relay::{Clock, LinkAction, Moment};
 use ferro_transport::{Event, Transport};
@@ -43,6 +44,8 @@ pub(crate) struct MainLoop {
     /// What the timer is set for.
     alarm: Moment,
     turns: TurnTimes,
+    /// Why the node asked to be stopped, if it has.
+    damage: Option<StoreError>,
 }
 
 /// What the daemon measures around the node.
@@ -88,6 +91,7 @@ impl MainLoop {
             calls_made: 0,
             alarm: Moment::START,
             turns: TurnTimes::default(),
+            damage: None,
         }
     }
 
@@ -100,11 +104,12 @@ impl MainLoop {
     }
 
     /// Hangs up on peers and callers, and waits for the writes that are under way.
-    pub(crate) fn finish(self) {
+    pub(crate) fn finish(self) -> Result<(), StoreError> {
         drop((self.transport, self.requests, self.callers));
         drop(self.storage);
         // Freeing a million transactions one by one would only delay the exit.
         std::mem::forget(self.node);
+        self.damage.map_or(Ok(()), Err)
     }
 
     fn poll_turn(
@@ -229,6 +234,10 @@ impl MainLoop {
                 Output::Write(write) => self.storage.write(write, self.handle.clone()),
                 Output::Event(event) => self.events.push(event),
                 Output::RememberContacts(contacts) => self.storage.remember(contacts),
+                Output::Stop(damage) => {
+                    self.damage = Some(damage);
+                    self.handle.stop();
+                }
             }
         }
     }

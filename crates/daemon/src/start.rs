@@ -23,7 +23,7 @@ const MAX_WORKERS: usize = 4;
 /// File descriptors kept from couriers, for gossip, handshakes, RPC clients and the disk.
 const RESERVED_FILES: u64 = 2_500;
 
-/// Why a node could not start.
+/// Why a node could not start, or go on.
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
     /// The data directory is taken, or cannot be made.
@@ -32,7 +32,7 @@ pub enum StartError {
     /// The saved packages cannot be read.
     #[error(transparent)]
     Saved(#[from] SavedError),
-    /// The chain cannot be opened.
+    /// The chain cannot be opened, or turned out to be damaged.
     #[error(transparent)]
     Chain(#[from] ferro_chain::StoreError),
     /// What is on the disk makes no sense to the node.
@@ -99,10 +99,10 @@ async fn serve(config: Config) -> Result<(), StartError> {
     // Couriers arrive at builders, and those must not wait.
     let gather_ms = if config.is_builder() { 0 } else { config.node.gather_ms };
     main_loop.run(Duration::from_millis(gather_ms.into())).await;
-    main_loop.finish();
+    let outcome = main_loop.finish();
     drop(rpc);
     info!("stopped");
-    Ok(())
+    Ok(outcome?)
 }
 
 /// Lowers the calling thread's priority. Only Linux keeps one for each thread.

@@ -3,7 +3,9 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use ferro_chain::{Block, BlockError, ChainJob, ChainOutcome, InvalidateError, Tx, Txid};
+use ferro_chain::{
+    Block, BlockError, ChainJob, ChainOutcome, InvalidateError, StoreError, Tx, Txid,
+};
 use ferro_linearize::FeeRate;
 use ferro_pool::{Accepted, Refusal};
 use ferro_relay::blocks::{BlockJob, BlockOutcome};
@@ -60,6 +62,8 @@ pub enum Output {
     Event(Event),
     /// Keep these contacts for the next start. Losing them only costs time.
     RememberContacts(Vec<Contact>),
+    /// Stop, and tell the operator why: the chain's data is damaged, so the tip can never move.
+    Stop(StoreError),
 }
 
 /// Ties a [`Reply`] to its [`Call`]. The driver chooses it.

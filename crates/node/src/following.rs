@@ -57,7 +57,7 @@ impl Node {
             }
             // Trying again cannot help, and would leave the node serving a stale tip for ever.
             Some(ChainEvent::StoreFailed(damage @ StoreError::Damaged(_))) => {
-                panic!("stopping rather than fall behind the chain: {damage}")
+                self.outputs.push_back(Output::Stop(damage));
             }
             Some(ChainEvent::StoreFailed(error)) => tracing::error!(%error, "will try again"),
             None => {}

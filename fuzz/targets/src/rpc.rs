@@ -114,7 +114,9 @@ impl Daemon {
         self.connection.get_mut().write_all(&[head.as_bytes(), body].concat()).unwrap();
         let lines = self.connection.by_ref().lines().map(Result::unwrap);
         let head: Vec<String> = lines.take_while(|line| !line.is_empty()).collect();
-        let len = head.iter().find_map(|line| line.to_lowercase().strip_prefix("content-length: ")?.parse().ok());
+        let len = head
+            .iter()
+            .find_map(|line| line.to_lowercase().strip_prefix("content-length: ")?.parse().ok());
         let mut reply = vec![0; len.unwrap_or(0)];
         self.connection.read_exact(&mut reply).unwrap();
         (head[0][9..12].parse().unwrap(), String::from_utf8(reply).unwrap())

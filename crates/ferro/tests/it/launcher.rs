@@ -50,6 +50,30 @@ fn no_node_outlives_its_launcher_even_if_paused() {
 }
 
 #[test]
+fn a_node_whose_job_meets_damage_says_so_and_starts_over() {
+    let network = Network::solo();
+    let node = &network[0];
+    let blocks = node.mine(2);
+    node.accept([&payment(0, 1_000)]);
+    node.kill();
+    let body = node.entry.datadir.join(format!("chain/{}.block", blocks[1]));
+    fs::write(&body, vec![0; body.metadata().unwrap().len() as usize]).unwrap();
+    let mut command = Command::new(&node.entry.command[0]);
+    let process = command.args(&node.entry.command[1..]).stderr(Stdio::piped()).spawn().unwrap();
+    until("the node to answer", || node.answers());
+    // Undoing the block is a job, and the first to read it.
+    assert!(node.try_call("invalidateblock", json!([blocks[1]])).is_err());
+    let output = process.wait_with_output().unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert_eq!(output.status.code(), Some(1), "{said}");
+    assert!(said.contains("error: the chain's data is damaged") && said.contains("Restart"));
+
+    node.start();
+    assert_eq!(node.call("getblockcount", json!([])), 0);
+    until("the saved package", || node.holds([&payment(0, 1_000)]));
+}
+
+#[test]
 fn networks_that_start_together_get_ports_of_their_own() {
     let networks: Vec<Network> = thread::scope(|scope| {
         let starts = [(); 4].map(|()| scope.spawn(|| Network::start("--nodes 4 --builders 2")));

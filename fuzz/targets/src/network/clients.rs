@@ -68,6 +68,9 @@ impl World {
         for txid in self.hosts[index].promised.clone() {
             self.send_call(index, Call::PackageStatus(txid), vec![txid]);
         }
+        for txid in self.wallet.txs.iter().rev().take(8).map(Tx::txid).collect::<Vec<_>>() {
+            self.send_call(index, Call::PackageStatus(txid), Vec::new());
+        }
     }
 
     pub(super) fn take_reply(&mut self, index: usize, id: CallId, reply: Reply) {
@@ -92,6 +95,8 @@ impl World {
         let is_pooled = !open.is_empty() && open.iter().all(|txid| node.pool().contains(txid));
         assert_eq!(status.state == PackageState::Confirmed, open.is_empty(), "{status:?}");
         assert_eq!(status.state == PackageState::Pooled, is_pooled, "{status:?}");
+        let is_acceptable = status.state == PackageState::Waiting && status.refusal.is_none();
+        assert!(!(is_acceptable && self.is_at_rest), "it was not brought back: {status:?}");
     }
 
     /// The id is odd if the call abandons a package.

@@ -57,8 +57,7 @@ impl World {
             LinkAction::Pause { .. } => {}
             LinkAction::Close { link, reason } => {
                 let end = End { host, link };
-                let is_honest =
-                    self.links.get(&end).is_some_and(|it| !it.is_tampered);
+                let is_honest = self.links.get(&end).is_some_and(|it| !it.is_tampered);
                 let is_blamed = matches!(reason, CloseReason::Misbehaved(_));
                 assert!(!(is_honest && is_blamed), "an honest node was blamed: {reason:?}");
                 self.hang_up(end);

@@ -53,6 +53,7 @@ pub(crate) fn run(input: &[u8]) {
             break;
         }
     }
+    world.is_at_rest = true;
     for index in 0..HOSTS {
         assert!(world.hosts[index].calls.is_empty(), "a call was never answered");
         world.audit(index);
@@ -67,6 +68,8 @@ struct World {
     /// Every block that a client was given or that the third builder made.
     blocks: Vec<Arc<Block>>,
     calls_made: u64,
+    /// Whether the nodes have had time to do all that they should.
+    is_at_rest: bool,
 }
 
 impl World {
@@ -75,7 +78,8 @@ impl World {
         let clock = Clock { now: Moment::START, unix_ms: 1_800_000_000_000 };
         let hosts = (0..HOSTS).map(|index| Host::new(index, variant, clock)).collect();
         let (links, wallet, blocks) = (BTreeMap::new(), Wallet::default(), vec![Block::genesis()]);
-        let mut world = Self { clock, hosts, links, wallet, blocks, calls_made: 0 };
+        let mut world =
+            Self { clock, hosts, links, wallet, blocks, calls_made: 0, is_at_rest: false };
         (0..HOSTS).for_each(|index| world.feed(index, Input::Timer));
         world
     }
@@ -132,6 +136,7 @@ impl World {
                 Output::Write(write) => self.hosts[index].writes.push_back(write),
                 Output::Event(event) => self.hosts[index].take_event(&event),
                 Output::RememberContacts(contacts) => self.hosts[index].contacts = contacts,
+                Output::Stop(damage) => panic!("node {index} stopped: {damage}"),
             }
         }
     }

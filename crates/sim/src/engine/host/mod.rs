@@ -292,6 +292,7 @@ impl Host {
                 self.schedule(self.last_sync, Event::Synced { life: self.life, write });
             }
             Move::Output(Output::RememberContacts(contacts)) => self.storage.contacts = contacts,
+            Move::Output(Output::Stop(damage)) => unreachable!("a store in memory: {damage}"),
             Move::Output(Output::Event(_)) => {}
             Move::Raw(link, bytes) if bytes.len() > MAX_MESSAGE_BYTES => {
                 self.send(link, Err(WireError::Invalid("length")), 0, world);
