@@ -30,14 +30,14 @@ pub(crate) fn saved(input: &[u8]) {
     let mut choices = Choices(input);
     let last = choices.below(images.len());
     let files = spoiled(&images[..=last], &mut choices);
-    let note = OsString::from("acknowledged");
+    let note = OsString::from("logged");
     let oldest = if files.get(&note) == images[last].get(&note) { last } else { 0 };
     let dir = write_files(&files);
     let (store, mut records) = match SavedStore::open(dir.path()) {
         Ok(opened) => opened,
         Err(error) => return assert!(matches!(error, SavedError::Damaged { .. }), "{error}"),
     };
-    assert!(files.is_empty() || states[oldest..=last].contains(&records), "wrong records");
+    assert!(states[oldest..=last].contains(&records), "wrong records");
 
     if commit(&store, u64::MAX, Some(vec![7; 5_000])).is_ok() {
         drop(store);
@@ -46,14 +46,15 @@ pub(crate) fn saved(input: &[u8]) {
     }
 }
 
-/// What a kill would leave after each of some commits, and after a clean stop.
+/// What a kill would leave after each of some commits, which fill the log twice over, and after a
+/// clean stop.
 fn saved_past() -> (Vec<Files>, Vec<Vec<Record>>) {
     let dir = tempdir().unwrap();
     let (store, _) = SavedStore::open(dir.path()).unwrap();
     let (mut images, mut states) = (vec![read_files(dir.path())], vec![Vec::new()]);
     let mut records = BTreeMap::new();
     for step in 1..24u64 {
-        let bytes = (step % 5 != 0).then(|| vec![step as u8; (step * step * 17) as usize]);
+        let bytes = (step % 5 != 0).then(|| vec![step as u8; (step * step * 170) as usize]);
         commit(&store, step % 13, bytes.clone()).unwrap();
         records.remove(&(step % 13));
         records.extend(bytes.map(|bytes| (step % 13, bytes)));
