@@ -27,7 +27,9 @@ static NODE: Mutex<Option<Daemon>> = Mutex::new(None);
 
 pub(crate) fn run(input: &[u8]) {
     let mut node = NODE.lock().unwrap();
-    node.take_if(|node| node.inputs >= INPUTS_PER_NODE).map(Daemon::stop);
+    if let Some(worn) = node.take_if(|node| node.inputs >= INPUTS_PER_NODE) {
+        worn.stop();
+    }
     let node = node.get_or_insert_with(Daemon::start);
     node.inputs += 1;
     let body = expand(input, node);
@@ -43,7 +45,9 @@ pub(crate) fn run(input: &[u8]) {
 /// Stops the node, and removes its files.
 #[cfg(test)]
 pub(crate) fn clean_up() {
-    NODE.lock().unwrap().take().map(Daemon::stop);
+    if let Some(node) = NODE.lock().unwrap().take() {
+        node.stop();
+    }
 }
 
 fn expand(input: &[u8], node: &mut Daemon) -> Vec<u8> {

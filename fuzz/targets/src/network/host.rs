@@ -120,13 +120,15 @@ fn settings(index: usize, variant: u8) -> Settings {
     if has(5) {
         peers = peers::Settings { outbound: 2, max_inbound: 2, max_couriers: 2, ..peers };
     }
+    // So many make a signature worth a job of its own.
+    let signature_extra_hashes = if has(1) != has(7) { 128 } else { 0 };
     let network = Arc::new(Network { id: 0, builders, published });
     Settings {
         membership: Membership { id: contact(index).id, listen_port: 1, network },
         peers,
         params,
         builder_secret: BUILDERS.contains(&index).then(|| secret(index)),
-        chain: ChainSettings { keep_blocks: has(6).then_some(24), ..Default::default() },
+        chain: ChainSettings { keep_blocks: has(6).then_some(24), signature_extra_hashes },
         pool,
         gossip: Default::default(),
         saved: Default::default(),
