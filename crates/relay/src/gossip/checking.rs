@@ -25,7 +25,7 @@ const MAX_RUNNING_JOBS: usize = 8;
 /// A job is full at this many signatures: about three milliseconds.
 const SIGNATURES_PER_JOB: usize = 64;
 
-/// Names a waiting package. Tickets count up, and are never used twice.
+/// Names a delivery for as long as it waits. Tickets count up, in the order of arrival.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Ticket(u64);
 
@@ -73,14 +73,16 @@ pub(super) struct Checking {
 }
 
 impl Checking {
-    /// The held package that `txs` spends from, or the latest of several.
-    fn parent_of(&self, txs: &[Tx]) -> Option<Ticket> {
+    /// The held package that `txs` spends from, or the latest of several. Only one that came before
+    /// `ticket` counts, or two packages that spend from each other would take turns for ever.
+    fn parent_of(&self, txs: &[Tx], ticket: Ticket) -> Option<Ticket> {
         if self.held.is_empty() {
             return None;
         }
         let spent = txs.iter().flat_map(Tx::outpoints).map(|outpoint| outpoint.txid);
         let outside = spent.filter(|txid| txs.iter().all(|tx| tx.txid() != *txid));
-        outside.filter_map(|txid| self.by_txid.get(&txid).copied()).max()
+        let parents = outside.filter_map(|txid| self.by_txid.get(&txid).copied());
+        parents.filter(|parent| *parent < ticket).max()
     }
 
     /// The best package of the next peer that has any.
@@ -140,15 +142,20 @@ impl Gossip {
 
     /// Judges a delivery at once if that is cheap, and otherwise holds it.
     pub(super) fn check(&mut self, case: Case, want: Want, cx: &mut Context<'_>) {
+        self.checking.tickets_issued += 1;
+        self.check_as(Ticket(self.checking.tickets_issued), case, want, cx);
+    }
+
+    fn check_as(&mut self, ticket: Ticket, case: Case, want: Want, cx: &mut Context<'_>) {
         let (count, parent) =
-            (cx.pool.costly_signatures(&case.txs), self.checking.parent_of(&case.txs));
+            (cx.pool.costly_signatures(&case.txs), self.checking.parent_of(&case.txs, ticket));
         let sender = &self.neighbours[case.owner];
         let may_wait = || sender.asks.may_hold() && !sender.is_far_in_debt();
         if (count == 0 && parent.is_none()) || !may_wait() {
             return self.judge_delivery(case, want, cx);
         }
         if let Some(parent) = parent {
-            let ticket = self.hold(case, want);
+            self.hold(ticket, case, want);
             let parent = self.checking.held.get_mut(&parent).expect("txids leave with their case");
             return parent.followers.push(ticket);
         }
@@ -159,7 +166,7 @@ impl Gossip {
             return self.judge_delivery(case, want, cx);
         };
         let (owner, rank) = (case.owner, Reverse(sat_per_kvb(signatures.feerate())));
-        let ticket = self.hold(case, want);
+        self.hold(ticket, case, want);
         self.checking.lines.insert((owner, rank, ticket), (signatures, count));
     }
 
@@ -180,19 +187,19 @@ impl Gossip {
         let mut ready = VecDeque::from(followers);
         while let Some(ticket) = ready.pop_front() {
             let Some(held) = self.release(ticket) else { continue };
-            self.check(held.case, held.want, cx);
-            ready.extend(held.followers);
+            self.check_as(ticket, held.case, held.want, cx);
+            match self.checking.held.get_mut(&ticket) {
+                Some(still_held) => still_held.followers = held.followers,
+                None => ready.extend(held.followers),
+            }
         }
     }
 
-    fn hold(&mut self, case: Case, want: Want) -> Ticket {
+    fn hold(&mut self, ticket: Ticket, case: Case, want: Want) {
         let checking = &mut self.checking;
-        checking.tickets_issued += 1;
-        let ticket = Ticket(checking.tickets_issued);
         self.neighbours[case.owner].asks.hold(bytes_of(&case.txs));
         checking.by_txid.extend(case.txs.iter().map(|tx| (tx.txid(), ticket)));
         checking.held.insert(ticket, Held { case, want, followers: Vec::new() });
-        ticket
     }
 
     fn release(&mut self, ticket: Ticket) -> Option<Held> {

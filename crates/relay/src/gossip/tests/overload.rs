@@ -94,3 +94,19 @@ fn a_job_that_finds_a_bad_signature_ends_the_link_and_what_waited_is_asked_of_ot
     assert!(matches!(mesh.closed[..], [(1, 2, CloseReason::Misbehaved(_))]));
     assert!(mesh.holds(1, &[&sound]) && !mesh.holds(1, &[&forged]));
 }
+
+#[test]
+fn packages_that_spend_from_each_other_do_not_wait_for_each_other() {
+    let mut mesh = with_slow_checks(50, Limits::default());
+    let mut chain = vec![payment(0, 9_000)];
+    (1..4).for_each(|link| chain.push(child(&chain[link - 1], 0, 5_000)));
+    mesh.link(2, 1);
+    mesh.say(2, 1, GossipMessage::Open(SALT));
+    for places in [&[0][..], &[1, 3], &[2]] {
+        let package = places.iter().map(|place| chain[*place].clone()).collect();
+        mesh.say(2, 1, announce(SALT.short_id(&chain[places[0]])));
+        mesh.say(2, 1, GossipMessage::Deliver(vec![package]));
+    }
+    mesh.run_ms(1_000);
+    assert!(mesh.holds(1, &[&chain[0]]));
+}
