@@ -21,3 +21,14 @@ Two more came from the code, and were not seen from outside:
 |---|---|---|
 | One small replacement made every node move its whole store of displaced packages, as often as it was repeated. | Waking a package in vain was free ([restoration](restoration.md)). | `moving_packages_between_two_gates_uses_up_their_credit` |
 | `estimatesmartfee` could quote too much if a block came during its walk. | It went on counting what had just confirmed. | `a_walk_starts_over_on_a_new_tip` |
+
+## From preparing the fuzzers
+
+The [fuzzers](../docs/fuzzing.md) found none of these. They came from reading the code that was to be fuzzed.
+
+| What could happen | Cause | Test |
+|---|---|---|
+| Any peer could hang a node for good, with three deliveries. | While signatures are checked, a package waits for the one that it spends from. Two that spent from each other were woken by each other for ever. Now one waits only for an earlier one. | `packages_that_spend_from_each_other_do_not_wait_for_each_other` |
+| After a deep reorganization and a restart, a saved package never confirmed. | With its ancestors it was too large for a cluster, or under a relative lock, and it was offered whole or not at all. Now its oldest part is offered too. | `a_record_that_no_pool_can_hold_is_offered_from_its_oldest_end` |
+| A package was `waiting` when a conflict of its parent had confirmed. | The parent was undone while the chain was wiped, and was not saved when a peer brought it back. [One case remains](saved-packages.md#states-are-not-stored). | `an_ancestor_that_was_undone_unseen_is_saved_when_a_peer_brings_it` |
+| A node aborted when a job found its chain damaged. | It was a bare panic. Now the node finishes its writes, says what to do, and exits with status 1. | `a_node_whose_job_meets_damage_says_so_and_starts_over` |

@@ -23,7 +23,10 @@ chain may simply be behind, and the record waits.
 Two things cannot be worked out again, and go in a small note beside the record: the height of a
 conflict, and ancestors that a reorganization made unconfirmed. What remains: if the chain data is
 wiped *and* an ancestor that was confirmed when the package was saved is reorganized away meanwhile,
-the node never sees that ancestor, and says `waiting` where `conflicted` would be right.
+the node may never see that ancestor. If a peer brings it, it joins the record. If its conflict is
+already in the chain, nobody does, and the node says `waiting` where `conflicted` would be right. We
+left that. To know better, every submission would have to read and save its recently confirmed
+ancestors. To guess would end, 24 blocks later, a package whose parent was only slow to arrive.
 
 ## Waking by obstacle
 
@@ -42,7 +45,9 @@ step of a random history, whether the pool would accept any waiting package. It 
 | 2328 | A reorganization can return the *parent* of a watched transaction. That changes the diagram, and touched nothing that was watched. |
 
 Seed 207 was the test's own mistake: it expected a resubmitted package to be there after a bump in the
-same batch had ended it. With these fixed, 6,000 histories of 300 steps pass. They do not include
+same batch had ended it. A second reader confirmed that, and found the replacement too lax: it would also
+have passed a package that was acknowledged *after* the bump, and never saved. It now asks what was
+saved at the moment of each reply (1,500 histories). Before that, 6,000 histories of 300 steps passed. They do not include
 ladders, which have only scenario tests.
 
     FERRO_SEEDS=6000 cargo test -p ferro-node random_histories

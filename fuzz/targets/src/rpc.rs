@@ -85,7 +85,7 @@ impl Daemon {
         let rpc: SocketAddr = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
         let network = format!("block_interval_s = 0\n[[builders]]\nid = '{}'", secret.id());
         let node = format!(
-            "network = 'network.toml'\nkey_file = 'key'\ndatadir = 'data'\nlog = 'error'\n\
+            "network = 'network.toml'\nkey_file = 'key'\ndatadir = 'data'\nlog = 'off'\n\
              listen = '127.0.0.1:0'\n[rpc]\nlisten = '{rpc}'\nauth = 'a:b'"
         );
         fs::write(dir.path().join("network.toml"), network).unwrap();
