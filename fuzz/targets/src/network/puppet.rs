@@ -72,7 +72,8 @@ impl World {
         }
         if let Some(end) = self.pick_link(choices, |_| true) {
             let header = Box::new(self.blocks[self.blocks.len() - 1].header().clone());
-            self.inject(end, &BlockMessage::Tip { header, pruned_height: 0 }.into(), choices);
+            let tip = BlockMessage::Tip { header, pruned_height: 0, is_caught_up: true };
+            self.inject(end, &tip.into(), choices);
         }
     }
 
@@ -158,7 +159,8 @@ impl World {
         let request = match kind / 2 {
             0 => {
                 let header = Box::new(block.header().clone());
-                return BlockMessage::Tip { header, pruned_height: choices.number() as u32 };
+                let pruned_height = choices.number() as u32;
+                return BlockMessage::Tip { header, pruned_height, is_caught_up: kind == 0 };
             }
             1 => {
                 let locator = choices.list(4, |choices| pick(choices).hash());
