@@ -94,12 +94,24 @@ impl Gossip {
         if !cx.is_ready {
             return self.neighbours[slot].sweeps.note_missed();
         }
-        let floor = Magnitude::of_feerate(cx.pool.floor());
+        let floor = Magnitude::of_feerate(cx.pool.floor()).max(self.shedding_floor(slot));
         let is_its_turn = !self.neighbours[slot].asks.is_benched(cx.clock.now);
         for &offer in offers.iter().filter(|offer| offer.feerate >= floor) {
             self.wants_seen += 1;
             self.pursue(slot, Want { offer, source, serial: self.wants_seen }, is_its_turn, cx);
         }
+    }
+
+    /// While a queue that overflowed is still long, what it would drop next is not even looked up.
+    /// Far past capacity, those lookups would take the time that the best offers need.
+    fn shedding_floor(&mut self, slot: Slot) -> Magnitude {
+        let neighbour = &mut self.neighbours[slot];
+        if neighbour.queue.len() < QUEUED_WANTS / 4 {
+            neighbour.shed_feerate = Magnitude(0);
+        } else if neighbour.shed_feerate > Magnitude(0) {
+            neighbour.sweeps.note_missed();
+        }
+        neighbour.shed_feerate
     }
 
     /// A peer's window has room again.
@@ -296,6 +308,7 @@ impl Gossip {
         if queued >= QUEUED_WANTS.min(share) {
             let mut wants = std::mem::take(&mut neighbour.queue).into_vec();
             wants.select_nth_unstable_by(queued / 2, |a, b| b.cmp(a));
+            neighbour.shed_feerate = wants[queued / 2].offer.feerate;
             wants.truncate(queued / 2);
             neighbour.queue = wants.into();
             neighbour.sweeps.note_missed();

@@ -8,7 +8,7 @@ use super::asks::Asks;
 use super::express::{self, Route};
 use super::fetching::Want;
 use super::sweep::Sweeps;
-use super::{PeerStats, Salt};
+use super::{Magnitude, PeerStats, Salt};
 use crate::budget::Budget;
 use crate::{Direction, LinkId, Moment, Peer};
 
@@ -51,6 +51,8 @@ pub(super) struct Neighbour {
     pub(super) express: [Budget; 2],
     /// Its offers that we have not yet had room to ask for.
     pub(super) queue: BinaryHeap<Want>,
+    /// The best that the queue has dropped, while it is still long.
+    pub(super) shed_feerate: Magnitude,
     pub(super) asks: Asks,
     pub(super) sweeps: Sweeps,
     pub(super) waste: Budget,
@@ -74,6 +76,7 @@ impl Neighbour {
             route: Route::NONE,
             express: express::allowances(now),
             queue: BinaryHeap::new(),
+            shed_feerate: Magnitude(0),
             asks: Asks::default(),
             sweeps: Sweeps::new(now),
             waste: Budget::new(WASTE_BYTES.0, WASTE_BYTES.1, now),
