@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use ferro_chain::{Tx, Txid};
-use ferro_relay::gossip::{GossipMessage, MAX_ITEMS, Offer, Package, PageEnd, ShortId};
+use ferro_relay::gossip::{GossipMessage, MAX_ITEMS, Offer, Package, PageEnd, Scope, ShortId};
 use ferro_relay::peers::{Hello, PeerMessage};
 use ferro_relay::wire::Message;
 use ferro_relay::{Contact, LinkId};
@@ -181,6 +181,7 @@ pub(super) async fn sink(
     start: Instant,
 ) -> Result<(), ThroughputError> {
     let mut seen: HashSet<Txid> = HashSet::with_capacity(traffic.by_txid.len());
+    let mut salt = SALT;
     loop {
         let packages = match link.receive().await? {
             GossipMessage::Announce { offers, .. } => {
@@ -190,6 +191,10 @@ pub(super) async fn sink(
             }
             GossipMessage::Sweep { .. } => {
                 link.send(GossipMessage::Page { end: PageEnd::Last, offers: Vec::new() });
+                continue;
+            }
+            GossipMessage::Open(theirs) => {
+                salt = theirs;
                 continue;
             }
             GossipMessage::Deliver(packages) => packages,
@@ -205,6 +210,14 @@ pub(super) async fn sink(
             }
             if seen.insert(tx.txid()) && chunk.iter().all(|mate| seen.contains(&mate.txid())) {
                 receipts.complete_at_us[index].store(now_us, Relaxed);
+            }
+        }
+        // A node that is far behind forgets which parents it has yet to send.
+        let is_missing = |txid: Txid| traffic.by_txid.contains_key(&txid) && !seen.contains(&txid);
+        for tx in packages.iter().filter_map(|package| package.last()) {
+            if tx.outpoints().any(|spent| is_missing(spent.txid)) {
+                let (id, scope) = (salt.short_id(tx), Scope::Ancestors);
+                link.send(GossipMessage::Complete { id, scope, have: Vec::new() });
             }
         }
     }

@@ -15,7 +15,7 @@ use crate::{CloseReason, Direction};
 /// The offers of one peer that can wait for room. Past this the cheapest half is dropped, so a
 /// flood costs a bounded amount of memory and never pushes out what pays better.
 const QUEUED_WANTS: usize = OFFERS_PER_TICK;
-/// The same for all peers together, which is what binds once there are more than 64.
+/// The same for all peers together, which is what binds once there are more than 32.
 const ALL_QUEUED_WANTS: usize = 1 << 21;
 /// What looking up one offer is charged.
 const OFFER_COST_BYTES: u64 = 2;

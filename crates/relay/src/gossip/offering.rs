@@ -13,7 +13,7 @@ use super::{Context, Gossip, GossipMessage, MAX_ITEMS, Magnitude, Offer, Salt};
 use crate::{Direction, Moment};
 
 /// The most offers in one tick. A longer backlog keeps its cheaper part for later.
-pub(super) const OFFERS_PER_TICK: usize = 32_768;
+pub(super) const OFFERS_PER_TICK: usize = 65_536;
 /// However many links a node has, each gets its turn within this many ticks.
 const MAX_TICKS_PER_ROUND: usize = 8;
 
