@@ -6,10 +6,10 @@
 //! window, so a node that cannot keep up asks for less, and what it leaves is the cheapest.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use ferro_chain::{Tx, Txid};
-use ferro_pool::Signatures;
+use ferro_pool::{Pool, Signatures};
 
 use super::fetching::Want;
 use super::id::sat_per_kvb;
@@ -24,8 +24,11 @@ use super::{Context, Gossip};
 const MAX_RUNNING_JOBS: usize = 8;
 /// A job is full at this many signatures: about three milliseconds.
 const SIGNATURES_PER_JOB: usize = 64;
+/// This many of them are the oldest, whatever they pay. Otherwise a peer could deliver a rescue first,
+/// weighed down with cheap relatives, and keep it at the back of its own line for ever.
+const OLDEST_PER_JOB: usize = 16;
 
-/// Names a delivery for as long as it waits. Tickets count up, in the order of arrival.
+/// Names a delivery. Tickets count up, and are never used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Ticket(u64);
 
@@ -51,6 +54,7 @@ impl SignatureJob {
 
 /// A delivery that waits for a job, or for its parent.
 struct Held {
+    ticket: Ticket,
     case: Case,
     want: Want,
     /// The packages that spend from this one.
@@ -60,12 +64,20 @@ struct Held {
 /// A held package's place in its sender's line.
 type Place = (Slot, Reverse<u64>, Ticket);
 
+/// The check that a held package waits for.
+struct Work {
+    place: Place,
+    signatures: Signatures,
+    costly_count: usize,
+}
+
 #[derive(Default)]
 pub(super) struct Checking {
     held: BTreeMap<Ticket, Held>,
     by_txid: BTreeMap<Txid, Ticket>,
-    /// Each with the number of its costly signatures.
-    lines: BTreeMap<Place, (Signatures, usize)>,
+    /// What no job has taken yet, oldest first and line by line.
+    work: BTreeMap<Ticket, Work>,
+    lines: BTreeSet<Place>,
     /// The peers that are still to have their turn in this round.
     round: SlotSet,
     running_jobs: usize,
@@ -73,20 +85,23 @@ pub(super) struct Checking {
 }
 
 impl Checking {
-    /// The held package that `txs` spends from, or the latest of several. Only one that came before
-    /// `ticket` counts, or two packages that spend from each other would take turns for ever.
-    fn parent_of(&self, txs: &[Tx], ticket: Ticket) -> Option<Ticket> {
+    /// The earlier package that one spends from, or the latest of several. Packages can be put
+    /// together so that each spends from the other, and only one of them may wait.
+    fn parent_of(&self, child: &Held, pool: &Pool) -> Option<Ticket> {
         if self.held.is_empty() {
             return None;
         }
+        let txs = &child.case.txs;
         let spent = txs.iter().flat_map(Tx::outpoints).map(|outpoint| outpoint.txid);
         let outside = spent.filter(|txid| txs.iter().all(|tx| tx.txid() != *txid));
-        let parents = outside.filter_map(|txid| self.by_txid.get(&txid).copied());
-        parents.filter(|parent| *parent < ticket).max()
+        let held = outside.filter_map(|txid| self.by_txid.get_key_value(&txid));
+        held.filter(|&(txid, ticket)| *ticket < child.ticket && !pool.contains(txid))
+            .map(|(_, ticket)| *ticket)
+            .max()
     }
 
     /// The best package of the next peer that has any.
-    fn take_turn(&mut self, present: SlotSet) -> Option<(Ticket, (Signatures, usize))> {
+    fn take_turn(&mut self, present: SlotSet) -> Option<Work> {
         while !self.lines.is_empty() {
             let Some(slot) = self.round.iter().next() else {
                 self.round = present;
@@ -94,11 +109,17 @@ impl Checking {
             };
             self.round.remove(slot);
             let line = (slot, Reverse(u64::MAX), Ticket(0))..=(slot, Reverse(0), Ticket(u64::MAX));
-            if let Some((place, work)) = self.lines.extract_if(line, |_, _| true).next() {
-                return Some((place.2, work));
+            if let Some((_, _, ticket)) = self.lines.extract_if(line, |_| true).next() {
+                return self.work.remove(&ticket);
             }
         }
         None
+    }
+
+    fn take_oldest(&mut self) -> Option<Work> {
+        let (_, work) = self.work.pop_first()?;
+        self.lines.remove(&work.place);
+        Some(work)
     }
 }
 
@@ -110,12 +131,17 @@ impl Gossip {
             return None;
         }
         let (mut batch, mut total) = (Vec::new(), 0);
-        while total < SIGNATURES_PER_JOB
-            && let Some((ticket, (signatures, count))) =
+        while total < SIGNATURES_PER_JOB {
+            let next = if total < OLDEST_PER_JOB {
+                checking.take_oldest()
+            } else {
                 checking.take_turn(self.neighbours.present())
-        {
+            };
+            let Some(Work { place: (_, _, ticket), signatures, costly_count }) = next else {
+                break;
+            };
             batch.push((ticket, signatures));
-            total += count;
+            total += costly_count;
         }
         checking.running_jobs += 1;
         Some(SignatureJob(batch))
@@ -126,7 +152,9 @@ impl Gossip {
         self.checking.running_jobs -= 1;
         let mut senders = SlotSet::default();
         for (ticket, is_valid) in outcome.0 {
-            let Some(Held { mut case, want, followers }) = self.release(ticket) else { continue };
+            let Some(Held { mut case, want, followers, .. }) = self.release(ticket) else {
+                continue;
+            };
             senders.insert(case.owner);
             // A bad signature is checked once more, by the pool, which names the culprit.
             case.is_checked = is_valid;
@@ -143,36 +171,42 @@ impl Gossip {
     /// Judges a delivery at once if that is cheap, and otherwise holds it.
     pub(super) fn check(&mut self, case: Case, want: Want, cx: &mut Context<'_>) {
         self.checking.tickets_issued += 1;
-        self.check_as(Ticket(self.checking.tickets_issued), case, want, cx);
+        let ticket = Ticket(self.checking.tickets_issued);
+        self.judge_or_hold(Held { ticket, case, want, followers: Vec::new() }, cx);
     }
 
-    fn check_as(&mut self, ticket: Ticket, case: Case, want: Want, cx: &mut Context<'_>) {
-        let (count, parent) =
-            (cx.pool.costly_signatures(&case.txs), self.checking.parent_of(&case.txs, ticket));
-        let sender = &self.neighbours[case.owner];
+    /// Returns the followers if the package has had its verdict.
+    fn judge_or_hold(&mut self, held: Held, cx: &mut Context<'_>) -> Vec<Ticket> {
+        let (txs, owner) = (&held.case.txs, held.case.owner);
+        let costly_count = cx.pool.costly_signatures(txs);
+        let sender = &self.neighbours[owner];
         let may_wait = || sender.asks.may_hold() && !sender.is_far_in_debt();
-        if (count == 0 && parent.is_none()) || !may_wait() {
-            return self.judge_delivery(case, want, cx);
-        }
-        if let Some(parent) = parent {
-            self.hold(ticket, case, want);
+        if let Some(parent) = self.checking.parent_of(&held, cx.pool).filter(|_| may_wait()) {
+            let ticket = self.hold(held);
             let parent = self.checking.held.get_mut(&parent).expect("txids leave with their case");
-            return parent.followers.push(ticket);
+            parent.followers.push(ticket);
+            return Vec::new();
         }
-        let ops_before = cx.pool.spent_ops();
-        let Some(signatures) = cx.pool.unchecked_signatures(&case.txs, cx.view) else {
+        if costly_count > 0 && may_wait() {
+            let ops_before = cx.pool.spent_ops();
+            if let Some(signatures) = cx.pool.unchecked_signatures(txs, cx.view) {
+                let ticket = self.hold(held);
+                let place = (owner, Reverse(sat_per_kvb(signatures.feerate())), ticket);
+                self.checking.lines.insert(place);
+                self.checking.work.insert(ticket, Work { place, signatures, costly_count });
+                return Vec::new();
+            }
             let work = (cx.pool.spent_ops() - ops_before) / OPS_PER_BYTE;
-            self.neighbours[case.owner].charge(work, cx.clock.now);
-            return self.judge_delivery(case, want, cx);
-        };
-        let (owner, rank) = (case.owner, Reverse(sat_per_kvb(signatures.feerate())));
-        self.hold(ticket, case, want);
-        self.checking.lines.insert((owner, rank, ticket), (signatures, count));
+            self.neighbours[owner].charge(work, cx.clock.now);
+        }
+        self.judge_delivery(held.case, held.want, cx);
+        held.followers
     }
 
     /// Drops what a peer has waiting, and asks others for it.
     pub(super) fn drop_held(&mut self, slot: Slot, cx: &mut Context<'_>) {
-        self.checking.lines.retain(|place, _| place.0 != slot);
+        self.checking.lines.retain(|place| place.0 != slot);
+        self.checking.work.retain(|_, work| work.place.0 != slot);
         let its = self.checking.held.iter().filter(|(_, held)| held.case.owner == slot);
         let tickets: Vec<Ticket> = its.map(|(ticket, _)| *ticket).collect();
         let dropped: Vec<Held> = tickets.into_iter().filter_map(|it| self.release(it)).collect();
@@ -187,19 +221,16 @@ impl Gossip {
         let mut ready = VecDeque::from(followers);
         while let Some(ticket) = ready.pop_front() {
             let Some(held) = self.release(ticket) else { continue };
-            self.check_as(ticket, held.case, held.want, cx);
-            match self.checking.held.get_mut(&ticket) {
-                Some(still_held) => still_held.followers = held.followers,
-                None => ready.extend(held.followers),
-            }
+            ready.extend(self.judge_or_hold(held, cx));
         }
     }
 
-    fn hold(&mut self, ticket: Ticket, case: Case, want: Want) {
-        let checking = &mut self.checking;
-        self.neighbours[case.owner].asks.hold(bytes_of(&case.txs));
-        checking.by_txid.extend(case.txs.iter().map(|tx| (tx.txid(), ticket)));
-        checking.held.insert(ticket, Held { case, want, followers: Vec::new() });
+    fn hold(&mut self, held: Held) -> Ticket {
+        let (checking, ticket) = (&mut self.checking, held.ticket);
+        self.neighbours[held.case.owner].asks.hold(bytes_of(&held.case.txs));
+        checking.by_txid.extend(held.case.txs.iter().map(|tx| (tx.txid(), ticket)));
+        checking.held.insert(ticket, held);
+        ticket
     }
 
     fn release(&mut self, ticket: Ticket) -> Option<Held> {
