@@ -41,6 +41,11 @@ fn every_attack_fails_against_its_defence_and_succeeds_without() {
 }
 
 #[test]
+fn real_signatures_pass_from_feeders_to_sinks_beside_a_flood_of_calls() {
+    run_tidily("throughput --rate 1000 --seconds 2 --ecdsa --nodes 2 --callers 1");
+}
+
+#[test]
 fn the_benchmark_passes_with_full_pools() {
     let small = "--nodes 4 --builders 2 --blocks 2 --block-interval 5 --rate 500 --rescues 5";
     let report: Value = run_tidily(&format!("bench --scarce --json {small}")).parse().unwrap();
