@@ -36,6 +36,24 @@ fn a_rescue_comes_back_after_replacement_cycling() {
 }
 
 #[test]
+fn a_package_that_was_cycled_out_while_its_node_was_down_is_heard_again() {
+    let network = Network::start("--nodes 2 --builders 1 --courier off --block-vbytes 1000");
+    let (builder, wallet) = (&network[0], &network[1]);
+    // With these ahead of it, no other node keeps it for restoration.
+    (10..30).for_each(|coin| _ = builder.accept([&payment(coin, 50_000)]));
+    let package @ [parent, _] = &rescue(0, 1, 1_000);
+    wallet.accept(package);
+    until("the rescue", || builder.holds(package));
+
+    wallet.kill();
+    builder.accept([&bump(parent, 2, 2_000).build()]);
+    builder.accept([&payment(2, 3_000)]);
+    assert!(!builder.holds(package));
+    wallet.start();
+    until("its return", || builder.holds(package));
+}
+
+#[test]
 fn a_ladder_climbs_only_as_far_as_it_must() {
     let network = Network::start("--nodes 5 --builders 2");
     let (builder, attacker, wallet) = (&network[0], &network[3], &network[4]);

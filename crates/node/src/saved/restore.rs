@@ -128,8 +128,8 @@ impl Saved {
         if was_out {
             self.effects.extend(record.parcel().map(Effect::Retry));
         }
-        // Our peers have heard of it before, and dropped it as we did.
-        if was_out && was_readmitted {
+        // Our peers have heard of it before. They may have dropped it, even while we were down.
+        if was_readmitted {
             self.effects.push_back(Effect::Reoffer(record.txs.clone()));
         }
         if was_out || was_readmitted {
