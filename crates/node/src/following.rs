@@ -142,7 +142,8 @@ impl Node {
             ([], [block]) => self.saved.handle_next_block(block.clone(), now),
             _ => self.saved.handle_tip_change(&disconnected, &connected, &self.chain, now),
         }
-        self.gossip.handle_tip_change(now);
+        let is_reorganization = !disconnected.is_empty();
+        self.drive_gossip(|gossip, context| gossip.handle_tip_change(is_reorganization, context));
         let tip = self.chain.tip();
         let (height, hash) = (tip.height, tip.hash);
         match (disconnected.len(), connected.len()) {

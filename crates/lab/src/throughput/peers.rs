@@ -10,7 +10,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use ferro_chain::{Tx, Txid};
-use ferro_relay::gossip::{GossipMessage, MAX_ITEMS, Offer, Package, PageEnd, Scope, ShortId};
+use ferro_relay::gossip::{
+    GossipMessage, MAX_ITEMS, Offer, Package, PageEnd, PageStart, Scope, ShortId,
+};
 use ferro_relay::peers::{Hello, PeerMessage};
 use ferro_relay::wire::Message;
 use ferro_relay::{Contact, LinkId};
@@ -117,7 +119,7 @@ impl Feeder {
                 let package = self.find(id).map(|item| item.earlier.iter().cloned().collect());
                 self.link.send(GossipMessage::Deliver(vec![package.unwrap_or_default()]));
             }
-            GossipMessage::Sweep { from_top, limit, .. } => self.page(from_top, limit.into()),
+            GossipMessage::Sweep { start, limit, .. } => self.page(start, limit.into()),
             _ => {}
         }
     }
@@ -139,15 +141,15 @@ impl Feeder {
         }
     }
 
-    fn page(&mut self, from_top: bool, limit: usize) {
+    fn page(&mut self, start: PageStart, limit: usize) {
         let Traffic { items, best_first, .. } = &*self.traffic;
-        let mut held = (if from_top { 0 } else { self.cursor }..best_first.len())
+        let mut held = (if start == PageStart::Next { self.cursor } else { 0 }..best_first.len())
             .filter(|&rank| best_first[rank] < self.announced)
             .map(|rank| (rank, &items[best_first[rank]]))
             .take_while(|(_, item)| item.sat_per_kvb >= self.floor_sat_per_kvb);
         let offers: Vec<Offer> = held.by_ref().take(limit).map(|(_, item)| item.offer).collect();
         let next = held.next().map(|(rank, _)| rank);
-        if !from_top {
+        if start != PageStart::Peek {
             self.cursor = next.unwrap_or(0);
         }
         let end = if next.is_some() { PageEnd::More } else { PageEnd::Last };

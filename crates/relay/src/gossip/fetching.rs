@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use super::neighbour::{Slot, SlotSet};
 use super::offering::OFFERS_PER_TICK;
 use super::{Context, Gossip, GossipMessage, Magnitude, Offer, Salt};
-use crate::{CloseReason, Direction};
+use crate::{CloseReason, Direction, Moment};
 
 /// The offers of one peer that can wait for room. Past this the cheapest half is dropped, so a
 /// flood costs a bounded amount of memory and never pushes out what pays better.
@@ -92,9 +92,10 @@ impl Gossip {
         self.stats.offers += offers.len() as u64;
         self.neighbours[slot].waste.spend(OFFER_COST_BYTES * offers.len() as u64, cx.clock.now);
         if !cx.is_ready {
-            return self.neighbours[slot].sweeps.note_missed();
+            return self.neighbours[slot].sweeps.note_missed(cx.clock.now);
         }
-        let floor = Magnitude::of_feerate(cx.pool.floor()).max(self.shedding_floor(slot));
+        let floor =
+            Magnitude::of_feerate(cx.pool.floor()).max(self.shedding_floor(slot, cx.clock.now));
         let is_its_turn = !self.neighbours[slot].asks.is_benched(cx.clock.now);
         for &offer in offers.iter().filter(|offer| offer.feerate >= floor) {
             self.wants_seen += 1;
@@ -104,12 +105,12 @@ impl Gossip {
 
     /// While a queue that overflowed is still long, what it would drop next is not even looked up.
     /// Far past capacity, those lookups would take the time that the best offers need.
-    fn shedding_floor(&mut self, slot: Slot) -> Magnitude {
+    fn shedding_floor(&mut self, slot: Slot, now: Moment) -> Magnitude {
         let neighbour = &mut self.neighbours[slot];
         if neighbour.queue.len() < QUEUED_WANTS / 4 {
             neighbour.shed_feerate = Magnitude(0);
         } else if neighbour.shed_feerate > Magnitude(0) {
-            neighbour.sweeps.note_missed();
+            neighbour.sweeps.note_missed(now);
         }
         neighbour.shed_feerate
     }
@@ -139,7 +140,7 @@ impl Gossip {
     /// As [`drain_queue`](Self::drain_queue), but a benched peer gets only what is left after the
     /// others have had their chance.
     pub(super) fn drain_queue_in_turn(&mut self, slot: Slot, cx: &mut Context<'_>) {
-        let round = |moment: crate::Moment| moment.as_micros() / 1000 / BENCH_MS;
+        let round = |moment: Moment| moment.as_micros() / 1000 / BENCH_MS;
         let is_new_round = round(cx.clock.now) != round(self.last_tick);
         if is_new_round || !self.neighbours[slot].asks.is_benched(cx.clock.now) {
             self.drain_queue(slot, cx);
@@ -232,7 +233,10 @@ impl Gossip {
             }
         }
         if flight.asked.is_empty() {
-            flight.reserves.into_iter().for_each(|(slot, want)| self.enqueue(slot, want));
+            flight
+                .reserves
+                .into_iter()
+                .for_each(|(slot, want)| self.enqueue(slot, want, cx.clock.now));
         } else {
             self.flights.insert(prefix, flight);
         }
@@ -272,7 +276,7 @@ impl Gossip {
                 self.flights.entry(prefix).or_default().asked.insert(slot);
                 self.ask(slot, want, cx);
             }
-            _ => self.enqueue(slot, want),
+            _ => self.enqueue(slot, want, now),
         }
     }
 
@@ -300,7 +304,7 @@ impl Gossip {
         }
     }
 
-    fn enqueue(&mut self, slot: Slot, want: Want) {
+    fn enqueue(&mut self, slot: Slot, want: Want, now: Moment) {
         let share = ALL_QUEUED_WANTS / self.neighbours.present().len().next_power_of_two() as usize;
         let neighbour = &mut self.neighbours[slot];
         neighbour.queue.push(want);
@@ -311,7 +315,7 @@ impl Gossip {
             neighbour.shed_feerate = wants[queued / 2].offer.feerate;
             wants.truncate(queued / 2);
             neighbour.queue = wants.into();
-            neighbour.sweeps.note_missed();
+            neighbour.sweeps.note_missed(now);
             self.stats.offers_shed += queued.div_ceil(2) as u64;
         }
     }

@@ -69,7 +69,7 @@ impl Gossip {
         self.stats.bodies += package.len() as u64;
         let salt = self.salt_of(slot);
         if !cx.is_ready {
-            self.neighbours[slot].sweeps.note_missed();
+            self.neighbours[slot].sweeps.note_missed(cx.clock.now);
         } else if !self.inventory.settles(
             (salt.shorten(target), salt),
             slot,

@@ -58,11 +58,17 @@ pub enum GossipMessage {
     Push(Package),
     /// Asks for a page of offers from the pool, best chunks first.
     Sweep {
-        /// Start at the best chunk, instead of where the last continued page ended.
-        from_top: bool,
+        /// Where the page starts.
+        start: PageStart,
         /// The most offers wanted.
         limit: u16,
-        /// The first eight bytes of the sender's tip. Pools on different tips are not compared.
+        /// The height of the sender's tip. A pool that is a block behind is not worth comparing.
+        height: u32,
+    },
+    /// The sender has left a branch, and has its transactions back in the pool without announcing
+    /// them. Whoever was never on that branch may lack them, and should sweep.
+    Undone {
+        /// The first eight bytes of the branch's tip.
         tip: u64,
     },
     /// How far the sender is from its nearest builder, for those who push through it.
@@ -101,6 +107,17 @@ pub enum Scope {
     Cluster,
 }
 
+/// Where a page of a sweep starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PageStart {
+    /// Where the last page that was not a `Peek` ended.
+    Next,
+    /// At the best chunk.
+    Top,
+    /// At the best chunk, without losing the place.
+    Peek,
+}
+
 /// What follows a page of a sweep.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PageEnd {
@@ -108,7 +125,7 @@ pub enum PageEnd {
     More,
     /// Nothing: the next page starts at the top again.
     Last,
-    /// The two nodes are on different tips, so the page is empty.
+    /// The two nodes are at different heights, so the page is empty.
     OtherTip,
 }
 
@@ -131,17 +148,17 @@ impl GossipMessage {
             },
             5 => Self::Deliver(reader.list(MAX_ITEMS, read_package)?),
             6 => Self::Push(read_package(reader)?),
-            7 => Self::Sweep { from_top: reader.flag()?, limit: reader.u16()?, tip: reader.u64()? },
+            7 => Self::Sweep {
+                start: one_of(reader, [PageStart::Next, PageStart::Top, PageStart::Peek])?,
+                limit: reader.u16()?,
+                height: reader.u32()?,
+            },
             8 => Self::Page {
-                end: match reader.u8()? {
-                    0 => PageEnd::More,
-                    1 => PageEnd::Last,
-                    2 => PageEnd::OtherTip,
-                    _ => return Err(WireError::Invalid("end of page")),
-                },
+                end: one_of(reader, [PageEnd::More, PageEnd::Last, PageEnd::OtherTip])?,
                 offers: reader.list(MAX_ITEMS, read_offer)?,
             },
             9 => Self::Route { hops: reader.u8()?, millis: reader.u16()? },
+            10 => Self::Undone { tip: reader.u64()? },
             kind => return Err(WireError::UnknownKind(kind)),
         })
     }
@@ -159,9 +176,10 @@ impl GossipMessage {
                 .list(have, |writer, digest| writer.u64(*digest)),
             Self::Deliver(packages) => writer.u8(5).list(packages, write_package),
             Self::Push(package) => write_package(writer.u8(6), package),
-            Self::Sweep { from_top, limit, tip } => {
-                writer.u8(7).flag(*from_top).u16(*limit).u64(*tip)
+            Self::Sweep { start, limit, height } => {
+                writer.u8(7).u8(*start as u8).u16(*limit).u32(*height)
             }
+            Self::Undone { tip } => writer.u8(10).u64(*tip),
             Self::Route { hops, millis } => writer.u8(9).u8(*hops).u16(*millis),
             Self::Page { end, offers } => writer.u8(8).u8(*end as u8).list(offers, write_offer),
         };
@@ -171,6 +189,10 @@ impl GossipMessage {
 /// The serialized bytes of some transactions.
 pub(super) fn bytes_of(txs: &[Tx]) -> u64 {
     txs.iter().map(|tx| u64::from(tx.size())).sum()
+}
+
+fn one_of<T: Copy>(reader: &mut Reader<'_>, choices: [T; 3]) -> Result<T, WireError> {
+    choices.get(usize::from(reader.u8()?)).copied().ok_or(WireError::Invalid("place in a sweep"))
 }
 
 fn read_id(reader: &mut Reader<'_>) -> Result<ShortId, WireError> {

@@ -52,7 +52,7 @@ use self::express::Route;
 use self::fetching::{Flight, Source};
 pub use self::id::{Magnitude, Salt, ShortId};
 use self::inventory::Inventory;
-pub use self::message::{GossipMessage, MAX_ITEMS, Offer, Package, PageEnd, Scope};
+pub use self::message::{GossipMessage, MAX_ITEMS, Offer, Package, PageEnd, PageStart, Scope};
 pub use self::neighbour::MAX_NEIGHBOURS;
 use self::neighbour::{Neighbour, Neighbours, Slot, SlotSet};
 use self::offering::Unannounced;
@@ -126,6 +126,8 @@ pub struct Gossip {
     backlog: Vec<Unannounced>,
     ticks_taken: u64,
     tip_changed: Moment,
+    /// The digests of our latest tips, newest first.
+    tips: VecDeque<u64>,
     /// What is to be offered again on this tip. Each block starts the list afresh.
     reminders: Vec<TxKey>,
     /// The neighbour that is nearest to a builder, and how far that makes us.
@@ -163,6 +165,7 @@ impl Gossip {
             backlog: Vec::new(),
             ticks_taken: 0,
             tip_changed: now,
+            tips: VecDeque::new(),
             reminders: Vec::new(),
             next_hop: None,
             route: Route::NONE,
@@ -225,8 +228,9 @@ impl Gossip {
     }
 
     /// The tip has moved, so what was refused may now be acceptable.
-    pub fn handle_tip_change(&mut self, now: Moment) {
-        self.tip_changed = now;
+    pub fn handle_tip_change(&mut self, is_reorganization: bool, cx: &mut Context<'_>) {
+        self.note_tip(is_reorganization, cx);
+        self.tip_changed = cx.clock.now;
         self.reminders.clear();
         self.inventory.confirmed = Default::default();
         self.inventory.age_refusals();
@@ -305,9 +309,10 @@ impl Gossip {
             }
             (_, GossipMessage::Deliver(packages)) => self.handle_deliveries(slot, packages, cx)?,
             (_, GossipMessage::Push(package)) => self.handle_push(slot, package, cx)?,
-            (_, GossipMessage::Sweep { from_top, limit, tip }) => {
-                self.serve_sweep(slot, from_top, limit, tip, cx);
+            (_, GossipMessage::Sweep { start, limit, height }) => {
+                self.serve_sweep(slot, start, limit, height, cx);
             }
+            (_, GossipMessage::Undone { tip }) => self.handle_undone(slot, tip, cx),
             (_, GossipMessage::Page { end, offers }) => self.handle_page(slot, end, &offers, cx)?,
         }
         Ok(())

@@ -1,8 +1,9 @@
 //! The repair path: paging through a neighbour's pool, best chunks first.
 //!
-//! A new link is swept from end to end, and so is one whose offers we had to drop. After that each
-//! link gets a short page now and then, by turns from the top of the pool and from further down.
-//! That heals restarts, partitions and overflow without anyone having to notice them.
+//! A new link is swept from end to end, and so is one whose offers we had to drop or whose peer
+//! has left a branch that we never saw. After that each link gets a short page now and then, by
+//! turns from the top of the pool and from further down. That heals restarts, partitions and
+//! overflow without anyone having to notice them.
 
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use rand::Rng;
 use super::fetching::Source;
 use super::neighbour::Slot;
 use super::offering::Listing;
-use super::{Context, Gossip, GossipMessage, MAX_ITEMS, Offer, PageEnd};
+use super::{Context, Gossip, GossipMessage, MAX_ITEMS, Offer, PageEnd, PageStart};
 use crate::Moment;
 
 /// The pause between the pages of a full sweep.
@@ -27,63 +28,97 @@ const ROUTINE_GAP: Duration = Duration::from_secs(8);
 const ROUTINE_OFFERS: (u16, u16) = (256, 1024);
 /// What listing one transaction is charged, so that a peer cannot have us walk the pool for ever.
 const LISTING_COST_BYTES: u64 = 64;
+/// Our former tips that are remembered. A neighbour that leaves an older one is swept needlessly.
+const REMEMBERED_TIPS: usize = 32;
 
 /// Both directions of sweeping on one link.
 pub(super) struct Sweeps {
-    /// When to ask for the next page. Never, while one is owed.
+    /// When to ask for the next page.
     due: Moment,
-    asked: Moment,
+    /// The page that the peer owes, and since when.
+    owed: Option<(PageStart, Moment)>,
     /// The quickest that a page has come, which is as good as a ping.
     pub(super) round_trip: Option<Duration>,
-    /// How often the peer must still reach the end of its pool before we have seen all of it.
-    ends_wanted: u8,
-    /// The last routine page was from the top.
-    was_from_top: bool,
-    /// Where in our pool the peer's next continued page starts.
+    /// A full sweep is under way.
+    is_running: bool,
+    /// A full sweep must start, once any that is under way has ended.
+    is_wanted: bool,
+    /// The next page is the top of the pool, whatever else is under way.
+    peeks_next: bool,
+    /// Where in our pool the peer's next page starts.
     cursor: ChunkCursor,
 }
 
 impl Sweeps {
     pub(super) fn new(now: Moment) -> Self {
-        Self {
-            due: now,
-            asked: now,
-            round_trip: None,
-            ends_wanted: 1,
-            was_from_top: false,
-            cursor: ChunkCursor::default(),
-        }
+        let cursor = ChunkCursor::default();
+        let (is_running, is_wanted, peeks_next) = (false, true, false);
+        Self { due: now, owed: None, round_trip: None, is_running, is_wanted, peeks_next, cursor }
     }
 
-    /// We dropped an offer, and do not know where in the peer's pool it is.
-    pub(super) fn note_missed(&mut self) {
-        self.ends_wanted = 2;
+    /// We may lack something, anywhere in the peer's pool. The best of it must not wait for a
+    /// sweep that is already far down.
+    pub(super) fn note_missed(&mut self, now: Moment) {
+        self.peeks_next |= self.is_running && !self.is_wanted;
+        self.is_wanted = true;
+        self.due = self.due.min(now + FULL_PAGE_GAP);
     }
 
     pub(super) fn is_busy(&self) -> bool {
-        self.ends_wanted > 0 && self.due != Moment::NEVER
+        self.is_full() && self.owed.is_none()
+    }
+
+    fn is_full(&self) -> bool {
+        self.is_running || self.is_wanted
+    }
+
+    fn next_page(&self) -> (PageStart, u16) {
+        match (self.is_running, self.is_wanted, self.peeks_next) {
+            (true, _, true) => (PageStart::Peek, MAX_ITEMS as u16),
+            (true, _, false) => (PageStart::Next, MAX_ITEMS as u16),
+            (false, true, _) => (PageStart::Top, MAX_ITEMS as u16),
+            (false, false, true) => (PageStart::Peek, ROUTINE_OFFERS.0),
+            (false, false, false) => (PageStart::Next, ROUTINE_OFFERS.1),
+        }
     }
 }
 
 impl Gossip {
+    /// Remembers a new tip. After a reorganization, tells the neighbours which one we have left.
+    pub(super) fn note_tip(&mut self, is_reorganization: bool, cx: &mut Context<'_>) {
+        if is_reorganization {
+            // A tip from before a restart is not remembered, and no neighbour will recognize 0.
+            let tip = self.tips.front().copied().unwrap_or(0);
+            for slot in self.neighbours.present().iter() {
+                cx.outbox.send(self.neighbours[slot].link, GossipMessage::Undone { tip });
+            }
+        }
+        let [a, b, c, d, e, f, g, h, ..] = cx.view.tip().hash.to_byte_array();
+        self.tips.truncate(REMEMBERED_TIPS - 1);
+        self.tips.push_front(u64::from_le_bytes([a, b, c, d, e, f, g, h]));
+    }
+
+    pub(super) fn handle_undone(&mut self, slot: Slot, tip: u64, cx: &Context<'_>) {
+        if !self.tips.contains(&tip) {
+            self.neighbours[slot].sweeps.note_missed(cx.clock.now);
+        }
+    }
+
     pub(super) fn sweep_if_due(&mut self, slot: Slot, cx: &mut Context<'_>) {
         let neighbour = &mut self.neighbours[slot];
         let sweeps = &mut neighbour.sweeps;
         let can_take_more = neighbour.queue.is_empty() && neighbour.their_salt.is_some();
-        if sweeps.due > cx.clock.now || !can_take_more || !cx.is_ready {
+        if sweeps.owed.is_some() || sweeps.due > cx.clock.now || !can_take_more || !cx.is_ready {
             return;
         }
-        let is_full = sweeps.ends_wanted > 0;
-        sweeps.was_from_top = !is_full && !sweeps.was_from_top;
-        (sweeps.asked, sweeps.due) = (cx.clock.now, Moment::NEVER);
-        let limit = match (is_full, sweeps.was_from_top) {
-            (true, _) => MAX_ITEMS as u16,
-            (false, true) => ROUTINE_OFFERS.0,
-            (false, false) => ROUTINE_OFFERS.1,
-        };
-        let sweep =
-            GossipMessage::Sweep { from_top: sweeps.was_from_top, limit, tip: tip_digest(cx) };
-        cx.outbox.send(neighbour.link, sweep);
+        let (start, limit) = sweeps.next_page();
+        sweeps.owed = Some((start, cx.clock.now));
+        if start == PageStart::Top {
+            (sweeps.is_running, sweeps.is_wanted) = (true, false);
+        }
+        sweeps.peeks_next = !sweeps.is_running && start == PageStart::Next;
+        let height = cx.view.tip().height;
+        cx.outbox.send(neighbour.link, GossipMessage::Sweep { start, limit, height });
     }
 
     pub(super) fn handle_page(
@@ -94,16 +129,19 @@ impl Gossip {
         cx: &mut Context<'_>,
     ) -> Result<(), &'static str> {
         let sweeps = &mut self.neighbours[slot].sweeps;
-        if sweeps.due != Moment::NEVER {
-            return Err("a page that was not asked for");
-        }
-        let took = cx.clock.now - sweeps.asked;
+        let (start, asked) = sweeps.owed.take().ok_or("a page that was not asked for")?;
+        let took = cx.clock.now - asked;
         sweeps.round_trip = Some(sweeps.round_trip.map_or(took, |best| best.min(took)));
-        if end == PageEnd::Last && !sweeps.was_from_top {
-            sweeps.ends_wanted = sweeps.ends_wanted.saturating_sub(1);
+        match (start, end) {
+            (PageStart::Top, PageEnd::OtherTip) => {
+                (sweeps.is_running, sweeps.is_wanted) = (false, true)
+            }
+            (PageStart::Peek, PageEnd::OtherTip) => sweeps.peeks_next = true,
+            (PageStart::Top | PageStart::Next, PageEnd::Last) => sweeps.is_running = false,
+            _ => {}
         }
         let gap = match end {
-            _ if sweeps.ends_wanted == 0 => ROUTINE_GAP.mul_f64(self.rng.random_range(0.5..1.5)),
+            _ if !sweeps.is_full() => ROUTINE_GAP.mul_f64(self.rng.random_range(0.5..1.5)),
             PageEnd::OtherTip => OTHER_TIP_GAP,
             PageEnd::More | PageEnd::Last => FULL_PAGE_GAP,
         };
@@ -115,17 +153,18 @@ impl Gossip {
     pub(super) fn serve_sweep(
         &mut self,
         slot: Slot,
-        from_top: bool,
+        start: PageStart,
         limit: u16,
-        tip: u64,
+        height: u32,
         cx: &mut Context<'_>,
     ) {
         let neighbour = &mut self.neighbours[slot];
-        if tip != tip_digest(cx) {
+        if height != cx.view.tip().height {
             let page = GossipMessage::Page { end: PageEnd::OtherTip, offers: Vec::new() };
             return cx.outbox.send(neighbour.link, page);
         }
-        let mut cursor = if from_top { ChunkCursor::default() } else { neighbour.sweeps.cursor };
+        let mut cursor =
+            if start == PageStart::Next { neighbour.sweeps.cursor } else { ChunkCursor::default() };
         let (mut offers, mut end, mut listed) = (Vec::new(), PageEnd::Last, 0);
         for chunk in cx.pool.chunks_after(cursor) {
             let listings = chunk.keys().filter_map(|key| Listing::of(key, cx.pool));
@@ -144,16 +183,11 @@ impl Gossip {
             }
             cursor = chunk.cursor();
         }
-        if !from_top {
+        if start != PageStart::Peek {
             neighbour.sweeps.cursor =
                 if end == PageEnd::More { cursor } else { ChunkCursor::default() };
         }
         neighbour.serving.spend(listed * LISTING_COST_BYTES, cx.clock.now);
         cx.outbox.send(neighbour.link, GossipMessage::Page { end, offers });
     }
-}
-
-fn tip_digest(cx: &Context<'_>) -> u64 {
-    let [a, b, c, d, e, f, g, h, ..] = cx.view.tip().hash.to_byte_array();
-    u64::from_le_bytes([a, b, c, d, e, f, g, h])
 }

@@ -140,3 +140,15 @@ fn an_express_package_reaches_every_builder_without_a_tick_and_only_once() {
     mesh.run_ms(1_000);
     assert!(mesh.members[..5].iter().all(|member| member.gossip.stats().bodies == 2));
 }
+
+#[test]
+fn what_a_reorganization_returns_reaches_those_who_never_saw_the_old_branch() {
+    let mut mesh = Mesh::line(3);
+    let returned: Vec<Tx> = (0..6_000).map(|coin| payment(coin, 1_000 + u64::from(coin))).collect();
+    mesh.mine_and_undo(0, &returned);
+    (1..3).for_each(|index| mesh.connect_block(index));
+    mesh.run_ms(700);
+    assert!(mesh.holds(2, &[&returned[5_999]]), "the best goes first");
+    mesh.run_ms(2_500);
+    assert_eq!(mesh.members[2].pool.len(), returned.len());
+}

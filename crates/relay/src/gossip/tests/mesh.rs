@@ -111,12 +111,27 @@ impl Mesh {
         self.drive(index, |gossip, cx| gossip.express(&txs, cx));
     }
 
+    /// One member mines `txs`, and then goes over to a branch with an empty block in its place.
+    pub(super) fn mine_and_undo(&mut self, index: usize, txs: &[Tx]) {
+        self.members[index].view.connect(txs);
+        self.drive(index, |gossip, cx| {
+            cx.pool.apply_tip_change(&[], &[txs], cx.view, 0);
+            gossip.handle_tip_change(false, cx);
+        });
+        self.members[index].view.disconnect();
+        self.members[index].view.connect(&[]);
+        self.drive(index, |gossip, cx| {
+            cx.pool.apply_tip_change(&[txs], &[&[]], cx.view, 0);
+            gossip.handle_tip_change(true, cx);
+        });
+    }
+
     /// An empty block reaches one member.
     pub(super) fn connect_block(&mut self, index: usize) {
         self.members[index].view.connect(&[]);
         self.drive(index, |gossip, cx| {
             cx.pool.apply_tip_change(&[], &[&[]], cx.view, 0);
-            gossip.handle_tip_change(cx.clock.now);
+            gossip.handle_tip_change(false, cx);
         });
     }
 
