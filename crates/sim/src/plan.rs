@@ -124,11 +124,7 @@ impl Plan {
             pool_vbytes: pick(&[120_000, 75_000_000, 75_000_000]),
             outbound: pick(&[3, 4, 8]) as usize,
             courier: pick(&[0, 1]) == 1,
-            gossip: gossip::Settings {
-                tick_ms: pick(&[20, 100, 300]),
-                turns_per_tick: pick(&[1, 2, 64]) as usize,
-                ..self.gossip.clone()
-            },
+            gossip: gossip::Settings { tick_ms: pick(&[20, 100, 300]), ..self.gossip.clone() },
             ..self.clone()
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ferro_node::{Disk, Input, Node, Output};
 use ferro_relay::blocks::BlockMessage;
-use ferro_relay::gossip::{GossipMessage, MAX_NEIGHBOURS, Magnitude, Offer, Package, ShortId};
+use ferro_relay::gossip::{GossipMessage, Magnitude, Offer, Package, ShortId};
 use ferro_relay::peers::{MAX_CONTACTS, PeerMessage};
 use ferro_relay::wire::Message;
 use ferro_relay::{Clock, Contact, LinkAction, LinkId, Moment, NodeId};
@@ -60,7 +60,6 @@ impl Traitor {
         settings.peers.bootstrap = brief.targets;
         settings.courier.enabled = false;
         settings.gossip.tick_ms = TICK_MS;
-        settings.gossip.turns_per_tick = MAX_NEIGHBOURS;
         let disk = Disk { chain: brief.store, saved: Vec::new(), contacts: Vec::new() };
         Self {
             node: Node::new(settings, disk, rng.random(), clock).expect("its store is undamaged"),

@@ -9,8 +9,8 @@
 //! 3. [`judging`] hands it to the pool, once a job has been [`checking`] any costly signatures. If
 //!    it may become acceptable, it waits in its sender's own quota ([`parking`]) while we ask for
 //!    what it lacks.
-//! 4. Once pooled it joins one backlog, which [`offering`] announces to a few links each tick,
-//!    best first. A version that is replaced before a link's turn is never mentioned.
+//! 4. Once pooled it joins one backlog, which [`offering`] announces at the next tick, best
+//!    first. A version that is replaced before the tick is never mentioned.
 //!
 //! A wallet's own package does not wait for any of this: [`express`] pushes it to the builders.
 //!
@@ -72,8 +72,6 @@ const IDLE_TICKS: u32 = 10;
 pub struct Settings {
     /// The time between announcements. Shorter is quicker, and costs more wake-ups.
     pub tick_ms: u64,
-    /// How many outbound links, and how many inbound ones, get an announcement in each tick.
-    pub turns_per_tick: usize,
     /// Whether local packages that the courier cannot carry are pushed toward the builders.
     pub express: bool,
     /// Whether a request moves on from a peer that does not answer. Off only to show the attack.
@@ -90,7 +88,6 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             tick_ms: 100,
-            turns_per_tick: 2,
             express: true,
             move_on: true,
             limit_each_peer: true,
@@ -122,9 +119,8 @@ pub struct Gossip {
     /// New guests that may start with full allowances.
     welcomes: Budget,
     inventory: Inventory,
-    /// What the pool has accepted in the last round of turns.
+    /// What the pool has accepted since the last tick, and what waits for a floor to fall.
     backlog: Vec<Unannounced>,
-    ticks_taken: u64,
     tip_changed: Moment,
     /// The digests of our latest tips, newest first.
     tips: VecDeque<u64>,
@@ -163,7 +159,6 @@ impl Gossip {
             welcomes: Budget::new(1, 16, now),
             inventory: Inventory::new(rng.random(), now),
             backlog: Vec::new(),
-            ticks_taken: 0,
             tip_changed: now,
             tips: VecDeque::new(),
             reminders: Vec::new(),

@@ -43,8 +43,6 @@ pub(super) struct Neighbour {
     pub(super) floor_sat_per_kvb: u64,
     /// Our floor, as we last told it.
     pub(super) our_floor_sat_per_kvb: u64,
-    /// The tick of our last announcement to it.
-    pub(super) last_turn: u64,
     /// How far it says that it is from a builder.
     pub(super) route: Route,
     /// What we may still push on for it: packages of any kind, and replacements.
@@ -72,7 +70,6 @@ impl Neighbour {
             their_salt: None,
             floor_sat_per_kvb: 0,
             our_floor_sat_per_kvb: 0,
-            last_turn: 0,
             route: Route::NONE,
             express: express::allowances(now),
             queue: BinaryHeap::new(),

@@ -10,12 +10,10 @@ use super::id::{Fingerprint, sat_per_kvb};
 use super::inventory::Confirmed;
 use super::neighbour::{Slot, SlotSet};
 use super::{Context, Gossip, GossipMessage, MAX_ITEMS, Magnitude, Offer, Salt};
-use crate::{Direction, Moment};
+use crate::Moment;
 
 /// The most offers in one tick. A longer backlog keeps its cheaper part for later.
 pub(super) const OFFERS_PER_TICK: usize = 65_536;
-/// However many links a node has, each gets its turn within this many ticks.
-const MAX_TICKS_PER_ROUND: usize = 8;
 
 /// By this long after a block, nearly all neighbours have it too.
 const TIP_SPREADS: Duration = Duration::from_secs(2);
@@ -129,33 +127,27 @@ impl Gossip {
         self.wake_at_next_tick(now);
     }
 
-    /// Sends the neighbours whose turn it is the part of the backlog that they do not know of,
-    /// best first.
+    /// Sends each neighbour the part of the backlog that it does not know of, best first.
     pub(super) fn announce(&mut self, cx: &mut Context<'_>) {
         if cx.clock.now >= self.tip_changed + TIP_SPREADS {
             for key in std::mem::take(&mut self.reminders) {
                 self.reoffer(key, cx.pool, cx.clock.now);
             }
         }
-        let (due, present) = (self.take_turns(), self.neighbours.present());
-        let mut listings = Vec::new();
-        for entry in std::mem::take(&mut self.backlog) {
-            if (entry.to & due).is_empty() {
-                self.backlog.extend((!(entry.to & present).is_empty()).then_some(entry));
-            } else if let Some(listing) = Listing::of(entry.key, cx.pool) {
-                listings.push((listing, entry.to));
-            }
-        }
+        let present = self.neighbours.present();
+        let list =
+            |entry: Unannounced| Some((Listing::of(entry.key, cx.pool)?, entry.to & present));
+        let mut listings: Vec<_> = self.backlog.drain(..).filter_map(list).collect();
         listings.sort_by_key(|(listing, _)| Reverse(listing.sat_per_kvb));
 
         let mut floors: Vec<(u64, Slot)> =
-            due.iter().map(|slot| (self.neighbours[slot].floor_sat_per_kvb, slot)).collect();
+            present.iter().map(|slot| (self.neighbours[slot].floor_sat_per_kvb, slot)).collect();
         floors.sort_unstable();
         let floors_are_falling = cx.clock.now < self.tip_changed + FLOORS_SETTLE;
         if !floors_are_falling {
             self.inventory.confirmed = Confirmed::default();
         }
-        let mut interested = due;
+        let mut interested = present;
         let mut announcements = Vec::with_capacity(listings.len());
         for (listing, mut to) in listings {
             while let Some((_, slot)) = floors.pop_if(|(floor, _)| *floor > listing.sat_per_kvb) {
@@ -164,43 +156,16 @@ impl Gossip {
             if announcements.len() < OFFERS_PER_TICK {
                 let (announcement, known) = self.choose_audience(listing, to & interested, cx.pool);
                 announcements.extend((!announcement.audience.is_empty()).then_some(announcement));
-                to = to.without(known | if floors_are_falling { interested } else { due });
+                to = to.without(known | if floors_are_falling { interested } else { present });
             }
             self.backlog.extend((!to.is_empty()).then_some(Unannounced { key: listing.key, to }));
         }
-        present.iter().for_each(|slot| self.announce_floor(slot, cx));
-        for slot in due.iter() {
+        for slot in present.iter() {
+            self.announce_floor(slot, cx);
             for again in [false, true] {
                 self.send_offers(slot, again, &announcements, cx);
             }
         }
-    }
-
-    /// Chooses the neighbours of this tick. What a link costs is its messages, and a package needs
-    /// only the first few links to race ahead, so links take turns. Outbound ones have turns of
-    /// their own, which a crowd of inbound ones cannot dilute, and builders never wait for each
-    /// other.
-    fn take_turns(&mut self) -> SlotSet {
-        self.ticks_taken += 1;
-        let mut due = SlotSet::default();
-        for direction in [Direction::Outbound, Direction::Inbound] {
-            let mut line = Vec::new();
-            for slot in self.neighbours.present().iter() {
-                let neighbour = &self.neighbours[slot];
-                if self.is_builder && neighbour.is_builder {
-                    due.insert(slot);
-                } else if neighbour.direction == direction {
-                    line.push(slot);
-                }
-            }
-            line.sort_by_key(|&slot| self.neighbours[slot].last_turn);
-            let turns = self.settings.turns_per_tick.max(line.len().div_ceil(MAX_TICKS_PER_ROUND));
-            for slot in line.into_iter().take(turns) {
-                self.neighbours[slot].last_turn = self.ticks_taken;
-                due.insert(slot);
-            }
-        }
-        due
     }
 
     /// Marks a listing as known to all who are `interested`, and with it any ancestor that has not
