@@ -38,7 +38,7 @@ pub struct Plan {
     /// Channels closed each second [default: 250 in `everything`, thinned likewise]
     #[arg(long)]
     pub exits_per_s: Option<f64>,
-    /// Seconds between blocks [default: 10, or 2 before a reorganization]
+    /// Seconds between blocks [default: 10; 2 before a reorganization; 60 for pins and withholding]
     #[arg(long, value_parser = at_least_one::<u32>)]
     pub block_interval: Option<u32>,
     /// The size of a block
@@ -103,6 +103,10 @@ impl Plan {
     pub fn block_interval_s(&self) -> u32 {
         match self.scenario {
             Scenario::Faults => 0,
+            // Quick blocks would decide most contests early, and carry what gossip failed to.
+            Scenario::Pins | Scenario::Withhold | Scenario::OneHonestPeer => {
+                self.block_interval.unwrap_or(60)
+            }
             scenario => self.block_interval.unwrap_or(if scenario.reorganizes() { 2 } else { 10 }),
         }
     }

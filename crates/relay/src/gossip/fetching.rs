@@ -271,7 +271,9 @@ impl Gossip {
             asked.is_empty() || !asked.iter().all(is_doubted) || is_doubted(slot) || !may_ask()
         };
         match self.flights.get_mut(&prefix) {
-            Some(flight) if is_worth_waiting(flight) => flight.add_reserve(slot, want),
+            Some(flight) if !self.settings.move_on || is_worth_waiting(flight) => {
+                flight.add_reserve(slot, want)
+            }
             _ if may_ask() => {
                 self.flights.entry(prefix).or_default().asked.insert(slot);
                 self.ask(slot, want, cx);

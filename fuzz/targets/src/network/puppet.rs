@@ -8,7 +8,9 @@ use ferro_pool::{Reason, Refusal};
 use ferro_relay::Purpose;
 use ferro_relay::blocks::{self, BlockMessage, BlockRequest, BlockResponse};
 use ferro_relay::courier::{Answer, CourierMessage, ParcelId, Priority};
-use ferro_relay::gossip::{GossipMessage, Magnitude, Offer, PageEnd, Salt, Scope, ShortId};
+use ferro_relay::gossip::{
+    GossipMessage, Magnitude, Offer, PageEnd, PageStart, Salt, Scope, ShortId,
+};
 use ferro_relay::peers::{Farewell, Hello, PeerMessage};
 use ferro_relay::wire::{Message, VERSION};
 
@@ -199,13 +201,10 @@ impl World {
                 complete(id.unwrap_or(ShortId { prefix: 0, tag: 0 }), choices)
             }
             9 => {
-                let hash = self.hosts[host].node.chain().tip().hash.to_byte_array();
-                let tip = u64::from_le_bytes(std::array::from_fn(|at| hash[at]));
-                GossipMessage::Sweep {
-                    from_top: choices.flag(),
-                    limit: choices.number() as u16,
-                    tip,
-                }
+                let start = [PageStart::Next, PageStart::Top, PageStart::Peek];
+                let start = start[choices.number() as usize % start.len()];
+                let height = self.hosts[host].node.chain().tip().height;
+                GossipMessage::Sweep { start, limit: choices.number() as u16, height }
             }
             10 => self.page(choices),
             _ => GossipMessage::Announce { again: choices.flag(), offers: self.offers(choices) },
