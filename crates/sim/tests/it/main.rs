@@ -79,8 +79,14 @@ fn a_disk_that_keeps_nothing_is_caught() {
 
 #[test]
 fn waiting_on_a_withholder_makes_packages_late() {
-    let arguments = "withhold --nodes 24 --seconds 5 --tx-per-s 20 --courier off --plant patience";
-    assert!(sim(arguments).late > 0);
+    // Whether a builder depends on a silent peer goes by the graph, so several graphs are tried.
+    let late_when_planted = |seed| {
+        let size = "--nodes 24 --seconds 5 --tx-per-s 20";
+        let arguments = format!("withhold {size} --courier off --seed {seed}");
+        assert_passes(&arguments);
+        sim(&format!("{arguments} --plant patience")).late
+    };
+    assert!((1..=4).map(late_when_planted).sum::<usize>() > 0);
 }
 
 #[test]

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use bitcoin::hashes::Hash;
 use ferro_chain::{Block, BlockHash, BuilderKey, ChainView, Draft, Script, Tip, Tx};
 use ferro_pool::{Reason, Refusal};
 use ferro_relay::Purpose;
