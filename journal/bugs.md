@@ -33,3 +33,12 @@ The [fuzzers](../docs/fuzzing.md) found none of these. They came from reading th
 | After a deep reorganization and a restart, a saved package never confirmed. | With its ancestors it was too large for a cluster, or under a relative lock, and it was offered whole or not at all. Now its oldest part is offered too. | `a_record_that_no_pool_can_hold_is_offered_from_its_oldest_end` |
 | A package was `waiting` when a conflict of its parent had confirmed. | The parent was undone while the chain was wiped, and was not saved when a peer brought it back. [One case remains](saved-packages.md#states-are-not-stored). | `an_ancestor_that_was_undone_unseen_is_saved_when_a_peer_brings_it` |
 | A node aborted when a job found its chain damaged. | It was a bare panic. Now the node finishes its writes, says what to do, and exits with status 1. | `a_node_whose_job_meets_damage_says_so_and_starts_over` |
+
+## From fault runs and the simulator
+
+| What a user saw | Cause | Test |
+|---|---|---|
+| After a partition in which both sides made blocks, payments from the losing side took 15 to 30 s to reach the other's builders, and not best first. | Returned transactions are not announced, since whoever saw the old branch has them. Those who had not were left to routine sweeps. A node now says which tip it has left. | `what_a_reorganization_returns_reaches_those_who_never_saw_the_old_branch` |
+| A saved package that returned just after a block stayed at its node for seconds. | It was held against the neighbours' floors from before the block. | `what_is_under_a_floor_that_a_block_is_about_to_lower_is_offered_when_it_falls` |
+| A full pool that had gained room went on lacking what its neighbours held. | A refusal for the floor was remembered for two blocks. | `a_healed_network_agrees_and_has_lost_nothing` |
+| `net up` failed about once in twenty starts on some machines. | Their outgoing connections use ports from 16,384, among ours. | `ports_keep_clear_of_a_lowered_outgoing_range` |

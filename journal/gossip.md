@@ -66,6 +66,6 @@ version is offered like any other.
 
 ## Repair: sweeps, not sketches
 
-A new link pages through the peer's pool, best chunks first, and every link gets a page of 256
-offers about every eight seconds. A sketch would be smaller, but pools with different caps differ by
+A new link pages through the peer's pool, best chunks first, and every link gets a short page
+about every eight seconds. A sketch would be smaller, but pools with different caps differ by
 far more than any sketch can decode, and a sketch cannot put the rescue first.
