@@ -54,10 +54,15 @@ impl Node {
     pub(crate) fn publish_pool_changes(&mut self) {
         self.pool.restore(&self.chain, self.clock.unix_s().into());
         let mut changes = self.pool.drain_changes();
-        let is_confirmed = |change: &mut Change| {
+        let is_confirmed = |change: &&Change| {
             matches!(change, Change::Removed { cause: RemoveCause::Confirmed, .. })
         };
-        self.confirmed.extend(changes.extract_if(.., is_confirmed));
+        // They come first, and are too many to copy.
+        let count = changes.iter().take_while(is_confirmed).count();
+        if count > 0 && self.confirmed.is_empty() {
+            let others = changes.split_off(count);
+            self.confirmed = std::mem::replace(&mut changes, others);
+        }
         self.publish(&changes);
     }
 
