@@ -94,6 +94,7 @@ fn hosts_run_their_shares_and_one_report_is_made_of_their_records() {
     assert_eq!(report["violations"], serde_json::json!({}), "{report}");
     assert!(count("/gates/eligible") > 0 && report["times"][0]["p50_s"].is_number(), "{report}");
     assert!(count("/reorganized_txs") > 0 && count("/blocks/stale") == 6, "{report}");
+    assert_eq!(count("/check/findings/tips/broken"), 0, "{report}");
     assert!(count("/check/findings/replies/judged") > 0, "{report}");
     assert!(count("/delivery/confirmed") > 0 && count("/delivery/missing") == 0, "{report}");
 

@@ -293,10 +293,24 @@ impl<'a> Merger<'a> {
         })
     }
 
+    /// Tips must only advance, but the script itself sets the first builder back. So its tips from
+    /// then until it has passed its old height are left out.
+    fn omit_own_rewind(&self, events: &mut Vec<(u64, Event)>) {
+        let mut highest = 0;
+        events.retain(|(at_us, event)| {
+            let Event::Tip { node: 0, hash, .. } = event else { return true };
+            let Some(&Block { height, .. }) = self.blocks.get(hash) else { return true };
+            let has_advanced = height > highest;
+            highest = highest.max(height);
+            has_advanced || !self.script.is_reorganizing(*at_us)
+        });
+    }
+
     /// The events in order, less the blocks that came too late for every host to see.
     fn history(&mut self) -> Vec<Event> {
         let mut events = std::mem::take(&mut self.events);
         events.sort_by_key(|(at_us, _)| *at_us);
+        self.omit_own_rewind(&mut events);
         let last_us = (self.script.length() - self.script.quiet()).as_micros() as u64;
         let mut first_seen_us = HashMap::new();
         let mut history = Vec::new();

@@ -43,6 +43,10 @@ impl Script {
         self.settle / 4
     }
 
+    pub(super) fn is_reorganizing(&self, at_us: u64) -> bool {
+        self.reorg_at.is_some_and(|at| at.abs_diff(Duration::from_micros(at_us)) < REORG_REACH)
+    }
+
     /// The whole run's setup, but for the tip.
     pub(super) fn setup(&self, plan: &Plan) -> Result<Setup, LoadError> {
         Ok(Setup {
@@ -104,8 +108,7 @@ impl Script {
 
     /// A rescue that meets the reorganization is given its blocks on top.
     fn deadline_blocks(&self, package: &Submission) -> Option<u32> {
-        let due = Duration::from_micros(package.scheduled_us);
-        let meets = self.reorg_at.is_some_and(|at| at.abs_diff(due) < REORG_REACH);
+        let meets = self.is_reorganizing(package.scheduled_us);
         package.deadline_blocks.map(|blocks| blocks + if meets { REORG_BLOCKS } else { 0 })
     }
 
