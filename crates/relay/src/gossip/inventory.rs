@@ -10,6 +10,7 @@ use hashbrown::HashTable;
 use super::fetching::Source;
 use super::id::Fingerprint;
 use super::neighbour::{Slot, SlotSet};
+use super::parking::Obstacles;
 use super::{Salt, ShortId};
 use crate::Moment;
 
@@ -37,6 +38,15 @@ pub(super) struct Recent {
     pub(super) again: bool,
 }
 
+/// Why an offer of a transaction is ignored.
+#[derive(Clone, Copy)]
+pub(super) enum Grounds {
+    /// It was replaced here, perhaps by something that has gone since.
+    Replaced,
+    /// The pool refused it, with these in its way.
+    Judged(Obstacles),
+}
+
 pub(super) struct Inventory {
     hasher: KeyedHasher,
     pooled: ShardedTable<(u32, TxKey)>,
@@ -44,7 +54,7 @@ pub(super) struct Inventory {
     recent: [HashTable<Recent>; 2],
     recent_since: Moment,
     /// Refused or displaced since the last block, then before it.
-    refused: [HashTable<Fingerprint>; 2],
+    refused: [HashTable<(Fingerprint, Grounds)>; 2],
     pub(super) confirmed: Confirmed,
 }
 
@@ -104,12 +114,20 @@ impl Inventory {
                 return true;
             }
         }
-        let is_refused = |table: &HashTable<Fingerprint>| {
-            table.find(hash, |refused| salt.shorten(*refused) == id).is_some()
-        };
+        let refusals = self.refused.iter().filter(|_| !again);
+        let mut grounds =
+            refusals.filter_map(|table| table.find(hash, |it| salt.shorten(it.0) == id));
         self.find_pooled(id, salt, pool).is_some()
-            || !again && self.refused.iter().any(is_refused)
+            || grounds.any(|(_, grounds)| source == Source::Fresh || self.still_stand(*grounds))
             || source != Source::Fresh && self.confirmed.contains(id, salt)
+    }
+
+    /// Whether to go on ignoring what a sweep shows that a neighbour still holds. Otherwise a pin
+    /// that only we had seen would keep its victim out long after it was withdrawn.
+    fn still_stand(&self, grounds: Grounds) -> bool {
+        let is_pooled =
+            |prefix| self.pooled.find(self.hasher.hash(&prefix), |it| it.0 == prefix).is_some();
+        matches!(grounds, Grounds::Judged(obstacles) if obstacles.iter().all(is_pooled))
     }
 
     pub(super) fn find_pooled(&self, id: ShortId, salt: Salt, pool: &Pool) -> Option<TxKey> {
@@ -150,21 +168,23 @@ impl Inventory {
     }
 
     /// Remembers, for a block or two, that fetching this exact transaction is pointless.
-    pub(super) fn refuse(&mut self, fingerprint: Fingerprint) {
+    pub(super) fn refuse(&mut self, fingerprint: Fingerprint, grounds: Grounds) {
         if self.refused[0].len() >= GENERATION_ENTRIES {
             self.age_refusals();
         }
         let (hasher, table) = (&self.hasher, &mut self.refused[0]);
         let hash = hasher.hash(&fingerprint.prefix);
-        let twins = table.iter_hash(hash).filter(|other| other.prefix == fingerprint.prefix);
-        if twins.count() < REFUSALS_PER_PREFIX {
-            table.insert_unique(hash, fingerprint, |refused| hasher.hash(&refused.prefix));
+        let twins = table.iter_hash(hash).filter(|it| it.0.prefix == fingerprint.prefix).count();
+        if let Some(known) = table.find_mut(hash, |it| it.0 == fingerprint) {
+            known.1 = grounds;
+        } else if twins < REFUSALS_PER_PREFIX {
+            table.insert_unique(hash, (fingerprint, grounds), |it| hasher.hash(&it.0.prefix));
         }
     }
 
     pub(super) fn was_refused(&self, fingerprint: Fingerprint) -> bool {
         let hash = self.hasher.hash(&fingerprint.prefix);
-        self.refused.iter().any(|table| table.find(hash, |other| *other == fingerprint).is_some())
+        self.refused.iter().any(|table| table.find(hash, |it| it.0 == fingerprint).is_some())
     }
 
     /// Forgets the older refusals.

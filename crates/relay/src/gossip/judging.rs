@@ -6,9 +6,10 @@ use ferro_pool::{Accepted, Options, Pool, Reason, Refusal, Standing};
 use super::asks::Ask;
 use super::fetching::{Source, Want};
 use super::id::{Fingerprint, prefix_of};
+use super::inventory::Grounds;
 use super::message::{MAX_PACKAGE_TXS, bytes_of};
 use super::neighbour::{Slot, SlotSet};
-use super::parking::Case;
+use super::parking::{Case, Obstacles};
 use super::{Context, Gossip, Magnitude, Offer, Package, Scope};
 use crate::CloseReason;
 
@@ -184,7 +185,7 @@ impl Gossip {
                 recent.known.insert(case.owner);
                 recent.again |= case.again;
             } else {
-                self.inventory.refuse(fingerprint);
+                self.inventory.refuse(fingerprint, Grounds::Judged(Obstacles::default()));
             }
         }
         self.reassign(case.target.prefix, cx);
@@ -209,21 +210,21 @@ impl Gossip {
             return self.note_failure(target.prefix, owner, cx);
         }
         let missing = refusal.missing.first().map(|outpoint| outpoint.txid);
+        case.obstacles = Obstacles::of(refusal);
         let scope = scope_for(&case.txs, refusal, cx.pool);
         if scope.is_none() {
             // The floor moves, and offers state their feerate, so it is not held against anything.
             match refusal.reason {
                 Reason::MempoolMinFee => _ = self.inventory.touch(target),
-                _ => self.inventory.refuse(target),
+                _ => self.inventory.refuse(target, Grounds::Judged(case.obstacles)),
             }
         } else if scope > case.scope {
             case.exhausted = SlotSet::default();
         }
         case.scope = scope.and(scope.max(case.scope));
-        case.obstacle = missing.or(refusal.conflicts.first().copied()).map(prefix_of);
         let may_ask_owner = case.may_ask(owner);
         let want = want.unwrap_or_else(|| self.want_for(&case, cx.pool));
-        if scope.is_some() || case.obstacle.is_some() || may_pass_with_time(refusal.reason) {
+        if scope.is_some() || !case.obstacles.is_empty() || may_pass_with_time(refusal.reason) {
             self.parking.insert(case, cx.clock.now);
         }
         if may_ask_owner {

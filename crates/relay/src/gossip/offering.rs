@@ -7,7 +7,7 @@ use ferro_chain::Tx;
 use ferro_pool::{AddCause, Change, Chunk, Pool, RemoveCause, TxKey};
 
 use super::id::{Fingerprint, sat_per_kvb};
-use super::inventory::Confirmed;
+use super::inventory::{Confirmed, Grounds};
 use super::neighbour::{Slot, SlotSet};
 use super::{Context, Gossip, GossipMessage, MAX_ITEMS, Magnitude, Offer, Salt};
 use crate::Moment;
@@ -95,7 +95,7 @@ impl Gossip {
                 } else {
                     self.parking.wake(fingerprint.prefix);
                     if cause == RemoveCause::Replaced {
-                        self.inventory.refuse(fingerprint);
+                        self.inventory.refuse(fingerprint, Grounds::Replaced);
                     }
                 }
             }

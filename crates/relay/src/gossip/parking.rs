@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use ferro_chain::{Tx, Txid};
-use ferro_pool::Pool;
+use ferro_pool::{Pool, Refusal};
 
-use super::id::Fingerprint;
+use super::id::{Fingerprint, prefix_of};
 use super::message::{MAX_HAVE, bytes_of};
 use super::neighbour::{Slot, SlotSet};
 use super::{Package, Salt, Scope, ShortId};
@@ -39,8 +39,7 @@ pub(super) struct Case {
     pub(super) scope: Option<Scope>,
     /// The peers that have been asked for that.
     pub(super) exhausted: SlotSet,
-    /// The prefix of the transaction whose coming or going may help.
-    pub(super) obstacle: Option<u32>,
+    pub(super) obstacles: Obstacles,
     pub(super) retries: u8,
     /// A job has just found its signatures valid. This holds for one verdict.
     pub(super) is_checked: bool,
@@ -58,7 +57,7 @@ impl Case {
             again,
             scope: None,
             exhausted,
-            obstacle: None,
+            obstacles: Obstacles::default(),
             retries: 0,
             is_checked: false,
             inherited: Vec::new(),
@@ -122,6 +121,36 @@ impl Case {
     }
 }
 
+/// The prefixes of a few transactions whose coming or going may help a refused package.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Obstacles {
+    prefixes: [u32; 4],
+    len: u8,
+}
+
+impl Obstacles {
+    /// The first parent that is missing, or else conflicts from both ends of their list.
+    pub(super) fn of(refusal: &Refusal) -> Self {
+        let mut obstacles = Self::default();
+        let missing = refusal.missing.first().map(|outpoint| &outpoint.txid);
+        let (first, rest) = refusal.conflicts.split_at(refusal.conflicts.len().min(2));
+        let txids = missing.into_iter().chain(first).chain(rest.iter().rev());
+        for (prefix, txid) in obstacles.prefixes.iter_mut().zip(txids) {
+            *prefix = prefix_of(*txid);
+            obstacles.len += 1;
+        }
+        obstacles
+    }
+
+    pub(super) fn is_empty(self) -> bool {
+        self.len == 0
+    }
+
+    pub(super) fn iter(self) -> impl Iterator<Item = u32> {
+        self.prefixes.into_iter().take(self.len.into())
+    }
+}
+
 /// A case's place: its target's prefix, and its owner. A peer parks one witness for each txid.
 type Place = (u32, Slot);
 
@@ -148,7 +177,7 @@ impl Parking {
         let quota = self.quotas.entry(owner).or_default();
         quota.bytes += bytes_of(&case.txs);
         quota.order.push_back((place.0, now));
-        if let Some(obstacle) = case.obstacle {
+        for obstacle in case.obstacles.iter() {
             self.by_obstacle.insert((obstacle, place));
         }
         self.cases.insert(place, (case, now));
@@ -222,7 +251,7 @@ impl Parking {
     fn remove(&mut self, place: Place) -> Option<Case> {
         let (case, since) = self.cases.remove(&place)?;
         self.woken.remove(&place);
-        if let Some(obstacle) = case.obstacle {
+        for obstacle in case.obstacles.iter() {
             self.by_obstacle.remove(&(obstacle, place));
         }
         let quota = self.quotas.get_mut(&case.owner).expect("a parked case is in a quota");

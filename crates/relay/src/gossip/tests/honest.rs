@@ -152,3 +152,22 @@ fn what_a_reorganization_returns_reaches_those_who_never_saw_the_old_branch() {
     mesh.run_ms(2_500);
     assert_eq!(mesh.members[2].pool.len(), returned.len());
 }
+
+#[test]
+fn a_loser_gets_in_when_any_of_its_conflicts_goes_however_late() {
+    for (leaving, wait_ms, allowed_ms) in [(0, 1_000, 500), (1, 1_000, 500), (1, 30_000, 13_000)] {
+        let mut mesh = Mesh::line(2);
+        let spend = |coins: &[u32]| TxBuilder::new(coins.iter().copied().map(Utxo::genesis));
+        let victim = spend(&[0, 1]).fee_sat(20_000).build();
+        // Each pays a poor feerate, and only together do they outbid the victim.
+        for coin in 0..2 {
+            mesh.submit(1, &[&spend(&[coin, 10 + coin]).fee_sat(12_000).pad(5_000).build()]);
+        }
+        mesh.submit(0, &[&victim]);
+        mesh.run_ms(wait_ms);
+        assert!(!mesh.holds(1, &[&victim]));
+        mesh.submit(1, &[&payment(10 + leaving, 13_000)]);
+        mesh.run_ms(allowed_ms);
+        assert!(mesh.holds(1, &[&victim]), "conflict {leaving}, after {wait_ms} ms");
+    }
+}
