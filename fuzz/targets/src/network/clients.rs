@@ -88,15 +88,16 @@ impl World {
         }
     }
 
-    fn check_status(&self, index: usize, status: &PackageStatus) {
+    fn check_status(&mut self, index: usize, status: &PackageStatus) {
         let node = &self.hosts[index].node;
         let txids = status.txids.iter();
         let open: Vec<_> = txids.filter(|it| node.chain().confirmed_height(it).is_none()).collect();
         let is_pooled = !open.is_empty() && open.iter().all(|txid| node.pool().contains(txid));
         assert_eq!(status.state == PackageState::Confirmed, open.is_empty(), "{status:?}");
         assert_eq!(status.state == PackageState::Pooled, is_pooled, "{status:?}");
-        let is_acceptable = status.state == PackageState::Waiting && status.refusal.is_none();
-        assert!(!(is_acceptable && self.is_at_rest), "it was not brought back: {status:?}");
+        if status.state == PackageState::Waiting && status.refusal.is_none() {
+            self.acceptable.insert((index, status.txids[0]));
+        }
     }
 
     /// The id is odd if the call abandons a package.

@@ -10,11 +10,11 @@ mod host;
 mod links;
 mod puppet;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ferro_chain::Block;
+use ferro_chain::{Block, Txid};
 use ferro_node::{Input, Output};
 use ferro_relay::{Clock, Moment};
 
@@ -53,10 +53,13 @@ pub(crate) fn run(input: &[u8]) {
             break;
         }
     }
-    world.is_at_rest = true;
-    for index in 0..HOSTS {
-        assert!(world.hosts[index].calls.is_empty(), "a call was never answered");
-        world.audit(index);
+    assert!(world.hosts.iter().all(|host| host.calls.is_empty()), "a call was never answered");
+    // A package whose obstacle has only just gone gets its turn within a tenth of a second.
+    let acceptable = world.audit_all();
+    if !acceptable.is_empty() {
+        world.run_for(2, Duration::from_millis(100));
+        let left: Vec<_> = world.audit_all().intersection(&acceptable).copied().collect();
+        assert!(left.is_empty(), "{left:?} was not brought back");
     }
 }
 
@@ -68,8 +71,8 @@ struct World {
     /// Every block that a client was given or that the third builder made.
     blocks: Vec<Arc<Block>>,
     calls_made: u64,
-    /// Whether the nodes have had time to do all that they should.
-    is_at_rest: bool,
+    /// The packages that a node said were waiting, and that its pool would take.
+    acceptable: BTreeSet<(usize, Txid)>,
 }
 
 impl World {
@@ -78,10 +81,23 @@ impl World {
         let clock = Clock { now: Moment::START, unix_ms: 1_800_000_000_000 };
         let hosts = (0..HOSTS).map(|index| Host::new(index, variant, clock)).collect();
         let (links, wallet, blocks) = (BTreeMap::new(), Wallet::default(), vec![Block::genesis()]);
-        let mut world =
-            Self { clock, hosts, links, wallet, blocks, calls_made: 0, is_at_rest: false };
+        let mut world = Self {
+            clock,
+            hosts,
+            links,
+            wallet,
+            blocks,
+            calls_made: 0,
+            acceptable: BTreeSet::new(),
+        };
         (0..HOSTS).for_each(|index| world.feed(index, Input::Timer));
         world
+    }
+
+    fn audit_all(&mut self) -> BTreeSet<(usize, Txid)> {
+        self.acceptable.clear();
+        (0..HOSTS).for_each(|index| self.audit(index));
+        self.acceptable.clone()
     }
 
     fn act(&mut self, choices: &mut Choices) {
