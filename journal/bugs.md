@@ -24,6 +24,12 @@ Two more came from the code, and were not seen from outside:
 | One small replacement made every node move its whole store of displaced packages, as often as it was repeated. | Waking a package in vain was free ([restoration](restoration.md)). | `moving_packages_between_two_gates_uses_up_their_credit` |
 | `estimatesmartfee` could quote too much if a block came during its walk. | It went on counting what had just confirmed. | `a_walk_starts_over_on_a_new_tip` |
 
+## From fuzzing
+
+| What could happen | Cause | Test |
+|---|---|---|
+| One signed block that was too large stopped a builder from making blocks, for as long as a peer served it. | The download started over each time it grew too long, and every round counted as progress toward a better chain. | "A block that is too large" in `fuzz/corpus/network.hex` |
+
 ## From preparing the fuzzers
 
 The [fuzzers](../docs/fuzzing.md) found none of these. They came from reading the code that was to be fuzzed.

@@ -35,6 +35,9 @@ pub(super) struct Fetch {
     pub(super) download: Download,
     source: Option<LinkId>,
     turn_ends_at: Moment,
+    /// More has come than any block holds. What comes after that is no reason to wait longer, or a
+    /// block that is too large would be fetched over and over while a builder holds back its own.
+    was_overlong: bool,
 }
 
 impl Fetch {
@@ -80,7 +83,8 @@ impl Blocks {
             let horizon = tree.ancestor(tip, tree[base].height() + MAX_BLOCKS_AHEAD);
             for id in tree.path(base, horizon).into_iter().filter(|id| tree[*id].tx_count() == 0) {
                 let (download, turn_ends_at) = (Download::NEW, Moment::START);
-                self.fetches.entry(id).or_insert(Fetch { download, source: None, turn_ends_at });
+                let fetch = Fetch { download, source: None, turn_ends_at, was_overlong: false };
+                self.fetches.entry(id).or_insert(fetch);
             }
         }
     }
@@ -177,7 +181,7 @@ impl Blocks {
             let found = Matches::none(&outline);
             Download::Body(Body::new(outline, None, found))
         };
-        self.progress_at = context.now;
+        self.note_progress(id, context.now);
         self.deliver_if_whole(id, context);
     }
 
@@ -190,9 +194,10 @@ impl Blocks {
         context: &mut Context<'_>,
     ) {
         self.stats.transactions_fetched += txs.len() as u64;
-        let Some(Fetch { download, .. }) = self.fetches.get_mut(&id) else { return };
+        let Some(Fetch { download, was_overlong, .. }) = self.fetches.get_mut(&id) else { return };
         let Download::Body(body) = download else { return };
         match body.add(positions, txs, link) {
+            Ok(()) if *was_overlong => {}
             Ok(()) => self.progress_at = context.now,
             Err(Lie::Page(liar)) => {
                 context.outbox.close(liar, CloseReason::Misbehaved("forged block contents"));
@@ -204,7 +209,7 @@ impl Blocks {
         }
         // Junk that never fills a page is never checked, but no block is this long.
         if download.received_bytes() > context.chain.params().block_vbytes.saturating_mul(4) {
-            *download = Download::NEW;
+            (*download, *was_overlong) = (Download::NEW, true);
             self.neighbours.entry(link).and_modify(|neighbour| neighbour.renege(context.now));
         }
         self.deliver_if_whole(id, context);
@@ -238,7 +243,7 @@ impl Blocks {
         context: &mut Context<'_>,
     ) {
         self.is_matching = false;
-        self.progress_at = context.now;
+        self.note_progress(id, context.now);
         self.stats.transactions_matched += found.slots.iter().flatten().count() as u64 - 1;
         let Some(download) = self.download(id) else { return };
         let Download::Matching(list) = download else { return };
@@ -256,6 +261,12 @@ impl Blocks {
             if let Err(error) = context.chain.add_block(Arc::new(block), verified) {
                 tracing::debug!(%error, "dropped a block that was on its way");
             }
+        }
+    }
+
+    fn note_progress(&mut self, id: HeaderId, now: Moment) {
+        if self.fetches.get(&id).is_none_or(|fetch| !fetch.was_overlong) {
+            self.progress_at = now;
         }
     }
 
