@@ -71,8 +71,8 @@ every other block (the 30 s run in `block-relay.md`; three relays, seven blocks,
 
 With the pool's 0.27–0.48, a relay's main loop stops for 0.8 to 1.6 µs a transaction, which would be
 130 to 260 ms for an ample block. That is one uninterrupted turn, and a rescue that arrives then waits
-for it. On the crowded machine of the earlier run, the longest turns were 0.35 to 0.77 s. Cutting the
-turn into slices is not done.
+for it. On the crowded machine of the earlier run, the longest turns were 0.35 to 0.77 s. All but the
+pool's part has since been [cut into slices](tip-change.md).
 
 A reorganization holds all its blocks in memory, so that it can be one move. Up to 1 GiB of them is
 allowed, which covers six ample blocks and their replacements and is far over a relay's budget while

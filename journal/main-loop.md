@@ -53,3 +53,34 @@ so 4 ms adds about 6 ms to it. Builders never gather, because couriers arrive th
 also leave up to 4 ms late, which it would not on a real network. Rescue time comes before CPU, so we
 took 4 ms (1 to 11% less CPU) and left 10 ms (14 to 16%). The delays are reckoned, not measured: they
 are far below the noise of this machine.
+
+## From 4 ms to 12
+
+What held us at 4 ms was that late timer. Now the transport says when the pretended delay of a
+courier's package or an express push ends, and the relay does not sleep past it, nor at all while it is
+dialling (daa5525). So gathering costs a rescue by courier nothing, as on a real network. It still
+delays a push at each relay on its way.
+
+| `--set gather_ms=` | Main thread, µs/tx (the tool's defaults) | 48 nodes, one run: p99 rescue; median payment, s |
+|---|---|---|
+| 4 | 31.0, 28.4, 27.9 | 0.185; 0.66 |
+| 12 (chosen) | 27.3, 26.6, 26.4 | 0.181; 0.69 |
+| 24 | 28.2, 26.3, 25.4 | 0.190; 0.74 |
+
+12 ms saves 5 to 12%. Twice that saves little more, probably because wallets' calls wake the loop anyway.
+
+## What did nothing
+
+Gossip's and the pool's table lookups are the largest symbols in the profile, and touching a batch
+before working on it had halved such costs for blocks. We did the same for each batch of offers,
+deliveries and announcements (dcc766c, taken back in a0d5d94), and expected 2 µs. We also stopped
+mimalloc from giving pages back, since zeroing fresh ones takes up to 1.7 µs.
+
+| | Main thread, µs/tx |
+|---|---|
+| As it was | 28.5, 27.1, 30.6 |
+| With prefetching | 28.7, 27.0, 31.9 |
+| And `MIMALLOC_PURGE_DELAY=-1` | 30.7, 27.4, 30.8 |
+
+We did not find out why the first failed. The second suggests that the fresh pages are just the pool
+growing, in a run too short for it to level off.

@@ -34,7 +34,7 @@ I/O through one small trait, so our tests fail every write, resize and sync of a
 
 The price is about 125 µs for each lone commit: redb rewrites about ten scattered pages where fjall
 appends to one. If each of 48 nodes saves 62 packages a second, that works out at 2.6 µs for each of the
-network's transactions. It is the first thing to revisit if CPU must fall further.
+network's transactions. It turned out to be 6, so [a log](saved-log.md) now stands in front of redb.
 
 ## What redb does not do by itself
 
