@@ -1,0 +1,21 @@
+# Gossipsub as an outside baseline
+
+We had only other people's figures for it: at least 150 µs a message, and 5.2 bytes a byte.
+[`benchmarks/gossipsub`](../benchmarks/gossipsub) runs the real library on our traffic, and
+[docs/throughput.md](../docs/throughput.md#against-gossipsub) has the table.
+
+**Making it fair.** It uses our socket and delay code, compiled from the same files, so the links are the
+same. A package is one message, which spares it the problem of parents that travel alone. Messages are
+unsigned, and are forwarded without validation, so it pays for no pool, signature, block or disk. Its mesh
+is the library's default. We did not try peer scoring, a smaller mesh, or several transactions in one
+message. Batching would cut its CPU, but not its copies.
+
+**Why not at peak.** Its 24 nodes would need about 14 cores at 3,000 tx/s, and 48 in a burst. We had eight,
+so both ran at 600. Fixed costs weigh more at that rate, ours included.
+
+**What we learned.** It is quicker than we are: by a few hundredths of a second for rescues, and four times
+for ordinary payments, which we batch on purpose. We had expected silent nodes to hurt it, and a fifth of
+them barely did. In a network this small the publisher floods most nodes itself, so this says little about
+12,000. It pays for that with four to six times our CPU, though ours includes the whole node, and about as many
+times our bytes. Ordinary payments can wait half a second for a block that comes once a minute, and
+the bytes are paid by every node for ever, so we keep announcing.
