@@ -41,6 +41,12 @@ impl Frames {
         &self.bytes[self.taken..]
     }
 
+    /// The memory behind those bytes, with what was consumed before them and the room to grow. It
+    /// can be four times as much.
+    pub(crate) fn allocated_bytes(&self) -> usize {
+        self.bytes.capacity()
+    }
+
     pub(crate) fn consume(&mut self, len: usize) {
         self.taken += len;
         if self.taken >= self.bytes.len() - self.taken {

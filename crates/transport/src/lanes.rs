@@ -60,6 +60,11 @@ impl Lanes {
         self.outgoing.iter().chain(&self.incoming).map(|frames| frames.waiting().len()).sum()
     }
 
+    /// The memory that holds them.
+    pub(crate) fn allocated_bytes(&self) -> usize {
+        self.outgoing.iter().chain(&self.incoming).map(Frames::allocated_bytes).sum()
+    }
+
     /// Writes what is queued, urgent first. Ready once all of it is in the socket.
     pub(crate) fn poll_send(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         loop {

@@ -46,7 +46,7 @@ pub(crate) struct Link {
     pub(crate) meter: Arc<Meter>,
     /// The pretended delay, if this end adds it.
     pub(crate) one_way: Duration,
-    /// Bytes queued or half received, as last added to the transport's total.
+    /// Memory for what is queued or half received, as last added to the transport's total.
     pub(crate) counted_bytes: usize,
     /// Orders the links by when those bytes were last none.
     pub(crate) backlog_number: u64,
@@ -181,6 +181,13 @@ impl Link {
         match &self.stage {
             Stage::Handshaking(_) => 0,
             Stage::Open { lanes, .. } => lanes.buffered_bytes(),
+        }
+    }
+
+    pub(crate) fn allocated_bytes(&self) -> usize {
+        match &self.stage {
+            Stage::Handshaking(_) => 0,
+            Stage::Open { lanes, .. } => lanes.allocated_bytes(),
         }
     }
 

@@ -43,8 +43,9 @@ pub struct Config {
     pub max_handshakes: usize,
     /// Bytes buffered for one link. A peer that asks and does not read loses its link.
     pub max_link_bytes: usize,
-    /// Bytes buffered for all links. Against thousands of slow readers and half-sent messages, the
-    /// link whose buffers were empty longest ago goes first. The fullest would be an honest one.
+    /// Memory allocated to the buffers of all links. Against thousands of slow readers and
+    /// half-sent messages, the link whose buffers were empty longest ago goes first. The fullest
+    /// would be an honest one.
     pub max_total_bytes: usize,
 }
 
@@ -117,7 +118,7 @@ pub struct Transport {
     departures: BTreeSet<Moment>,
     /// Ends to report, at most one for each link.
     failures: VecDeque<(LinkId, LinkError)>,
-    buffered_bytes: usize,
+    allocated_bytes: usize,
     backlogs_begun: u64,
     /// The traffic of links that are gone.
     past_traffic: Traffic,
@@ -139,7 +140,7 @@ impl Transport {
             unflushed: Vec::new(),
             departures: BTreeSet::new(),
             failures: VecDeque::new(),
-            buffered_bytes: 0,
+            allocated_bytes: 0,
             backlogs_begun: 0,
             past_traffic: Traffic::default(),
         }
@@ -359,20 +360,20 @@ impl Transport {
         event
     }
 
-    /// Brings the total of buffered bytes up to date with one link, and enforces the limits.
+    /// Brings the total of allocated bytes up to date with one link, and enforces the limits.
     fn recount(&mut self, id: LinkId) {
         let Some(link) = self.links.get_mut(&id) else { return };
-        let bytes = link.buffered_bytes();
-        self.buffered_bytes = self.buffered_bytes + bytes - link.counted_bytes;
+        let bytes = link.allocated_bytes();
+        self.allocated_bytes = self.allocated_bytes + bytes - link.counted_bytes;
         if link.counted_bytes == 0 {
             self.backlogs_begun += 1;
             link.backlog_number = self.backlogs_begun;
         }
         link.counted_bytes = bytes;
-        if bytes > self.config.max_link_bytes {
+        if link.buffered_bytes() > self.config.max_link_bytes {
             self.fail(id, LinkError::Overflow);
         }
-        while self.buffered_bytes > self.config.max_total_bytes {
+        while self.allocated_bytes > self.config.max_total_bytes {
             let holders = self.links.iter().filter(|(_, link)| link.counted_bytes > 0);
             let Some((&stalest, _)) = holders.min_by_key(|(_, link)| link.backlog_number) else {
                 break;
@@ -390,7 +391,7 @@ impl Transport {
     fn remove(&mut self, id: LinkId) -> Option<Link> {
         let link = self.links.remove(&id)?;
         self.accepting.retain(|(accepting, _)| *accepting != id);
-        self.buffered_bytes -= link.counted_bytes;
+        self.allocated_bytes -= link.counted_bytes;
         self.past_traffic = self.past_traffic + link.meter.read();
         Some(link)
     }

@@ -53,6 +53,18 @@ async fn when_buffers_are_full_the_link_that_has_held_them_longest_goes() {
 }
 
 #[tokio::test]
+async fn the_room_that_a_buffer_has_grown_counts_toward_the_total() {
+    let (mut node, mut sloth) = pair(Config { max_total_bytes: 150_000, ..Config::default() });
+    let (link, _) = node.link(&mut sloth).await;
+    node.transport.send_unframed(link, Lane::Bulk, &[0; 100_000]);
+    assert_eq!(node.transport.buffered_bytes(link), 100_000);
+    // One more byte doubles the buffer.
+    node.transport.send_unframed(link, Lane::Bulk, &[0]);
+    assert_eq!(node.transport.buffered_bytes(link), 0);
+    assert!(matches!(node.next().await, Event::Down { error: LinkError::Overflow, .. }));
+}
+
+#[tokio::test]
 async fn a_flood_gets_one_turn_like_any_other_link() {
     let (mut peers, mut node) = pair(Config::default());
     let (flood, _) = peers.link(&mut node).await;
