@@ -8,10 +8,10 @@ use std::path::{Path, PathBuf};
 use ferro_chain::{BlockHash, Tx, Txid};
 use serde::Serialize;
 
-use super::Script;
 use super::clock::Offset;
 use super::presence::{Presence, arrival_us};
 use super::record::{self, Entry};
+use super::script::{Rewind, Script};
 use crate::load::LoadError;
 use crate::load::recorder::History;
 use crate::measure::{Block, Event, Ledger, Report, Setup, Subtotal, Violation};
@@ -294,15 +294,13 @@ impl<'a> Merger<'a> {
     }
 
     /// Tips must only advance, but the script itself sets the first builder back. So its tips from
-    /// then until it has passed its old height are left out.
+    /// then until it has passed its old height are left out. Any other step back stays in.
     fn omit_own_rewind(&self, events: &mut Vec<(u64, Event)>) {
-        let mut highest = 0;
+        let mut rewind = Rewind::default();
         events.retain(|(at_us, event)| {
             let Event::Tip { node: 0, hash, .. } = event else { return true };
             let Some(&Block { height, .. }) = self.blocks.get(hash) else { return true };
-            let has_advanced = height > highest;
-            highest = highest.max(height);
-            has_advanced || !self.script.is_reorganizing(*at_us)
+            !rewind.explains(height, self.script.may_rewind(*at_us))
         });
     }
 

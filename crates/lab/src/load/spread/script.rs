@@ -43,8 +43,10 @@ impl Script {
         self.settle / 4
     }
 
-    pub(super) fn is_reorganizing(&self, at_us: u64) -> bool {
-        self.reorg_at.is_some_and(|at| at.abs_diff(Duration::from_micros(at_us)) < REORG_REACH)
+    /// Whether the script may have set the first builder back at this time.
+    pub(super) fn may_rewind(&self, at_us: u64) -> bool {
+        let now = Duration::from_micros(at_us);
+        self.reorg_at.is_some_and(|at| (at..at + REORG_REACH).contains(&now))
     }
 
     /// The whole run's setup, but for the tip.
@@ -108,7 +110,8 @@ impl Script {
 
     /// A rescue that meets the reorganization is given its blocks on top.
     fn deadline_blocks(&self, package: &Submission) -> Option<u32> {
-        let meets = self.is_reorganizing(package.scheduled_us);
+        let due = Duration::from_micros(package.scheduled_us);
+        let meets = self.reorg_at.is_some_and(|at| at.abs_diff(due) < REORG_REACH);
         package.deadline_blocks.map(|blocks| blocks + if meets { REORG_BLOCKS } else { 0 })
     }
 
@@ -141,4 +144,40 @@ fn terrain(plan: &Plan) -> Result<Terrain, LoadError> {
         block_interval: Some(interval).filter(|interval| !interval.is_zero()),
         pool_vbytes: plan.smallest_pool_vbytes()?,
     })
+}
+
+/// Tells the script's one step back, and the climb that follows, from a builder's other tips.
+#[derive(Default)]
+pub(super) struct Rewind {
+    highest: u32,
+    /// The best height since the step back.
+    regained: Option<u32>,
+}
+
+impl Rewind {
+    /// Takes the height of the builder's next tip.
+    pub(super) fn explains(&mut self, height: u32, is_due: bool) -> bool {
+        let is_own = is_due && height <= self.highest && self.regained < Some(height);
+        if is_own || self.regained.is_some() {
+            self.regained = self.regained.max(Some(height));
+        }
+        self.highest = self.highest.max(height);
+        is_own
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_one_step_back_is_the_scripts_own() {
+        let kept = |heights: &[u32], is_due| {
+            let mut rewind = Rewind::default();
+            heights.iter().copied().filter(|it| !rewind.explains(*it, is_due)).collect::<Vec<_>>()
+        };
+        assert_eq!(kept(&[9, 3, 5, 9, 10], true), [9, 10]);
+        assert_eq!(kept(&[9, 3, 5, 4, 10, 8], true), [9, 4, 10, 8]);
+        assert_eq!(kept(&[9, 3, 10], false), [9, 3, 10]);
+    }
 }
