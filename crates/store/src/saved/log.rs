@@ -15,8 +15,8 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use redb::StorageBackend;
 use redb::backends::FileBackend;
+use redb::{BackendError, StorageBackend};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::table::{Table, classify};
@@ -44,6 +44,8 @@ pub struct LoggedTable {
     secret: u64,
     logged: Vec<Change>,
     end: usize,
+    /// How much of a failed entry may still lie at `end`.
+    failed_bytes: usize,
     /// False once the table has failed a commit, which might yet be found on the disk after a crash
     /// and would void any later entry.
     may_append: bool,
@@ -77,11 +79,21 @@ impl LoggedTable {
                 read_head(&bytes, 0).ok_or_else(|| damage("its head fails its checksum"))?;
             let mut options = File::options();
             let note = options.read(true).write(true).create(true).open(path.join(NOTE_FILE))?;
-            let (path, logged) = (path.to_owned(), Vec::new());
-            let mut log =
-                Self { path, table, file, note, secret, logged, end: HEAD_BYTES, may_append: true };
+            let mut log = Self {
+                path: path.to_owned(),
+                table,
+                file,
+                note,
+                secret,
+                logged: Vec::new(),
+                end: HEAD_BYTES,
+                failed_bytes: 0,
+                may_append: true,
+            };
             log.replay(&bytes)?;
             log.acknowledge()?;
+            // The process that named these files may have been killed before it synced the names.
+            sync_dir(&log.path)?;
             Ok(log)
         };
         let log = open().map_err(|error| classify(path, error))?;
@@ -98,7 +110,7 @@ impl LoggedTable {
             self.may_append = false;
             self.table.commit(self.logged.iter().chain(&changes))?;
             self.logged.clear();
-            (self.end, self.may_append) = (HEAD_BYTES, true);
+            (self.end, self.failed_bytes, self.may_append) = (HEAD_BYTES, 0, true);
         }
         if let Err(error) = self.acknowledge() {
             tracing::warn!(%error, "cannot note the last write, so damage to it could go unseen");
@@ -126,16 +138,27 @@ impl LoggedTable {
     }
 
     fn append(&mut self, entry: &[u8]) -> Result<(), redb::StorageError> {
-        let write = |bytes: &[u8]| {
-            self.file.write(self.end as u64, bytes).and_then(|()| self.file.sync_data())
-        };
-        if let Err(error) = write(entry) {
-            // Or the next open could find it. If this fails too, the next entry takes its place.
-            let _ = write(&[0; HEAD_BYTES]);
+        self.erase_failed();
+        if let Err(error) = self.write_at_end(entry) {
+            self.failed_bytes = self.failed_bytes.max(entry.len());
+            self.erase_failed();
             return Err(error.into());
         }
-        self.end += entry.len();
+        (self.end, self.failed_bytes) = (self.end + entry.len(), 0);
         Ok(())
+    }
+
+    /// Keeps the next open from finding a failed entry. Its head is not enough, since a torn entry
+    /// of the same length would supply another. If this fails too, it is tried again later.
+    fn erase_failed(&mut self) {
+        if self.failed_bytes > 0 && self.write_at_end(&vec![0; self.failed_bytes]).is_ok() {
+            self.failed_bytes = 0;
+        }
+    }
+
+    fn write_at_end(&self, bytes: &[u8]) -> Result<(), BackendError> {
+        self.file.write(self.end as u64, bytes)?;
+        self.file.sync_data()
     }
 
     /// Reads up to the first entry that fails its checksum. That is a torn write, unless it was
@@ -175,6 +198,12 @@ impl LoggedTable {
     fn place(&self, offset: usize) -> u64 {
         let place = [self.table.commits(), offset as u64].map(u64::to_le_bytes);
         xxh3_64_with_seed(place.as_flattened(), self.secret)
+    }
+}
+
+impl Drop for LoggedTable {
+    fn drop(&mut self) {
+        self.erase_failed();
     }
 }
 

@@ -144,6 +144,15 @@ impl Table {
     }
 }
 
+impl Drop for Table {
+    /// The last chance to take back a commit that failed while the disk refused everything.
+    fn drop(&mut self) {
+        if self.database.is_none() {
+            let _ = self.backend.roll_back();
+        }
+    }
+}
+
 /// Makes the database under another name, so that a file with the real name is always complete.
 fn create(path: &Path) -> Result<(), redb::Error> {
     create_dir(path)?;

@@ -77,6 +77,7 @@ fn fail_every_step(failures: u32, check: impl Fn(&mut Fixture, &[Change], &str))
             fixture.disks[disk].fail(step, failures);
             let result = fixture.commit(&workload[index]);
             if fixture.disks[disk].failures_left() == failures {
+                assert_eq!(result, Ok(()));
                 break;
             }
             let what = format!("commit {index} failing at step {step} with {result:?}");
@@ -144,5 +145,34 @@ fn old_entries_do_not_return_when_the_file_is_used_again() {
     for round in 0..150 {
         fixture.commit(&[put(round + 20, 9_000), (round + 10, None)]).unwrap();
         assert!(fixture.restart(Disk::after_kill).unwrap() == fixture.with(&[]), "round {round}");
+    }
+}
+
+#[test]
+fn the_head_of_a_torn_entry_does_not_revive_a_failed_one_of_its_length() {
+    let mut fixture = Fixture::new();
+    fixture.disks[1].fail(1, 1);
+    fixture.commit(&[put(20, 900)]).unwrap_err();
+    let mut files = fixture.disks.each_ref().map(|disk| disk.after_kill());
+    let next = fixture.log.encode(&[put(21, 900)]).unwrap();
+    files[1][fixture.log.end..][..HEAD_BYTES].copy_from_slice(&next[..HEAD_BYTES]);
+    assert!(fixture.restart_on(files, true).unwrap() == fixture.with(&[]));
+}
+
+#[test]
+fn a_write_that_could_not_be_taken_back_at_once_is_gone_after_a_clean_stop() {
+    for (disk, len) in [(0, LOG_BYTES), (1, 900)] {
+        for step in 0.. {
+            let mut fixture = Fixture::new();
+            fixture.disks[disk].fail(step, u32::MAX);
+            if fixture.commit(&[put(20, len)]).is_ok() {
+                break;
+            }
+            fixture.disks[disk].fail(0, 0);
+            let saved = fixture.with(&[]);
+            drop(fixture.log);
+            let (_, records) = open(fixture.dir.path(), fixture.disks).unwrap();
+            assert!(records == saved, "disk {disk} failing from step {step}");
+        }
     }
 }
