@@ -91,6 +91,8 @@ impl World {
             .filter_map(|((verdict, package), call)| Some((package, verdict?.replaced, call)))
             .collect();
         self.rig.is_disk_full = false;
+        let acknowledged: Vec<_> =
+            accepted.iter().map(|(package, _, call)| (*package, *call)).collect();
         // Unrelated calls may overtake each other, and the events tell in which order they ended.
         let mut saved_after_events = vec![self.saved.clone()];
         for event in self.rig.events.clone() {
@@ -105,8 +107,8 @@ impl World {
             }
             saved_after_events.push(self.saved.clone());
         }
-        // What needed no write must have been saved at the moment of its reply.
-        for (package, _, call) in accepted {
+        // Whether or not it needed a write, it must have been saved at the moment of its reply.
+        for (package, call) in acknowledged {
             let saved = &saved_after_events[self.rig.events_before[call]];
             assert!(saved.contains(package), "it was acknowledged, and not saved");
         }
