@@ -70,6 +70,12 @@ middle of the chain. And a node that was itself paused for 6 s took that for its
 a node that has been fetching waits up to 60 s for a new source, unless some peer's tip is its own,
 and a timer that fires over a second late starts every wait again. Each has a test.
 
+A later reading found a third. A download ends with the last link that offers it, so a withholder who
+came back and served the outline again was making "progress" for ever. The node now remembers how
+many pages each abandoned download had checked, and on a later try only a page more counts. The price
+is that an honest second try gets no more time until it has passed the first. A builder who keeps
+signing new headers and withholds their bodies still starts a new wait with each.
+
 ## Whose turn it is
 
 Slots come from the wall clock, but no validity rule reads a clock: a block that a builder signed is

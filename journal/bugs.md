@@ -49,3 +49,16 @@ The [fuzzers](../docs/fuzzing.md) found none of these. They came from reading th
 | A saved package that returned just after a block stayed at its node for seconds. | It was held against the neighbours' floors from before the block. | `what_is_under_a_floor_that_a_block_is_about_to_lower_is_offered_when_it_falls` |
 | A full pool that had gained room went on lacking what its neighbours held. | A refusal for the floor was remembered for two blocks. | `a_healed_network_agrees_and_has_lost_nothing` |
 | `net up` failed about once in twenty starts on some machines. | Their outgoing connections use ports from 16,384, among ours. | `ports_keep_clear_of_a_lowered_outgoing_range` |
+
+## From reading the log of saved packages, and the wait for blocks
+
+None of these was seen on a running node. Each test failed before its fix.
+
+| What could happen | Cause | Test |
+|---|---|---|
+| A peer with a signed block could keep a builder from building, or a starting node from answering, for ever. | It served the start of the block, hung up and came back. Each time counted as [progress](block-relay.md#when-a-node-may-answer). | `serving_the_start_of_a_block_on_link_after_link_does_not_hold_a_node_back` |
+| A package that was answered `storage-failed` was saved after a clean restart. | The disk had also refused to take the write back, and only the next write tried again. Now stopping does too. A crash before either still leaves it. | `a_write_that_could_not_be_taken_back_at_once_is_gone_after_a_clean_stop` |
+| The same, after a power cut during the next write. | Only the failed entry's head was erased, and any entry of that length has the same head. | `the_head_of_a_torn_entry_does_not_revive_a_failed_one_of_its_length` |
+
+Opening the store now also syncs its directory, in case the process that made the files was killed
+just before it did. That has no test: the test disk has no directories.

@@ -76,6 +76,11 @@ impl Download {
         matches!(self, Self::Body(Body { ids: None, .. }))
     }
 
+    /// How many of its pages are known to be right.
+    pub(super) fn checked_pages(&self) -> usize {
+        if let Self::Body(body) = self { body.pages.len() - body.unfinished_pages } else { 0 }
+    }
+
     /// The bytes of transactions that peers have sent for it.
     pub(super) fn received_bytes(&self) -> u64 {
         if let Self::Body(body) = self { body.received_bytes } else { 0 }

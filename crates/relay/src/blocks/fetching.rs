@@ -35,9 +35,6 @@ pub(super) struct Fetch {
     pub(super) download: Download,
     source: Option<LinkId>,
     turn_ends_at: Moment,
-    /// More has come than any block holds. What comes after that is no reason to wait longer, or a
-    /// block that is too large would be fetched over and over while a builder holds back its own.
-    was_overlong: bool,
 }
 
 impl Fetch {
@@ -75,16 +72,20 @@ impl Blocks {
         let tree = chain.tree();
         let tips: BTreeSet<_> =
             self.neighbours.values().filter_map(|peer| peer.better_block(chain)).collect();
-        self.fetches.retain(|id, _| {
-            tree[*id].tx_count() == 0 && tips.iter().any(|tip| tree.leads_to(*id, *tip))
+        self.fetches.retain(|id, fetch| {
+            let is_lacking = tree[*id].tx_count() == 0;
+            let is_wanted = is_lacking && tips.iter().any(|tip| tree.leads_to(*id, *tip));
+            if is_lacking && !is_wanted {
+                start_over(&mut self.setbacks, *id, &mut fetch.download);
+            }
+            is_wanted
         });
         for tip in tips {
             let base = tree.last_ancestor(tip, |id| tree[id].is_complete());
             let horizon = tree.ancestor(tip, tree[base].height() + MAX_BLOCKS_AHEAD);
             for id in tree.path(base, horizon).into_iter().filter(|id| tree[*id].tx_count() == 0) {
                 let (download, turn_ends_at) = (Download::NEW, Moment::START);
-                let fetch = Fetch { download, source: None, turn_ends_at, was_overlong: false };
-                self.fetches.entry(id).or_insert(fetch);
+                self.fetches.entry(id).or_insert(Fetch { download, source: None, turn_ends_at });
             }
         }
     }
@@ -194,22 +195,25 @@ impl Blocks {
         context: &mut Context<'_>,
     ) {
         self.stats.transactions_fetched += txs.len() as u64;
-        let Some(Fetch { download, was_overlong, .. }) = self.fetches.get_mut(&id) else { return };
-        let Download::Body(body) = download else { return };
-        match body.add(positions, txs, link) {
-            Ok(()) if *was_overlong => {}
-            Ok(()) => self.progress_at = context.now,
+        let Some(Download::Body(body)) = self.download(id) else { return };
+        let added = body.add(positions, txs, link);
+        if added.is_ok() {
+            self.note_progress(id, context.now);
+        }
+        let Some(Fetch { download, .. }) = self.fetches.get_mut(&id) else { return };
+        match added {
+            Ok(()) => {}
             Err(Lie::Page(liar)) => {
                 context.outbox.close(liar, CloseReason::Misbehaved("forged block contents"));
             }
             Err(Lie::ShortIds(liar)) => {
                 context.outbox.close(liar, CloseReason::Misbehaved("false short ids"));
-                *download = Download::NEW;
+                start_over(&mut self.setbacks, id, download);
             }
         }
         // Junk that never fills a page is never checked, but no block is this long.
         if download.received_bytes() > context.chain.params().block_vbytes.saturating_mul(4) {
-            (*download, *was_overlong) = (Download::NEW, true);
+            start_over(&mut self.setbacks, id, download);
             self.neighbours.entry(link).and_modify(|neighbour| neighbour.renege(context.now));
         }
         self.deliver_if_whole(id, context);
@@ -243,11 +247,11 @@ impl Blocks {
         context: &mut Context<'_>,
     ) {
         self.is_matching = false;
-        self.note_progress(id, context.now);
         self.stats.transactions_matched += found.slots.iter().flatten().count() as u64 - 1;
         let Some(download) = self.download(id) else { return };
         let Download::Matching(list) = download else { return };
         *download = Download::Body(Body::new(list.outline.clone(), Some(list.clone()), found));
+        self.note_progress(id, context.now);
         self.deliver_if_whole(id, context);
     }
 
@@ -257,6 +261,8 @@ impl Blocks {
         {
             let (block, verified) = body.into_block();
             self.stats.blocks_fetched += 1;
+            self.setbacks.remove(&id);
+            self.progress_at = context.now;
             // The header is in the tree, so only an ancestor's fault can have it refused.
             if let Err(error) = context.chain.add_block(Arc::new(block), verified) {
                 tracing::debug!(%error, "dropped a block that was on its way");
@@ -264,14 +270,38 @@ impl Blocks {
         }
     }
 
+    /// Notes that a piece of a block has come. After a setback that is a reason to wait longer only
+    /// if it is a page more than ever before. Otherwise a peer could hold a builder back for ever,
+    /// by serving the start of a block that it withholds, or that is too large, over and over.
     fn note_progress(&mut self, id: HeaderId, now: Moment) {
-        if self.fetches.get(&id).is_none_or(|fetch| !fetch.was_overlong) {
-            self.progress_at = now;
+        let pages = self.fetches.get(&id).map_or(0, |fetch| fetch.download.checked_pages());
+        match self.setbacks.get_mut(&id) {
+            Some(most) if pages <= *most => return,
+            Some(most) => *most = pages,
+            None => {}
         }
+        self.progress_at = now;
+    }
+
+    /// Whether a job is matching a block that has had no setback. Peers can cause any number of
+    /// the other kind.
+    pub(super) fn is_matching_first_try(&self) -> bool {
+        self.fetches.iter().any(|(id, fetch)| {
+            matches!(fetch.download, Download::Matching(_)) && !self.setbacks.contains_key(id)
+        })
     }
 
     fn download(&mut self, id: HeaderId) -> Option<&mut Download> {
         self.fetches.get_mut(&id).map(|fetch| &mut fetch.download)
+    }
+}
+
+/// Forgets what has come of a block, but not how far it got.
+fn start_over(setbacks: &mut BTreeMap<HeaderId, usize>, id: HeaderId, download: &mut Download) {
+    let lost = std::mem::replace(download, Download::NEW);
+    if !matches!(lost, Download::Outline { .. }) {
+        let most = setbacks.entry(id).or_default();
+        *most = lost.checked_pages().max(*most);
     }
 }
 

@@ -52,6 +52,9 @@ pub struct Blocks {
     neighbours: BTreeMap<LinkId, Neighbour>,
     /// Parents come before their children.
     fetches: BTreeMap<HeaderId, Fetch>,
+    /// The blocks whose download has had to start over, and the most pages that any try checked.
+    /// Only a builder's signature can add one.
+    setbacks: BTreeMap<HeaderId, usize>,
     is_matching: bool,
     hasher: KeyedHasher,
     announced: HeaderId,
@@ -103,6 +106,7 @@ impl Blocks {
         Self {
             neighbours: BTreeMap::new(),
             fetches: BTreeMap::new(),
+            setbacks: BTreeMap::new(),
             is_matching: false,
             hasher: KeyedHasher::new(seed),
             announced: chain.tip_id(),
@@ -209,11 +213,6 @@ impl Blocks {
     /// When [`advance`](Self::advance) is next due.
     pub fn poll_timeout(&self) -> Moment {
         self.wake_at
-    }
-
-    /// The best block that the peer on `link` has announced.
-    pub fn peer_tip(&self, link: LinkId) -> Option<HeaderId> {
-        self.neighbours.get(&link)?.claim
     }
 
     /// Totals since the node started.

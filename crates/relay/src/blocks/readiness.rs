@@ -57,7 +57,7 @@ impl Blocks {
         });
         let until = ahead.map(|neighbour| self.credit_ends_at(neighbour)).max()?;
         // If it is our own disk or job that holds things up, the peers are not to be doubted.
-        let is_our_delay = self.is_matching || !chain.has_room();
+        let is_our_delay = self.is_matching_first_try() || !chain.has_room();
         Some(if is_our_delay { Moment::NEVER } else { until }).filter(|until| *until > now)
     }
 

@@ -194,3 +194,31 @@ fn floods_of_requests_and_unasked_answers_end_the_link() {
         assert_eq!(only_close(&net), Misbehaved(reason));
     }
 }
+
+#[test]
+fn serving_the_start_of_a_block_on_link_after_link_does_not_hold_a_node_back() {
+    for (has_pool, pages) in [(false, 0), (false, 2), (true, 0), (true, 2)] {
+        let (mut net, txs) = (Net::new(2), payments(0..10_000));
+        if has_pool {
+            net.nodes[VICTIM].pool = txs[..5_000].to_vec();
+        }
+        net.mine(&[ATTACKER], txs);
+        for round in 0..8 {
+            let mut answers = 0;
+            net.nodes[ATTACKER].tamper = Box::new(move |message| {
+                answers += u32::from(matches!(message, Response(BlockResponse::Transactions(_))));
+                (answers <= pages).then_some(message)
+            });
+            net.link(ATTACKER, VICTIM);
+            for _ in 0..40 {
+                net.run_for(ONE_WAY);
+                assert!(round < 6 || !net.is_behind(VICTIM), "{has_pool} {pages} {round}");
+            }
+            net.cut(round);
+        }
+        net.nodes[ATTACKER].tamper = Box::new(Some);
+        net.link(ATTACKER, VICTIM);
+        net.run_for(seconds(5));
+        assert_eq!(net.height(VICTIM), 1);
+    }
+}

@@ -62,6 +62,12 @@ impl Net {
         }
     }
 
+    pub fn cut(&mut self, link: u64) {
+        for end in self.links[link as usize].take().into_iter().flatten() {
+            self.drive(end, |blocks, context| blocks.handle_peer_down(LinkId(link), context));
+        }
+    }
+
     pub fn draft(&mut self, node: usize, txs: Vec<Tx>) -> Draft {
         self.sent += 1;
         let (parent, payout) = (self.nodes[node].chain.tip(), Script::faucet());
@@ -125,11 +131,8 @@ impl Net {
             let Some(ends) = self.links[link.0 as usize] else { continue };
             let other = ends[0] + ends[1] - index;
             if let LinkAction::Close { reason, .. } = action {
-                self.links[link.0 as usize] = None;
                 self.closed.push((index, other, reason));
-                for end in ends {
-                    self.drive(end, |blocks, context| blocks.handle_peer_down(link, context));
-                }
+                self.cut(link.0);
             } else if let LinkAction::Send { message: Message::Block(message), .. } = action
                 && let Some(message) = (self.nodes[index].tamper)(message)
             {
