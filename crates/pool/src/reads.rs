@@ -103,11 +103,6 @@ impl Pool {
         txs
     }
 
-    /// Whether it has a pooled parent or child. This is cheap.
-    pub fn has_relatives(&self, key: TxKey) -> bool {
-        self.graph.slot(key).is_some_and(|slot| !self.graph.is_alone(slot))
-    }
-
     /// Its pooled ancestors, without itself, parents first.
     pub fn ancestors(&self, key: TxKey) -> impl Iterator<Item = TxKey> {
         self.relatives(key, |cluster, at| cluster.members[at].ancestors - TxSet::single(at))

@@ -2,19 +2,19 @@
 //!
 //! The life of a package at one node:
 //!
-//! 1. A neighbour offers it, in eight bytes. [`fetching`] asks one neighbour for it, and keeps the
-//!    others in reserve in case that one stalls ([`asks`]).
-//! 2. The neighbour sends it with the ancestors that we are not known to have ([`serving`]), so a
+//! 1. A neighbour offers it, in eight bytes. `fetching` asks one neighbour for it, and keeps the
+//!    others in reserve in case that one stalls (`asks`).
+//! 2. The neighbour sends it with the ancestors that we are not known to have (`serving`), so a
 //!    parent that cannot pay for itself never travels alone.
-//! 3. [`judging`] hands it to the pool, once a job has been [`checking`] any costly signatures. If
-//!    it may become acceptable, it waits in its sender's own quota ([`parking`]) while we ask for
+//! 3. `judging` hands it to the pool, once a job has been `checking` any costly signatures. If
+//!    it may become acceptable, it waits in its sender's own quota (`parking`) while we ask for
 //!    what it lacks.
-//! 4. Once pooled it joins one backlog, which [`offering`] announces at the next tick, best
+//! 4. Once pooled it joins one backlog, which `offering` announces at the next tick, best
 //!    first. A version that is replaced before the tick is never mentioned.
 //!
-//! A wallet's own package does not wait for any of this: [`express`] pushes it to the builders.
+//! A wallet's own package does not wait for any of this: `express` pushes it to the builders.
 //!
-//! Whatever is missed on the way, a [`sweep`] finds later. Every byte and microsecond that brings
+//! Whatever is missed on the way, a `sweep` finds later. Every byte and microsecond that brings
 //! nothing is charged to the neighbour that caused it, and one in debt is not read until it has
 //! paid.
 
