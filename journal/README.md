@@ -1,0 +1,68 @@
+# Journal
+
+One entry for each decision that mattered: the problem, what was tried, what was measured and what
+we guessed wrong. An entry describes its own day, and [docs/](../docs) describes the system as it is.
+[Bugs](bugs.md) lists the wrong answers that were found after the code had passed its own tests.
+
+## The pool
+
+| Entry | What was decided |
+|---|---|
+| [Linearizer](linearizer.md) | A spanning forest, which has a valid order after every step, under a work budget and a secret seed. |
+| [Replacement rule](replacement-rule.md) | A replacement pays for its bytes on the wire, and a refusal for fee quotes the exact price. |
+| [Witness swap](witness-swap.md) | A lighter witness is a replacement, and each way of judging it is staged whole. |
+| [Floor](floor.md) | It is an exact fraction, and falls with blocks and not with the clock. |
+| [Restoration](restoration.md) | A displaced package is tried again when the price of getting in falls, and pays for waking in vain. |
+| [Memory](pool-memory.md) | Raw bodies shared with blocks and gossip, entries in pages, and no cluster for a lone transaction. |
+| [Model](pool-model.md) | The pool is checked against a naive model, and the model by breaking each rule in turn. |
+
+## Relay
+
+| Entry | What was decided |
+|---|---|
+| [Which relay](relay-design.md) | Announce to every link every 100 ms and push only a wallet's own packages, after building the alternatives. |
+| [Gossip](gossip.md) | Offer the child under a six-byte name, let the sender attach its parents, and repair by sweeps. |
+| [Courier](courier.md) | A wallet's package also goes straight to the builders, whose receipts drive its ladder. |
+| [Blocks](block-relay.md) | A block is pulled in pages that its header proves, so any peer can take over at any point. |
+| [Discovery](discovery.md) | Address messages of our own instead of Kademlia, and a graph without hubs. |
+| [Transport](transport.md) | libp2p's Noise without its swarm, and two lanes of our own instead of yamux. |
+| [Overload](overload.md) | Windows follow the delay, so that the queue forms where the best goes first. |
+| [Hostile peers](hostile-peers.md) | The same attackers run on sockets and in the simulator. What they broke, and what is still open. |
+
+## Saved packages
+
+| Entry | What was decided |
+|---|---|
+| [Submission and return](saved-packages.md) | Disk first and pool second. States are worked out, not stored, and a package wakes when its obstacle goes. |
+| [Store](saved-store.md) | redb, though fjall is faster, because of how each fails. |
+| [Log](saved-log.md) | A short log in front of redb makes a commit one page and one sync. |
+
+## The chain
+
+| Entry | What was decided |
+|---|---|
+| [Connecting a block](block-connection.md) | The tip moves first and the disk follows, with no undo data. |
+| [Coins](chain-store.md) | A ledger and sorted runs of our own, measured against general stores. |
+| [A new tip](tip-change.md) | Only the pool moves with the tip. The rest catches up in slices, so a rescue does not wait for it. |
+
+## The process and its clients
+
+| Entry | What was decided |
+|---|---|
+| [Main loop](main-loop.md) | One thread owns the node and its links, gathers messages before waking, and allocates with mimalloc. |
+| [Signatures](signatures-off-the-main-loop.md) | Costly ones are checked by a job, between a dry run and the real submission. |
+| [JSON-RPC](rpc-envelope.md) | An envelope of our own, because existing wallets' clients are not strict JSON-RPC 2.0. |
+| [Reading the whole pool](rpc-snapshots.md) | Copy it in slices, and copy again what changed meanwhile. |
+| [Dashboard](dashboard.md) | It has routes of its own that do bounded work in a turn, instead of using the RPC. |
+| [Lightning](ldk.md) | LDK's fee bump is given the quoted shortfall, for that one channel. |
+
+## Testing and measuring
+
+| Entry | What was decided |
+|---|---|
+| [Workload](workload.md) | Arithmetic decides which packages are covered by the promise, so a node cannot excuse itself. |
+| [Rescue time](rescue-time-from-outside.md) | It is observed from outside, with one call to a builder for everything on its way. |
+| [Judging the promises](judging-from-outside.md) | Record what clients saw first, and judge the record afterwards. |
+| [Pins](pins.md) | Each attack runs against full blocks, and again with its defence off, where the rescue must fail. |
+| [Simulator](simulator.md) | The real node code runs in windows of time, with the same result on any number of threads. |
+| [Gossipsub](gossipsub.md) | It is quicker, at four to six times our CPU and bytes, so we keep announcing. |
