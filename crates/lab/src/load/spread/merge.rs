@@ -214,9 +214,8 @@ impl<'a> Merger<'a> {
                 self.dropped += 1;
             }
             Entry::Block { hash, previous, height, coinbase, timed_txs } => {
-                let coinbase = coinbase.or(Some(Txid::from_raw_hash(hash.to_raw_hash()))); // OLD
                 let timed = timed_txs.iter().map(|number| self.timed_txids.get(*number).copied());
-                let txids = [coinbase].into_iter().chain(timed).collect::<Option<_>>()?;
+                let txids = [Some(coinbase)].into_iter().chain(timed).collect::<Option<_>>()?;
                 self.blocks.insert(hash, Block { hash, previous, height, txids });
             }
             Entry::Event(event) => self.add_event(event),

@@ -141,11 +141,11 @@ fn excerpts(
     let txs = timed.iter().filter(|_| is_witness).flat_map(|package| &package.txs);
     let numbers: HashMap<Txid, usize> = txs.map(|tx| tx.txid()).zip(0..).collect();
     move |event| match event {
-        Event::Block(block) if is_witness => record.add(Entry::Block {
+        Event::Block(block) if is_witness && !block.txids.is_empty() => record.add(Entry::Block {
             hash: block.hash,
             previous: block.previous,
             height: block.height,
-            coinbase: block.txids.first().copied(),
+            coinbase: block.txids[0],
             timed_txs: block.txids.iter().filter_map(|txid| numbers.get(txid).copied()).collect(),
         }),
         Event::Tip { .. } | Event::Liveness { .. } | Event::PoolFull { .. } | Event::Usage(_) => {

@@ -49,7 +49,7 @@ pub(super) enum Entry {
         hash: BlockHash,
         previous: BlockHash,
         height: u32,
-        coinbase: Option<Txid>,
+        coinbase: Txid,
         timed_txs: Vec<usize>,
     },
     /// A node's tip, liveness, full pool or costs.
