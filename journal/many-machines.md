@@ -59,7 +59,7 @@ priority also has a price: blocks take longer to reach the last relay (17 s agai
 - The merge gave every block the same stand-in coinbase, which `ferro check` rightly refused.
 - `ferro check` found a builder going from height 9 to 3. That was our own `invalidateblock`. The merge
   now leaves out that one node's tips until it has passed its old height.
-- Three times, copying the program took longer than the lead that we had allowed, and hosts joined a
+- Three times, launching took longer than the lead that we had allowed, and hosts joined a
   run that had begun. Two of those runs are reported, without costs. Copy first; then choose the time.
 
 ## Expected trouble that did not come
