@@ -39,7 +39,10 @@ impl Blocks {
         let is_half_way = self.stats.blocks_fetched + self.stats.transactions_fetched > 0
             && tree[goal].height() > tree[best].height()
             && self.neighbours.values().all(|neighbour| neighbour.claim != Some(best));
-        let rest = is_half_way.then(|| self.progress_at + OUTBOUND_WAIT);
+        // A peer that left before we were level with it vouches for nothing.
+        let is_deserted = self.has_heard
+            && self.neighbours.values().all(|n| n.claim.is_none() && n.search.is_none());
+        let rest = (is_half_way || is_deserted).then(|| self.progress_at + OUTBOUND_WAIT);
         greeting.max(rest).filter(|until| *until > now)
     }
 

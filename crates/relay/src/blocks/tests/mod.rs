@@ -120,6 +120,30 @@ fn a_node_that_loses_its_source_half_way_is_not_ready() {
 }
 
 #[test]
+fn a_node_whose_only_peer_leaves_before_sending_anything_waits_for_another() {
+    for behind in [1, 5] {
+        let mut net = Net::new(3);
+        (0..behind).for_each(|_| _ = net.mine(&[0, 2], Vec::new()));
+        net.link(1, 0);
+        while !net.nodes[1].blocks.has_heard() {
+            net.run_for(ONE_WAY / 4);
+        }
+        let link = *net.nodes[1].blocks.neighbours.keys().next().unwrap();
+        net.drive(1, |blocks, context| blocks.handle_peer_down(link, context));
+        let is_waiting = |net: &Net| {
+            let Node { blocks, chain, .. } = &net.nodes[1];
+            blocks.awaits_start_until(chain, net.now).is_some()
+        };
+        net.run_for(seconds(5));
+        assert!(net.height(1) == 0 && is_waiting(&net));
+
+        net.link(1, 2);
+        net.run_for(seconds(2));
+        assert!(net.height(1) == behind && !is_waiting(&net));
+    }
+}
+
+#[test]
 fn a_node_that_was_paused_does_not_blame_its_peers() {
     let mut net = half_way();
     net.now += seconds(100);
