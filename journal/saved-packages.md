@@ -47,7 +47,8 @@ step of a random history, whether the pool would accept any waiting package. It 
 Seed 207 was the test's own mistake: it expected a resubmitted package to be there after a bump in the
 same batch had ended it. A second reader confirmed that, and found the replacement too lax: it would also
 have passed a package that was acknowledged *after* the bump, and never saved. It now asks what was
-saved at the moment of each reply (1,500 histories). Before that, 6,000 histories of 300 steps passed. They do not include
+saved at the moment of each reply (1,500 histories). A third reading extended that from the replies
+that needed no write to all of them (1,000 histories). Before that, 6,000 histories of 300 steps passed. They do not include
 ladders, which have only scenario tests.
 
     FERRO_SEEDS=6000 cargo test -p ferro-node random_histories
