@@ -25,7 +25,7 @@ on everything that was evicted: 67,183 packages in one run.
 partition is silent. The kernels at hand had neither `netem` nor a drop action, so packets are
 redirected into a dead-end cable, and loss is every packet whose IP identification is a multiple of
 eight. The runner touches the loopback device only if it finds it down, which means that the
-namespace is fresh. The one bug in delivery needed exactly this: a split too short for links to close.
+namespace is fresh.
 
 **A full disk is a file size limit of zero.** It needs no privileges and can be lifted from a running
 process. It gives `EFBIG`, not `ENOSPC`, so real full disks were tried on separate machines as well.
@@ -46,4 +46,10 @@ process. It gives `EFBIG`, not `ENOSPC`, so real full disks were tried on separa
 
 On 16 machines, packages took 8 to 20 s to arrive after a partition had healed. We blamed the
 backoff between dials. But at 50 tx/s on one machine, partitions of 25 to 43 s healed in about a
-second, and at 3,000 tx/s one of 2.4 s was enough to hold payments until the next block.
+second, while at 3,000 tx/s one of 4 s held payments up for 25 s. The pool snapshots showed why:
+what the losing branch had confirmed went back to the losers' pools, and was not passed on. With that
+fixed, the same 20 seeds went from 7 failures to 1, and the 16 machines from 220 late packages to none.
+The one that is left is a tie between two branches, which only the next block ends.
+
+Ninety runs with faults back to back had not shown this, because another fault usually excuses the
+delay. It took runs with long calms.
