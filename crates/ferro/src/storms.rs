@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use clap::ValueEnum;
 use ferro_lab::attack::reorg::{self, Undone};
-use ferro_lab::attack::{self, Kind, Options};
+use ferro_lab::attack::{self, Kind, Options, pins};
 use ferro_lab::network::LocalNetwork;
 use serde::Serialize;
 use tokio::runtime::{Builder, Runtime};
@@ -23,6 +23,9 @@ pub struct Storms {
     /// Undo six blocks. Those that are not scheduled are made a third of an interval into the run
     #[arg(long, value_name = "WHICH")]
     reorg: Option<Undone>,
+    /// Every second, pin and then cycle one more channel's close
+    #[arg(long)]
+    pins: bool,
 }
 
 /// Attacks that are under way. Each ends with a line of JSON, and whether all went as it should.
@@ -35,7 +38,7 @@ pub struct Weather {
 
 impl Storms {
     pub fn is_calm(&self) -> bool {
-        self.attacks.is_empty() && self.reorg.is_none()
+        self.attacks.is_empty() && self.reorg.is_none() && !self.pins
     }
 
     /// Called at a block. Returns a sixth into an interval, which is when the traffic starts, with
@@ -76,6 +79,14 @@ impl Storms {
             let mut hostile = Vec::new();
             while hostile.len() < relays && waiting.recv_many(&mut hostile, relays).await > 0 {}
             block_in_place(|| attack::besiege(network, &hostile, (each, slots), 1))?;
+        }
+        if self.pins {
+            let nodes = network.nodes().to_vec();
+            weather.spawn(async move {
+                sleep_until(start).await;
+                let report = pins::run(&nodes, span).await?;
+                outcome(&report, report.passed())
+            })?;
         }
         if let Some(undone) = self.reorg {
             weather.spawn(async move {

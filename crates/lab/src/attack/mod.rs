@@ -7,7 +7,7 @@
 //! - A `traitor` is a real node with a real address, which bends only some of what it says.
 //!
 //! Neither does any I/O. [`run`] sets a crowd of them on a running network, [`besiege`] has
-//! its nodes dial them, and [`reorg`] undoes six of its blocks.
+//! its nodes dial them, [`reorg`] undoes six of its blocks, and [`pins`] contests some closes.
 
 mod attacker;
 mod brief;
@@ -18,6 +18,7 @@ mod floods;
 mod forgeries;
 mod intruder;
 mod nuisances;
+pub mod pins;
 pub mod reorg;
 mod siege;
 mod sockets;

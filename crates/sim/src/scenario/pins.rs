@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use ferro_chain::Tx;
-use ferro_chain::wallet::{TxBuilder, Utxo};
+use ferro_lab::attack::pins::{self, MOVE};
 use rand::seq::IndexedRandom;
 
 use super::Script;
@@ -12,8 +12,6 @@ use crate::stage::Stage;
 
 /// A new contest begins this often.
 const EVERY: Duration = Duration::from_millis(500);
-/// The time between moves: enough for each to have spread.
-const MOVE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Pins {
@@ -51,20 +49,11 @@ impl Contest {
     fn new(stage: &mut Stage) -> Self {
         let [wallet, attacker] =
             [(); 2].map(|()| *stage.wallet_nodes.choose(&mut stage.rng).unwrap_or(&0));
-        let [funding, ours, theirs, bait] = [(); 4].map(|()| stage.coin());
-        let commitment = |outputs| {
-            TxBuilder::new([funding.clone()]).version(3).outputs(outputs).anchor().build()
-        };
-        let child = |parent: &Tx, coin: &Utxo, fee_sat| {
-            TxBuilder::new([Utxo::anchor_of(parent), coin.clone()]).version(3).fee_sat(fee_sat)
-        };
-        let (revoked, honest) = (commitment(3), commitment(2));
-        let pin = vec![revoked.clone(), child(&revoked, &theirs, 6_000).pad(800).build()];
-        let rescue = vec![honest.clone(), child(&honest, &ours, 60_000).build()];
-        let displacer = child(&honest, &bait, 61_000).build();
-        let withdrawal = TxBuilder::new([bait]).fee_sat(62_000).build();
+        let pins::Contest { pin, rescue, displacer, withdrawal } =
+            pins::Contest::new([(); 4].map(|()| stage.coin()), 1);
+        let rescue = rescue.to_vec();
         let moves = VecDeque::from([
-            (attacker, pin, None),
+            (attacker, pin.to_vec(), None),
             (wallet, rescue.clone(), Some("pinned")),
             (attacker, vec![displacer], None),
             (attacker, vec![withdrawal], Some("cycled")),
