@@ -104,14 +104,16 @@ impl Run {
                 "removed what would have fitted"
             );
 
-            // Nothing childless stays where a returning transaction that pays more had to go,
-            // unless that one was paying for a poorer ancestor.
+            // Nothing childless stays where a returning transaction that pays more had to go. That
+            // one counts at no less than the feerate that it shares with its poorer ancestors.
             for &txid in topmost.iter().filter(|txid| !self.model.ledger.0.contains_key(**txid)) {
-                let is_poorer = |other: &_, than: &_| valid.rate([other]) < valid.rate([than]);
-                let family = valid.with_ancestors([*txid].into());
+                let mut family: Vec<_> = valid.with_ancestors([*txid].into()).into_iter().collect();
+                family.retain(|member| member != txid);
+                family.sort_by_key(|member| valid.rate([member]));
+                let shared = |count| valid.rate(family[..count].iter().chain([txid]));
+                let least = (0..=family.len()).map(shared).min();
                 let is_worse = |other: &_| {
-                    valid.children(*other).is_empty()
-                        && family.iter().all(|it| is_poorer(other, it))
+                    valid.children(*other).is_empty() && Some(valid.rate([other])) < least
                 };
                 assert!(!put_back(*txid).1.iter().any(is_worse), "the worst must go first");
             }
