@@ -19,18 +19,24 @@ struct Life {
 
 pub(super) fn judge(history: &History, report: &mut Report) {
     let mut lives: HashMap<usize, Life> = HashMap::new();
-    let mut shown: HashMap<(&str, usize), (&BlockHash, &Line)> = HashMap::new();
+    let mut shown: HashMap<(&str, usize), (&BlockHash, &Line, u64)> = HashMap::new();
     let mut departures = HashSet::new();
+    let events = history.observations.iter().map(|(event, _)| event);
+    let returns: Vec<_> = events.filter(|it| matches!(it, Event::Returned { .. })).collect();
     for (event, line) in &history.observations {
         match event {
             Event::Tip { at_us, node, hash } | Event::Returned { at_us, node, hash, .. } => {
                 let life = lives.entry(*node).or_default();
                 life.heights.insert(*at_us, Some(history.chain.height(hash).unwrap_or(0)));
-                let before = shown.insert((line.file(), *node), (hash, line));
+                let before = shown.insert((line.file(), *node), (hash, line, *at_us));
                 if let Event::Returned { absent_us, .. } = event {
                     life.starts.push((*absent_us, *at_us));
-                } else if let Some((old, old_line)) = before.filter(|(old, _)| *old != hash) {
-                    judge_step(history, [old, hash], [old_line, line], report);
+                } else if let Some((old, old_line, since_us)) = before.filter(|it| it.0 != hash) {
+                    if came_back_elsewhere(&returns, *node, old, [since_us, *at_us]) {
+                        report.skip(Check::Tips);
+                    } else {
+                        judge_step(history, [old, hash], [old_line, line], report);
+                    }
                     let has_left = history.chain.branch(hash).is_some_and(|it| !it.contains(old));
                     departures.extend(has_left.then_some((node, old)));
                 }
@@ -63,6 +69,20 @@ pub(super) fn judge(history: &History, report: &mut Report) {
     }
     report.totals.reorganizations = departures.len();
     judge_returns(history, &lives, report);
+}
+
+/// Whether a node that showed `old` was restarted between these times, and came back on another
+/// tip. A restart can be so quick that only the record of whoever caused it shows it.
+fn came_back_elsewhere(
+    returns: &[&Event],
+    index: usize,
+    old: &BlockHash,
+    [from_us, until_us]: [u64; 2],
+) -> bool {
+    returns.iter().any(|event| {
+        matches!(event, Event::Returned { node, absent_us, hash, .. }
+            if *node == index && hash != old && (from_us..=until_us).contains(absent_us))
+    })
 }
 
 /// Every block has the same work, and a tie goes to the first seen, so each new tip is higher.

@@ -208,6 +208,20 @@ fn a_tip_that_does_not_advance_or_agree() {
 }
 
 #[test]
+fn a_restart_that_another_file_saw_explains_only_its_own_change_of_tip() {
+    // Node 1 is down from 20 s to 21 s, and comes back on block 101.
+    let broken = |steps: [(u64, u8); 2]| {
+        let [from, to] = steps.map(|(at_s, block)| tip(at_s * SECOND, 1, block));
+        let polls = format!("{}\n{from}\n{to}\n", json!({"unix_us": 0}));
+        judge_files(&[Story::new().text(), polls]).broken()
+    };
+    assert_eq!(broken([(19, 1), (22, 101)]), []);
+    assert_eq!(broken([(18, 1), (19, 101)]), [Check::Tips]);
+    assert_eq!(broken([(19, 101), (22, 1)]), [Check::Tips]);
+    assert_eq!(broken([(22, 101), (23, 1)]), [Check::Tips]);
+}
+
+#[test]
 fn a_node_may_stop_only_over_damage() {
     let exit = |damaged| json!({"exited": {"at_us": 0, "node": 1, "damaged": damaged, "log": ""}});
     expect(&[Check::Survival], |it| it.add("", exit(false)));
