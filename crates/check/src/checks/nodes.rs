@@ -21,8 +21,6 @@ pub(super) fn judge(history: &History, report: &mut Report) {
     let mut lives: HashMap<usize, Life> = HashMap::new();
     let mut shown: HashMap<(&str, usize), (&BlockHash, &Line, u64)> = HashMap::new();
     let mut departures = HashSet::new();
-    let events = history.observations.iter().map(|(event, _)| event);
-    let returns: Vec<_> = events.filter(|it| matches!(it, Event::Returned { .. })).collect();
     for (event, line) in &history.observations {
         match event {
             Event::Tip { at_us, node, hash } | Event::Returned { at_us, node, hash, .. } => {
@@ -32,10 +30,13 @@ pub(super) fn judge(history: &History, report: &mut Report) {
                 if let Event::Returned { absent_us, .. } = event {
                     life.starts.push((*absent_us, *at_us));
                 } else if let Some((old, old_line, since_us)) = before.filter(|it| it.0 != hash) {
-                    if came_back_elsewhere(&returns, *node, old, [since_us, *at_us]) {
-                        report.skip(Check::Tips);
-                    } else {
-                        judge_step(history, [old, hash], [old_line, line], report);
+                    let (from, to) = match last_return(history, *node, old, [since_us, *at_us]) {
+                        Some((back, back_us)) if back_us > *at_us => (hash, back),
+                        Some((back, _)) => (back, hash),
+                        None => (old, hash),
+                    };
+                    if from != to {
+                        judge_step(history, [from, to], [old_line, line], report);
                     }
                     let has_left = history.chain.branch(hash).is_some_and(|it| !it.contains(old));
                     departures.extend(has_left.then_some((node, old)));
@@ -71,18 +72,29 @@ pub(super) fn judge(history: &History, report: &mut Report) {
     judge_returns(history, &lives, report);
 }
 
-/// Whether a node that showed `old` was restarted between these times, and came back on another
-/// tip. A restart can be so quick that only the record of whoever caused it shows it.
-fn came_back_elsewhere(
-    returns: &[&Event],
+/// The tip on which a node that showed `old` came back, and when, if it was restarted between these
+/// times and not seen on `old` since. A restart can be so quick that only one file shows it.
+fn last_return<'a>(
+    history: &'a History,
     index: usize,
     old: &BlockHash,
     [from_us, until_us]: [u64; 2],
-) -> bool {
-    returns.iter().any(|event| {
-        matches!(event, Event::Returned { node, absent_us, hash, .. }
-            if *node == index && hash != old && (from_us..=until_us).contains(absent_us))
-    })
+) -> Option<(&'a BlockHash, u64)> {
+    let events = || history.observations.iter().map(|(event, _)| event);
+    let returns = events().filter_map(|event| match event {
+        Event::Returned { node, absent_us, at_us, hash }
+            if *node == index && (from_us..=until_us).contains(absent_us) =>
+        {
+            Some((hash, *at_us))
+        }
+        _ => None,
+    });
+    let (back, back_us) = returns.max_by_key(|(_, at_us)| *at_us)?;
+    let has_regained = events().any(|event| {
+        matches!(event, Event::Tip { node, hash, at_us }
+            if *node == index && hash == old && (back_us..until_us).contains(at_us))
+    });
+    (back != old && !has_regained).then_some((back, back_us))
 }
 
 /// Every block has the same work, and a tie goes to the first seen, so each new tip is higher.

@@ -216,6 +216,7 @@ fn a_restart_that_another_file_saw_explains_only_its_own_change_of_tip() {
         judge_files(&[Story::new().text(), polls]).broken()
     };
     assert_eq!(broken([(19, 1), (22, 101)]), []);
+    assert_eq!(broken([(19, 2), (22, 1)]), [Check::Tips]);
     assert_eq!(broken([(18, 1), (19, 101)]), [Check::Tips]);
     assert_eq!(broken([(19, 101), (22, 1)]), [Check::Tips]);
     assert_eq!(broken([(22, 101), (23, 1)]), [Check::Tips]);
