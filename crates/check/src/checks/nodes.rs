@@ -30,7 +30,7 @@ pub(super) fn judge(history: &History, report: &mut Report) {
                 if let Event::Returned { absent_us, .. } = event {
                     life.starts.push((*absent_us, *at_us));
                 } else if let Some((old, old_line, since_us)) = before.filter(|it| it.0 != hash) {
-                    let (from, to) = match last_return(history, *node, old, [since_us, *at_us]) {
+                    let (from, to) = match since_return(history, *node, old, [since_us, *at_us]) {
                         Some((back, back_us)) if back_us > *at_us => (hash, back),
                         Some((back, _)) => (back, hash),
                         None => (old, hash),
@@ -72,9 +72,9 @@ pub(super) fn judge(history: &History, report: &mut Report) {
     judge_returns(history, &lives, report);
 }
 
-/// The tip on which a node that showed `old` came back, and when, if it was restarted between these
-/// times and not seen on `old` since. A restart can be so quick that only one file shows it.
-fn last_return<'a>(
+/// The last tip that any file saw, and when, if a node that showed `old` was restarted between
+/// these times and came back elsewhere. A restart can be so quick that only one file shows it.
+fn since_return<'a>(
     history: &'a History,
     index: usize,
     old: &BlockHash,
@@ -90,11 +90,15 @@ fn last_return<'a>(
         _ => None,
     });
     let (back, back_us) = returns.max_by_key(|(_, at_us)| *at_us)?;
-    let has_regained = events().any(|event| {
-        matches!(event, Event::Tip { node, hash, at_us }
-            if *node == index && hash == old && (back_us..until_us).contains(at_us))
+    let later = events().filter_map(|event| match event {
+        Event::Tip { node, hash, at_us }
+            if *node == index && (back_us..until_us).contains(at_us) =>
+        {
+            Some((hash, *at_us))
+        }
+        _ => None,
     });
-    (back != old && !has_regained).then_some((back, back_us))
+    (back != old).then(|| later.max_by_key(|(_, at_us)| *at_us).unwrap_or((back, back_us)))
 }
 
 /// Every block has the same work, and a tie goes to the first seen, so each new tip is higher.

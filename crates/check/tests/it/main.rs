@@ -223,6 +223,17 @@ fn a_restart_that_another_file_saw_explains_only_its_own_change_of_tip() {
 }
 
 #[test]
+fn a_restart_does_not_excuse_leaving_a_tip_that_another_file_saw_after_it() {
+    // Node 1 comes back on block 101 at 21 s, and shows block 2, as high as block 102, at 23 s.
+    let mut story = Story::new();
+    story.add("", block(3, 2, 3, &[]));
+    story.add("", block(102, 101, 2, &[]));
+    let [from, to] = [tip(19 * SECOND, 1, 3), tip(24 * SECOND, 1, 102)];
+    let polls = format!("{}\n{from}\n{to}\n", json!({"unix_us": 0}));
+    assert_eq!(judge_files(&[story.text(), polls]).broken(), [Check::Tips]);
+}
+
+#[test]
 fn a_node_may_stop_only_over_damage() {
     let exit = |damaged| json!({"exited": {"at_us": 0, "node": 1, "damaged": damaged, "log": ""}});
     expect(&[Check::Survival], |it| it.add("", exit(false)));
