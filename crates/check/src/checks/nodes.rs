@@ -30,13 +30,18 @@ pub(super) fn judge(history: &History, report: &mut Report) {
                 if let Event::Returned { absent_us, .. } = event {
                     life.starts.push((*absent_us, *at_us));
                 } else if let Some((old, old_line, since_us)) = before.filter(|it| it.0 != hash) {
-                    let (from, to) = match since_return(history, *node, old, [since_us, *at_us]) {
-                        Some((back, back_us)) if back_us > *at_us => (hash, back),
-                        Some((back, _)) => (back, hash),
-                        None => (old, hash),
-                    };
-                    if from != to {
-                        judge_step(history, [from, to], [old_line, line], report);
+                    match steps_around_restart(history, *node, line, [since_us, *at_us]) {
+                        Some(steps) => {
+                            for [from, to] in steps {
+                                judge_step(
+                                    history,
+                                    [from.hash, to.hash],
+                                    [from.line, to.line],
+                                    report,
+                                );
+                            }
+                        }
+                        None => judge_step(history, [old, hash], [old_line, line], report),
                     }
                     let has_left = history.chain.branch(hash).is_some_and(|it| !it.contains(old));
                     departures.extend(has_left.then_some((node, old)));
@@ -72,33 +77,47 @@ pub(super) fn judge(history: &History, report: &mut Report) {
     judge_returns(history, &lives, report);
 }
 
-/// The last tip that any file saw, and when, if a node that showed `old` was restarted between
-/// these times and came back elsewhere. A restart can be so quick that only one file shows it.
-fn since_return<'a>(
+/// One node's tip, as one file recorded it.
+#[derive(Clone, Copy)]
+struct Sighting<'a> {
+    at_us: u64,
+    hash: &'a BlockHash,
+    line: &'a Line,
+}
+
+/// If a node was restarted between two polls, the later one on `poll`: every change of its tip that
+/// any file saw, from the first poll until that file saw it again, except across a restart itself.
+/// A restart can be so quick that only one file shows it.
+fn steps_around_restart<'a>(
     history: &'a History,
     index: usize,
-    old: &BlockHash,
+    poll: &Line,
     [from_us, until_us]: [u64; 2],
-) -> Option<(&'a BlockHash, u64)> {
-    let events = || history.observations.iter().map(|(event, _)| event);
-    let returns = events().filter_map(|event| match event {
-        Event::Returned { node, absent_us, at_us, hash }
-            if *node == index && (from_us..=until_us).contains(absent_us) =>
-        {
-            Some((hash, *at_us))
+) -> Option<Vec<[Sighting<'a>; 2]>> {
+    let (mut seen, mut restarts) = (Vec::new(), Vec::new());
+    for (event, line) in &history.observations {
+        let (Event::Tip { at_us, node, hash } | Event::Returned { at_us, node, hash, .. }) = event
+        else {
+            continue;
+        };
+        if *node == index && *at_us >= from_us {
+            seen.push(Sighting { at_us: *at_us, hash, line });
+            if let Event::Returned { absent_us, .. } = event {
+                restarts.push((*absent_us, *at_us));
+            }
         }
-        _ => None,
-    });
-    let (back, back_us) = returns.max_by_key(|(_, at_us)| *at_us)?;
-    let later = events().filter_map(|event| match event {
-        Event::Tip { node, hash, at_us }
-            if *node == index && (back_us..until_us).contains(at_us) =>
-        {
-            Some((hash, *at_us))
-        }
-        _ => None,
-    });
-    (back != old).then(|| later.max_by_key(|(_, at_us)| *at_us).unwrap_or((back, back_us)))
+    }
+    let between = restarts.iter().filter(|(absent_us, _)| (from_us..=until_us).contains(absent_us));
+    let settled_us = between.map(|(_, back_us)| *back_us).max()?.max(until_us);
+    seen.sort_by_key(|it| it.at_us);
+    let again = seen.iter().find(|it| it.at_us >= settled_us && it.line.file() == poll.file());
+    let end_us = again.map_or(settled_us, |it| it.at_us);
+    seen.retain(|it| it.at_us <= end_us);
+    let is_step = |[from, to]: &[Sighting<'_>; 2]| {
+        let spans = |(absent_us, _): &(u64, u64)| (from.at_us..to.at_us).contains(absent_us);
+        from.hash != to.hash && !restarts.iter().any(spans)
+    };
+    Some(seen.windows(2).map(|pair| [pair[0], pair[1]]).filter(is_step).collect())
 }
 
 /// Every block has the same work, and a tie goes to the first seen, so each new tip is higher.

@@ -223,14 +223,24 @@ fn a_restart_that_another_file_saw_explains_only_its_own_change_of_tip() {
 }
 
 #[test]
-fn a_restart_does_not_excuse_leaving_a_tip_that_another_file_saw_after_it() {
-    // Node 1 comes back on block 101 at 21 s, and shows block 2, as high as block 102, at 23 s.
-    let mut story = Story::new();
-    story.add("", block(3, 2, 3, &[]));
-    story.add("", block(102, 101, 2, &[]));
-    let [from, to] = [tip(19 * SECOND, 1, 3), tip(24 * SECOND, 1, 102)];
-    let polls = format!("{}\n{from}\n{to}\n", json!({"unix_us": 0}));
-    assert_eq!(judge_files(&[story.text(), polls]).broken(), [Check::Tips]);
+fn a_restart_does_not_excuse_a_step_that_only_two_files_together_show() {
+    // Node 1 is down from 20 s to 21 s, comes back on block 101, and shows block 2 at 23 s.
+    let broken = |files: &[&[(u64, u8)]]| {
+        let mut story = Story::new();
+        story.add("", block(3, 2, 3, &[]));
+        story.add("", block(102, 101, 2, &[]));
+        let polls = files.iter().map(|polls| {
+            let tips = polls.iter().map(|(at_ms, block)| tip(at_ms * 1_000, 1, *block));
+            let lines = [json!({"unix_us": 0})].into_iter().chain(tips);
+            lines.map(|line| format!("{line}\n")).collect()
+        });
+        judge_files(&polls.chain([story.text()]).collect::<Vec<String>>()).broken()
+    };
+    assert_eq!(broken(&[&[(19_000, 3), (24_000, 2)]]), []);
+    assert_eq!(broken(&[&[(19_000, 3), (24_000, 102)]]), [Check::Tips]);
+    assert_eq!(broken(&[&[(19_000, 3), (20_500, 0), (22_000, 1)]]), [Check::Tips]);
+    assert_eq!(broken(&[&[(19_000, 3), (24_000, 2)], &[(22_000, 0)]]), [Check::Tips]);
+    assert_eq!(broken(&[&[(10_000, 3), (24_000, 2)], &[(15_000, 2)]]), [Check::Tips]);
 }
 
 #[test]
