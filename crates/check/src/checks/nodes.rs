@@ -112,7 +112,7 @@ fn steps_around_restart<'a>(
     seen.sort_by_key(|it| it.at_us);
     let again = seen.iter().find(|it| it.at_us >= settled_us && it.line.file() == poll.file());
     let end_us = again.map_or(settled_us, |it| it.at_us);
-    seen.retain(|it| it.at_us <= end_us);
+    seen.retain(|it| it.at_us <= end_us && history.chain.height(it.hash).is_some());
     let is_step = |[from, to]: &[Sighting<'_>; 2]| {
         let spans = |(absent_us, _): &(u64, u64)| (from.at_us..to.at_us).contains(absent_us);
         from.hash != to.hash && !restarts.iter().any(spans)

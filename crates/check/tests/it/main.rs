@@ -241,6 +241,8 @@ fn a_restart_does_not_excuse_a_step_that_only_two_files_together_show() {
     assert_eq!(broken(&[&[(19_000, 3), (20_500, 0), (22_000, 1)]]), [Check::Tips]);
     assert_eq!(broken(&[&[(19_000, 3), (24_000, 2)], &[(22_000, 0)]]), [Check::Tips]);
     assert_eq!(broken(&[&[(10_000, 3), (24_000, 2)], &[(15_000, 2)]]), [Check::Tips]);
+    // Block 77 was never recorded.
+    assert_eq!(broken(&[&[(19_000, 3), (24_000, 102)], &[(23_500, 77)]]), [Check::Tips]);
 }
 
 #[test]
