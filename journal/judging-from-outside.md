@@ -41,6 +41,12 @@ process. It gives `EFBIG`, not `ENOSPC`, so real full disks were tried on separa
 - **A node answered with an old tip** (seeds 1067 and 2064). It had believed a peer that was itself
   starting, which the specification allowed; the runner had killed that peer again before seeing it,
   so the judge took it for dead. The runner now waits until each life is seen.
+- **A builder "moved between tips of equal height"** (seed 7332). It had restarted in 54 ms, which
+  only the runner's file showed. Skipping that step (9bce330), judging it from the tip of the return
+  (87a62f9) and judging it from the last tip seen (abc61fb) each let a real fall pass, in records
+  made by hand. Around such a restart the judge now merges every file's tips and checks each step
+  but the restart itself. The price: tips are stamped on reply, so two polls that cross there can
+  raise a false alarm.
 
 ## A wrong guess
 
