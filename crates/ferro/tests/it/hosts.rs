@@ -27,7 +27,7 @@ impl Deployment {
         let hosts = [201, 202, 203].map(|host| format!("127.{high}.{low}.{host}"));
         let deployment = Self { dir: TempDir::new().unwrap(), hosts };
         fs::write(deployment.dir.path().join("hosts"), deployment.hosts.join("\n")).unwrap();
-        let flags = "--hosts hosts --nodes 7 --builders 2 --block-interval 0";
+        let flags = "--hosts hosts --nodes 7 --builders 2 --block-interval 0 --no-courier-every 2";
         assert!(deployment.ferro("plan", flags).status().unwrap().success());
         deployment
     }
@@ -93,6 +93,11 @@ fn hosts_run_their_shares_and_one_report_is_made_of_their_records() {
     assert!(count("/hosts_interrupted") >= 1 && count("/clocks/unanswered") == 0, "{report}");
     assert_eq!(report["violations"], serde_json::json!({}), "{report}");
     assert!(count("/gates/eligible") > 0 && report["times"][0]["p50_s"].is_number(), "{report}");
+    let rows = report["times"].as_array().unwrap();
+    assert!(
+        rows.iter().any(|row| row["by_gossip"] == true && row["p50_s"].is_number()),
+        "{report}"
+    );
     assert!(count("/reorganized_txs") > 0 && count("/blocks/stale") == 6, "{report}");
     assert_eq!(count("/check/findings/tips/broken"), 0, "{report}");
     assert!(count("/check/findings/replies/judged") > 0, "{report}");

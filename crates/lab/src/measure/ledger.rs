@@ -232,17 +232,20 @@ impl Ledger {
     }
 
     fn times(&self) -> Vec<Row> {
-        let classes: BTreeSet<Class> = self.eligible().map(|r| r.submission.class).collect();
+        let kind = |record: &Record| (record.submission.by_gossip, record.submission.class);
+        let kinds: BTreeSet<(bool, Class)> = self.eligible().map(kind).collect();
         let mut rows = Vec::new();
-        for class in classes {
+        for (by_gossip, class) in kinds {
             let conditions =
                 if class.is_rescue() { &Condition::ALL[..] } else { &[Condition::Any] };
             for &condition in conditions {
                 let time = (self.eligible())
-                    .filter(|r| r.submission.class == class && self.meets(&r.submission, condition))
+                    .filter(|r| {
+                        kind(r) == (by_gossip, class) && self.meets(&r.submission, condition)
+                    })
                     .map(Record::delivery_s)
                     .collect();
-                rows.push(Row { class, condition, time });
+                rows.push(Row { class, by_gossip, condition, time });
             }
         }
         rows

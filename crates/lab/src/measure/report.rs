@@ -71,6 +71,8 @@ pub struct Gates {
 pub struct Row {
     /// The class.
     pub class: Class,
+    /// Whether these are the packages of the nodes that, unlike the others, have no courier.
+    pub by_gossip: bool,
     /// What was going on when they were scheduled.
     pub condition: Condition,
     /// The times.

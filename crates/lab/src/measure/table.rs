@@ -43,6 +43,7 @@ impl Report {
         writeln!(f, "{title:<42}{:>8}{:>9}{:>9}{:>9}", "count", "p50", "p99", "max")?;
         for row in self.times.iter().filter(|row| row.time.count > 0) {
             let label = match row.condition {
+                Condition::Any if row.by_gossip => &format!("{}, by gossip", row.class.label()),
                 Condition::Any => row.class.label(),
                 Condition::Calm => "  calm",
                 Condition::BlockConnecting => "  while a block connects",

@@ -7,11 +7,12 @@
 use std::fs;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::num::NonZeroUsize;
 use std::path::Path;
 
 use bitcoin::hex::{DisplayHex, FromHex};
 use ferro_chain::hashing::sha256;
-use ferro_daemon::config::{Builder, NetworkFile, NodeFile, Secret};
+use ferro_daemon::config::{Builder, NetworkFile, NodeFile, Override, Secret};
 use ferro_relay::Contact;
 use ferro_transport::Region;
 use serde::{Deserialize, Serialize};
@@ -29,6 +30,7 @@ pub struct Plan {
     secret: String,
     first_port: u16,
     remote_rpc: bool,
+    no_courier_every: Option<NonZeroUsize>,
     /// The network file, less the builders and the bootstrap nodes.
     network: NetworkFile,
     builder_settings: toml::Table,
@@ -57,6 +59,10 @@ pub struct Layout {
     /// Take JSON-RPC from other machines too. It is not encrypted
     #[arg(long)]
     pub remote_rpc: bool,
+    /// Turn the courier off at every K-th node, so that one run also times rescues by gossip alone.
+    /// An odd K spreads those nodes over all the regions
+    #[arg(long, value_name = "K")]
+    pub no_courier_every: Option<NonZeroUsize>,
 }
 
 /// One node of a plan.
@@ -82,6 +88,7 @@ impl Plan {
             secret: Secret::random().0.to_lower_hex_string(),
             first_port: layout.first_port,
             remote_rpc: layout.remote_rpc,
+            no_courier_every: layout.no_courier_every,
             network: options.network_file(),
             builder_settings: options.node_settings(true)?,
             relay_settings: options.node_settings(false)?,
@@ -152,6 +159,11 @@ impl Plan {
         Ok(cap(&self.builder_settings)?.min(cap(&self.relay_settings)?))
     }
 
+    /// Whether this node is one of those that the layout leaves to gossip alone.
+    pub fn lacks_courier(&self, node: usize) -> bool {
+        self.no_courier_every.is_some_and(|every| node % every == 0)
+    }
+
     /// Where a host tells the time.
     pub fn clock_address(&self, host: usize) -> SocketAddr {
         (self.hosts[host].address, self.first_port).into()
@@ -183,8 +195,12 @@ impl Plan {
         for node in nodes {
             let name = node_name(node.index, node.builder);
             let settings = if node.builder { &self.builder_settings } else { &self.relay_settings };
+            let mut settings = settings.clone();
+            if self.lacks_courier(node.index) {
+                Override::new("courier.enabled", false).apply(&mut settings)?;
+            }
             let password = self.derive("password", node.index, 0);
-            to.write_node_file(&name, node.placement, &password, settings)?;
+            to.write_node_file(&name, node.placement, &password, &settings)?;
             let key = self.key(node.index).0.to_lower_hex_string();
             write_private(&to.key_path(&name), &(key + "\n"))?;
             names.push(name);
@@ -264,7 +280,9 @@ mod tests {
     use super::*;
 
     fn plan(hosts: &str, nodes: usize, builders: usize) -> Result<Plan, NetworkError> {
-        let layout = Layout { builder_weight: 3, first_port: 9_000, remote_rpc: false };
+        let no_courier_every = NonZeroUsize::new(5);
+        let layout =
+            Layout { builder_weight: 3, first_port: 9_000, remote_rpc: false, no_courier_every };
         Plan::new(hosts, &Options { nodes, builders, ..Options::default() }, &layout)
     }
 
@@ -287,6 +305,8 @@ mod tests {
         assert_eq!(names, ["builder-1", "relay-4", "relay-5"]);
         let builder = second.config("builder-1").unwrap();
         assert_eq!(builder.id(), original.network_file().builders[1].id);
+        let has_courier = |name| second.config(name).unwrap().node.courier.enabled;
+        assert_eq!(["relay-4", "relay-5"].map(has_courier), [true, false]);
     }
 
     #[test]

@@ -281,6 +281,7 @@ impl Iterator for Workload {
             deadline_blocks: self.mint.market.deadline_blocks().filter(|_| class.is_rescue()),
             in_burst: self.schedule.in_burst(at.as_secs_f64()),
             cold,
+            by_gossip: false,
             txs: built.txs,
         })
     }

@@ -28,6 +28,9 @@ pub struct Submission {
     pub in_burst: bool,
     /// Whether it is a package for a node that has had no recent reason to open courier links.
     pub cold: bool,
+    /// Whether it is a package for a node without a courier, in a network where others have one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub by_gossip: bool,
 }
 
 impl Submission {

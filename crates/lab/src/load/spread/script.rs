@@ -77,6 +77,7 @@ impl Script {
             .map(|(package, id)| Submission {
                 id,
                 deadline_blocks: self.deadline_blocks(&package),
+                by_gossip: package.is_package() && plan.lacks_courier(package.entry_node),
                 ..package
             })
             .collect())
