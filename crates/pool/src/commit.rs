@@ -56,10 +56,10 @@ impl Pool {
         let slot = self.graph.allocate(stored, feerate);
         stage.assign(node, slot);
         self.lookup.insert(&tx, slot);
-        self.tally.fee_sat += feerate.fee.cast_unsigned();
-        self.tally.body_bytes += tx.allocated_bytes();
-        self.tally.admitted_txs += 1;
-        self.tally.admitted_bytes += u64::from(tx.size());
+        self.fee_sat += feerate.fee.cast_unsigned();
+        self.body_bytes += tx.allocated_bytes();
+        self.stats.admitted_txs += 1;
+        self.stats.admitted_bytes += u64::from(tx.size());
         self.log(Change::Added { key: self.graph.key(slot), tx, cause });
     }
 
@@ -67,8 +67,7 @@ impl Pool {
     pub(crate) fn swap_witness(&mut self, slot: Slot, tx: &Tx, cause: AddCause) {
         let key = self.graph.key(slot);
         let twin = std::mem::replace(&mut self.graph.resize(slot, tx.vsize()).tx, tx.clone());
-        self.tally.body_bytes =
-            self.tally.body_bytes + tx.allocated_bytes() - twin.allocated_bytes();
+        self.body_bytes = self.body_bytes + tx.allocated_bytes() - twin.allocated_bytes();
         self.log(Change::Removed { key, tx: twin, cause: RemoveCause::WitnessSwapped });
         self.log(Change::Added { key: self.graph.key(slot), tx: tx.clone(), cause });
     }
@@ -76,14 +75,14 @@ impl Pool {
     /// Frees a transaction that is detached, and out of the lookup tables.
     pub(crate) fn release(&mut self, slot: Slot, cause: RemoveCause) {
         let key = self.graph.key(slot);
-        self.tally.fee_sat -= self.fee_at(slot);
+        self.fee_sat -= self.fee_at(slot);
         let tx = self.graph.release(slot).tx;
-        self.tally.body_bytes -= tx.allocated_bytes();
+        self.body_bytes -= tx.allocated_bytes();
         self.log(Change::Removed { key, tx, cause });
     }
 
     fn log(&mut self, change: Change) {
-        self.tally.changes += 1;
+        self.stats.changes += 1;
         self.changes.push(change);
     }
 }

@@ -34,7 +34,7 @@ impl Pool {
         }
         assert_eq!(members, self.len(), "every transaction is in one cluster");
         assert_eq!(self.lookup.counts(), (self.len(), inputs), "the tables hold nothing else");
-        assert_eq!((self.tally.fee_sat, self.tally.body_bytes), (fee_sat, body_bytes));
+        assert_eq!((self.fee_sat, self.body_bytes), (fee_sat, body_bytes));
 
         keys.sort_unstable();
         let index = self.graph.index();

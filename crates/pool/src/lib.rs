@@ -69,7 +69,7 @@ pub use change::{AddCause, Change, RemoveCause};
 pub use ferro_linearize::{FeeRate, TxSet};
 pub use graph::TxKey;
 pub use limits::{Defences, Limits};
-pub use pool::{Pool, Totals};
+pub use pool::{Pool, Stats, Totals};
 pub use reads::{Chunk, ChunkCursor, Entry, Template};
 pub use refusal::{Reason, Refusal};
 pub use survey::Survey;

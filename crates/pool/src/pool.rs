@@ -28,7 +28,11 @@ pub struct Pool {
     pub(crate) floor: Floor,
     pub(crate) displaced: Displaced,
     pub(crate) changes: Vec<Change>,
-    pub(crate) tally: Tally,
+    /// The fees of what is pooled.
+    pub(crate) fee_sat: u64,
+    /// The memory of its transactions.
+    pub(crate) body_bytes: usize,
+    pub(crate) stats: Stats,
 }
 
 /// What the pool keeps of a transaction besides its fee and size.
@@ -52,21 +56,7 @@ pub(crate) enum Locks {
     Relative,
 }
 
-/// Sums that are kept as the pool changes.
-#[derive(Default)]
-pub(crate) struct Tally {
-    pub fee_sat: u64,
-    pub body_bytes: usize,
-    pub changes: u64,
-    pub admitted_txs: u64,
-    pub admitted_bytes: u64,
-    pub replacements: u64,
-    pub replacement_gain_sat: u64,
-    pub replacement_bytes: u64,
-    pub restorations: u64,
-}
-
-/// What a pool holds, and what it has done since it was made.
+/// What a pool holds, and what it has done.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Totals {
     /// Pooled transactions.
@@ -77,6 +67,17 @@ pub struct Totals {
     pub vbytes: u64,
     /// Their fees.
     pub fee_sat: u64,
+    /// Displaced packages that are kept.
+    pub displaced_packages: usize,
+    /// Their memory.
+    pub displaced_bytes: usize,
+    /// What it has done since it was made.
+    pub stats: Stats,
+}
+
+/// Counters that only ever rise.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stats {
     /// How many [`Change`]s there have been. While it stays the same, so do the pool's contents.
     pub changes: u64,
     /// Transactions that have entered, whether submitted, returned or restored.
@@ -89,10 +90,6 @@ pub struct Totals {
     pub replacement_gain_sat: u64,
     /// The serialized bytes of what they added.
     pub replacement_bytes: u64,
-    /// Displaced packages that are kept.
-    pub displaced_packages: usize,
-    /// Their memory.
-    pub displaced_bytes: usize,
     /// Displaced packages that came back.
     pub restorations: u64,
 }
@@ -108,7 +105,9 @@ impl Pool {
             floor: Floor::new(&limits),
             displaced: Displaced::new(limits.displaced_bytes),
             changes: Vec::new(),
-            tally: Tally::default(),
+            fee_sat: 0,
+            body_bytes: 0,
+            stats: Stats::default(),
             limits: limits.clamped(),
         }
     }
@@ -157,23 +156,17 @@ impl Pool {
             txs: self.graph.len(),
             chunks: self.graph.index().len(),
             vbytes: self.vbytes(),
-            fee_sat: self.tally.fee_sat,
-            changes: self.tally.changes,
-            admitted_txs: self.tally.admitted_txs,
-            admitted_bytes: self.tally.admitted_bytes,
-            replacements: self.tally.replacements,
-            replacement_gain_sat: self.tally.replacement_gain_sat,
-            replacement_bytes: self.tally.replacement_bytes,
+            fee_sat: self.fee_sat,
             displaced_packages: self.displaced.len(),
             displaced_bytes: self.displaced.bytes(),
-            restorations: self.tally.restorations,
+            stats: self.stats,
         }
     }
 
     /// An estimate of its memory, transactions included.
     pub fn allocated_bytes(&self) -> usize {
         let indexes = self.graph.allocated_bytes() + self.lookup.allocated_bytes();
-        indexes + self.tally.body_bytes + self.displaced.bytes()
+        indexes + self.body_bytes + self.displaced.bytes()
     }
 
     pub(crate) fn vbytes(&self) -> u64 {

@@ -23,8 +23,9 @@ impl Balance {
     /// Describes a replacement since `before` that did not pay a sat for each of its bytes. If
     /// nothing else can have taken fees out of the pool, its real total is the judge.
     pub(crate) fn unpaid_since(&self, before: &Self) -> Option<String> {
-        let bytes = self.totals.replacement_bytes - before.totals.replacement_bytes;
-        let mut gain_sat = self.totals.replacement_gain_sat - before.totals.replacement_gain_sat;
+        let (now, then) = (self.totals.stats, before.totals.stats);
+        let bytes = now.replacement_bytes - then.replacement_bytes;
+        let mut gain_sat = now.replacement_gain_sat - then.replacement_gain_sat;
         if self.tip == before.tip && !self.may_evict && !before.may_evict {
             gain_sat = gain_sat.min(self.totals.fee_sat.saturating_sub(before.totals.fee_sat));
         }

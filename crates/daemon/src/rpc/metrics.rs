@@ -85,6 +85,7 @@ pub(super) async fn scrape(State(backend): State<Backend>) -> Response {
 #[rustfmt::skip]
 fn pool(page: &mut Page, node: &Node) {
     let (pool, totals) = (node.pool(), node.pool().totals());
+    let stats = totals.stats;
     page.add("ferro_pool_transactions", "Pooled transactions.", totals.txs as f64);
     page.add("ferro_pool_vbytes", "Their size.", totals.vbytes as f64);
     page.add("ferro_pool_limit_vbytes", "The cap on their size.", pool.limits().max_vbytes as f64);
@@ -94,18 +95,18 @@ fn pool(page: &mut Page, node: &Node) {
     page.add("ferro_next_block_sat_per_vbyte", "The feerate to beat for the next block.",
         sat_per_vbyte(pool.next_block_feerate()));
     page.add("ferro_accepted_transactions_total", "Transactions admitted, from clients and peers.",
-        totals.admitted_txs as f64);
-    page.add("ferro_accepted_bytes_total", "Their serialized size.", totals.admitted_bytes as f64);
+        stats.admitted_txs as f64);
+    page.add("ferro_accepted_bytes_total", "Their serialized size.", stats.admitted_bytes as f64);
     page.add("ferro_replacements_total", "Accepted replacements, from clients and peers.",
-        totals.replacements as f64);
+        stats.replacements as f64);
     page.add("ferro_replacement_fee_gain_sat_total", "By how much they raised the pool's fees.",
-        totals.replacement_gain_sat as f64);
+        stats.replacement_gain_sat as f64);
     page.add("ferro_replacement_bytes_total", "The serialized size of what they added.",
-        totals.replacement_bytes as f64);
+        stats.replacement_bytes as f64);
     page.add("ferro_displaced_bytes", "Memory kept for displaced packages that may return.",
         totals.displaced_bytes as f64);
     page.add("ferro_restorations_total", "Displaced packages that the pool readmitted by itself.",
-        totals.restorations as f64);
+        stats.restorations as f64);
 }
 
 #[rustfmt::skip]

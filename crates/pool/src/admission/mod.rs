@@ -111,9 +111,9 @@ impl Pool {
         self.commit(&plan.resolved, proposal, options.unix_s, chain.tip().height, cause);
         match accepted.replacement {
             Some(Replacement { fee_gain_sat, bytes }) => {
-                self.tally.replacements += 1;
-                self.tally.replacement_gain_sat += fee_gain_sat;
-                self.tally.replacement_bytes += bytes;
+                self.stats.replacements += 1;
+                self.stats.replacement_gain_sat += fee_gain_sat;
+                self.stats.replacement_bytes += bytes;
             }
             None => self.drain(),
         }

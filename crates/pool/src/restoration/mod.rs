@@ -52,7 +52,7 @@ impl Pool {
             }
             match self.admit(&exile.txs, chain, options, AddCause::Restored) {
                 Ok(accepted) => {
-                    self.tally.restorations += u64::from(accepted.has_added());
+                    self.stats.restorations += u64::from(accepted.has_added());
                     for tx in &exile.txs {
                         self.displaced.stir(Gate::At(tx.txid(), Obstacle::Absent));
                     }

@@ -131,7 +131,7 @@ fn getrawmempool(args: &Args) -> Result<Plan, RpcError> {
             Answer::later(pool.len(), || Ok(Lazy::new(txids.into_items())))
         })),
         (false, true) => Ok(Plan::survey(txid, |pool, txids| {
-            let mempool_sequence = pool.totals().changes;
+            let mempool_sequence = pool.totals().stats.changes;
             Answer::later(pool.len(), move || {
                 Ok(Sequenced { txids: Lazy::new(txids.into_items()), mempool_sequence })
             })

@@ -14,8 +14,8 @@ fn a_replacement_pays_for_descendants_and_its_own_witness() {
     assert_eq!(refusal.conflicts, txids(&refs(&old)));
     let (new, added_sat) = rig.haggle(Reason::InsufficientFee, &[], &new, 3_000);
     assert_eq!(added_sat, u64::from(new.size()));
-    let totals = rig.pool.totals();
-    assert_eq!((totals.replacement_gain_sat, totals.replacement_bytes), (added_sat, added_sat));
+    let stats = rig.pool.totals().stats;
+    assert_eq!((stats.replacement_gain_sat, stats.replacement_bytes), (added_sat, added_sat));
 }
 
 #[test]

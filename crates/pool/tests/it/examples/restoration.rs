@@ -29,7 +29,7 @@ fn a_victim_returns_when_its_rival_or_sibling_is_withdrawn() {
         assert!(!rig.holds(&child));
         withdraw(&mut rig, 30_000);
         assert_eq!(rig.holds(&child), is_on);
-        assert_eq!(rig.pool.totals().restorations, u64::from(is_on));
+        assert_eq!(rig.pool.totals().stats.restorations, u64::from(is_on));
     }
 }
 

@@ -70,13 +70,13 @@ impl Run {
         let mut calls = 0..100;
         while self.pool.wants_restore() {
             calls.next().expect("restoration comes to an end");
-            let before = self.pool.totals().restorations;
+            let before = self.pool.totals().stats.restorations;
             self.pool.restore(&self.chain, 0);
             let changes = self.take_changes();
             if changes.iter().any(|change| matches!(change, Change::Removed { .. })) {
                 due.clear();
             }
-            match self.pool.totals().restorations - before {
+            match self.pool.totals().stats.restorations - before {
                 0 => assert_eq!(changes, []),
                 1 => self.follow_restoration(&changes),
                 _ => self.follow_unjudged(&changes),
