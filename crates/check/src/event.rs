@@ -39,13 +39,17 @@ pub enum Event {
     /// An eligible submission was held by 95% of the running builders at once.
     Arrived { at_us: u64, id: u64 },
     /// A node showed a new tip.
-    Tip { at_us: u64, node: usize, hash: BlockHash },
+    Tip(Sighting),
     /// A block, whether or not it stayed in the chain.
     Block(Block),
     /// A node stopped answering, or answers again.
     Liveness { at_us: u64, node: usize, running: bool },
     /// The first tip that a node showed after a restart. Its port was still closed at `absent_us`.
-    Returned { at_us: u64, node: usize, absent_us: u64, hash: BlockHash },
+    Returned {
+        #[serde(flatten)]
+        sighting: Sighting,
+        absent_us: u64,
+    },
     /// A node's pool was seen at its cap, or with a raised floor.
     PoolFull { at_us: u64, node: usize },
     /// A whole pool. Without a `tip`, it belongs to one of the last two that the node showed.
@@ -78,6 +82,20 @@ pub struct Submission {
     pub txs: Vec<String>,
     /// Whether it beats every floor and conflict, and its arrival is watched for.
     pub eligible: bool,
+}
+
+/// An answer to `getbestblockhash`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Sighting {
+    /// When it came.
+    pub at_us: u64,
+    /// How long before that it was asked for. The tip was the node's at some moment in between.
+    #[serde(default)]
+    pub took_us: u64,
+    /// Who answered.
+    pub node: usize,
+    /// Its tip.
+    pub hash: BlockHash,
 }
 
 /// A block, by its transactions' ids.

@@ -11,7 +11,7 @@ use bitcoin::Txid;
 use bitcoin::consensus::encode::deserialize_hex;
 
 use crate::chain::Chain;
-use crate::event::{Event, Setup, Submission};
+use crate::event::{Event, Setup, Sighting, Submission};
 use crate::ledger::Ledger;
 use crate::reply::Verdict;
 
@@ -147,13 +147,13 @@ fn times(event: &mut Event) -> Vec<&mut u64> {
         Event::Sent { at_us, .. }
         | Event::Answered { at_us, .. }
         | Event::Arrived { at_us, .. }
-        | Event::Tip { at_us, .. }
+        | Event::Tip(Sighting { at_us, .. })
         | Event::Liveness { at_us, .. }
         | Event::PoolFull { at_us, .. }
         | Event::Statuses { asked_us: at_us, .. }
         | Event::Exited { at_us, .. }
         | Event::Drained { at_us, .. } => vec![at_us],
-        Event::Returned { at_us, absent_us, .. } => vec![at_us, absent_us],
+        Event::Returned { sighting, absent_us } => vec![&mut sighting.at_us, absent_us],
         Event::Fault(fault) => vec![&mut fault.from_us, &mut fault.until_us],
         Event::DiskLost { from_us, until_us, .. } => vec![from_us, until_us],
         Event::Block(_)

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_chain::{BlockHash, Txid};
-use ferro_check::event::{Block, Event};
+use ferro_check::event::{Block, Event, Sighting};
 use ferro_lab::client::CallError;
 use serde::Deserialize;
 use serde_json::json;
@@ -56,19 +56,20 @@ pub(crate) async fn follow(witness: Arc<Witness>, node: usize) {
             Err(_) => continue,
         };
         witness.want(hash, node);
+        let sighting = Sighting { at_us, took_us: at_us - asked_us, node, hash };
         let absent_us = *lock(absence);
         let deserves_a_look = match absent_us {
             // There is no telling which of two processes answered.
             Some(absent_us) if absent_us >= asked_us => continue,
             Some(absent_us) => {
                 lock(absence).take_if(|latest| *latest == absent_us);
-                witness.record(Event::Returned { at_us, node, absent_us, hash });
+                witness.record(Event::Returned { sighting, absent_us });
                 witness.nodes[node].returned.notify_one();
                 true
             }
             None if shown == Some(hash) => false,
             None => {
-                witness.record(Event::Tip { at_us, node, hash });
+                witness.record(Event::Tip(sighting));
                 is_stale(&witness, node, shown).await
             }
         };

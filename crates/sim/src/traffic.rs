@@ -186,7 +186,7 @@ impl Traffic {
                 && let (Some(hash), Some(running)) = (tip, network.world.host(node).node())
             {
                 self.read_new_blocks(running);
-                self.ledger.record(Event::Tip { at_us, node, hash });
+                self.ledger.record(Event::Tip { at_us, took_us: 0, node, hash });
             }
         }
     }

@@ -14,7 +14,7 @@ pub(super) fn judge(history: &History, report: &mut Report) {
     let mut shown: HashMap<usize, Vec<BlockHash>> = HashMap::new();
     for (event, line) in &history.observations {
         match event {
-            Event::Tip { node, hash, .. } => shown.entry(*node).or_default().push(*hash),
+            Event::Tip(tip) => shown.entry(tip.node).or_default().push(tip.hash),
             Event::Pool { tip: Some(tip), txids, .. } => {
                 judge_pool(history, &[*tip], txids, line, report);
             }

@@ -1,55 +1,44 @@
 //! The nodes themselves: their tips, their restarts, and whether they stay up.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 
-use bitcoin::BlockHash;
-
-use crate::event::Event;
+use crate::event::{Event, Sighting};
 use crate::history::Line;
 use crate::{Check, History, Report};
 
-/// What was seen of one node, in order of time.
+/// What was seen of one node.
 #[derive(Default)]
-struct Life {
-    /// Each tip's height, or `None` when it stopped answering.
+struct Life<'a> {
+    /// Its tips, from every file.
+    tips: Vec<(&'a Sighting, &'a Line)>,
+    /// Each tip's height, or `None` when it stopped answering, in order of time.
     heights: BTreeMap<u64, Option<u32>>,
+    /// When each file found it down.
+    outages: Vec<(&'a str, u64)>,
+    /// Moments at which it had no process.
+    absences: Vec<u64>,
     /// When it was starting and not yet ready.
     starts: Vec<(u64, u64)>,
 }
 
 pub(super) fn judge(history: &History, report: &mut Report) {
-    let mut lives: HashMap<usize, Life> = HashMap::new();
-    let mut shown: HashMap<(&str, usize), (&BlockHash, &Line, u64)> = HashMap::new();
-    let mut departures = HashSet::new();
+    let mut lives: BTreeMap<usize, Life> = BTreeMap::new();
     for (event, line) in &history.observations {
         match event {
-            Event::Tip { at_us, node, hash } | Event::Returned { at_us, node, hash, .. } => {
-                let life = lives.entry(*node).or_default();
-                life.heights.insert(*at_us, Some(history.chain.height(hash).unwrap_or(0)));
-                let before = shown.insert((line.file(), *node), (hash, line, *at_us));
+            Event::Tip(sighting) | Event::Returned { sighting, .. } => {
+                let life = lives.entry(sighting.node).or_default();
+                let height = history.chain.height(&sighting.hash).unwrap_or(0);
+                life.heights.insert(sighting.at_us, Some(height));
+                life.tips.push((sighting, line));
                 if let Event::Returned { absent_us, .. } = event {
-                    life.starts.push((*absent_us, *at_us));
-                } else if let Some((old, old_line, since_us)) = before.filter(|it| it.0 != hash) {
-                    match steps_around_restart(history, *node, line, [since_us, *at_us]) {
-                        Some(steps) => {
-                            for [from, to] in steps {
-                                judge_step(
-                                    history,
-                                    [from.hash, to.hash],
-                                    [from.line, to.line],
-                                    report,
-                                );
-                            }
-                        }
-                        None => judge_step(history, [old, hash], [old_line, line], report),
-                    }
-                    let has_left = history.chain.branch(hash).is_some_and(|it| !it.contains(old));
-                    departures.extend(has_left.then_some((node, old)));
+                    life.absences.push(*absent_us);
+                    life.starts.push((*absent_us, sighting.at_us));
                 }
             }
             Event::Liveness { at_us, node, running: false } => {
-                lives.entry(*node).or_default().heights.insert(*at_us, None);
-                shown.remove(&(line.file(), *node));
+                let life = lives.entry(*node).or_default();
+                life.heights.insert(*at_us, None);
+                life.outages.push((line.file(), *at_us));
             }
             Event::Fault(fault) => {
                 *report.totals.faults.entry(fault.kind.clone()).or_default() += 1;
@@ -73,67 +62,46 @@ pub(super) fn judge(history: &History, report: &mut Report) {
             _ => {}
         }
     }
-    report.totals.reorganizations = departures.len();
+    for life in lives.values_mut() {
+        life.tips.sort_by_key(|(sighting, _)| sighting.at_us);
+        judge_tips(history, life, report);
+    }
     judge_returns(history, &lives, report);
 }
 
-/// One node's tip, as one file recorded it.
-#[derive(Clone, Copy)]
-struct Sighting<'a> {
-    at_us: u64,
-    hash: &'a BlockHash,
-    line: &'a Line,
-}
-
-/// If a node was restarted between two polls, the later one on `poll`: every change of its tip that
-/// any file saw, from the first poll until that file saw it again, except across a restart itself.
-/// A restart can be so quick that only one file shows it.
-fn steps_around_restart<'a>(
-    history: &'a History,
-    index: usize,
-    poll: &Line,
-    [from_us, until_us]: [u64; 2],
-) -> Option<Vec<[Sighting<'a>; 2]>> {
-    let (mut seen, mut restarts) = (Vec::new(), Vec::new());
-    for (event, line) in &history.observations {
-        let (Event::Tip { at_us, node, hash } | Event::Returned { at_us, node, hash, .. }) = event
-        else {
+/// Every block has the same work, and a tie goes to the first seen, so a process's tip only ever
+/// changes to a higher one. Each sighting is held to all that surely came before it, in any file.
+fn judge_tips(history: &History, life: &Life<'_>, report: &mut Report) {
+    let heights: Vec<_> = life.tips.iter().map(|(it, _)| history.chain.height(&it.hash)).collect();
+    let mut departures = HashSet::new();
+    for (place, later @ (new, new_line)) in life.tips.iter().enumerate() {
+        let mut earlier = (life.tips[..place].iter().zip(&heights).rev())
+            .filter(|(earlier, _)| earlier.0.hash != new.hash && life.is_step(earlier, later))
+            .peekable();
+        let Some(((last, _), _)) = earlier.peek() else { continue };
+        let (Some(height), branch) = (heights[place], history.chain.branch(&new.hash)) else {
+            report.skip(Check::Tips);
             continue;
         };
-        if *node == index && *at_us >= from_us {
-            seen.push(Sighting { at_us: *at_us, hash, line });
-            if let Event::Returned { absent_us, .. } = event {
-                restarts.push((*absent_us, *at_us));
-            }
-        }
+        departures.extend(branch.filter(|it| !it.contains(&last.hash)).map(|_| last.hash));
+        let fall =
+            earlier.find_map(|((_, line), old)| Some((old.filter(|it| *it >= height)?, *line)));
+        let problem = fall.map(|(old, _)| format!("a node went from height {old} to {height}"));
+        report.judge(
+            Check::Tips,
+            problem,
+            fall.map(|(_, line)| line).into_iter().chain([*new_line]),
+        );
     }
-    let between = restarts.iter().filter(|(absent_us, _)| (from_us..=until_us).contains(absent_us));
-    let settled_us = between.map(|(_, back_us)| *back_us).max()?.max(until_us);
-    seen.sort_by_key(|it| it.at_us);
-    let again = seen.iter().find(|it| it.at_us >= settled_us && it.line.file() == poll.file());
-    let end_us = again.map_or(settled_us, |it| it.at_us);
-    seen.retain(|it| it.at_us <= end_us && history.chain.height(it.hash).is_some());
-    let is_step = |[from, to]: &[Sighting<'_>; 2]| {
-        let spans = |(absent_us, _): &(u64, u64)| (from.at_us..to.at_us).contains(absent_us);
-        from.hash != to.hash && !restarts.iter().any(spans)
-    };
-    Some(seen.windows(2).map(|pair| [pair[0], pair[1]]).filter(is_step).collect())
-}
-
-/// Every block has the same work, and a tie goes to the first seen, so each new tip is higher.
-fn judge_step(history: &History, tips: [&BlockHash; 2], lines: [&Line; 2], report: &mut Report) {
-    let [Some(old), Some(new)] = tips.map(|tip| history.chain.height(tip)) else {
-        return report.skip(Check::Tips);
-    };
-    let problem = (new <= old).then(|| format!("a node went from height {old} to {new}"));
-    report.judge(Check::Tips, problem, lines);
+    report.totals.reorganizations += departures.len();
 }
 
 /// A restarted node must have heard from a peer, so its first tip is no lower than the lowest that
 /// any possible peer had when it started.
-fn judge_returns(history: &History, lives: &HashMap<usize, Life>, report: &mut Report) {
+fn judge_returns(history: &History, lives: &BTreeMap<usize, Life<'_>>, report: &mut Report) {
     for (event, line) in &history.observations {
-        let Event::Returned { at_us, node, absent_us, hash } = event else { continue };
+        let Event::Returned { sighting, absent_us } = event else { continue };
+        let Sighting { at_us, node, hash, .. } = sighting;
         report.totals.restart_ms.push(at_us.saturating_sub(*absent_us) / 1_000);
         let others = lives.iter().filter(|(other, _)| *other != node);
         let lowest = others.filter_map(|(_, life)| life.could_show(*absent_us, *at_us)).min();
@@ -149,7 +117,21 @@ fn judge_returns(history: &History, lives: &HashMap<usize, Life>, report: &mut R
     report.totals.restart_ms.sort_unstable();
 }
 
-impl Life {
+impl Life<'_> {
+    /// Whether one process surely showed these two tips in this order. Polls of two files that
+    /// overlap may have been answered in either, and a restart can be so quick that one misses it.
+    fn is_step(&self, from: &(&Sighting, &Line), to: &(&Sighting, &Line)) -> bool {
+        let asked_us = |it: &Sighting| it.at_us.saturating_sub(it.took_us);
+        let files = [from.1.file(), to.1.file()];
+        let between = asked_us(from.0)..to.0.at_us;
+        let saw_it_down = |file: &&str| {
+            self.outages.iter().any(|(seen_by, at_us)| seen_by == file && between.contains(at_us))
+        };
+        (files[0] == files[1] || from.0.at_us <= asked_us(to.0))
+            && !self.absences.iter().any(|absent_us| between.contains(absent_us))
+            && !files.iter().all(saw_it_down)
+    }
+
     /// The lowest height that this node could have shown a peer between these times, if any.
     fn could_show(&self, from_us: u64, until_us: u64) -> Option<u32> {
         if self.starts.iter().any(|(start, ready)| *start <= until_us && *ready >= from_us) {

@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use bitcoin::Txid;
 
 use crate::chain::Branch;
-use crate::event::{Event, State, Status};
+use crate::event::{Event, Sighting, State, Status};
 use crate::history::{Answer, Line, Package};
 use crate::reply::Verdict;
 use crate::{Check, History, Report};
@@ -152,7 +152,7 @@ impl<'a> Debts<'a> {
                     let best = tips.max_by_key(|tip| chain.height(tip))?;
                     return Some((chain.branch(&best)?, HashSet::new(), line));
                 }
-                Event::Tip { hash, .. }
+                Event::Tip(Sighting { hash, .. })
                     if chain.height(hash) >= tip.and_then(|it| chain.height(it)) =>
                 {
                     tip = Some(hash);

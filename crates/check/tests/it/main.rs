@@ -246,6 +246,28 @@ fn a_restart_does_not_excuse_a_step_that_only_two_files_together_show() {
 }
 
 #[test]
+fn polls_that_overlap_may_have_been_answered_in_either_order() {
+    // Node 1 is absent at 20 s, comes back on block 101 at 21 s, and shows block 2 at 23 s.
+    let broken = |at_ms: u64, took_ms: u64, block| {
+        let mut poll = tip(at_ms * 1_000, 1, block);
+        poll["tip"]["took_us"] = json!(took_ms * 1_000);
+        let polls = format!("{}\n{}\n{poll}\n", json!({"unix_us": 0}), tip(0, 1, 0));
+        judge_files(&[Story::new().text(), polls]).broken()
+    };
+    assert_eq!(broken(23_010, 11, 101), []);
+    assert_eq!(broken(23_010, 9, 101), [Check::Tips]);
+    // The process that was killed may have given this answer.
+    assert_eq!(broken(20_010, 11, 2), []);
+    assert_eq!(broken(20_010, 9, 2), [Check::Tips]);
+}
+
+#[test]
+fn a_fall_that_only_two_files_together_show_needs_no_restart_to_be_found() {
+    let polls = format!("{}\n{}\n", json!({"unix_us": 0}), tip(2 * SECOND, 0, 101));
+    assert_eq!(judge_files(&[Story::new().text(), polls]).broken(), [Check::Tips]);
+}
+
+#[test]
 fn a_node_may_stop_only_over_damage() {
     let exit = |damaged| json!({"exited": {"at_us": 0, "node": 1, "damaged": damaged, "log": ""}});
     expect(&[Check::Survival], |it| it.add("", exit(false)));

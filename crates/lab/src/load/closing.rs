@@ -114,7 +114,9 @@ pub(super) async fn record_usage(run: &Run, start_meters: Vec<Option<Meter>>) {
 async fn record_pool(run: &Run, builder: usize) -> Result<(), CallError> {
     let node = &run.nodes[builder];
     let txids = node.unless_stopped(node.client.call("getrawmempool", ())).await?;
-    run.set_tip(builder, node.unless_stopped(node.client.call("getbestblockhash", ())).await?);
+    let asked_us = run.now_us();
+    let tip = node.unless_stopped(node.client.call("getbestblockhash", ())).await?;
+    run.set_tip(builder, asked_us, tip);
     run.recorder.record(Event::Pool { node: builder, txids });
     Ok(())
 }

@@ -140,6 +140,7 @@ pub async fn run(directory: &Directory, options: &Options) -> Result<Report, Loa
     let workload = Workload::new(profile, &terrain, first_coin..end_coin, *seed);
 
     let meters = closing::read_meters(&nodes).await;
+    let start = Instant::now();
     let unix_time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
     let setup = Setup {
         unix_us: unix_time.as_micros() as u64,
@@ -154,7 +155,7 @@ pub async fn run(directory: &Directory, options: &Options) -> Result<Report, Loa
         terrain,
     };
     let recorder = Recorder::start(setup.clone(), options.history.as_deref())?;
-    let (run, tips, feedback_inbox) = Run::new(Instant::now(), setup, nodes, recorder);
+    let (run, tips, feedback_inbox) = Run::new(start, setup, nodes, recorder);
     let run = Arc::new(Run { acknowledgements: options.acknowledgements.clone(), ..run });
 
     let mut observers = JoinSet::new();
@@ -232,9 +233,10 @@ impl Run {
         }
     }
 
-    fn set_tip(&self, node: usize, hash: BlockHash) {
+    fn set_tip(&self, node: usize, asked_us: u64, hash: BlockHash) {
         if self.nodes[node].tip.send_replace(Some(hash)) != Some(hash) {
-            self.recorder.record(Event::Tip { at_us: self.now_us(), node, hash });
+            let at_us = self.now_us();
+            self.recorder.record(Event::Tip { at_us, took_us: at_us - asked_us, node, hash });
             if node < self.setup.builders {
                 _ = self.new_tips.send((node, hash));
             }

@@ -45,10 +45,11 @@ pub(super) async fn monitor(run: Arc<Run>, index: usize) {
             run.set_running(index, false);
             continue;
         }
+        let asked_us = run.now_us();
         match client.call("getbestblockhash", ()).await {
             Ok(hash) => {
                 run.set_running(index, true);
-                run.set_tip(index, hash);
+                run.set_tip(index, asked_us, hash);
             }
             Err(error) if error.node_is_down() => run.set_running(index, false),
             Err(_) => {}

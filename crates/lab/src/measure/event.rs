@@ -43,6 +43,9 @@ pub enum Event {
     Tip {
         /// When.
         at_us: u64,
+        /// How long before that it was asked.
+        #[serde(default)]
+        took_us: u64,
         /// The node.
         node: usize,
         /// Its best block.

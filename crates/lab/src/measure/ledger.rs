@@ -119,7 +119,7 @@ impl Ledger {
                     *slowest_rescue_s = slowest_rescue_s.max(record.delivery_s());
                 }
             }
-            Event::Tip { at_us, node, hash } => self.chain.record_tip(node, hash, at_us),
+            Event::Tip { at_us, node, hash, .. } => self.chain.record_tip(node, hash, at_us),
             Event::Block(block) => {
                 self.tally.blocks += 1;
                 self.height = self.height.max(block.height);

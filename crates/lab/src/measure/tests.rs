@@ -75,7 +75,7 @@ impl History {
             events.extend(arrival_us.map(|at_us| Event::Arrived { at_us, id }));
         }
         for (node, hash) in [self.block.hash, self.relay_tip].into_iter().enumerate() {
-            events.push(Event::Tip { at_us: 2_500_000, node, hash });
+            events.push(Event::Tip { at_us: 2_500_000, took_us: 0, node, hash });
         }
         events.extend([Event::Block(self.block), Event::Pool { node: 0, txids: Vec::new() }]);
 
