@@ -10,6 +10,8 @@ pub fn command(program: &str) -> Command {
     let mut command = Command::new(program);
     command.current_dir(root()).env("PYTHONPATH", "target/tools/python");
     command.env("NODE_PATH", "target/tools/node_modules");
+    let path = env::var("PATH").unwrap_or_default();
+    command.env("PATH", format!("{}/target/tools/bin:{path}", root().display()));
     command
 }
 
