@@ -121,7 +121,7 @@ fn start_rpc(config: &Config, node: &NodeHandle, events: &EventLog) -> Result<Se
     })?;
     let auth = match &config.node.rpc.auth {
         Some(credentials) => Auth::Password(credentials.clone()),
-        None => Auth::Cookie(config.node.datadir.join(".cookie")),
+        None => Auth::Cookie(config.node.cookie_file()),
     };
     let block_vbytes = config.is_builder().then_some(config.network.block_vbytes);
     Ok(Server::start(listener, &auth, node.clone(), events.clone(), block_vbytes)?)

@@ -1,10 +1,12 @@
 //! Every number that the rules depend on.
 
 use ferro_linearize::{FeeRate, MAX_TXS};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 /// A pool's settings. The defaults are those of the specification, for a relay.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+///
+/// A node's file cannot change the sizes that the specification fixes. Tests shrink them.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
     /// The cap on all pooled transactions together.
@@ -12,6 +14,7 @@ pub struct Limits {
     /// How far replacements may take the pool over its cap. It is at least one cluster.
     pub headroom_percent: u64,
     /// The size of a block, which decides what "would make the next block".
+    #[serde(skip)]
     pub block_vbytes: u64,
     /// The lowest that the floor goes.
     pub min_relay_sat_per_vbyte: u32,
@@ -19,33 +22,42 @@ pub struct Limits {
     /// what it evicted.
     pub incremental_sat_per_byte: u32,
     /// The most transactions in a package. More than 64 counts as 64.
+    #[serde(skip)]
     pub package_txs: usize,
     /// The largest package.
+    #[serde(skip)]
     pub package_vbytes: u32,
     /// The most transactions in a cluster. More than 64 counts as 64.
+    #[serde(skip)]
     pub cluster_txs: usize,
     /// The largest cluster.
+    #[serde(skip)]
     pub cluster_vbytes: u32,
     /// The largest transaction.
+    #[serde(skip)]
     pub tx_vbytes: u32,
     /// The largest version 3 transaction.
+    #[serde(skip)]
     pub truc_vbytes: u32,
     /// The largest version 3 transaction with an unconfirmed parent.
+    #[serde(skip)]
     pub truc_child_vbytes: u32,
     /// The most clusters in which one package may have conflicts. It bounds the linearizing that
     /// one message can ask for.
+    #[serde(skip)]
     pub conflict_clusters: usize,
     /// The memory kept for displaced transactions, against a flood of replacements.
     pub displaced_bytes: usize,
     /// The linearizing done while the tip changes, so that a block which touches thousands of hard
     /// clusters cannot stall the node. [`Pool::improve`](crate::Pool::improve) does the rest.
+    #[serde(skip)]
     pub tip_change_ops: u64,
     /// Which defences are on.
     pub defences: Defences,
 }
 
 /// Switches for showing that an attack succeeds without its defence. All are on by default.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Defences {
     /// A version 3 child may replace its sibling.

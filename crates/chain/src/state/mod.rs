@@ -19,6 +19,7 @@ pub use job::{ChainJob, ChainOutcome};
 use job::{Done, Work};
 pub use reader::BlockReader;
 use reader::Source;
+pub use saving::MIN_KEEP_BLOCKS;
 use saving::Saving;
 pub use tree::{HeaderEntry, HeaderId, HeaderTree};
 

@@ -18,7 +18,7 @@ const HOLD_TICKS: u32 = 3;
 /// Bounds those bodies when blocks come in a rush. The newest one always stays.
 const MAX_HELD_BYTES: u64 = 32 << 20;
 /// Pruning keeps at least this many blocks, whatever is asked: a reorganization needs their bodies.
-const MIN_KEEP_BLOCKS: u32 = 24;
+pub const MIN_KEEP_BLOCKS: u32 = 24;
 
 pub(super) struct Saving {
     pub(super) worker: Worker,

@@ -47,8 +47,7 @@ impl NetworkFile {
         let ids: BTreeSet<NodeId> = file.builders.iter().map(|builder| builder.id).collect();
         source.require(!ids.is_empty(), "builders", "is empty: add a [[builders]] with an `id`")?;
         source.require(ids.len() == file.builders.len(), "builders", "must not repeat an `id`")?;
-        let fits = (1_000..=1_000_000_000).contains(&file.block_vbytes);
-        source.require(fits, "block_vbytes", "must be from 1000 to 1000000000")?;
+        source.require_in(1_000..=1_000_000_000, "block_vbytes", file.block_vbytes)?;
         Ok(file)
     }
 

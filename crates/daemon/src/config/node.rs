@@ -3,6 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{self, Path, PathBuf};
 
+use ferro_chain::MIN_KEEP_BLOCKS;
 use ferro_node::{ChainSettings, SavedSettings};
 use ferro_pool::Limits;
 use ferro_relay::peers::{self, MAX_OUTBOUND};
@@ -70,23 +71,34 @@ impl NodeFile {
         Ok(file)
     }
 
+    /// Where the password of the moment is written, if `rpc.auth` gives none.
+    pub fn cookie_file(&self) -> PathBuf {
+        self.datadir.join(".cookie")
+    }
+
     fn check(&self, source: &Source<'_>) -> Result<(), ConfigError> {
         let auth = self.rpc.auth.as_deref().unwrap_or("user:password").split_once(':');
         let has_password = auth.is_some_and(|(_, password)| !password.is_empty());
         source.require(has_password, "rpc.auth", "must be \"user:password\"")?;
-        let is_apart = self.rpc.listen != self.listen || self.listen.port() == 0;
-        source.require(is_apart, "rpc.listen", "must differ from `listen`")?;
+        let (peers, clients) = (self.listen, self.rpc.listen);
+        let overlap = peers.ip() == clients.ip() || peers.ip().is_unspecified();
+        let is_apart = !overlap || peers.port() != clients.port() || peers.port() == 0;
+        source.require(is_apart, "listen", "must have a different port from `rpc.listen`")?;
         let is_filter = self
             .log
             .parse::<tracing_subscriber::filter::Targets>()
             .is_ok_and(|it| it.default_level().is_some());
-        let levels = "must start with one of off, error, warn, info, debug or trace";
+        let levels = "must be one of off, error, warn, info, debug or trace, followed by any \
+                      exceptions, as in \"warn,ferro_relay=debug\"";
         source.require(is_filter, "log", levels)?;
         source.require(self.pool.max_vbytes > 0, "pool.max_vbytes", "must be at least 1")?;
-        let is_tick = (1..=5_000).contains(&self.gossip.tick_ms);
-        source.require(is_tick, "gossip.tick_ms", "must be from 1 to 5000")?;
-        let at_most = format!("must be at most {MAX_OUTBOUND}");
-        source.require(self.peers.outbound <= MAX_OUTBOUND, "peers.outbound", &at_most)
+        let keeps_enough = self.chain.keep_blocks.is_none_or(|blocks| blocks >= MIN_KEEP_BLOCKS);
+        let at_least = format!("must be at least {MIN_KEEP_BLOCKS}");
+        source.require(keeps_enough, "chain.keep_blocks", &at_least)?;
+        source.require_in(0..=19, "job_niceness", self.job_niceness)?;
+        source.require_in(0..=MAX_OUTBOUND, "peers.outbound", self.peers.outbound)?;
+        source.require_in(1..=5_000, "gossip.tick_ms", self.gossip.tick_ms)?;
+        source.require_in(1..=1_000, "courier.door_ms_per_s", self.courier.door_ms_per_s)
     }
 }
 

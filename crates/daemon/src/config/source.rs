@@ -1,6 +1,8 @@
 //! A TOML file that can point at its own lines, and the flags that override it.
 
+use std::fmt::Display;
 use std::fs;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
@@ -83,13 +85,14 @@ impl<'a> Source<'a> {
     /// The file is judged alone, and then again after each override, so that the blame is exact.
     pub(super) fn parse<T: DeserializeOwned>(&self) -> Result<T, ConfigError> {
         let at_span = |error: toml::de::Error| {
-            self.error_at(error.span().map(|span| span.start), error.message())
+            self.error_at(error.span().map(|span| span.start), &in_plain_words(&error))
         };
         let mut parsed = toml::from_str(&self.text).map_err(at_span)?;
         let mut table: Table = toml::from_str(&self.text).map_err(at_span)?;
         for flag in self.overrides {
             flag.apply(&mut table)?;
-            parsed = T::deserialize(table.clone()).map_err(|error| flag.error(error.message()))?;
+            parsed = T::deserialize(table.clone())
+                .map_err(|error| flag.error(in_plain_words(&error)))?;
         }
         Ok(parsed)
     }
@@ -106,6 +109,16 @@ impl<'a> Source<'a> {
         })
     }
 
+    pub(super) fn require_in<T: PartialOrd + Display>(
+        &self,
+        range: RangeInclusive<T>,
+        key: &str,
+        value: T,
+    ) -> Result<(), ConfigError> {
+        let fix = format!("must be from {} to {}", range.start(), range.end());
+        self.require(range.contains(&value), key, &fix)
+    }
+
     fn offset_of(&self, key: &str) -> Option<usize> {
         let root = DeTable::parse(&self.text).ok()?;
         let mut names = key.split('.');
@@ -120,4 +133,21 @@ impl<'a> Source<'a> {
         let place = format!("{}, line {}", self.path.display(), before.matches('\n').count() + 1);
         ConfigError { place, problem: problem.to_owned() }
     }
+}
+
+/// The parser names Rust's types, and an operator needs to know what to write.
+fn in_plain_words(error: &toml::de::Error) -> String {
+    let message = error.message();
+    if message == "invalid socket address syntax" {
+        return r#"write an IP address and a port, such as "127.0.0.1:18644", and no name"#.into();
+    }
+    let Some((found, expected)) = message.rsplit_once(", expected ") else { return message.into() };
+    let expected = match expected {
+        "u8" => "a whole number from 0 to 255",
+        "u32" => "a whole number from 0 to 4294967295",
+        "u64" | "usize" => "a whole number, with no sign, unit or quotes",
+        "a boolean" => "true or false",
+        other => other,
+    };
+    format!("{found}, expected {expected}")
 }

@@ -34,11 +34,17 @@ fn flags_override_the_file() {
 fn a_wrong_setting_is_refused_with_its_place_and_its_fix() {
     for (file, flags, place, fix) in [
         ("\n[peers]\noutbond = 5", &[][..], "line 3", "expected one of `bootstrap`, `outbound`"),
-        ("[peers]\n\n\noutbound = 500", &[], "line 4", "must be at most 48"),
+        ("[peers]\n\n\noutbound = 500", &[], "line 4", "must be from 0 to 48"),
         ("[peers]\nbootstrap = ['10.0.0.1:1']", &[], "line 2", "ID@IP:PORT"),
+        ("listen = 'localhost:1'", &[], "line 1", "an IP address and a port"),
+        ("listen = '0.0.0.0:18643'", &[], "line 1", "a different port from `rpc.listen`"),
+        ("job_niceness = 20", &[], "line 1", "must be from 0 to 19"),
+        ("[pool]\nmax_vbytes = '75MB'", &[], "line 2", "no sign, unit or quotes"),
+        ("[pool]\ncluster_txs = 0", &[], "line 2", "unknown field"),
+        ("[chain]\nkeep_blocks = 1", &[], "line 2", "must be at least 24"),
         ("log = 'loud'", &[], "line 1", "off, error, warn"),
         ("", &["rpc.auth=alice"], "rpc.auth = \"alice\"", "user:password"),
-        ("", &["peers.outbound=many"], "peers.outbound = \"many\"", "expected usize"),
+        ("", &["peers.outbound=many"], "peers.outbound = \"many\"", "a whole number"),
     ] {
         let error = load(file, flags).unwrap_err();
         assert!(error.place.ends_with(place) && error.problem.contains(fix), "{error}");
