@@ -61,13 +61,11 @@ export class Overview {
 
   #warnings(it, health) {
     const left = it.ferro_saved_nearest_deadline_blocks;
-    const failed = (sample) => sample.ferro_submissions_total["storage-failed"];
     // A package that has only just left has no receipts either, so one sample is not enough.
     const recent = this.#samples.slice(-3);
     const poorlyHeld = recent.length > 1 && Math.min(...recent.map((old) => old.ferro_courier_poorly_held_packages));
     return [
       ...health.warnings.map((text) => ["bad", `${text[0].toUpperCase()}${text.slice(1)}.`]),
-      failed(it) > failed(this.#samples[0]) && ["bad", "Packages are being refused because the disk fails."],
       left <= LAST_BLOCKS && ["bad", left > 0
         ? `An unconfirmed ladder is ${plural(left, "block")} from its deadline.`
         : "An unconfirmed ladder has missed its deadline."],

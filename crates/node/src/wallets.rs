@@ -15,6 +15,11 @@ impl Node {
         self.saved.stats()
     }
 
+    /// When the last write of saved packages failed, if it did.
+    pub fn save_failed_unix_s(&self) -> Option<u32> {
+        self.saved.failed_unix_s()
+    }
+
     /// The lowest deadline height among the ladders that are still open.
     pub fn nearest_deadline(&self) -> Option<u32> {
         self.saved.nearest_deadline()

@@ -12,6 +12,9 @@ use super::Backend;
 
 /// Builders take turns, so a tip this many intervals old means that we are cut off, or they are.
 const STALE_INTERVALS: u64 = 10;
+/// How long a failed save is held against the node. Only a save can show that the disk is well
+/// again, and wallets that choose nodes by their health would never ask for one.
+const FAILED_SAVE_S: u64 = 60;
 
 #[derive(Serialize)]
 pub(super) struct Health {
@@ -37,9 +40,12 @@ pub(super) fn warnings(node: &Node) -> Vec<&'static str> {
     let (chain, peers) = (node.chain(), node.peers());
     let tip = &chain.tree()[chain.tip_id()];
     let now_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-    let tip_age_s = now_s.saturating_sub(tip.header().header().time.into());
+    let age_s = |unix_s: u32| now_s.saturating_sub(unix_s.into());
+    let tip_age_s = age_s(tip.header().header().time);
+    let cannot_save = node.save_failed_unix_s().is_some_and(|at| age_s(at) < FAILED_SAVE_S);
     let stale_s = STALE_INTERVALS * u64::from(chain.params().block_interval_s);
     let checks = [
+        (cannot_save, "packages cannot be saved to the disk"),
         (chain.is_store_failing(), "blocks cannot be written to the disk"),
         (peers.has_configured_peers() && peers.iter().next().is_none(), "there are no peers"),
         (tip.height() > 0 && stale_s > 0 && tip_age_s > stale_s, "the tip is stale"),

@@ -102,8 +102,8 @@ pub(crate) struct Saved {
     outputs: VecDeque<Output>,
     effects: VecDeque<Effect>,
     stats: SavedStats,
-    /// Whether the last write failed, so that a failing disk is logged once.
-    is_disk_failing: bool,
+    /// When the last write failed, if it did.
+    failed_unix_s: Option<u32>,
     tip_height: u32,
     reading: Option<Reading>,
     next_record: RecordId,
@@ -169,7 +169,7 @@ impl Saved {
             outputs: VecDeque::new(),
             effects: VecDeque::new(),
             stats: SavedStats::default(),
-            is_disk_failing: false,
+            failed_unix_s: None,
             tip_height,
             reading: None,
             next_record: RecordId(stored.last().map_or(0, |(key, _)| key / 2 + 1)),

@@ -99,6 +99,10 @@ impl Saved {
         self.stats
     }
 
+    pub(crate) fn failed_unix_s(&self) -> Option<u32> {
+        self.failed_unix_s
+    }
+
     pub(crate) fn nearest_deadline(&self) -> Option<u32> {
         self.deadlines.first().map(|(height, _)| *height)
     }

@@ -89,9 +89,10 @@ impl Saved {
     ) {
         let (oldest, pending) = self.pending.pop_front().expect("a write was asked for");
         assert_eq!(id, oldest, "writes finish in order");
-        match (std::mem::replace(&mut self.is_disk_failing, result.is_err()), &result) {
-            (false, Err(error)) => tracing::error!(%error, "packages cannot be saved"),
-            (true, Ok(())) => tracing::info!("packages are being saved again"),
+        let failed_unix_s = result.is_err().then(|| cx.clock.unix_s());
+        match (std::mem::replace(&mut self.failed_unix_s, failed_unix_s), &result) {
+            (None, Err(error)) => tracing::error!(%error, "packages cannot be saved"),
+            (Some(_), Ok(())) => tracing::info!("packages are being saved again"),
             _ => {}
         }
         match (pending, result) {
