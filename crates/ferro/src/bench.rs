@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use clap::{ValueEnum, value_parser};
+use clap::{ArgAction, value_parser};
 use ferro_lab::load;
 use ferro_lab::network::{self, NodeEntry, Override, ScratchNetwork};
 use ferro_transport::Latency;
@@ -40,8 +40,8 @@ pub struct Args {
     #[arg(long)]
     scarce: bool,
     /// Whether rescues also go straight to the builders
-    #[arg(long, default_value = "on")]
-    courier: Switch,
+    #[arg(long, default_value = "on", action = ArgAction::Set, value_parser = network::on_or_off())]
+    courier: bool,
     #[command(flatten)]
     traffic: Traffic,
     #[command(flatten)]
@@ -57,12 +57,6 @@ pub struct Args {
     /// A further setting for every node, such as `peers.outbound=4`; may be repeated
     #[arg(long = "set", value_name = "NAME=VALUE")]
     overrides: Vec<Override>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
-enum Switch {
-    On,
-    Off,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -115,7 +109,7 @@ fn network_shape(args: &Args, tx_per_s: u64) -> network::Options {
         pool_vbytes: Some(if args.scarce { scarce_pool } else { 75_000_000 }),
         builder_pool_vbytes: Some(if args.scarce { 2 * scarce_pool } else { 300_000_000 }),
         latency: Latency::World,
-        courier: args.courier == Switch::On,
+        courier: args.courier,
         overrides: args.overrides.clone(),
         ..network::Options::default()
     }

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use anyhow::Context;
 use ferro_check::History;
 
 #[derive(Debug, clap::Args)]
@@ -43,7 +44,8 @@ impl Judging {
 
 pub fn run(Args { mut histories, dir, judging }: Args) -> anyhow::Result<ExitCode> {
     if let Some(dir) = dir {
-        let files = dir.read_dir()?.flatten().map(|entry| entry.path());
+        let entries = dir.read_dir().with_context(|| format!("cannot read {}", dir.display()))?;
+        let files = entries.flatten().map(|entry| entry.path());
         histories.extend(files.filter(|path| path.extension().is_some_and(|it| it == "jsonl")));
         histories.sort();
     }

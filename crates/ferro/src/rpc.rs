@@ -1,15 +1,17 @@
 //! `ferro rpc`: calls one method of one node, and prints the result.
 
 use std::collections::BTreeMap;
+use std::ffi::OsStr;
 use std::fs;
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use ferro_daemon::config::RpcSection;
-use ferro_daemon::rpc::parameters;
+use clap::builder::{PossibleValue, StringValueParser, TypedValueParser};
+use ferro_daemon::config::{NodeFile, RpcSection};
+use ferro_daemon::rpc::{method_names, parameters};
 use ferro_lab::client::{CallError, Client};
 use ferro_lab::network::NodeEntry;
 use serde_json::value::{RawValue, to_raw_value};
@@ -21,6 +23,7 @@ Examples:
   ferro rpc --dir net help
   ferro rpc --dir net --node 3 getmempoolinfo
   ferro rpc --dir net getblock HASH verbosity=2
+  ferro rpc --config /etc/ferro/node.toml getpeerinfo
   ferro rpc --cookie data/.cookie submitpackage @package.json";
 
 #[derive(Debug, clap::Args)]
@@ -32,7 +35,10 @@ pub struct Args {
     /// Which of its nodes, by name or position [default: the first builder]
     #[arg(long, requires = "dir")]
     node: Option<String>,
-    /// A node's address, instead of --dir [default: a node's default address]
+    /// Instead of --dir, a node's own settings, which give its address and credentials
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["node", "cookie"])]
+    config: Option<PathBuf>,
+    /// Or its address [default: 127.0.0.1:18643]
     #[arg(long, conflicts_with = "node")]
     url: Option<String>,
     /// Its credentials. The variable keeps them out of the process list
@@ -48,6 +54,7 @@ pub struct Args {
     #[arg(long, value_name = "SECONDS", default_value_t = 900)]
     timeout: u64,
     /// The method; `help` lists them
+    #[arg(value_parser = MethodName, hide_possible_values = true)]
     method: String,
     /// Its arguments, each as VALUE or NAME=VALUE. @FILE reads a value from a file, and @- from
     /// standard input
@@ -55,14 +62,34 @@ pub struct Args {
     arguments: Vec<String>,
 }
 
+/// Lists our methods for the shell to complete, yet takes any word: the node may be newer.
+#[derive(Clone)]
+struct MethodName;
+
+/// What a client must know, or where to read it.
+enum Credentials {
+    Given(String),
+    /// Read for each try, because a node that is starting has yet to replace its old cookie.
+    Cookie(PathBuf),
+}
+
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let (url, auth) = args.target()?;
-    let client = Client::new(&url, &auth)?.with_timeout(Duration::from_secs(args.timeout));
+    let (url, credentials) = args.target()?;
     let params = params(&args.method, &args.arguments)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let result = loop {
+        let auth = match &credentials {
+            Credentials::Cookie(path) if args.wait && !path.exists() => {
+                std::thread::sleep(RETRY);
+                continue;
+            }
+            Credentials::Cookie(path) => read(path)?,
+            Credentials::Given(auth) => auth.clone(),
+        };
+        let client = Client::new(&url, &auth)?.with_timeout(Duration::from_secs(args.timeout));
         match runtime.block_on(client.call::<Box<RawValue>>(&args.method, &params)) {
             Err(error) if args.wait && error.node_is_down() => std::thread::sleep(RETRY),
+            Err(CallError::Http(_)) if credentials.differ_from(&auth) => {}
             Err(CallError::Rpc(error)) => {
                 eprintln!("{error}");
                 error.data.inspect(|data| eprintln!("{data:#}"));
@@ -84,27 +111,56 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 impl Args {
-    /// The URL and the credentials.
-    fn target(&self) -> anyhow::Result<(String, String)> {
-        if let (Some(dir), None, None) = (&self.dir, &self.url, &self.cookie) {
-            let nodes = NodeEntry::load_all(dir)?;
-            let wanted = self.node.as_deref().unwrap_or("0");
-            let by_name = nodes.iter().find(|node| node.name == wanted);
-            let Some(node) = by_name.or_else(|| nodes.get(wanted.parse::<usize>().ok()?)) else {
-                let names: Vec<&str> = nodes.iter().map(|node| node.name.as_str()).collect();
-                bail!("there is no node `{wanted}`; the nodes are {}", names.join(", "));
-            };
-            return Ok((node.rpc.clone(), node.auth.clone()));
-        }
-        let auth = match (&self.cookie, &self.auth) {
-            (Some(cookie), _) => read(cookie.clone())?,
-            (None, Some(auth)) => auth.clone(),
-            (None, None) => {
-                bail!("give a network with --dir, or credentials with --cookie or --auth")
-            }
+    /// The node's URL and credentials.
+    fn target(&self) -> anyhow::Result<(String, Credentials)> {
+        let file = self.config.as_ref().map(|path| NodeFile::load(path, &[])).transpose()?;
+        let credentials = match (&file, &self.cookie, &self.dir, &self.auth) {
+            (Some(file), ..) => match &file.rpc.auth {
+                Some(auth) => Credentials::Given(auth.clone()),
+                None => Credentials::Cookie(file.cookie_file()),
+            },
+            (_, Some(cookie), ..) => Credentials::Cookie(cookie.clone()),
+            (_, _, Some(dir), _) if self.url.is_none() => return self.target_in(dir),
+            (.., Some(auth)) => Credentials::Given(auth.clone()),
+            _ => bail!("give a network with --dir, or a node with --config, --cookie or --auth"),
         };
-        let url = self.url.clone().unwrap_or_else(|| RpcSection::default().listen.to_string());
-        Ok((if url.contains("://") { url } else { format!("http://{url}") }, auth))
+        let listen = file.map_or_else(RpcSection::default, |file| file.rpc).listen;
+        let url = self.url.clone().unwrap_or_else(|| listen.to_string());
+        Ok((if url.contains("://") { url } else { format!("http://{url}") }, credentials))
+    }
+
+    fn target_in(&self, dir: &Path) -> anyhow::Result<(String, Credentials)> {
+        let nodes = NodeEntry::load_all(dir)?;
+        let wanted = self.node.as_deref().unwrap_or("0");
+        let by_name = nodes.iter().find(|node| node.name == wanted);
+        let Some(node) = by_name.or_else(|| nodes.get(wanted.parse::<usize>().ok()?)) else {
+            let names: Vec<&str> = nodes.iter().map(|node| node.name.as_str()).collect();
+            bail!("there is no node `{wanted}`; the nodes are {}", names.join(", "));
+        };
+        Ok((node.rpc.clone(), Credentials::Given(node.auth.clone())))
+    }
+}
+
+impl Credentials {
+    fn differ_from(&self, tried: &str) -> bool {
+        matches!(self, Self::Cookie(path) if read(path).is_ok_and(|cookie| cookie != tried))
+    }
+}
+
+impl TypedValueParser for MethodName {
+    type Value = String;
+
+    fn parse_ref(
+        &self,
+        command: &clap::Command,
+        arg: Option<&clap::Arg>,
+        word: &OsStr,
+    ) -> Result<String, clap::Error> {
+        StringValueParser::new().parse_ref(command, arg, word)
+    }
+
+    fn possible_values(&self) -> Option<Box<dyn Iterator<Item = PossibleValue> + '_>> {
+        Some(Box::new(method_names().map(PossibleValue::new)))
     }
 }
 
@@ -128,7 +184,7 @@ fn params(method: &str, words: &[String]) -> anyhow::Result<Box<RawValue>> {
 fn value(word: &str, parameter: Option<(&str, bool)>) -> anyhow::Result<Box<RawValue>> {
     let text = match word.strip_prefix('@') {
         Some("-") => io::read_to_string(io::stdin())?.trim().to_owned(),
-        Some(path) => read(path.into())?,
+        Some(path) => read(Path::new(path))?,
         None => word.to_owned(),
     };
     let is_text = parameter.is_some_and(|(_, is_text)| is_text) && text != "null";
@@ -138,8 +194,8 @@ fn value(word: &str, parameter: Option<(&str, bool)>) -> anyhow::Result<Box<RawV
     })
 }
 
-fn read(path: PathBuf) -> anyhow::Result<String> {
-    let text = fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()));
+fn read(path: &Path) -> anyhow::Result<String> {
+    let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()));
     Ok(text?.trim().to_owned())
 }
 

@@ -105,8 +105,8 @@ impl Client {
             .expect("every part of the request was parsed before");
         let exchange = async {
             let response = self.http.request(request).await.map_err(|error| {
-                let cause = error.source().map_or(error.to_string(), |cause| cause.to_string());
-                CallError::Unreachable(cause)
+                let causes = std::iter::successors(error.source(), |cause| (*cause).source());
+                CallError::Unreachable(causes.last().unwrap_or(&error).to_string())
             })?;
             let status = response.status();
             let body = response.into_body().collect().await;

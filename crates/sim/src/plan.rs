@@ -1,5 +1,6 @@
 //! What to simulate.
 
+use ferro_lab::network::on_or_off;
 use ferro_relay::gossip;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -52,7 +53,7 @@ pub struct Plan {
     pub outbound: usize,
     /// Whether packages also go straight to the builders
     #[arg(long, default_value = "on", action = clap::ArgAction::Set)]
-    #[arg(value_parser = clap::builder::BoolishValueParser::new())]
+    #[arg(value_parser = on_or_off())]
     pub courier: bool,
     /// Break every node on purpose, to see that the checks notice
     #[arg(long)]

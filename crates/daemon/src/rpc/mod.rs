@@ -43,7 +43,7 @@ use tokio_util::sync::CancellationToken;
 pub(crate) use auth::Auth;
 pub(crate) use events::EventLog;
 pub(crate) use http::bind;
-pub use table::parameters;
+pub use table::{method_names, parameters};
 
 use crate::NodeHandle;
 

@@ -49,6 +49,11 @@ pub(super) fn find(name: &str) -> Option<&'static Method> {
     BY_NAME.get(name).copied()
 }
 
+/// Every method's name.
+pub fn method_names() -> impl Iterator<Item = &'static str> {
+    GROUPS.iter().flat_map(|group| group.methods).map(|method| method.name)
+}
+
 /// The parameters of `method` in order, each with whether it takes a string, so that a command
 /// line can tell the txid `1e10…` from a number. Empty if there is no such method.
 pub fn parameters(method: &str) -> impl Iterator<Item = (&'static str, bool)> + use<> {

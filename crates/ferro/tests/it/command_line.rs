@@ -1,7 +1,7 @@
 //! `ferro rpc`.
 
-use std::fs;
 use std::process::Command;
+use std::{fs, thread};
 
 use crate::harness::*;
 
@@ -35,15 +35,21 @@ fn a_node_is_called_by_its_networks_directory() {
 fn a_node_without_a_password_is_called_with_its_cookie() {
     let network = Network::solo();
     let (node, entry) = (&network[0], &network[0].entry);
-    node.kill();
     let file = network.dir().join(&entry.name).join("node.toml");
     let settings = fs::read_to_string(&file).unwrap();
     let settings: Vec<&str> = settings.lines().filter(|line| !line.starts_with("auth")).collect();
-    fs::write(file, settings.join("\n")).unwrap();
-    node.spawn();
+    fs::write(&file, settings.join("\n")).unwrap();
+
+    // At the first start there is no cookie yet, and at the second there is a stale one.
+    for _ in 0..2 {
+        node.kill();
+        let words = format!("--config {} --wait getblockcount", file.display());
+        let waiting = thread::spawn(move || rpc(&words));
+        node.spawn();
+        assert_eq!(waiting.join().unwrap().unwrap(), "0\n");
+    }
 
     let cookie = entry.datadir.join(".cookie");
-    until("the cookie", || cookie.exists());
     let call =
         |credentials: &str| rpc(&format!("--url {} {credentials} --wait getblockcount", entry.rpc));
     assert_eq!(call(&format!("--cookie {}", cookie.display())).unwrap(), "0\n");

@@ -9,6 +9,8 @@ use crate::tools;
 
 const ALERTS: &str = include_str!("../../../../deploy/alerts.yml");
 const GUIDE: &str = include_str!("../../../../docs/operating.md");
+const NETWORK: &str = include_str!("../../../../docs/network.toml");
+const SETTINGS: &str = include_str!("../../../../deploy/node.toml");
 const UNIT: &str = include_str!("../../../../deploy/ferro.service");
 
 fn words<'a>(text: &'a str, prefix: &str) -> impl Iterator<Item = &'a str> {
@@ -63,6 +65,25 @@ fn the_alerts_metrics_follow_a_ladder_that_no_builder_hears_of() {
     until("the deadline to return", || dangers()[0] == 2.);
 }
 
+#[cfg(target_os = "linux")]
+#[test]
+fn a_node_that_cannot_save_is_not_healthy() {
+    use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
+
+    let network = Network::solo();
+    let (node, package) = (&network[0], rescue(0, 1, 10_000));
+    let (pid, usual) = (Pid::from_raw(node.entry.pid as i32), getrlimit(Resource::Fsize));
+    let health = || node.http("GET /health", "", "").text();
+
+    prlimit(pid, Resource::Fsize, Rlimit { current: Some(0), ..usual }).unwrap();
+    node.refuse("storage-failed", &package);
+    assert!(health().contains(r#""degraded","warnings":["packages cannot be saved"#));
+
+    prlimit(pid, Resource::Fsize, usual).unwrap();
+    node.accept(&package);
+    assert!(health().contains(r#""ok""#));
+}
+
 #[test]
 fn a_healthy_node_logs_only_its_start_and_its_stop() {
     let network = Network::solo();
@@ -91,15 +112,21 @@ fn a_healthy_node_logs_only_its_start_and_its_stop() {
 fn the_units_command_accepts_the_documented_settings() {
     let dir = tempfile::tempdir().unwrap();
     let line = UNIT.lines().find_map(|line| line.strip_prefix("ExecStart=")).unwrap();
-    let line = line.replace("/etc/ferro", "docs");
-    let line = line.replace("/var/lib/ferro", dir.path().to_str().unwrap());
+    let here = dir.path().to_str().unwrap();
+    fs::write(dir.path().join("node.toml"), SETTINGS.replace("/var/lib/ferro", here)).unwrap();
+    fs::write(dir.path().join("network.toml"), NETWORK).unwrap();
+    let line = line.replace("/etc/ferro", here);
     tools::output(tools::command(FERRO).args(line.split(' ').skip(1)).arg("--check"));
     assert!(dir.path().join("node.key").exists());
 }
 
 #[test]
-fn bash_completes_a_subcommand() {
-    let script = r#"eval "$("$0" completions bash)"; COMP_WORDS=(ferro de) COMP_CWORD=1
-                    _ferro ferro de ferro; echo "${COMPREPLY[@]}""#;
-    assert_eq!(tools::output(tools::command("bash").args(["-c", script, FERRO])), "demo\n");
+fn bash_completes_a_subcommand_and_a_method() {
+    let script = r#"eval "$("$0" completions bash)"; COMP_WORDS=(ferro "$@") COMP_CWORD=$#
+                    _ferro ferro "${COMP_WORDS[-1]}" "${COMP_WORDS[-2]}"; echo "${COMPREPLY[@]}""#;
+    let complete = |words: &[&str]| {
+        tools::output(tools::command("bash").args(["-c", script, FERRO]).args(words))
+    };
+    assert_eq!(complete(&["de"]), "demo\n");
+    assert_eq!(complete(&["rpc", "submitl"]), "submitladder\n");
 }

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::directory::{Directory, Placement};
 pub use self::local::LocalNetwork;
-pub use self::options::Options;
+pub use self::options::{Options, on_or_off};
 pub use self::plan::{Layout, Member, Plan};
 pub use self::scratch::ScratchNetwork;
 

@@ -43,7 +43,7 @@ pub struct Options {
     pub latency: Latency,
     /// Whether `submitpackage` also goes straight to the builders
     #[arg(long, default_value = "on", action = ArgAction::Set)]
-    #[arg(value_parser = either([("on", true), ("off", false)]))]
+    #[arg(value_parser = on_or_off())]
     pub courier: bool,
     /// A further setting for every node, such as `peers.evict_inbound=false`; may be repeated
     #[arg(long = "set", value_name = "NAME=VALUE")]
@@ -108,6 +108,11 @@ impl Default for Options {
             overrides: Vec::new(),
         }
     }
+}
+
+/// Parses the value of a flag such as `--courier`.
+pub fn on_or_off() -> impl TypedValueParser<Value = bool> {
+    either([("on", true), ("off", false)])
 }
 
 /// Parses one of two words.
