@@ -63,3 +63,12 @@ None of these was seen on a running node. Each test failed before its fix.
 
 Opening the store now also syncs its directory, in case the process that made the files was killed
 just before it did. That has no test: the test disk has no directories.
+
+## From installing it as an operator would
+
+| What could happen | Cause | Test |
+|---|---|---|
+| `/health` said `ok` while every submission got `storage-failed`. | It knew only of the chain's writes. | `a_node_that_cannot_save_is_not_healthy` |
+| `ferro node --check` on the installed settings made a new key, and printed an id that was not the service's. | The unit named the key in a flag. Now the file does. | `the_units_command_accepts_the_documented_settings` |
+| `ferro rpc --wait --cookie` failed if it ran before the node had started. | It read the cookie once, and that was missing or stale. | `a_node_without_a_password_is_called_with_its_cookie` |
+| `pool.block_vbytes` was ignored, and `pool.cluster_txs = 0` was taken. | Sizes that the specification fixes could be set, though no document named them. | `a_wrong_setting_is_refused_with_its_place_and_its_fix` |
