@@ -41,6 +41,9 @@ struct Args {
     /// Ordinary transactions a second, outside bursts
     #[arg(long, default_value_t = 500.0)]
     rate: f64,
+    /// The same during bursts, which take 2 s in every 30; 0 for none [default: 10/3 of the rate]
+    #[arg(long)]
+    burst_rate: Option<f64>,
     /// How long the traffic lasts
     #[arg(long, default_value_t = 30)]
     seconds: u64,
@@ -62,7 +65,8 @@ impl Args {
 
     /// What an honest node would publish. Every process makes the same.
     fn traffic(&self) -> Vec<Submission> {
-        let profile = Profile::peak(self.rate, Duration::from_secs(self.seconds));
+        let mut profile = Profile::peak(self.rate, Duration::from_secs(self.seconds));
+        profile.burst_tx_per_s = self.burst_rate.unwrap_or(profile.burst_tx_per_s);
         let terrain = Terrain {
             entry_nodes: (self.builders..self.honest()).collect(),
             block_vbytes: 30_000_000,
@@ -117,6 +121,9 @@ fn report(args: &Args, honest: &[Record]) {
         let [p50, p99, max] = [times.p50_s, times.p99_s, times.max_s].map(Seconds);
         println!("{name:<31} p50 {p50}  p99 {p99}  max {max}  (s, of {})", times.count);
     }
+    let arrivals = || builders.iter().flat_map(|builder| &builder.took_s);
+    let lost = arrivals().filter(|took_s| took_s.is_none()).count();
+    println!("never reached a builder: {:.2}%", 100. * lost as f64 / arrivals().count() as f64);
     let txs = || traffic.iter().flat_map(|submission| &submission.txs);
     let mean = |of: fn(&Record) -> f64| relays.iter().map(of).sum::<f64>() / relays.len() as f64;
     println!(
