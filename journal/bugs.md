@@ -47,6 +47,7 @@ The [fuzzers](../docs/fuzzing.md) found none of these. They came from reading th
 | What a user saw | Cause | Test |
 |---|---|---|
 | After a partition in which both sides made blocks, payments from the losing side took 15 to 30 s to reach the other's builders, and not best first. | Returned transactions are not announced, since whoever saw the old branch has them. Those who had not were left to routine sweeps. A node now says which tip it has left. | `what_a_reorganization_returns_reaches_those_who_never_saw_the_old_branch` |
+| When a partition healed with branches of equal work, what had confirmed on one reached the other's builders only with the next block. | It was in no pool, and a rival block was not fetched ([ties](ties.md)). | `what_one_of_two_or_three_equal_branches_confirmed_reaches_the_others_builders` |
 | A saved package that returned just after a block stayed at its node for seconds. | It was held against the neighbours' floors from before the block. | `what_is_under_a_floor_that_a_block_is_about_to_lower_is_offered_when_it_falls` |
 | A full pool that had gained room went on lacking what its neighbours held. | A refusal for the floor was remembered for two blocks. | `a_healed_network_agrees_and_has_lost_nothing` |
 | `net up` failed about once in twenty starts on some machines. | Their outgoing connections use ports from 16,384, among ours. | `ports_keep_clear_of_a_lowered_outgoing_range` |

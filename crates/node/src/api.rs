@@ -9,7 +9,7 @@ use ferro_chain::{
 use ferro_linearize::FeeRate;
 use ferro_pool::{Accepted, Refusal};
 use ferro_relay::blocks::{BlockJob, BlockOutcome};
-use ferro_relay::gossip::{SignatureJob, SignatureOutcome};
+use ferro_relay::gossip::{SignatureJob, SignatureOutcome, TieJob, TieOutcome};
 use ferro_relay::wire::{Message, WireError};
 use ferro_relay::{Contact, LinkAction, LinkId, NodeId};
 
@@ -126,6 +126,8 @@ pub enum Job {
     Assemble(Box<Assembly>),
     /// Check costly signatures that peers have sent.
     Signatures(SignatureJob),
+    /// Find what only a rival branch has confirmed.
+    Tie(TieJob),
 }
 
 impl Job {
@@ -136,6 +138,7 @@ impl Job {
             Self::Blocks(job) => job.tx_count(),
             Self::Assemble(job) => job.tx_count(),
             Self::Signatures(job) => job.package_count(),
+            Self::Tie(job) => job.tx_count(),
         }
     }
 
@@ -146,6 +149,7 @@ impl Job {
             Self::Blocks(job) => JobOutcome::Blocks(job.run()),
             Self::Assemble(job) => JobOutcome::Assembled(job.run()),
             Self::Signatures(job) => JobOutcome::Signatures(job.run()),
+            Self::Tie(job) => JobOutcome::Tie(job.run()),
         }
     }
 }
@@ -161,6 +165,8 @@ pub enum JobOutcome {
     Assembled(Result<Arc<Block>, BlockError>),
     /// Of a [`Job::Signatures`].
     Signatures(SignatureOutcome),
+    /// Of a [`Job::Tie`].
+    Tie(TieOutcome),
 }
 
 /// Ties an [`Input::Written`] to its [`Write`]. The node chooses it.

@@ -108,6 +108,7 @@ impl Node {
         self.with_blocks(|blocks, context| blocks.announce(best, context));
         if self.following.is_ready {
             self.with_blocks(Blocks::announce_caught_up);
+            self.gossip.follow_ties(&self.blocks.ties(&self.chain), &self.chain);
         }
         if self.blocks.needs_unpruned_peer(&self.chain, now) {
             self.peers.reach_a_builder();

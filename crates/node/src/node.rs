@@ -125,6 +125,9 @@ impl Node {
             Input::JobDone(JobOutcome::Signatures(outcome)) => {
                 self.drive_gossip(|gossip, context| gossip.handle_checked(outcome, context))
             }
+            Input::JobDone(JobOutcome::Tie(outcome)) => {
+                self.drive_gossip(|gossip, context| gossip.handle_read(outcome, context))
+            }
             Input::Written(id, result) => {
                 self.drive_saved(|saved, cx| saved.handle_written(id, result, cx))
             }
@@ -193,5 +196,6 @@ impl Node {
         while let Some(job) = self.gossip.poll_job() {
             self.outputs.push_back(Output::Job(Job::Signatures(job)));
         }
+        self.outputs.extend(self.gossip.poll_tie_job().map(|job| Output::Job(Job::Tie(job))));
     }
 }

@@ -103,7 +103,7 @@ impl Plan {
     /// The time between blocks, or 0 if the scenario makes them.
     pub fn block_interval_s(&self) -> u32 {
         match self.scenario {
-            Scenario::Faults => 0,
+            Scenario::Splits | Scenario::Faults => 0,
             // Quick blocks would decide most contests early, and carry what gossip failed to.
             Scenario::Pins | Scenario::Withhold | Scenario::OneHonestPeer => {
                 self.block_interval.unwrap_or(60)

@@ -38,6 +38,10 @@ pub(crate) struct Stage {
     pub(crate) watches: Vec<Watch>,
     /// Every submission, by its call, for those scenarios that judge them at the end.
     pub(crate) submissions: Option<BTreeMap<CallId, Submitted>>,
+    /// When the last fault ends, once that is known.
+    pub(crate) calm_from: Option<Duration>,
+    /// How long each package was owed to the builders from then on.
+    pub(crate) healing_times: Vec<Duration>,
     next_call: u64,
     next_coin: u32,
     next_audit: Moment,
@@ -71,6 +75,8 @@ impl Stage {
             figures: BTreeMap::new(),
             watches: Vec::new(),
             submissions: None,
+            calm_from: None,
+            healing_times: Vec::new(),
             next_call: FIRST_CALL,
             next_coin: FIRST_COIN,
             next_audit: Moment::START,

@@ -60,11 +60,14 @@ impl Summary {
             report.violations.0.iter().map(|(kind, (_, case))| format!("{kind:?}: {case}")),
         );
 
-        // Under faults a rescue may cost time, so nothing is timed.
+        // Under faults a rescue may cost time, so only the wait after the healing is timed.
         let mut times: BTreeMap<&'static str, Vec<f64>> = BTreeMap::new();
         for watch in stage.watches.iter().filter(|_| plan.scenario != Scenario::Faults) {
             let took_s = watch.took.map_or(f64::INFINITY, |took| took.as_secs_f64());
             times.entry(watch.label).or_default().push(took_s);
+        }
+        for took in &stage.healing_times {
+            times.entry("healed").or_default().push(took.as_secs_f64());
         }
         let own = || times.values().flatten().copied();
         let contested: BTreeMap<_, Percentiles> = times

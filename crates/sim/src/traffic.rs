@@ -79,7 +79,7 @@ impl Traffic {
             let Some(mut submission) = self.workload.next() else { break };
             // Promise 3 does not hold under faults, nor for gossip among islands: see §4.
             submission.eligible &= match scenario {
-                Scenario::Faults => false,
+                _ if scenario.heals() => false,
                 Scenario::OneHonestPeer => submission.is_package(),
                 _ => true,
             };

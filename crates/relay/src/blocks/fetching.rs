@@ -70,8 +70,8 @@ impl Blocks {
     /// Starts the downloads that the peers' tips call for, and ends those that nobody's does.
     pub(super) fn choose_downloads(&mut self, chain: &Chain) {
         let tree = chain.tree();
-        let tips: BTreeSet<_> =
-            self.neighbours.values().filter_map(|peer| peer.better_block(chain)).collect();
+        let wanted = |peer: &Neighbour| peer.better_block(chain).or(peer.tied_block(chain));
+        let tips: BTreeSet<_> = self.neighbours.values().filter_map(wanted).collect();
         self.fetches.retain(|id, fetch| {
             let is_lacking = tree[*id].tx_count() == 0;
             let is_wanted = is_lacking && tips.iter().any(|tip| tree.leads_to(*id, *tip));

@@ -14,6 +14,9 @@
 //! without anything being fetched twice (`fetching`). A whole block is announced at once, before it
 //! is validated: its builder vouches for it, so nobody is blamed for passing on an invalid one.
 //!
+//! A branch that only ties with ours is fetched too, for its transactions. It is not followed, not
+//! announced, and not waited for.
+//!
 //! `serving` is the other side of all this, and `readiness` says when a node has caught up.
 
 mod download;
@@ -213,6 +216,12 @@ impl Blocks {
     /// When [`advance`](Self::advance) is next due.
     pub fn poll_timeout(&self) -> Moment {
         self.wake_at
+    }
+
+    /// The peers whose tip ties with ours, and those tips. None while our own is moving.
+    pub fn ties(&self, chain: &Chain) -> Vec<(LinkId, HeaderId)> {
+        let peers = self.neighbours.iter().filter(|_| chain.is_settled());
+        peers.filter_map(|(link, peer)| Some((*link, peer.tied_block(chain)?))).collect()
     }
 
     /// Totals since the node started.

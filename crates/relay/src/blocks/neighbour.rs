@@ -22,6 +22,8 @@ const MAX_STRIKES: u32 = 20;
 /// Tips that are read, each second and at once, of those that go no higher than the peer has been.
 /// Stops a flood of old headers, and leaves room for any reorganization.
 const OLD_TIPS: (u64, u64) = (20, 500);
+/// A tie between longer branches than this is left alone. Pruned nodes keep no more.
+const MAX_TIE_DEPTH: u32 = 24;
 
 pub(super) struct Neighbour {
     pub(super) direction: Direction,
@@ -94,6 +96,15 @@ impl Neighbour {
         let valid = tree.last_ancestor(self.claim?, |id| !tree[id].is_invalid());
         let is_better = tree[valid].height() > tree[chain.best_block()].height();
         (is_better && chain.can_reach(valid)).then_some(valid)
+    }
+
+    /// Its tip, if that is a rival of our best block with the same work, and it can serve the branch.
+    pub(super) fn tied_block(&self, chain: &Chain) -> Option<HeaderId> {
+        let (tree, best) = (chain.tree(), chain.best_block());
+        let height = tree[best].height();
+        let rival = self.claim.filter(|id| *id != best && tree[*id].height() == height)?;
+        let lowest = self.pruned_height.max(height.saturating_sub(MAX_TIE_DEPTH));
+        (tree[tree.fork(best, rival)].height() >= lowest && chain.can_reach(rival)).then_some(rival)
     }
 
     /// Whether it has said that it can serve `block`.

@@ -1,5 +1,6 @@
 //! What this node holds, has lately accepted, and has refused, all found by prefix.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_chain::hashing::KeyedHasher;
@@ -11,6 +12,7 @@ use super::fetching::Source;
 use super::id::Fingerprint;
 use super::neighbour::{Slot, SlotSet};
 use super::parking::Obstacles;
+use super::ties::Roster;
 use super::{Salt, ShortId};
 use crate::Moment;
 
@@ -56,6 +58,8 @@ pub(super) struct Inventory {
     /// Refused or displaced since the last block, then before it.
     refused: [HashTable<(Fingerprint, Grounds)>; 2],
     pub(super) confirmed: Confirmed,
+    /// What our side of a tie has confirmed, which the other side holds in its pools.
+    pub(super) contested: Option<Arc<Roster>>,
 }
 
 /// What has just left the pool for a block. A neighbour that lacks the block may offer it again,
@@ -94,6 +98,7 @@ impl Inventory {
             recent_since: now,
             refused: Default::default(),
             confirmed: Confirmed::default(),
+            contested: None,
         }
     }
 
@@ -120,6 +125,7 @@ impl Inventory {
         self.find_pooled(id, salt, pool).is_some()
             || grounds.any(|(_, grounds)| source == Source::Fresh || self.still_stand(*grounds))
             || source != Source::Fresh && self.confirmed.contains(id, salt)
+            || self.contested.as_ref().is_some_and(|roster| roster.contains(id, salt))
     }
 
     /// Whether to go on ignoring what a sweep shows that a neighbour still holds. Otherwise a pin

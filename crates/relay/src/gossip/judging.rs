@@ -139,8 +139,15 @@ impl Gossip {
         cx: &mut Context<'_>,
     ) -> Option<Accepted> {
         let (bytes, ops_before) = (bytes_of(&case.txs), cx.pool.spent_ops());
-        let is_checked = std::mem::take(&mut case.is_checked);
+        let mut is_checked = std::mem::take(&mut case.is_checked);
         let mut verdict = submit(&case.txs, is_checked, cx);
+        // Its parent may be one that only a rival branch has, and that cannot pay for itself.
+        if verdict.as_ref().is_err_and(|refusal| !refusal.missing.is_empty())
+            && case.inherit(|txs| self.ties.strays.add_ancestors(txs))
+        {
+            is_checked = false;
+            verdict = submit(&case.txs, is_checked, cx);
+        }
         // Relatives that were meant to help may be the trouble.
         if let Err(refusal) = &verdict
             && invalid_member(refusal).is_none()
@@ -246,7 +253,11 @@ impl Gossip {
 }
 
 /// Submits transactions that may be connected only through pooled ones, which nobody sends twice.
-fn submit(txs: &[Tx], skip_signatures: bool, cx: &mut Context<'_>) -> Result<Accepted, Refusal> {
+pub(super) fn submit(
+    txs: &[Tx],
+    skip_signatures: bool,
+    cx: &mut Context<'_>,
+) -> Result<Accepted, Refusal> {
     let options =
         Options { unix_s: cx.clock.unix_s().into(), skip_signatures, ..Options::default() };
     let verdict = cx.pool.submit(txs, cx.view, options);

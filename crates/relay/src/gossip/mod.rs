@@ -14,6 +14,8 @@
 //!
 //! A wallet's own package does not wait for any of this: `express` pushes it to the builders.
 //!
+//! What only a rival branch has confirmed is in nobody's pool, and is taken from its blocks (`ties`).
+//!
 //! Whatever is missed on the way, a `sweep` finds later. Every byte and microsecond that brings
 //! nothing is charged to the neighbour that caused it, and one in debt is not read until it has
 //! paid.
@@ -34,6 +36,7 @@ mod stats;
 mod sweep;
 #[cfg(test)]
 mod tests;
+mod ties;
 mod undefended;
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
@@ -58,6 +61,8 @@ use self::neighbour::{Neighbour, Neighbours, Slot, SlotSet};
 use self::offering::Unannounced;
 use self::parking::Parking;
 pub use self::stats::{GossipStats, PeerStats};
+use self::ties::Ties;
+pub use self::ties::{TieJob, TieOutcome};
 use crate::budget::Budget;
 use crate::{Clock, CloseReason, LinkId, Moment, Outbox, Peer};
 
@@ -135,6 +140,7 @@ pub struct Gossip {
     holds: VecDeque<(Moment, u32)>,
     checking: Checking,
     parking: Parking,
+    ties: Ties,
     /// Empty, unless a defence is off.
     refused_txids: BTreeSet<u32>,
     /// The neighbours that have requests yet to be sent.
@@ -168,6 +174,7 @@ impl Gossip {
             holds: VecDeque::new(),
             checking: Checking::default(),
             parking: Parking::default(),
+            ties: Ties::default(),
             refused_txids: BTreeSet::new(),
             unflushed: SlotSet::default(),
             wants_seen: 0,
@@ -225,6 +232,7 @@ impl Gossip {
     /// The tip has moved, so what was refused may now be acceptable.
     pub fn handle_tip_change(&mut self, is_reorganization: bool, cx: &mut Context<'_>) {
         self.note_tip(is_reorganization, cx);
+        self.end_ties(is_reorganization);
         self.tip_changed = cx.clock.now;
         self.reminders.clear();
         self.inventory.confirmed = Default::default();
@@ -234,13 +242,15 @@ impl Gossip {
 
     /// When [`handle_timeout`](Self::handle_timeout) is next wanted.
     pub fn poll_timeout(&self) -> Moment {
-        if self.parking.has_woken() { Moment::START } else { self.next_tick }
+        let has_work = self.parking.has_woken() || !self.ties.strays.is_empty();
+        if has_work { Moment::START } else { self.next_tick }
     }
 
     /// Does what is due.
     pub fn handle_timeout(&mut self, cx: &mut Context<'_>) {
         let now = cx.clock.now;
         self.retry_woken(cx);
+        self.adopt_strays(cx);
         if now >= self.next_tick {
             // If this node was stalled, answers may be waiting unread, and nobody else is late.
             if now - self.next_tick < self.tick() && self.settings.move_on {

@@ -43,7 +43,7 @@ pub(super) struct Case {
     pub(super) retries: u8,
     /// A job has just found its signatures valid. This holds for one verdict.
     pub(super) is_checked: bool,
-    /// The members that came from an earlier owner.
+    /// The members that came from an earlier owner, or from a rival block.
     inherited: Vec<Txid>,
 }
 
@@ -72,6 +72,14 @@ impl Case {
         }
         self.txs.insert_many(0, sent);
         Self { owner: sender, ..self }
+    }
+
+    /// Lets `add` append members that the owner did not send, and passes on whether it did.
+    pub(super) fn inherit(&mut self, add: impl FnOnce(&mut Package) -> bool) -> bool {
+        let sent = self.txs.len();
+        let has_grown = add(&mut self.txs);
+        self.inherited.extend(self.txs[sent..].iter().map(Tx::txid));
+        has_grown
     }
 
     pub(super) fn was_sent_by_owner(&self, txid: Txid) -> bool {

@@ -15,6 +15,8 @@ pub struct GossipStats {
     pub duplicate_bodies: u64,
     /// Transactions from peers that the pool accepted.
     pub accepted: u64,
+    /// Transactions that the pool took from a rival branch.
+    pub adopted: u64,
     /// Packages from peers that the pool refused, by reason.
     pub refusals: BTreeMap<&'static str, u64>,
     /// Packages pushed toward the builders, or from one builder to another.

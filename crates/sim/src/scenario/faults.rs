@@ -42,6 +42,7 @@ impl Script for Faults {
     fn step(&mut self, stage: &mut Stage) {
         let (now, is_stormy) = (stage.elapsed(), stage.elapsed() < stage.duration());
         stage.submissions.get_or_insert_default();
+        stage.calm_from = stage.calm_from.max(Some(stage.duration()));
         if is_stormy && now >= self.next_fault {
             self.next_fault = now + Duration::from_millis(stage.rng.random_range(50..1_500));
             self.injected += 1;
@@ -91,6 +92,7 @@ impl Faults {
         let index = stage.rng.random_range(0..stage.network.nodes);
         let span = Duration::from_millis(stage.rng.random_range(1..8_000));
         let (kind, draw) = (stage.rng.random_range(0..12), stage.rng.random::<u32>());
+        let ends = stage.elapsed() + span;
         let host = stage.network.world.host_mut(index);
         let repair = match kind {
             0..=2 => {
@@ -103,7 +105,10 @@ impl Faults {
                 self.robbed.insert(index);
                 Repair::Replace(index, Box::new(storage))
             }
-            3 | 4 => return host.freeze(span),
+            3 | 4 => {
+                stage.calm_from = stage.calm_from.max(Some(ends));
+                return host.freeze(span);
+            }
             5 => {
                 return (0..=draw % 8)
                     .for_each(|turn| host.drop_connection((draw + turn) as usize));
@@ -126,7 +131,7 @@ impl Faults {
             }
             _ => return race(stage, index),
         };
-        self.repairs.push((stage.elapsed() + span, repair));
+        self.repairs.push((ends, repair));
     }
 }
 

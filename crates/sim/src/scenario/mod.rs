@@ -1,8 +1,10 @@
 //! What happens to the network, beside its traffic.
 
 mod faults;
+mod healing;
 mod pins;
 mod reorg;
+mod splits;
 mod storms;
 
 use ferro_lab::attack::Kind;
@@ -10,8 +12,10 @@ use ferro_lab::measure::Violation;
 use serde::Serialize;
 
 use self::faults::Faults;
+use self::healing::Healing;
 use self::pins::Pins;
 use self::reorg::Reorg;
+use self::splits::Splits;
 use self::storms::Storms;
 use crate::stage::Stage;
 
@@ -43,6 +47,8 @@ pub enum Scenario {
     Everything,
     /// The other attackers: garbage, forgeries, collisions, slow readers and the rest
     Mischief,
+    /// A partition heals with branches of equal work
+    Splits,
     /// Random settings and random faults, and then a healed network
     Faults,
 }
@@ -66,7 +72,9 @@ impl Scenario {
         let flooders = vec![Kind::Orphans; nodes.div_ceil(NODES_PER_FLOODER)];
         let withholders = || WITHHOLDERS.into_iter().cycle().take(nodes / 4);
         match self {
-            Self::Peak | Self::Pins | Self::OneHonestPeer | Self::Faults => Vec::new(),
+            Self::Peak | Self::Pins | Self::OneHonestPeer | Self::Splits | Self::Faults => {
+                Vec::new()
+            }
             Self::Bumps => BUMPERS.to_vec(),
             Self::Orphans => [flooders, vec![Kind::Parentless; nodes.div_ceil(50)]].concat(),
             Self::Reorg => vec![Kind::Bumps],
@@ -87,10 +95,21 @@ impl Scenario {
         if matches!(self, Self::Pins | Self::Everything | Self::Faults) {
             scripts.push(Box::new(Pins::default()));
         }
+        if self.heals() {
+            scripts.push(Box::new(Healing::default()));
+        }
+        if self == Self::Splits {
+            scripts.push(Box::new(Splits::default()));
+        }
         if self == Self::Faults {
             scripts.push(Box::new(Faults::default()));
         }
         scripts
+    }
+
+    /// Whether the network is broken for a while, and packages are timed only after that.
+    pub(crate) fn heals(self) -> bool {
+        matches!(self, Self::Splits | Self::Faults)
     }
 
     pub(crate) fn reorganizes(self) -> bool {

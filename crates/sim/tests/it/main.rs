@@ -48,6 +48,15 @@ fn a_healed_network_agrees_and_has_lost_nothing() {
 }
 
 #[test]
+fn what_one_of_two_or_three_equal_branches_confirmed_reaches_the_others_builders() {
+    (1..=6).into_par_iter().for_each(|seed| {
+        let blocks = ["30000000 --courier off", "20000 --courier on"][seed / 2 % 2];
+        let size = "--nodes 12 --builders 3 --outbound 3 --tx-per-s 40";
+        assert_passes(&format!("splits {size} --block-vbytes {blocks} --seed {seed}"));
+    });
+}
+
+#[test]
 fn a_seed_replays_on_any_number_of_threads() {
     let digest = |threads, seed| {
         let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();

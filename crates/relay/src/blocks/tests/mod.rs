@@ -71,6 +71,25 @@ fn a_reorganization_takes_its_transactions_from_the_blocks_that_it_replaces() {
 }
 
 #[test]
+fn a_branch_of_equal_work_is_fetched_but_neither_followed_nor_waited_for() {
+    let mut net = Net::new(2);
+    for start in [0, 1_000, 2_000] {
+        net.mine(&[0], payments(start..start + 600));
+        net.mine(&[1], payments(start + 400..start + 1_000));
+    }
+    let tips = [0, 1].map(|node| net.nodes[node].chain.tip());
+    net.link(0, 1);
+    net.run_for(4 * ONE_WAY);
+    assert!(!net.is_behind(0) && !net.is_behind(1));
+    net.run_for(seconds(2));
+    for (Node { chain, blocks, .. }, tip) in net.nodes.iter().zip(tips) {
+        let [(_, rival)] = blocks.ties(chain)[..] else { panic!("one tie") };
+        assert!(chain.tip() == tip && chain.tree()[rival].is_complete());
+        assert_eq!(blocks.stats().transactions_fetched, 1_200);
+    }
+}
+
+#[test]
 fn pruned_peers_keep_a_node_waiting_until_it_finds_one_that_is_not() {
     let mut net = Net::new(3);
     net.nodes[1] = Node::new(Some(24));

@@ -113,11 +113,7 @@ impl Mesh {
 
     /// One member mines `txs`, and then goes over to a branch with an empty block in its place.
     pub(super) fn mine_and_undo(&mut self, index: usize, txs: &[Tx]) {
-        self.members[index].view.connect(txs);
-        self.drive(index, |gossip, cx| {
-            cx.pool.apply_tip_change(&[], &[txs], cx.view, 0);
-            gossip.handle_tip_change(false, cx);
-        });
+        self.mine(index, txs);
         self.members[index].view.disconnect();
         self.members[index].view.connect(&[]);
         self.drive(index, |gossip, cx| {
@@ -128,9 +124,14 @@ impl Mesh {
 
     /// An empty block reaches one member.
     pub(super) fn connect_block(&mut self, index: usize) {
-        self.members[index].view.connect(&[]);
+        self.mine(index, &[]);
+    }
+
+    /// A block reaches one member.
+    pub(super) fn mine(&mut self, index: usize, txs: &[Tx]) {
+        self.members[index].view.connect(txs);
         self.drive(index, |gossip, cx| {
-            cx.pool.apply_tip_change(&[], &[&[]], cx.view, 0);
+            cx.pool.apply_tip_change(&[], &[txs], cx.view, 0);
             gossip.handle_tip_change(false, cx);
         });
     }
@@ -156,6 +157,9 @@ impl Mesh {
             for index in 0..self.members.len() {
                 if self.members[index].gossip.poll_timeout() <= self.now {
                     self.drive(index, Gossip::handle_timeout);
+                }
+                if let Some(job) = self.members[index].gossip.poll_tie_job() {
+                    self.drive(index, |gossip, cx| gossip.handle_read(job.run(), cx));
                 }
                 let member = &mut self.members[index];
                 let is_due = (self.now.as_micros() / 1000).is_multiple_of(member.job_ms);

@@ -4,6 +4,7 @@ mod honest;
 mod hostile;
 mod mesh;
 mod overload;
+mod ties;
 
 use ferro_chain::Tx;
 use ferro_chain::wallet::{TxBuilder, Utxo};

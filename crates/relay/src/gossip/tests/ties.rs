@@ -1,0 +1,81 @@
+//! A rival block's way into the pools. The simulator's `splits` has whole nodes.
+
+use std::sync::Arc;
+
+use ferro_chain::{
+    BuilderKey, Chain, ChainParams, ChainView, Draft, MemoryStore, Script, StandInVerifier,
+};
+
+use super::mesh::Mesh;
+use super::*;
+use crate::LinkId;
+
+/// Shows a member, whose tip holds `ours`, that a neighbour's tip of the same height holds `theirs`.
+fn tie(mesh: &mut Mesh, (member, ours): (usize, &[Tx]), (neighbour, theirs): (u64, &[Tx])) {
+    let builders = [BuilderKey::public_key(&[7; 32])].into();
+    let params = ChainParams { builders, ..ChainParams::default() };
+    let key = BuilderKey::new(&[7; 32], &params).unwrap();
+    let (store, verifier) = (Arc::new(MemoryStore::default()), Arc::new(StandInVerifier::new(0)));
+    let mut chain = Chain::open(params, store, verifier, None).unwrap();
+    let [_, rival] = [ours, theirs].map(|txs| {
+        let (parent, txs, payout) = (chain.tip(), txs.to_vec(), Script::faucet());
+        let draft = Draft { parent, unix_s: 1 << 31, txs, fee_sat: 0, payout, extra_nonce: 0 };
+        chain.add_block(Arc::new(draft.assemble(&key).unwrap()), Vec::new()).unwrap()
+    });
+    while let Some(job) = chain.poll_job() {
+        chain.finish(job.run());
+    }
+    assert_eq!(chain.tip().height, 1);
+    mesh.members[member].gossip.follow_ties(&[(LinkId(neighbour), rival)], &chain);
+}
+
+#[test]
+fn a_rival_block_s_packages_are_put_together_again_and_spread() {
+    let mut mesh = Mesh::line(2);
+    let commitment = payment(0, 0);
+    let heavy = TxBuilder::new([Utxo::genesis(1)]).outputs(2).pad(1_000).build();
+    let packages = [
+        commitment.clone(),
+        heavy.clone(),
+        child(&heavy, 0, 800),
+        child(&commitment, 0, 2_000),
+        child(&heavy, 1, 800),
+    ];
+    let block: Vec<Tx> = (10..10_000).map(|coin| payment(coin, 500)).chain(packages).collect();
+    tie(&mut mesh, (0, &[]), (9, &block));
+    assert!(mesh.members[0].pool.is_empty());
+    mesh.run_ms(3);
+    assert!((1..1_000).contains(&mesh.members[0].pool.len()), "it is done in slices");
+    mesh.run_ms(3_000);
+    assert!(mesh.members.iter().all(|member| member.pool.len() == block.len()));
+}
+
+#[test]
+fn a_child_crosses_the_tie_with_a_parent_that_confirmed_alone_and_pays_nothing() {
+    let mut mesh = Mesh::line(2);
+    let parent = [payment(0, 0)];
+    let paying = child(&parent[0], 0, 2_000);
+    mesh.mine(0, &parent);
+    mesh.mine(1, &[]);
+    mesh.submit(0, &[&paying]);
+    mesh.run_ms(1_000);
+    assert!(mesh.members[1].pool.is_empty());
+    tie(&mut mesh, (1, &[]), (0, &parent));
+    mesh.run_ms(100);
+    assert!(mesh.holds(1, &[&parent[0], &paying]));
+}
+
+#[test]
+fn what_the_other_side_takes_from_our_branch_is_not_downloaded_again() {
+    let mut mesh = Mesh::line(2);
+    let [ours, theirs] =
+        [0..500, 300..800].map(|coins| coins.map(|coin| payment(coin, 500)).collect::<Vec<_>>());
+    mesh.mine(0, &ours);
+    mesh.mine(1, &theirs);
+    tie(&mut mesh, (0, &ours), (1, &theirs));
+    tie(&mut mesh, (1, &theirs), (0, &ours));
+    mesh.run_ms(2_000);
+    for member in &mesh.members {
+        assert_eq!((member.pool.len(), member.gossip.stats().bodies), (300, 0));
+    }
+}
