@@ -97,8 +97,8 @@ impl Bench {
             ("/dashboard/diagram", Value::Null),
             ("/dashboard/packages", Value::Null),
         ] {
-            let (label, node) =
-                (format!("{method} {params}").replace(" null", ""), self.node.clone());
+            let label = format!("{method} {params}").replace(" null", "");
+            let node = self.node.clone();
             let reading = thread::spawn(move || read_repeatedly(&node, method, params));
             let mut waits = Vec::new();
             while !reading.is_finished() {

@@ -93,8 +93,8 @@ fn main() {
             "block {height}: {tx_count} of {pooled} pooled, {size} bytes, {received_bytes} received"
         );
         for (stage, time) in stages.0 {
-            let (ms, each_us) =
-                (time.as_secs_f64() * 1e3, time.as_secs_f64() * 1e6 / tx_count as f64);
+            let ms = time.as_secs_f64() * 1e3;
+            let each_us = time.as_secs_f64() * 1e6 / tx_count as f64;
             println!("  {stage:<36}{ms:>8.1} ms{each_us:>8.2} µs a transaction");
         }
     }

@@ -180,8 +180,9 @@ impl Tower {
         let (start, mut calls) = (Instant::now(), JoinSet::new());
         for count in 0..options.rate * options.seconds {
             let due = start + Duration::from_secs(count.into()) / options.rate;
-            let (index, params, client) =
-                (self.saved.len(), self.next_package(), self.client.clone());
+            let index = self.saved.len();
+            let params = self.next_package();
+            let client = self.client.clone();
             sleep_until(due).await;
             calls.spawn(async move {
                 accepted(index, client.call("submitpackage", params).await?)?;

@@ -171,8 +171,8 @@ fn bdk_follows_the_pool_and_a_reorganization() -> anyhow::Result<()> {
 
     // The client under BDK is older, and some of its lists are closed enums.
     assert_eq!(client.get_blockchain_info()?.best_block_hash, branch[2].parse::<BlockHash>()?);
-    let (mode, rules) =
-        (json::GetBlockTemplateModes::Template, [json::GetBlockTemplateRules::SegWit]);
+    let mode = json::GetBlockTemplateModes::Template;
+    let rules = [json::GetBlockTemplateRules::SegWit];
     assert_eq!(client.get_block_template(mode, &rules, &[])?.transactions.len(), 1);
     client.get_mempool_entry(&second.txid())?;
     client.get_raw_transaction_info(&second.txid(), None)?;

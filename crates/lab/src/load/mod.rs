@@ -311,8 +311,8 @@ async fn show_progress(run: Arc<Run>) {
     let mut ticks = tokio::time::interval(Duration::from_millis(500));
     for tick in 0_u64.. {
         ticks.tick().await;
-        let (tally, elapsed) =
-            (run.recorder.read(|ledger| ledger.tally()).await, run.start.elapsed());
+        let tally = run.recorder.read(|ledger| ledger.tally()).await;
+        let elapsed = run.start.elapsed();
         let message = format!(
             "{} sent, {} accepted, {} rescued (slowest {} s), {} blocks{}",
             tally.sent_txs,

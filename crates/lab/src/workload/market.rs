@@ -110,8 +110,8 @@ mod tests {
 
     #[test]
     fn scarce_blocks_raise_the_price_and_keep_the_deadline() {
-        let (ample, scarce) =
-            (market(30_000_000, 75_000_000, 0.0), market(700_000, 9_000_000, 0.0));
+        let ample = market(30_000_000, 75_000_000, 0.0);
+        let scarce = market(700_000, 9_000_000, 0.0);
         assert!(ample.safe_feerate < 15.0 && scarce.safe_feerate > 100.0);
         for market in [ample, scarce] {
             assert_eq!(market.deadline_blocks(), Some(DEADLINE_BLOCKS));

@@ -189,8 +189,8 @@ impl Workload {
             }
             _ => return self.spend(wallet, shape),
         };
-        let (entry_node, built) =
-            (self.wallets.home(wallet), Built { txs: vec![tx], feerate: 0.0 });
+        let entry_node = self.wallets.home(wallet);
+        let built = Built { txs: vec![tx], feerate: 0.0 };
         Order { entry_node, class: Class::Payment, footing, built, legacy: None }
     }
 

@@ -125,8 +125,8 @@ impl Network {
 
     /// An honest courier must never be paused or thrown out.
     fn at_door(&mut self, at: usize, act: impl FnOnce(&mut Door, &mut Context<'_>)) {
-        let (Builder { door, pool, is_ready, .. }, mut outbox) =
-            (&mut self.builders[at], Outbox::default());
+        let Builder { door, pool, is_ready, .. } = &mut self.builders[at];
+        let mut outbox = Outbox::default();
         let clock = Clock { now: self.now, unix_ms: 0 };
         act(
             door,

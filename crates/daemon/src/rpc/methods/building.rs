@@ -119,8 +119,8 @@ async fn until_tip_leaves(backend: &Backend, longpollid: &str) -> Result<(), Rpc
 
 fn snapshot_template(node: &Node) -> Outcome {
     let (tip, params) = (node.chain().tip(), node.chain().params());
-    let (chosen, block_vbytes) =
-        (node.pool().template(params.template_vbytes()), params.block_vbytes);
+    let chosen = node.pool().template(params.template_vbytes());
+    let block_vbytes = params.block_vbytes;
     Answer::later(chosen.txs.len(), move || {
         let unix_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         template::describe(chosen, tip, block_vbytes, unix_s)

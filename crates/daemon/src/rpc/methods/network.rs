@@ -127,8 +127,8 @@ struct Link {
 impl Link {
     fn describe(&self) -> Value {
         let peer = &self.info.peer;
-        let (is_inbound, is_gossip) =
-            (peer.direction == Direction::Inbound, peer.purpose == Purpose::Gossip);
+        let is_inbound = peer.direction == Direction::Inbound;
+        let is_gossip = peer.purpose == Purpose::Gossip;
         let mut link = json!({
             "id": peer.link.0,
             "addr": peer.address,

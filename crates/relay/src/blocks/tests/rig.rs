@@ -151,8 +151,8 @@ impl Node {
     pub fn new(keep_blocks: Option<u32>) -> Self {
         let builders = [BuilderKey::public_key(&SECRET)].into();
         let params = ChainParams { builders, block_vbytes: 3_000_000, block_interval_s: 0 };
-        let (store, verifier) =
-            (Arc::new(MemoryStore::default()), Arc::new(StandInVerifier::new(0)));
+        let store = Arc::new(MemoryStore::default());
+        let verifier = Arc::new(StandInVerifier::new(0));
         let chain = Chain::open(params, store, verifier, keep_blocks).unwrap();
         Self {
             blocks: Blocks::new(&chain, 1),
