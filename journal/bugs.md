@@ -59,7 +59,7 @@ None of these was seen on a running node. Each test failed before its fix.
 | What could happen | Cause | Test |
 |---|---|---|
 | A peer with a signed block could keep a builder from building, or a starting node from answering, for ever. | It served the start of the block, hung up and came back. Each time counted as [progress](block-relay.md#when-a-node-may-answer). | `serving_the_start_of_a_block_on_link_after_link_does_not_hold_a_node_back` |
-| A package that was answered `storage-failed` was saved after a clean restart. | The disk had also refused to take the write back, and only the next write tried again. Now stopping does too. A crash before either still leaves it. | `a_write_that_could_not_be_taken_back_at_once_is_gone_after_a_clean_stop` |
+| A package that was answered `storage-failed` was saved after a clean restart. | The disk had also refused to take the write back, and only the next write tried again. Now stopping does too. For a crash before either, see below. | `a_write_that_could_not_be_taken_back_at_once_is_gone_after_a_clean_stop` |
 | The same, after a power cut during the next write. | Only the failed entry's head was erased, and any entry of that length has the same head. | `the_head_of_a_torn_entry_does_not_revive_a_failed_one_of_its_length` |
 
 Opening the store now also syncs its directory, in case the process that made the files was killed
@@ -73,3 +73,11 @@ just before it did. That has no test: the test disk has no directories.
 | `ferro node --check` on the installed settings made a new key, and printed an id that was not the service's. | The unit named the key in a flag. Now the file does. | `the_units_command_accepts_the_documented_settings` |
 | `ferro rpc --wait --cookie` failed if it ran before the node had started. | It read the cookie once, and that was missing or stale. | `a_node_without_a_password_is_called_with_its_cookie` |
 | `pool.block_vbytes` was ignored, and `pool.cluster_txs = 0` was taken. | Sizes that the specification fixes could be set, though no document named them. | `a_wrong_setting_is_refused_with_its_place_and_its_fix` |
+
+## Known for a while, and fixed last
+
+| What could happen | Cause | Test |
+|---|---|---|
+| After the chain data was lost, a package read `waiting` although an ancestor had lost to a conflict. | The ancestor was confirmed when the package was saved, so it was [not saved with it](saved-packages.md#states-are-not-stored). | `ancestors_that_were_undone_while_the_chain_was_lost_are_conflicted_or_come_back` |
+| A package that was refused was saved after a crash. | The disk had refused to undo the write. That is now [an error, not a refusal](saved-store.md#what-redb-does-not-do-by-itself). So is a failure to delete a package that lost its place during its write. | `a_write_that_a_crash_could_bring_back_is_said_to_be_in_doubt`, `a_package_that_is_still_on_the_disk_is_not_said_to_be_refused` |
+| Among fewer than 20 builders, one liar could push a ladder to its top rung at once. | One is more than 5% of them. Its word alone now [reaches halfway](courier.md#ladders). | `one_builder_of_a_few_can_call_for_half_of_the_way_to_the_top_for_each_block` |

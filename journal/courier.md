@@ -57,6 +57,13 @@ Climbing spends the user's money, so builders' refusals are weighed with care:
 - More than a twentieth of the builders must ask for a rung, and the ladder goes only as far as it takes
   for 95% to hold it. Of 40 builders, two liars can do nothing. We first asked for at least two. That
   left a pin at one of three builders unanswered, and a ladder on one of two builders' own node could
-  never climb. The price is that among fewer than 20 builders, one liar can call up the top rung.
+  never climb. The price was that among fewer than 20 builders, one liar could call up the top rung.
+- So what no second builder confirms now counts only up to halfway to the top, for each block. No rule
+  can do away with the liar's gain, because a pin that only one builder holds looks the same, and a
+  builder can make a real one. The others were weighed on paper. A pause between rungs lets him reach the
+  top within one block all the same. One rung for each block is safer for the purse, but does not answer
+  in its block a pin like that of `partition-ladder`, which takes two of three. Of ten rungs that double, a
+  liar can now call for 32 times the first fee, not 512. A true pin in the upper half waits for a second
+  builder or for the next blocks, each of which raises the ladder and the reach, and for the deadline at worst.
 - Our first version went to the top rung when even that did not meet the quotes. Then an attacker could
   pin with a huge fee, withdraw the pin, and leave the user paying the most. Such quotes are now ignored.

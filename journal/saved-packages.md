@@ -21,12 +21,14 @@ that is missing counts as a conflict only if the chain has the transaction that 
 chain may simply be behind, and the record waits.
 
 Two things cannot be worked out again, and go in a small note beside the record: the height of a
-conflict, and ancestors that a reorganization made unconfirmed. What remains: if the chain data is
-wiped *and* an ancestor that was confirmed when the package was saved is reorganized away meanwhile,
-the node may never see that ancestor. If a peer brings it, it joins the record. If its conflict is
-already in the chain, nobody does, and the node says `waiting` where `conflicted` would be right. We
-left that. To know better, every submission would have to read and save its recently confirmed
-ancestors. To guess would end, 24 blocks later, a package whose parent was only slow to arrive.
+conflict, and ancestors that a reorganization made unconfirmed.
+That left one wrong answer. If the chain data is wiped *and* an ancestor that was confirmed when the
+package was saved is reorganized away meanwhile, the node never sees that ancestor. If its conflict is in
+the chain, no peer brings it either, and the node said `waiting` for ever where `conflicted` is right. To
+guess would end, 24 blocks later, a package whose parent was only slow to arrive. So a submission now reads
+its ancestors of the last six blocks and saves them with the record (`lineage.rs`). Their outpoints alone
+would take less room, but whole transactions need no new state, and can be broadcast again where there
+is no conflict. They stay on the disk unless a start finds the chain without them.
 
 ## Waking by obstacle
 

@@ -44,8 +44,10 @@ network's transactions. It turned out to be 6, so [a log](saved-log.md) now stan
   synced, so it is cheap, and can only be too low. What remains: if power is lost *and* a commit of the last
   moments is damaged, that commit can be dropped without a word.
 - **A commit whose sync failed is still in the kernel's cache.** The next open would find a package whose
-  wallet was told `storage-failed`. So we put the old header back. What remains: if the disk refuses
-  that too, and the node dies before it recovers, the package may return. Nothing saved is lost.
+  wallet was told `storage-failed`. So we put the old header back. If the disk refuses that too, the
+  package may return after a crash, and no write can prevent it. So we read the file back, and if the write
+  is there the wallet gets an error that says so, not a refusal. To hold the reply until the disk recovers
+  would hang every wallet on a disk that has gone read-only, and to stop would end the relaying too.
 - **A commit can fail after its sync,** while redb tidies up. It is then saved, and we say so.
 - **Pages are not checked when they are read to be rewritten,** so damage could get a fresh checksum. Each
   record has its own, and each commit stores their sum.

@@ -32,6 +32,11 @@ pub trait ChainView {
 
     /// The median time of the block at `height`, which is at most the tip's.
     fn median_time_at(&self, height: u32) -> u32;
+
+    /// A transaction that is confirmed at `min_height` or above, if its block can be read.
+    fn confirmed_tx(&self, _txid: &Txid, _min_height: u32) -> Option<Tx> {
+        None
+    }
 }
 
 /// A chain without blocks or validation, for tests and benchmarks of what stands on a chain.
@@ -112,5 +117,10 @@ impl ChainView for MemoryView {
 
     fn median_time_at(&self, height: u32) -> u32 {
         self.blocks[height as usize].0.median_time
+    }
+
+    fn confirmed_tx(&self, txid: &Txid, min_height: u32) -> Option<Tx> {
+        let (tx, height) = self.confirmed.get(txid)?;
+        (*height >= min_height).then(|| tx.clone())
     }
 }

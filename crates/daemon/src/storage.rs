@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use ferro_node::{Disk, Input, StorageError, Write};
 use ferro_relay::Contact;
-use ferro_store::{DataDir, DiskChainStore, SavedStore};
+use ferro_store::{DataDir, DiskChainStore, SavedError, SavedStore};
 
 use crate::handle::Request;
 use crate::{NodeHandle, StartError};
@@ -33,7 +33,10 @@ impl Storage {
     /// Starts a write, and tells the node when it is synced or has failed.
     pub(crate) fn write(&self, write: Write, node: NodeHandle) {
         self.saved.write(write.changes, move |result| {
-            let result = result.map_err(|error| StorageError(error.to_string()));
+            let result = result.map_err(|error| match error {
+                SavedError::InDoubt { .. } => StorageError::InDoubt(error.to_string()),
+                _ => StorageError::Failed(error.to_string()),
+            });
             node.request(Request::Input(Input::Written(write.id, result)));
         });
     }

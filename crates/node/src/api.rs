@@ -43,7 +43,7 @@ pub enum Input {
     Call(CallId, Call),
     /// A [`Job`] has been run.
     JobDone(JobOutcome),
-    /// A [`Write`] is synced to disk, or failed and left no trace. Writes finish in order.
+    /// A [`Write`] is synced to disk, or failed. Writes finish in order.
     Written(WriteId, Result<(), StorageError>),
 }
 
@@ -101,6 +101,9 @@ pub enum Reply {
     Done,
     /// The node has not caught up with the chain yet, so it did nothing.
     NotReady,
+    /// The call has had no effect, but the disk holds a write of it that it will not give back. If
+    /// the node is restarted before the disk recovers, the call may turn out to have succeeded.
+    InDoubt(StorageError),
     /// The verdict on a package. One that was submitted and accepted is on disk.
     Judged(Result<Accepted, Refusal>),
     /// The verdict on the rung that a ladder starts on.
@@ -184,5 +187,11 @@ pub struct Write {
 
 /// Why a [`Write`] failed, in words for the operator.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{0}")]
-pub struct StorageError(pub String);
+pub enum StorageError {
+    /// It left no trace.
+    #[error("{0}")]
+    Failed(String),
+    /// It could not be undone either, so the next start may find that it was made.
+    #[error("{0}")]
+    InDoubt(String),
+}

@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use ferro_chain::{Chain, ChainStore, ChainView, StandInVerifier, StoreError};
+use ferro_chain::{Chain, ChainStore, StandInVerifier, StoreError};
 use ferro_pool::{Change, Limits, Pool};
 use ferro_relay::blocks::Blocks;
 use ferro_relay::courier::{Courier, Door};
@@ -82,7 +82,7 @@ impl Node {
         // Builders never prune, so that every block can be had from somewhere.
         let keep_blocks = settings.chain.keep_blocks.filter(|_| !orders.can_sign());
         let chain = Chain::open(settings.params, disk.chain, verifier, keep_blocks)?;
-        let saved = Saved::load(settings.saved, disk.saved, chain.tip().height, seeds.random())?;
+        let saved = Saved::load(settings.saved, disk.saved, &chain, seeds.random())?;
         let me = peers.membership();
         let builders = me.network.published.iter().copied().filter(|it| it.id != me.id).collect();
         let mut node = Self {

@@ -110,6 +110,7 @@ impl Traffic {
         let answer = match reply {
             Reply::Judged(Ok(_)) => Answer::Accepted,
             Reply::Judged(Err(refusal)) => Answer::Refused(refusal.reason.as_str().into()),
+            Reply::InDoubt(error) => Answer::None(error.to_string()),
             Reply::NotReady => Answer::None("catching up".into()),
             other => Answer::Nonsense(format!("{other:?}")),
         };

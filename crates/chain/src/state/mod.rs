@@ -25,7 +25,7 @@ pub use tree::{HeaderEntry, HeaderId, HeaderTree};
 
 use crate::{
     Block, BlockError, ChainParams, ChainStore, ChainView, Coin, Place, SignedHeader, StoreError,
-    Tip, Verifier,
+    Tip, Tx, Verifier,
 };
 
 /// The header tree, and the coins at the tip of its best valid branch.
@@ -367,6 +367,11 @@ impl ChainView for Chain {
 
     fn median_time_at(&self, height: u32) -> u32 {
         self.tree[self.active[height as usize]].median_time()
+    }
+
+    fn confirmed_tx(&self, txid: &Txid, min_height: u32) -> Option<Tx> {
+        let Place { height, index } = self.locate(txid).filter(|it| it.height >= min_height)?;
+        self.reader(self.active[height as usize])?.transactions(index..index + 1).ok()?.pop()
     }
 }
 

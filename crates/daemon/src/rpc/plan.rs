@@ -112,6 +112,9 @@ pub(super) fn when_ready<T>(
 pub(super) fn if_ready(reply: Reply) -> Result<Reply, RpcError> {
     match reply {
         Reply::NotReady => Err(RpcError::not_ready()),
+        Reply::InDoubt(error) => Err(Code::Database.because(format!(
+            "The call may or may not have taken effect, which a restart will show: {error}"
+        ))),
         reply => Ok(reply),
     }
 }

@@ -4,16 +4,17 @@
 //! and cannot be learned again from the chain, goes in a [`Note`] under the next key. States are
 //! not stored: a restart works them out from the chain and the pool, so they cannot be stale.
 
-use ferro_chain::Tx;
+use ferro_chain::{ChainView, Tx};
 use ferro_relay::courier::Priority;
 use ferro_relay::wire::{Reader, WireError, Writer};
 
 use super::ladder::Rung;
+use super::lineage::{is_orphaned, lineage};
 use super::record::{Record, RecordId, State};
 use super::shelf::{Shelf, Slot};
 
 /// The first byte of every value.
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 
 /// A saved record that cannot be read. The node refuses to start rather than skip it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -78,12 +79,15 @@ impl Record {
 }
 
 /// Encodes a new record, whose transactions begin with all of its members.
-pub(super) fn encode_package(record: &Record) -> Vec<u8> {
+pub(super) fn encode_package(record: &Record, chain: &dyn ChainView) -> Vec<u8> {
     let tx_bytes: usize = record.txs.iter().map(|tx| tx.bytes().len() + 3).sum();
     let mut bytes = Vec::with_capacity(16 + tx_bytes);
     bytes.u8(VERSION).flag(record.by_courier).u32(record.priority.0);
     bytes.varint(record.members.len() as u64).list(&record.txs, Writer::tx);
-    bytes.flag(record.rung.is_some());
+    // Behind its length, so that a start that has no use for it need not hash it.
+    let mut ancestors = Vec::new();
+    lineage(&record.txs, chain).iter().for_each(|tx| _ = ancestors.tx(tx));
+    bytes.varint(ancestors.len() as u64).bytes(&ancestors).flag(record.rung.is_some());
     if let Some(rung) = &record.rung {
         bytes.u64(rung.ladder.0).u32(rung.deadline_height).u64(rung.fee_sat).flag(rung.is_shown);
         bytes.u32(rung.chosen_at);
@@ -105,7 +109,11 @@ pub(super) fn encode_note(record: &Record) -> Vec<u8> {
     bytes
 }
 
-pub(super) fn decode(key: u64, bytes: &[u8]) -> Result<Stored, DamagedRecord> {
+pub(super) fn decode(
+    key: u64,
+    bytes: &[u8],
+    chain: &dyn ChainView,
+) -> Result<Stored, DamagedRecord> {
     let read = || {
         let mut reader = Reader::new(bytes);
         if reader.u8()? != VERSION {
@@ -113,7 +121,7 @@ pub(super) fn decode(key: u64, bytes: &[u8]) -> Result<Stored, DamagedRecord> {
         }
         let id = RecordId(key / 2);
         let stored = if key == id.package_key() {
-            Stored::Package(read_package(id, &mut reader)?)
+            Stored::Package(read_package(id, &mut reader, chain)?)
         } else {
             let conflict_height = Some(reader.u32()?).filter(|height| *height > 0);
             let ancestors = reader.list(usize::MAX, Reader::tx)?;
@@ -125,13 +133,26 @@ pub(super) fn decode(key: u64, bytes: &[u8]) -> Result<Stored, DamagedRecord> {
     read().map_err(|cause| DamagedRecord { key, cause })
 }
 
-fn read_package(id: RecordId, reader: &mut Reader<'_>) -> Result<Record, WireError> {
+fn read_package(
+    id: RecordId,
+    reader: &mut Reader<'_>,
+    chain: &dyn ChainView,
+) -> Result<Record, WireError> {
     let by_courier = reader.flag()?;
     let priority = Priority(reader.u32()?);
     let member_count = reader.varint()? as usize;
-    let txs = reader.list(usize::MAX, Reader::tx)?;
+    let mut txs = reader.list(usize::MAX, Reader::tx)?;
     if !(1..=txs.len()).contains(&member_count) {
         return Err(WireError::Invalid("number of members"));
+    }
+    let lineage_len = reader.varint()? as usize;
+    let mut ancestors = reader.bytes(lineage_len)?;
+    if !ancestors.is_empty() && is_orphaned(&txs, chain) {
+        while !ancestors.is_empty() {
+            let tx = Reader::new(ancestors).tx()?;
+            ancestors = &ancestors[tx.bytes().len()..];
+            txs.push(tx);
+        }
     }
     let mut record = Record::new(id, txs, member_count, priority, by_courier);
     if reader.flag()? {

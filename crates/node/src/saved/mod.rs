@@ -24,6 +24,7 @@ mod format;
 mod index;
 mod ladder;
 mod line;
+mod lineage;
 mod listing;
 mod record;
 mod restore;
@@ -152,7 +153,7 @@ impl Saved {
     pub(crate) fn load(
         settings: SavedSettings,
         stored: Vec<(u64, Vec<u8>)>,
-        tip_height: u32,
+        chain: &dyn ChainView,
         seed: u64,
     ) -> Result<Self, DamagedRecord> {
         let mut saved = Self {
@@ -170,14 +171,14 @@ impl Saved {
             effects: VecDeque::new(),
             stats: SavedStats::default(),
             failed_unix_s: None,
-            tip_height,
+            tip_height: chain.tip().height,
             reading: None,
             next_record: RecordId(stored.last().map_or(0, |(key, _)| key / 2 + 1)),
             next_write: WriteId(0),
         };
         let (mut last, mut rungs) = (None, Vec::new());
         for (key, bytes) in stored {
-            match format::decode(key, &bytes)? {
+            match format::decode(key, &bytes, chain)? {
                 Stored::Package(record) => {
                     let is_rung = record.rung.is_some();
                     last = Some(saved.insert(record));

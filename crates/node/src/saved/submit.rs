@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use ferro_chain::{Tx, Txid};
+use ferro_chain::{ChainView, Tx, Txid};
 use ferro_linearize::FeeRate;
 use ferro_pool::{Reason, Refusal};
 
@@ -14,7 +14,7 @@ use super::line::Ticket;
 use super::record::{Record, RecordId, State};
 use super::shelf::{Slot, Slots};
 use super::supersede::superseded;
-use super::{Context, Effect, Ending, EventKind, LadderSubmission, Saved, format};
+use super::{Context, Effect, Ending, EventKind, LadderSubmission, LadderVerdict, Saved, format};
 use crate::{CallId, Output, Reply, StorageError, WriteId};
 
 /// A package to save and broadcast.
@@ -100,8 +100,12 @@ impl Saved {
                 let (reply, dead_keys) = self.admit(*draft, cx);
                 self.finish(caller, reply, dead_keys, cx);
             }
+            (
+                Pending::Admit(caller, _) | Pending::Abandon(caller, ..),
+                Err(error @ StorageError::InDoubt(_)),
+            ) => self.finish(caller, Reply::InDoubt(error), Vec::new(), cx),
             (Pending::Admit(caller, draft), Err(error)) => {
-                let refusal = Refusal::new(Reason::StorageFailed, error.0);
+                let refusal = Refusal::new(Reason::StorageFailed, error.to_string());
                 self.finish(caller, draft.reply(Err(refusal)), Vec::new(), cx);
             }
             (Pending::Abandon(caller, slot, id), result) => {
@@ -111,11 +115,15 @@ impl Saved {
                 let reply = Reply::Abandoned(result.map_err(AbandonError::Storage));
                 self.finish(caller, reply, Vec::new(), cx);
             }
-            (Pending::Reply(id, reply, keys), result) => {
-                if result.is_err() {
-                    self.chores.delete(keys);
-                }
-                self.reply(id, *reply);
+            (Pending::Reply(id, reply, _), Ok(())) => self.reply(id, *reply),
+            (Pending::Reply(id, reply, keys), Err(error)) => {
+                self.chores.delete(keys);
+                // A refusal would promise that the record is gone.
+                let is_accepted = matches!(
+                    *reply,
+                    Reply::Judged(Ok(_)) | Reply::Ladder(Ok(LadderVerdict { verdict: Ok(_), .. }))
+                );
+                self.reply(id, if is_accepted { *reply } else { Reply::InDoubt(error) });
             }
             (Pending::Chores, result) => self.chores.handle_written(result.is_ok(), cx.clock.now),
         }
@@ -129,12 +137,12 @@ impl Saved {
                     return Some(self.resubmit(slot, &submission, cx));
                 }
                 match Draft::of(&submission, self.next_record, cx) {
-                    Ok(draft) => self.save(caller, draft),
+                    Ok(draft) => self.save(caller, draft, cx.chain),
                     Err(refusal) => return Some(Reply::Judged(Err(refusal))),
                 }
             }
             Request::Ladder(ladder) => match ladder.vet(self.next_record, cx) {
-                Ok(draft) => self.save(caller, draft),
+                Ok(draft) => self.save(caller, draft, cx.chain),
                 Err(answer) => return Some(Reply::Ladder(answer)),
             },
             Request::Abandon(txid) => {
@@ -166,9 +174,11 @@ impl Saved {
         }
     }
 
-    fn save(&mut self, caller: Caller, draft: Draft) {
+    fn save(&mut self, caller: Caller, draft: Draft, chain: &dyn ChainView) {
         self.next_record.0 += draft.records.len() as u64;
-        let put = |record: &Record| (record.id.package_key(), Some(format::encode_package(record)));
+        let put = |record: &Record| {
+            (record.id.package_key(), Some(format::encode_package(record, chain)))
+        };
         self.write(
             draft.records.iter().map(put).collect(),
             Pending::Admit(caller, Box::new(draft)),

@@ -89,7 +89,7 @@ pub struct Storage {
 impl Storage {
     pub(super) fn apply(&mut self, write: Write) -> Input {
         if self.is_full {
-            return Input::Written(write.id, Err(StorageError("the disk is full".into())));
+            return Input::Written(write.id, Err(StorageError::Failed("the disk is full".into())));
         }
         for (key, record) in write.changes.into_iter().filter(|_| !self.lies) {
             match record {

@@ -48,9 +48,23 @@ impl Backend {
         Ok(())
     }
 
+    /// Whether the file may have a header that was never synced. One that it refused does not count.
+    pub fn has_unsynced_header(&self) -> bool {
+        self.header()
+            .overwritten
+            .as_ref()
+            .is_some_and(|page| holds(&*self.file, 0, page) != Some(true))
+    }
+
     fn header(&self) -> MutexGuard<'_, Header> {
         self.header.lock().expect("nothing panics while it holds the header")
     }
+}
+
+/// Whether `file` reads as `bytes` at `offset`, if it can be read.
+pub fn holds(file: &dyn StorageBackend, offset: u64, bytes: &[u8]) -> Option<bool> {
+    let mut found = vec![0; bytes.len()];
+    file.read(offset, &mut found).ok().map(|()| found == bytes)
 }
 
 impl StorageBackend for Backend {

@@ -19,6 +19,7 @@ use redb::backends::FileBackend;
 use redb::{BackendError, StorageBackend};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::backend::holds;
 use super::table::{Table, classify};
 use super::{Change, Record, SavedError};
 use crate::dir::{create_dir, sync_dir};
@@ -101,10 +102,10 @@ impl LoggedTable {
         Ok((log, records))
     }
 
-    /// Makes and syncs `changes`, or leaves no trace of them.
+    /// Makes and syncs `changes`, or leaves no trace of them, or says that it is in doubt.
     pub fn commit(&mut self, changes: Vec<Change>) -> Result<(), SavedError> {
         if let Some(entry) = self.encode(&changes).filter(|_| self.may_append) {
-            self.append(&entry).map_err(|error| classify(&self.path, error.into()))?;
+            self.append(&entry)?;
             self.logged.extend(changes);
         } else {
             self.may_append = false;
@@ -137,12 +138,17 @@ impl LoggedTable {
         Some(entry)
     }
 
-    fn append(&mut self, entry: &[u8]) -> Result<(), redb::StorageError> {
+    fn append(&mut self, entry: &[u8]) -> Result<(), SavedError> {
         self.erase_failed();
         if let Err(error) = self.write_at_end(entry) {
             self.failed_bytes = self.failed_bytes.max(entry.len());
             self.erase_failed();
-            return Err(error.into());
+            let error = redb::StorageError::from(error);
+            if self.failed_bytes > 0 && holds(&*self.file, self.end as u64, entry) != Some(false) {
+                let (path, detail) = (self.path.clone(), error.to_string());
+                return Err(SavedError::InDoubt { path, detail });
+            }
+            return Err(classify(&self.path, error.into()));
         }
         (self.end, self.failed_bytes) = (self.end + entry.len(), 0);
         Ok(())

@@ -43,6 +43,15 @@ pub enum SavedError {
         /// What the system said.
         detail: String,
     },
+    /// The disk took the write, failed, and would not give it back. It is undone as soon as the disk
+    /// allows, but an open before then may find it.
+    #[error("cannot use {path}, nor undo the last write to it: {detail}")]
+    InDoubt {
+        /// The store's directory.
+        path: PathBuf,
+        /// What the system said.
+        detail: String,
+    },
     /// Something that was saved is no longer there as it was written.
     #[error(
         "the saved packages in {path} are damaged: {detail}. Restore that directory from a \
@@ -79,7 +88,8 @@ impl SavedStore {
     /// Makes `changes` together or not at all, after all earlier writes. Does not block.
     ///
     /// `done` runs on the store's thread, in the order of the writes: with `Ok` once the changes
-    /// are synced, or with an error if they left no trace.
+    /// are synced, or with an error, which means that they left no trace unless it is
+    /// [`SavedError::InDoubt`].
     pub fn write(
         &self,
         changes: Vec<Change>,

@@ -87,17 +87,16 @@ impl Table {
         self.summary.commits
     }
 
-    /// Makes and syncs `changes`, or leaves no trace of them.
+    /// Makes and syncs `changes`, or leaves no trace of them, or says that it is in doubt.
     pub fn commit<'a>(
         &mut self,
         changes: impl Iterator<Item = &'a Change>,
     ) -> Result<(), SavedError> {
-        if let Err(error) = self.try_commit(changes) {
-            self.database = None;
-            // If this fails too, it is tried again before anything else is written.
-            let _ = self.backend.roll_back();
-            return Err(classify(&self.path, error));
-        }
+        let database = match self.database.take() {
+            Some(database) => database,
+            None => self.reopen().map_err(|error| self.roll_back(error, false))?,
+        };
+        self.try_commit(database, changes).map_err(|error| self.roll_back(error, true))?;
         if let Err(error) = self.acknowledge() {
             tracing::warn!(%error, "cannot note the last commit, so damage to it could go unseen");
         }
@@ -106,12 +105,9 @@ impl Table {
 
     fn try_commit<'a>(
         &mut self,
+        database: Database,
         changes: impl Iterator<Item = &'a Change>,
     ) -> Result<(), redb::Error> {
-        let database = match self.database.take() {
-            Some(database) => database,
-            None => self.reopen()?,
-        };
         let transaction = database.begin_write()?;
         let summary = apply(&mut transaction.open_table(RECORDS)?, self.summary, changes)?;
         let syncs = self.backend.header_syncs();
@@ -124,6 +120,14 @@ impl Table {
         }
         self.summary = summary;
         Ok(())
+    }
+
+    /// Cleans up after `error`. If that fails too, it is tried again before anything else is written.
+    fn roll_back(&self, error: redb::Error, had_begun: bool) -> SavedError {
+        if self.backend.roll_back().is_err() && had_begun && self.backend.has_unsynced_header() {
+            return SavedError::InDoubt { path: self.path.clone(), detail: error.to_string() };
+        }
+        classify(&self.path, error)
     }
 
     fn reopen(&self) -> Result<Database, redb::Error> {

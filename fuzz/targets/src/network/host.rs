@@ -65,7 +65,7 @@ impl Host {
     pub fn write(&mut self, succeeds: bool) -> Option<Input> {
         let Write { id, changes } = self.writes.pop_front()?;
         if !succeeds {
-            return Some(Input::Written(id, Err(StorageError("the disk is full".into()))));
+            return Some(Input::Written(id, Err(StorageError::Failed("the disk is full".into()))));
         }
         for (key, bytes) in changes {
             self.records.remove(&key);

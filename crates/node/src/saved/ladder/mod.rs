@@ -55,8 +55,18 @@ struct Ladder {
     shown: usize,
     /// The lowest rung that the builders' refusals leave.
     least: usize,
+    /// The highest rung that one builder's word can call for, and the tip for which that holds.
+    lone_reach: Option<(usize, u32)>,
     /// The tip at the last review that found it open. Every block since has passed it over.
     reviewed_at: Option<u32>,
+}
+
+impl Ladder {
+    /// Halfway to the top, from where it stood when it was first asked at this tip.
+    fn lone_reach(&mut self, tip_height: u32) -> usize {
+        self.lone_reach.take_if(|(_, height)| *height != tip_height);
+        self.lone_reach.get_or_insert(((self.shown + self.rungs.len()) / 2, tip_height)).0
+    }
 }
 
 impl Ladders {
@@ -174,6 +184,9 @@ impl Saved {
 
     /// Climbs when so many builders ask for more that 95% of them cannot hold the rung, and only as
     /// far as it takes for that many to. The rest can lie as they like.
+    ///
+    /// Among fewer than 20, one builder is that many, and its lie looks just like a pin that only it
+    /// holds. So what no other builder confirms is paid only up to [`Ladder::lone_reach`].
     pub(super) fn heed_builders(&mut self, slot: Slot, receipts: &Receipts, builder_count: usize) {
         let Some(rung) = self.shelf[slot].rung.as_deref() else { return };
         let ladder = self.ladders.by_id.get_mut(&rung.ladder).expect("every rung has a ladder");
@@ -187,8 +200,10 @@ impl Saved {
         let mut asked: Vec<usize> =
             for_fee.filter_map(|(_, it)| rung_to_pay(it.shortfall_sat.unwrap_or(1))).collect();
         asked.sort_unstable_by(|a, b| b.cmp(a));
-        let tolerated = builder_count / 20;
-        if let Some(&least) = asked.get(tolerated).filter(|least| **least > ladder.shown) {
+        let is_rash = (2..20).contains(&builder_count)
+            && asked.first().is_some_and(|most| *most > ladder.lone_reach(self.tip_height));
+        let ignored = builder_count / 20 + usize::from(is_rash);
+        if let Some(&least) = asked.get(ignored).filter(|least| **least > ladder.shown) {
             ladder.least = least;
             self.make_due(slot);
         }

@@ -98,6 +98,30 @@ fn it_climbs_when_more_than_a_twentieth_of_the_builders_ask() {
 }
 
 #[test]
+fn one_builder_of_a_few_can_call_for_half_of_the_way_to_the_top_for_each_block() {
+    let mut rig = with_ladder(Limits::default(), 50);
+    rig.hear_quotes(&[400_000], 3);
+    assert_eq!(rig.rung(), (0, Pooled), "to go part of the way would not beat a true pin either");
+    for expected in [1, 2, 2, 2] {
+        rig.hear_quotes(&[1], 3);
+        assert_eq!(rig.rung(), (expected, Pooled));
+    }
+    rig.mine(&[]);
+    assert_eq!(rig.rung(), (3, Pooled));
+    rig.hear_quotes(&[300_000], 3);
+    assert_eq!(rig.rung(), (4, Pooled));
+}
+
+#[test]
+fn two_builders_of_a_few_can_call_for_any_rung_and_so_can_the_only_one() {
+    for (quotes_sat, builder_count) in [(&[400_000; 2][..], 19), (&[400_000], 1)] {
+        let mut rig = with_ladder(Limits::default(), 50);
+        rig.hear_quotes(quotes_sat, builder_count);
+        assert_eq!(rig.rung(), (4, Pooled));
+    }
+}
+
+#[test]
 fn blocks_that_pass_it_over_while_the_node_is_down_count_once() {
     let mut rig = with_ladder(Limits::default(), 50);
     for expected in [1, 2] {

@@ -37,7 +37,7 @@ impl Rig {
     fn new(mut limits: Limits) -> Self {
         limits.defences.restoration = false;
         Self {
-            saved: Saved::load(Default::default(), Vec::new(), 0, 1).unwrap(),
+            saved: Saved::load(Default::default(), Vec::new(), &MemoryView::new(), 1).unwrap(),
             pool: Pool::new(limits, Arc::new(StandInVerifier::new(0)), 1),
             chain: MemoryView::new(),
             now: Moment::START,
@@ -54,7 +54,7 @@ impl Rig {
     /// Loses all but the disk and the chain, and does no work yet.
     fn restart(&mut self) {
         let stored = self.disk.clone().into_iter().collect();
-        self.saved = Saved::load(Default::default(), stored, self.chain.tip().height, 2).unwrap();
+        self.saved = Saved::load(Default::default(), stored, &self.chain, 2).unwrap();
         self.pool = Self::new(self.pool.limits().clone()).pool;
         self.writes.clear();
     }
@@ -136,7 +136,8 @@ impl Rig {
     /// Finishes every write.
     fn sync(&mut self) {
         while let Some(Write { id, changes }) = self.writes.pop_front() {
-            let result = if self.is_disk_full { Err(StorageError("full".into())) } else { Ok(()) };
+            let result =
+                if self.is_disk_full { Err(StorageError::Failed("full".into())) } else { Ok(()) };
             for (key, value) in changes.into_iter().filter(|_| result.is_ok()) {
                 _ = match value {
                     Some(bytes) => self.disk.insert(key, bytes),

@@ -67,6 +67,24 @@ fn a_package_that_loses_during_its_write_leaves_the_disk_before_the_reply() {
 }
 
 #[test]
+fn a_package_that_is_still_on_the_disk_is_not_said_to_be_refused() {
+    let (mut rig, (parent, child)) = (rig(), rescue(10_000, 1));
+    let finish_write = |rig: &mut Rig, result| {
+        let id = rig.writes.pop_front().unwrap().id;
+        rig.with(|saved, cx| saved.handle_written(id, result, cx));
+    };
+    let call = rig.send(&[&parent, &child]);
+    finish_write(&mut rig, Err(StorageError::InDoubt("stuck".into())));
+    assert!(matches!(rig.replies[&call], Reply::InDoubt(_)) && rig.pool.is_empty());
+
+    let call = rig.send(&[&parent, &child]);
+    assert!(rig.relay(&[&parent, &rescue(50_000, 2).1]));
+    finish_write(&mut rig, Ok(()));
+    finish_write(&mut rig, Err(StorageError::Failed("full".into())));
+    assert!(matches!(rig.replies[&call], Reply::InDoubt(_)));
+}
+
+#[test]
 fn pipelined_calls_take_effect_in_order() {
     let mut rig = rig();
     let parent = spend(&[coin(0)], 1_000).build();
@@ -136,6 +154,8 @@ fn an_ancestor_that_was_undone_unseen_is_saved_when_a_peer_brings_it() {
     let parent = spend(&[coin(0)], 1_000).build();
     let child = spend(&[Utxo::of(&parent, 0)], 1_000).build();
     rig.mine(&[&parent]);
+    // Too deep to be saved with the child.
+    (0..6).for_each(|_| rig.mine(&[]));
     rig.submit(&[&child]).unwrap();
     rig.chain = MemoryView::new();
     rig.restart();
@@ -145,6 +165,28 @@ fn an_ancestor_that_was_undone_unseen_is_saved_when_a_peer_brings_it() {
     rig.restart();
     rig.mine(&[&spend(&[coin(0)], 0).build()]);
     assert_eq!(rig.state(&child), Some(Conflicted));
+}
+
+#[test]
+fn ancestors_that_were_undone_while_the_chain_was_lost_are_conflicted_or_come_back() {
+    let grandparent = spend(&[coin(0)], 1_000).build();
+    let parent = spend(&[Utxo::of(&grandparent, 0)], 1_000).build();
+    let child = spend(&[Utxo::of(&parent, 0)], 1_000).build();
+    for (new_block, expected) in
+        [(vec![spend(&[coin(0)], 0).build()], Conflicted), (vec![], Pooled)]
+    {
+        let mut rig = rig();
+        rig.reorganize(0, &[vec![grandparent.clone()], vec![parent.clone()]]);
+        rig.submit(&[&child]).unwrap();
+        rig.chain = MemoryView::new();
+        rig.restart();
+        rig.reorganize(0, &[new_block, vec![], vec![]]);
+        for _ in 0..2 {
+            rig.settle();
+            assert_eq!(rig.state(&child), Some(expected));
+            rig.restart();
+        }
+    }
 }
 
 #[test]
@@ -211,6 +253,9 @@ fn a_damaged_record_stops_the_start() {
     rig.submit(&[&parent, &child]).unwrap();
     let bytes = &rig.disk[&0];
     for len in 0..bytes.len() {
-        assert!(Saved::load(Default::default(), vec![(0, bytes[..len].to_vec())], 0, 1).is_err());
+        assert!(
+            Saved::load(Default::default(), vec![(0, bytes[..len].to_vec())], &rig.chain, 1)
+                .is_err()
+        );
     }
 }
