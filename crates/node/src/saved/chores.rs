@@ -36,6 +36,11 @@ impl Chores {
         self.notes.insert(slot);
     }
 
+    /// Whether a note of this record has yet to be written.
+    pub(super) fn has_note(&self, slot: Slot) -> bool {
+        self.notes.contains(&slot)
+    }
+
     pub(super) fn cancel_note(&mut self, slot: Slot) {
         self.notes.remove(&slot);
         if let Some((_, notes)) = &mut self.writing {

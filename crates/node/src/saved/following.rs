@@ -56,10 +56,11 @@ impl Saved {
     ) {
         self.read_block(usize::MAX, now);
         self.tip_height = chain.tip().height;
+        let fork_height = self.tip_height - connected.len() as u32;
+        self.retrieve_above(fork_height);
         if self.shelf.is_empty() {
             return;
         }
-        let fork_height = self.tip_height - connected.len() as u32;
         // Children come first, so a record that takes one back is then found by its parents.
         for tx in disconnected.iter().copied().flatten().rev() {
             self.handle_disconnected(tx, fork_height, chain);

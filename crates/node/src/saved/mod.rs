@@ -10,12 +10,14 @@
 //! - **It ends**: 24 blocks after the chain settled it, when abandoned, or when the client replaces
 //!   it for good ([`supersede`]).
 //!
+//! Once confirmed, it waits for its end in the [`archive`].
 //! A [`ladder`] is several records, of which one at a time takes part in all this.
 //!
 //! None of this walks over all the records, because a watchtower has a million of them. Only an
 //! operator's [`listing`] does, a slice at a time.
 
 mod agenda;
+mod archive;
 mod chores;
 mod draft;
 mod event;
@@ -47,6 +49,7 @@ use ferro_relay::{Clock, Moment};
 
 use crate::{CallId, Output, Write, WriteId};
 use agenda::{Agenda, Rank};
+use archive::Archive;
 use chores::Chores;
 pub use event::{Ending, Event, EventKind};
 use following::Reading;
@@ -88,10 +91,13 @@ impl Default for SavedSettings {
 pub(crate) struct Saved {
     settings: SavedSettings,
     shelf: Shelf,
+    archive: Archive,
+    /// Records on their way from the one to the other.
+    newly_confirmed: VecDeque<(Slot, RecordId)>,
     agenda: Agenda,
     /// The pooled records, best first.
     pooled: BTreeSet<Rank>,
-    /// The confirmed and conflicted records, by the height that settled them.
+    /// The confirmed and conflicted records on the shelf, by the height that settled them.
     settled: BTreeSet<(u32, Slot)>,
     ladders: Ladders,
     /// The open ladders' shown rungs, by deadline.
@@ -159,6 +165,8 @@ impl Saved {
         let mut saved = Self {
             settings,
             shelf: Shelf::new(seed),
+            archive: Archive::new(seed),
+            newly_confirmed: VecDeque::new(),
             agenda: Agenda::new(seed),
             pooled: BTreeSet::new(),
             settled: BTreeSet::new(),
@@ -207,6 +215,7 @@ impl Saved {
             let keys = self.end(slot, Ending::Buried);
             self.chores.delete(keys);
         }
+        self.tend_archive();
         self.review_outbid_ladders(cx.pool, cx.clock.now);
         for _ in 0..OFFERS_PER_SLICE {
             let floor = cx.pool.floor().into();
@@ -220,6 +229,7 @@ impl Saved {
             _ if self.reading.is_some() => Moment::START,
             (false, _) => self.chores.poll_timeout(),
             (true, Some(_)) => Moment::START,
+            (true, None) if self.is_archive_due() => Moment::START,
             (true, None) => self
                 .agenda
                 .poll_timeout()
@@ -266,7 +276,10 @@ impl Saved {
             self.chores.write_note(slot);
         }
         match state {
-            State::Confirmed { height } => self.emit(slot, EventKind::Confirmed { height }),
+            State::Confirmed { height } => {
+                self.newly_confirmed.push_back((slot, self.shelf[slot].id));
+                self.emit(slot, EventKind::Confirmed { height });
+            }
             State::Conflicted { height } => self.emit(slot, EventKind::Conflicted { height }),
             State::Spare => {}
             _ => return,

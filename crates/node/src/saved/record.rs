@@ -44,16 +44,32 @@ impl Record {
         priority: Priority,
         by_courier: bool,
     ) -> Self {
+        let members = txs[..member_count].iter().map(Tx::txid).collect();
+        Self {
+            txs: txs.into(),
+            state: State::Unjudged { conflict_height: None },
+            ..Self::confirmed(id, members, 0, priority, by_courier)
+        }
+    }
+
+    /// A record whose last member confirmed at `height`.
+    pub(super) fn confirmed(
+        id: RecordId,
+        members: Arc<[Txid]>,
+        height: u32,
+        priority: Priority,
+        by_courier: bool,
+    ) -> Self {
         Self {
             id,
-            members: txs[..member_count].iter().map(Tx::txid).collect(),
-            txs: txs.into(),
+            members,
+            txs: Arc::default(),
             priority,
             by_courier,
             has_note: false,
             is_out: false,
             refusals: 0,
-            state: State::Unjudged { conflict_height: None },
+            state: State::Confirmed { height },
             rung: None,
         }
     }

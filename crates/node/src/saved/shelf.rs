@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use super::index::{Index, Tag};
 use super::record::Record;
 
-/// Holds every record. Each is indexed under its members' txids, its unconfirmed ancestors' txids,
+/// Holds every record that is not in the archive. Each is indexed under its members' txids, its unconfirmed ancestors' txids,
 /// and the outpoints that its unconfirmed transactions spend.
 #[derive(Debug)]
 pub(super) struct Shelf {
@@ -84,8 +84,8 @@ impl Shelf {
     }
 
     /// The records in these places, last place first.
-    pub(super) fn backwards(&self, places: Range<usize>) -> impl Iterator<Item = (Slot, &Record)> {
-        places.rev().filter_map(|place| Some((Slot(place as u32), self.slots[place].as_ref()?)))
+    pub(super) fn backwards(&self, places: Range<usize>) -> impl Iterator<Item = &Record> {
+        self.slots[places].iter().rev().flatten()
     }
 
     pub(super) fn is_empty(&self) -> bool {

@@ -1,5 +1,6 @@
 //! What a client can ask about its saved packages.
 
+use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::sync::Arc;
 
@@ -8,7 +9,7 @@ use ferro_pool::Refusal;
 use ferro_relay::NodeId;
 use ferro_relay::courier::{ParcelId, connected_parts};
 
-use super::record::{Fate, State, Verdict};
+use super::record::{Fate, Record, State, Verdict};
 use super::shelf::Slot;
 use super::{Context, Saved};
 
@@ -96,7 +97,7 @@ impl SavedStats {
 
 impl Saved {
     pub(crate) fn stats(&self) -> SavedStats {
-        self.stats
+        SavedStats { confirmed: self.stats.confirmed + self.archive.len(), ..self.stats }
     }
 
     pub(crate) fn failed_unix_s(&self) -> Option<u32> {
@@ -114,7 +115,7 @@ impl Saved {
         txid: &Txid,
         cx: &mut Context<'_>,
     ) -> Option<(PackageStatus, Option<ParcelId>)> {
-        let (slot, Verdict { unconfirmed, fate }) = self.find(txid, cx.chain)?;
+        let (record, Verdict { unconfirmed, fate }) = self.newest(txid, cx.chain)?;
         let (state, confirmations) = match fate {
             Fate::Confirmed { height } => (PackageState::Confirmed, self.tip_height - height + 1),
             Fate::Conflicted { .. } => (PackageState::Conflicted, 0),
@@ -130,15 +131,31 @@ impl Saved {
         });
         let status = PackageStatus {
             state,
-            txids: self.shelf[slot].members.clone(),
+            txids: record.members.clone(),
             confirmations,
             refusal: refusal.flatten(),
             builders: Builders::default(),
         };
-        Some((status, self.shelf[slot].parcel()))
+        Some((status, record.parcel()))
     }
 
     /// The newest record that has `txid` as a member and is not due to end.
+    pub(super) fn newest(
+        &self,
+        txid: &Txid,
+        chain: &dyn ChainView,
+    ) -> Option<(Cow<'_, Record>, Verdict)> {
+        let shelved =
+            self.find(txid, chain).map(|(slot, it)| (Cow::Borrowed(&self.shelf[slot]), it));
+        let archived = self.archive.holders(txid).filter_map(|record| {
+            let verdict = record.verdict(chain);
+            let is_ending = self.is_buried(record.state.settled_height()?);
+            (!is_ending).then_some((Cow::Owned(record), verdict))
+        });
+        archived.chain(shelved).max_by_key(|(record, _)| record.id)
+    }
+
+    /// The same, among those on the shelf.
     pub(super) fn find(&self, txid: &Txid, chain: &dyn ChainView) -> Option<(Slot, Verdict)> {
         let mut slots = self.shelf.holders(txid);
         slots.retain(|slot| self.shelf[*slot].is_member(txid));

@@ -59,8 +59,8 @@ pub(super) struct Caller {
 pub(super) enum Pending {
     /// Saving a record, whose package is then admitted.
     Admit(Caller, Box<Draft>),
-    /// Deleting a record, which then ends.
-    Abandon(Caller, Slot, RecordId),
+    /// Deleting the record with this member and id, which then ends.
+    Abandon(Caller, Txid, RecordId),
     /// Deleting these keys, which the reply implies are gone.
     Reply(CallId, Box<Reply>, Vec<u64>),
     Chores,
@@ -108,8 +108,11 @@ impl Saved {
                 let refusal = Refusal::new(Reason::StorageFailed, error.to_string());
                 self.finish(caller, draft.reply(Err(refusal)), Vec::new(), cx);
             }
-            (Pending::Abandon(caller, slot, id), result) => {
-                if result.is_ok() && self.shelf.get(slot).is_some_and(|record| record.id == id) {
+            (Pending::Abandon(caller, member, id), result) => {
+                self.retrieve(&member);
+                let slot =
+                    self.shelf.holders(&member).into_iter().find(|it| self.shelf[*it].id == id);
+                if let Some(slot) = slot.filter(|_| result.is_ok()) {
                     self.end(slot, Ending::Abandoned);
                 }
                 let reply = Reply::Abandoned(result.map_err(AbandonError::Storage));
@@ -133,6 +136,7 @@ impl Saved {
     fn start(&mut self, caller: Caller, request: Request, cx: &mut Context<'_>) -> Option<Reply> {
         match request {
             Request::Submit(submission) => {
+                submission.txs.iter().for_each(|tx| self.retrieve(&tx.txid()));
                 if let Some(slot) = self.find_identical(&submission) {
                     return Some(self.resubmit(slot, &submission, cx));
                 }
@@ -146,12 +150,14 @@ impl Saved {
                 Err(answer) => return Some(Reply::Ladder(answer)),
             },
             Request::Abandon(txid) => {
+                self.retrieve(&txid);
                 let Some((slot, _)) = self.find(&txid, cx.chain) else {
                     return Some(Reply::Abandoned(Err(AbandonError::Unknown)));
                 };
                 let keys = self.family(slot).into_iter().flat_map(|slot| self.shelf[slot].keys());
                 let deletions = keys.map(|key| (key, None)).collect();
-                self.write(deletions, Pending::Abandon(caller, slot, self.shelf[slot].id));
+                let Record { members, id, .. } = &self.shelf[slot];
+                self.write(deletions, Pending::Abandon(caller, members[0], *id));
             }
         }
         None
@@ -232,6 +238,10 @@ impl Saved {
         }
         self.start_ladder(slot);
         self.hand_over(slot, Effect::Send);
+        // Only a package that is confirmed can be the same as one in the archive.
+        if self.shelf[slot].txs.is_empty() {
+            self.retrieve(&draft.txs[0].txid());
+        }
         let mut dead_keys = Vec::new();
         for old in superseded(&self.shelf, slot, &replaced, cx.chain) {
             dead_keys.extend(self.end(old, Ending::Superseded));

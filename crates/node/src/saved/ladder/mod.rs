@@ -16,7 +16,7 @@ use ferro_relay::Moment;
 use ferro_relay::courier::{Priority, Receipts, connected_parts};
 
 use super::draft::worst_chunk;
-use super::record::{Fate, RecordId, State};
+use super::record::{Fate, Record, RecordId, State};
 use super::shelf::{Slot, Slots};
 use super::{Context, EventKind, LadderPosition, Saved};
 pub use vetting::{BadLadder, LadderSubmission, LadderVerdict};
@@ -121,8 +121,9 @@ impl Saved {
     }
 
     /// Where its ladder stands, if it is on one.
-    pub(super) fn ladder_position(&self, slot: Slot) -> Option<LadderPosition> {
-        let (ladder, rung) = (self.ladder(slot)?, self.shelf[slot].rung.as_ref()?);
+    pub(super) fn ladder_position(&self, record: &Record) -> Option<LadderPosition> {
+        let rung = record.rung.as_ref()?;
+        let ladder = self.ladders.by_id.get(&rung.ladder)?;
         let deadline_height = rung.deadline_height;
         Some(LadderPosition { rung: ladder.shown, rungs: ladder.rungs.len(), deadline_height })
     }

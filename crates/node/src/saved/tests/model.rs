@@ -12,7 +12,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
-use crate::EventKind;
+use crate::{EventKind, Listing};
 
 #[test]
 fn random_histories_agree_with_the_model() {
@@ -222,6 +222,9 @@ impl World {
         assert_eq!(stats, expected);
         let on_disk: BTreeSet<u64> = self.rig.disk.keys().map(|key| key / 2).collect();
         assert_eq!(on_disk.len(), self.saved.len());
+        let mut listing = Listing::new(None, u64::MAX, 1_000);
+        while !self.rig.saved.list(&mut listing) {}
+        assert!(listing.into_page().iter().map(|it| &it.serial).eq(on_disk.iter().rev()));
     }
 
     /// Also checks promise 6: no part of a waiting package is acceptable.

@@ -133,6 +133,21 @@ fn a_record_ends_24_blocks_after_its_conflict_even_across_restarts() {
 }
 
 #[test]
+fn a_confirmed_record_leaves_the_shelf_even_while_it_is_being_abandoned() {
+    let (mut rig, (parent, child)) = (rig(), rescue(10_000, 1));
+    rig.submit(&[&parent, &child]).unwrap();
+    let abandon = rig.call(Request::Abandon(child.txid()));
+    rig.reorganize(0, &[vec![parent.clone(), child.clone()]]);
+    while rig.saved.poll_timeout(true) <= rig.now {
+        rig.with(Saved::handle_timeout);
+    }
+    assert!(rig.saved.shelf.is_empty() && rig.state(&parent) == Some(Confirmed));
+    rig.sync();
+    assert!(matches!(rig.replies[&abandon], Reply::Abandoned(Ok(()))));
+    assert!(rig.state(&parent).is_none() && rig.disk.is_empty());
+}
+
+#[test]
 fn an_ancestor_that_a_reorganization_undoes_is_saved_too() {
     let mut rig = rig();
     let parent = spend(&[coin(0)], 1_000).build();
