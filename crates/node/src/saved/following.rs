@@ -2,7 +2,7 @@
 //!
 //! Each transaction of a block is looked up in the index, so the work follows the size of the block
 //! and the number of records that it touches, not the number saved. An ordinary next block is read
-//! in slices, because a rescue must not wait for it. Meanwhile no record is offered to the pool, and
+//! in slices, because a rescue must not wait for it. Meanwhile the agenda offers no record, and
 //! whoever needs a record's fate asks the chain.
 
 use std::sync::Arc;

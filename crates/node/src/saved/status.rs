@@ -111,10 +111,11 @@ impl Saved {
     /// The status of the newest package that holds `txid`, without the builders' answers, and
     /// its name in the courier's hands. It does not depend on how far the background work has got.
     pub(crate) fn status(
-        &self,
+        &mut self,
         txid: &Txid,
         cx: &mut Context<'_>,
     ) -> Option<(PackageStatus, Option<ParcelId>)> {
+        self.hurry_ladder(txid, cx);
         let (record, Verdict { unconfirmed, fate }) = self.newest(txid, cx.chain)?;
         let (state, confirmations) = match fate {
             Fate::Confirmed { height } => (PackageState::Confirmed, self.tip_height - height + 1),

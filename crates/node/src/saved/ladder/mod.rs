@@ -9,7 +9,7 @@ mod vetting;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ferro_chain::{ChainView, Tx};
+use ferro_chain::{ChainView, Tx, Txid};
 use ferro_linearize::FeeRate;
 use ferro_pool::{Options, Pool};
 use ferro_relay::Moment;
@@ -159,6 +159,22 @@ impl Saved {
             }
         }
         chosen
+    }
+
+    /// Gives an open ladder its turn now, if it has not had one at this tip. Whoever asks about it
+    /// must not find it on a rung that the tip rules out.
+    pub(super) fn hurry_ladder(&mut self, txid: &Txid, cx: &mut Context<'_>) {
+        let Some(slot) = self.shelf.newest(txid).map(|slot| self.shown(slot)) else { return };
+        let Some(ladder) = self.ladder(slot) else { return };
+        let is_behind = match self.shelf[slot].state {
+            State::Unjudged { .. } => true,
+            state => {
+                state.settled_height().is_none() && ladder.reviewed_at != Some(self.tip_height)
+            }
+        };
+        if is_behind && self.candidates(ladder, 0, cx.chain).1 {
+            self.offer(slot, cx);
+        }
     }
 
     /// A block has passed over every ladder that it did not settle.

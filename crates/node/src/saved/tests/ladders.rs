@@ -76,6 +76,29 @@ fn each_block_that_passes_it_over_costs_a_rung_and_the_deadline_costs_the_rest()
 }
 
 #[test]
+fn it_is_on_the_top_rung_for_whoever_asks_first_after_the_tip_moves() {
+    let (parent, filler) = (rescue(0, 1).0, |index| spend(&[coin(index)], 500).build());
+    let moves: [&dyn Fn(&mut Rig); 3] = [
+        &|rig| rig.reorganize(0, &[(10..20).map(filler).collect()]),
+        &|rig| {
+            rig.chain.connect(&[]);
+            rig.restart();
+        },
+        &|rig| {
+            rig.mine(&[&parent, &rung(0)]);
+            rig.reorganize(1, &[vec![], vec![]]);
+        },
+    ];
+    for move_tip in moves {
+        let mut rig = with_ladder(Limits::default(), 3);
+        move_tip(&mut rig);
+        let status = rig.status(parent.txid()).unwrap();
+        assert_eq!((status.txids[1], status.state), (rung(4).txid(), Pooled));
+        assert_eq!(rig.rung(), (4, Pooled));
+    }
+}
+
+#[test]
 fn it_keeps_up_with_the_price_of_the_next_block() {
     let mut rig = with_ladder(Limits { block_vbytes: 1_000, ..Limits::default() }, 50);
     for index in 10..30 {
