@@ -34,6 +34,24 @@ const LETDOWN: u16 = 4;
 /// A peer with this much to live down is in doubt. Four times as much is the most it can have.
 const DOUBTED: u16 = 64;
 
+/// How many times our own lateness every peer is forgiven, and the most that this can come to.
+const GRACE: (u32, Duration) = (8, Duration::from_secs(2));
+
+/// The time that every peer gets on top of its patience while this node is short of CPU.
+///
+/// A node that is behind cannot tell a late peer from its own backlog. If it blamed its peers it
+/// would download everything twice and bench them all, and that extra work would keep it behind.
+/// Only our own ticks feed this, so no peer can earn it by being slow.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Grace(pub(super) Duration);
+
+impl Grace {
+    /// Takes how late a tick ran. What earlier ticks earned wears off within a few seconds.
+    pub(super) fn note_tick(&mut self, late_by: Duration) {
+        self.0 = late_by.saturating_mul(GRACE.0).min(GRACE.1).max(self.0 * 15 / 16);
+    }
+}
+
 /// One request.
 pub(super) struct Ask {
     pub(super) want: Want,
@@ -179,9 +197,9 @@ impl Asks {
         self.letdowns = (self.letdowns + LETDOWN).min(4 * DOUBTED);
     }
 
-    /// Stops waiting for what has taken too long, and returns the prefixes.
-    pub(super) fn expire(&mut self, now: Moment) -> Vec<u32> {
-        let patience = self.patience();
+    /// Stops waiting for what has taken too long even with `grace`, and returns the prefixes.
+    pub(super) fn expire(&mut self, now: Moment, grace: Duration) -> Vec<u32> {
+        let patience = self.patience() + grace;
         let late = self.owed.range(self.overdue..).take_while(|ask| now - ask.sent > patience);
         let prefixes: Vec<u32> = late.map(|ask| ask.want.offer.id.prefix).collect();
         if !prefixes.is_empty() && self.overdue == 0 {

@@ -79,7 +79,7 @@ impl Gossip {
         }
     }
 
-    /// Picks the neighbour that is nearest to a builder. One that dialled us and is not a builder
+    /// Picks the neighbour that is nearest to a builder, and a slow one only if all are slow. One that dialled us and is not a builder
     /// itself is never picked, or anyone could draw the pushes of a whole region.
     pub(super) fn choose_route(&mut self, cx: &mut Context<'_>) {
         let through = |slot: Slot| {
@@ -89,13 +89,13 @@ impl Gossip {
             let is_usable = (neighbour.is_builder || is_ours) && route.hops < MAX_HOPS;
             let delay = u16::try_from(neighbour.sweeps.round_trip?.as_millis() / 2).ok()?;
             let millis = route.millis.checked_add(delay)?.checked_add(HOP_MILLIS)?;
-            (is_usable && neighbour.asks.is_reliable(cx.clock.now))
-                .then(|| (Route { millis, hops: route.hops + 1 }, slot))
+            let is_last_resort = !neighbour.asks.is_reliable(cx.clock.now);
+            is_usable.then(|| (is_last_resort, Route { millis, hops: route.hops + 1 }, slot))
         };
         let best = self.neighbours.present().iter().filter_map(through).min();
         let best = best.filter(|_| !self.is_builder);
-        self.next_hop = best.map(|(_, slot)| slot);
-        let route = best.map_or(Route::NONE, |(route, _)| route);
+        self.next_hop = best.map(|(.., slot)| slot);
+        let route = best.map_or(Route::NONE, |(_, route, _)| route);
         if route.hops != self.route.hops || route.millis.abs_diff(self.route.millis) > NEWS_MILLIS {
             self.route = route;
             self.neighbours.present().iter().for_each(|slot| self.announce_route(slot, cx));

@@ -155,7 +155,7 @@ impl Gossip {
             if neighbour.asks.longest_wait(now) > ABANDON {
                 cx.outbox.close(neighbour.link, CloseReason::Unwanted("does not answer requests"));
             }
-            let late = neighbour.asks.expire(now);
+            let late = neighbour.asks.expire(now, self.grace.0);
             neighbour.stats.timeouts += late.len() as u64;
             self.stats.timeouts += late.len() as u64;
             for prefix in late {

@@ -49,6 +49,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use serde::{Deserialize, Serialize};
 
+use self::asks::Grace;
 use self::checking::Checking;
 pub use self::checking::{SignatureJob, SignatureOutcome};
 use self::express::Route;
@@ -150,6 +151,7 @@ pub struct Gossip {
     /// announcement says nothing of where a payment began.
     last_tick: Moment,
     next_tick: Moment,
+    grace: Grace,
     stats: GossipStats,
 }
 
@@ -180,6 +182,7 @@ impl Gossip {
             wants_seen: 0,
             last_tick: now + phase,
             next_tick: now + phase,
+            grace: Grace::default(),
             stats: GossipStats::default(),
             rng,
         }
@@ -252,6 +255,7 @@ impl Gossip {
         self.retry_woken(cx);
         self.adopt_strays(cx);
         if now >= self.next_tick {
+            self.grace.note_tick(now - self.next_tick);
             // If this node was stalled, answers may be waiting unread, and nobody else is late.
             if now - self.next_tick < self.tick() && self.settings.move_on {
                 self.expire_asks(cx);

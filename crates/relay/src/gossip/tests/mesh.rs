@@ -21,6 +21,8 @@ pub(super) struct Member {
     /// Its signature jobs, which finish one each `job_ms`.
     jobs: VecDeque<SignatureJob>,
     pub(super) job_ms: u64,
+    /// It gets round to its timer only once in this many milliseconds.
+    pub(super) timer_ms: u64,
     view: MemoryView,
     outbox: Outbox,
 }
@@ -51,6 +53,7 @@ impl Mesh {
             gossip: Gossip::new(Settings::default(), index < builders, [index; 32], Moment::START),
             jobs: VecDeque::new(),
             job_ms: 1,
+            timer_ms: 1,
             view: MemoryView::new(),
             outbox: Outbox::default(),
         };
@@ -155,14 +158,17 @@ impl Mesh {
                 self.say(from, to, message);
             }
             for index in 0..self.members.len() {
-                if self.members[index].gossip.poll_timeout() <= self.now {
+                let (member, now_ms) = (&self.members[index], self.now.as_micros() / 1000);
+                if member.gossip.poll_timeout() <= self.now
+                    && now_ms.is_multiple_of(member.timer_ms)
+                {
                     self.drive(index, Gossip::handle_timeout);
                 }
                 if let Some(job) = self.members[index].gossip.poll_tie_job() {
                     self.drive(index, |gossip, cx| gossip.handle_read(job.run(), cx));
                 }
                 let member = &mut self.members[index];
-                let is_due = (self.now.as_micros() / 1000).is_multiple_of(member.job_ms);
+                let is_due = now_ms.is_multiple_of(member.job_ms);
                 if let Some(job) = member.jobs.pop_front_if(|_| is_due) {
                     self.drive(index, |gossip, cx| gossip.handle_checked(job.run(), cx));
                 }

@@ -7,7 +7,7 @@ use super::hostile::{SALT, announce};
 use super::mesh::Mesh;
 use super::*;
 use crate::CloseReason;
-use crate::gossip::GossipMessage;
+use crate::gossip::{GossipMessage, PageEnd};
 
 /// Member 0 feeds member 1, which checks 64 signatures in `job_ms`.
 fn with_slow_checks(job_ms: u64, limits: Limits) -> Mesh {
@@ -53,6 +53,40 @@ fn a_node_that_cannot_keep_up_takes_rescues_and_the_dearest_and_then_catches_up(
     assert_eq!(mesh.members[1].pool.len(), mesh.members[0].pool.len());
     let stats = mesh.members[1].gossip.stats();
     assert_eq!((stats.pauses, stats.timeouts, stats.duplicate_bodies), (0, 0, 0));
+}
+
+#[test]
+fn a_node_that_is_short_of_cpu_waits_longer_for_a_peer_but_not_for_ever() {
+    for (timer_ms, waits_ms) in [(1, 600..900), (130, 1_200..3_000)] {
+        let mut mesh = Mesh::line(2);
+        mesh.members[1].timer_ms = timer_ms;
+        mesh.link(2, 1);
+        mesh.say(2, 1, GossipMessage::Open(SALT));
+        let withheld = payment(0, 5_000);
+        mesh.say(2, 1, announce(SALT.short_id(&withheld)));
+        mesh.submit(0, &[&withheld]);
+        mesh.run_ms(waits_ms.start);
+        assert!(!mesh.holds(1, &[&withheld]), "{timer_ms}");
+        mesh.run_ms(waits_ms.end - waits_ms.start);
+        assert!(mesh.holds(1, &[&withheld]), "{timer_ms}");
+    }
+}
+
+#[test]
+fn a_route_through_a_slow_peer_is_better_than_none() {
+    let mut mesh = Mesh::new(1);
+    mesh.link(0, 1);
+    mesh.say(1, 0, GossipMessage::Open(SALT));
+    mesh.say(1, 0, GossipMessage::Page { end: PageEnd::Last, offers: Vec::new() });
+    mesh.say(1, 0, GossipMessage::Route { hops: 1, millis: 50 });
+    mesh.say(1, 0, announce(SALT.short_id(&payment(0, 5_000))));
+    mesh.run_ms(2_000);
+    assert_eq!(mesh.members[0].gossip.stats().timeouts, 1);
+
+    let rescue = payment(1, 5_000);
+    mesh.submit(0, &[&rescue]);
+    mesh.express(0, &[&rescue]);
+    assert!(matches!(mesh.to_puppets.last(), Some((1, GossipMessage::Push(_)))));
 }
 
 #[test]
