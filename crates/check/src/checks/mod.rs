@@ -5,6 +5,7 @@ mod contents;
 mod delivery;
 mod nodes;
 mod saved;
+mod tips;
 
 use crate::{History, Report};
 
@@ -16,6 +17,7 @@ pub fn judge(history: &History, timed: bool) -> Report {
     contents::judge(history, &mut report);
     saved::judge(history, &mut report);
     nodes::judge(history, &mut report);
+    tips::judge(history, &mut report);
     if timed {
         delivery::judge(history, &mut report);
     }

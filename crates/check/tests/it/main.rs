@@ -1,6 +1,7 @@
 //! Shows that each check can fail, and that it holds its peace where the documents allow.
 
 mod story;
+mod tips;
 
 use ferro_check::{Check, History};
 use serde_json::{Value, json};
@@ -198,73 +199,6 @@ fn without_a_drain_a_calm_network_must_still_hold_what_is_unconfirmed() {
 #[test]
 fn a_node_that_answers_before_it_has_caught_up() {
     expect(&[Check::Readiness], |it| it.set("return", "/returned/hash", json!(hash(0))));
-}
-
-#[test]
-fn a_tip_that_does_not_advance_or_agree() {
-    expect(&[Check::Tips], |it| it.add("", tip(2 * SECOND, 0, 101)));
-    expect(&[Check::Tips], |it| it.set("end", "/drained/tips/1/1", json!(hash(1))));
-    expect(&[Check::Tips], |it| it.set("end", "/drained/tips/1/1", Value::Null));
-}
-
-#[test]
-fn a_restart_that_another_file_saw_explains_only_its_own_change_of_tip() {
-    // Node 1 is down from 20 s to 21 s, and comes back on block 101.
-    let broken = |steps: [(u64, u8); 2]| {
-        let [from, to] = steps.map(|(at_s, block)| tip(at_s * SECOND, 1, block));
-        let polls = format!("{}\n{from}\n{to}\n", json!({"unix_us": 0}));
-        judge_files(&[Story::new().text(), polls]).broken()
-    };
-    assert_eq!(broken([(19, 1), (22, 101)]), []);
-    assert_eq!(broken([(19, 2), (22, 1)]), [Check::Tips]);
-    assert_eq!(broken([(18, 1), (19, 101)]), [Check::Tips]);
-    assert_eq!(broken([(19, 101), (22, 1)]), [Check::Tips]);
-    assert_eq!(broken([(22, 101), (23, 1)]), [Check::Tips]);
-}
-
-#[test]
-fn a_restart_does_not_excuse_a_step_that_only_two_files_together_show() {
-    // Node 1 is down from 20 s to 21 s, comes back on block 101, and shows block 2 at 23 s.
-    let broken = |files: &[&[(u64, u8)]]| {
-        let mut story = Story::new();
-        story.add("", block(3, 2, 3, &[]));
-        story.add("", block(102, 101, 2, &[]));
-        let polls = files.iter().map(|polls| {
-            let tips = polls.iter().map(|(at_ms, block)| tip(at_ms * 1_000, 1, *block));
-            let lines = [json!({"unix_us": 0})].into_iter().chain(tips);
-            lines.map(|line| format!("{line}\n")).collect()
-        });
-        judge_files(&polls.chain([story.text()]).collect::<Vec<String>>()).broken()
-    };
-    assert_eq!(broken(&[&[(19_000, 3), (24_000, 2)]]), []);
-    assert_eq!(broken(&[&[(19_000, 3), (24_000, 102)]]), [Check::Tips]);
-    assert_eq!(broken(&[&[(19_000, 3), (20_500, 0), (22_000, 1)]]), [Check::Tips]);
-    assert_eq!(broken(&[&[(19_000, 3), (24_000, 2)], &[(22_000, 0)]]), [Check::Tips]);
-    assert_eq!(broken(&[&[(10_000, 3), (24_000, 2)], &[(15_000, 2)]]), [Check::Tips]);
-    // Block 77 was never recorded.
-    assert_eq!(broken(&[&[(19_000, 3), (24_000, 102)], &[(23_500, 77)]]), [Check::Tips]);
-}
-
-#[test]
-fn polls_that_overlap_may_have_been_answered_in_either_order() {
-    // Node 1 is absent at 20 s, comes back on block 101 at 21 s, and shows block 2 at 23 s.
-    let broken = |at_ms: u64, took_ms: u64, block| {
-        let mut poll = tip(at_ms * 1_000, 1, block);
-        poll["tip"]["took_us"] = json!(took_ms * 1_000);
-        let polls = format!("{}\n{}\n{poll}\n", json!({"unix_us": 0}), tip(0, 1, 0));
-        judge_files(&[Story::new().text(), polls]).broken()
-    };
-    assert_eq!(broken(23_010, 11, 101), []);
-    assert_eq!(broken(23_010, 9, 101), [Check::Tips]);
-    // The process that was killed may have given this answer.
-    assert_eq!(broken(20_010, 11, 2), []);
-    assert_eq!(broken(20_010, 9, 2), [Check::Tips]);
-}
-
-#[test]
-fn a_fall_that_only_two_files_together_show_needs_no_restart_to_be_found() {
-    let polls = format!("{}\n{}\n", json!({"unix_us": 0}), tip(2 * SECOND, 0, 101));
-    assert_eq!(judge_files(&[Story::new().text(), polls]).broken(), [Check::Tips]);
 }
 
 #[test]

@@ -1,0 +1,120 @@
+//! Every block has the same work, and a tie goes to the first seen. So for as long as a node's
+//! process lives, its tip changes only to a higher one.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::ops::RangeInclusive;
+
+use bitcoin::BlockHash;
+
+use crate::event::Event;
+use crate::history::Line;
+use crate::{Check, History, Report};
+
+/// All that any file saw of one node.
+#[derive(Default)]
+struct Record<'a> {
+    polls: Vec<Poll<'a>>,
+    /// Moments at which it had no process. A restart can be so quick that only one file shows it.
+    absences: Vec<u64>,
+    /// When each file found it down, which may mean restarted or only paused.
+    outages: Vec<(&'a str, u64)>,
+    /// From each file's first poll to its last.
+    watches: HashMap<&'a str, RangeInclusive<u64>>,
+}
+
+/// The node was on this tip at some moment between the two times.
+struct Poll<'a> {
+    asked_us: u64,
+    at_us: u64,
+    hash: &'a BlockHash,
+    height: Option<u32>,
+    line: &'a Line,
+}
+
+pub(super) fn judge(history: &History, report: &mut Report) {
+    let mut records: BTreeMap<usize, Record> = BTreeMap::new();
+    for (event, line) in &history.observations {
+        match event {
+            Event::Tip(it) | Event::Returned { sighting: it, .. } => {
+                let record = records.entry(it.node).or_default();
+                let (at_us, asked_us) = (it.at_us, it.at_us.saturating_sub(it.took_us));
+                let height = history.chain.height(&it.hash);
+                record.polls.push(Poll { asked_us, at_us, hash: &it.hash, height, line });
+                let watch = record.watches.entry(line.file()).or_insert(at_us..=at_us);
+                *watch = *watch.start()..=at_us;
+                if let Event::Returned { absent_us, .. } = event {
+                    record.absences.push(*absent_us);
+                }
+            }
+            Event::Liveness { at_us, node, running: false } => {
+                records.entry(*node).or_default().outages.push((line.file(), *at_us));
+            }
+            _ => {}
+        }
+    }
+    for record in records.values_mut() {
+        record.absences.sort_unstable();
+        record.polls.sort_by_key(|poll| poll.at_us);
+        record.polls.iter().for_each(|poll| record.judge(poll, report));
+        report.totals.reorganizations += record.departures(history);
+    }
+}
+
+impl Record<'_> {
+    /// A poll is wrong if each process that could have answered it also gave one that belies it.
+    fn judge(&self, poll: &Poll<'_>, report: &mut Report) {
+        let Some(height) = poll.height else { return report.skip(Check::Tips) };
+        let belied_by = |process| {
+            self.polls.iter().find(|other| {
+                poll.contradicts(other)
+                    && self.processes(other) == (process..=process)
+                    && !self.was_down_between(poll, other)
+            })
+        };
+        let others: Option<Vec<_>> = self.processes(poll).map(belied_by).collect();
+        let problem = others.as_ref().map(|_| format!("a tip at height {height} is out of order"));
+        let evidence = others.into_iter().flatten().chain([poll]).map(|poll| poll.line);
+        report.judge(Check::Tips, problem, evidence);
+    }
+
+    /// The processes that could have answered a poll, numbered from the first.
+    fn processes(&self, poll: &Poll<'_>) -> RangeInclusive<usize> {
+        let process = |at_us| self.absences.partition_point(|absent_us| *absent_us < at_us);
+        process(poll.asked_us)..=process(poll.at_us)
+    }
+
+    /// Whether every file that was watching found the node down between two polls.
+    fn was_down_between(&self, a: &Poll<'_>, b: &Poll<'_>) -> bool {
+        let (from, to) = if a.at_us <= b.at_us { (a, b) } else { (b, a) };
+        let saw_it_down = |file: &str| {
+            let from_us = if file == from.line.file() { from.at_us } else { from.asked_us };
+            self.outages
+                .iter()
+                .any(|(by, at_us)| *by == file && (from_us..to.at_us).contains(at_us))
+        };
+        let watching = self.watches.iter().filter(|(_, watch)| watch.contains(&from.at_us));
+        let files = watching.map(|(file, _)| *file);
+        files.chain([to.line.file()]).all(saw_it_down)
+    }
+
+    /// How many tips one process left for another branch.
+    fn departures(&self, history: &History) -> usize {
+        let left = self.polls.iter().zip(self.polls.iter().skip(1)).filter(|(old, new)| {
+            old.height < new.height
+                && self.processes(old) == self.processes(new)
+                && history.chain.branch(new.hash).is_some_and(|branch| !branch.contains(old.hash))
+        });
+        left.map(|(old, _)| old.hash).collect::<HashSet<_>>().len()
+    }
+}
+
+impl Poll<'_> {
+    /// Whether one process cannot have given both answers. Polls of two files that overlap may have
+    /// been answered in either order.
+    fn contradicts(&self, other: &Self) -> bool {
+        let (low, high) = if self.height <= other.height { (self, other) } else { (other, self) };
+        let is_same_file = low.line.file() == high.line.file();
+        let fell = high.at_us <= if is_same_file { low.at_us } else { low.asked_us };
+        low.height.is_some() && low.hash != high.hash && (low.height == high.height || fell)
+    }
+}
