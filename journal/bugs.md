@@ -72,6 +72,7 @@ just before it did. That has no test: the test disk has no directories.
 | `/health` said `ok` while every submission got `storage-failed`. | It knew only of the chain's writes. | `a_node_that_cannot_save_is_not_healthy` |
 | `ferro node --check` on the installed settings made a new key, and printed an id that was not the service's. | The unit named the key in a flag. Now the file does. | `the_units_command_accepts_the_documented_settings` |
 | `ferro rpc --wait --cookie` failed if it ran before the node had started. | It read the cookie once, and that was missing or stale. | `a_node_without_a_password_is_called_with_its_cookie` |
+| A client that was cut off during a large upload held up all other large requests for good. One that sent chunks was under no shared bound. | Room was taken by the announced length, and kept with no time limit. | `a_client_that_stops_half_way_loses_its_room` |
 | `pool.block_vbytes` was ignored, and `pool.cluster_txs = 0` was taken. | Sizes that the specification fixes could be set, though no document named them. | `a_wrong_setting_is_refused_with_its_place_and_its_fix` |
 
 ## Known for a while, and fixed last

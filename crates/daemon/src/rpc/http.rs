@@ -6,7 +6,7 @@ use std::time::Duration;
 use std::{io, mem};
 
 use axum::Router;
-use axum::body::{Bytes, HttpBody, to_bytes};
+use axum::body::Bytes;
 use axum::extract::{Request, State};
 use axum::http::header::{AUTHORIZATION, CONTENT_TYPE, HOST, ORIGIN, WWW_AUTHENTICATE};
 use axum::http::{HeaderMap, StatusCode};
@@ -104,15 +104,8 @@ async fn call(State(backend): State<Backend>, request: Request) -> Response {
         return (StatusCode::FORBIDDEN, "Another site's page may not call this node\n")
             .into_response();
     }
-    let (body, limit) = (request.into_body(), backend.max_request_bytes);
-    let announced = body.size_hint().lower();
-    let (body, _room) = if announced > limit as u64 {
-        (None, None)
-    } else {
-        let room = backend.admission.make_room(announced).await;
-        (to_bytes(body, limit).await.ok(), room)
-    };
-    let Some(body) = body else {
+    let limit = backend.max_request_bytes;
+    let Some((body, _room)) = backend.admission.read(request.into_body(), limit).await else {
         let complaint = format!("A request is limited to {limit} bytes, and must arrive whole\n");
         return (StatusCode::PAYLOAD_TOO_LARGE, complaint).into_response();
     };
