@@ -15,6 +15,7 @@ pub mod config;
 mod handle;
 mod logs;
 mod main_loop;
+mod pace;
 pub mod rpc;
 mod start;
 mod storage;

@@ -3,8 +3,9 @@
 //! A *turn* takes everything that is ready, from links and from other threads alternately, then
 //! fires the node's timer if it is due, and only then writes to the sockets. So all that a turn
 //! says to one peer leaves in one write, and a busy node makes fewer system calls for each message
-//! than an idle one. Waking up costs more still, so a relay then sleeps for a few milliseconds
-//! through whatever its peers send, and takes it all in the next turn.
+//! than an idle one. Waking up costs more still, and so does starting on a few messages with a cold
+//! cache. So a relay then *rests* for as long as its [`Pace`] allows: it serves other threads at once, but lets
+//! whatever its peers send gather for the next turn.
 
 use std::collections::HashMap;
 use std::future::poll_fn;
@@ -26,6 +27,7 @@ use tracing::debug;
 
 use crate::NodeHandle;
 use crate::handle::Request;
+use crate::pace::Pace;
 use crate::rpc::EventLog;
 use crate::storage::Storage;
 
@@ -43,6 +45,7 @@ pub(crate) struct MainLoop {
     calls_made: u64,
     /// What the timer is set for.
     alarm: Moment,
+    pace: Pace,
     turns: TurnTimes,
     /// Why the node asked to be stopped, if it has.
     damage: Option<StoreError>,
@@ -79,6 +82,7 @@ impl MainLoop {
         storage: Storage,
         events: EventLog,
         (handle, requests): (NodeHandle, mpsc::UnboundedReceiver<Request>),
+        pace: Pace,
     ) -> Self {
         Self {
             node,
@@ -90,17 +94,18 @@ impl MainLoop {
             callers: HashMap::new(),
             calls_made: 0,
             alarm: Moment::START,
+            pace,
             turns: TurnTimes::default(),
             damage: None,
         }
     }
 
-    /// Runs until asked to stop. Peers alone can start a turn at most once in `gather`.
-    pub(crate) async fn run(&mut self, gather: Duration) {
+    /// Runs until asked to stop.
+    pub(crate) async fn run(&mut self) {
         self.carry_out();
         let mut timer = pin!(sleep(Duration::ZERO));
         // Turns bound themselves, so tokio need not ration them.
-        unconstrained(poll_fn(|cx| self.poll_turn(cx, timer.as_mut(), gather))).await;
+        unconstrained(poll_fn(|cx| self.poll_turn(cx, timer.as_mut()))).await;
     }
 
     /// Hangs up on peers and callers, and waits for the writes that are under way.
@@ -112,37 +117,56 @@ impl MainLoop {
         self.damage.map_or(Ok(()), Err)
     }
 
-    fn poll_turn(
-        &mut self,
-        cx: &mut Context<'_>,
-        mut timer: Pin<&mut Sleep>,
-        gather: Duration,
-    ) -> Poll<()> {
+    fn poll_turn(&mut self, cx: &mut Context<'_>, mut timer: Pin<&mut Sleep>) -> Poll<()> {
         let started = self.transport.now();
         let ControlFlow::Continue(has_more) = self.take_inputs(cx, started + TURN) else {
             return Poll::Ready(());
         };
-        if self.node.poll_timeout() <= self.transport.now() {
-            self.feed(Input::Timer);
+        self.end_turn(started);
+        if !has_more && self.rest(self.pace.next_turn(started)).is_break() {
+            return Poll::Ready(());
         }
-        self.transport.flush();
-
         let (now, due) = (self.transport.now(), self.node.poll_timeout());
-        self.turns.record(now - started);
         if due > now && (due != self.alarm || timer.is_elapsed()) {
             self.alarm = due;
             timer.as_mut().reset(self.transport.instant(due));
         }
         if has_more || self.transport.has_work() || due <= now || timer.poll(cx).is_ready() {
             cx.waker().wake_by_ref();
-        } else if started + gather > now {
-            let until = (started + gather).min(due).min(self.transport.may_rest_until());
-            if until > now {
+        }
+        Poll::Pending
+    }
+
+    fn end_turn(&mut self, started: Moment) {
+        if self.node.poll_timeout() <= self.transport.now() {
+            self.feed(Input::Timer);
+        }
+        self.transport.flush();
+        self.turns.record(self.transport.now() - started);
+    }
+
+    /// Leaves the links unread until `until`, unless the node's timer or a dial cannot wait that
+    /// long. Breaks if the node must stop.
+    fn rest(&mut self, until: Moment) -> ControlFlow<()> {
+        loop {
+            let (now, until) = (self.transport.now(), until.min(self.node.poll_timeout()));
+            if now >= until || self.transport.has_work() || self.transport.is_dialling() {
+                return ControlFlow::Continue(());
+            }
+            if let Ok(request) = self.requests.try_recv() {
+                self.handle_request(request)?;
+                while self.transport.now() < now + TURN
+                    && let Ok(request) = self.requests.try_recv()
+                {
+                    self.handle_request(request)?;
+                }
+                self.end_turn(now);
+            } else {
+                let until = until.min(self.transport.release_express());
                 // Blocking is the point: no socket can wake a parked thread, and any request does.
                 thread::park_timeout(until - now);
             }
         }
-        Poll::Pending
     }
 
     /// Breaks if the node must stop, and otherwise says whether inputs may be left.
@@ -197,7 +221,10 @@ impl MainLoop {
                 debug!(link = link.0, peer = ?remote.id, address = %remote.address, ?direction, "link up");
                 self.feed(Input::LinkUp { link, peer: remote.id, address: remote.address });
             }
-            Event::Message { link, message } => self.feed(Input::Message(link, message)),
+            Event::Message { link, message } => {
+                self.pace.note(&message, self.transport.now());
+                self.feed(Input::Message(link, message));
+            }
             Event::Malformed { link, error } => self.feed(Input::Malformed(link, error)),
             Event::Down { link, error } => {
                 debug!(link = link.0, %error, "link down");

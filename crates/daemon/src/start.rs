@@ -13,6 +13,7 @@ use tracing::{info, warn};
 
 use crate::config::Config;
 use crate::main_loop::{MainLoop, read_clock};
+use crate::pace::Pace;
 use crate::rpc::{self, Auth, EventLog, Server};
 use crate::storage::Storage;
 use crate::{NodeHandle, logs};
@@ -95,10 +96,11 @@ async fn serve(config: Config) -> Result<(), StartError> {
     let rpc = start_rpc(&config, &handle, &events)?;
 
     info!(id = %identity.id(), %address, is_builder = config.is_builder(), "started");
-    let mut main_loop = MainLoop::new(node, transport, storage, events, (handle, requests));
     // Couriers arrive at builders, and those must not wait.
     let gather_ms = if config.is_builder() { 0 } else { config.node.gather_ms };
-    main_loop.run(Duration::from_millis(gather_ms.into())).await;
+    let pace = Pace::new(Duration::from_millis(gather_ms.into()), config.node.courier.enabled);
+    let mut main_loop = MainLoop::new(node, transport, storage, events, (handle, requests), pace);
+    main_loop.run().await;
     let outcome = main_loop.finish();
     drop(rpc);
     info!("stopped");

@@ -52,6 +52,8 @@ pub(crate) struct Link {
     pub(crate) backlog_number: u64,
     /// Whether it is on the transport's list of links to flush.
     pub(crate) is_unflushed: bool,
+    /// Whether that is for an express message.
+    pub(crate) has_express: bool,
     has_spoken: bool,
     stage: Stage,
     /// The end of the handshake's patience, of a pause, or of lingering, by stage.
@@ -98,6 +100,7 @@ impl Link {
             counted_bytes: 0,
             backlog_number: 0,
             is_unflushed: false,
+            has_express: false,
             has_spoken: false,
             stage: Stage::Handshaking(handshake),
             timer: Some(Box::pin(sleep_until(deadline))),

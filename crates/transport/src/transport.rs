@@ -27,9 +27,6 @@ const QUIET_TURNS: usize = 32;
 /// The listener gets one turn in this many while links are busy.
 const TURNS_PER_ACCEPT: u32 = 16;
 
-/// How late the runtime's timers can be, since they count whole milliseconds.
-const TIMER_SLACK: Duration = Duration::from_millis(2);
-
 /// The limits of a [`Transport`].
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -115,7 +112,7 @@ pub struct Transport {
     accepting: Vec<(LinkId, IpAddr)>,
     unflushed: Vec<LinkId>,
     /// When the pretended delays of express messages end. None is further off than the longest.
-    departures: BTreeSet<Moment>,
+    departures: BTreeSet<(Moment, LinkId)>,
     /// Ends to report, at most one for each link.
     failures: VecDeque<(LinkId, LinkError)>,
     allocated_bytes: usize,
@@ -193,12 +190,8 @@ impl Transport {
 
     /// Queues a message until the next [`flush`](Self::flush).
     pub fn send(&mut self, link: LinkId, message: &Message) {
-        if message.is_express()
-            && let Some(one_way) = self.links.get(&link).map(|link| link.one_way)
-            && !one_way.is_zero()
-        {
-            self.forget_departures();
-            self.departures.insert(self.now() + one_way);
+        if message.is_express() {
+            self.links.entry(link).and_modify(|link| link.has_express = true);
         }
         self.queue(link, message.lane(), |frames| frames.push(|bytes| message.encode(bytes)));
     }
@@ -216,9 +209,14 @@ impl Transport {
     /// Writes what has been queued since the last call, as far as the sockets take it. The rest
     /// follows by itself while the transport is polled.
     pub fn flush(&mut self) {
+        self.release_express();
         while let Some(id) = self.unflushed.pop() {
             if let Some(link) = self.links.get_mut(&id) {
                 link.flush();
+                if std::mem::take(&mut link.has_express) && !link.one_way.is_zero() {
+                    let due = Moment::START + (self.started.elapsed() + link.one_way);
+                    self.departures.insert((due, id));
+                }
                 self.recount(id);
             }
         }
@@ -273,15 +271,24 @@ impl Transport {
         !self.failures.is_empty() || !self.ready.is_empty()
     }
 
-    /// Until when the transport may go unpolled without making a rescue late. A dial may be a cold
-    /// courier's, and a message under a pretended delay has not really left.
-    pub fn may_rest_until(&mut self) -> Moment {
+    /// Whether a dial is under way. It may be a cold courier's, so polling should not be put off.
+    pub fn is_dialling(&self) -> bool {
         let is_dial = |link: &Link| link.direction == Direction::Outbound && link.is_handshaking();
-        if self.links.values().any(is_dial) {
-            return Moment::START;
+        self.links.values().any(is_dial)
+    }
+
+    /// A message under a pretended delay has not really left. This writes the express ones whose
+    /// time has come, for a caller that is not polling, and says when the next is due.
+    pub fn release_express(&mut self) -> Moment {
+        while let Some(&(due, id)) = self.departures.first() {
+            if due >= self.now() {
+                return due + Duration::from_micros(1);
+            }
+            self.departures.pop_first();
+            self.links.entry(id).and_modify(Link::flush);
+            self.recount(id);
         }
-        self.forget_departures();
-        self.departures.first().copied().unwrap_or(Moment::NEVER)
+        Moment::NEVER
     }
 
     /// Bytes queued for a link or half received from it.
@@ -320,13 +327,6 @@ impl Transport {
             self.unflushed.push(id);
         }
         self.recount(id);
-    }
-
-    fn forget_departures(&mut self) {
-        let now = self.now();
-        while self.departures.first().is_some_and(|due| *due + TIMER_SLACK < now) {
-            self.departures.pop_first();
-        }
     }
 
     fn poll_accept(&mut self, cx: &mut Context<'_>) -> Poll<Event> {
