@@ -50,9 +50,20 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     if args.check {
         println!("{}", config.id());
     } else {
+        keep_freed_memory();
         ferro_daemon::run(config)?;
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Each block frees a hundred megabytes that the next minute needs again. By default the allocator
+/// gives them back within seconds, and the kernel must clear them anew.
+fn keep_freed_memory() {
+    /// The allocator waits four times this long.
+    const PURGE_DELAY_MS: std::ffi::c_long = 20_000;
+    if std::env::var_os("MIMALLOC_PURGE_DELAY").is_none() {
+        mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
+    }
 }
 
 /// A launcher stops its nodes itself. This covers its being killed outright, where Linux can.
