@@ -14,7 +14,7 @@ use crate::Pool;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Accepted {
     /// One for each transaction, in the order submitted.
-    pub members: Vec<Member>,
+    pub members: SmallVec<[Member; 1]>,
     /// The transactions that it displaced, parents first.
     pub replaced: Vec<Tx>,
     /// Present if it displaced anything or swapped a witness.

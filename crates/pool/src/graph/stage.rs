@@ -14,12 +14,12 @@ use super::{ChunkKey, Slot, TxGraph};
 /// Use it in three phases: edit, [`split`](Self::split) into connected parts, and solve those.
 #[derive(Default)]
 pub struct Stage {
-    pub(super) nodes: Vec<Staged>,
+    pub(super) nodes: SmallVec<[Staged; 2]>,
     /// The nodes of each copied cluster, by its arrival number.
     loaded: BTreeMap<u64, Range<usize>>,
     /// Chunks from this one on are treated as if they had been evicted.
     horizon: Option<ChunkKey>,
-    pub(super) parts: Vec<Part>,
+    pub(super) parts: SmallVec<[Part; 1]>,
 }
 
 pub struct Staged {
