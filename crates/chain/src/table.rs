@@ -4,10 +4,12 @@
 //! begin as one small table, split once into many shards, and from then on double a shard at a time.
 
 use std::hash::Hash;
+use std::hint::black_box;
 
 use hashbrown::HashTable;
 
 use crate::hashing::KeyedHasher;
+use crate::prefetch::BATCH;
 
 /// How many entries the first table holds before it splits.
 const SPLIT_LEN: usize = 3_584;
@@ -49,6 +51,18 @@ impl<T> ShardedTable<T> {
     #[inline]
     pub fn candidates(&self, hash: u64) -> impl Iterator<Item = &T> {
         self.shards[self.shard_of(hash)].iter_hash(hash)
+    }
+
+    /// Brings the places of these hashes into the cache, by reading any `field` of what is there.
+    /// [`prefetch`](crate::prefetch) says why.
+    pub fn prefetch(&self, hashes: impl Iterator<Item = u64>, field: impl Fn(&T) -> u32) {
+        let mut hashes = hashes.peekable();
+        let mut batch = [0; BATCH];
+        while hashes.peek().is_some() {
+            let len = batch.iter_mut().zip(&mut hashes).map(|(place, hash)| *place = hash).count();
+            let entries = batch[..len].iter().filter_map(|hash| self.find(*hash, |_| true));
+            black_box(entries.fold(0, |sum, entry| sum ^ field(entry)));
+        }
     }
 
     /// Adds an entry without looking for an equal one. `rehash` gives the hash of any entry.

@@ -76,9 +76,10 @@ impl Node {
 
     fn publish(&mut self, changes: &[Change]) {
         for batch in changes.chunks(prefetch::BATCH) {
-            prefetch::touch_ids(
-                batch.iter().map(|(Change::Added { tx, .. } | Change::Removed { tx, .. })| tx),
-            );
+            let txs =
+                batch.iter().map(|(Change::Added { tx, .. } | Change::Removed { tx, .. })| tx);
+            prefetch::touch_ids(txs.clone());
+            self.gossip.prefetch_changes(txs);
             for change in batch {
                 self.gossip.handle_pool_change(change, self.clock.now);
                 self.door.handle_pool_change(change, &mut self.outbox);

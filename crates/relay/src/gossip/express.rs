@@ -112,12 +112,12 @@ impl Gossip {
     fn push(&mut self, slot: Slot, key: TxKey, cx: &mut Context<'_>) {
         let Some(target) = cx.pool.tx(key).map(Fingerprint::of) else { return };
         let floor = self.neighbours[slot].floor_sat_per_kvb;
-        if self.inventory.touch(target).known.contains(slot)
+        if self.inventory.recent.touch(target).known.contains(slot)
             || !is_worth_pushing(key, floor, cx.pool)
         {
             return;
         }
-        self.inventory.touch(target).known.insert(slot);
+        self.inventory.recent.touch(target).known.insert(slot);
         let package = self.with_unknown_ancestors(slot, key, cx.pool);
         cx.outbox.send(self.neighbours[slot].link, GossipMessage::Push(package));
         self.stats.pushes += 1;

@@ -3,6 +3,7 @@
 
 use std::cmp::{Ordering, Reverse};
 use std::collections::BinaryHeap;
+use std::hint::black_box;
 use std::time::Duration;
 
 use smallvec::SmallVec;
@@ -97,10 +98,20 @@ impl Gossip {
         let floor =
             Magnitude::of_feerate(cx.pool.floor()).max(self.shedding_floor(slot, cx.clock.now));
         let is_its_turn = !self.neighbours[slot].asks.is_benched(cx.clock.now);
-        for &offer in offers.iter().filter(|offer| offer.feerate >= floor) {
+        let offers = offers.iter().filter(|offer| offer.feerate >= floor);
+        self.prefetch(offers.clone().map(|offer| offer.id.prefix));
+        for &offer in offers {
             self.wants_seen += 1;
             self.pursue(slot, Want { offer, source, serial: self.wants_seen }, is_its_turn, cx);
         }
+    }
+
+    /// Warms the cache for a message's worth of prefixes, a table at a time, so that the misses overlap.
+    pub(super) fn prefetch(&self, prefixes: impl Iterator<Item = u32>) {
+        let unsettled = self.inventory.recent.prefetch(prefixes);
+        self.inventory.prefetch_pooled(unsettled.iter().copied());
+        let flights = unsettled.iter().filter_map(|prefix| self.flights.get(prefix));
+        black_box(flights.map(|flight| flight.reserves.len() + flight.asked.len() as usize).max());
     }
 
     /// While a queue that overflowed is still long, what it would drop next is not even looked up.
@@ -209,7 +220,7 @@ impl Gossip {
     /// the rest are asked: more of them after each failure, so a crowd of liars costs a few round
     /// trips and not one each.
     pub(super) fn reassign(&mut self, prefix: u32, cx: &mut Context<'_>) {
-        let Some(mut flight) = self.flights.remove(&prefix) else { return };
+        let Some(mut flight) = self.flights.swap_remove(&prefix) else { return };
         let mut reserves = std::mem::take(&mut flight.reserves);
         let present = self.neighbours.present();
         reserves.retain(|&mut (slot, want)| present.contains(slot) && self.lacks(slot, want, cx));

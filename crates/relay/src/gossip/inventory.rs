@@ -1,7 +1,6 @@
 //! What this node holds, has lately accepted, and has refused, all found by prefix.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use ferro_chain::hashing::KeyedHasher;
 use ferro_chain::table::ShardedTable;
@@ -10,35 +9,20 @@ use hashbrown::HashTable;
 
 use super::fetching::Source;
 use super::id::Fingerprint;
-use super::neighbour::{Slot, SlotSet};
+use super::neighbour::Slot;
 use super::parking::Obstacles;
+use super::recent::Recents;
 use super::ties::Roster;
 use super::{Salt, ShortId};
 use crate::Moment;
 
-/// A transaction counts as recent for one to two of these spans: longer than it takes to cross
-/// the network, and short enough for the table to stay in the processor's cache.
-const RECENT_SPAN: Duration = Duration::from_secs(4);
-/// The entries in one generation of either table. This bounds memory under a flood.
+/// The refusals in one generation. This bounds memory under a flood.
 const GENERATION_ENTRIES: usize = 100_000;
 /// More than the largest block confirms.
 const CONFIRMED_ENTRIES: usize = 1 << 18;
 /// Refusals remembered for one prefix. Without it, thousands of witnesses for a victim's txid
 /// would cover the tag of the real one.
 const REFUSALS_PER_PREFIX: usize = 2;
-
-/// A transaction that is still spreading.
-#[derive(Clone, Copy)]
-pub(super) struct Recent {
-    pub(super) fingerprint: Fingerprint,
-    /// The neighbours that have it, or that we have told about it.
-    pub(super) known: SlotSet,
-    /// Of those, the ones that have only been told of a descendant, and the prefix of that.
-    pub(super) rides_to: SlotSet,
-    pub(super) rides_with: u32,
-    /// It has been here before, so neighbours may remember refusing it.
-    pub(super) again: bool,
-}
 
 /// Why an offer of a transaction is ignored.
 #[derive(Clone, Copy)]
@@ -52,9 +36,7 @@ pub(super) enum Grounds {
 pub(super) struct Inventory {
     hasher: KeyedHasher,
     pooled: ShardedTable<(u32, TxKey)>,
-    /// The newer generation, then the older.
-    recent: [HashTable<Recent>; 2],
-    recent_since: Moment,
+    pub(super) recent: Recents,
     /// Refused or displaced since the last block, then before it.
     refused: [HashTable<(Fingerprint, Grounds)>; 2],
     pub(super) confirmed: Confirmed,
@@ -91,11 +73,11 @@ impl Confirmed {
 
 impl Inventory {
     pub(super) fn new(seed: u64, now: Moment) -> Self {
+        let hasher = KeyedHasher::new(seed);
         Self {
-            hasher: KeyedHasher::new(seed),
             pooled: ShardedTable::new(),
-            recent: Default::default(),
-            recent_since: now,
+            recent: Recents::new(hasher.clone(), now),
+            hasher,
             refused: Default::default(),
             confirmed: Confirmed::default(),
             contested: None,
@@ -111,14 +93,14 @@ impl Inventory {
         source: Source,
         pool: &Pool,
     ) -> bool {
-        let (hash, again) = (self.hasher.hash(&id.prefix), source == Source::Again);
-        let is_it = |recent: &Recent| salt.shorten(recent.fingerprint) == id;
-        if let Some(recent) = self.recent.iter_mut().find_map(|table| table.find_mut(hash, is_it)) {
+        let again = source == Source::Again;
+        if let Some(recent) = self.recent.find_offered(id, salt) {
             recent.known.insert(slot);
             if !again {
                 return true;
             }
         }
+        let hash = self.hasher.hash(&id.prefix);
         let refusals = self.refused.iter().filter(|_| !again);
         let mut grounds =
             refusals.filter_map(|table| table.find(hash, |it| salt.shorten(it.0) == id));
@@ -152,25 +134,9 @@ impl Inventory {
         self.pooled.remove(self.hasher.hash(&prefix), |entry| entry.1 == key);
     }
 
-    pub(super) fn recent(&mut self, fingerprint: Fingerprint) -> Option<&mut Recent> {
-        let hash = self.hasher.hash(&fingerprint.prefix);
-        let is_it = |recent: &Recent| recent.fingerprint == fingerprint;
-        self.recent.iter_mut().find_map(|table| table.find_mut(hash, is_it))
-    }
-
-    /// Makes a transaction recent, if it is not.
-    pub(super) fn touch(&mut self, fingerprint: Fingerprint) -> &mut Recent {
-        let hasher = &self.hasher;
-        let hash = hasher.hash(&fingerprint.prefix);
-        let is_it = |recent: &Recent| recent.fingerprint == fingerprint;
-        let [newer, older] = &mut self.recent;
-        if let Some(recent) = older.find_mut(hash, is_it) {
-            return recent;
-        }
-        let entry = newer.entry(hash, is_it, |recent| hasher.hash(&recent.fingerprint.prefix));
-        let known = SlotSet::default();
-        let fresh = Recent { fingerprint, known, rides_to: known, rides_with: 0, again: false };
-        entry.or_insert(fresh).into_mut()
+    /// Warms the cache for adding, finding or removing pooled transactions with these prefixes.
+    pub(super) fn prefetch_pooled(&self, prefixes: impl Iterator<Item = u32>) {
+        self.pooled.prefetch(prefixes.map(|prefix| self.hasher.hash(&prefix)), |it| it.0);
     }
 
     /// Remembers, for a block or two, that fetching this exact transaction is pointless.
@@ -196,14 +162,5 @@ impl Inventory {
     /// Forgets the older refusals.
     pub(super) fn age_refusals(&mut self) {
         self.refused[1] = std::mem::take(&mut self.refused[0]);
-    }
-
-    /// Forgets the older generation of recent transactions, when it is time.
-    pub(super) fn age_recent(&mut self, now: Moment) {
-        let len = self.recent[0].len();
-        if now - self.recent_since >= RECENT_SPAN || len >= GENERATION_ENTRIES {
-            self.recent[1] = std::mem::replace(&mut self.recent[0], HashTable::with_capacity(len));
-            self.recent_since = now;
-        }
     }
 }

@@ -38,6 +38,8 @@ impl Gossip {
         cx: &mut Context<'_>,
     ) -> Result<(), &'static str> {
         self.neighbours[slot].asks.time_answer(cx.clock.now);
+        cx.pool.prefetch_admissions(packages.iter().flatten());
+        self.prefetch(packages.iter().flatten().map(|tx| prefix_of(tx.txid())));
         for package in packages {
             let ask =
                 self.neighbours[slot].asks.pop().ok_or("a delivery that was not asked for")?;
@@ -188,7 +190,7 @@ impl Gossip {
             }
             if member.chunk_feerate.is_some() && !matches!(member.standing, Standing::OtherWtxid(_))
             {
-                let recent = self.inventory.touch(fingerprint);
+                let recent = self.inventory.recent.touch(fingerprint);
                 recent.known.insert(case.owner);
                 recent.again |= case.again;
             } else {
@@ -222,7 +224,7 @@ impl Gossip {
         if scope.is_none() {
             // The floor moves, and offers state their feerate, so it is not held against anything.
             match refusal.reason {
-                Reason::MempoolMinFee => _ = self.inventory.touch(target),
+                Reason::MempoolMinFee => _ = self.inventory.recent.touch(target),
                 _ => self.inventory.refuse(target, Grounds::Judged(case.obstacles)),
             }
         } else if scope > case.scope {

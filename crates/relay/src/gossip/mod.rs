@@ -31,6 +31,7 @@ mod message;
 mod neighbour;
 mod offering;
 mod parking;
+mod recent;
 mod serving;
 mod stats;
 mod sweep;
@@ -39,12 +40,13 @@ mod tests;
 mod ties;
 mod undefended;
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use ferro_chain::ChainView;
 use ferro_chain::hashing::KeyedHasher;
 use ferro_pool::{Pool, TxKey};
+use indexmap::IndexMap;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use serde::{Deserialize, Serialize};
@@ -135,8 +137,8 @@ pub struct Gossip {
     /// The neighbour that is nearest to a builder, and how far that makes us.
     next_hop: Option<Slot>,
     route: Route,
-    /// By prefix. The neighbours' windows bound it.
-    flights: HashMap<u32, Flight, KeyedHasher>,
+    /// By prefix. The neighbours' windows bound it. Its entries lie together, for the cache's sake.
+    flights: IndexMap<u32, Flight, KeyedHasher>,
     /// Flights that wait for a parent which is already on its way, and until when.
     holds: VecDeque<(Moment, u32)>,
     checking: Checking,
@@ -172,7 +174,7 @@ impl Gossip {
             reminders: Vec::new(),
             next_hop: None,
             route: Route::NONE,
-            flights: HashMap::with_hasher(KeyedHasher::new(rng.random())),
+            flights: IndexMap::with_hasher(KeyedHasher::new(rng.random())),
             holds: VecDeque::new(),
             checking: Checking::default(),
             parking: Parking::default(),
@@ -267,7 +269,7 @@ impl Gossip {
                 self.drain_queue_in_turn(slot, cx);
                 self.sweep_if_due(slot, cx);
             }
-            self.inventory.age_recent(now);
+            self.inventory.recent.age(now);
             self.parking.expire(now);
             self.last_tick = self.tick_before(now);
             let ticks = if self.is_busy() { 1 } else { IDLE_TICKS };

@@ -6,7 +6,7 @@ use std::time::Duration;
 use ferro_chain::Tx;
 use ferro_pool::{AddCause, Change, Chunk, Pool, RemoveCause, TxKey};
 
-use super::id::{Fingerprint, sat_per_kvb};
+use super::id::{Fingerprint, prefix_of, sat_per_kvb};
 use super::inventory::{Confirmed, Grounds};
 use super::neighbour::{Slot, SlotSet};
 use super::{Context, Gossip, GossipMessage, MAX_ITEMS, Magnitude, Offer, Salt};
@@ -71,6 +71,11 @@ struct Announcement {
 }
 
 impl Gossip {
+    /// Warms the cache for following changes to these transactions.
+    pub fn prefetch_changes<'a>(&self, txs: impl Iterator<Item = &'a Tx>) {
+        self.inventory.prefetch_pooled(txs.map(|tx| prefix_of(tx.txid())));
+    }
+
     /// Follows one change of the pool, whatever caused it.
     pub fn handle_pool_change(&mut self, change: &Change, now: Moment) {
         match *change {
@@ -118,7 +123,7 @@ impl Gossip {
     }
 
     fn queue_offer(&mut self, key: TxKey, fingerprint: Fingerprint, again: bool, now: Moment) {
-        let recent = self.inventory.touch(fingerprint);
+        let recent = self.inventory.recent.touch(fingerprint);
         if again {
             recent.again = true;
             recent.known = SlotSet::default();
@@ -135,6 +140,7 @@ impl Gossip {
             }
         }
         let present = self.neighbours.present();
+        cx.pool.prefetch_entries(self.backlog.iter().map(|entry| entry.key));
         let list =
             |entry: Unannounced| Some((Listing::of(entry.key, cx.pool)?, entry.to & present));
         let mut listings: Vec<_> = self.backlog.drain(..).filter_map(list).collect();
@@ -176,12 +182,12 @@ impl Gossip {
         interested: SlotSet,
         pool: &Pool,
     ) -> (Announcement, SlotSet) {
-        let recent = self.inventory.touch(listing.fingerprint);
+        let recent = self.inventory.recent.touch(listing.fingerprint);
         let (audience, again) = (interested.without(recent.known), recent.again);
         recent.known |= interested;
         let known = recent.known;
         for tx in pool.ancestors(listing.key).filter_map(|key| pool.tx(key)) {
-            if let Some(ancestor) = self.inventory.recent(Fingerprint::of(tx)) {
+            if let Some(ancestor) = self.inventory.recent.find(Fingerprint::of(tx)) {
                 let riding_to = audience.without(ancestor.known);
                 if !riding_to.is_empty() {
                     ancestor.rides_with = listing.fingerprint.prefix;

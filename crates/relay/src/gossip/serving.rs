@@ -25,6 +25,7 @@ impl Gossip {
     ) {
         let mut packages = Vec::with_capacity(ids.len());
         let mut bytes = 0;
+        self.inventory.prefetch_pooled(ids.iter().map(|id| id.prefix));
         for (index, &id) in ids.iter().enumerate() {
             let package = match self.find_servable(slot, id, cx.pool) {
                 Some(key) if whole_chunks => {
@@ -91,7 +92,7 @@ impl Gossip {
         let Some(tx) = pool.tx(key) else { return Package::new() };
         let mut package = package_of(pool.ancestors(key), pool);
         package.retain(|ancestor| {
-            self.inventory.recent(Fingerprint::of(ancestor)).is_some_and(|recent| {
+            self.inventory.recent.find(Fingerprint::of(ancestor)).is_some_and(|recent| {
                 let rides =
                     recent.rides_with == Fingerprint::of(tx).prefix && recent.rides_to.remove(slot);
                 let is_unknown = !recent.known.contains(slot);
