@@ -111,7 +111,7 @@ impl Default for NodeFile {
             listen: (Ipv4Addr::UNSPECIFIED, 18_644).into(),
             log: "info".to_owned(),
             log_json: false,
-            gather_ms: 40,
+            gather_ms: 50,
             job_niceness: 0,
             rpc: RpcSection::default(),
             peers: peers::Settings::default(),
