@@ -11,6 +11,7 @@ use std::task::{Context, Poll, ready};
 use ferro_relay::wire::{Lane, Message, WireError};
 use futures::{AsyncRead, AsyncWrite};
 
+use crate::backlog::Backlog;
 use crate::frames::Frames;
 use crate::handshake::Channel;
 
@@ -25,7 +26,7 @@ const LANE_SHIFT: u32 = 15;
 /// The two lanes of a link, in both directions.
 pub(crate) struct Lanes {
     channel: Channel,
-    outgoing: [Frames; 2],
+    outgoing: [Backlog; 2],
     /// Segments that have left their lanes, and that the channel has not taken yet.
     record: Frames,
     incoming: [Frames; 2],
@@ -51,18 +52,20 @@ impl Lanes {
     }
 
     /// Where to put what is to be sent in a lane.
-    pub(crate) fn queue(&mut self, lane: Lane) -> &mut Frames {
+    pub(crate) fn queue(&mut self, lane: Lane) -> &mut Backlog {
         &mut self.outgoing[lane as usize]
     }
 
     /// Bytes queued, or read and not yet taken.
     pub(crate) fn buffered_bytes(&self) -> usize {
-        self.outgoing.iter().chain(&self.incoming).map(|frames| frames.waiting().len()).sum()
+        let incoming = self.incoming.iter().map(|frames| frames.waiting().len());
+        self.outgoing.iter().map(Backlog::len).chain(incoming).sum()
     }
 
     /// The memory that holds them.
     pub(crate) fn allocated_bytes(&self) -> usize {
-        self.outgoing.iter().chain(&self.incoming).map(Frames::allocated_bytes).sum()
+        let incoming = self.incoming.iter().map(Frames::allocated_bytes);
+        self.outgoing.iter().map(Backlog::allocated_bytes).chain(incoming).sum()
     }
 
     /// Writes what is queued, urgent first. Ready once all of it is in the socket.
@@ -107,14 +110,13 @@ impl Lanes {
     }
 }
 
-fn fill_record(lanes: &mut [Frames; 2], record: &mut Frames) {
-    for (lane, frames) in lanes.iter_mut().enumerate() {
+fn fill_record(lanes: &mut [Backlog; 2], record: &mut Frames) {
+    for (lane, backlog) in lanes.iter_mut().enumerate() {
         let room = RECORD_BYTES.saturating_sub(record.waiting().len() + HEADER_BYTES);
-        let len = frames.waiting().len().min(room);
+        let len = backlog.len().min(room);
         if len > 0 {
             record.extend(&((lane << LANE_SHIFT | len) as u16).to_le_bytes());
-            record.extend(&frames.waiting()[..len]);
-            frames.consume(len);
+            backlog.take(len, record);
         }
     }
 }
@@ -154,13 +156,13 @@ mod tests {
     fn each_lane_gets_its_own_bytes_however_the_channel_is_cut() {
         for seed in 0..50 {
             let mut rng = SmallRng::seed_from_u64(seed);
-            let (mut outgoing, mut incoming): ([Frames; 2], [Frames; 2]) = Default::default();
+            let (mut outgoing, mut incoming): ([Backlog; 2], [Frames; 2]) = Default::default();
             let (mut sent, mut wire) = ([Vec::new(), Vec::new()], Vec::new());
-            while sent[1].len() < 100_000 || outgoing.iter().any(|it| !it.waiting().is_empty()) {
+            while sent[1].len() < 100_000 || outgoing.iter().any(|it| it.len() > 0) {
                 if sent[1].len() < 100_000 {
                     let (lane, len) = (rng.random_range(0..2), 1 << rng.random_range(0..16));
                     let bytes: Vec<u8> = (0..len).map(|_| rng.random()).collect();
-                    outgoing[lane].extend(&bytes);
+                    outgoing[lane].append(|frames| frames.extend(&bytes));
                     sent[lane].extend(bytes);
                 }
                 let mut record = Frames::default();

@@ -14,6 +14,7 @@
 //! a caller that handles all that is ready before it flushes pays one system call for each link.
 //! Links that have something to read take turns, one message each, and couriers get more (`ready`).
 
+mod backlog;
 mod delay;
 mod frames;
 mod handshake;

@@ -322,7 +322,7 @@ impl Transport {
     fn queue(&mut self, id: LinkId, lane: Lane, write: impl FnOnce(&mut Frames)) {
         let Some(link) = self.links.get_mut(&id) else { return };
         let Some(lanes) = link.lanes() else { return };
-        write(lanes.queue(lane));
+        lanes.queue(lane).append(write);
         if !std::mem::replace(&mut link.is_unflushed, true) {
             self.unflushed.push(id);
         }

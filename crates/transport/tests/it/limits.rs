@@ -56,9 +56,9 @@ async fn when_buffers_are_full_the_link_that_has_held_them_longest_goes() {
 async fn the_room_that_a_buffer_has_grown_counts_toward_the_total() {
     let (mut node, mut sloth) = pair(Config { max_total_bytes: 150_000, ..Config::default() });
     let (link, _) = node.link(&mut sloth).await;
-    node.transport.send_unframed(link, Lane::Bulk, &[0; 100_000]);
-    assert_eq!(node.transport.buffered_bytes(link), 100_000);
-    // One more byte doubles the buffer.
+    node.transport.send_unframed(link, Lane::Bulk, &[0; 147_000]);
+    assert_eq!(node.transport.buffered_bytes(link), 147_000);
+    // One more byte doubles the buffer that holds the last 16 KB.
     node.transport.send_unframed(link, Lane::Bulk, &[0]);
     assert_eq!(node.transport.buffered_bytes(link), 0);
     assert!(matches!(node.next().await, Event::Down { error: LinkError::Overflow, .. }));

@@ -1,0 +1,82 @@
+//! What one lane has yet to send.
+
+use std::collections::VecDeque;
+
+use crate::frames::Frames;
+
+/// The size of every piece of a long backlog.
+const PIECE_BYTES: usize = 16 * 1024;
+
+/// Bytes in order. A backlog is kept in pieces of one size, so what one slow reader's link frees
+/// fits the next one's exactly. One buffer that doubles would be there twice while it moves, and
+/// leave holes of every size, none of which the transport's limit can see.
+#[derive(Debug, Default)]
+pub(crate) struct Backlog {
+    pieces: VecDeque<Box<[u8]>>,
+    /// How much of the first piece is gone.
+    taken: usize,
+    /// What follows the pieces: less than one more.
+    tail: Frames,
+}
+
+impl Backlog {
+    /// Appends whatever `write` does.
+    pub(crate) fn append(&mut self, write: impl FnOnce(&mut Frames)) {
+        write(&mut self.tail);
+        let (whole, _) = self.tail.waiting().as_chunks::<PIECE_BYTES>();
+        if !whole.is_empty() {
+            self.pieces.extend(whole.iter().map(|piece| piece.as_slice().into()));
+            self.tail.consume(size_of_val(whole));
+        }
+    }
+
+    /// Moves the first `len` bytes to `record`.
+    pub(crate) fn take(&mut self, mut len: usize, record: &mut Frames) {
+        while len > 0 {
+            let Some(piece) = self.pieces.front() else {
+                record.extend(&self.tail.waiting()[..len]);
+                return self.tail.consume(len);
+            };
+            let part = &piece[self.taken..PIECE_BYTES.min(self.taken + len)];
+            record.extend(part);
+            (len, self.taken) = (len - part.len(), (self.taken + part.len()) % PIECE_BYTES);
+            if self.taken == 0 {
+                self.pieces.pop_front();
+            }
+            if self.pieces.is_empty() {
+                self.pieces = VecDeque::new();
+            }
+        }
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.pieces.len() * PIECE_BYTES - self.taken + self.tail.waiting().len()
+    }
+
+    pub(crate) fn allocated_bytes(&self) -> usize {
+        self.pieces.len() * PIECE_BYTES
+            + self.pieces.capacity() * size_of::<Box<[u8]>>()
+            + self.tail.allocated_bytes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backlog_holds_little_more_memory_than_bytes_and_none_when_empty() {
+        let mut backlog = Backlog::default();
+        let is_tight =
+            |it: &Backlog| it.allocated_bytes() <= it.len() * 101 / 100 + 3 * PIECE_BYTES;
+        for _ in 0..100 {
+            backlog.append(|frames| frames.extend(&[7; 90_000]));
+            assert!(is_tight(&backlog));
+        }
+        while backlog.len() > 0 {
+            backlog.take(backlog.len().min(10_000), &mut Frames::default());
+            assert!(is_tight(&backlog));
+        }
+        assert_eq!(backlog.allocated_bytes(), 0);
+    }
+}
