@@ -81,8 +81,12 @@ impl Record {
 
     /// Its ladder's deadline, if it is the rung that is shown and has yet to be settled.
     pub(super) fn open_deadline(&self) -> Option<u32> {
-        let is_open = self.state != State::Spare && self.state.settled_height().is_none();
-        self.rung.as_ref().filter(|_| is_open).map(|rung| rung.deadline_height)
+        self.rung.as_ref().filter(|_| self.is_open()).map(|rung| rung.deadline_height)
+    }
+
+    /// Whether it belongs in the pool, as far as is known.
+    pub(super) fn is_open(&self) -> bool {
+        self.state != State::Spare && self.state.settled_height().is_none()
     }
 
     pub(super) fn is_member(&self, txid: &Txid) -> bool {

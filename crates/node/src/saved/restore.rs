@@ -51,9 +51,11 @@ impl Saved {
             } => {}
             Change::Removed { tx, .. } => {
                 for slot in self.shelf.holders(&tx.txid()) {
-                    if self.shelf[slot].state == State::Pooled {
+                    let record = &mut self.shelf[slot];
+                    if record.is_open() && !std::mem::replace(&mut record.is_out, true) {
                         self.emit(slot, EventKind::Displaced(tx.txid()));
-                        self.shelf[slot].is_out = true;
+                    }
+                    if self.shelf[slot].state == State::Pooled {
                         self.set_state(slot, State::Waiting);
                         self.wake(slot, now);
                     }
@@ -122,8 +124,13 @@ impl Saved {
 
     fn mark_pooled(&mut self, slot: Slot, was_readmitted: bool) {
         self.set_state(slot, State::Pooled);
+        self.shelf[slot].refusals = 0;
+        self.tell_of_return(slot, was_readmitted);
+    }
+
+    /// Does what follows from a record's being in the pool, if it was last known to be out.
+    pub(super) fn tell_of_return(&mut self, slot: Slot, was_readmitted: bool) {
         let record = &mut self.shelf[slot];
-        record.refusals = 0;
         let was_out = std::mem::take(&mut record.is_out);
         if was_out {
             self.effects.extend(record.parcel().map(Effect::Retry));

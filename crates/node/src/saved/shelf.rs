@@ -6,7 +6,7 @@ use ferro_chain::{OutPoint, Tx, Txid};
 use smallvec::SmallVec;
 
 use super::index::{Index, Tag};
-use super::record::Record;
+use super::record::{Record, RecordId};
 
 /// Holds every record that is not in the archive. Each is indexed under its members' txids, its unconfirmed ancestors' txids,
 /// and the outpoints that its unconfirmed transactions spend.
@@ -96,6 +96,11 @@ impl Shelf {
     pub(super) fn holders(&self, txid: &Txid) -> Slots {
         let found = self.index.find(txid);
         distinct(found.filter(|slot| self[*slot].is_member(txid) || self[*slot].holds(txid)))
+    }
+
+    /// Where the record with this member and id is.
+    pub(super) fn slot_of(&self, member: &Txid, id: RecordId) -> Option<Slot> {
+        self.index.find(member).find(|slot| self[*slot].id == id)
     }
 
     /// The newest record that has `txid` as a member.

@@ -9,9 +9,9 @@ use ferro_pool::Refusal;
 use ferro_relay::NodeId;
 use ferro_relay::courier::{ParcelId, connected_parts};
 
-use super::record::{Fate, Record, State, Verdict};
+use super::record::{Fate, Record, RecordId, State, Verdict};
 use super::shelf::Slot;
-use super::{Context, Saved};
+use super::{Context, EventKind, Saved};
 
 /// Where a saved package stands, at one moment of the pool and the chain.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -137,7 +137,24 @@ impl Saved {
             refusal: refusal.flatten(),
             builders: Builders::default(),
         };
-        Some((status, record.parcel()))
+        let (id, parcel) = (record.id, record.parcel());
+        self.catch_up_events(id, &status);
+        Some((status, parcel))
+    }
+
+    /// A status can be ahead of the record's turn on the agenda, and a block may then overtake that
+    /// turn. So whatever a client has been shown is told to the listeners now.
+    fn catch_up_events(&mut self, id: RecordId, status: &PackageStatus) {
+        let Some(slot) = self.shelf.slot_of(&status.txids[0], id) else { return };
+        let record = &mut self.shelf[slot];
+        match (status.state, &status.refusal) {
+            (PackageState::Pooled, _) => self.tell_of_return(slot, false),
+            (_, Some(refusal)) if !record.is_out => {
+                record.is_out = true;
+                self.emit(slot, EventKind::Waiting(Box::new(refusal.clone())));
+            }
+            _ => {}
+        }
     }
 
     /// The newest record that has `txid` as a member and is not due to end.

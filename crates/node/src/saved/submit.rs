@@ -110,9 +110,7 @@ impl Saved {
             }
             (Pending::Abandon(caller, member, id), result) => {
                 self.retrieve(&member);
-                let slot =
-                    self.shelf.holders(&member).into_iter().find(|it| self.shelf[*it].id == id);
-                if let Some(slot) = slot.filter(|_| result.is_ok()) {
+                if let Some(slot) = self.shelf.slot_of(&member, id).filter(|_| result.is_ok()) {
                     self.end(slot, Ending::Abandoned);
                 }
                 let reply = Reply::Abandoned(result.map_err(AbandonError::Storage));

@@ -93,12 +93,13 @@ impl Saved {
 
     /// Starts the count of blocks that pass over a new ladder, if the record is on one.
     pub(super) fn start_ladder(&mut self, slot: Slot) {
-        if let Some(ladder) = self.ladder(slot) {
-            self.mark_reviewed(
-                slot,
-                ladder.shown,
-                self.shelf[slot].state.settled_height().is_none(),
-            );
+        let record = &self.shelf[slot];
+        let (Some(ladder), Some(rung)) = (self.ladder(slot), &record.rung) else { return };
+        let has_tip_moved = rung.chosen_at != self.tip_height;
+        self.mark_reviewed(slot, ladder.shown, record.state.settled_height().is_none());
+        // A block that came during the write did not pass it over, but brought the deadline nearer.
+        if has_tip_moved {
+            self.make_due(slot);
         }
     }
 
@@ -161,13 +162,13 @@ impl Saved {
         chosen
     }
 
-    /// Gives an open ladder its turn now, if it has not had one at this tip. Whoever asks about it
+    /// Gives an open ladder its turn now, if one is due or it has had none at this tip. Whoever asks about it
     /// must not find it on a rung that the tip rules out.
     pub(super) fn hurry_ladder(&mut self, txid: &Txid, cx: &mut Context<'_>) {
         let Some(slot) = self.shelf.newest(txid).map(|slot| self.shown(slot)) else { return };
         let Some(ladder) = self.ladder(slot) else { return };
         let is_behind = match self.shelf[slot].state {
-            State::Unjudged { .. } => true,
+            State::Unjudged { .. } | State::Due => true,
             state => {
                 state.settled_height().is_none() && ladder.reviewed_at != Some(self.tip_height)
             }

@@ -99,6 +99,26 @@ fn it_is_on_the_top_rung_for_whoever_asks_first_after_the_tip_moves() {
 }
 
 #[test]
+fn a_block_during_its_write_costs_no_rung_unless_it_brings_the_deadline() {
+    for (deadline_height, expected) in [(50, 0), (3, 4)] {
+        let mut rig = Rig::new(Limits::default());
+        let (parents, children) = (vec![rescue(0, 1).0], (0..FEES_SAT.len()).map(rung).collect());
+        rig.call(Request::Ladder(LadderSubmission { parents, children, deadline_height }));
+        rig.reorganize(0, &[vec![]]);
+        rig.sync();
+        assert_eq!(rig.status(rung(0).txid()).unwrap().txids[1], rung(expected).txid());
+    }
+}
+
+#[test]
+fn it_says_that_it_was_displaced_while_it_waited_for_a_review() {
+    let mut rig = with_ladder(Limits::default(), 50);
+    rig.reorganize(0, &[vec![]]);
+    assert!(rig.relay(&[&rescue(900_000, 2).1]));
+    assert_eq!(rig.events.last().unwrap().kind.as_str(), "displaced");
+}
+
+#[test]
 fn it_keeps_up_with_the_price_of_the_next_block() {
     let mut rig = with_ladder(Limits { block_vbytes: 1_000, ..Limits::default() }, 50);
     for index in 10..30 {

@@ -29,6 +29,18 @@ fn a_cycled_rescue_comes_back_and_says_so() {
 }
 
 #[test]
+fn a_return_that_a_status_has_shown_is_told_although_a_block_comes_first() {
+    let (mut rig, (parent, child)) = (rig(), rescue(10_000, 1));
+    rig.submit(&[&parent, &child]).unwrap();
+    assert!(rig.relay(&[&rescue(11_000, 2).1]) && rig.relay(&[&spend(&[coin(2)], 12_000).build()]));
+    assert!(rig.relay(&[&parent, &child]));
+    assert_eq!(rig.state(&child), Some(Pooled));
+    rig.mine(&[&parent, &child]);
+    let story: Vec<_> = rig.events.iter().map(|event| event.kind.as_str()).collect();
+    assert_eq!(story, ["saved", "displaced", "restored", "confirmed"]);
+}
+
+#[test]
 fn a_bump_loop_costs_few_offers_and_its_end_is_noticed() {
     let (mut rig, (parent, child)) = (rig(), rescue(10_000, 1));
     rig.submit(&[&parent, &child]).unwrap();
