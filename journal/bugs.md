@@ -11,6 +11,7 @@ Quotes, limits, states, receipts and a disk that refuses writes all held. These 
 |---|---|---|
 | Without the courier, a cheap package that was cycled out while its node was down was pooled there after the restart, and had reached no builder 25 s later. A package revived by a reorganization could take over 10 s. | It was announced as new, and peers ignore news of what they saw replaced. Whatever a record brings back is now announced as restored. | `a_package_that_was_cycled_out_while_its_node_was_down_is_heard_again` |
 | By gossip alone, a package that had lost to two conflicts at a builder stayed out for 12 s, or until a block, after one of them had gone. So did one that was cycled out at the builder only. Random conflicts among four real nodes showed this in 5 of 260 runs; after the fix two runs took 7 to 8 s, and the rest under 4. | It was parked under its first conflict only, and a refusal was remembered for two blocks whatever became of its grounds. Now it watches four, and a sweep overrides a refusal whose grounds have gone. | `a_loser_gets_in_when_any_of_its_conflicts_goes_however_late` |
+| By gossip alone, a package could still wait for a sweep: if its conflict had stood for over 12 s, was a fifth one, or had displaced it when it was too cheap to keep. | Nothing remembered it any more. Now the pool marks the winner, and asks when that leaves ([vacancies](vacancies.md)). | The four in `gossip/tests/vacancies.rs` |
 | A fault run found that a restarted node answered from its old tip when its only peer died before sending the one block that it lacked. | Only a node that had fetched something counted as half way. Now one whose peers have all left waits for another, for up to a minute. | `a_node_whose_only_peer_leaves_before_sending_anything_waits_for_another` |
 | A ladder pinned at one of three builders never climbed. On one of two builders' own node it could not climb for builders at all. | It waited for two refusals. Now it climbs for more than 5%. | `it_climbs_when_more_than_a_twentieth_of_the_builders_ask` |
 | A block that passed a ladder over while its node was down cost no rung. | The height at which the rung was chosen was only in memory. | `blocks_that_pass_it_over_while_the_node_is_down_count_once` |

@@ -36,6 +36,7 @@ impl Pool {
                 self.displaced.stir_around(&self.graph.payload(slot).tx);
             }
         }
+        stage.removed().for_each(|slot| self.note_departure(slot));
         self.graph.detach(stage);
         for slot in stage.removed().rev() {
             self.lookup.remove(&self.graph.payload(slot).tx, slot);

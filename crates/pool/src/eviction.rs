@@ -42,6 +42,7 @@ impl Pool {
     }
 
     fn evict_alone(&mut self, chunk: ChunkKey) {
+        self.note_departure(chunk.slot);
         let tx = &self.graph.payload(chunk.slot).tx;
         self.displaced.stir_around(tx);
         self.lookup.remove(tx, chunk.slot);

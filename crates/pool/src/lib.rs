@@ -72,4 +72,5 @@ pub use limits::{Defences, Limits};
 pub use pool::{Pool, Stats, Totals};
 pub use reads::{Chunk, ChunkCursor, Entry, Template};
 pub use refusal::{Reason, Refusal};
+pub use restoration::{MAX_VACANCIES, Vacancies};
 pub use survey::Survey;

@@ -8,7 +8,7 @@ use ferro_linearize::FeeRate;
 use crate::eviction::Floor;
 use crate::graph::{ClusterLimit, Slot, Solver, TxGraph};
 use crate::lookup::Lookup;
-use crate::restoration::Displaced;
+use crate::restoration::{Displaced, Vacated};
 use crate::{Change, Limits};
 
 /// Unconfirmed transactions that are valid together on top of one chain tip.
@@ -27,6 +27,7 @@ pub struct Pool {
     pub(crate) solver: Box<Solver>,
     pub(crate) floor: Floor,
     pub(crate) displaced: Displaced,
+    pub(crate) vacated: Vacated,
     pub(crate) changes: Vec<Change>,
     /// The fees of what is pooled.
     pub(crate) fee_sat: u64,
@@ -44,6 +45,8 @@ pub(crate) struct Stored {
     /// it replaced. It is what the transaction is worth to the store of displaced ones.
     pub credit_sat: u32,
     pub locks: Locks,
+    /// Whether it has displaced or kept out something that other pools may hold.
+    pub is_winner: bool,
 }
 
 /// What a reorganization must check again.
@@ -104,6 +107,7 @@ impl Pool {
             solver: Box::new(Solver::new(seed)),
             floor: Floor::new(&limits),
             displaced: Displaced::new(limits.displaced_bytes),
+            vacated: Vacated::default(),
             changes: Vec::new(),
             fee_sat: 0,
             body_bytes: 0,
@@ -198,7 +202,7 @@ impl Stored {
     pub fn new(tx: &Tx, locks: Locks, credit_sat: u64, unix_s: u64, height: u32) -> Self {
         let saturated = |value| u32::try_from(value).unwrap_or(u32::MAX);
         let (unix_s, credit_sat) = (saturated(unix_s), saturated(credit_sat));
-        Self { tx: tx.clone(), unix_s, height, credit_sat, locks }
+        Self { tx: tx.clone(), unix_s, height, credit_sat, locks, is_winner: false }
     }
 }
 

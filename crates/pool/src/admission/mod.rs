@@ -253,6 +253,7 @@ impl Pool {
         let fee_sat = new_fee_sat(&proposal);
         let Proposal { mut stage, first_new, swaps, conflict_fee_sat, .. } = proposal;
         let newcomers = resolved.newcomers.iter().map(|new| new.tx);
+        let is_winner = self.are_winners(&stage, newcomers.clone());
         let (displaced, inherited_sat) = self.worth_keeping(&stage, newcomers);
         let credit_sat = fee_sat - conflict_fee_sat + inherited_sat;
 
@@ -264,12 +265,8 @@ impl Pool {
             let share_sat = u128::from(new.fee_sat) * u128::from(credit_sat);
             let share_sat = (share_sat / u128::from(fee_sat.max(1))) as u64;
             let locks = Locks::of(new.tx, &new.sources.coins);
-            self.store(
-                &mut stage,
-                node,
-                Stored::new(new.tx, locks, share_sat, unix_s, height),
-                cause,
-            );
+            let stored = Stored::new(new.tx, locks, share_sat, unix_s, height);
+            self.store(&mut stage, node, Stored { is_winner, ..stored }, cause);
         }
         self.graph.attach(stage);
         displaced.into_iter().for_each(|package| self.park(package));

@@ -199,6 +199,10 @@ impl<T> TxGraph<T> {
         &self.nodes[slot.0].payload
     }
 
+    pub fn payload_mut(&mut self, slot: Slot) -> &mut T {
+        &mut self.nodes[slot.0].payload
+    }
+
     pub fn feerate(&self, slot: Slot) -> FeeRate {
         let node = &self.nodes[slot.0];
         FeeRate::new(node.fee, node.size)

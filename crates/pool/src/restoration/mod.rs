@@ -7,6 +7,7 @@
 //! the package pays. A bump only raises the level, so it wakes nobody, however long the loop.
 
 mod store;
+mod vacancies;
 
 use ferro_chain::{ChainView, OutPoint, Tx};
 use ferro_linearize::{FeeRate, TxSet};
@@ -14,6 +15,8 @@ use smallvec::{SmallVec, smallvec};
 
 pub(crate) use store::Displaced;
 use store::{Exile, Gate, Obstacle, Wait};
+pub(crate) use vacancies::Vacated;
+pub use vacancies::{MAX_VACANCIES, Vacancies};
 
 use crate::admission::truc;
 use crate::graph::{Cluster, Slot, Stage};
@@ -74,20 +77,16 @@ impl Pool {
     pub(crate) fn worth_keeping<'a>(
         &self,
         stage: &Stage,
-        mut newcomers: impl ExactSizeIterator<Item = &'a Tx>,
+        newcomers: impl ExactSizeIterator<Item = &'a Tx>,
     ) -> (Vec<Exile>, u64) {
         let mut exiles = Vec::new();
-        let Some(first) = stage.removed().next().filter(|_| self.limits.defences.restoration)
-        else {
+        if stage.removed().next().is_none() || !self.limits.defences.restoration {
             return (exiles, 0);
-        };
-        // A plain bump spends only what its one victim did. Whatever displaces the bump would have
-        // displaced the victim too, and it is the bump that will be worth bringing back.
-        if newcomers.len() == 1
-            && stage.removed().count() == 1
-            && newcomers.all(|bump| spends_no_more_than(bump, self.tx_at(first)))
-        {
-            return (exiles, self.graph.payload(first).credit_sat.into());
+        }
+        // Whatever displaces the bump would have displaced the victim too, and it is the bump that
+        // will be worth bringing back.
+        if let Some(victim) = self.plainly_bumped(stage, newcomers) {
+            return (exiles, self.graph.payload(victim).credit_sat.into());
         }
         let threshold = self.next_block_feerate();
         for nodes in stage.clusters_with_removals() {
@@ -101,6 +100,19 @@ impl Pool {
             }
         }
         (exiles, 0)
+    }
+
+    /// The victim, if one newcomer replaces one transaction and spends only what that did.
+    fn plainly_bumped<'a>(
+        &self,
+        stage: &Stage,
+        mut newcomers: impl ExactSizeIterator<Item = &'a Tx>,
+    ) -> Option<Slot> {
+        stage.removed().next().filter(|&victim| {
+            newcomers.len() == 1
+                && stage.removed().count() == 1
+                && newcomers.all(|bump| spends_no_more_than(bump, self.tx_at(victim)))
+        })
     }
 
     fn exile(&self, cluster: &Cluster, txs: TxSet) -> Exile {

@@ -220,6 +220,7 @@ impl Gossip {
         }
         let missing = refusal.missing.first().map(|outpoint| outpoint.txid);
         case.obstacles = Obstacles::of(refusal);
+        cx.pool.note_loser(refusal);
         let scope = scope_for(&case.txs, refusal, cx.pool);
         if scope.is_none() {
             // The floor moves, and offers state their feerate, so it is not held against anything.

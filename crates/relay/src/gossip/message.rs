@@ -1,6 +1,7 @@
 //! Gossip's messages and their bytes.
 
-use ferro_chain::Tx;
+use ferro_chain::{OutPoint, Tx};
+use ferro_pool::MAX_VACANCIES;
 use smallvec::SmallVec;
 
 use super::{Magnitude, Salt, ShortId};
@@ -71,6 +72,9 @@ pub enum GossipMessage {
         /// The first eight bytes of the branch's tip.
         tip: u64,
     },
+    /// These coins have become cheaper to spend in the sender's pool. Whatever spends them, or is in
+    /// the cluster that they come from, should be announced to it again.
+    Vacant(Vec<OutPoint>),
     /// How far the sender is from its nearest builder, for those who push through it.
     Route {
         /// In links.
@@ -159,6 +163,9 @@ impl GossipMessage {
             },
             9 => Self::Route { hops: reader.u8()?, millis: reader.u16()? },
             10 => Self::Undone { tip: reader.u64()? },
+            11 => Self::Vacant(reader.list(MAX_VACANCIES, |reader| {
+                Ok(OutPoint { txid: reader.txid()?, vout: reader.u32()? })
+            })?),
             kind => return Err(WireError::UnknownKind(kind)),
         })
     }
@@ -180,6 +187,9 @@ impl GossipMessage {
                 writer.u8(7).u8(*start as u8).u16(*limit).u32(*height)
             }
             Self::Undone { tip } => writer.u8(10).u64(*tip),
+            Self::Vacant(coins) => {
+                writer.u8(11).list(coins, |writer, coin| writer.txid(&coin.txid).u32(coin.vout))
+            }
             Self::Route { hops, millis } => writer.u8(9).u8(*hops).u16(*millis),
             Self::Page { end, offers } => writer.u8(8).u8(*end as u8).list(offers, write_offer),
         };

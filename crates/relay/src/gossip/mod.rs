@@ -15,6 +15,7 @@
 //! A wallet's own package does not wait for any of this: `express` pushes it to the builders.
 //!
 //! What only a rival branch has confirmed is in nobody's pool, and is taken from its blocks (`ties`).
+//! What lost to a conflict is asked for again when that has gone (`vacancies`).
 //!
 //! Whatever is missed on the way, a `sweep` finds later. Every byte and microsecond that brings
 //! nothing is charged to the neighbour that caused it, and one in debt is not read until it has
@@ -39,6 +40,7 @@ mod sweep;
 mod tests;
 mod ties;
 mod undefended;
+mod vacancies;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -144,6 +146,8 @@ pub struct Gossip {
     checking: Checking,
     parking: Parking,
     ties: Ties,
+    /// When to ask about the coins that have become cheaper to spend.
+    vacancies_due: Moment,
     /// Empty, unless a defence is off.
     refused_txids: BTreeSet<u32>,
     /// The neighbours that have requests yet to be sent.
@@ -179,6 +183,7 @@ impl Gossip {
             checking: Checking::default(),
             parking: Parking::default(),
             ties: Ties::default(),
+            vacancies_due: Moment::NEVER,
             refused_txids: BTreeSet::new(),
             unflushed: SlotSet::default(),
             wants_seen: 0,
@@ -264,6 +269,7 @@ impl Gossip {
             }
             self.announce(cx);
             self.release_holds(cx);
+            self.ask_about_vacancies(cx);
             self.choose_route(cx);
             for slot in self.neighbours.present().iter() {
                 self.drain_queue_in_turn(slot, cx);
@@ -323,6 +329,7 @@ impl Gossip {
             (_, GossipMessage::Sweep { start, limit, height }) => {
                 self.serve_sweep(slot, start, limit, height, cx);
             }
+            (_, GossipMessage::Vacant(coins)) => self.serve_vacant(slot, &coins, cx),
             (_, GossipMessage::Undone { tip }) => self.handle_undone(slot, tip, cx),
             (_, GossipMessage::Page { end, offers }) => self.handle_page(slot, end, &offers, cx)?,
         }
@@ -353,6 +360,7 @@ impl Gossip {
         };
         !self.backlog.is_empty()
             || !self.holds.is_empty()
+            || self.vacancies_due < Moment::NEVER
             || self.neighbours.present().iter().any(is_busy)
     }
 

@@ -134,12 +134,15 @@ impl Case {
 pub(super) struct Obstacles {
     prefixes: [u32; 4],
     len: u8,
+    /// Whether there were more than fit.
+    is_partial: bool,
 }
 
 impl Obstacles {
     /// The first parent that is missing, or else conflicts from both ends of their list.
     pub(super) fn of(refusal: &Refusal) -> Self {
         let mut obstacles = Self::default();
+        obstacles.is_partial = refusal.conflicts.len() > obstacles.prefixes.len();
         let missing = refusal.missing.first().map(|outpoint| &outpoint.txid);
         let (first, rest) = refusal.conflicts.split_at(refusal.conflicts.len().min(2));
         let txids = missing.into_iter().chain(first).chain(rest.iter().rev());
@@ -208,6 +211,12 @@ impl Parking {
     pub(super) fn wake(&mut self, obstacle: u32) {
         let waiting = self.by_obstacle.range((obstacle, (0, Slot::FIRST))..);
         self.woken.extend(waiting.take_while(|entry| entry.0 == obstacle).map(|entry| entry.1));
+    }
+
+    /// Wakes the cases that have more conflicts than they watch.
+    pub(super) fn wake_unwatched(&mut self) {
+        let cases = self.cases.iter().filter(|(_, (case, _))| case.obstacles.is_partial);
+        self.woken.extend(cases.map(|(place, _)| *place));
     }
 
     pub(super) fn wake_all(&mut self) {

@@ -27,7 +27,7 @@ const ROUTINE_GAP: Duration = Duration::from_secs(8);
 /// hundredth of peak traffic.
 const ROUTINE_OFFERS: (u16, u16) = (256, 1024);
 /// What listing one transaction is charged, so that a peer cannot have us walk the pool for ever.
-const LISTING_COST_BYTES: u64 = 64;
+pub(super) const LISTING_COST_BYTES: u64 = 64;
 /// Our former tips that are remembered. A neighbour that leaves an older one is swept needlessly.
 const REMEMBERED_TIPS: usize = 32;
 

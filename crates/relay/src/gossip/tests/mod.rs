@@ -5,6 +5,7 @@ mod hostile;
 mod mesh;
 mod overload;
 mod ties;
+mod vacancies;
 
 use ferro_chain::Tx;
 use ferro_chain::wallet::{TxBuilder, Utxo};

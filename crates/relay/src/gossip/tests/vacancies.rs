@@ -1,0 +1,100 @@
+//! Losers whose conflict only the last member saw, or only the last few.
+
+use std::sync::Arc;
+
+use ferro_chain::StandInVerifier;
+use ferro_pool::{Limits, Pool};
+
+use super::mesh::Mesh;
+use super::*;
+use crate::gossip::GossipMessage;
+
+/// Longer than anything stays parked.
+const LONG_MS: u64 = 15_000;
+const ALLOWED_MS: u64 = 2_000;
+
+fn spend(coins: impl IntoIterator<Item = u32>) -> TxBuilder {
+    TxBuilder::new(coins.into_iter().map(Utxo::genesis))
+}
+
+/// A line whose pools hold more than a sweep's pages show, all of it better than any victim here,
+/// and whose blocks are too small for a victim to be worth restoring.
+fn crowded_line(count: u8) -> Mesh {
+    let mut mesh = Mesh::new(count);
+    let crowd: Vec<Tx> = (1_000..9_000).map(|coin| payment(coin, 200_000)).collect();
+    for index in 0..usize::from(count) {
+        let limits = Limits { block_vbytes: 10_000, ..Limits::default() };
+        mesh.members[index].pool = Pool::new(limits, Arc::new(StandInVerifier::new(0)), 0);
+        crowd.iter().for_each(|tx| mesh.submit(index, &[tx]));
+    }
+    mesh.run_ms(300);
+    (1..usize::from(count)).for_each(|index| mesh.link(index - 1, index));
+    mesh.run_ms(2_000);
+    mesh
+}
+
+/// The other members have `pins` when the first gets `victim`, and neither can outbid the other.
+/// Then `withdrawal` takes a pin away.
+fn assert_gets_in(pins: &[&[&Tx]], victim: &[&Tx], wait_ms: u64, withdrawal: &Tx) {
+    let mut mesh = crowded_line(3);
+    for pin in pins {
+        (1..3).for_each(|index| mesh.submit(index, pin));
+    }
+    mesh.submit(0, victim);
+    mesh.run_ms(wait_ms);
+    assert!(mesh.holds(0, victim) && !mesh.holds(1, victim));
+    mesh.submit(2, &[withdrawal]);
+    mesh.run_ms(ALLOWED_MS);
+    assert!(mesh.holds(2, victim));
+}
+
+#[test]
+fn a_refused_package_gets_in_when_its_pin_goes_long_after() {
+    let (parent, pin) = (payment(0, 0), spend([0, 1]).fee_sat(20_100).build());
+    let victim = [&parent, &child(&parent, 0, 20_000)];
+    assert_gets_in(&[&[&pin]], &victim, LONG_MS, &payment(1, 21_000));
+}
+
+#[test]
+fn a_refused_package_gets_in_when_only_its_rival_s_child_goes() {
+    let (parent, rival) = (payment(0, 0), payment(0, 1));
+    let paying = TxBuilder::new([Utxo::of(&rival, 0), Utxo::genesis(1)]).fee_sat(20_100).build();
+    let victim = [&parent, &child(&parent, 0, 20_000)];
+    assert_gets_in(&[&[&rival, &paying]], &victim, LONG_MS, &payment(1, 21_000));
+}
+
+#[test]
+fn a_parked_package_gets_in_when_a_conflict_that_it_does_not_watch_goes() {
+    let pins =
+        [0, 1, 2, 3, 4].map(|coin| spend([coin, 10 + coin]).fee_sat(9_000).pad(5_000).build());
+    let (pins, victim) = (pins.each_ref().map(|pin| [pin]), spend(0..5).fee_sat(40_000).build());
+    let pins = pins.each_ref().map(|pin| &pin[..]);
+    assert_gets_in(&pins, &[&victim], 1_000, &payment(12, 10_000));
+}
+
+#[test]
+fn a_package_too_cheap_to_restore_comes_back_after_a_cycle_that_one_node_saw() {
+    let mut mesh = crowded_line(2);
+    let parent = payment(0, 0);
+    let victim = [&parent, &child(&parent, 0, 20_000)];
+    mesh.submit(0, &victim);
+    mesh.run_ms(LONG_MS);
+    mesh.submit(1, &[&spend([0, 1]).fee_sat(21_000).build()]);
+    mesh.submit(1, &[&payment(1, 22_000)]);
+    assert!(!mesh.holds(1, &victim));
+    mesh.run_ms(ALLOWED_MS);
+    assert!(mesh.holds(1, &victim));
+}
+
+#[test]
+fn a_loop_of_bumps_over_a_loser_asks_for_nothing() {
+    let mut mesh = Mesh::line(1);
+    mesh.link(0, 1);
+    mesh.submit(0, &[&payment(0, 1_000)]);
+    for step in 2..100 {
+        let parent = payment(0, step);
+        mesh.submit(0, &[&parent, &child(&parent, 0, step * 1_000)]);
+        mesh.run_ms(100);
+    }
+    assert!(!mesh.to_puppets.iter().any(|(_, sent)| matches!(sent, GossipMessage::Vacant(_))));
+}
