@@ -108,7 +108,8 @@ impl Node {
         self.with_blocks(|blocks, context| blocks.announce(best, context));
         if self.following.is_ready {
             self.with_blocks(Blocks::announce_caught_up);
-            self.gossip.follow_ties(&self.blocks.ties(&self.chain), &self.chain);
+            let tied = self.blocks.ties(&self.chain);
+            self.gossip.follow_ties(&tied, &self.chain, |block| self.blocks.arrived(block));
         }
         if self.blocks.needs_unpruned_peer(&self.chain, now) {
             self.peers.reach_a_builder();

@@ -76,6 +76,13 @@ impl Download {
         matches!(self, Self::Body(Body { ids: None, .. }))
     }
 
+    /// Its first pages, as far as they are all here and known to be right.
+    pub(super) fn checked_start(&self) -> &[Option<Tx>] {
+        let Self::Body(Body { pages, found, .. }) = self else { return &[] };
+        let full = pages.iter().take_while(|page| page.missing == 0).count();
+        &found.slots[..found.slots.len().min(full * PAGE_TXS as usize)]
+    }
+
     /// How many of its pages are known to be right.
     pub(super) fn checked_pages(&self) -> usize {
         if let Self::Body(body) = self { body.pages.len() - body.unfinished_pages } else { 0 }

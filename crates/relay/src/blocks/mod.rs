@@ -224,6 +224,11 @@ impl Blocks {
         peers.filter_map(|(link, peer)| Some((*link, peer.tied_block(chain)?))).collect()
     }
 
+    /// The first transactions of a block that is on its way. None of them is `None`.
+    pub fn arrived(&self, block: HeaderId) -> &[Option<Tx>] {
+        self.fetches.get(&block).map_or(&[], |fetch| fetch.download.checked_start())
+    }
+
     /// Totals since the node started.
     pub fn stats(&self) -> BlockStats {
         self.stats

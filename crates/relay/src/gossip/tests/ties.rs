@@ -26,7 +26,7 @@ fn tie(mesh: &mut Mesh, (member, ours): (usize, &[Tx]), (neighbour, theirs): (u6
         chain.finish(job.run());
     }
     assert_eq!(chain.tip().height, 1);
-    mesh.members[member].gossip.follow_ties(&[(LinkId(neighbour), rival)], &chain);
+    mesh.members[member].gossip.follow_ties(&[(LinkId(neighbour), rival)], &chain, |_| &[]);
 }
 
 #[test]

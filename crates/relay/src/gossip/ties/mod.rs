@@ -10,13 +10,13 @@
 mod reading;
 mod strays;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use ferro_chain::{BlockReader, Chain, HeaderId};
+use ferro_chain::{BlockReader, Chain, HeaderId, Tx};
 
 pub(super) use self::reading::Roster;
-use self::reading::{Found, Work};
+use self::reading::{Found, Piece, Work};
 pub use self::reading::{TieJob, TieOutcome};
 use self::strays::Strays;
 use super::{Context, Gossip};
@@ -36,31 +36,70 @@ pub(super) struct Ties {
     /// The lowest of our blocks that the roster has or is about to have.
     lowest_listed: Option<HeaderId>,
     unlisted: Vec<BlockReader>,
-    seen: BTreeSet<HeaderId>,
-    /// Rival blocks, parents first, and how far each has been read.
-    unread: VecDeque<(BlockReader, u32)>,
+    /// How much of each rival block has been queued. The coinbase is of no use to a pool, and
+    /// counts from the start.
+    queued: BTreeMap<HeaderId, u32>,
+    unread: VecDeque<Piece>,
     is_reading: bool,
     pub(super) strays: Strays,
-    wants_sweep: bool,
+    /// Since the last sweep: whether any stray was found, and whether a block has become whole.
+    has_found: bool,
+    has_whole_block: bool,
+}
+
+impl Ties {
+    /// Makes sure that the roster reaches down to `fork`.
+    fn list_ours(&mut self, fork: HeaderId, chain: &Chain) {
+        let ours = chain.tree().path(fork, chain.tip_id());
+        if self.lowest_listed.is_none_or(|lowest| ours.first().is_some_and(|id| *id < lowest)) {
+            self.lowest_listed = ours.first().copied();
+            self.unlisted = ours.iter().rev().filter_map(|id| chain.reader(*id)).collect();
+        }
+    }
+
+    fn queue_whole(&mut self, id: HeaderId, chain: &Chain) {
+        let start = self.queued.insert(id, u32::MAX).unwrap_or(1);
+        let Some(block) = chain.reader(id).filter(|_| start != u32::MAX) else { return };
+        self.has_whole_block = true;
+        for start in (start..block.tx_count()).step_by(TXS_PER_JOB as usize) {
+            let end = block.tx_count().min(start + TXS_PER_JOB);
+            self.unread.push_back(Piece::Stored(block.clone(), start..end));
+        }
+    }
+
+    /// A block starts with its best, which need not wait for the rest.
+    fn queue_start(&mut self, id: HeaderId, arrived: &[Option<Tx>]) {
+        let queued = self.queued.entry(id).or_insert(1);
+        let new = arrived.get(*queued as usize..).unwrap_or_default();
+        if self.unread.is_empty() && !new.is_empty() {
+            let txs: Vec<Tx> = new.iter().take(TXS_PER_JOB as usize).flatten().cloned().collect();
+            *queued += txs.len() as u32;
+            self.unread.push_back(Piece::Arrived(txs));
+        }
+    }
 }
 
 impl Gossip {
-    /// Notes which neighbours are on which tips of the same work as ours, and what has arrived of
-    /// their branches.
-    pub fn follow_ties(&mut self, tied: &[(LinkId, HeaderId)], chain: &Chain) {
-        let (ties, tree, tip) = (&mut self.ties, chain.tree(), chain.tip_id());
+    /// Notes which neighbours are on which tips of the same work as ours, and what has come of
+    /// their branches. `arrived` gives the start of a block that is still on its way.
+    pub fn follow_ties<'a>(
+        &mut self,
+        tied: &[(LinkId, HeaderId)],
+        chain: &Chain,
+        arrived: impl Fn(HeaderId) -> &'a [Option<Tx>],
+    ) {
+        let (ties, tree) = (&mut self.ties, chain.tree());
         ties.links = tied.iter().map(|(link, _)| *link).collect();
         for rival in tied.iter().map(|(_, rival)| *rival).collect::<BTreeSet<_>>() {
-            let fork = tree.fork(tip, rival);
-            let ours = tree.path(fork, tip);
-            if ties.lowest_listed.is_none_or(|lowest| ours.first().is_some_and(|id| *id < lowest)) {
-                ties.lowest_listed = ours.first().copied();
-                ties.unlisted = ours.iter().rev().filter_map(|id| chain.reader(*id)).collect();
+            let fork = tree.fork(chain.tip_id(), rival);
+            ties.list_ours(fork, chain);
+            for id in tree.path(fork, rival) {
+                if !tree[id].is_complete() {
+                    ties.queue_start(id, arrived(id));
+                    break;
+                }
+                ties.queue_whole(id, chain);
             }
-            let arrived = tree.path(fork, rival).into_iter().filter(|id| tree[*id].is_complete());
-            let new = arrived.filter(|id| ties.seen.insert(*id));
-            // The coinbase is of no use to a pool.
-            ties.unread.extend(new.filter_map(|id| Some((chain.reader(id)?, 1))));
         }
     }
 
@@ -71,12 +110,7 @@ impl Gossip {
             return None;
         }
         let work = if ties.unlisted.is_empty() {
-            let (block, start) = ties.unread.pop_front()?;
-            let end = block.tx_count().min(start + TXS_PER_JOB);
-            if end < block.tx_count() {
-                ties.unread.push_front((block.clone(), end));
-            }
-            Work::Sift(block, start..end, self.inventory.contested.clone())
+            Work::Sift(ties.unread.pop_front()?, self.inventory.contested.clone())
         } else {
             Work::List(std::mem::take(&mut ties.unlisted))
         };
@@ -93,7 +127,7 @@ impl Gossip {
         match outcome.found {
             Found::Roster(roster) => self.inventory.contested = Some(Arc::new(roster)),
             Found::Strays(txs) => {
-                self.ties.wants_sweep |= !txs.is_empty();
+                self.ties.has_found |= !txs.is_empty();
                 self.ties.strays.extend(txs);
             }
         }
@@ -106,7 +140,8 @@ impl Gossip {
         let ties = &mut self.ties;
         self.stats.adopted += ties.strays.submit_some(cx);
         let is_done = ties.strays.is_empty() && ties.unread.is_empty() && !ties.is_reading;
-        if is_done && std::mem::take(&mut ties.wants_sweep) {
+        if is_done && ties.has_found && ties.has_whole_block {
+            (ties.has_found, ties.has_whole_block) = (false, false);
             self.parking.wake_all();
             for link in &ties.links {
                 if let Some(slot) = self.neighbours.slot_of(*link) {

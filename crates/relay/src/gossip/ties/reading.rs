@@ -23,8 +23,16 @@ pub struct TieJob {
 pub(super) enum Work {
     /// Make a roster of these blocks of ours, newest first.
     List(Vec<BlockReader>),
-    /// Find the transactions in this part of a rival block that are not on the roster.
-    Sift(BlockReader, Range<u32>, Option<Arc<Roster>>),
+    /// Find the transactions in this piece that are not on the roster.
+    Sift(Piece, Option<Arc<Roster>>),
+}
+
+/// Consecutive transactions of a rival block.
+#[derive(Debug)]
+pub(super) enum Piece {
+    Stored(BlockReader, Range<u32>),
+    /// From a block that is still on its way.
+    Arrived(Vec<Tx>),
 }
 
 /// What a [`TieJob`] found.
@@ -45,7 +53,8 @@ impl TieJob {
     pub fn tx_count(&self) -> u64 {
         match &self.work {
             Work::List(blocks) => blocks.iter().map(|block| u64::from(block.tx_count())).sum(),
-            Work::Sift(_, positions, _) => positions.len() as u64,
+            Work::Sift(Piece::Stored(_, positions), _) => positions.len() as u64,
+            Work::Sift(Piece::Arrived(txs), _) => txs.len() as u64,
         }
     }
 
@@ -56,9 +65,13 @@ impl TieJob {
                 let txs = blocks.iter().flat_map(|block| read(block, 1..block.tx_count()));
                 Found::Roster(Roster::new(txs.take(MAX_ROSTER_TXS)))
             }
-            Work::Sift(block, positions, ours) => {
-                let is_stray = |tx: &Tx| ours.as_ref().is_none_or(|ours| !ours.holds(tx));
-                Found::Strays(read(&block, positions).filter(is_stray).collect())
+            Work::Sift(piece, ours) => {
+                let mut txs = match piece {
+                    Piece::Stored(block, positions) => read(&block, positions).collect(),
+                    Piece::Arrived(txs) => txs,
+                };
+                txs.retain(|tx| ours.as_ref().is_none_or(|ours| !ours.holds(tx)));
+                Found::Strays(txs)
             }
         };
         TieOutcome { round: self.round, found }
