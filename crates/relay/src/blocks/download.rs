@@ -6,8 +6,12 @@ use ferro_chain::{Block, BlockHash, Outline, PAGE_TXS, Tx};
 
 use super::matching::Matches;
 use super::message::{BlockRequest, IDS_PER_BATCH, MAX_REQUESTED_TXS, batch_range};
+use super::neighbour::WINDOW;
 use super::short_id::ShortId;
 use crate::LinkId;
+
+/// More missing transactions than this take several round trips from one peer.
+const BULKY_TXS: usize = 2 * WINDOW * MAX_REQUESTED_TXS;
 
 /// How far a block has come. Any peer that has the block can take over at any point.
 pub(super) enum Download {
@@ -71,9 +75,9 @@ impl Download {
         }
     }
 
-    /// Whether every transaction is being fetched, because there was nothing to match against.
-    pub(super) fn is_coming_in_full(&self) -> bool {
-        matches!(self, Self::Body(Body { ids: None, .. }))
+    /// Whether much of it has to be fetched: the node is far behind, or was cut off from the builder.
+    pub(super) fn is_bulky(&self) -> bool {
+        matches!(self, Self::Body(body) if body.is_bulky)
     }
 
     /// Its first pages, as far as they are all here and known to be right.
@@ -166,6 +170,7 @@ pub(super) struct Body {
     /// Everything before this position is here or asked for.
     first_unasked: usize,
     received_bytes: u64,
+    is_bulky: bool,
 }
 
 struct Page {
@@ -186,7 +191,9 @@ impl Body {
     pub(super) fn new(outline: Arc<Outline>, ids: Option<IdList>, found: Matches) -> Self {
         let pages: Vec<Page> =
             (0..outline.page_count()).map(|page| Page::new(&outline, &found, page)).collect();
+        let missing: usize = pages.iter().map(|page| page.missing).sum();
         Self {
+            is_bulky: ids.is_none() || missing > BULKY_TXS,
             unfinished_pages: pages.iter().filter(|page| page.missing > 0).count(),
             is_asked: vec![false; found.slots.len()],
             first_unasked: 0,

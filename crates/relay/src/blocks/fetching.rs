@@ -41,7 +41,7 @@ impl Fetch {
     /// Of the peers that could serve the block, those to ask now, in order.
     ///
     /// That is one peer, so that only a withholder who is chosen can delay the block. But a body
-    /// that comes in full would be held to one window for each round trip, so then our other
+    /// that is mostly new would be held to one window for each round trip, so then our other
     /// outbound peers take what the first has no room for.
     fn choose_sources<'a>(
         &mut self,
@@ -57,7 +57,7 @@ impl Fetch {
         if self.source.replace(source) != Some(source) || is_turn_over {
             self.turn_ends_at = now + TURN;
         }
-        let is_shared = self.download.is_coming_in_full();
+        let is_shared = self.download.is_bulky();
         able.retain(|(link, peer)| {
             *link == source
                 || (is_shared && peer.direction == Direction::Outbound && peer.strikes == 0)
