@@ -2,8 +2,11 @@
 //! route to a builder, and by that builder to all the others.
 //!
 //! Only the builders need a rescue in a hurry. Reaching them takes a few links out of the network's
-//! hundred thousand, so it can be done eagerly while everything else is batched. The route is a
-//! hint: whoever lies about it or drops a push only leaves the package to ordinary gossip.
+//! hundred thousand, so it can be done eagerly while everything else is batched.
+//!
+//! Any relay can claim the best route and drop what it is given. So a node whose best route does not
+//! start at a builder sends spare copies along others. If they are all dropped too, the package is
+//! left to ordinary gossip.
 
 use ferro_chain::{Tx, Txid};
 use ferro_pool::{Accepted, Pool, TxKey};
@@ -24,6 +27,11 @@ const HOP_MILLIS: u16 = 5;
 const NEWS_MILLIS: u16 = 15;
 /// The heaviest package that is pushed. A push may be refused, and then it was our waste.
 const MAX_BYTES: u64 = 24 << 10;
+/// The spare copies that a wallet's own node sends, and that each relay after it does.
+const SPARES: (usize, usize) = (7, 1);
+/// All spare copies together, in bytes a second and at once. Many arrive second, so this keeps
+/// whoever causes them from using up what our neighbours let us waste.
+const SPARE_BYTES: (u64, u64) = (128 << 10, 256 << 10);
 
 /// The distance to the nearest builder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,22 +51,41 @@ pub(super) fn allowances(now: Moment) -> [Budget; 2] {
     [Budget::new(2_000, 2_000, now), Budget::new(4, 16, now)]
 }
 
+pub(super) fn spare_allowance(now: Moment) -> Budget {
+    Budget::new(SPARE_BYTES.0, SPARE_BYTES.1, now)
+}
+
 impl Gossip {
     /// Pushes a local package toward the builders, who will see roughly where it came from.
     pub fn express(&mut self, package: &[Tx], cx: &mut Context<'_>) {
         let spent = || package.iter().flat_map(Tx::outpoints);
         let is_childless = |tx: &&Tx| spent().all(|outpoint| outpoint.txid != tx.txid());
         for tx in package.iter().filter(is_childless) {
-            self.push_onward(tx.txid(), cx);
+            self.push_onward(tx.txid(), SPARES.0, cx);
         }
     }
 
-    fn push_onward(&mut self, txid: Txid, cx: &mut Context<'_>) {
+    fn push_onward(&mut self, txid: Txid, spares: usize, cx: &mut Context<'_>) {
         let Some(key) = cx.pool.key_of(&txid).filter(|_| self.settings.express) else { return };
         let is_colleague = |slot: &Slot| self.is_builder && self.neighbours[*slot].is_builder;
         let colleagues: Vec<Slot> = self.neighbours.present().iter().filter(is_colleague).collect();
-        for slot in colleagues.into_iter().chain(self.next_hop) {
+        for slot in colleagues.into_iter().chain(self.next_hops.first().copied()) {
             self.push(slot, key, cx);
+        }
+        for slot in self.spare_hops(spares) {
+            if self.spare_pushes.left(cx.clock.now) > 0 {
+                let bytes = self.push(slot, key, cx);
+                self.spare_pushes.spend(bytes, cx.clock.now);
+            }
+        }
+    }
+
+    /// A builder has proved who it is, so one copy to a builder is enough.
+    fn spare_hops(&self, count: usize) -> Vec<Slot> {
+        match self.next_hops.iter().position(|slot| self.neighbours[*slot].is_builder) {
+            Some(0) => Vec::new(),
+            Some(rank) => vec![self.next_hops[rank]],
+            None => self.next_hops.iter().skip(1).take(count).copied().collect(),
         }
     }
 
@@ -75,12 +102,12 @@ impl Gossip {
         let allowance = &mut neighbour.express[usize::from(accepted.replacement.is_some())];
         let is_wanted = accepted.has_added() && !(self.is_builder && neighbour.is_builder);
         if is_wanted && allowance.try_spend(1, cx.clock.now) {
-            self.push_onward(txid, cx);
+            self.push_onward(txid, SPARES.1, cx);
         }
     }
 
-    /// Picks the neighbour that is nearest to a builder, and a slow one only if all are slow. One that dialled us and is not a builder
-    /// itself is never picked, or anyone could draw the pushes of a whole region.
+    /// Ranks the neighbours by how near they are to a builder, and slow ones last. One that dialled
+    /// us and is not a builder itself is left out, or anyone could draw the pushes of a whole region.
     pub(super) fn choose_route(&mut self, cx: &mut Context<'_>) {
         let through = |slot: Slot| {
             let neighbour = &self.neighbours[slot];
@@ -92,10 +119,11 @@ impl Gossip {
             let is_last_resort = !neighbour.asks.is_reliable(cx.clock.now);
             is_usable.then(|| (is_last_resort, Route { millis, hops: route.hops + 1 }, slot))
         };
-        let best = self.neighbours.present().iter().filter_map(through).min();
-        let best = best.filter(|_| !self.is_builder);
-        self.next_hop = best.map(|(.., slot)| slot);
-        let route = best.map_or(Route::NONE, |(_, route, _)| route);
+        let usable = self.neighbours.present().iter().filter(|_| !self.is_builder);
+        let mut ranked: Vec<_> = usable.filter_map(through).collect();
+        ranked.sort_unstable();
+        self.next_hops = ranked.iter().map(|(.., slot)| *slot).collect();
+        let route = ranked.first().map_or(Route::NONE, |(_, route, _)| *route);
         if route.hops != self.route.hops || route.millis.abs_diff(self.route.millis) > NEWS_MILLIS {
             self.route = route;
             self.neighbours.present().iter().for_each(|slot| self.announce_route(slot, cx));
@@ -109,18 +137,21 @@ impl Gossip {
         }
     }
 
-    fn push(&mut self, slot: Slot, key: TxKey, cx: &mut Context<'_>) {
-        let Some(target) = cx.pool.tx(key).map(Fingerprint::of) else { return };
+    /// Returns the bytes that it sent.
+    fn push(&mut self, slot: Slot, key: TxKey, cx: &mut Context<'_>) -> u64 {
+        let Some(target) = cx.pool.tx(key).map(Fingerprint::of) else { return 0 };
         let floor = self.neighbours[slot].floor_sat_per_kvb;
         if self.inventory.recent.touch(target).known.contains(slot)
             || !is_worth_pushing(key, floor, cx.pool)
         {
-            return;
+            return 0;
         }
         self.inventory.recent.touch(target).known.insert(slot);
         let package = self.with_unknown_ancestors(slot, key, cx.pool);
+        let bytes = bytes_of(&package);
         cx.outbox.send(self.neighbours[slot].link, GossipMessage::Push(package));
         self.stats.pushes += 1;
+        bytes
     }
 }
 

@@ -136,9 +136,10 @@ pub struct Gossip {
     tips: VecDeque<u64>,
     /// What is to be offered again on this tip. Each block starts the list afresh.
     reminders: Vec<TxKey>,
-    /// The neighbour that is nearest to a builder, and how far that makes us.
-    next_hop: Option<Slot>,
+    /// The neighbours that lead to a builder, nearest first, and how far the first makes us.
+    next_hops: Vec<Slot>,
     route: Route,
+    spare_pushes: Budget,
     /// By prefix. The neighbours' windows bound it. Its entries lie together, for the cache's sake.
     flights: IndexMap<u32, Flight, KeyedHasher>,
     /// Flights that wait for a parent which is already on its way, and until when.
@@ -176,8 +177,9 @@ impl Gossip {
             tip_changed: now,
             tips: VecDeque::new(),
             reminders: Vec::new(),
-            next_hop: None,
+            next_hops: Vec::new(),
             route: Route::NONE,
+            spare_pushes: express::spare_allowance(now),
             flights: IndexMap::with_hasher(KeyedHasher::new(rng.random())),
             holds: VecDeque::new(),
             checking: Checking::default(),
