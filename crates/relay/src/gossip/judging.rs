@@ -234,9 +234,6 @@ impl Gossip {
         case.scope = scope.and(scope.max(case.scope));
         let may_ask_owner = case.may_ask(owner);
         let want = want.unwrap_or_else(|| self.want_for(&case, cx.pool));
-        if let Some(parent) = missing {
-            self.ties.note_orphan(prefix_of(parent), owner, want);
-        }
         if scope.is_some() || !case.obstacles.is_empty() || may_pass_with_time(refusal.reason) {
             self.parking.insert(case, cx.clock.now);
         }

@@ -83,7 +83,6 @@ impl Gossip {
                 let fingerprint = Fingerprint::of(tx);
                 self.inventory.insert_pooled(fingerprint.prefix, key);
                 self.parking.wake(fingerprint.prefix);
-                self.recall_orphans(fingerprint.prefix, now);
                 // Whoever saw the old branch has its transactions already.
                 if cause == AddCause::Returned {
                     self.inventory.confirmed = Confirmed::default();

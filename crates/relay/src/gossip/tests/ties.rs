@@ -17,9 +17,9 @@ fn tie(mesh: &mut Mesh, (member, ours): (usize, &[Tx]), (neighbour, theirs): (u6
     let key = BuilderKey::new(&[7; 32], &params).unwrap();
     let (store, verifier) = (Arc::new(MemoryStore::default()), Arc::new(StandInVerifier::new(0)));
     let mut chain = Chain::open(params, store, verifier, None).unwrap();
-    let [_, rival] = [(ours, 0), (theirs, 1)].map(|(txs, extra_nonce)| {
+    let [_, rival] = [ours, theirs].map(|txs| {
         let (parent, txs, payout) = (chain.tip(), txs.to_vec(), Script::faucet());
-        let draft = Draft { parent, unix_s: 1 << 31, txs, fee_sat: 0, payout, extra_nonce };
+        let draft = Draft { parent, unix_s: 1 << 31, txs, fee_sat: 0, payout, extra_nonce: 0 };
         chain.add_block(Arc::new(draft.assemble(&key).unwrap()), Vec::new()).unwrap()
     });
     while let Some(job) = chain.poll_job() {
@@ -63,21 +63,6 @@ fn a_child_crosses_the_tie_with_a_parent_that_confirmed_alone_and_pays_nothing()
     tie(&mut mesh, (1, &[]), (0, &parent));
     mesh.run_ms(100);
     assert!(mesh.holds(1, &[&parent[0], &paying]));
-}
-
-#[test]
-fn more_orphans_than_can_be_parked_follow_their_parents_without_waiting_for_a_sweep() {
-    let mut mesh = Mesh::line(2);
-    let parents: Vec<Tx> = (0..1_000).map(|coin| payment(coin, 500)).collect();
-    mesh.mine(0, &parents);
-    mesh.mine(1, &[]);
-    tie(&mut mesh, (1, &[]), (9, &[]));
-    parents.iter().for_each(|parent| mesh.submit(0, &[&child(parent, 0, 500)]));
-    mesh.run_ms(2_000);
-    assert!(mesh.members[1].pool.is_empty());
-    parents.iter().for_each(|parent| mesh.submit(1, &[parent]));
-    mesh.run_ms(1_000);
-    assert_eq!(mesh.members[1].pool.len(), 2_000);
 }
 
 #[test]

@@ -19,17 +19,12 @@ pub(super) use self::reading::Roster;
 use self::reading::{Found, Piece, Work};
 pub use self::reading::{TieJob, TieOutcome};
 use self::strays::Strays;
-use super::fetching::Want;
-use super::neighbour::Slot;
 use super::{Context, Gossip};
-use crate::{LinkId, Moment};
+use crate::LinkId;
 
 /// One job reads this much of a rival block, and none starts while as much is waiting. So a deep
 /// tie between full blocks takes no more memory than a shallow one.
 const TXS_PER_JOB: u32 = 8_192;
-/// The offers that wait for a parent in a rival block. A flood of false ones leaves the rest to the
-/// sweep.
-const MAX_ORPHANS: usize = 65_536;
 
 /// The work that the present tip's rivals call for.
 #[derive(Default)]
@@ -47,22 +42,12 @@ pub(super) struct Ties {
     unread: VecDeque<Piece>,
     is_reading: bool,
     pub(super) strays: Strays,
-    /// Offers that proved to be orphans, by the missing parent's prefix and in the order of arrival.
-    /// There can be far more of them than can be parked.
-    orphans: BTreeMap<(u32, u64), (Slot, Want)>,
     /// Since the last sweep: whether any stray was found, and whether a block has become whole.
     has_found: bool,
     has_whole_block: bool,
 }
 
 impl Ties {
-    /// Notes an offer that lacks a parent, if a rival block may bring that.
-    pub(super) fn note_orphan(&mut self, parent_prefix: u32, slot: Slot, want: Want) {
-        if !self.links.is_empty() && self.orphans.len() < MAX_ORPHANS {
-            self.orphans.insert((parent_prefix, want.serial), (slot, want));
-        }
-    }
-
     /// Makes sure that the roster reaches down to `fork`.
     fn list_ours(&mut self, fork: HeaderId, chain: &Chain) {
         let ours = chain.tree().path(fork, chain.tip_id());
@@ -149,8 +134,8 @@ impl Gossip {
         self.adopt_strays(cx);
     }
 
-    /// Submits a slice of what the rival blocks hold. After the last, the rivals' pools are swept
-    /// for any children that were offered before we knew of the tie.
+    /// Submits a slice of what the rival blocks hold. What the rivals built on those transactions
+    /// may have reached us too early, as orphans, so after the last slice their pools are swept.
     pub(super) fn adopt_strays(&mut self, cx: &mut Context<'_>) {
         let ties = &mut self.ties;
         self.stats.adopted += ties.strays.submit_some(cx);
@@ -162,17 +147,6 @@ impl Gossip {
                 if let Some(slot) = self.neighbours.slot_of(*link) {
                     self.neighbours[slot].sweeps.note_missed(cx.clock.now);
                 }
-            }
-        }
-    }
-
-    /// Asks again for the orphans of a transaction that has entered the pool.
-    pub(super) fn recall_orphans(&mut self, prefix: u32, now: Moment) {
-        while let Some((&key, _)) = self.ties.orphans.range((prefix, 0)..=(prefix, u64::MAX)).next()
-            && let Some((slot, want)) = self.ties.orphans.remove(&key)
-        {
-            if self.neighbours.present().contains(slot) {
-                self.enqueue(slot, want, now);
             }
         }
     }
