@@ -206,6 +206,7 @@ impl World {
                 GossipMessage::Sweep { start, limit: choices.number() as u16, height }
             }
             10 => self.page(choices),
+            12 => GossipMessage::Undone { tip: choices.number() },
             _ => GossipMessage::Announce { again: choices.flag(), offers: self.offers(choices) },
         }
     }
