@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ferro_chain::{Block, BlockHash, BuilderKey, ChainView, Draft, Script, Tip, Tx};
-use ferro_pool::{Reason, Refusal};
+use ferro_pool::{MAX_VACANCIES, Reason, Refusal};
 use ferro_relay::Purpose;
 use ferro_relay::blocks::{self, BlockMessage, BlockRequest, BlockResponse};
 use ferro_relay::courier::{Answer, CourierMessage, ParcelId, Priority};
@@ -207,6 +207,11 @@ impl World {
             }
             10 => self.page(choices),
             12 => GossipMessage::Undone { tip: choices.number() },
+            13 => {
+                let txs = self.wallet.old(choices);
+                let coins = txs.iter().flat_map(Tx::outpoints).take(MAX_VACANCIES);
+                GossipMessage::Vacant(coins.collect())
+            }
             _ => GossipMessage::Announce { again: choices.flag(), offers: self.offers(choices) },
         }
     }
