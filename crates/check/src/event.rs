@@ -57,7 +57,26 @@ pub enum Event {
     /// A block template: each transaction in order, with the fee that the node gave for it.
     Template { node: usize, previous: BlockHash, txs: Vec<(Txid, i64)> },
     /// What a node said of some saved packages, all at one `tip`. `None` is error -5.
-    Statuses { asked_us: u64, node: usize, tip: BlockHash, statuses: Vec<(Txid, Option<Status>)> },
+    Statuses {
+        asked_us: u64,
+        #[serde(default)]
+        took_us: u64,
+        node: usize,
+        tip: BlockHash,
+        statuses: Vec<(Txid, Option<Status>)>,
+    },
+    /// A node acknowledged a ladder. Each rung is also recorded as a submission.
+    Ladder(Ladder),
+    /// `abandonpackage` was called. Unless it was `acknowledged`, the record may have ended or not.
+    Abandoned { sent_us: u64, at_us: u64, node: usize, txid: Txid, acknowledged: bool },
+    /// A node's word on who holds a package, and theirs.
+    Receipts(Receipts),
+    /// A node's `/events` told of a package that this file sent, or said that it had missed some.
+    Heard { at_us: u64, node: usize, event: Notice, txids: Vec<Txid> },
+    /// Whether a package was `allowed` for one sat less than its quote, and for the quote itself.
+    Quote { node: usize, shortfall_sat: u64, allowed: [bool; 2] },
+    /// What `/health` said, between two calls that were both answered or both got -28.
+    Health { node: usize, status: String, answering: bool },
     /// A node's totals over all the replacements that it has accepted, those from peers too.
     Replacements { node: usize, fee_gain_sat: u64, bytes: u64 },
     /// Something was done to the network.
@@ -136,6 +155,66 @@ pub enum State {
     Confirmed,
     /// A conflict of it, or of an ancestor, is in the chain.
     Conflicted,
+}
+
+impl State {
+    /// Whether the chain has yet to decide.
+    pub fn is_open(self) -> bool {
+        matches!(self, Self::Pooled | Self::Waiting)
+    }
+}
+
+/// Alternative children of one parent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ladder {
+    /// Who saved it.
+    pub node: usize,
+    /// The txid by which its status is asked for.
+    pub parent: Txid,
+    /// Cheapest first.
+    pub rungs: Vec<Txid>,
+    /// The height to be confirmed by.
+    pub deadline: u32,
+}
+
+/// A `pooled` status of a package that pays well and has no conflict.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Receipts {
+    /// When the package was submitted.
+    pub sent_us: u64,
+    /// When its status was asked for.
+    pub asked_us: u64,
+    /// When the builders and the node had been asked for the package itself, which came after.
+    pub at_us: u64,
+    /// Who saved it.
+    pub node: usize,
+    /// Its child.
+    pub txid: Txid,
+    /// How many builders the node knows of.
+    pub total: usize,
+    /// How many it says hold the package.
+    pub holding: usize,
+    /// Those that had it neither in the pool nor in the chain.
+    pub lacking: Vec<usize>,
+}
+
+/// The kinds of event in `docs/rpc.md`. Those that leave a package's state alone are `Other`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[expect(missing_docs, reason = "the reference describes each")]
+pub enum Notice {
+    Saved,
+    Displaced,
+    Waiting,
+    Restored,
+    Confirmed,
+    Conflicted,
+    Revived,
+    Climbed,
+    Ended,
+    Missed,
+    #[serde(other)]
+    Other,
 }
 
 /// A fault, and when it was in force.

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::fmt;
 use std::fs::File;
 use std::io::{BufRead, BufReader};
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::rc::Rc;
 
@@ -29,6 +30,7 @@ pub struct History {
     pub(crate) packages: Vec<Package>,
     /// The events that are about nodes rather than submissions or blocks, file after file.
     pub(crate) observations: Vec<(Event, Line)>,
+    disk_losses: Vec<(usize, RangeInclusive<u64>)>,
 }
 
 /// One submission, and what came of it.
@@ -103,6 +105,12 @@ impl History {
         Ok(())
     }
 
+    /// Whether we took from a node something that it may have written between these times.
+    pub(crate) fn lost_disk(&self, node: usize, from_us: u64, until_us: u64) -> bool {
+        let mut losses = self.disk_losses.iter();
+        losses.any(|(of, lost)| *of == node && until_us >= *lost.start() && from_us <= *lost.end())
+    }
+
     fn add_line(
         &mut self,
         source: &mut Source,
@@ -136,6 +144,9 @@ impl History {
             }
             Event::Arrived { at_us, id } => self.packages[place_of(id)?].arrived_us = Some(at_us),
             Event::Block(block) => self.chain.add(block, line),
+            Event::DiskLost { node, from_us, until_us } => {
+                self.disk_losses.push((node, from_us..=until_us));
+            }
             event => self.observations.push((event, line)),
         }
         Ok(())
@@ -151,14 +162,20 @@ fn times(event: &mut Event) -> Vec<&mut u64> {
         | Event::Liveness { at_us, .. }
         | Event::PoolFull { at_us, .. }
         | Event::Statuses { asked_us: at_us, .. }
+        | Event::Heard { at_us, .. }
         | Event::Exited { at_us, .. }
         | Event::Drained { at_us, .. } => vec![at_us],
         Event::Returned { sighting, absent_us } => vec![&mut sighting.at_us, absent_us],
+        Event::Abandoned { sent_us, at_us, .. } => vec![sent_us, at_us],
+        Event::Receipts(it) => vec![&mut it.sent_us, &mut it.asked_us, &mut it.at_us],
         Event::Fault(fault) => vec![&mut fault.from_us, &mut fault.until_us],
         Event::DiskLost { from_us, until_us, .. } => vec![from_us, until_us],
         Event::Block(_)
         | Event::Pool { .. }
         | Event::Template { .. }
+        | Event::Ladder(_)
+        | Event::Quote { .. }
+        | Event::Health { .. }
         | Event::Replacements { .. }
         | Event::Usage(_) => Vec::new(),
     }

@@ -25,17 +25,24 @@ pub enum Check {
     Reorganizations,
     Comebacks,
     Statuses,
+    Deadlines,
+    Rungs,
+    Abandonments,
+    Receipts,
+    Events,
+    Quotes,
     Admissions,
     Refusals,
     Blocks,
     Readiness,
+    Health,
     Tips,
     Survival,
 }
 
 impl Check {
     /// Every check, with the promise that it belongs to and what it counts.
-    pub const ALL: [(Self, &str, &str); 16] = [
+    pub const ALL: [(Self, &str, &str); 23] = [
         (Self::Pools, "1: a pool has no conflicts and no orphans", "pools"),
         (Self::Templates, "1: a template is valid on its tip", "templates"),
         (Self::Replacements, "2: a replacement pays for its bytes", "figures"),
@@ -46,10 +53,17 @@ impl Check {
         (Self::Reorganizations, "5: a pool never conflicts with its chain", "pools"),
         (Self::Comebacks, "6: what was displaced or evicted comes back", "packages"),
         (Self::Statuses, "a package's status agrees with the chain", "statuses"),
+        (Self::Deadlines, "a ladder is on top two blocks before it is due", "statuses"),
+        (Self::Rungs, "a ladder does not come down", "statuses"),
+        (Self::Abandonments, "an abandoned package stays so", "lookups"),
+        (Self::Receipts, "those said to hold a package do", "statuses"),
+        (Self::Events, "events tell all that statuses show", "lookups"),
+        (Self::Quotes, "a quote is exact to the sat", "quotes"),
         (Self::Admissions, "nothing invalid or unpaid is acknowledged", "packages"),
         (Self::Refusals, "a refusal changes nothing", "transactions"),
         (Self::Blocks, "every block is valid", "blocks"),
         (Self::Readiness, "a restarted node answers only once caught up", "restarts"),
+        (Self::Health, "health says whether a node answers", "changes"),
         (Self::Tips, "tips only advance, and agree in the end", "tips"),
         (Self::Survival, "no node stops unasked", "faults"),
     ];

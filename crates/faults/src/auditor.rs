@@ -4,18 +4,19 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ferro_chain::{BlockHash, Txid};
-use ferro_check::event::{Event, State, Status};
-use ferro_lab::client::{CallError, RpcError};
+use ferro_check::event::{Event, Status};
 use futures_util::future::join_all;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
-use crate::witness::Witness;
+use crate::witness::{Witness, is_not_found, lock};
 
-const NOT_FOUND: i32 = -5;
 const BATCH_CALLS: usize = 500;
 /// The last acknowledgements before a crash are those most at risk: this is over a second's worth.
 const LATEST: usize = 3_000;
+/// About 15 s of the witness's own packages at one node of five.
+const FOLLOWED: usize = 80;
+const FOLLOW_PERIOD: Duration = Duration::from_millis(250);
 /// How long the healed network may go without confirming anything, or without agreeing.
 const PATIENCE: Duration = Duration::from_secs(60);
 const DRAIN_PAUSE: Duration = Duration::from_millis(200);
@@ -27,6 +28,16 @@ pub(crate) async fn audit_after_restarts(witness: Arc<Witness>, node: usize) {
             witness.nodes[node].owed().iter().rev().take(LATEST).copied().collect();
         audit(&witness, node, &latest).await;
         audit_some(&witness, node).await;
+    }
+}
+
+/// Keeps asking about the latest fights and errands, to see the states that they pass through.
+pub(crate) async fn follow(witness: Arc<Witness>, node: usize) {
+    loop {
+        sleep(FOLLOW_PERIOD).await;
+        let followed = &witness.nodes[node].followed;
+        let latest: Vec<_> = lock(followed).iter().rev().take(FOLLOWED).copied().collect();
+        audit(&witness, node, &latest).await;
     }
 }
 
@@ -109,13 +120,13 @@ async fn ask(witness: &Witness, node: usize, txids: &[Txid]) -> Option<Vec<Txid>
     let (tip, replies) = witness.at_one_tip(node, calls).await?;
     let statuses = txids.iter().zip(replies).map(|(txid, reply)| match reply.parse::<Status>() {
         Ok(status) => Some((*txid, Some(status))),
-        Err(CallError::Rpc(RpcError { code: NOT_FOUND, .. })) => Some((*txid, None)),
-        Err(_) => None,
+        Err(error) => is_not_found(&error).then_some((*txid, None)),
     });
     let statuses: Vec<_> = statuses.collect::<Option<_>>()?;
-    let is_open = |status: &Status| matches!(status.state, State::Pooled | State::Waiting);
+    let is_open = |status: &Status| status.state.is_open();
     let open = statuses.iter().filter(|(_, status)| status.as_ref().is_some_and(is_open));
     let open = open.map(|(txid, _)| *txid).collect();
-    witness.record(Event::Statuses { asked_us, node, tip, statuses });
+    let took_us = witness.now_us() - asked_us;
+    witness.record(Event::Statuses { asked_us, took_us, node, tip, statuses });
     Some(open)
 }

@@ -7,13 +7,16 @@
 //! - `witness` holds the clients and writes the history.
 //! - `observer` follows every node's tip and restarts, and takes pools, templates and blocks.
 //! - `rivals` fights over coins: fee bumps, ladders, double spends and replacement cycles.
+//! - `errands` tries deadlines, abandonment, quotes and receipts, and `listener` follows events.
 //! - `auditor` asks nodes for what they acknowledged, and drains the network at the end.
 //! - `saboteur` draws the [`Kind`]s of fault, and acts on `processes`, `disks` and `links`.
 
 mod auditor;
 mod disks;
+mod errands;
 mod kind;
 mod links;
+mod listener;
 mod observer;
 mod processes;
 mod rivals;
@@ -23,6 +26,8 @@ mod witness;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use ferro_lab::client::CallError;
 use ferro_lab::load::{self, LoadError};
@@ -30,12 +35,16 @@ use ferro_lab::measure::Report;
 use ferro_lab::network::{self, Directory, NetworkError};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 pub use self::kind::Kind;
 use self::links::Links;
 use self::processes::Processes;
 use self::saboteur::Saboteur;
 use self::witness::Witness;
+
+/// How long, at the end, the nodes have to tell their last events.
+const LAST_EVENTS: Duration = Duration::from_secs(60);
 
 /// Which faults to inject.
 #[derive(Clone, Debug, clap::Args)]
@@ -123,9 +132,12 @@ async fn record(
     traffic.acknowledgements = Some(acknowledgements);
     traffic.mine_at_end = true;
 
-    let mut observers = JoinSet::new();
+    let (mut observers, mut listeners) = (JoinSet::new(), JoinSet::new());
     for node in 0..witness.nodes.len() {
         observers.spawn(observer::follow(witness.clone(), node));
+        observers.spawn(observer::follow_health(witness.clone(), node));
+        observers.spawn(auditor::follow(witness.clone(), node));
+        listeners.spawn(listener::listen(witness.clone(), node));
         observers.spawn(auditor::audit_after_restarts(witness.clone(), node));
     }
     observers.spawn(observer::take_snapshots(witness.clone()));
@@ -141,13 +153,19 @@ async fn record(
     let (measurements, (), ()) = tokio::try_join!(
         async { Ok(load::run(&directory, &traffic).await?) },
         async {
-            rivals::fight(&witness, traffic.profile.duration, traffic.seed).await;
+            let (duration, seed) = (traffic.profile.duration, traffic.seed);
+            tokio::join!(
+                rivals::fight(&witness, duration, seed),
+                errands::run(&witness, duration, seed)
+            );
             Ok(())
         },
         sabotage,
     )?;
     auditor::drain(&witness).await;
     observers.shutdown().await;
+    witness.is_over.store(true, Ordering::Relaxed);
+    _ = timeout(LAST_EVENTS, listeners.join_all()).await;
     observer::read_blocks(&witness).await;
     Ok(Recording { histories: vec![traffic_history, witness.close()?], measurements })
 }

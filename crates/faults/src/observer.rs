@@ -1,4 +1,4 @@
-//! Tips, restarts, pools, templates and blocks.
+//! Tips, restarts, health, pools, templates and blocks.
 
 use std::io::ErrorKind;
 use std::iter::once;
@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ferro_chain::{BlockHash, Txid};
 use ferro_check::event::{Block, Event, Sighting};
-use ferro_lab::client::CallError;
+use ferro_lab::client::{CallError, RpcError};
 use serde::Deserialize;
 use serde_json::json;
 use tokio::net::TcpStream;
@@ -29,6 +29,11 @@ struct Template {
 struct TemplateEntry {
     txid: Txid,
     fee: i64,
+}
+
+#[derive(Deserialize)]
+struct Health {
+    status: String,
 }
 
 /// Follows one node for ever. A pool is most likely to be wrong just after a restart or a
@@ -88,6 +93,31 @@ async fn port_is_closed(address: &str) -> bool {
 async fn is_stale(witness: &Witness, node: usize, hash: Option<BlockHash>) -> bool {
     let header = witness.nodes[node].client.call::<serde_json::Value>("getblockheader", [hash]);
     header.await.is_ok_and(|header| header["confirmations"] == -1)
+}
+
+/// Records each change of a node's health, for ever.
+pub(crate) async fn follow_health(witness: Arc<Witness>, node: usize) {
+    let mut shown = None;
+    loop {
+        sleep(TIP_PERIOD).await;
+        let Some(health) = read_health(&witness, node).await else { continue };
+        if shown.replace(health.clone()).as_ref() != Some(&health) {
+            witness.record(Event::Health { node, status: health.0, answering: health.1 });
+        }
+    }
+}
+
+/// A node's health, and whether it answers about the chain, if that was the same before and after.
+async fn read_health(witness: &Witness, node: usize) -> Option<(String, bool)> {
+    let is_answering = async || match witness.tip(node).await {
+        Ok(_) => Some(true),
+        Err(CallError::Rpc(RpcError { code: RpcError::WARMING_UP, .. })) => Some(false),
+        Err(_) => None,
+    };
+    let before = is_answering().await?;
+    let page = witness.nodes[node].client.page("/health").await.ok()?;
+    let Health { status } = serde_json::from_slice(&page).ok()?;
+    (is_answering().await? == before).then_some((status, before))
 }
 
 /// Looks at each node in turn, for ever.

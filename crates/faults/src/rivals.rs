@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ferro_chain::Tx;
 use ferro_chain::wallet::{TxBuilder, Utxo};
+use ferro_chain::{Tx, Txid};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::task::JoinSet;
@@ -14,9 +14,9 @@ use crate::witness::Witness;
 
 const FIGHT_PERIOD: Duration = Duration::from_millis(100);
 /// Time for one move to spread, usually, before the next is made.
-const MOVE_PAUSE: Duration = Duration::from_millis(400);
+pub(crate) const MOVE_PAUSE: Duration = Duration::from_millis(400);
 /// About 200 sat/vB for a rescue, which is enough for a scarce block.
-const FEE_SAT: u64 = 60_000;
+pub(crate) const FEE_SAT: u64 = 60_000;
 /// Above the benchmark's coins and below the attackers'. Each of 1,024 seeds has its own.
 const FIRST_COIN: u32 = 1 << 30;
 const COINS_PER_SEED: u32 = 1 << 20;
@@ -25,8 +25,8 @@ const COINS_PER_FIGHT: u32 = 3;
 /// A channel, its owner's node, and the node of someone who wants it otherwise.
 pub(crate) struct Fight {
     coins: [Utxo; COINS_PER_FIGHT as usize],
-    home: usize,
-    away: usize,
+    pub home: usize,
+    pub away: usize,
 }
 
 /// Starts fights between random nodes, builders too, and returns when the last has ended.
@@ -52,6 +52,8 @@ pub(crate) async fn fight(witness: &Arc<Witness>, duration: Duration, seed: u64)
 
 impl Fight {
     /// Numbers from here on are never those of [`fight`].
+    pub const FIRST_ERRAND_NUMBER: u32 = COINS_PER_SEED / 8;
+    /// Nor, from here on, those of an errand.
     pub const FIRST_SPARE_NUMBER: u32 = COINS_PER_SEED / 4;
 
     pub fn new(seed: u64, number: u32, home: usize, away: usize) -> Self {
@@ -59,8 +61,25 @@ impl Fight {
         Self { coins: [0, 1, 2].map(|coin| Utxo::genesis(first + coin)), home, away }
     }
 
-    pub async fn rescue(&self, witness: &Witness) {
-        witness.submit(self.home, &self.close(0, 1, FEE_SAT)).await;
+    /// Returns the child's txid.
+    pub async fn rescue(&self, witness: &Witness) -> Txid {
+        let package = self.close(0, 1, FEE_SAT);
+        witness.submit(self.home, &package).await;
+        package[1].txid()
+    }
+
+    pub async fn leave_ladder(
+        &self,
+        witness: &Witness,
+        fees_sat: impl IntoIterator<Item = u64>,
+        blocks_left: u32,
+    ) -> Option<()> {
+        let height: u32 = witness.nodes[self.home].client.call("getblockcount", ()).await.ok()?;
+        let [parent, _] = self.close(0, 1, 0);
+        let rungs = fees_sat.into_iter().map(|fee_sat| self.close(0, 1, fee_sat)[1].clone());
+        let rungs: Vec<_> = rungs.collect();
+        witness.submit_ladder(self.home, &parent, &rungs, height + blocks_left).await;
+        Some(())
     }
 
     /// The two commitments, each with a child, at once. Neither pays enough to replace the other,
@@ -103,18 +122,14 @@ impl Fight {
     /// The wallet leaves a ladder whose lowest rung is too cheap for a scarce block, and whose
     /// highest beats the other side's bid.
     async fn ladder(&self, witness: &Witness) {
-        let client = &witness.nodes[self.home].client;
-        let Ok(height) = client.call::<u32>("getblockcount", ()).await else { return };
-        let [parent, _] = self.close(0, 1, 0);
-        let rungs =
-            [FEE_SAT / 50, FEE_SAT, 3 * FEE_SAT].map(|fee| self.close(0, 1, fee)[1].clone());
-        witness.submit_ladder(self.home, &parent, &rungs, height + 6).await;
-        sleep(MOVE_PAUSE).await;
-        witness.submit(self.away, &self.close(1, 2, 2 * FEE_SAT)).await;
+        if self.leave_ladder(witness, [FEE_SAT / 50, FEE_SAT, 3 * FEE_SAT], 6).await.is_some() {
+            sleep(MOVE_PAUSE).await;
+            witness.submit(self.away, &self.close(1, 2, 2 * FEE_SAT)).await;
+        }
     }
 
     /// One `side`'s commitment, and a child on its anchor that pays from coin `payer`.
-    fn close(&self, side: usize, payer: usize, fee_sat: u64) -> [Tx; 2] {
+    pub fn close(&self, side: usize, payer: usize, fee_sat: u64) -> [Tx; 2] {
         let commitment = TxBuilder::new([self.coins[0].clone()]).version(3).fee_sat(0);
         let commitment = commitment.outputs(2 + side).anchor().build();
         let child = TxBuilder::new([Utxo::anchor_of(&commitment), self.coins[payer].clone()]);

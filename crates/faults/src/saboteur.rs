@@ -162,7 +162,7 @@ impl Saboteur {
                 }
             }
             Kind::Restart => processes.stop(witness, node, Signal::TERM).await,
-            Kind::KillAfterAck => self.fight(node, node).rescue(witness).await,
+            Kind::KillAfterAck => _ = self.fight(node, node).rescue(witness).await,
             Kind::KillInBlock => {
                 let block = witness.mine(self.draw_builder(rng));
                 tokio::join!(block, async {

@@ -4,15 +4,15 @@ use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use bitcoin::hex::DisplayHex;
 use ferro_chain::{BlockHash, Tx, Txid};
-use ferro_check::event::{Event, Setup, Submission};
+use ferro_check::event::{Event, Ladder, Setup, Submission};
 use ferro_lab::FAUCET_ADDRESS;
-use ferro_lab::client::{CallError, Client, Reply};
+use ferro_lab::client::{CallError, Client, Reply, RpcError};
 use ferro_lab::network::NodeEntry;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -21,6 +21,7 @@ use tokio::sync::Notify;
 use crate::Error;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+const NOT_FOUND: i32 = -5;
 
 /// What the tasks of one run share. It keeps every acknowledgement and block hash of the run.
 pub(crate) struct Witness {
@@ -28,6 +29,10 @@ pub(crate) struct Witness {
     pub builders: usize,
     pub start_height: u32,
     pub blocks: Mutex<Blocks>,
+    /// The txids that it sent itself, as opposed to the ordinary traffic.
+    pub sent: Mutex<HashSet<Txid>>,
+    /// Set once no more statuses will be asked for.
+    pub is_over: AtomicBool,
     start: Instant,
     next_id: AtomicU64,
     path: PathBuf,
@@ -43,6 +48,8 @@ pub(crate) struct Node {
     pub returned: Notify,
     /// A txid of each package that it acknowledged, oldest first.
     owed: Mutex<Vec<Txid>>,
+    /// Those of them that the witness sent itself.
+    pub followed: Mutex<Vec<Txid>>,
 }
 
 #[derive(Default)]
@@ -75,6 +82,8 @@ impl Witness {
                 recorded: [tip.bestblockhash].into(),
                 ..Blocks::default()
             }),
+            sent: Mutex::default(),
+            is_over: AtomicBool::new(false),
             next_id: AtomicU64::new(0),
             file: Mutex::new(Ok(BufWriter::new(File::create(&path)?))),
             path,
@@ -109,7 +118,7 @@ impl Witness {
 
     /// Submits a package, and returns the reply if there was one.
     pub async fn submit(&self, node: usize, txs: &[Tx]) -> Option<Value> {
-        let id = self.note_sent(self.now_us(), txs);
+        let id = self.note_sent(txs);
         let reply = self.reply_to(node, "submitpackage", json!([hex(txs), 0])).await;
         self.note_answer(id, node, txs[txs.len() - 1].txid(), reply.clone());
         reply
@@ -117,11 +126,15 @@ impl Witness {
 
     /// Submits a ladder. It is recorded as a package for each rung, of which the reply answers one.
     pub async fn submit_ladder(&self, node: usize, parent: &Tx, rungs: &[Tx], deadline: u32) {
-        let sent_us = self.now_us();
         let params = json!([hex(std::slice::from_ref(parent)), hex(rungs), deadline]);
+        let ids = rungs.iter().map(|rung| self.note_sent(&[parent.clone(), rung.clone()]));
+        let ids: Vec<_> = ids.collect();
         let reply = self.reply_to(node, "submitladder", params).await;
-        for rung in rungs {
-            let id = self.note_sent(sent_us, &[parent.clone(), rung.clone()]);
+        if reply.as_ref().is_some_and(is_acknowledgement) {
+            let (parent, rungs) = (parent.txid(), rungs.iter().map(Tx::txid).collect());
+            self.record(Event::Ladder(Ladder { node, parent, rungs, deadline }));
+        }
+        for (rung, id) in rungs.iter().zip(ids) {
             let is_named = |it: &Value| it["tx-results"].get(rung.wtxid().to_string()).is_some();
             self.note_answer(id, node, parent.txid(), reply.clone().filter(is_named));
         }
@@ -161,18 +174,20 @@ impl Witness {
         }
     }
 
-    fn note_sent(&self, at_us: u64, txs: &[Tx]) -> u64 {
+    fn note_sent(&self, txs: &[Tx]) -> u64 {
+        lock(&self.sent).extend(txs.iter().map(Tx::txid));
         let id = self.next_id.fetch_add(1, Ordering::Relaxed);
         let submission = Submission { id, txs: hex(txs), eligible: false };
-        self.record(Event::Sent { at_us, submission });
+        self.record(Event::Sent { at_us: self.now_us(), submission });
         id
     }
 
     /// If it is an acknowledgement, audits will ask for the package by the txid `name`.
     fn note_answer(&self, id: u64, node: usize, name: Txid, reply: Option<Value>) {
-        let is_acknowledged = reply.as_ref().is_some_and(|it| it["package_msg"] == "success");
+        let name = reply.as_ref().is_some_and(is_acknowledgement).then_some(name);
         self.record(Event::Answered { at_us: self.now_us(), id, node, reply });
-        self.nodes[node].owed().extend(is_acknowledged.then_some(name));
+        self.nodes[node].owed().extend(name);
+        lock(&self.nodes[node].followed).extend(name);
     }
 
     fn write(&self, line: &impl Serialize) {
@@ -193,6 +208,7 @@ impl Node {
             absent_us: Mutex::default(),
             returned: Notify::new(),
             owed: Mutex::default(),
+            followed: Mutex::default(),
         })
     }
 
@@ -201,7 +217,15 @@ impl Node {
     }
 }
 
-fn hex(txs: &[Tx]) -> Vec<String> {
+fn is_acknowledgement(reply: &Value) -> bool {
+    reply["package_msg"] == "success"
+}
+
+pub(crate) fn is_not_found(error: &CallError) -> bool {
+    matches!(error, CallError::Rpc(RpcError { code: NOT_FOUND, .. }))
+}
+
+pub(crate) fn hex(txs: &[Tx]) -> Vec<String> {
     txs.iter().map(|tx| tx.bytes().to_lower_hex_string()).collect()
 }
 

@@ -2,16 +2,17 @@
 //!
 //! Connections are kept alive and opened on demand, so concurrent calls never wait for each other.
 
+use std::collections::VecDeque;
 use std::error::Error as _;
 use std::time::Duration;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use http_body_util::{BodyExt, Full};
-use hyper::body::Bytes;
+use hyper::body::{Bytes, Incoming};
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
 use hyper::http::request::Builder;
-use hyper::{Request, StatusCode, Uri};
+use hyper::{Request, Response, StatusCode, Uri};
 use hyper_util::client::legacy::{self, connect::HttpConnector};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use serde::de::DeserializeOwned;
@@ -93,21 +94,37 @@ impl Client {
         self.send(Request::get(url), Vec::new()).await
     }
 
+    /// Opens `/events`, from just after `last_id` or else from now.
+    pub async fn events(&self, last_id: Option<u64>) -> Result<Events, CallError> {
+        let request = Request::get(format!("{}events", self.url));
+        let request = last_id.into_iter().fold(request, |it, id| it.header("last-event-id", id));
+        let response = tokio::time::timeout(self.timeout, self.open(request, Vec::new())).await;
+        let response = response.map_err(|_| CallError::TimedOut)??;
+        match response.status() {
+            StatusCode::OK => Ok(Events { body: response.into_body(), unread: VecDeque::new() }),
+            status => Err(CallError::Http(status)),
+        }
+    }
+
     async fn post(&self, body: Vec<u8>) -> Result<Bytes, CallError> {
         self.send(Request::post(self.url.clone()), body).await
     }
 
-    async fn send(&self, request: Builder, body: Vec<u8>) -> Result<Bytes, CallError> {
+    async fn open(&self, request: Builder, body: Vec<u8>) -> Result<Response<Incoming>, CallError> {
         let request = request
             .header(AUTHORIZATION, self.authorization.clone())
             .header(CONTENT_TYPE, HeaderValue::from_static("application/json"))
             .body(Full::from(body))
             .expect("every part of the request was parsed before");
+        self.http.request(request).await.map_err(|error| {
+            let causes = std::iter::successors(error.source(), |cause| (*cause).source());
+            CallError::Unreachable(causes.last().unwrap_or(&error).to_string())
+        })
+    }
+
+    async fn send(&self, request: Builder, body: Vec<u8>) -> Result<Bytes, CallError> {
         let exchange = async {
-            let response = self.http.request(request).await.map_err(|error| {
-                let causes = std::iter::successors(error.source(), |cause| (*cause).source());
-                CallError::Unreachable(causes.last().unwrap_or(&error).to_string())
-            })?;
+            let response = self.open(request, body).await?;
             let status = response.status();
             let body = response.into_body().collect().await;
             let body = body.map_err(|error| CallError::Unreachable(error.to_string()))?.to_bytes();
@@ -119,6 +136,34 @@ impl Client {
             }
         };
         tokio::time::timeout(self.timeout, exchange).await.map_err(|_| CallError::TimedOut)?
+    }
+}
+
+/// A node's stream of server-sent events.
+#[derive(Debug)]
+pub struct Events {
+    body: Incoming,
+    unread: VecDeque<u8>,
+}
+
+impl Events {
+    /// The next event's id, if it has one, and its data.
+    pub async fn next<T: DeserializeOwned>(&mut self) -> Result<(Option<u64>, T), CallError> {
+        loop {
+            let unread = self.unread.make_contiguous();
+            if let Some(end) = unread.windows(2).position(|pair| pair == b"\n\n") {
+                let text: Vec<u8> = self.unread.drain(..end + 2).collect();
+                let text = String::from_utf8_lossy(&text);
+                let field = |name| text.lines().find_map(|line| line.strip_prefix(name));
+                let Some(data) = field("data:") else { continue };
+                let id = field("id:").and_then(|id| id.trim().parse().ok());
+                return Ok((id, serde_json::from_str(data)?));
+            }
+            let Some(Ok(frame)) = self.body.frame().await else {
+                return Err(CallError::Unreachable("the stream ended".to_owned()));
+            };
+            self.unread.extend(&frame.into_data().unwrap_or_default()[..]);
+        }
     }
 }
 

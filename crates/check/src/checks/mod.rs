@@ -6,6 +6,7 @@ mod delivery;
 mod nodes;
 mod saved;
 mod tips;
+mod wallets;
 
 use crate::{History, Report};
 
@@ -16,6 +17,7 @@ pub fn judge(history: &History, timed: bool) -> Report {
     answers::judge(history, &mut report);
     contents::judge(history, &mut report);
     saved::judge(history, &mut report);
+    wallets::judge(history, &mut report);
     nodes::judge(history, &mut report);
     tips::judge(history, &mut report);
     if timed {

@@ -17,14 +17,16 @@ const BURIED_DEPTH: u32 = 24;
 struct Debts<'a> {
     history: &'a History,
     holding: HashMap<Txid, Vec<&'a Package>>,
-    disk_losses: Vec<(usize, u64, u64)>,
+    /// Each rung's ladder.
+    ladders: HashMap<Txid, &'a [Txid]>,
+    abandoned: HashSet<(usize, Txid)>,
 }
 
 pub(super) fn judge(history: &History, report: &mut Report) {
     let debts = Debts::new(history);
     let mut displaced: HashSet<Txid> = HashSet::new();
     for (event, line) in &history.observations {
-        let Event::Statuses { asked_us, node, tip, statuses } = event else { continue };
+        let Event::Statuses { asked_us, node, tip, statuses, .. } = event else { continue };
         let branch = history.chain.branch(tip);
         for (txid, status) in statuses {
             let Some(branch) = &branch else {
@@ -68,11 +70,15 @@ impl<'a> Debts<'a> {
         for package in &history.packages {
             package.txids.iter().for_each(|txid| holding.entry(*txid).or_default().push(package));
         }
-        let disk_losses = history.observations.iter().filter_map(|(event, _)| match event {
-            Event::DiskLost { node, from_us, until_us } => Some((*node, *from_us, *until_us)),
-            _ => None,
-        });
-        Self { history, holding, disk_losses: disk_losses.collect() }
+        let (mut ladders, mut abandoned) = (HashMap::new(), HashSet::new());
+        for (event, _) in &history.observations {
+            match event {
+                Event::Ladder(it) => ladders.extend(it.rungs.iter().map(|r| (*r, &it.rungs[..]))),
+                Event::Abandoned { node, txid, .. } => _ = abandoned.insert((*node, *txid)),
+                _ => {}
+            }
+        }
+        Self { history, holding, ladders, abandoned }
     }
 
     /// A node has no record that holds `txid`. Each that it acknowledged must have had cause to end.
@@ -171,11 +177,13 @@ impl<'a> Debts<'a> {
     }
 
     /// Whether an acknowledgement still binds its node: we did not take its disk away, and the
-    /// wallet did not replace the package there.
+    /// wallet neither abandoned the package nor replaced it there. One rung does not replace another.
     fn is_owed(&self, package: &Package, answer: &Answer) -> bool {
-        let was_wiped = self.disk_losses.iter().any(|&(node, from_us, until_us)| {
-            node == answer.node && answer.at_us >= from_us && package.sent_us <= until_us
-        });
+        if self.history.lost_disk(answer.node, package.sent_us, answer.at_us)
+            || package.txids.iter().any(|txid| self.abandoned.contains(&(answer.node, *txid)))
+        {
+            return false;
+        }
         let ledger = &self.history.ledger;
         let coins: HashSet<_> = package.txids.iter().flat_map(|txid| ledger.inputs(txid)).collect();
         let supersedes = |later: &&Package| {
@@ -188,6 +196,8 @@ impl<'a> Debts<'a> {
                 && inputs.all(|coin| coins.contains(&coin) || is_inside(coin.txid))
         };
         let rivals = package.txids.iter().flat_map(|txid| ledger.rivals(*txid));
-        !was_wiped && !rivals.flat_map(|rival| &self.holding[&rival]).any(supersedes)
+        let ladder = package.txids.iter().find_map(|txid| self.ladders.get(txid));
+        let rivals = rivals.filter(|rival| ladder.is_none_or(|rungs| !rungs.contains(rival)));
+        !rivals.flat_map(|rival| &self.holding[&rival]).any(supersedes)
     }
 }

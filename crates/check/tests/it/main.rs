@@ -2,16 +2,21 @@
 
 mod story;
 mod tips;
+mod wallets;
 
 use ferro_check::{Check, History};
 use serde_json::{Value, json};
 
-use self::story::{SECOND, Story, block, hash, judge_files, refused, tip};
+use self::story::{SECOND, Story, block, disk_lost, hash, judge_files, refused, tip};
 
 /// Doctors the honest story, and expects exactly these checks to fail, each with its evidence.
 #[track_caller]
 fn expect(broken: &[Check], doctor: impl FnOnce(&mut Story)) {
-    let mut story = Story::new();
+    expect_of(Story::new(), broken, doctor);
+}
+
+#[track_caller]
+fn expect_of(mut story: Story, broken: &[Check], doctor: impl FnOnce(&mut Story)) {
     doctor(&mut story);
     let report = story.judge();
     assert_eq!(report.broken(), broken, "{report}");
@@ -22,16 +27,13 @@ fn forget_package(story: &mut Story) {
     story.set("audit", "/statuses/statuses/0/1", Value::Null);
 }
 
-fn disk_lost(node: usize, from_us: u64) -> Value {
-    json!({"disk_lost": {"node": node, "from_us": from_us, "until_us": 20 * SECOND}})
-}
-
 #[test]
 fn the_honest_story_passes_and_gives_every_check_something_to_judge() {
-    let report = Story::new().judge();
+    expect(&[], |_| {});
+    let report = wallets::story().judge();
     assert_eq!(report.broken(), [], "{report}");
     assert!(Check::ALL.iter().all(|(check, ..)| report.findings[check].judged > 0), "{report}");
-    assert_eq!((report.totals.acknowledged, report.totals.reorganizations), (4, 1));
+    assert_eq!((report.totals.acknowledged, report.totals.reorganizations), (6, 1));
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! A short, honest history in which every check has something to judge, and the means to doctor it.
+//! A short, honest history, and the means to doctor it.
 //!
 //! Node 0 is a builder. Node 1 saves a parent and child, and a victim that a stranger cycles out.
 //! It sees the stranger's transaction confirmed, is restarted, and follows a longer branch.
@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 
 pub const SECOND: u64 = 1_000_000;
 const KEY: &str = "0279be667ef9dcbbac55a06295ce870b07029bfcdb2dce28d959f2815b16f81798";
-const COIN_SAT: u64 = 100_000_000;
+pub const COIN_SAT: u64 = 100_000_000;
 
 pub struct Story {
     /// Each line has a name, by which a test finds it.
@@ -95,7 +95,7 @@ impl Story {
         self.add("end", json!({"drained": {"at_us": 30 * SECOND, "tips": tips}}));
     }
 
-    fn call(&mut self, name: &str, node: usize, txs: &[&Transaction], reply: Value) {
+    pub fn call(&mut self, name: &str, node: usize, txs: &[&Transaction], reply: Value) {
         let (id, hex) = (self.lines.len(), txs.iter().map(serialize_hex).collect::<Vec<_>>());
         let submission = json!({"id": id, "txs": hex, "eligible": id == 1});
         self.add(&format!("{name} sent"), json!({"sent": {"at_us": id, "submission": submission}}));
@@ -149,12 +149,16 @@ pub fn tip(at_us: u64, node: usize, number: u8) -> Value {
     json!({"tip": {"at_us": at_us, "node": node, "hash": hash(number)}})
 }
 
+pub fn disk_lost(node: usize, from_us: u64) -> Value {
+    json!({"disk_lost": {"node": node, "from_us": from_us, "until_us": 20 * SECOND}})
+}
+
 pub fn refused(reason: &str, conflicts: &[Txid], shortfall_sat: Option<usize>) -> Value {
     let refusal = json!({"reason": reason, "conflicts": conflicts, "shortfall_sat": shortfall_sat});
     json!({"code": -26, "message": reason, "data": refusal})
 }
 
-fn accepted(txs: &[&Transaction]) -> Value {
+pub fn accepted(txs: &[&Transaction]) -> Value {
     let members = txs.iter().map(|tx| {
         let member = json!({"txid": tx.compute_txid(), "fees": {"effective-feerate": 0.0001}});
         (tx.compute_wtxid().to_string(), member)
@@ -169,13 +173,13 @@ fn replaced(tx: &Transaction, old: Txid, fee_gain_sat: u64) -> Value {
     reply
 }
 
-fn genesis(coin: u32) -> OutPoint {
+pub fn genesis(coin: u32) -> OutPoint {
     let txid = sha256::Hash::hash(b"ferrocoin genesis").to_byte_array();
     OutPoint::new(Txid::from_byte_array(txid), coin)
 }
 
 /// Pays `value_sat` back to the faucet, with simulated signatures.
-fn spend(coins: &[OutPoint], value_sat: u64) -> Transaction {
+pub fn spend(coins: &[OutPoint], value_sat: u64) -> Transaction {
     let key = ScriptBuf::from_hex(KEY).unwrap().into_bytes();
     let script_pubkey = ScriptBuf::new_p2wpkh(&WPubkeyHash::hash(&key));
     let mut tx = Transaction {

@@ -1,0 +1,165 @@
+//! The honest story goes on. Node 1 also saves a ladder of two rungs, and a payment that its wallet
+//! abandons, while that wallet listens to its events.
+
+use bitcoin::{OutPoint, Transaction, Txid};
+use ferro_check::Check;
+use serde_json::{Value, json};
+
+use crate::expect_of;
+use crate::story::{COIN_SAT, SECOND, Story, accepted, block, disk_lost, genesis, hash, spend};
+
+pub fn story() -> Story {
+    let mut story = Story::new();
+    let [base, low, top] = &ladder();
+    let [parent, rungs @ ..] = ladder_txids();
+    story.call("low", 1, &[base, low], accepted(&[base, low]));
+    story.call("top", 1, &[base, top], Value::Null);
+    let ladder = json!({"node": 1, "parent": parent, "rungs": rungs, "deadline": 3});
+    story.add("ladder", json!({"ladder": ladder}));
+    story.add("early", lookup(2, 0, parent, on_rung(0)));
+    story.add("due", lookup(22, 101, parent, on_rung(1)));
+    story.add("last", block(3, 2, 3, &[parent, rungs[1]]));
+    story.set("end", "/drained/tips", json!([(0, hash(3)), (1, hash(3))]));
+
+    let txid = payment().compute_txid();
+    story.call("payment", 1, &[&payment()], json!(txid));
+    let receipts = json!({
+        "sent_us": 0, "asked_us": SECOND, "at_us": SECOND, "node": 1, "txid": txid,
+        "total": 1, "holding": 1, "lacking": [],
+    });
+    story.add("receipts", json!({"receipts": receipts}));
+    let call = json!({"sent_us": 99, "at_us": 99, "node": 1, "txid": txid, "acknowledged": true});
+    story.add("abandon", json!({"abandoned": call}));
+    story.add("gone", lookup(22, 101, txid, Value::Null));
+
+    story.add("listening", heard(0, "missed", &[]));
+    story.add("saved", heard(1, "saved", &[story.child, story.victim, parent, txid]));
+    story.add("ended", heard(2, "ended", &[txid]));
+    story.add("conflict", heard(23, "conflicted", &[story.victim]));
+    story.add("quote", json!({"quote": {"node": 1, "shortfall_sat": 9, "allowed": [false, true]}}));
+    story.add("health", json!({"health": {"node": 1, "status": "ok", "answering": true}}));
+    story
+}
+
+#[track_caller]
+fn expect(broken: &[Check], doctor: impl FnOnce(&mut Story)) {
+    expect_of(story(), broken, doctor);
+}
+
+#[test]
+fn a_ladder_that_is_not_on_top_in_time() {
+    let stay_low = |it: &mut Story| it.set("due", STATUS, on_rung(0));
+    expect(&[Check::Deadlines], stay_low);
+    expect(&[], |it| {
+        stay_low(it);
+        it.set("ladder", "/ladder/deadline", json!(4));
+    });
+}
+
+#[test]
+fn a_ladder_that_comes_down_on_the_disk_that_it_climbed_on() {
+    let come_down = |it: &mut Story| {
+        it.set("ladder", "/ladder/deadline", json!(9));
+        it.set("early", STATUS, on_rung(1));
+        it.set("due", STATUS, on_rung(0));
+    };
+    expect(&[Check::Rungs], come_down);
+    expect(&[], |it| {
+        come_down(it);
+        it.add("", disk_lost(1, SECOND));
+    });
+}
+
+#[test]
+fn a_ladder_is_owed_although_its_rungs_conflict() {
+    expect(&[Check::Fates], |it| it.set("last", "/block/txids", json!([])));
+    expect(&[Check::Records, Check::Events], |it| it.set("due", STATUS, Value::Null));
+}
+
+#[test]
+fn an_abandoned_package_that_comes_back() {
+    let come_back = |it: &mut Story| {
+        let txids = [payment().compute_txid()];
+        it.set("gone", STATUS, json!({"state": "pooled", "txids": txids, "confirmations": 0}));
+        it.remove("ended");
+    };
+    expect(&[Check::Abandonments], come_back);
+    expect(&[], |it| {
+        come_back(it);
+        it.set("abandon", "/abandoned/acknowledged", json!(false));
+    });
+    expect(&[], |it| {
+        come_back(it);
+        it.add("", disk_lost(1, 0));
+    });
+    expect(&[Check::Records, Check::Fates], |it| it.remove("abandon"));
+}
+
+#[test]
+fn receipts_that_their_holders_belie() {
+    for (member, value) in [
+        ("lacking", json!([0])),
+        ("lacking", json!([1])),
+        ("holding", json!(2)),
+        ("total", json!(2)),
+    ] {
+        expect(&[Check::Receipts], |it| it.set("receipts", &format!("/receipts/{member}"), value));
+    }
+    // Node 1 is restarted at 20 s, and its pool is not kept.
+    expect(&[], |it| {
+        it.set("receipts", "/receipts/lacking", json!([1]));
+        it.set("receipts", "/receipts/at_us", json!(21 * SECOND));
+    });
+}
+
+#[test]
+fn a_stream_that_keeps_something_back_without_saying_so() {
+    expect(&[Check::Events], |it| it.remove("conflict"));
+    expect(&[Check::Events], |it| it.remove("saved"));
+    expect(&[Check::Events], |it| it.add("", heard(3, "displaced", &[it.child])));
+    expect(&[], |it| it.set("conflict", "/heard/event", json!("missed")));
+}
+
+#[test]
+fn a_quote_that_is_too_high_or_too_low() {
+    for allowed in [[true, true], [false, false]] {
+        expect(&[Check::Quotes], |it| it.set("quote", "/quote/allowed", json!(allowed)));
+    }
+}
+
+#[test]
+fn health_that_the_answers_belie() {
+    expect(&[Check::Health], |it| it.set("health", "/health/answering", json!(false)));
+    expect(&[Check::Health], |it| it.set("health", "/health/status", json!("starting")));
+}
+
+const STATUS: &str = "/statuses/statuses/0/1";
+
+fn lookup(asked_s: u64, tip: u8, txid: Txid, status: Value) -> Value {
+    let (asked_us, statuses) = (asked_s * SECOND, [(txid, status)]);
+    json!({"statuses": {"asked_us": asked_us, "node": 1, "tip": hash(tip), "statuses": statuses}})
+}
+
+fn heard(at_s: u64, event: &str, txids: &[Txid]) -> Value {
+    json!({"heard": {"at_us": at_s * SECOND, "node": 1, "event": event, "txids": txids}})
+}
+
+fn on_rung(rung: usize) -> Value {
+    let [parent, rungs @ ..] = ladder_txids();
+    json!({"state": "pooled", "txids": [parent, rungs[rung]], "confirmations": 0})
+}
+
+/// The parent, then the rungs.
+fn ladder() -> [Transaction; 3] {
+    let parent = spend(&[genesis(4)], COIN_SAT);
+    let anchor = [OutPoint::new(parent.compute_txid(), 0)];
+    [parent, spend(&anchor, COIN_SAT - 1_000), spend(&anchor, COIN_SAT - 2_000)]
+}
+
+fn ladder_txids() -> [Txid; 3] {
+    ladder().map(|tx| tx.compute_txid())
+}
+
+fn payment() -> Transaction {
+    spend(&[genesis(5)], COIN_SAT - 1_000)
+}

@@ -1,0 +1,101 @@
+//! Wallets that nobody fights, and that try the rest of what the documents offer them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ferro_check::event::{Event, Receipts};
+use futures_util::future::join_all;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde_json::{Value, json};
+use tokio::task::JoinSet;
+use tokio::time::{interval, sleep};
+
+use crate::rivals::{FEE_SAT, Fight, MOVE_PAUSE};
+use crate::witness::{Witness, hex, is_not_found};
+
+const ERRAND_PERIOD: Duration = Duration::from_millis(125);
+/// Too many for a ladder to reach the top by its deadline at a rung for each block.
+const RUNGS: u32 = 8;
+
+/// Starts errands at random nodes, and returns when the last has ended.
+pub(crate) async fn run(witness: &Arc<Witness>, duration: Duration, seed: u64) {
+    let mut rng = ChaCha8Rng::seed_from_u64(!seed);
+    let (mut ticks, mut errands) = (interval(ERRAND_PERIOD), JoinSet::new());
+    for number in 0..duration.div_duration_f64(ERRAND_PERIOD) as u32 {
+        ticks.tick().await;
+        let [home, away] = [(); 2].map(|()| rng.random_range(0..witness.nodes.len()));
+        let channel = Fight::new(seed, Fight::FIRST_ERRAND_NUMBER + number, home, away);
+        let (witness, round) = (witness.clone(), number / 4);
+        errands.spawn(async move {
+            match number % 4 {
+                0 => leave_ladder(&witness, &channel, 2 + round % 3).await,
+                1 => abandon(&witness, &channel).await,
+                2 => try_quote(&witness, &channel, round as usize % 2).await,
+                _ => verify_receipts(&witness, &channel).await,
+            }
+        });
+    }
+    errands.join_all().await;
+}
+
+async fn leave_ladder(witness: &Witness, channel: &Fight, blocks_left: u32) -> Option<()> {
+    let fees_sat = (0..RUNGS).rev().map(|halvings| (2 * FEE_SAT) >> halvings);
+    channel.leave_ladder(witness, fees_sat, blocks_left).await
+}
+
+async fn abandon(witness: &Witness, channel: &Fight) -> Option<()> {
+    let (node, txid) = (channel.home, channel.rescue(witness).await);
+    sleep(MOVE_PAUSE).await;
+    let sent_us = witness.now_us();
+    let reply = witness.nodes[node].client.call::<()>("abandonpackage", [txid]).await;
+    let acknowledged = reply.is_ok();
+    witness.record(Event::Abandoned { sent_us, at_us: witness.now_us(), node, txid, acknowledged });
+    Some(())
+}
+
+/// Asks what it would cost to displace a rescue, by its sibling or by the other `side`'s
+/// commitment. The quote is asked for again on both sides of the trial, in case the pool moved.
+async fn try_quote(witness: &Witness, channel: &Fight, side: usize) -> Option<()> {
+    channel.rescue(witness).await;
+    sleep(MOVE_PAUSE).await;
+    let node = channel.away;
+    let offer = |extra_sat| {
+        ("testmempoolaccept", json!([hex(&channel.close(side, 2, FEE_SAT + extra_sat)), 0]))
+    };
+    let (method, params) = offer(0);
+    let quote: Value = witness.nodes[node].client.call(method, params).await.ok()?;
+    let refusal = &quote[1]["refusal"];
+    refusal["conflicts"].get(0)?;
+    let shortfall_sat = refusal["shortfall_sat"].as_u64()?;
+    let trial = [0, shortfall_sat.saturating_sub(1), shortfall_sat, 0].map(offer);
+    let (_, replies) = witness.at_one_tip(node, trial.into_iter()).await?;
+    let replies = replies.into_iter().map(|reply| reply.parse::<Value>().ok());
+    let [before, short, exact, after] = replies.collect::<Option<Vec<_>>>()?.try_into().ok()?;
+    let allowed = [short, exact].map(|reply| reply[1]["allowed"] == true);
+    (before == quote && after == quote)
+        .then(|| witness.record(Event::Quote { node, shortfall_sat, allowed }))
+}
+
+/// While a rescue is pooled, asks its node who holds it, and then asks them.
+async fn verify_receipts(witness: &Witness, channel: &Fight) -> Option<()> {
+    let (sent_us, node) = (witness.now_us(), channel.home);
+    let txid = channel.rescue(witness).await;
+    for pause_ms in [0, 200, 1_000, 2_000, 2_000] {
+        sleep(Duration::from_millis(pause_ms)).await;
+        let asked_us = witness.now_us();
+        let status = witness.nodes[node].client.call::<Value>("getpackagestatus", [txid]).await;
+        let Some(status) = status.ok().filter(|it| it["state"] == "pooled") else { continue };
+        let count = |name| status["builders"][name].as_u64().map(|it| it as usize);
+        let (total, holding) = (count("total")?, count("holding")?);
+        let lacks = async |who: usize| {
+            let found = witness.nodes[who].client.call::<String>("getrawtransaction", [txid]).await;
+            found.is_err_and(|error| is_not_found(&error)).then_some(who)
+        };
+        let lacking = join_all((0..witness.builders).chain([node]).map(lacks)).await;
+        let (at_us, lacking) = (witness.now_us(), lacking.into_iter().flatten().collect());
+        let receipts = Receipts { sent_us, asked_us, at_us, node, txid, total, holding, lacking };
+        witness.record(Event::Receipts(receipts));
+    }
+    Some(())
+}
