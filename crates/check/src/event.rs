@@ -75,6 +75,9 @@ pub enum Event {
     Heard { at_us: u64, node: usize, event: Notice, txids: Vec<Txid> },
     /// Whether a package was `allowed` for one sat less than its quote, and for the quote itself.
     Quote { node: usize, shortfall_sat: u64, allowed: [bool; 2] },
+    /// After a replacement cycle, the most polls in a row that found its victim `waiting` at its own
+    /// node, although `testmempoolaccept` allowed it there. They are a quarter of a second apart.
+    Cycled { node: usize, txid: Txid, idle_polls: u32 },
     /// What `/health` said, between two calls that were both answered or both got -28.
     Health { node: usize, status: String, answering: bool },
     /// A node's totals over all the replacements that it has accepted, those from peers too.
@@ -182,6 +185,8 @@ pub struct Ladder {
 pub struct Receipts {
     /// When the package was submitted.
     pub sent_us: u64,
+    /// When that call ended.
+    pub saved_us: u64,
     /// When its status was asked for.
     pub asked_us: u64,
     /// When the builders and the node had been asked for the package itself, which came after.

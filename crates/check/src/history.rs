@@ -167,7 +167,9 @@ fn times(event: &mut Event) -> Vec<&mut u64> {
         | Event::Drained { at_us, .. } => vec![at_us],
         Event::Returned { sighting, absent_us } => vec![&mut sighting.at_us, absent_us],
         Event::Abandoned { sent_us, at_us, .. } => vec![sent_us, at_us],
-        Event::Receipts(it) => vec![&mut it.sent_us, &mut it.asked_us, &mut it.at_us],
+        Event::Receipts(it) => {
+            vec![&mut it.sent_us, &mut it.saved_us, &mut it.asked_us, &mut it.at_us]
+        }
         Event::Fault(fault) => vec![&mut fault.from_us, &mut fault.until_us],
         Event::DiskLost { from_us, until_us, .. } => vec![from_us, until_us],
         Event::Block(_)
@@ -175,6 +177,7 @@ fn times(event: &mut Event) -> Vec<&mut u64> {
         | Event::Template { .. }
         | Event::Ladder(_)
         | Event::Quote { .. }
+        | Event::Cycled { .. }
         | Event::Health { .. }
         | Event::Replacements { .. }
         | Event::Usage(_) => Vec::new(),

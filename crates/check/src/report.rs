@@ -20,10 +20,12 @@ pub enum Check {
     Replacements,
     Replies,
     Delivery,
+    Retention,
     Records,
     Fates,
     Reorganizations,
     Comebacks,
+    Promptness,
     Statuses,
     Deadlines,
     Rungs,
@@ -42,16 +44,18 @@ pub enum Check {
 
 impl Check {
     /// Every check, with the promise that it belongs to and what it counts.
-    pub const ALL: [(Self, &str, &str); 23] = [
+    pub const ALL: [(Self, &str, &str); 25] = [
         (Self::Pools, "1: a pool has no conflicts and no orphans", "pools"),
         (Self::Templates, "1: a template is valid on its tip", "templates"),
         (Self::Replacements, "2: a replacement pays for its bytes", "figures"),
         (Self::Replies, "2: a reply acknowledges, or gives a true reason", "replies"),
         (Self::Delivery, "3: builders have a package within 10 s", "packages"),
+        (Self::Retention, "3: and go on having it, restarts or not", "looks"),
         (Self::Records, "4: an acknowledged package is still saved", "lookups"),
         (Self::Fates, "4: it confirms, or a conflict does", "packages"),
         (Self::Reorganizations, "5: a pool never conflicts with its chain", "pools"),
         (Self::Comebacks, "6: what was displaced or evicted comes back", "packages"),
+        (Self::Promptness, "6: and does so as soon as it can", "cycles"),
         (Self::Statuses, "a package's status agrees with the chain", "statuses"),
         (Self::Deadlines, "a ladder is on top two blocks before it is due", "statuses"),
         (Self::Rungs, "a ladder does not come down", "statuses"),

@@ -1,7 +1,7 @@
 //! Wallets that nobody fights, and that try the rest of what the documents offer them.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ferro_check::event::{Event, Receipts};
 use futures_util::future::join_all;
@@ -14,25 +14,31 @@ use tokio::time::{interval, sleep};
 use crate::rivals::{FEE_SAT, Fight, MOVE_PAUSE};
 use crate::witness::{Witness, hex, is_not_found};
 
-const ERRAND_PERIOD: Duration = Duration::from_millis(125);
+const ERRAND_PERIOD: Duration = Duration::from_millis(100);
 /// Too many for a ladder to reach the top by its deadline at a rung for each block.
 const RUNGS: u32 = 8;
+const COMEBACK_POLLS: u32 = 16;
+const COMEBACK_PERIOD: Duration = Duration::from_millis(250);
+/// The pauses between looks at a package grow to this, and then stay.
+const RECEIPTS_PERIOD: Duration = Duration::from_secs(2);
 
 /// Starts errands at random nodes, and returns when the last has ended.
 pub(crate) async fn run(witness: &Arc<Witness>, duration: Duration, seed: u64) {
     let mut rng = ChaCha8Rng::seed_from_u64(!seed);
+    let end = Instant::now() + duration;
     let (mut ticks, mut errands) = (interval(ERRAND_PERIOD), JoinSet::new());
     for number in 0..duration.div_duration_f64(ERRAND_PERIOD) as u32 {
         ticks.tick().await;
         let [home, away] = [(); 2].map(|()| rng.random_range(0..witness.nodes.len()));
         let channel = Fight::new(seed, Fight::FIRST_ERRAND_NUMBER + number, home, away);
-        let (witness, round) = (witness.clone(), number / 4);
+        let (witness, round) = (witness.clone(), number / 5);
         errands.spawn(async move {
-            match number % 4 {
+            match number % 5 {
                 0 => leave_ladder(&witness, &channel, 2 + round % 3).await,
                 1 => abandon(&witness, &channel).await,
                 2 => try_quote(&witness, &channel, round as usize % 2).await,
-                _ => verify_receipts(&witness, &channel).await,
+                3 => await_comeback(&witness, &channel).await,
+                _ => verify_receipts(&witness, &channel, end).await,
             }
         });
     }
@@ -77,12 +83,38 @@ async fn try_quote(witness: &Witness, channel: &Fight, side: usize) -> Option<()
         .then(|| witness.record(Event::Quote { node, shortfall_sat, allowed }))
 }
 
-/// While a rescue is pooled, asks its node who holds it, and then asks them.
-async fn verify_receipts(witness: &Witness, channel: &Fight) -> Option<()> {
+/// After a replacement cycle, sees whether the victim is kept waiting when it need not be.
+async fn await_comeback(witness: &Witness, channel: &Fight) -> Option<()> {
+    channel.cycle(witness).await;
+    let (node, package) = (channel.home, channel.close(0, 1, FEE_SAT));
+    let txid = package[1].txid();
+    let look = async || {
+        let test = ("testmempoolaccept", json!([hex(&package), 0]));
+        let calls = [test, ("getpackagestatus", json!([txid]))];
+        let (_, mut replies) = witness.at_one_tip(node, calls.into_iter()).await?;
+        let [status, test]: [Value; 2] =
+            [replies.pop()?.parse().ok()?, replies.pop()?.parse().ok()?];
+        Some(status["state"] == "waiting" && test[1]["allowed"] == true)
+    };
+    let (mut in_a_row, mut most) = (0, None);
+    for _ in 0..COMEBACK_POLLS {
+        let is_idle = look().await;
+        in_a_row = if is_idle == Some(true) { in_a_row + 1 } else { 0 };
+        most = most.max(is_idle.map(|_| in_a_row));
+        sleep(COMEBACK_PERIOD).await;
+    }
+    witness.record(Event::Cycled { node, txid, idle_polls: most? });
+    Some(())
+}
+
+/// Until the traffic ends, whenever a rescue is pooled, asks its node who holds it, and then asks them.
+async fn verify_receipts(witness: &Witness, channel: &Fight, end: Instant) -> Option<()> {
     let (sent_us, node) = (witness.now_us(), channel.home);
     let txid = channel.rescue(witness).await;
-    for pause_ms in [0, 200, 1_000, 2_000, 2_000] {
-        sleep(Duration::from_millis(pause_ms)).await;
+    let (saved_us, mut pause) = (witness.now_us(), Duration::from_millis(10));
+    while Instant::now() < end {
+        sleep(pause).await;
+        pause = RECEIPTS_PERIOD.min(4 * pause);
         let asked_us = witness.now_us();
         let status = witness.nodes[node].client.call::<Value>("getpackagestatus", [txid]).await;
         let Some(status) = status.ok().filter(|it| it["state"] == "pooled") else { continue };
@@ -94,7 +126,8 @@ async fn verify_receipts(witness: &Witness, channel: &Fight) -> Option<()> {
         };
         let lacking = join_all((0..witness.builders).chain([node]).map(lacks)).await;
         let (at_us, lacking) = (witness.now_us(), lacking.into_iter().flatten().collect());
-        let receipts = Receipts { sent_us, asked_us, at_us, node, txid, total, holding, lacking };
+        let receipts =
+            Receipts { sent_us, saved_us, asked_us, at_us, node, txid, total, holding, lacking };
         witness.record(Event::Receipts(receipts));
     }
     Some(())

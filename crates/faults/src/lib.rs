@@ -7,7 +7,8 @@
 //! - `witness` holds the clients and writes the history.
 //! - `observer` follows every node's tip and restarts, and takes pools, templates and blocks.
 //! - `rivals` fights over coins: fee bumps, ladders, double spends and replacement cycles.
-//! - `errands` tries deadlines, abandonment, quotes and receipts, and `listener` follows events.
+//! - `errands` tries deadlines, abandonment, quotes, comebacks and receipts.
+//! - `listener` follows every node's events.
 //! - `auditor` asks nodes for what they acknowledged, and drains the network at the end.
 //! - `saboteur` draws the [`Kind`]s of fault, and acts on `processes`, `disks` and `links`.
 

@@ -110,7 +110,7 @@ impl Fight {
 
     /// A stranger replaces the wallet's child, and then takes his own away. The rescue conflicts
     /// with nothing after that, so it must come back and confirm.
-    async fn cycle(&self, witness: &Witness) {
+    pub async fn cycle(&self, witness: &Witness) {
         self.rescue(witness).await;
         sleep(MOVE_PAUSE).await;
         witness.submit(self.away, &self.close(0, 2, 2 * FEE_SAT)).await;

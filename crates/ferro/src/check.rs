@@ -21,7 +21,7 @@ pub struct Args {
 /// The flags that `check` and `faults` share.
 #[derive(Debug, clap::Args)]
 pub struct Judging {
-    /// Leave out the ten seconds, for a machine too busy to keep them
+    /// Leave out the promises about time, for a machine too busy to keep them
     #[arg(long)]
     untimed: bool,
     /// Print the report as one line of JSON instead of a table

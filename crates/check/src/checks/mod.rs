@@ -10,7 +10,7 @@ mod wallets;
 
 use crate::{History, Report};
 
-/// Holds a history to every promise. Only `timed` histories are held to the ten seconds, which an
+/// Holds a history to every promise. Only `timed` histories are held to those about time, which an
 /// overloaded machine cannot keep.
 pub fn judge(history: &History, timed: bool) -> Report {
     let mut report = Report::default();

@@ -119,7 +119,8 @@ fn judge_ladder(
 
 /// Nobody fights these packages, so a node that once held one holds it until it restarts.
 fn judge_receipts(history: &History, receipts: &Receipts, line: &Line, report: &mut Report) {
-    let Receipts { sent_us, asked_us, at_us, node, txid, total, holding, ref lacking } = *receipts;
+    let Receipts { sent_us, asked_us, at_us, node, txid, total, holding, ref lacking, .. } =
+        *receipts;
     let lacks = |who: &usize, since_us| {
         lacking.contains(who)
             && !history.observations.iter().any(|(event, _)| match event {

@@ -24,8 +24,8 @@ pub fn story() -> Story {
     let txid = payment().compute_txid();
     story.call("payment", 1, &[&payment()], json!(txid));
     let receipts = json!({
-        "sent_us": 0, "asked_us": SECOND, "at_us": SECOND, "node": 1, "txid": txid,
-        "total": 1, "holding": 1, "lacking": [],
+        "sent_us": 0, "saved_us": 0, "asked_us": 11 * SECOND, "at_us": 11 * SECOND,
+        "node": 1, "txid": txid, "total": 1, "holding": 1, "lacking": [],
     });
     story.add("receipts", json!({"receipts": receipts}));
     let call = json!({"sent_us": 99, "at_us": 99, "node": 1, "txid": txid, "acknowledged": true});
@@ -37,6 +37,7 @@ pub fn story() -> Story {
     story.add("ended", heard(2, "ended", &[txid]));
     story.add("conflict", heard(23, "conflicted", &[story.victim]));
     story.add("quote", json!({"quote": {"node": 1, "shortfall_sat": 9, "allowed": [false, true]}}));
+    story.add("cycle", json!({"cycled": {"node": 1, "txid": story.victim, "idle_polls": 4}}));
     story.add("health", json!({"health": {"node": 1, "status": "ok", "answering": true}}));
     story
 }
@@ -103,13 +104,34 @@ fn receipts_that_their_holders_belie() {
         ("holding", json!(2)),
         ("total", json!(2)),
     ] {
-        expect(&[Check::Receipts], |it| it.set("receipts", &format!("/receipts/{member}"), value));
+        expect(&[Check::Receipts], |it| {
+            it.set("receipts", "/receipts/asked_us", json!(SECOND));
+            it.set("receipts", &format!("/receipts/{member}"), value);
+        });
     }
     // Node 1 is restarted at 20 s, and its pool is not kept.
     expect(&[], |it| {
         it.set("receipts", "/receipts/lacking", json!([1]));
         it.set("receipts", "/receipts/at_us", json!(21 * SECOND));
     });
+}
+
+#[test]
+fn a_builder_may_be_without_a_package_for_ten_seconds_after_a_fault() {
+    for (until_s, broken) in [(0, &[Check::Retention][..]), (1, &[])] {
+        expect(broken, |it| {
+            it.set("receipts", "/receipts/holding", json!(0));
+            it.set("receipts", "/receipts/lacking", json!([0]));
+            let kill =
+                json!({"kind": "kill", "nodes": [0], "from_us": 0, "until_us": until_s * SECOND});
+            it.add("", json!({"fault": kill}));
+        });
+    }
+}
+
+#[test]
+fn a_victim_that_is_kept_waiting_for_nothing() {
+    expect(&[Check::Promptness], |it| it.set("cycle", "/cycled/idle_polls", json!(5)));
 }
 
 #[test]
