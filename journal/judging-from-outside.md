@@ -44,9 +44,29 @@ process. It gives `EFBIG`, not `ENOSPC`, so real full disks were tried on separa
 - **A builder "moved between tips of equal height"** (seed 7332). It had restarted in 54 ms, which
   only the runner's file showed. Skipping that step (9bce330), judging it from the tip of the return
   (87a62f9) and judging it from the last tip seen (abc61fb) each let a real fall pass, in records
-  made by hand. Around such a restart the judge now merges every file's tips and checks each step
-  but the restart itself. The price: tips are stamped on reply, so two polls that cross there can
-  raise a false alarm.
+  made by hand. Merging every file's tips around the restart (830a450) let none pass, but tips were
+  stamped on reply, and a record made by hand with two polls that crossed raised a false alarm. Now
+  each poll records when it was asked too, and a tip is held to every tip that surely came before it
+  from the same process, in any file (b5f0f1d). That is shorter, and needs no special case.
+- **No ladder was ever owed.** A ladder is recorded as one package for each rung, and the judge took
+  the other rungs for later packages that had superseded it. A node could have lost every ladder and
+  passed. Nothing showed it, since skipped lookups run to millions; it was found by reading the judge.
+
+## What a second reading added
+
+The first judge held nodes to the six promises, and left ladders, `abandonpackage`, receipts, events,
+quotes and health to the node's own tests. The difficulty with each is that it speaks of a pool that
+moves 3,000 times a second, so each needed a question whose answer does not depend on the race.
+
+- **Receipts** are checked on packages that nobody fights, and *after* the status. A builder that once
+  held such a package holds it until it restarts, so a later "no" refutes an earlier receipt.
+- **A quote** is asked for again on both sides of the trial, and the trial counts only if the two
+  refusals are the same, at one tip.
+- **Events** need no deadline. Every status must be what the last event before it implies, or what
+  some later one does, and the streams are read until they fall silent. Only `missed` excuses.
+- **Health** is read between two calls, and counts only if both were answered or both got -28.
+
+The fights and faults that a seed draws are as before. The new wallets draw from a stream of their own.
 
 ## A wrong guess
 
