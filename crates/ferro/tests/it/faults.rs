@@ -1,4 +1,4 @@
-//! A short fault run. Every safety check is strict; only the ten seconds are left out.
+//! A short fault run. Every safety check is strict; only those about time are left out.
 
 use std::process::Command;
 
@@ -17,7 +17,7 @@ fn survive(flags: &str) {
     assert!(output.status.success(), "ferro faults --dir DIR {flags}\n{}", printed.concat());
 
     let report: Value = serde_json::from_slice(&output.stdout).unwrap();
-    for check in ["pools", "templates", "records", "fates", "survival"] {
+    for check in ["pools", "templates", "records", "fates", "events", "health", "survival"] {
         assert!(report["findings"][check]["judged"].as_u64() > Some(0), "{check} saw nothing");
     }
     let mut check = Command::new(FERRO);
