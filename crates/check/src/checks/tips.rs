@@ -1,6 +1,7 @@
 //! Every block has the same work, and a tie goes to the first seen. So for as long as a node's
 //! process lives, its tip changes only to a higher one.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::RangeInclusive;
 
@@ -28,6 +29,8 @@ struct Poll<'a> {
     at_us: u64,
     hash: &'a BlockHash,
     height: Option<u32>,
+    /// The process that answered, if only one can have.
+    process: Cell<Option<usize>>,
     line: &'a Line,
 }
 
@@ -39,7 +42,8 @@ pub(super) fn judge(history: &History, report: &mut Report) {
                 let record = records.entry(it.node).or_default();
                 let (at_us, asked_us) = (it.at_us, it.at_us.saturating_sub(it.took_us));
                 let height = history.chain.height(&it.hash);
-                record.polls.push(Poll { asked_us, at_us, hash: &it.hash, height, line });
+                let (hash, process) = (&it.hash, Cell::new(None));
+                record.polls.push(Poll { asked_us, at_us, hash, height, process, line });
                 let watch = record.watches.entry(line.file()).or_insert(at_us..=at_us);
                 *watch = *watch.start()..=at_us;
                 if let Event::Returned { absent_us, .. } = event {
@@ -53,28 +57,50 @@ pub(super) fn judge(history: &History, report: &mut Report) {
         }
     }
     for record in records.values_mut() {
-        record.absences.sort_unstable();
         record.polls.sort_by_key(|poll| poll.at_us);
+        record.tell_processes_apart();
         record.polls.iter().for_each(|poll| record.judge(poll, report));
         report.totals.reorganizations += record.departures(history);
     }
 }
 
 impl Record<'_> {
+    fn tell_processes_apart(&mut self) {
+        // Two files may have seen one restart.
+        self.absences.sort_unstable();
+        self.absences.dedup_by(|later, earlier| {
+            !self.polls.iter().any(|poll| poll.asked_us > *earlier && poll.at_us <= *later)
+        });
+        for poll in &self.polls {
+            let (first, last) = self.processes(poll).into_inner();
+            poll.process.set((first == last).then_some(first));
+        }
+        // A poll that spans a restart may fit only one side of it, and may then rule out others.
+        while let Some((poll, process)) = self.polls.iter().find_map(|poll| {
+            let undecided = self.processes(poll).filter(|_| poll.process.get().is_none());
+            let mut fitting = undecided.filter(|process| self.belie(poll, *process).is_none());
+            Some((poll, fitting.next().filter(|_| fitting.next().is_none())?))
+        }) {
+            poll.process.set(Some(process));
+        }
+    }
+
     /// A poll is wrong if each process that could have answered it also gave one that belies it.
     fn judge(&self, poll: &Poll<'_>, report: &mut Report) {
         let Some(height) = poll.height else { return report.skip(Check::Tips) };
-        let belied_by = |process| {
-            self.polls.iter().find(|other| {
-                poll.contradicts(other)
-                    && self.processes(other) == (process..=process)
-                    && !self.was_down_between(poll, other)
-            })
-        };
-        let others: Option<Vec<_>> = self.processes(poll).map(belied_by).collect();
+        let others: Option<Vec<_>> = self.processes(poll).map(|it| self.belie(poll, it)).collect();
         let problem = others.as_ref().map(|_| format!("a tip at height {height} is out of order"));
         let evidence = others.into_iter().flatten().chain([poll]).map(|poll| poll.line);
         report.judge(Check::Tips, problem, evidence);
+    }
+
+    /// An answer of this process which shows that it did not answer `poll`.
+    fn belie(&self, poll: &Poll<'_>, process: usize) -> Option<&Poll<'_>> {
+        self.polls.iter().find(|other| {
+            other.process.get() == Some(process)
+                && poll.contradicts(other)
+                && !self.was_down_between(poll, other)
+        })
     }
 
     /// The processes that could have answered a poll, numbered from the first.
@@ -101,7 +127,7 @@ impl Record<'_> {
     fn departures(&self, history: &History) -> usize {
         let left = self.polls.iter().zip(self.polls.iter().skip(1)).filter(|(old, new)| {
             old.height < new.height
-                && self.processes(old) == self.processes(new)
+                && old.process == new.process
                 && history.chain.branch(new.hash).is_some_and(|branch| !branch.contains(old.hash))
         });
         left.map(|(old, _)| old.hash).collect::<HashSet<_>>().len()

@@ -129,3 +129,25 @@ fn each_of_those_passes_without_its_one_wrong_poll() {
     assert_eq!(broken_by(&[&[poll(19_000, 0, 2), poll(24_000, 0, 3)], &paused]), []);
     assert_eq!(broken_by(&[&[down(23_500), poll(23_600, 100, 3)]]), []);
 }
+
+#[test]
+fn two_polls_across_a_restart_that_only_the_old_process_could_have_answered() {
+    // The new process is still at height 1 afterwards, so the old one showed both 2 and 102.
+    let a = [poll(19_000, 0, 1), poll(20_010, 11, 2)];
+    assert_eq!(broken_by(&[&a, &[poll(20_020, 21, 102)]]), [Check::Tips]);
+}
+
+#[test]
+fn one_restart_that_two_files_saw_is_not_two() {
+    let back = json!({"at_us": 21_010_000, "node": 1, "absent_us": 20_005_000, "hash": hash(101)});
+    let fall = [poll(19_000, 0, 3), poll(20_010, 11, 2)];
+    assert_eq!(broken_by(&[&fall]), [Check::Tips]);
+    assert_eq!(broken_by(&[&fall, &[json!({"returned": back})]]), [Check::Tips], "second witness");
+}
+
+#[test]
+fn unrecorded_blocks_and_missing_durations_hide_nothing() {
+    let [a, b, c] = [(24_000, 3), (25_000, 77), (26_000, 2)].map(|(at, it)| tip(at * 1_000, 1, it));
+    assert_eq!(broken_by(&[&[a.clone(), c.clone()], &[b]]), [Check::Tips]);
+    assert_eq!(broken_by(&[&[a, poll(26_000, 1_900, 2)]]), [Check::Tips]);
+}
