@@ -67,8 +67,8 @@ pub enum Event {
     },
     /// A node acknowledged a ladder. Each rung is also recorded as a submission.
     Ladder(Ladder),
-    /// `abandonpackage` was called. Unless it was `acknowledged`, the record may have ended or not.
-    Abandoned { sent_us: u64, at_us: u64, node: usize, txid: Txid, acknowledged: bool },
+    /// `abandonpackage` was called.
+    Abandoned(Abandonment),
     /// A node's word on who holds a package, and theirs.
     Receipts(Receipts),
     /// A node's `/events` told of a package that this file sent, or said that it had missed some.
@@ -178,6 +178,21 @@ pub struct Ladder {
     pub rungs: Vec<Txid>,
     /// The height to be confirmed by.
     pub deadline: u32,
+}
+
+/// A call of `abandonpackage`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Abandonment {
+    /// When it began.
+    pub sent_us: u64,
+    /// When it ended.
+    pub at_us: u64,
+    /// Who was called.
+    pub node: usize,
+    /// The txid that named the package.
+    pub txid: Txid,
+    /// True for a result and false for error -5. Otherwise the record may have ended or not.
+    pub ended: Option<bool>,
 }
 
 /// A `pooled` status of a package that pays well and has no conflict.

@@ -166,7 +166,7 @@ fn times(event: &mut Event) -> Vec<&mut u64> {
         | Event::Exited { at_us, .. }
         | Event::Drained { at_us, .. } => vec![at_us],
         Event::Returned { sighting, absent_us } => vec![&mut sighting.at_us, absent_us],
-        Event::Abandoned { sent_us, at_us, .. } => vec![sent_us, at_us],
+        Event::Abandoned(it) => vec![&mut it.sent_us, &mut it.at_us],
         Event::Receipts(it) => {
             vec![&mut it.sent_us, &mut it.saved_us, &mut it.asked_us, &mut it.at_us]
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ferro_check::event::{Event, Receipts};
+use ferro_check::event::{Abandonment, Event, Receipts};
 use futures_util::future::join_all;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -55,8 +55,9 @@ async fn abandon(witness: &Witness, channel: &Fight) -> Option<()> {
     sleep(MOVE_PAUSE).await;
     let sent_us = witness.now_us();
     let reply = witness.nodes[node].client.call::<()>("abandonpackage", [txid]).await;
-    let acknowledged = reply.is_ok();
-    witness.record(Event::Abandoned { sent_us, at_us: witness.now_us(), node, txid, acknowledged });
+    let ended = reply.map_or_else(|error| is_not_found(&error).then_some(false), |()| Some(true));
+    let at_us = witness.now_us();
+    witness.record(Event::Abandoned(Abandonment { sent_us, at_us, node, txid, ended }));
     Some(())
 }
 

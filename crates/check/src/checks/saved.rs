@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use bitcoin::Txid;
 
 use crate::chain::Branch;
-use crate::event::{Event, Sighting, State, Status};
+use crate::event::{Abandonment, Event, Sighting, State, Status};
 use crate::history::{Answer, Line, Package};
 use crate::reply::Verdict;
 use crate::{Check, History, Report};
@@ -19,14 +19,15 @@ struct Debts<'a> {
     holding: HashMap<Txid, Vec<&'a Package>>,
     /// Each rung's ladder.
     ladders: HashMap<Txid, &'a [Txid]>,
-    abandoned: HashSet<(usize, Txid)>,
+    /// The calls that may have ended a record.
+    abandoned: HashMap<Txid, Vec<&'a Abandonment>>,
 }
 
 pub(super) fn judge(history: &History, report: &mut Report) {
     let debts = Debts::new(history);
     let mut displaced: HashSet<Txid> = HashSet::new();
     for (event, line) in &history.observations {
-        let Event::Statuses { asked_us, node, tip, statuses, .. } = event else { continue };
+        let Event::Statuses { asked_us, took_us, node, tip, statuses } = event else { continue };
         let branch = history.chain.branch(tip);
         for (txid, status) in statuses {
             let Some(branch) = &branch else {
@@ -38,7 +39,8 @@ pub(super) fn judge(history: &History, report: &mut Report) {
                 report.judge(Check::Records, None, []);
                 report.judge(Check::Statuses, untrue_status(history, branch, txid, status), [line]);
             } else {
-                debts.judge_missing(branch, *node, *asked_us, txid, line, report);
+                let times_us = [*asked_us, asked_us.saturating_add(*took_us)];
+                debts.judge_missing(branch, *node, times_us, txid, line, report);
             }
         }
     }
@@ -70,11 +72,13 @@ impl<'a> Debts<'a> {
         for package in &history.packages {
             package.txids.iter().for_each(|txid| holding.entry(*txid).or_default().push(package));
         }
-        let (mut ladders, mut abandoned) = (HashMap::new(), HashSet::new());
+        let (mut ladders, mut abandoned) = (HashMap::new(), HashMap::<_, Vec<_>>::new());
         for (event, _) in &history.observations {
             match event {
                 Event::Ladder(it) => ladders.extend(it.rungs.iter().map(|r| (*r, &it.rungs[..]))),
-                Event::Abandoned { node, txid, .. } => _ = abandoned.insert((*node, *txid)),
+                Event::Abandoned(it) if it.ended != Some(false) => {
+                    abandoned.entry(it.txid).or_default().push(it)
+                }
                 _ => {}
             }
         }
@@ -86,7 +90,7 @@ impl<'a> Debts<'a> {
         &self,
         branch: &Branch,
         node: usize,
-        asked_us: u64,
+        [asked_us, answered_us]: [u64; 2],
         txid: &Txid,
         line: &Line,
         report: &mut Report,
@@ -94,7 +98,9 @@ impl<'a> Debts<'a> {
         let owed = self.holding.get(txid).into_iter().flatten().find_map(|package| {
             let mut answers = package.acknowledgements();
             let answer = answers.find(|answer| {
-                answer.node == node && answer.at_us < asked_us && self.is_owed(package, answer)
+                answer.node == node
+                    && answer.at_us < asked_us
+                    && self.is_owed(package, answer, answered_us)
             })?;
             let is_buried =
                 branch.settled_depth(&self.history.ledger, &package.txids) >= BURIED_DEPTH;
@@ -135,7 +141,7 @@ impl<'a> Debts<'a> {
             let lost_its_footing = family().any(|txid| {
                 !package.txids.contains(&txid) && chain.holding(&txid).next().is_some()
             });
-            match package.acknowledgements().find(|answer| self.is_owed(package, answer)) {
+            match package.acknowledgements().find(|it| self.is_owed(package, it, u64::MAX)) {
                 Some(answer) if !lost_its_footing => {
                     let txid = package.txids[package.txids.len() - 1];
                     let problem =
@@ -176,11 +182,15 @@ impl<'a> Debts<'a> {
         Some((chain.branch(tip?)?, pooled, last_pool.filter(|_| is_calm)?))
     }
 
-    /// Whether an acknowledgement still binds its node: we did not take its disk away, and the
-    /// wallet neither abandoned the package nor replaced it there. One rung does not replace another.
-    fn is_owed(&self, package: &Package, answer: &Answer) -> bool {
+    /// Whether an acknowledgement still binds its node at `at_us`: we did not take its disk away,
+    /// and the wallet neither abandoned the package nor replaced it there, other than by a rung of
+    /// the same ladder.
+    fn is_owed(&self, package: &Package, answer: &Answer, at_us: u64) -> bool {
+        let mut calls = package.txids.iter().filter_map(|txid| self.abandoned.get(txid)).flatten();
         if self.history.lost_disk(answer.node, package.sent_us, answer.at_us)
-            || package.txids.iter().any(|txid| self.abandoned.contains(&(answer.node, *txid)))
+            || calls.any(|it| {
+                it.node == answer.node && it.at_us > package.sent_us && it.sent_us < at_us
+            })
         {
             return false;
         }

@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 
 use bitcoin::{BlockHash, Txid};
 
-use crate::event::{Event, Ladder, Notice, Receipts, State, Status};
+use crate::event::{Abandonment, Event, Ladder, Notice, Receipts, State, Status};
 use crate::history::Line;
 use crate::{Check, History, Report};
 
@@ -31,9 +31,10 @@ pub(super) fn judge(history: &History, report: &mut Report) {
             Event::Ladder(ladder) => {
                 judge_ladder(history, ladder, of(ladder.node, ladder.parent), line, report);
             }
-            &Event::Abandoned { sent_us, at_us, node, txid, acknowledged: true } => {
+            &Event::Abandoned(Abandonment { sent_us, at_us, node, txid, ended: Some(true) }) => {
                 let was_undone = history.lost_disk(node, sent_us, at_us);
-                for lookup in of(node, txid).iter().filter(|it| it.asked_us > at_us) {
+                let is_after = |it: &&Lookup<'_>| it.sent_us < sent_us && it.asked_us > at_us;
+                for lookup in of(node, txid).iter().filter(is_after) {
                     match lookup.status {
                         Some(_) if was_undone => report.skip(Check::Abandonments),
                         status => {

@@ -28,7 +28,7 @@ pub fn story() -> Story {
         "node": 1, "txid": txid, "total": 1, "holding": 1, "lacking": [],
     });
     story.add("receipts", json!({"receipts": receipts}));
-    let call = json!({"sent_us": 99, "at_us": 99, "node": 1, "txid": txid, "acknowledged": true});
+    let call = json!({"sent_us": 99, "at_us": 99, "node": 1, "txid": txid, "ended": true});
     story.add("abandon", json!({"abandoned": call}));
     story.add("gone", lookup(22, 101, txid, Value::Null));
 
@@ -87,13 +87,29 @@ fn an_abandoned_package_that_comes_back() {
     expect(&[Check::Abandonments], come_back);
     expect(&[], |it| {
         come_back(it);
-        it.set("abandon", "/abandoned/acknowledged", json!(false));
+        it.set("abandon", "/abandoned/ended", Value::Null);
     });
     expect(&[], |it| {
         come_back(it);
         it.add("", disk_lost(1, 0));
     });
-    expect(&[Check::Records, Check::Fates], |it| it.remove("abandon"));
+}
+
+#[test]
+fn abandonment_excuses_only_what_it_may_have_ended() {
+    let lost = [Check::Records, Check::Fates];
+    expect(&lost, |it| it.remove("abandon"));
+    expect(&lost, |it| it.set("abandon", "/abandoned/ended", json!(false)));
+    // The record is found missing at 22 s.
+    expect(&[Check::Records], |it| {
+        it.set("abandon", "/abandoned/sent_us", json!(25 * SECOND));
+        it.set("abandon", "/abandoned/at_us", json!(25 * SECOND));
+    });
+    expect(&lost, |it| {
+        it.call("again", 1, &[&payment()], json!(payment().compute_txid()));
+        it.set("again sent", "/sent/at_us", json!(5 * SECOND));
+        it.set("again", "/answered/at_us", json!(5 * SECOND + 1));
+    });
 }
 
 #[test]
