@@ -62,7 +62,7 @@ When one call restores several packages (16% of restoring calls), only the resul
     tools/break-rules/run
 
 This makes one small change at a time in a scratch copy, and runs only the model and the boundary
-tests at full size. At 1727a49 all 89 were caught. "History" is the first seed that failed; a late one
+tests at full size. All 89 were caught at 1727a49, and again at 186967a by the same histories. "History" is the first seed that failed; a late one
 marks a rule that the traffic reaches thinly. The duplicates break was caught only because its reason
 was then never reached, since twins also conflict.
 
