@@ -134,8 +134,8 @@ impl Node {
         fn contents(blocks: &[Arc<Block>]) -> Vec<&[Tx]> {
             blocks.iter().map(|block| block.txs()).collect()
         }
-        let (disconnected, connected) =
-            (contents(&change.disconnected), contents(&change.connected));
+        let disconnected = contents(&change.disconnected);
+        let connected = contents(&change.connected);
         let unix_s = self.clock.unix_s().into();
         self.publish_confirmed(usize::MAX);
         self.pool.apply_tip_change(&disconnected, &connected, &self.chain, unix_s);

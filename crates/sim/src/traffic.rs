@@ -202,8 +202,9 @@ impl Traffic {
             let txs = block.iter().flat_map(|block| block.txs());
             let txids: Vec<Txid> = txs.map(|tx| tx.txid()).collect();
             txids.iter().for_each(|txid| self.workload.handle_confirmed(txid));
-            let (hash, height, previous) =
-                (entry.hash(), entry.height(), chain.tree()[entry.parent()].hash());
+            let hash = entry.hash();
+            let height = entry.height();
+            let previous = chain.tree()[entry.parent()].hash();
             self.ledger.record(Event::Block(measure::Block { hash, previous, height, txids }));
             id = entry.parent();
         }

@@ -27,11 +27,14 @@ const HOP_MILLIS: u16 = 5;
 const NEWS_MILLIS: u16 = 15;
 /// The heaviest package that is pushed. A push may be refused, and then it was our waste.
 const MAX_BYTES: u64 = 24 << 10;
-/// The spare copies that a wallet's own node sends, and that each relay after it does.
-const SPARES: (usize, usize) = (7, 1);
-/// All spare copies together, in bytes a second and at once. Many arrive second, so this keeps
-/// whoever causes them from using up what our neighbours let us waste.
-const SPARE_BYTES: (u64, u64) = (128 << 10, 256 << 10);
+/// The spare copies that a wallet's own node sends.
+const SPARES_AT_SOURCE: usize = 7;
+/// Those that each relay after it sends.
+const SPARES_AT_RELAY: usize = 1;
+/// All spare copies together. Many arrive second, so this keeps whoever causes them from using up
+/// what our neighbours let us waste.
+const SPARE_BYTES_PER_S: u64 = 128 << 10;
+const SPARE_BURST_BYTES: u64 = 256 << 10;
 
 /// The distance to the nearest builder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,14 +48,22 @@ impl Route {
     const HERE: Self = Self { millis: 0, hops: 0 };
 }
 
-/// What one neighbour may have us push on each second. The second is for replacements alone, and
-/// keeps a bump loop from reaching the builders version by version.
-pub(super) fn allowances(now: Moment) -> [Budget; 2] {
-    [Budget::new(2_000, 2_000, now), Budget::new(4, 16, now)]
+/// How many packages one neighbour may have us push on.
+#[derive(Debug)]
+pub(super) struct PushAllowance {
+    fresh: Budget,
+    /// Keeps a bump loop from reaching the builders version by version.
+    replacements: Budget,
+}
+
+impl PushAllowance {
+    pub(super) fn new(now: Moment) -> Self {
+        Self { fresh: Budget::new(2_000, 2_000, now), replacements: Budget::new(4, 16, now) }
+    }
 }
 
 pub(super) fn spare_allowance(now: Moment) -> Budget {
-    Budget::new(SPARE_BYTES.0, SPARE_BYTES.1, now)
+    Budget::new(SPARE_BYTES_PER_S, SPARE_BURST_BYTES, now)
 }
 
 impl Gossip {
@@ -61,7 +72,7 @@ impl Gossip {
         let spent = || package.iter().flat_map(Tx::outpoints);
         let is_childless = |tx: &&Tx| spent().all(|outpoint| outpoint.txid != tx.txid());
         for tx in package.iter().filter(is_childless) {
-            self.push_onward(tx.txid(), SPARES.0, cx);
+            self.push_onward(tx.txid(), SPARES_AT_SOURCE, cx);
         }
     }
 
@@ -99,10 +110,13 @@ impl Gossip {
         cx: &mut Context<'_>,
     ) {
         let neighbour = &mut self.neighbours[from];
-        let allowance = &mut neighbour.express[usize::from(accepted.replacement.is_some())];
+        let allowance = match accepted.replacement {
+            None => &mut neighbour.express.fresh,
+            Some(_) => &mut neighbour.express.replacements,
+        };
         let is_wanted = accepted.has_added() && !(self.is_builder && neighbour.is_builder);
         if is_wanted && allowance.try_spend(1, cx.clock.now) {
-            self.push_onward(txid, SPARES.1, cx);
+            self.push_onward(txid, SPARES_AT_RELAY, cx);
         }
     }
 

@@ -5,7 +5,7 @@ use std::ops::{BitAnd, BitOr, BitOrAssign, Index, IndexMut};
 use std::time::Duration;
 
 use super::asks::Asks;
-use super::express::{self, Route};
+use super::express::{PushAllowance, Route};
 use super::fetching::Want;
 use super::sweep::Sweeps;
 use super::{Magnitude, PeerStats, Salt};
@@ -46,7 +46,7 @@ pub(super) struct Neighbour {
     /// How far it says that it is from a builder.
     pub(super) route: Route,
     /// What we may still push on for it: packages of any kind, and replacements.
-    pub(super) express: [Budget; 2],
+    pub(super) express: PushAllowance,
     /// Its offers that we have not yet had room to ask for.
     pub(super) queue: BinaryHeap<Want>,
     /// The best that the queue has dropped, while it is still long.
@@ -71,7 +71,7 @@ impl Neighbour {
             floor_sat_per_kvb: 0,
             our_floor_sat_per_kvb: 0,
             route: Route::NONE,
-            express: express::allowances(now),
+            express: PushAllowance::new(now),
             queue: BinaryHeap::new(),
             shed_feerate: Magnitude(0),
             asks: Asks::default(),
