@@ -18,6 +18,9 @@ use crate::{CloseReason, Direction, Moment};
 const QUEUED_WANTS: usize = OFFERS_PER_TICK;
 /// The same for all peers together, which is what binds once there are more than 32.
 const ALL_QUEUED_WANTS: usize = 1 << 21;
+/// Queued offers are taken this many at a time. Most have come from another peer meanwhile, and
+/// finding that out is a few cache misses each, which can then overlap.
+const DRAINED_AT_ONCE: usize = 64;
 /// What looking up one offer is charged.
 const OFFER_COST_BYTES: u64 = 2;
 /// The offers of one peer that a flight keeps. More than one needs a collision or a second witness.
@@ -143,8 +146,11 @@ impl Gossip {
                 // The floor has risen past the best that is left.
                 return self.neighbours[slot].queue = BinaryHeap::new();
             }
-            self.neighbours[slot].queue.pop();
-            self.pursue(slot, want, true, cx);
+            let queue = &mut self.neighbours[slot].queue;
+            let best = std::iter::from_fn(|| queue.pop()).take(DRAINED_AT_ONCE);
+            let best: Vec<Want> = best.filter(|want| want.offer.feerate >= floor).collect();
+            self.prefetch(best.iter().map(|want| want.offer.id.prefix));
+            best.into_iter().for_each(|want| self.pursue(slot, want, true, cx));
         }
     }
 
