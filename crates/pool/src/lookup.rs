@@ -12,8 +12,6 @@ use crate::pool::Stored;
 
 /// Few enough transactions that what one pass over them loads is still cached for the next.
 pub const BATCH_TXS: usize = 256;
-/// Stops a sender from buying much work with a transaction that has not been looked at yet.
-const PREFETCHED_INPUTS: usize = 4;
 
 pub struct Lookup {
     hasher: KeyedHasher,
@@ -76,14 +74,6 @@ impl Lookup {
                 && graph.payload(entry.slot).tx.outpoint(entry.input) == Some(*outpoint)
         };
         self.spends.find(print.spread(), is_match).map(|entry| entry.slot)
-    }
-
-    /// Brings into the cache the places where admitting `txs` will look first.
-    pub fn prefetch<'a>(&self, txs: impl Iterator<Item = &'a Tx> + Clone) {
-        let spent = txs.clone().flat_map(|tx| tx.outpoints().take(PREFETCHED_INPUTS));
-        let txids = txs.map(Tx::txid).chain(spent.clone().map(|outpoint| outpoint.txid));
-        self.txids.prefetch(txids.map(|txid| self.fingerprint(&txid).spread()), |it| it.print.0);
-        self.spends.prefetch(spent.map(|at| self.fingerprint(&at).spread()), |it| it.print.0);
     }
 
     pub fn insert(&mut self, tx: &Tx, slot: Slot) {

@@ -92,13 +92,7 @@ impl Pool {
         self.graph.iter().map(|(slot, _)| self.entry_at(slot))
     }
 
-    /// Warms the cache for transactions that are about to be submitted, so that their misses
-    /// overlap. It changes nothing.
-    pub fn prefetch_admissions<'a>(&self, txs: impl Iterator<Item = &'a Tx> + Clone) {
-        self.lookup.prefetch(txs);
-    }
-
-    /// The same for pooled transactions that are about to be read.
+    /// Warms the cache for transactions that are about to be read, so that their misses overlap.
     pub fn prefetch_entries(&self, keys: impl Iterator<Item = TxKey>) {
         let txs: Vec<&Tx> = keys.filter_map(|key| self.tx(key)).collect();
         prefetch::touch_ids(txs);

@@ -3,7 +3,6 @@
 
 use std::cmp::{Ordering, Reverse};
 use std::collections::BinaryHeap;
-use std::hint::black_box;
 use std::time::Duration;
 
 use smallvec::SmallVec;
@@ -102,19 +101,11 @@ impl Gossip {
             Magnitude::of_feerate(cx.pool.floor()).max(self.shedding_floor(slot, cx.clock.now));
         let is_its_turn = !self.neighbours[slot].asks.is_benched(cx.clock.now);
         let offers = offers.iter().filter(|offer| offer.feerate >= floor);
-        self.prefetch(offers.clone().map(|offer| offer.id.prefix));
+        self.inventory.prefetch(offers.clone().map(|offer| offer.id.prefix));
         for &offer in offers {
             self.wants_seen += 1;
             self.pursue(slot, Want { offer, source, serial: self.wants_seen }, is_its_turn, cx);
         }
-    }
-
-    /// Warms the cache for a message's worth of prefixes, a table at a time, so that the misses overlap.
-    pub(super) fn prefetch(&self, prefixes: impl Iterator<Item = u32>) {
-        let unsettled = self.inventory.recent.prefetch(prefixes);
-        self.inventory.prefetch_pooled(unsettled.iter().copied());
-        let flights = unsettled.iter().filter_map(|prefix| self.flights.get(prefix));
-        black_box(flights.map(|flight| flight.reserves.len() + flight.asked.len() as usize).max());
     }
 
     /// While a queue that overflowed is still long, what it would drop next is not even looked up.

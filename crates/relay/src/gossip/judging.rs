@@ -38,8 +38,6 @@ impl Gossip {
         cx: &mut Context<'_>,
     ) -> Result<(), &'static str> {
         self.neighbours[slot].asks.time_answer(cx.clock.now);
-        cx.pool.prefetch_admissions(packages.iter().flatten());
-        self.prefetch(packages.iter().flatten().map(|tx| prefix_of(tx.txid())));
         for package in packages {
             let ask =
                 self.neighbours[slot].asks.pop().ok_or("a delivery that was not asked for")?;
