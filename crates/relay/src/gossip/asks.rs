@@ -35,7 +35,7 @@ const LETDOWN: u16 = 4;
 const DOUBTED: u16 = 64;
 
 /// How many times our own lateness every peer is forgiven, and the most that this can come to.
-const GRACE: (u32, Duration) = (20, Duration::from_secs(4));
+const GRACE: (u32, Duration) = (8, Duration::from_secs(2));
 
 /// The time that every peer gets on top of its patience while this node is short of CPU.
 ///
@@ -186,7 +186,7 @@ impl Asks {
 
     /// Widens the window for a delivery that the pool accepted, unless that stood in a queue.
     pub(super) fn reward(&mut self) {
-        let step = if self.is_queueing && self.earned_window >= 1500 { -1 } else { 1 };
+        let step = if self.is_queueing { -1 } else { 1 };
         self.earned_window =
             self.earned_window.saturating_add_signed(step).min(WINDOW.1 - WINDOW.0);
         self.letdowns = self.letdowns.saturating_sub(1);
@@ -202,7 +202,7 @@ impl Asks {
         let patience = self.patience() + grace;
         let late = self.owed.range(self.overdue..).take_while(|ask| now - ask.sent > patience);
         let prefixes: Vec<u32> = late.map(|ask| ask.want.offer.id.prefix).collect();
-        if !prefixes.is_empty() && self.overdue == 0 && grace <= SLACK {
+        if !prefixes.is_empty() && self.overdue == 0 {
             self.record_clean_at = (self.record_clean_at.max(now) + STRIKE).min(now + BENCHED * 3);
             self.earned_window /= 2;
         }
