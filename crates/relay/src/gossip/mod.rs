@@ -378,7 +378,6 @@ impl Gossip {
     }
 
     fn tick(&self) -> Duration {
-        let stretch = 1 + (self.grace.0.as_millis() / 250).min(2) as u32;
-        Duration::from_millis(self.settings.tick_ms.max(1)) * stretch
+        Duration::from_millis(self.settings.tick_ms.max(1))
     }
 }
