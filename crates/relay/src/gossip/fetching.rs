@@ -140,7 +140,7 @@ impl Gossip {
             let queue = &mut self.neighbours[slot].queue;
             let best = std::iter::from_fn(|| queue.pop()).take(DRAINED_AT_ONCE);
             let best: Vec<Want> = best.filter(|want| want.offer.feerate >= floor).collect();
-            self.prefetch(best.iter().map(|want| want.offer.id.prefix));
+            self.inventory.prefetch(best.iter().map(|want| want.offer.id.prefix));
             best.into_iter().for_each(|want| self.pursue(slot, want, true, cx));
         }
     }
