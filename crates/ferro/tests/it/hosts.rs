@@ -106,5 +106,7 @@ fn hosts_run_their_shares_and_one_report_is_made_of_their_records() {
     // Leaving out a builder's record cannot make a run look better.
     let (passed, report) = deployment.merge("0.jsonl 2.jsonl");
     assert!(!passed && report["hosts_missing"] == 1 && report["p99_s"].is_null(), "{report}");
+    let text = deployment.ferro("merge", "0.jsonl 1.jsonl").output().unwrap().stdout;
+    assert!(String::from_utf8(text).unwrap().contains("\nFAIL "));
     assert_eq!(deployment.merge("0.jsonl 0.jsonl"), (false, Value::Null));
 }

@@ -6,9 +6,20 @@ use super::report::{AcrossNodes, Condition, Costs, Report};
 use super::stats::{Percentiles, Seconds};
 
 impl Report {
+    /// Writes it all out, for a run that has or has not `passed`.
+    pub(crate) fn write(&self, f: &mut fmt::Formatter<'_>, passed: bool) -> fmt::Result {
+        for section in
+            [Self::write_times, Self::write_costs, Self::write_traffic, Self::write_verdict]
+        {
+            section(self, f)?;
+            writeln!(f)?;
+        }
+        f.write_str(&self.headline(passed))
+    }
+
     /// The headline figures on one line, for comparing runs. Costs are a relay's: the mean CPU and
     /// bytes, and the most memory.
-    pub fn headline(&self) -> String {
+    fn headline(&self, passed: bool) -> String {
         let rescues = self.times.iter().filter(|row| row.class.is_rescue());
         let worst = |figure: fn(&Percentiles) -> f64| {
             let rows = rescues.clone().filter(|row| row.condition == Condition::Any);
@@ -19,7 +30,7 @@ impl Report {
             "{} p99_s={} p50_s={} max_s={} cpu_us_per_tx={:.1} bytes_per_byte={:.2} \
              memory_mib={:.0} accepted_tx_per_s={:.0} delivered_percent={:.2} late={} \
              past_deadline={} violations={}",
-            if self.passed() { "PASS" } else { "FAIL" },
+            if passed { "PASS" } else { "FAIL" },
             Seconds(self.p99_s),
             worst(|time| time.p50_s),
             worst(|time| time.max_s),
@@ -135,13 +146,7 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for section in
-            [Self::write_times, Self::write_costs, Self::write_traffic, Self::write_verdict]
-        {
-            section(self, f)?;
-            writeln!(f)?;
-        }
-        f.write_str(&self.headline())
+        self.write(f, self.passed())
     }
 }
 

@@ -83,7 +83,7 @@ impl fmt::Display for Merged {
             "Clocks    up to {largest_offset_ms:.1} ms from the first host's; \
              within {error_ms:.1} ms once corrected\n"
         )?;
-        report.fmt(f)
+        report.write(f, self.passed())
     }
 }
 
