@@ -191,7 +191,7 @@ pub struct Abandonment {
     pub node: usize,
     /// The txid that named the package.
     pub txid: Txid,
-    /// True for a result and false for error -5. Otherwise the record may have ended or not.
+    /// Whether it ended a record. After no reply, or error -20, there is no telling.
     pub ended: Option<bool>,
 }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ferro_check::event::{Abandonment, Event, Receipts};
+use ferro_lab::client::CallError;
 use futures_util::future::join_all;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -14,6 +15,7 @@ use tokio::time::{interval, sleep};
 use crate::rivals::{FEE_SAT, Fight, MOVE_PAUSE};
 use crate::witness::{Witness, hex, is_not_found};
 
+const DISK_FAILED: i32 = -20;
 const ERRAND_PERIOD: Duration = Duration::from_millis(100);
 /// Too many for a ladder to reach the top by its deadline at a rung for each block.
 const RUNGS: u32 = 8;
@@ -55,7 +57,11 @@ async fn abandon(witness: &Witness, channel: &Fight) -> Option<()> {
     sleep(MOVE_PAUSE).await;
     let sent_us = witness.now_us();
     let reply = witness.nodes[node].client.call::<()>("abandonpackage", [txid]).await;
-    let ended = reply.map_or_else(|error| is_not_found(&error).then_some(false), |()| Some(true));
+    let ended = match reply {
+        Ok(()) => Some(true),
+        Err(CallError::Rpc(error)) if error.code != DISK_FAILED => Some(false),
+        Err(_) => None,
+    };
     let at_us = witness.now_us();
     witness.record(Event::Abandoned(Abandonment { sent_us, at_us, node, txid, ended }));
     Some(())

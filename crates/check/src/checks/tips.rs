@@ -15,8 +15,9 @@ use crate::{Check, History, Report};
 #[derive(Default)]
 struct Record<'a> {
     polls: Vec<Poll<'a>>,
-    /// Moments at which it had no process. A restart can be so quick that only one file shows it.
-    absences: Vec<u64>,
+    /// A moment at which it had no process, and the first answer after that. A restart can be so
+    /// quick that only one file shows it.
+    restarts: Vec<(u64, u64)>,
     /// When each file found it down, which may mean restarted or only paused.
     outages: Vec<(&'a str, u64)>,
     /// From each file's first poll to its last.
@@ -47,7 +48,7 @@ pub(super) fn judge(history: &History, report: &mut Report) {
                 let watch = record.watches.entry(line.file()).or_insert(at_us..=at_us);
                 *watch = *watch.start()..=at_us;
                 if let Event::Returned { absent_us, .. } = event {
-                    record.absences.push(*absent_us);
+                    record.restarts.push((*absent_us, at_us));
                 }
             }
             Event::Liveness { at_us, node, running: false } => {
@@ -66,11 +67,17 @@ pub(super) fn judge(history: &History, report: &mut Report) {
 
 impl Record<'_> {
     fn tell_processes_apart(&mut self) {
-        // Two files may have seen one restart.
-        self.absences.sort_unstable();
-        self.absences.dedup_by(|later, earlier| {
-            !self.polls.iter().any(|poll| poll.asked_us > *earlier && poll.at_us <= *later)
+        let answered_between = |from_us, until_us| {
+            self.polls.iter().any(|poll| poll.asked_us > from_us && poll.at_us <= until_us)
+        };
+        // An outage that is part of a known restart is no sign of another.
+        self.outages.retain(|&(_, at_us)| {
+            let mut later = self.restarts.iter().filter(|(_, back_us)| at_us <= *back_us);
+            later.all(|(absent_us, _)| answered_between(at_us, *absent_us))
         });
+        // Two files may have seen one restart.
+        self.restarts.sort_unstable();
+        self.restarts.dedup_by(|later, earlier| !answered_between(earlier.0, later.0));
         for poll in &self.polls {
             let (first, last) = self.processes(poll).into_inner();
             poll.process.set((first == last).then_some(first));
@@ -105,7 +112,7 @@ impl Record<'_> {
 
     /// The processes that could have answered a poll, numbered from the first.
     fn processes(&self, poll: &Poll<'_>) -> RangeInclusive<usize> {
-        let process = |at_us| self.absences.partition_point(|absent_us| *absent_us < at_us);
+        let process = |at_us| self.restarts.partition_point(|(absent_us, _)| *absent_us < at_us);
         process(poll.asked_us)..=process(poll.at_us)
     }
 
@@ -116,7 +123,7 @@ impl Record<'_> {
             let from_us = if file == from.line.file() { from.at_us } else { from.asked_us };
             self.outages
                 .iter()
-                .any(|(by, at_us)| *by == file && (from_us..to.at_us).contains(at_us))
+                .any(|(by, at_us)| *by == file && (from_us..to.asked_us).contains(at_us))
         };
         let watching = self.watches.iter().filter(|(_, watch)| watch.contains(&from.at_us));
         let files = watching.map(|(file, _)| *file);

@@ -151,3 +151,46 @@ fn unrecorded_blocks_and_missing_durations_hide_nothing() {
     assert_eq!(broken_by(&[&[a.clone(), c.clone()], &[b]]), [Check::Tips]);
     assert_eq!(broken_by(&[&[a, poll(26_000, 1_900, 2)]]), [Check::Tips]);
 }
+
+#[test]
+fn an_outage_seen_after_a_poll_was_asked_excuses_nothing() {
+    // Node 1 returns at 21 s and shows height 2 at 23 s. It is paused, which only `load` sees. It
+    // then shows `last` and is killed; the observer notes that just before `load` stamps the answer.
+    let broken = |last| {
+        let up =
+            |at_ms: u64| json!({"liveness": {"at_us": at_ms * 1_000, "node": 1, "running": true}});
+        let load = [
+            poll(19_000, 1, 3),
+            poll(20_990, 1, 101),
+            down(23_050),
+            up(24_010),
+            poll(24_010, 20, last),
+        ];
+        let load = [json!({"unix_us": 0})].into_iter().chain(load).map(|it| format!("{it}\n"));
+        let mut story = Story::new();
+        story.add("", block(3, 2, 3, &[]));
+        story.add("", down(24_005));
+        story.add("", up(25_000));
+        let back =
+            json!({"at_us": 25 * SECOND, "node": 1, "absent_us": 24_500_000, "hash": hash(2)});
+        story.add("", json!({"returned": back}));
+        judge_files(&[load.collect(), story.text()]).broken()
+    };
+    assert_eq!(broken(3), []);
+    assert_eq!(broken(1), [Check::Tips]);
+}
+
+#[test]
+fn a_new_process_warming_up_is_not_another_restart() {
+    // As in `a_poll_across_a_restart_that_neither...`, but both files then find it starting.
+    let broken = |last| {
+        let mut story = Story::new();
+        story.add("", block(3, 2, 3, &[]));
+        story.set("down", "/liveness/at_us", json!(20_030_000));
+        let load =
+            [json!({"unix_us": 0}), poll(19_000, 1, 3), poll(20_010, 20, last), down(20_210)];
+        judge_files(&[load.map(|it| format!("{it}\n")).concat(), story.text()]).broken()
+    };
+    assert_eq!(broken(101), []);
+    assert_eq!(broken(2), [Check::Tips]);
+}
