@@ -70,4 +70,4 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Pins](pins.md) | Each attack runs against full blocks, and again with its defence off, where the rescue must fail. |
 | [Simulator](simulator.md) | The real node code runs in windows of time, with the same result on any number of threads. |
 | [Many machines](many-machines.md) | Each host judges its own traffic, and the timed packages follow from the seed, so a large run needs no centre. |
-| [Gossipsub](gossipsub.md) | It is quicker, at four to six times our CPU and bytes, so we keep announcing. |
+| [Gossipsub](gossipsub.md) | It is quicker while it has the CPU, at three times ours and five times the bytes, so we keep announcing. |
