@@ -92,7 +92,6 @@ impl Faults {
         let index = stage.rng.random_range(0..stage.network.nodes);
         let span = Duration::from_millis(stage.rng.random_range(1..8_000));
         let (kind, draw) = (stage.rng.random_range(0..12), stage.rng.random::<u32>());
-        let ends = stage.elapsed() + span;
         let host = stage.network.world.host_mut(index);
         let repair = match kind {
             0..=2 => {
@@ -106,8 +105,10 @@ impl Faults {
                 Repair::Replace(index, Box::new(storage))
             }
             3 | 4 => {
-                stage.calm_from = stage.calm_from.max(Some(ends));
-                return host.freeze(span);
+                // Freezes add up, so only the host's own clock says when the last one ends.
+                host.freeze(span);
+                stage.calm_from = stage.calm_from.max(Some(host.clock().now - stage.start));
+                return;
             }
             5 => {
                 return (0..=draw % 8)
@@ -131,7 +132,7 @@ impl Faults {
             }
             _ => return race(stage, index),
         };
-        self.repairs.push((ends, repair));
+        self.repairs.push((stage.elapsed() + span, repair));
     }
 }
 
