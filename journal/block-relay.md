@@ -31,7 +31,7 @@ flips every bit of an outline.
 | Choice | Why |
 |---|---|
 | Short ids keyed by the block's hash, not by the link | One list serves every peer. Someone can grind a collision once the block is out, but must get it into a pool within the second, and wins one page. |
-| One source for a block at a time | Spreading requests over all announcers would let every withholder among them delay every block. The source changes after 2 s of silence, and after 4 s anyway if there is another. Only a body that comes in full is shared, among outbound peers (see below). |
+| One source for a block at a time | Spreading requests over all announcers would let every withholder among them delay every block. The source changes after 2 s of silence, and after 4 s anyway if there is another. Only a body that is mostly new is shared, among outbound peers (see below). |
 | A late answer still counts | If a timeout threw it away, a link slower than the timeout would never finish a block. |
 | Announce when the pages check, before validation | Validation and the pool's update would otherwise be paid at every hop. A client's `generateblock` or `submitblock` is validated first. |
 | Tell peers one after another, 40 ms apart for an ample block | Forty lists leaving one 100 Mbit/s link together all arrive after 3 s. This is arithmetic: we have not measured it against telling all at once. |

@@ -81,7 +81,8 @@ The regression tests of 1, 2, 4 and 5 were run against the old code, and fail th
 Only the first was measured.
 
 - One outbound peer that claims the best route takes all of a node's express pushes. With seven
-  hostile slots of eight, two of that kind, the median by gossip alone goes from 0.15 to 1.4 s. A second route would help.
+  hostile slots of eight, two of that kind, the median by gossip alone goes from 0.15 to 1.4 s. Since then a node sends
+  [spare copies](relay-design.md#later-spare-copies); this run has not been repeated.
 - A builder's lobby serves senders in a ring. Many links that each send a costly package which is
   refused, at a higher feerate than a rescue, delay the courier by a turn each. Gossip still delivers.
   Every order that I tried on paper was beaten by fresh or aged links.

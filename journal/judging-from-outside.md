@@ -81,7 +81,7 @@ backoff between dials. But at 50 tx/s on one machine, partitions of 25 to 43 s h
 second, while at 3,000 tx/s one of 4 s held payments up for 25 s. The pool snapshots showed why:
 what the losing branch had confirmed went back to the losers' pools, and was not passed on. With that
 fixed, the same 20 seeds went from 7 failures to 1, and the 16 machines from 220 late packages to none.
-The one that is left is a tie between two branches, which only the next block ends.
+The one that was left was [a tie between two branches](ties.md).
 
 Ninety runs with faults back to back had not shown this, because another fault usually excuses the
 delay. It took runs with long calms.

@@ -74,6 +74,31 @@ It is a hint, not a defence. A relay that claims the best route and swallows pus
 gain away at 500 nodes. The package then arrives by ordinary gossip, which is why that has to stay
 quick: 100 ms is within 0.15 s of 50 ms for less CPU, and 0.2 s better than 200 ms for about 1.5 µs.
 
+### Later: spare copies
+
+Nothing tells a node that its push was swallowed, short of a receipt that a builder signs. So we tried
+sending more than one. These are simulated, with few builders so that routes are as long as in a large
+network. A fifth of the relays swallow pushes, and a quarter of those claim the best route.
+
+    ferro sim withhold --nodes 1500 --builders 5 --seconds 6 --tx-per-s 10 --courier off --seed S
+
+| Copies | Rescue p50 and p99, s: seed 1 | Seed 2 |
+|---|--:|--:|
+| One, along the best route | 0.72, 1.34 | 0.58, 1.31 |
+| And one to a builder, from any node that neighbours one | 0.71, 1.34 | |
+| That, and the wallet's node uses all its outbound links | 0.24, 1.21 | |
+| That instead with a second route at every hop | 0.26, 0.98 | |
+| Both, but the wallet's node uses four links | | 0.23, 1.25 |
+| Both | 0.23, 0.31 | 0.20, 0.56 |
+
+The rows were switches in a scratch build. What ships (a967fdb) is the last, with all spare copies held to
+128 KiB a second at a node, and just one where the node neighbours a builder. Its p99 for seeds 1 to 3 is
+0.32, 0.35 and 0.33 s, against 1.34, 1.31 and 1.31. With nobody hostile (`peak`), a relay downloads each
+transaction 1.017 times instead of once, in traffic that is nearly all rescues. At 3,000 tx/s
+(`peak --nodes 48 --builders 8 --seconds 8 --courier off`) its bytes stay at 1.24 for each byte. Where seven
+links of eight are hostile at every node it helps little: the scratch build took the p99 of
+`one-honest-peer --nodes 300` from 3.5 to 3.1 s.
+
 ## What failed, and our wrong guesses
 
 - **Turns** (cde5f2b, removed in 787682b). We expected that since a package needs only its first few

@@ -61,6 +61,22 @@ fn a_reorganization_returns_what_it_can_and_purges_what_conflicts() {
 }
 
 #[test]
+fn in_a_tie_each_builder_keeps_its_tip_and_gets_what_the_other_confirmed() {
+    let network = Network::start("--nodes 4 --builders 2 --courier off");
+    let builders = [&network[0], &network[1]];
+    let packages = [rescue(0, 1, 10_000), rescue(2, 3, 10_000)];
+    builders[1].call("setnetworkactive", json!([false]));
+    let tips = [0, 1].map(|side| {
+        builders[side].accept(&packages[side]);
+        builders[side].mine(2).remove(1)
+    });
+    builders[1].call("setnetworkactive", json!([true]));
+
+    until("the packages", || builders[0].holds(&packages[1]) && builders[1].holds(&packages[0]));
+    assert_eq!(builders.map(Node::tip), tips);
+}
+
+#[test]
 fn an_emptied_node_gives_no_answer_until_it_has_caught_up() {
     let network = Network::start("--nodes 4 --builders 1");
     network.mine(20);
