@@ -21,8 +21,8 @@ times our bytes. Ordinary payments can wait half a second for a block that comes
 the bytes are paid by every node for ever, so we keep announcing.
 
 **Then at 3,000.** That reckoning was too high. A busier node handles more messages each time it wakes, and
-gossipsub fell to 141 to 168 µs with twelve nodes, and to about 100 when the machine was full. Ours did not fall
-in so small a network, so the gap in CPU at peak is about three times, not four. The gap in bytes stayed at five.
+gossipsub fell to 141 to 168 µs with twelve nodes, and to about 100 when the machine was full. Ours was 32 to 60
+with twelve, so the gap in CPU at peak is about three times, not four. The gap in bytes stayed at five.
 Eight cores carry twelve of its nodes, but not their bursts. With 24 it fell seconds behind and lost up to 4% of
 the traffic, where ours left half of the machine idle. That is a finding about cost, not about its protocol: we did
 not give it a machine for each node. The withholders were not run again at this rate.
