@@ -67,3 +67,25 @@ priority also has a price: blocks take longer to reach the last relay (17 s agai
 2,000 nodes started within five seconds, linked, and took full load at once without a late package.
 Discovery, file descriptors and 2,000 courier links at a builder needed no change. We had expected
 the disk to end a five-minute run, and it used 22 of 32 GB.
+
+## An hour of exits
+
+The first attempt had 5 nodes on each of 40 machines of 2 cores, before the cure for
+[being short of CPU](short-of-cpu.md). We stopped it after eleven minutes: six machines had no idle time,
+and every builder had seen a package take over 11 s. We had budgeted for the nodes, and not for the
+tunnels, the observer and a builder's 60 gossip links.
+
+The second, on 25 machines of 4 cores, confirmed every close, and showed something that no short run
+can. The traffic is a third more than blocks hold, so evicted payments pile up as saved packages. Each
+block halves the floor. By promise 6 they all come back, cross the network, and are evicted again. A
+relay that we looked at accepted 18.3 million transactions, of 11.4 million distinct ones, and idle time fell
+from 44% to 25% as the pile grew. The courier hardly noticed. Gossip's p99 went from 0.6 to 2.8 s.
+
+We left it. The cure would be to hold back a package that is sure to be evicted again within the minute,
+and the specification says that it comes back as soon as it is acceptable.
+
+## The full size could not be had
+
+We asked for 256 machines of 8 cores. After ten minutes none had started, and the attempt had used
+so much of the allowance that a second could not have run for five minutes. So the largest run is smaller.
+We should have asked in steps, where a refusal leaves the earlier machines running.
