@@ -23,6 +23,8 @@ pub struct Backend {
 struct Header {
     /// What the first page held before it was overwritten, until a sync succeeds.
     overwritten: Option<Vec<u8>>,
+    /// A page of the commit that the new header names was refused, so its checksums cannot hold.
+    is_torn: bool,
     /// How many times a new header has been synced.
     syncs: u64,
 }
@@ -48,12 +50,12 @@ impl Backend {
         Ok(())
     }
 
-    /// Whether the file may have a header that was never synced. One that it refused does not count.
-    pub fn has_unsynced_header(&self) -> bool {
-        self.header()
-            .overwritten
-            .as_ref()
-            .is_some_and(|page| holds(&*self.file, 0, page) != Some(true))
+    /// Whether the file may hold all of a commit that was never synced. It does not if it refused
+    /// the header or any page, as a full disk does.
+    pub fn has_unsynced_commit(&self) -> bool {
+        let header = self.header();
+        let is_new = |page: &Vec<u8>| holds(&*self.file, 0, page) != Some(true);
+        !header.is_torn && header.overwritten.as_ref().is_some_and(is_new)
     }
 
     fn header(&self) -> MutexGuard<'_, Header> {
@@ -93,8 +95,11 @@ impl StorageBackend for Backend {
         if offset < PAGE_BYTES && header.overwritten.is_none() {
             let mut page = vec![0; PAGE_BYTES as usize];
             self.file.read(0, &mut page)?;
-            header.overwritten = Some(page);
+            (header.overwritten, header.is_torn) = (Some(page), false);
         }
-        self.file.write(offset, data)
+        self.file.write(offset, data).inspect_err(|_| {
+            header.is_torn |=
+                offset >= PAGE_BYTES && holds(&*self.file, offset, data) == Some(false);
+        })
     }
 }

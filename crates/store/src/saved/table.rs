@@ -124,7 +124,7 @@ impl Table {
 
     /// Cleans up after `error`. If that fails too, it is tried again before anything else is written.
     fn roll_back(&self, error: redb::Error, had_begun: bool) -> SavedError {
-        if self.backend.roll_back().is_err() && had_begun && self.backend.has_unsynced_header() {
+        if self.backend.roll_back().is_err() && had_begun && self.backend.has_unsynced_commit() {
             return SavedError::InDoubt { path: self.path.clone(), detail: error.to_string() };
         }
         classify(&self.path, error)

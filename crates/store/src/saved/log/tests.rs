@@ -183,7 +183,6 @@ fn a_write_that_a_crash_could_bring_back_is_said_to_be_in_doubt() {
         let mut doubts = 0;
         for step in 0.. {
             let mut fixture = Fixture::new();
-            let before = fixture.disks[disk].after_kill();
             fixture.disks[disk].fail(step, u32::MAX);
             let Err(error) = fixture.commit(&[put(20, len)]) else { break };
             let next = fixture.commit(&[put(21, len)]);
@@ -193,10 +192,7 @@ fn a_write_that_a_crash_could_bring_back_is_said_to_be_in_doubt() {
             let cuts = (0..4).map(|seed| fixture.restart(|disk| disk.after_power_cut(seed)));
             let may_be_back = cuts.chain([fixture.restart(Disk::after_kill)]).any(is_back);
             let is_in_doubt = matches!(error, SavedError::InDoubt { .. });
-            // redb writes its header before its pages, so a commit can be in doubt and yet not whole.
-            let is_touched = fixture.disks[disk].after_kill()[..4_096] != before[..4_096];
-            let expected = may_be_back || disk == 0 && is_touched;
-            assert_eq!(is_in_doubt, expected, "disk {disk} failing from step {step}");
+            assert_eq!(is_in_doubt, may_be_back, "disk {disk} failing from step {step}");
             doubts += u32::from(is_in_doubt);
         }
         assert!(doubts > 0);
