@@ -48,12 +48,12 @@ process. It gives `EFBIG`, not `ENOSPC`, so real full disks were tried on separa
   stamped on reply, and a record made by hand with two polls that crossed raised a false alarm. Now
   each poll records when it was asked too, and a tip is held to every tip that surely came before it
   from the same process, in any file. The first version of that (b5f0f1d) was meant to be as strict and
-  was not: three reviews in turn made 4, 2 and 2 records that it passed and its forerunner failed, such
+  was not: four reviews in turn made 4, 2, 2 and 1 records that it passed and its forerunner failed, such
   as two overlapping polls of equal height, which are wrong in either order. All are tests now. The
   lesson is to ask which processes *could* have given an answer, and excuse it only if one fits.
   The third reviewer also wrote a generator of random records, which we did not keep, with a search for
-  any order that explains them. Of 86,143 honest ones, 830a450 failed 8,097 and the last version none. Of
-  64,240 that no order explains, 830a450 passed 1,136 and the last version one of those.
+  any order that explains them. Of 86,143 honest ones, 830a450 failed 8,097 and fda93d0 none. Of
+  64,240 that no order explains, 830a450 passed 1,136 and fda93d0 one of those.
 - **No ladder was ever owed.** A ladder is recorded as one package for each rung, and the judge took
   the other rungs for later packages that had superseded it. A node could have lost every ladder and
   passed. Nothing showed it, since skipped lookups run to millions; it was found by reading the judge.

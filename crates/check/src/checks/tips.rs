@@ -30,6 +30,8 @@ struct Poll<'a> {
     at_us: u64,
     hash: &'a BlockHash,
     height: Option<u32>,
+    /// Whether it was recorded as the first after a restart.
+    is_return: bool,
     /// The process that answered, if only one can have.
     process: Cell<Option<usize>>,
     line: &'a Line,
@@ -44,7 +46,8 @@ pub(super) fn judge(history: &History, report: &mut Report) {
                 let (at_us, asked_us) = (it.at_us, it.at_us.saturating_sub(it.took_us));
                 let height = history.chain.height(&it.hash);
                 let (hash, process) = (&it.hash, Cell::new(None));
-                record.polls.push(Poll { asked_us, at_us, hash, height, process, line });
+                let is_return = matches!(event, Event::Returned { .. });
+                record.polls.push(Poll { asked_us, at_us, hash, height, is_return, process, line });
                 let watch = record.watches.entry(line.file()).or_insert(at_us..=at_us);
                 *watch = *watch.start()..=at_us;
                 if let Event::Returned { absent_us, .. } = event {
@@ -74,6 +77,12 @@ impl Record<'_> {
         self.outages.retain(|&(_, at_us)| {
             let mut later = self.restarts.iter().filter(|(_, back_us)| at_us <= *back_us);
             later.all(|(absent_us, _)| answered_between(at_us, *absent_us))
+        });
+        // Nor is one that a file which tells of restarts saw end without one.
+        self.outages.retain(|&(file, at_us)| {
+            let own = || self.polls.iter().filter(|poll| poll.line.file() == file);
+            let next = own().find(|poll| poll.at_us > at_us);
+            !own().any(|poll| poll.is_return) || next.is_none_or(|poll| poll.is_return)
         });
         // Two files may have seen one restart.
         self.restarts.sort_unstable();

@@ -194,3 +194,18 @@ fn a_new_process_warming_up_is_not_another_restart() {
     assert_eq!(broken(101), []);
     assert_eq!(broken(2), [Check::Tips]);
 }
+
+#[test]
+fn an_outage_that_ended_without_a_restart_excuses_nothing() {
+    let broken = |last| {
+        let mut story = Story::new();
+        story.add("", block(3, 2, 3, &[]));
+        story.add("", down(24_000));
+        story.add("", poll(25_020, 1, last));
+        let load =
+            [json!({"unix_us": 0}), poll(20_990, 1, 101), down(23_200), poll(25_000, 1, last)];
+        judge_files(&[load.map(|it| format!("{it}\n")).concat(), story.text()]).broken()
+    };
+    assert_eq!(broken(3), []);
+    assert_eq!(broken(1), [Check::Tips]);
+}
