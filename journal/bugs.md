@@ -81,7 +81,7 @@ just before it did. That has no test: the test disk has no directories.
 | What could happen | Cause | Test |
 |---|---|---|
 | After the chain data was lost, a package read `waiting` although an ancestor had lost to a conflict. | The ancestor was confirmed when the package was saved, so it was [not saved with it](saved-packages.md#states-are-not-stored). | `ancestors_that_were_undone_while_the_chain_was_lost_are_conflicted_or_come_back` |
-| A package that was refused was saved after a crash. | The disk had refused to undo the write. That is now [an error, not a refusal](saved-store.md#what-redb-does-not-do-by-itself). So is a failure to delete a package that lost its place during its write. | `a_write_that_a_crash_could_bring_back_is_said_to_be_in_doubt`, `a_package_that_is_still_on_the_disk_is_not_said_to_be_refused` |
+| A package that was refused was saved after a crash. | The disk had refused to undo the write. That is now [an error, not a refusal](saved-store.md#what-redb-does-not-do-by-itself). A package that lost its place during its write, and cannot be deleted, gets its refusal once it can be. At first that got the error too, which the outside check caught (seed 7332). | `a_write_that_a_crash_could_bring_back_is_said_to_be_in_doubt`, `a_package_that_is_still_on_the_disk_is_not_said_to_be_refused` |
 | Among fewer than 20 builders, one liar could push a ladder to its top rung at once. | One is more than 5% of them. Its word alone now [reaches halfway](courier.md#ladders). | `one_builder_of_a_few_can_call_for_half_of_the_way_to_the_top_for_each_block` |
 | For up to 1.6 s after a restart or a reorganization, a ladder past its deadline showed its lowest rung. The outside check found this one. | It waited for its turn among all the records. A question about it now gives it that turn. | `it_is_on_the_top_rung_for_whoever_asks_first_after_the_tip_moves` |
 | A ladder stayed on its lowest rung for a block, if the tip came within two of its deadline during `submitladder`. Also found from outside. | The rung was chosen before the write, and counted as chosen after it. | `a_block_during_its_write_costs_no_rung_unless_it_brings_the_deadline` |

@@ -1,6 +1,7 @@
 //! Disk writes that no client waits for: notes, and deleting records that have ended.
 //!
-//! Losing one in a crash gives no wrong answer, since a restart judges every record afresh.
+//! Losing one in a crash gives no wrong answer, since a restart judges every record afresh. A deletion
+//! that a refusal waits for is tried again from here too.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -10,6 +11,7 @@ use ferro_relay::Moment;
 use super::shelf::Slot;
 use super::submit::Pending;
 use super::{Saved, format};
+use crate::{CallId, Reply};
 
 /// Submissions share the disk with chores, so a block that ends 100,000 records is written in
 /// pieces, one at a time.
@@ -24,12 +26,26 @@ pub(super) struct Chores {
     notes: BTreeSet<Slot>,
     /// Those of the write that is under way.
     writing: Option<(Vec<u64>, BTreeSet<Slot>)>,
+    /// Refusals whose records could not be deleted. Only a call that was in mid-write when the disk
+    /// failed can get here.
+    refusals: Vec<(CallId, Box<Reply>, Vec<u64>)>,
     not_before: Moment,
 }
 
 impl Chores {
     pub(super) fn delete(&mut self, keys: impl IntoIterator<Item = u64>) {
         self.deletions.extend(keys);
+    }
+
+    pub(super) fn delete_then_reply(
+        &mut self,
+        id: CallId,
+        reply: Box<Reply>,
+        keys: Vec<u64>,
+        now: Moment,
+    ) {
+        self.refusals.push((id, reply, keys));
+        self.not_before = now + RETRY;
     }
 
     pub(super) fn write_note(&mut self, slot: Slot) {
@@ -58,15 +74,25 @@ impl Chores {
     }
 
     pub(super) fn poll_timeout(&self) -> Moment {
-        let is_idle = self.writing.is_some() || self.deletions.is_empty() && self.notes.is_empty();
-        if is_idle { Moment::NEVER } else { self.not_before }
+        let is_done =
+            self.deletions.is_empty() && self.notes.is_empty() && self.refusals.is_empty();
+        if is_done || self.writing.is_some() { Moment::NEVER } else { self.not_before }
     }
 }
 
 impl Saved {
     pub(super) fn start_chores(&mut self, now: Moment) {
+        if self.chores.poll_timeout() > now {
+            return;
+        }
+        for (id, reply, keys) in std::mem::take(&mut self.chores.refusals) {
+            self.write(
+                keys.iter().map(|key| (*key, None)).collect(),
+                Pending::Reply(id, reply, keys),
+            );
+        }
         let chores = &mut self.chores;
-        if chores.poll_timeout() > now {
+        if chores.deletions.is_empty() && chores.notes.is_empty() {
             return;
         }
         let notes: BTreeSet<Slot> =

@@ -117,15 +117,14 @@ impl Saved {
                 self.finish(caller, reply, Vec::new(), cx);
             }
             (Pending::Reply(id, reply, _), Ok(())) => self.reply(id, *reply),
-            (Pending::Reply(id, reply, keys), Err(error)) => {
-                self.chores.delete(keys);
-                // A refusal would promise that the record is gone.
-                let is_accepted = matches!(
-                    *reply,
-                    Reply::Judged(Ok(_)) | Reply::Ladder(Ok(LadderVerdict { verdict: Ok(_), .. }))
-                );
-                self.reply(id, if is_accepted { *reply } else { Reply::InDoubt(error) });
-            }
+            (Pending::Reply(id, reply, keys), Err(_)) => match *reply {
+                Reply::Judged(Ok(_)) | Reply::Ladder(Ok(LadderVerdict { verdict: Ok(_), .. })) => {
+                    self.chores.delete(keys);
+                    self.reply(id, *reply);
+                }
+                // A refusal promises that the record is gone, so it waits until that is true.
+                _ => self.chores.delete_then_reply(id, reply, keys, cx.clock.now),
+            },
             (Pending::Chores, result) => self.chores.handle_written(result.is_ok(), cx.clock.now),
         }
     }

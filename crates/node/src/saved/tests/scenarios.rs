@@ -91,9 +91,16 @@ fn a_package_that_is_still_on_the_disk_is_not_said_to_be_refused() {
 
     let call = rig.send(&[&parent, &child]);
     assert!(rig.relay(&[&parent, &rescue(50_000, 2).1]));
+    rig.disk.extend(rig.writes[0].changes.iter().map(|(key, it)| (*key, it.clone().unwrap())));
     finish_write(&mut rig, Ok(()));
-    finish_write(&mut rig, Err(StorageError::Failed("full".into())));
-    assert!(matches!(rig.replies[&call], Reply::InDoubt(_)));
+    rig.is_disk_full = true;
+    rig.settle();
+    assert!(!rig.replies.contains_key(&call) && !rig.disk.is_empty());
+    assert_eq!(rig.submit(&[&rescue(90_000, 3).1]).unwrap_err().reason, Reason::StorageFailed);
+    rig.is_disk_full = false;
+    rig.settle();
+    assert_eq!(rig.verdict(call).unwrap_err().reason, Reason::InsufficientFee);
+    assert!(rig.disk.is_empty());
 }
 
 #[test]
