@@ -54,6 +54,10 @@ process. It gives `EFBIG`, not `ENOSPC`, so real full disks were tried on separa
   The third reviewer also wrote a generator of random records, which we did not keep, with a search for
   any order that explains them. Of 86,143 honest ones, 830a450 failed 8,097 and fda93d0 none. Of
   64,240 that no order explains, 830a450 passed 1,136 and fda93d0 one of those.
+- **A record was "lost"** (seed 8200). Its wallet had called `abandonpackage` 16 ms before the node was
+  told to stop, and got an error. We had just made the runner take any error but -20 for "nothing was
+  done", and it kept no code. By hand, a stop in mid-call gave -28 with "may or may not have taken
+  effect" ten times, and one of those had. The runner now believes that message, and `rpc.md` mentions it.
 - **No ladder was ever owed.** A ladder is recorded as one package for each rung, and the judge took
   the other rungs for later packages that had superseded it. A node could have lost every ladder and
   passed. Nothing showed it, since skipped lookups run to millions; it was found by reading the judge.

@@ -191,7 +191,7 @@ pub struct Abandonment {
     pub node: usize,
     /// The txid that named the package.
     pub txid: Txid,
-    /// Whether it ended a record. After no reply, or error -20, there is no telling.
+    /// Whether it ended a record. `None` if there was no reply, or one that left that in doubt.
     pub ended: Option<bool>,
 }
 

@@ -16,6 +16,8 @@ use crate::rivals::{FEE_SAT, Fight, MOVE_PAUSE};
 use crate::witness::{Witness, hex, is_not_found};
 
 const DISK_FAILED: i32 = -20;
+/// What error -28 says if a stop came in the middle of the call.
+const CUT_SHORT: &str = "may or may not";
 const ERRAND_PERIOD: Duration = Duration::from_millis(100);
 /// Too many for a ladder to reach the top by its deadline at a rung for each block.
 const RUNGS: u32 = 8;
@@ -59,7 +61,11 @@ async fn abandon(witness: &Witness, channel: &Fight) -> Option<()> {
     let reply = witness.nodes[node].client.call::<()>("abandonpackage", [txid]).await;
     let ended = match reply {
         Ok(()) => Some(true),
-        Err(CallError::Rpc(error)) if error.code != DISK_FAILED => Some(false),
+        Err(CallError::Rpc(error))
+            if error.code != DISK_FAILED && !error.message.contains(CUT_SHORT) =>
+        {
+            Some(false)
+        }
         Err(_) => None,
     };
     let at_us = witness.now_us();
