@@ -69,6 +69,8 @@ delays a push at each relay on its way.
 
 12 ms saves 5 to 12%. Twice that saves little more, probably because wallets' calls wake the loop anyway.
 
+It has since become 50 ms, and some prefetching has come back: see [cold caches](cold-caches.md).
+
 ## What did nothing
 
 Gossip's and the pool's table lookups are the largest symbols in the profile, and touching a batch
