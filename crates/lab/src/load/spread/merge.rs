@@ -1,7 +1,7 @@
 //! Puts the hosts' records together into the history of the timed packages, and judges it with the
 //! same [`Ledger`] as a run on one machine.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::path::{Path, PathBuf};
 
@@ -9,6 +9,7 @@ use ferro_chain::{BlockHash, Tx, Txid};
 use serde::Serialize;
 
 use super::clock::Offset;
+use super::cutoff::Cutoff;
 use super::presence::{Presence, arrival_us};
 use super::record::{self, Entry};
 use super::script::{Rewind, Script};
@@ -309,13 +310,12 @@ impl<'a> Merger<'a> {
         events.sort_by_key(|(at_us, _)| *at_us);
         self.omit_own_rewind(&mut events);
         let last_us = (self.script.length() - self.script.quiet()).as_micros() as u64;
-        let mut first_seen_us = HashMap::new();
+        let mut cutoff = Cutoff::new(last_us, self.blocks.values());
         let mut history = Vec::new();
-        for (at_us, event) in events {
-            if let Event::Tip { mut hash, .. } = event {
-                if *first_seen_us.entry(hash).or_insert(at_us) > last_us {
-                    continue;
-                }
+        for (at_us, mut event) in events {
+            if let Event::Tip { node, hash: tip, .. } = &mut event {
+                let Some(mut hash) = cutoff.counted_tip(*node, *tip, at_us) else { continue };
+                *tip = hash;
                 let newest = history.len();
                 while let Some(block) = self.blocks.remove(&hash) {
                     hash = block.previous;

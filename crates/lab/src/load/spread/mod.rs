@@ -10,6 +10,7 @@
 
 mod blocks;
 mod clock;
+mod cutoff;
 mod merge;
 mod observer;
 mod presence;
