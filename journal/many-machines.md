@@ -59,6 +59,9 @@ priority also has a price: blocks take longer to reach the last relay (17 s agai
 - The merge gave every block the same stand-in coinbase, which `ferro check` rightly refused.
 - `ferro check` found a builder going from height 9 to 3. That was our own `invalidateblock`. The merge
   now leaves out that one node's tips until it has passed its old height.
+- The merge leaves out blocks from a run's last seconds. At 5,672 nodes, 216 slow ones passed the last block
+  that counted between two polls, on their way to one that did not, and were reported as left behind. A late
+  block now stands for its ancestors.
 - Three times, launching took longer than the lead that we had allowed, and hosts joined a
   run that had begun. Two of those runs are reported, without costs. Copy first; then choose the time.
 
@@ -89,3 +92,7 @@ and the specification says that it comes back as soon as it is acceptable.
 We asked for 256 machines of 8 cores. After ten minutes none had started, and the attempt had used
 so much of the allowance that a second could not have run for five minutes. So the largest run is smaller.
 We should have asked in steps, where a refusal leaves the earlier machines running.
+
+We then got 131, of which seven could not reach all the others, and edited those out of the plan: 5,672 nodes.
+Size caused no trouble at all. A builder had all its 4,537 courier links when we looked, a quarter of a minute after
+the start. The figures are those of 400 nodes at the same crowding, so what we have measured is mostly the machines.
