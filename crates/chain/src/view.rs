@@ -30,6 +30,9 @@ pub trait ChainView {
     /// The height of the block that holds `txid`, even if all its outputs are spent.
     fn confirmed_height(&self, txid: &Txid) -> Option<u32>;
 
+    /// The hash of the block at `height`, unless that is above the tip.
+    fn hash_at(&self, height: u32) -> Option<BlockHash>;
+
     /// The median time of the block at `height`, which is at most the tip's.
     fn median_time_at(&self, height: u32) -> u32;
 
@@ -113,6 +116,10 @@ impl ChainView for MemoryView {
 
     fn confirmed_height(&self, txid: &Txid) -> Option<u32> {
         self.confirmed.get(txid).map(|(_, height)| *height)
+    }
+
+    fn hash_at(&self, height: u32) -> Option<BlockHash> {
+        self.blocks.get(height as usize).map(|(tip, _)| tip.hash)
     }
 
     fn median_time_at(&self, height: u32) -> u32 {

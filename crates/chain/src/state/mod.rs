@@ -365,6 +365,10 @@ impl ChainView for Chain {
         self.locate(txid).map(|place| place.height)
     }
 
+    fn hash_at(&self, height: u32) -> Option<BlockHash> {
+        self.active.get(height as usize).map(|id| self.tree[*id].hash())
+    }
+
     fn median_time_at(&self, height: u32) -> u32 {
         self.tree[self.active[height as usize]].median_time()
     }

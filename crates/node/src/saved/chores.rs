@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use ferro_chain::ChainView;
 use ferro_relay::Moment;
 
 use super::shelf::Slot;
@@ -81,7 +82,7 @@ impl Chores {
 }
 
 impl Saved {
-    pub(super) fn start_chores(&mut self, now: Moment) {
+    pub(super) fn start_chores(&mut self, chain: &dyn ChainView, now: Moment) {
         if self.chores.poll_timeout() > now {
             return;
         }
@@ -103,7 +104,7 @@ impl Saved {
         for slot in &notes {
             let record = &mut self.shelf[*slot];
             record.has_note = true;
-            changes.push((record.id.note_key(), Some(format::encode_note(record))));
+            changes.push((record.id.note_key(), Some(format::encode_note(record, chain))));
         }
         chores.writing = Some((deletions, notes));
         self.write(changes, Pending::Chores);

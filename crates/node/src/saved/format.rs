@@ -14,7 +14,7 @@ use super::record::{Record, RecordId, State};
 use super::shelf::{Shelf, Slot};
 
 /// The first byte of every value.
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 
 /// A saved record that cannot be read. The node refuses to start rather than skip it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -36,7 +36,8 @@ pub(super) enum Stored {
 /// What happened to a record after it was saved.
 #[derive(Debug)]
 pub(super) struct Note {
-    /// When a conflict confirmed. The chain knows that a coin is spent, but not since when.
+    /// When a conflict confirmed. The chain knows that a coin is spent, but not since when. The disk
+    /// also has that block's hash, since a reorganization may have come after the last write.
     conflict_height: Option<u32>,
     /// Its unconfirmed ancestors, which a reorganization can add to.
     ancestors: Vec<Tx>,
@@ -95,12 +96,15 @@ pub(super) fn encode_package(record: &Record, chain: &dyn ChainView) -> Vec<u8> 
     bytes
 }
 
-pub(super) fn encode_note(record: &Record) -> Vec<u8> {
+pub(super) fn encode_note(record: &Record, chain: &dyn ChainView) -> Vec<u8> {
     let ancestors: Vec<Tx> =
         record.txs.iter().filter(|tx| !record.is_member(&tx.txid())).cloned().collect();
     let mut bytes = Vec::new();
-    // Nothing conflicts at height 0.
-    bytes.u8(VERSION).u32(record.state.conflict_height().unwrap_or(0));
+    let conflict = record.state.conflict_height().and_then(|at| Some((at, chain.hash_at(at)?)));
+    bytes.u8(VERSION).flag(conflict.is_some());
+    if let Some((height, hash)) = conflict {
+        bytes.u32(height).bytes(hash.as_ref());
+    }
     let shown = record.rung.as_ref().filter(|rung| rung.is_shown);
     bytes.list(&ancestors, Writer::tx).flag(shown.is_some());
     if let Some(rung) = shown {
@@ -123,7 +127,7 @@ pub(super) fn decode(
         let stored = if key == id.package_key() {
             Stored::Package(read_package(id, &mut reader, chain)?)
         } else {
-            let conflict_height = Some(reader.u32()?).filter(|height| *height > 0);
+            let conflict_height = read_conflict_height(&mut reader, chain)?;
             let ancestors = reader.list(usize::MAX, Reader::tx)?;
             let chosen_at = reader.flag()?.then(|| reader.u32()).transpose()?;
             Stored::Note(id, Note { conflict_height, ancestors, chosen_at })
@@ -131,6 +135,18 @@ pub(super) fn decode(
         reader.finish().map(|()| stored)
     };
     read().map_err(|cause| DamagedRecord { key, cause })
+}
+
+/// A height counts only while the block that was there still is.
+fn read_conflict_height(
+    reader: &mut Reader<'_>,
+    chain: &dyn ChainView,
+) -> Result<Option<u32>, WireError> {
+    if !reader.flag()? {
+        return Ok(None);
+    }
+    let (height, hash) = (reader.u32()?, reader.bytes(32)?);
+    Ok(chain.hash_at(height).is_some_and(|ours| ours[..] == *hash).then_some(height))
 }
 
 fn read_package(

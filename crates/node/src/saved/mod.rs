@@ -205,7 +205,7 @@ impl Saved {
     /// Does one slice of the work that is due. A node that is behind the chain only writes: it
     /// would broadcast what has confirmed, and end records on the word of a stale tip.
     pub(crate) fn handle_timeout(&mut self, cx: &mut Context<'_>) {
-        self.start_chores(cx.clock.now);
+        self.start_chores(cx.chain, cx.clock.now);
         self.read_slice(cx.clock.now);
         if !cx.is_ready || self.reading.is_some() {
             return;

@@ -152,6 +152,22 @@ fn a_record_ends_24_blocks_after_its_conflict_even_across_restarts() {
 }
 
 #[test]
+fn the_24_blocks_do_not_count_from_a_conflict_that_was_undone_just_before_a_restart() {
+    let (mut rig, (parent, child)) = (rig(), rescue(10_000, 1));
+    rig.submit(&[&parent, &child]).unwrap();
+    let rival = spend(&[coin(0)], 0).build();
+    rig.mine(&[&rival]);
+    rig.reorganize(1, &[vec![], vec![]]);
+    rig.restart();
+    rig.reorganize(0, &[vec![], vec![rival]]);
+    for _ in 0..24 {
+        assert_eq!(rig.state(&child), Some(Conflicted));
+        rig.mine(&[]);
+    }
+    assert!(rig.state(&child).is_none() && rig.disk.is_empty());
+}
+
+#[test]
 fn a_confirmed_record_leaves_the_shelf_even_while_it_is_being_abandoned() {
     let (mut rig, (parent, child)) = (rig(), rescue(10_000, 1));
     rig.submit(&[&parent, &child]).unwrap();

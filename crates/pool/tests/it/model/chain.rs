@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use ferro_chain::{
-    ChainView, Coin, MemoryView, OutPoint, ScriptKind, StandInVerifier, Tip, Tx, Txid, Verifier,
+    BlockHash, ChainView, Coin, MemoryView, OutPoint, ScriptKind, StandInVerifier, Tip, Tx, Txid,
+    Verifier,
 };
 use ferro_pool::Reason;
 
@@ -118,6 +119,10 @@ impl ChainView for Chain {
 
     fn confirmed_height(&self, txid: &Txid) -> Option<u32> {
         self.view.confirmed_height(txid)
+    }
+
+    fn hash_at(&self, height: u32) -> Option<BlockHash> {
+        self.view.hash_at(height)
     }
 
     fn median_time_at(&self, height: u32) -> u32 {
