@@ -87,5 +87,5 @@ just before it did. That has no test: the test disk has no directories.
 | A ladder stayed on its lowest rung for a block, if the tip came within two of its deadline during `submitladder`. Also found from outside. | The rung was chosen before the write, and counted as chosen after it. | `a_block_during_its_write_costs_no_rung_unless_it_brings_the_deadline` |
 | `/events` left out a `displaced` or a `restored` that a status had shown. Also found from outside. | The record was waiting for its turn, and a block settled it first. | `it_says_that_it_was_displaced_while_it_waited_for_a_review`, `a_return_that_a_status_has_shown_is_told_although_a_block_comes_first` |
 | Slow readers cost a relay up to 25 MiB more than the limit on link buffers. | Each backlog was one buffer that doubled, and the limit saw neither the copy nor the holes. | `a_backlog_holds_little_more_memory_than_bytes_and_none_when_empty` |
-| A disk that filled during a commit gave error -20 where `storage-failed` was true. Found from outside, in one reply of 172,000. | redb writes its header first, and any new header counted as doubt. A commit with a refused page cannot come back. | `a_write_that_a_crash_could_bring_back_is_said_to_be_in_doubt`, now with no exception |
+| A disk that filled during a commit gave error -20 where `storage-failed` was true. Found while looking into one such reply in 172,000, which came from the failed deletion above. | redb writes its header first, and any new header counted as doubt. A commit with a refused page cannot come back. | `a_write_that_a_crash_could_bring_back_is_said_to_be_in_doubt`, now with no exception |
 | A conflicted record ended 16 blocks after its conflict, not 24. Found from outside. | The conflict had first confirmed on a branch that was undone. A restart came before its height was erased from the disk, and believed it. The height now goes with its block's hash. | `the_24_blocks_do_not_count_from_a_conflict_that_was_undone_just_before_a_restart` |

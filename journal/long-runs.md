@@ -26,7 +26,8 @@ were four causes.
 
 1. **Huge pages.** mimalloc asks for them, which [saves CPU](main-loop.md#the-allocator-mimalloc). The heap
    spreads over more of them as it ages, and the kernel fills in the holes that the allocator has given
-   back. That is the whole difference between the second row and the last.
+   back. The second row and the last differ in nothing else. At full size this is not confirmed: the run
+   without huge pages was disturbed, and at minute 50 was only 53 MiB lower.
 2. **Packages that wait.** Peak is more than the blocks hold, so what a full pool evicts never confirms, and
    may not be dropped. There were 166,000 at minute 20, 209,000 at 30 and 272,000 at 59, at about 0.8 KiB each
    by arithmetic. The rate falls, as the floor closes in on the price of the next block, but not to nothing.
