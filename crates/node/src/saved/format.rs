@@ -18,7 +18,7 @@ const VERSION: u8 = 4;
 
 /// A saved record that cannot be read. The node refuses to start rather than skip it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the saved package under key {key} is damaged, or was written by a newer version: {cause}")]
+#[error("the saved package under key {key} is damaged, or was written by another version: {cause}")]
 pub struct DamagedRecord {
     /// Its key in the store.
     pub key: u64,
