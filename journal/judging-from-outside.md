@@ -76,6 +76,11 @@ moves 3,000 times a second, so each needed a question whose answer does not depe
   some later one does, and the streams are read until they fall silent. Only `missed` excuses.
 - **Health** is read between two calls, and counts only if both were answered or both got -28.
 
+The first run with these checks found a ladder below its top rung past its deadline, and 38 of the next 46
+did too. Two more bugs, in ladders and in `/events`, came within the hour; receipts, quotes, abandonment and
+health have held. A block in the middle of `submitladder` showed only in the small runs of `cargo test`,
+when 24 runs at full load had just passed.
+
 The fights and faults that a seed draws are as before. The new wallets draw from a stream of their own.
 
 ## A wrong guess
