@@ -89,3 +89,4 @@ just before it did. That has no test: the test disk has no directories.
 | Slow readers cost a relay up to 25 MiB more than the limit on link buffers. | Each backlog was one buffer that doubled, and the limit saw neither the copy nor the holes. | `a_backlog_holds_little_more_memory_than_bytes_and_none_when_empty` |
 | A disk that filled during a commit gave error -20 where `storage-failed` was true. Found while looking into one such reply in 172,000, which came from the failed deletion above. | redb writes its header first, and any new header counted as doubt. A commit with a refused page cannot come back. | `a_write_that_a_crash_could_bring_back_is_said_to_be_in_doubt`, now with no exception |
 | A conflicted record ended 16 blocks after its conflict, not 24. Found from outside. | The conflict had first confirmed on a branch that was undone. A restart came before its height was erased from the disk, and believed it. The height now goes with its block's hash. | `the_24_blocks_do_not_count_from_a_conflict_that_was_undone_just_before_a_restart` |
+| The launcher once said that a network was still running in a directory that it had just left. | A process that another thread was starting shared the lock. It is now released, not just closed. | `a_copy_of_the_file_does_not_keep_the_lock` |

@@ -40,6 +40,17 @@ pub struct Placement {
     pub rpc: SocketAddr,
 }
 
+/// One launcher's hold on a directory.
+#[derive(Debug)]
+pub(super) struct Lock(File);
+
+impl Drop for Lock {
+    /// Closing is not enough: a process that another thread is just starting has the file open too.
+    fn drop(&mut self) {
+        _ = self.0.unlock();
+    }
+}
+
 impl Directory {
     /// Refers to the network at `path`.
     pub fn new(path: &Path) -> Result<Self, NetworkError> {
@@ -189,12 +200,12 @@ impl Directory {
         write_private(&self.listing_path(), &(listing + "\n"))
     }
 
-    /// Keeps other launchers out for as long as the returned file is open.
-    pub(super) fn lock(&self) -> Result<File, NetworkError> {
+    /// Keeps other launchers out until the result is dropped.
+    pub(super) fn lock(&self) -> Result<Lock, NetworkError> {
         fs::create_dir_all(&self.path).map_err(at(&self.path))?;
         let lock = File::open(&self.path).map_err(at(&self.path))?;
         match lock.try_lock() {
-            Ok(()) => Ok(lock),
+            Ok(()) => Ok(Lock(lock)),
             Err(TryLockError::Error(error)) => Err(at(&self.path)(error)),
             Err(TryLockError::WouldBlock) => Err(NetworkError::Options(format!(
                 "a network is already running in {}",
@@ -248,6 +259,14 @@ pub(super) fn write_private(path: &Path, text: &str) -> Result<(), NetworkError>
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_copy_of_the_file_does_not_keep_the_lock() {
+        let dir = tempfile::tempdir().unwrap();
+        let directory = Directory::new(dir.path()).unwrap();
+        let _copy = directory.lock().unwrap().0.try_clone().unwrap();
+        assert!(directory.lock().is_ok());
+    }
 
     #[test]
     fn each_run_takes_coins_from_where_the_last_ended() {

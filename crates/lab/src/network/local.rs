@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rustix::process::{Pid, setpriority_process};
 
-use super::directory::BOOTSTRAP_NODES;
+use super::directory::{BOOTSTRAP_NODES, Lock};
 use super::keeper::Keeper;
 use super::ports::{self, Claim};
 use super::{Directory, NetworkError, NodeEntry, Options, Placement, Plan, Signal, at, readiness};
@@ -25,7 +25,7 @@ pub struct LocalNetwork {
     directory: Directory,
     nodes: Vec<NodeEntry>,
     ports: Vec<Claim>,
-    _lock: File,
+    _lock: Lock,
 }
 
 impl LocalNetwork {
