@@ -176,6 +176,9 @@ pub struct Ladder {
     pub parent: Txid,
     /// Cheapest first.
     pub rungs: Vec<Txid>,
+    /// The height of its node's tip just before.
+    #[serde(default)]
+    pub height: u32,
     /// The height to be confirmed by.
     pub deadline: u32,
 }

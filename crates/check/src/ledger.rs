@@ -72,6 +72,11 @@ impl Ledger {
         txids.iter().map(|txid| self.fee_sat(txid)).sum()
     }
 
+    /// The size of those that are known.
+    pub fn total_vbytes(&self, txids: &[Txid]) -> u64 {
+        txids.iter().filter_map(|txid| self.tx(txid)).map(|tx| tx.vsize() as u64).sum()
+    }
+
     /// Their serialized size, witnesses included, if that is certain.
     pub fn total_bytes(&self, txids: &[Txid]) -> Option<i64> {
         let certain = |txid| self.tx(txid).filter(|_| !self.twinned.contains(txid));

@@ -27,8 +27,11 @@ pub enum Check {
     Comebacks,
     Promptness,
     Statuses,
+    Expiries,
     Deadlines,
     Rungs,
+    Climbs,
+    Thrift,
     Abandonments,
     Receipts,
     Events,
@@ -44,7 +47,7 @@ pub enum Check {
 
 impl Check {
     /// Every check, with the promise that it belongs to and what it counts.
-    pub const ALL: [(Self, &str, &str); 25] = [
+    pub const ALL: [(Self, &str, &str); 28] = [
         (Self::Pools, "1: a pool has no conflicts and no orphans", "pools"),
         (Self::Templates, "1: a template is valid on its tip", "templates"),
         (Self::Replacements, "2: a replacement pays for its bytes", "figures"),
@@ -57,8 +60,11 @@ impl Check {
         (Self::Comebacks, "6: what was displaced or evicted comes back", "packages"),
         (Self::Promptness, "6: and does so as soon as it can", "cycles"),
         (Self::Statuses, "a package's status agrees with the chain", "statuses"),
+        (Self::Expiries, "a record ends 24 blocks after it is decided", "statuses"),
         (Self::Deadlines, "a ladder is on top two blocks before it is due", "statuses"),
         (Self::Rungs, "a ladder does not come down", "statuses"),
+        (Self::Climbs, "a block that passes a ladder over costs a rung", "statuses"),
+        (Self::Thrift, "a ladder pays no more than it must", "statuses"),
         (Self::Abandonments, "an abandoned package stays so", "lookups"),
         (Self::Receipts, "those said to hold a package do", "statuses"),
         (Self::Events, "events tell all that statuses show", "lookups"),

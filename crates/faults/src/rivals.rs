@@ -74,12 +74,10 @@ impl Fight {
         fees_sat: impl IntoIterator<Item = u64>,
         blocks_left: u32,
     ) -> Option<()> {
-        let height: u32 = witness.nodes[self.home].client.call("getblockcount", ()).await.ok()?;
         let [parent, _] = self.close(0, 1, 0);
         let rungs = fees_sat.into_iter().map(|fee_sat| self.close(0, 1, fee_sat)[1].clone());
         let rungs: Vec<_> = rungs.collect();
-        witness.submit_ladder(self.home, &parent, &rungs, height + blocks_left).await;
-        Some(())
+        witness.submit_ladder(self.home, &parent, &rungs, blocks_left).await
     }
 
     /// The two commitments, each with a child, at once. Neither pays enough to replace the other,

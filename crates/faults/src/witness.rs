@@ -125,19 +125,28 @@ impl Witness {
     }
 
     /// Submits a ladder. It is recorded as a package for each rung, of which the reply answers one.
-    pub async fn submit_ladder(&self, node: usize, parent: &Tx, rungs: &[Tx], deadline: u32) {
+    pub async fn submit_ladder(
+        &self,
+        node: usize,
+        parent: &Tx,
+        rungs: &[Tx],
+        blocks_left: u32,
+    ) -> Option<()> {
+        let height: u32 = self.nodes[node].client.call("getblockcount", ()).await.ok()?;
+        let deadline = height + blocks_left;
         let params = json!([hex(std::slice::from_ref(parent)), hex(rungs), deadline]);
         let ids = rungs.iter().map(|rung| self.note_sent(&[parent.clone(), rung.clone()]));
         let ids: Vec<_> = ids.collect();
         let reply = self.reply_to(node, "submitladder", params).await;
         if reply.as_ref().is_some_and(is_acknowledgement) {
             let (parent, rungs) = (parent.txid(), rungs.iter().map(Tx::txid).collect());
-            self.record(Event::Ladder(Ladder { node, parent, rungs, deadline }));
+            self.record(Event::Ladder(Ladder { node, parent, rungs, height, deadline }));
         }
         for (rung, id) in rungs.iter().zip(ids) {
             let is_named = |it: &Value| it["tx-results"].get(rung.wtxid().to_string()).is_some();
             self.note_answer(id, node, parent.txid(), reply.clone().filter(is_named));
         }
+        Some(())
     }
 
     /// Asks a builder for a block, which it may be in no state to make.

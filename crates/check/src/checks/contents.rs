@@ -76,8 +76,8 @@ fn judge_pool(
 
 fn invalid_block(history: &History, parent: &Branch, txids: &[Txid]) -> Option<String> {
     let ledger = &history.ledger;
-    let vbytes: usize = txids.iter().filter_map(|txid| Some(ledger.tx(txid)?.vsize())).sum();
-    if history.block_vbytes.is_some_and(|limit| vbytes as u64 > limit) {
+    let vbytes = ledger.total_vbytes(txids);
+    if history.block_vbytes.is_some_and(|limit| vbytes > limit) {
         return Some(format!("{vbytes} vbytes do not fit in a block"));
     }
     let mut earlier = HashSet::new();

@@ -3,6 +3,7 @@
 mod answers;
 mod contents;
 mod delivery;
+mod ladders;
 mod nodes;
 mod saved;
 mod tips;

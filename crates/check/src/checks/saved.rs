@@ -10,7 +10,7 @@ use crate::history::{Answer, Line, Package};
 use crate::reply::Verdict;
 use crate::{Check, History, Report};
 
-/// A record may end once what decided it has this many confirmations.
+/// A record may end once what decided it has this many confirmations, and must with one more.
 const BURIED_DEPTH: u32 = 24;
 
 /// A history, indexed for asking whether a node still owes a wallet its package.
@@ -38,6 +38,7 @@ pub(super) fn judge(history: &History, report: &mut Report) {
                 displaced.extend((status.state == State::Waiting).then_some(*txid));
                 report.judge(Check::Records, None, []);
                 report.judge(Check::Statuses, untrue_status(history, branch, txid, status), [line]);
+                judge_expiry(history, branch, txid, status, line, report);
             } else {
                 let times_us = [*asked_us, asked_us.saturating_add(*took_us)];
                 debts.judge_missing(branch, *node, times_us, txid, line, report);
@@ -64,6 +65,21 @@ fn untrue_status(history: &History, at: &Branch, txid: &Txid, status: &Status) -
     (!is_true).then(|| {
         format!("{txid} is confirmed {confirmed} and conflicted {conflicted} deep, not {status:?}")
     })
+}
+
+fn judge_expiry(
+    history: &History,
+    at: &Branch,
+    txid: &Txid,
+    status: &Status,
+    line: &Line,
+    report: &mut Report,
+) {
+    if !status.state.is_open() {
+        let depth = at.settled_depth(&history.ledger, &status.txids);
+        let problem = || format!("{txid} was decided {depth} blocks ago, and is still saved");
+        report.judge(Check::Expiries, (depth > BURIED_DEPTH).then(problem), [line]);
+    }
 }
 
 impl<'a> Debts<'a> {

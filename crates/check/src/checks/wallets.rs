@@ -5,19 +5,20 @@ use std::collections::{HashMap, HashSet};
 
 use bitcoin::{BlockHash, Txid};
 
-use crate::event::{Abandonment, Event, Ladder, Notice, Receipts, State, Status};
+use super::ladders::Ladders;
+use crate::event::{Abandonment, Event, Notice, Receipts, State, Status};
 use crate::history::Line;
 use crate::{Check, History, Report};
 
 /// One answer to `getpackagestatus`.
-struct Lookup<'a> {
+pub(super) struct Lookup<'a> {
     /// When the package was last submitted.
     sent_us: u64,
-    asked_us: u64,
-    answered_us: u64,
-    tip: &'a BlockHash,
-    status: Option<&'a Status>,
-    line: &'a Line,
+    pub asked_us: u64,
+    pub answered_us: u64,
+    pub tip: &'a BlockHash,
+    pub status: Option<&'a Status>,
+    pub line: &'a Line,
 }
 
 /// Keyed by a node, and a txid that names a package there.
@@ -25,11 +26,12 @@ type ByPackage<T> = HashMap<(usize, Txid), Vec<T>>;
 
 pub(super) fn judge(history: &History, report: &mut Report) {
     let lookups = lookups(history);
+    let ladders = Ladders::new(history);
     let of = |node, txid| lookups.get(&(node, txid)).map_or(&[][..], Vec::as_slice);
     for (event, line) in &history.observations {
         match event {
             Event::Ladder(ladder) => {
-                judge_ladder(history, ladder, of(ladder.node, ladder.parent), line, report);
+                ladders.judge(ladder, of(ladder.node, ladder.parent), line, report)
             }
             &Event::Abandoned(Abandonment { sent_us, at_us, node, txid, ended: Some(true) }) => {
                 let was_undone = history.lost_disk(node, sent_us, at_us);
@@ -79,43 +81,6 @@ fn lookups(history: &History) -> ByPackage<Lookup<'_>> {
         }
     }
     lookups
-}
-
-/// An open ladder is on its top rung two blocks before its deadline. It comes down only if a block
-/// takes a lower rung, or rules out the higher one.
-fn judge_ladder(
-    history: &History,
-    ladder: &Ladder,
-    lookups: &[Lookup<'_>],
-    line: &Line,
-    report: &mut Report,
-) {
-    let Ladder { node, parent, rungs, deadline } = ladder;
-    let rung = |lookup: &Lookup<'_>| {
-        let open = lookup.status.filter(|status| status.state.is_open())?;
-        rungs.iter().position(|rung| open.txids.contains(rung))
-    };
-    let was_beaten = |rung: usize| {
-        history.ledger.rivals(rungs[rung]).any(|it| history.chain.holding(&it).next().is_some())
-    };
-    for lookup in lookups {
-        let Some(now) = rung(lookup) else { continue };
-        let Some(branch) = history.chain.branch(lookup.tip) else { continue };
-        let top = rungs.len() - 1;
-        if history.chain.height(lookup.tip) >= Some(deadline.saturating_sub(2)) {
-            let is_low = now < top && branch.conflicted_depth(&history.ledger, &rungs[top..]) == 0;
-            let problem = || format!("the ladder of {parent} is only on rung {now} of {top}");
-            report.judge(Check::Deadlines, is_low.then(problem), [line, lookup.line]);
-        }
-        let higher = lookups.iter().find(|earlier| {
-            earlier.answered_us < lookup.asked_us
-                && rung(earlier).is_some_and(|then| then > now && !was_beaten(then))
-                && !history.lost_disk(*node, earlier.asked_us, earlier.answered_us)
-        });
-        let problem = higher.map(|_| format!("the ladder of {parent} came down to rung {now}"));
-        let evidence = [Some(line), higher.map(|it| it.line), Some(lookup.line)];
-        report.judge(Check::Rungs, problem, evidence.into_iter().flatten());
-    }
 }
 
 /// Nobody fights these packages, so a node that once held one holds it until it restarts.

@@ -159,6 +159,19 @@ fn a_record_may_end_at_24_confirmations_and_no_sooner() {
 }
 
 #[test]
+fn a_record_must_end_with_the_next_block() {
+    for (height, broken) in [(25, &[][..]), (26, &[Check::Expiries])] {
+        expect(broken, |it| {
+            (3..=height).for_each(|height| it.add("", block(height, height - 1, height, &[])));
+            it.set("audit", "/statuses/tip", json!(hash(height)));
+            let status =
+                json!({"state": "confirmed", "txids": [it.child], "confirmations": height - 1});
+            it.set("audit", "/statuses/statuses", json!([[it.child, status]]));
+        });
+    }
+}
+
+#[test]
 fn a_record_ends_when_its_own_wallet_replaces_it_but_not_when_a_stranger_does() {
     expect(&[], |it| {
         it.set("audit", "/statuses/node", json!(0));

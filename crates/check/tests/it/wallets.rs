@@ -14,7 +14,8 @@ pub fn story() -> Story {
     let [parent, rungs @ ..] = ladder_txids();
     story.call("low", 1, &[base, low], accepted(&[base, low]));
     story.call("top", 1, &[base, top], Value::Null);
-    let ladder = json!({"node": 1, "parent": parent, "rungs": rungs, "deadline": 3});
+    let ladder = json!({"node": 1, "parent": parent, "rungs": rungs, "height": 0, "deadline": 3});
+    story.set("setup", "/terrain/block_vbytes", json!(10_000));
     story.add("ladder", json!({"ladder": ladder}));
     story.add("early", lookup(2, 0, parent, on_rung(0)));
     story.add("due", lookup(22, 101, parent, on_rung(1)));
@@ -49,7 +50,10 @@ fn expect(broken: &[Check], doctor: impl FnOnce(&mut Story)) {
 
 #[test]
 fn a_ladder_that_is_not_on_top_in_time() {
-    let stay_low = |it: &mut Story| it.set("due", STATUS, on_rung(0));
+    let stay_low = |it: &mut Story| {
+        it.remove("early");
+        it.set("due", STATUS, on_rung(0));
+    };
     expect(&[Check::Deadlines], stay_low);
     expect(&[], |it| {
         stay_low(it);
@@ -59,8 +63,10 @@ fn a_ladder_that_is_not_on_top_in_time() {
 
 #[test]
 fn a_ladder_that_comes_down_on_the_disk_that_it_climbed_on() {
+    let [parent, low, _] = ladder_txids();
     let come_down = |it: &mut Story| {
         it.set("ladder", "/ladder/deadline", json!(9));
+        it.set("early", "/statuses/tip", json!(hash(101)));
         it.set("early", STATUS, on_rung(1));
         it.set("due", STATUS, on_rung(0));
     };
@@ -69,6 +75,43 @@ fn a_ladder_that_comes_down_on_the_disk_that_it_climbed_on() {
         come_down(it);
         it.add("", disk_lost(1, SECOND));
     });
+    // A block that takes the lower rung is an excuse, but not one that is yet to be made.
+    for (previous, height, broken) in [(0, 1, &[][..]), (1, 2, &[Check::Rungs])] {
+        expect(broken, |it| {
+            come_down(it);
+            it.add("", block(102, previous, height, &[parent, low]));
+        });
+    }
+}
+
+#[test]
+fn a_ladder_that_stays_put_when_a_block_passes_it_over() {
+    let stay_put = |it: &mut Story| {
+        it.set("ladder", "/ladder/deadline", json!(9));
+        it.set("due", STATUS, on_rung(0));
+    };
+    expect(&[Check::Climbs], stay_put);
+    expect(&[], |it| {
+        stay_put(it);
+        it.add("", disk_lost(1, SECOND));
+    });
+}
+
+#[test]
+fn a_ladder_that_climbs_with_no_block_or_rival_to_make_it() {
+    let overpay = |it: &mut Story| it.set("early", STATUS, on_rung(1));
+    expect(&[Check::Thrift], overpay);
+    let excuses: [fn(&mut Story); 3] = [
+        |it| it.add("", json!({"pool_full": {"at_us": 0, "node": 0}})),
+        |it| it.set("setup", "/terrain/block_vbytes", json!(500)),
+        |it| it.call("rival", 0, &[&spend(&[genesis(4)], 1_000)], Value::Null),
+    ];
+    for excuse in excuses {
+        expect(&[], |it| {
+            overpay(it);
+            excuse(it);
+        });
+    }
 }
 
 #[test]

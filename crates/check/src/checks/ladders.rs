@@ -1,0 +1,120 @@
+//! Which rung a ladder shows. One too low misses its deadline, and one too high wastes money.
+
+use bitcoin::Txid;
+
+use super::wallets::Lookup;
+use crate::chain::Branch;
+use crate::event::{Event, Ladder};
+use crate::history::Line;
+use crate::{Check, History, Report};
+
+pub(super) struct Ladders<'a> {
+    history: &'a History,
+    /// No pool was seen full and no block was half full, so any rung would have made the next block.
+    is_roomy: bool,
+}
+
+/// A status of a ladder that the chain has yet to decide.
+struct Look<'a> {
+    lookup: &'a Lookup<'a>,
+    rung: usize,
+    height: u32,
+}
+
+impl<'a> Ladders<'a> {
+    pub fn new(history: &'a History) -> Self {
+        let is_spare = |txids: &[Txid]| {
+            history.block_vbytes.is_some_and(|limit| history.ledger.total_vbytes(txids) < limit / 2)
+        };
+        let is_roomy = history.chain.blocks().iter().all(|(block, _)| is_spare(&block.txids))
+            && !history.observations.iter().any(|(it, _)| matches!(it, Event::PoolFull { .. }));
+        Self { history, is_roomy }
+    }
+
+    pub fn judge(&self, ladder: &Ladder, lookups: &[Lookup<'_>], line: &Line, report: &mut Report) {
+        let chain = &self.history.chain;
+        let looks = lookups.iter().filter_map(|lookup| {
+            let open = lookup.status.filter(|status| status.state.is_open())?;
+            let rung = ladder.rungs.iter().position(|rung| open.txids.contains(rung))?;
+            Some(Look { lookup, rung, height: chain.height(lookup.tip)? })
+        });
+        let looks: Vec<_> = looks.collect();
+        for now in &looks {
+            let Some(branch) = chain.branch(now.lookup.tip) else { continue };
+            if now.height >= ladder.deadline.saturating_sub(2) {
+                self.judge_deadline(ladder, now, &branch, line, report);
+            } else {
+                self.judge_thrift(ladder, now, line, report);
+            }
+            self.judge_progress(ladder, &looks, now, &branch, line, report);
+        }
+    }
+
+    /// It is on its top rung two blocks before its deadline, unless the chain rules that rung out.
+    fn judge_deadline(
+        &self,
+        Ladder { parent, rungs, .. }: &Ladder,
+        &Look { lookup, rung, .. }: &Look<'_>,
+        branch: &Branch,
+        line: &Line,
+        report: &mut Report,
+    ) {
+        let top = rungs.len() - 1;
+        let is_low =
+            rung < top && branch.conflicted_depth(&self.history.ledger, &rungs[top..]) == 0;
+        let problem = || format!("the ladder of {parent} is only on rung {rung} of {top}");
+        report.judge(Check::Deadlines, is_low.then(problem), [line, lookup.line]);
+    }
+
+    /// With room in the blocks and nobody to outbid, it starts on its lowest rung, and only a block
+    /// can move it. Stale blocks count too, since its node may have followed them.
+    fn judge_thrift(&self, ladder: &Ladder, now: &Look<'_>, line: &Line, report: &mut Report) {
+        let (Ladder { parent, rungs, height, .. }, Look { lookup, rung, .. }) = (ladder, now);
+        let History { ledger, chain, .. } = self.history;
+        let mut rivals = rungs.iter().chain([parent]).flat_map(|txid| ledger.rivals(*txid));
+        if !self.is_roomy || rivals.any(|rival| !rungs.contains(&rival)) {
+            return report.skip(Check::Thrift);
+        }
+        let since = height + 1..=now.height;
+        let blocks = chain.blocks().iter().filter(|(it, _)| since.contains(&it.height)).count();
+        let problem = || format!("the ladder of {parent} is on rung {rung} after {blocks} blocks");
+        report.judge(Check::Thrift, (*rung > blocks).then(problem), [line, lookup.line]);
+    }
+
+    /// It is as high as at any earlier look, and a rung higher for each block on top of the tip of
+    /// that look. The exception is a rung that a block, stale or not, may have ruled out by now.
+    fn judge_progress(
+        &self,
+        Ladder { node, parent, rungs, .. }: &Ladder,
+        looks: &[Look<'_>],
+        now: &Look<'_>,
+        branch: &Branch,
+        line: &Line,
+        report: &mut Report,
+    ) {
+        let History { ledger, chain, .. } = self.history;
+        let is_short_of = |rung: usize| {
+            let rivals = ledger.rivals(rungs[rung]).collect::<Vec<_>>();
+            let mut blocks = rivals.iter().flat_map(|rival| chain.holding(rival));
+            rung > now.rung && !blocks.any(|(block, _)| block.height <= now.height)
+        };
+        let earlier = looks.iter().filter(|Look { lookup: then, .. }| {
+            then.answered_us < now.lookup.asked_us
+                && !self.history.lost_disk(*node, then.asked_us, then.answered_us)
+        });
+        let mut judge = |check, witness: Option<&Look<'_>>, what| {
+            let problem = witness.map(|_| format!("the ladder of {parent} {what} {}", now.rung));
+            let evidence = [Some(line), witness.map(|it| it.lookup.line), Some(now.lookup.line)];
+            report.judge(check, problem, evidence.into_iter().flatten());
+        };
+        judge(Check::Rungs, earlier.clone().find(|it| is_short_of(it.rung)), "came down to rung");
+
+        let is_passed = |it: &&Look<'_>| it.height < now.height && branch.contains(it.lookup.tip);
+        let mut passed = earlier.filter(is_passed).peekable();
+        if passed.peek().is_some() {
+            let due =
+                |it: &Look<'_>| (it.rung + (now.height - it.height) as usize).min(rungs.len() - 1);
+            judge(Check::Climbs, passed.find(|it| is_short_of(due(it))), "has got only to rung");
+        }
+    }
+}
