@@ -1,6 +1,7 @@
 //! Acknowledged packages: whether their nodes keep them, and what becomes of them.
 
 use std::collections::{HashMap, HashSet};
+use std::ops::Range;
 
 use bitcoin::Txid;
 
@@ -21,6 +22,8 @@ struct Debts<'a> {
     ladders: HashMap<Txid, &'a [Txid]>,
     /// The calls that may have ended a record.
     abandoned: HashMap<Txid, Vec<&'a Abandonment>>,
+    /// The tips that each node showed.
+    tips: HashMap<usize, Vec<&'a Sighting>>,
 }
 
 pub(super) fn judge(history: &History, report: &mut Report) {
@@ -89,8 +92,10 @@ impl<'a> Debts<'a> {
             package.txids.iter().for_each(|txid| holding.entry(*txid).or_default().push(package));
         }
         let (mut ladders, mut abandoned) = (HashMap::new(), HashMap::<_, Vec<_>>::new());
+        let mut tips: HashMap<_, Vec<_>> = HashMap::new();
         for (event, _) in &history.observations {
             match event {
+                Event::Tip(it) => tips.entry(it.node).or_default().push(it),
                 Event::Ladder(it) => ladders.extend(it.rungs.iter().map(|r| (*r, &it.rungs[..]))),
                 Event::Abandoned(it) if it.ended != Some(false) => {
                     abandoned.entry(it.txid).or_default().push(it)
@@ -98,7 +103,7 @@ impl<'a> Debts<'a> {
                 _ => {}
             }
         }
-        Self { history, holding, ladders, abandoned }
+        Self { history, holding, ladders, abandoned, tips }
     }
 
     /// A node has no record that holds `txid`. Each that it acknowledged must have had cause to end.
@@ -118,8 +123,11 @@ impl<'a> Debts<'a> {
                     && answer.at_us < asked_us
                     && self.is_owed(package, answer, answered_us)
             })?;
-            let is_buried =
-                branch.settled_depth(&self.history.ledger, &package.txids) >= BURIED_DEPTH;
+            let buries = |it: &Branch| {
+                it.settled_depth(&self.history.ledger, &package.txids) >= BURIED_DEPTH
+            };
+            let is_buried = buries(branch)
+                || self.branches_shown(node, answer.at_us..asked_us).any(|it| buries(&it));
             (!is_buried).then_some([&package.line, &answer.line, line])
         });
         match owed {
@@ -132,6 +140,22 @@ impl<'a> Debts<'a> {
             }
             None => report.skip(Check::Records),
         }
+    }
+
+    /// The chains that a node was surely on at some moment between these times. A record that ended
+    /// on one of them is not brought back by a reorganization, however deep.
+    fn branches_shown(
+        &self,
+        node: usize,
+        times_us: Range<u64>,
+    ) -> impl Iterator<Item = Branch<'a>> {
+        let is_within = move |it: &&Sighting| {
+            [it.at_us.saturating_sub(it.took_us), it.at_us]
+                .iter()
+                .all(|at_us| times_us.contains(at_us))
+        };
+        let shown = self.tips.get(&node).into_iter().flatten().copied().filter(is_within);
+        shown.filter_map(|it| self.history.chain.branch(&it.hash))
     }
 
     /// After a drain, every package that is still owed must be decided. Without one, all that can

@@ -159,6 +159,22 @@ fn a_record_may_end_at_24_confirmations_and_no_sooner() {
 }
 
 #[test]
+fn a_record_that_its_own_node_saw_buried_stays_ended_after_a_deeper_reorganization() {
+    let lost = &[Check::Records][..];
+    for (depth, node, at_s, broken) in
+        [(24, 1, 10, &[][..]), (23, 1, 10, lost), (24, 2, 10, lost), (24, 1, 25, lost)]
+    {
+        expect(broken, |it| {
+            (3..=25).for_each(|height| it.add("", block(height, height - 1, height, &[])));
+            it.add("", tip(at_s * SECOND, node, depth + 1));
+            it.remove("reorganization");
+            it.remove("return");
+            forget_package(it);
+        });
+    }
+}
+
+#[test]
 fn a_record_must_end_with_the_next_block() {
     for (height, broken) in [(25, &[][..]), (26, &[Check::Expiries])] {
         expect(broken, |it| {
