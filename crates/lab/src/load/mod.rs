@@ -224,7 +224,7 @@ impl Run {
     }
 
     fn set_running(&self, node: usize, running: bool) {
-        if self.nodes[node].running.send_replace(running) != running {
+        if self.nodes[node].set_running(running) {
             let at_us = self.now_us();
             self.recorder.record(Event::Liveness { at_us, node, running });
             if node < self.setup.builders {
@@ -267,6 +267,12 @@ impl Node {
 
     fn is_running(&self) -> bool {
         *self.running.borrow()
+    }
+
+    /// Returns whether that is news. Only news wakes the calls that wait for this node: to wake a
+    /// large backlog at every look would leave no time to work it off.
+    fn set_running(&self, running: bool) -> bool {
+        self.running.send_if_modified(|known| std::mem::replace(known, running) != running)
     }
 
     /// Waits for `call`, unless the node is first found to have stopped: a paused node would
@@ -328,5 +334,27 @@ async fn show_progress(run: Arc<Run>) {
         }
         bar.set_position(elapsed.min(run.setup.profile.duration).as_secs());
         bar.set_message(message);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn calls_that_wait_for_a_node_are_woken_only_by_news_of_it() {
+        let entry = NodeEntry {
+            name: "relay".into(),
+            builder: false,
+            rpc: "http://127.0.0.1:1".into(),
+            auth: "user:password".into(),
+            pid: 0,
+            datadir: PathBuf::new(),
+            command: Vec::new(),
+        };
+        let node = Node::new(&entry).unwrap();
+        let call = node.running.subscribe();
+        assert!(!node.set_running(true) && !call.has_changed().unwrap());
+        assert!(node.set_running(false) && call.has_changed().unwrap());
     }
 }
