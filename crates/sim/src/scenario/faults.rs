@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use ferro_chain::wallet::TxBuilder;
 use ferro_chain::{ChainView, Script as Payout, Tx};
-use ferro_node::{BlockCall, Call, Reply};
+use ferro_linearize::FeeRate;
+use ferro_node::{BlockCall, Call, Node, Reply};
+use ferro_pool::Pool;
 use ferro_relay::Purpose;
 use rand::Rng;
 
@@ -78,11 +80,12 @@ impl Script for Faults {
             stage.violations.push(format!("not all nodes have caught up: {heights:?}"));
         }
         let links = gossip_links(stage);
-        if !joins_all(&links, stage.network.nodes) {
+        // Comparing along links says nothing about nodes that no path joins.
+        if reached_from(0, &links, |_| true).len() < stage.network.nodes {
             stage.violations.push("the healed network's gossip links leave it in parts".to_owned());
         }
-        for (index, other) in pairs_that_must_agree(stage, links) {
-            compare(stage, index, other);
+        for (index, other) in pairs_that_must_agree(stage, links.clone()) {
+            compare(stage, index, other, &links);
         }
     }
 }
@@ -178,14 +181,18 @@ fn gossip_links(stage: &Stage) -> BTreeSet<(usize, usize)> {
     links
 }
 
-/// Comparing along links says nothing about nodes that no path joins.
-fn joins_all(links: &BTreeSet<(usize, usize)>, nodes: usize) -> bool {
-    let (mut reached, mut edge) = (BTreeSet::from([0]), vec![0]);
+/// The nodes that something can get to from `start`, if it goes on only from those that pass it.
+fn reached_from(
+    start: usize,
+    links: &BTreeSet<(usize, usize)>,
+    passes: impl Fn(usize) -> bool,
+) -> BTreeSet<usize> {
+    let (mut reached, mut edge) = (BTreeSet::from([start]), vec![start]);
     while let Some(index) = edge.pop() {
         let peers = links.range((index, 0)..(index + 1, 0)).map(|&(_, peer)| peer);
-        edge.extend(peers.filter(|peer| reached.insert(*peer)));
+        edge.extend(peers.filter(|peer| reached.insert(*peer) && passes(*peer)));
     }
-    reached.len() == nodes
+    reached
 }
 
 /// Those that are linked. Unless a pool is full, and so does not pass on what others have room for,
@@ -202,24 +209,38 @@ fn pairs_that_must_agree(
     pairs
 }
 
-/// The other node must have all that this one has and it would accept.
-fn compare(stage: &mut Stage, index: usize, other: usize) {
-    let [Some(node), Some(next)] = [index, other].map(|it| stage.network.world.host(it).node())
-    else {
+/// The other node must have all that this one has and it would accept, unless a floor that is still
+/// raised shuts every path between them.
+fn compare(stage: &mut Stage, index: usize, other: usize, links: &BTreeSet<(usize, usize)>) {
+    let node_at = |index| stage.network.world.host(index).node();
+    let [Some(node), Some(next)] = [index, other].map(node_at) else { return };
+    if node.chain().tip() != next.chain().tip() {
         return;
+    }
+    let has_path = |(package, feerate): &(Vec<Tx>, FeeRate)| {
+        let shuts_out = |node: &Node| {
+            let minimum = FeeRate::new(node.pool().limits().min_relay_sat_per_vbyte.into(), 1);
+            [minimum, *feerate].iter().all(|it| node.pool().floor().cmp_rate(*it).is_gt())
+                && !package.iter().all(|tx| holds(node, &tx.txid()))
+        };
+        reached_from(index, links, |between| !node_at(between).is_some_and(shuts_out))
+            .contains(&other)
     };
-    if node.chain().tip() == next.chain().tip() {
-        for package in packages_of(node.pool()) {
-            check_not_wanting(stage, other, package, "pools disagree: another node's package");
-        }
+    let is_lacking =
+        |(package, _): &(Vec<Tx>, _)| package.iter().any(|tx| !holds(next, &tx.txid()));
+    let wanted: Vec<_> = packages_of(node.pool()).filter(is_lacking).filter(has_path).collect();
+    for (package, _) in wanted {
+        check_not_wanting(stage, other, package, "pools disagree: another node's package");
     }
 }
 
-/// Each chunk's last transaction, with its ancestors.
-fn packages_of(pool: &ferro_pool::Pool) -> Vec<Vec<Tx>> {
+/// Each chunk's last transaction with its ancestors, and the chunk's feerate.
+fn packages_of(pool: &Pool) -> impl Iterator<Item = (Vec<Tx>, FeeRate)> {
     let with_ancestors =
         |key| pool.ancestors(key).chain([key]).filter_map(|key| pool.tx(key).cloned());
-    pool.chunks().filter_map(|chunk| Some(with_ancestors(chunk.keys().last()?).collect())).collect()
+    pool.chunks().filter_map(move |chunk| {
+        Some((with_ancestors(chunk.keys().last()?).collect(), chunk.feerate()))
+    })
 }
 
 /// A node may lack a package only if it would refuse it.

@@ -48,6 +48,11 @@ fn a_healed_network_agrees_and_has_lost_nothing() {
 }
 
 #[test]
+fn pools_may_differ_behind_a_floor_that_is_still_raised() {
+    assert_passes("faults --nodes 16 --seed 52338");
+}
+
+#[test]
 fn what_one_of_two_or_three_equal_branches_confirmed_reaches_the_others_builders() {
     (1..=6).into_par_iter().for_each(|seed| {
         let blocks = ["30000000 --courier off", "20000 --courier on"][seed / 2 % 2];
