@@ -124,10 +124,10 @@ impl Archive {
         self.len += 1;
     }
 
-    /// Where the records that have `txid` as a member start, latest block first.
+    /// Where the records that have `txid` as a member start.
     fn find(&self, txid: &Txid) -> impl Iterator<Item = Place> {
         let hash = self.hasher.hash(txid);
-        self.by_height.iter().rev().flat_map(move |(&height, Volume { rows, index })| {
+        self.by_height.iter().flat_map(move |(&height, Volume { rows, index })| {
             index.candidates(hash).filter_map(move |&at| {
                 let first = rows[..=at as usize].iter().rposition(|row| row.is_first)?;
                 (rows[at as usize].txid == *txid).then_some((height, first))

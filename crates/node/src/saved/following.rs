@@ -106,13 +106,6 @@ impl Saved {
     pub(super) fn judge(&mut self, slot: Slot, chain: &dyn ChainView) -> bool {
         let verdict = self.shelf[slot].verdict(chain);
         self.shelf.drop_txs(slot, |tx| !verdict.unconfirmed.contains(tx));
-        // An unconfirmed lender can be replaced, so the record needs a copy of its own.
-        let record = &mut self.shelf[slot];
-        if std::mem::take(&mut record.has_borrowed)
-            && record.txs.iter().any(|tx| !record.is_member(&tx.txid()))
-        {
-            self.chores.write_note(slot);
-        }
         match verdict.fate {
             Fate::Open => self.set_state(slot, State::Due),
             Fate::Confirmed { height } => self.set_state(slot, State::Confirmed { height }),

@@ -3,21 +3,18 @@
 //! A record is written once, under the key `2 × id`, and never rewritten. What is learned later,
 //! and cannot be learned again from the chain, goes in a [`Note`] under the next key. States are
 //! not stored: a restart works them out from the chain and the pool, so they cannot be stale.
-//! An [`Heirloom`] takes the key of the record that left it.
 
 use ferro_chain::{ChainView, Tx};
 use ferro_relay::courier::Priority;
 use ferro_relay::wire::{Reader, WireError, Writer};
 
 use super::ladder::Rung;
-use super::lineage::{Heirloom, is_orphaned};
+use super::lineage::{is_orphaned, lineage};
 use super::record::{Record, RecordId, State};
 use super::shelf::{Shelf, Slot};
 
 /// The first byte of every value.
 const VERSION: u8 = 4;
-/// The second byte of an heirloom, where a record has a flag.
-const HEIRLOOM: u8 = 2;
 
 /// A saved record that cannot be read. The node refuses to start rather than skip it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -34,7 +31,6 @@ pub struct DamagedRecord {
 pub(super) enum Stored {
     Package(Record),
     Note(RecordId, Note),
-    Heirloom(RecordId, Heirloom),
 }
 
 /// What happened to a record after it was saved.
@@ -84,25 +80,19 @@ impl Record {
 }
 
 /// Encodes a new record, whose transactions begin with all of its members.
-pub(super) fn encode_package(record: &Record, lineage: &[Tx]) -> Vec<u8> {
+pub(super) fn encode_package(record: &Record, chain: &dyn ChainView) -> Vec<u8> {
     let tx_bytes: usize = record.txs.iter().map(|tx| tx.bytes().len() + 3).sum();
     let mut bytes = Vec::with_capacity(16 + tx_bytes);
     bytes.u8(VERSION).flag(record.by_courier).u32(record.priority.0);
     bytes.varint(record.members.len() as u64).list(&record.txs, Writer::tx);
     // Behind its length, so that a start that has no use for it need not hash it.
     let mut ancestors = Vec::new();
-    lineage.iter().for_each(|tx| _ = ancestors.tx(tx));
+    lineage(&record.txs, chain).iter().for_each(|tx| _ = ancestors.tx(tx));
     bytes.varint(ancestors.len() as u64).bytes(&ancestors).flag(record.rung.is_some());
     if let Some(rung) = &record.rung {
         bytes.u64(rung.ladder.0).u32(rung.deadline_height).u64(rung.fee_sat).flag(rung.is_shown);
         bytes.u32(rung.chosen_at);
     }
-    bytes
-}
-
-pub(super) fn encode_heirloom(heirloom: &Heirloom) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    bytes.u8(VERSION).u8(HEIRLOOM).u32(heirloom.height).list(&heirloom.txs, Writer::tx);
     bytes
 }
 
@@ -135,7 +125,7 @@ pub(super) fn decode(
         }
         let id = RecordId(key / 2);
         let stored = if key == id.package_key() {
-            read_package_or_heirloom(id, &mut reader, chain)?
+            Stored::Package(read_package(id, &mut reader, chain)?)
         } else {
             let conflict_height = read_conflict_height(&mut reader, chain)?;
             let ancestors = reader.list(usize::MAX, Reader::tx)?;
@@ -159,27 +149,12 @@ fn read_conflict_height(
     Ok(chain.hash_at(height).is_some_and(|ours| ours[..] == *hash).then_some(height))
 }
 
-fn read_package_or_heirloom(
-    id: RecordId,
-    reader: &mut Reader<'_>,
-    chain: &dyn ChainView,
-) -> Result<Stored, WireError> {
-    match reader.u8()? {
-        HEIRLOOM => {
-            let (height, txs) = (reader.u32()?, reader.list(usize::MAX, Reader::tx)?);
-            Ok(Stored::Heirloom(id, Heirloom { height, txs }))
-        }
-        flag @ (0 | 1) => read_package(id, flag == 1, reader, chain).map(Stored::Package),
-        _ => Err(WireError::Invalid("kind of record")),
-    }
-}
-
 fn read_package(
     id: RecordId,
-    by_courier: bool,
     reader: &mut Reader<'_>,
     chain: &dyn ChainView,
 ) -> Result<Record, WireError> {
+    let by_courier = reader.flag()?;
     let priority = Priority(reader.u32()?);
     let member_count = reader.varint()? as usize;
     let mut txs = reader.list(usize::MAX, Reader::tx)?;

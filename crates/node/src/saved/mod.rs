@@ -99,8 +99,6 @@ pub(crate) struct Saved {
     pooled: BTreeSet<Rank>,
     /// The confirmed and conflicted records on the shelf, by the height that settled them.
     settled: BTreeSet<(u32, Slot)>,
-    /// The heirlooms on the disk, by the height of their transactions.
-    heirlooms: BTreeSet<(u32, RecordId)>,
     ladders: Ladders,
     /// The open ladders' shown rungs, by deadline.
     deadlines: BTreeSet<(u32, Slot)>,
@@ -157,7 +155,7 @@ pub(crate) enum Effect {
 
 impl Saved {
     /// Takes the records that the disk holds, in the order of their keys. None is judged yet, so
-    /// this costs little more than decoding them.
+    /// this costs no more than decoding them.
     pub(crate) fn load(
         settings: SavedSettings,
         stored: Vec<(u64, Vec<u8>)>,
@@ -172,7 +170,6 @@ impl Saved {
             agenda: Agenda::new(seed),
             pooled: BTreeSet::new(),
             settled: BTreeSet::new(),
-            heirlooms: BTreeSet::new(),
             ladders: Ladders::default(),
             deadlines: BTreeSet::new(),
             line: Line::new(seed),
@@ -187,7 +184,7 @@ impl Saved {
             next_record: RecordId(stored.last().map_or(0, |(key, _)| key / 2 + 1)),
             next_write: WriteId(0),
         };
-        let (mut last, mut rungs, mut heirlooms) = (None, Vec::new(), Vec::new());
+        let (mut last, mut rungs) = (None, Vec::new());
         for (key, bytes) in stored {
             match format::decode(key, &bytes, chain)? {
                 Stored::Package(record) => {
@@ -199,13 +196,8 @@ impl Saved {
                     Some(slot) => note.apply(&mut saved.shelf, slot),
                     None => saved.chores.delete([key]),
                 },
-                Stored::Heirloom(id, heirloom) => {
-                    saved.heirlooms.insert((heirloom.height, id));
-                    heirlooms.extend(heirloom.txs);
-                }
             }
         }
-        saved.borrow_lineages(&heirlooms, chain);
         rungs.into_iter().for_each(|slot| saved.attach_rung(slot));
         Ok(saved)
     }
@@ -224,7 +216,6 @@ impl Saved {
             self.chores.delete(keys);
         }
         self.tend_archive();
-        self.end_heirlooms();
         self.review_outbid_ladders(cx.pool, cx.clock.now);
         for _ in 0..OFFERS_PER_SLICE {
             let floor = cx.pool.floor().into();
@@ -238,7 +229,7 @@ impl Saved {
             _ if self.reading.is_some() => Moment::START,
             (false, _) => self.chores.poll_timeout(),
             (true, Some(_)) => Moment::START,
-            (true, None) if self.is_archive_due() || self.has_buried_heirloom() => Moment::START,
+            (true, None) if self.is_archive_due() => Moment::START,
             (true, None) => self
                 .agenda
                 .poll_timeout()

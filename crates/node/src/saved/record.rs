@@ -26,8 +26,6 @@ pub(super) struct Record {
     pub(super) by_courier: bool,
     /// Whether the disk may hold a note beside it.
     pub(super) has_note: bool,
-    /// Whether the start gave it ancestors that the disk has only under other records.
-    pub(super) has_borrowed: bool,
     /// Whether it has been displaced or refused since it was last pooled.
     pub(super) is_out: bool,
     /// Offers refused in a row.
@@ -69,7 +67,6 @@ impl Record {
             priority,
             by_courier,
             has_note: false,
-            has_borrowed: false,
             is_out: false,
             refusals: 0,
             state: State::Confirmed { height },

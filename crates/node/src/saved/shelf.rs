@@ -8,8 +8,8 @@ use smallvec::SmallVec;
 use super::index::{Index, Tag};
 use super::record::{Record, RecordId};
 
-/// Holds every record that is not in the archive. Each is indexed under its members' txids, its
-/// unconfirmed ancestors' txids, and the outpoints that its unconfirmed transactions spend.
+/// Holds every record that is not in the archive. Each is indexed under its members' txids, its unconfirmed ancestors' txids,
+/// and the outpoints that its unconfirmed transactions spend.
 #[derive(Debug)]
 pub(super) struct Shelf {
     slots: Vec<Option<Record>>,
@@ -81,12 +81,6 @@ impl Shelf {
     /// How many places there are, in use or not.
     pub(super) fn places(&self) -> usize {
         self.slots.len()
-    }
-
-    /// Every slot, while no record has left.
-    pub(super) fn slots(&self) -> impl Iterator<Item = Slot> + use<> {
-        assert!(self.free.is_empty(), "a record has left");
-        (0..self.slots.len() as u32).map(Slot)
     }
 
     /// The records in these places, last place first.

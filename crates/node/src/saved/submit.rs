@@ -59,9 +59,8 @@ pub(super) struct Caller {
 pub(super) enum Pending {
     /// Saving a record, whose package is then admitted.
     Admit(Caller, Box<Draft>),
-    /// Deleting the record with this member and id, which then ends. It may leave an heirloom, of
-    /// this height.
-    Abandon(Caller, Txid, RecordId, Option<u32>),
+    /// Deleting the record with this member and id, which then ends.
+    Abandon(Caller, Txid, RecordId),
     /// Deleting these keys, which the reply implies are gone.
     Reply(CallId, Box<Reply>, Vec<u64>),
     Chores,
@@ -109,8 +108,7 @@ impl Saved {
                 let refusal = Refusal::new(Reason::StorageFailed, error.to_string());
                 self.finish(caller, draft.reply(Err(refusal)), Vec::new(), cx);
             }
-            (Pending::Abandon(caller, member, id, heirloom), result) => {
-                self.heirlooms.extend(heirloom.filter(|_| result.is_ok()).map(|at| (at, id)));
+            (Pending::Abandon(caller, member, id), result) => {
                 self.retrieve(&member);
                 if let Some(slot) = self.shelf.slot_of(&member, id).filter(|_| result.is_ok()) {
                     self.end(slot, Ending::Abandoned);
@@ -153,7 +151,10 @@ impl Saved {
                 let Some((slot, _)) = self.find(&txid, cx.chain) else {
                     return Some(Reply::Abandoned(Err(AbandonError::Unknown)));
                 };
-                self.abandon(caller, slot, cx.chain);
+                let keys = self.family(slot).into_iter().flat_map(|slot| self.shelf[slot].keys());
+                let deletions = keys.map(|key| (key, None)).collect();
+                let Record { members, id, .. } = &self.shelf[slot];
+                self.write(deletions, Pending::Abandon(caller, members[0], *id));
             }
         }
         None
@@ -179,21 +180,12 @@ impl Saved {
     fn save(&mut self, caller: Caller, draft: Draft, chain: &dyn ChainView) {
         self.next_record.0 += draft.records.len() as u64;
         let put = |record: &Record| {
-            let lineage = self.lineage(&record.txs, self.tip_height, chain);
-            (record.id.package_key(), Some(format::encode_package(record, &lineage)))
+            (record.id.package_key(), Some(format::encode_package(record, chain)))
         };
-        let changes = draft.records.iter().map(put).collect();
-        self.write(changes, Pending::Admit(caller, Box::new(draft)));
-    }
-
-    fn abandon(&mut self, caller: Caller, slot: Slot, chain: &dyn ChainView) {
-        let Record { ref members, id, .. } = self.shelf[slot];
-        let heirloom = self.heirloom(slot, chain);
-        let left_at = |key| heirloom.as_ref().filter(|_| key == id.package_key());
-        let keys = self.family(slot).into_iter().flat_map(|slot| self.shelf[slot].keys());
-        let changes = keys.map(|key| (key, left_at(key).map(format::encode_heirloom))).collect();
-        let height = heirloom.map(|heirloom| heirloom.height);
-        self.write(changes, Pending::Abandon(caller, members[0], id, height));
+        self.write(
+            draft.records.iter().map(put).collect(),
+            Pending::Admit(caller, Box::new(draft)),
+        );
     }
 
     fn resubmit(&mut self, slot: Slot, submission: &Submission, cx: &mut Context<'_>) -> Reply {

@@ -39,8 +39,6 @@ struct World {
     blocks: Vec<Vec<Tx>>,
     /// The members of each package that must be saved, oldest first.
     saved: Vec<Vec<Tx>>,
-    /// The height and serial number of each lone transaction that was abandoned while confirmed.
-    heirlooms: Vec<(u32, u64)>,
 }
 
 impl World {
@@ -48,14 +46,7 @@ impl World {
     fn new(seed: u64) -> Self {
         let rig = Rig::new(Limits { max_vbytes: 3_000, cluster_txs: 6, ..Limits::default() });
         let rng = ChaCha8Rng::seed_from_u64(seed);
-        Self {
-            rig,
-            rng,
-            txs: Vec::new(),
-            blocks: Vec::new(),
-            saved: Vec::new(),
-            heirlooms: Vec::new(),
-        }
+        Self { rig, rng, txs: Vec::new(), blocks: Vec::new(), saved: Vec::new() }
     }
 
     fn step(&mut self) {
@@ -144,13 +135,10 @@ impl World {
     fn abandon(&mut self) {
         let Some(txid) = self.saved.choose(&mut self.rng).map(|it| it[0].txid()) else { return };
         let call = self.rig.call(Request::Abandon(txid));
-        let serial = self.rig.writes[0].changes[0].0 / 2;
         self.rig.sync();
         assert!(matches!(self.rig.replies[&call], Reply::Abandoned(Ok(()))));
         let newest = self.saved.iter().rposition(|package| txids(package).contains(&txid));
-        if let [tx] = &*self.saved.remove(newest.unwrap()) {
-            self.heirlooms.extend(self.height_of(tx).map(|height| (height, serial)));
-        }
+        self.saved.remove(newest.unwrap());
     }
 
     /// Replaces `depth` blocks with one more than that, of whatever recent transactions are valid.
@@ -232,9 +220,7 @@ impl World {
             }
         }
         assert_eq!(stats, expected);
-        let mut on_disk: BTreeSet<u64> = self.rig.disk.keys().map(|key| key / 2).collect();
-        self.heirlooms.retain(|(height, _)| height + 24 > tip);
-        assert!(self.heirlooms.iter().all(|(_, serial)| on_disk.remove(serial)));
+        let on_disk: BTreeSet<u64> = self.rig.disk.keys().map(|key| key / 2).collect();
         assert_eq!(on_disk.len(), self.saved.len());
         let mut listing = Listing::new(None, u64::MAX, 1_000);
         while !self.rig.saved.list(&mut listing) {}

@@ -239,65 +239,6 @@ fn ancestors_that_were_undone_while_the_chain_was_lost_are_conflicted_or_come_ba
     }
 }
 
-/// Saves and confirms a parent and a grandparent, on top of a stranger's payment, and saves a child.
-fn saved_family() -> (Rig, [Tx; 4]) {
-    let mut rig = rig();
-    let next = |tx: &Tx| Some(spend(&[Utxo::of(tx, 0)], 1_000).build());
-    let mut line = std::iter::successors(Some(spend(&[coin(0)], 1_000).build()), next);
-    let family = [(); 4].map(|()| line.next().unwrap());
-    rig.mine(&[&family[0]]);
-    for ancestor in &family[1..3] {
-        rig.submit(&[ancestor]).unwrap();
-        rig.mine(&[ancestor]);
-    }
-    rig.submit(&[&family[3]]).unwrap();
-    (rig, family)
-}
-
-fn abandon(rig: &mut Rig, tx: &Tx) {
-    rig.call(Request::Abandon(tx.txid()));
-    rig.settle();
-}
-
-#[test]
-fn ancestors_that_were_saved_here_are_lent_and_not_copied_even_if_they_are_abandoned() {
-    for abandoned in [&[][..], &[1], &[2], &[1, 2], &[2, 1]] {
-        for (new_block, expected) in
-            [(vec![spend(&[coin(0)], 0).build()], Conflicted), (vec![], Pooled)]
-        {
-            let (mut rig, family) = saved_family();
-            assert!(rig.disk[&4].len() < family[3].bytes().len() + 16);
-            abandoned.iter().for_each(|at| abandon(&mut rig, &family[*at]));
-            rig.restart();
-            rig.settle();
-            rig.chain = MemoryView::new();
-            rig.restart();
-            rig.reorganize(0, &[new_block, vec![], vec![], vec![]]);
-            for _ in 0..2 {
-                rig.settle();
-                assert_eq!(rig.state(&family[3]), Some(expected), "without {abandoned:?}");
-                assert!(abandoned.iter().all(|at| rig.state(&family[*at]).is_none()));
-                rig.restart();
-            }
-        }
-    }
-}
-
-#[test]
-fn what_was_borrowed_and_is_unconfirmed_outlasts_its_lender() {
-    let (mut rig, [first, grandparent, parent, child]) = saved_family();
-    rig.chain = MemoryView::new();
-    rig.restart();
-    rig.reorganize(0, &[vec![first], vec![grandparent.clone()], vec![], vec![]]);
-    rig.settle();
-    let bump = spend(&[Utxo::of(&grandparent, 0)], 9_000).build();
-    rig.submit(&[&bump]).unwrap();
-    assert_eq!(rig.state(&parent), None);
-    rig.restart();
-    rig.mine(&[&bump]);
-    assert_eq!(rig.state(&child), Some(Conflicted));
-}
-
 #[test]
 fn a_record_that_no_pool_can_hold_is_offered_from_its_oldest_end() {
     for (count, sequence) in [(150, 0), (3, 1)] {
