@@ -30,6 +30,7 @@ mod run;
 mod tests;
 mod writer;
 
+use std::collections::VecDeque;
 use std::fs;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -46,6 +47,10 @@ use file::Fault;
 use index::Index;
 use writer::Writer;
 
+/// Each submission reads its ancestors from the last six blocks, and opening a file was a third of
+/// that work. The limit keeps peers who ask for old blocks from using up our files.
+const MAX_OPEN_BODIES: usize = 8;
+
 /// A [`ChainStore`] in a directory.
 ///
 /// A commit that a crash cut short is dropped. Damage is never read as data: the call that meets it
@@ -55,6 +60,8 @@ pub struct DiskChainStore {
     path: PathBuf,
     /// Locked only to copy or swap the pointer.
     index: Mutex<Arc<Index>>,
+    /// The blocks opened since the last commit, which may prune them. Oldest first.
+    bodies: Mutex<VecDeque<(BlockHash, Arc<Body>)>>,
     writer: Mutex<Writer>,
     size_bytes: AtomicU64,
 }
@@ -73,6 +80,7 @@ impl DiskChainStore {
         Ok(Self {
             path: path.to_owned(),
             index: Mutex::new(writer.index()),
+            bodies: Mutex::default(),
             size_bytes: AtomicU64::new(writer.size_bytes()),
             writer: Mutex::new(writer),
         })
@@ -88,9 +96,18 @@ impl DiskChainStore {
         Ok(Some(StoredOutput { coin, is_spent: index.is_set(flag)? }))
     }
 
-    fn body(&self, hash: &BlockHash) -> Result<Body, StoreError> {
+    fn body(&self, hash: &BlockHash) -> Result<Arc<Body>, StoreError> {
+        if let Some((_, body)) = lock(&self.bodies).iter().find(|(open, _)| open == hash) {
+            return Ok(body.clone());
+        }
         let body = Body::open(&self.path, hash).map_err(|fault| self.report(fault))?;
-        body.ok_or(StoreError::MissingBlock(*hash))
+        let body = Arc::new(body.ok_or(StoreError::MissingBlock(*hash))?);
+        let mut bodies = lock(&self.bodies);
+        if bodies.len() == MAX_OPEN_BODIES {
+            bodies.pop_front();
+        }
+        bodies.push_back((*hash, body.clone()));
+        Ok(body)
     }
 
     /// Damage costs the store its log, which needs no free space, and makes the next open start over.
@@ -131,9 +148,10 @@ impl ChainStore for DiskChainStore {
     fn commit(&self, commit: &Commit) -> Result<(), StoreError> {
         let mut writer = lock(&self.writer);
         writer.commit(commit).map_err(|fault| self.report(fault))?;
-        // Dropped outside the lock: closing a deleted run can take a while.
+        // Dropped outside the locks: closing a deleted file can take a while.
         let old = std::mem::replace(&mut *lock(&self.index), writer.index());
-        drop(old);
+        let bodies = std::mem::take(&mut *lock(&self.bodies));
+        drop((old, bodies));
         self.size_bytes.store(writer.size_bytes(), Ordering::Relaxed);
         Ok(())
     }
