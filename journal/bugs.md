@@ -90,3 +90,5 @@ just before it did. That has no test: the test disk has no directories.
 | A disk that filled during a commit gave error -20 where `storage-failed` was true. Found while looking into one such reply in 172,000, which came from the failed deletion above. | redb writes its header first, and any new header counted as doubt. A commit with a refused page cannot come back. | `a_write_that_a_crash_could_bring_back_is_said_to_be_in_doubt`, now with no exception |
 | A conflicted record ended 16 blocks after its conflict, not 24. Found from outside. | The conflict had first confirmed on a branch that was undone. A restart came before its height was erased from the disk, and believed it. The height now goes with its block's hash. | `the_24_blocks_do_not_count_from_a_conflict_that_was_undone_just_before_a_restart` |
 | The launcher once said that a network was still running in a directory that it had just left. | A process that another thread was starting shared the lock. It is now released, not just closed. | `a_copy_of_the_file_does_not_keep_the_lock` |
+| `ferro load` never worked off a large backlog, and timed rescues as late meanwhile. | Five times a second it woke every waiting call, to tell it that its node was [still running](long-runs.md#the-load-that-never-caught-up). | `calls_that_wait_for_a_node_are_woken_only_by_news_of_it` |
+| The simulator said that pools disagreed where they were right to (seed 52338). | It asked a node to have a payment that every path to it refused, under floors that were still raised. Only such a node is now excused. | `pools_may_differ_behind_a_floor_that_is_still_raised` |

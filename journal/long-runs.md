@@ -59,3 +59,25 @@ At full size the relays ended the hour at 1,683 MiB, against 2,037 at an older c
 The disk went the wrong way, from 2,385 to 4,230 MiB. Records now carry their
 [recent ancestors](saved-packages.md#states-are-not-stored), and in this workload nearly half of all payments
 spend a coin that has just confirmed. In the fast runs that alone took the files from 215 to 361 MiB at block 40.
+[Sharing those copies](lineage.md) was built, and was not safe enough.
+
+Purging the heap in pieces of 64 KiB (`MIMALLOC_ARENA_PURGE_MIN_SIZE=64`) was tried later, at bb22780, beside a fast run
+without it. It ended at 403 MiB against 421, and both were level from block 60. It splits huge pages, so we left it.
+That build no longer showed the first row's creep, and we do not know which change ended it.
+
+## The load that never caught up
+
+In one long run on a crowded machine, half of one five-minute load's calls waited over 400 s, and 44 packages
+were late. We suspected the nodes. But that load went on for twenty minutes, at 650 answers a second, while the
+next three used the same nodes at full rate and passed. And its own lag was a second, where theirs was 2 ms.
+
+Each waiting call watches whether its node is running. The monitor stored "running" five times a second, and
+`watch::Sender::send_replace` wakes every watcher even if nothing has changed. With 700,000 calls waiting, the generator
+did little else, so a backlog from a busy moment kept itself alive. It can be made on purpose, on four cores:
+
+    ferro net up --dir D --nodes 3 --builders 1 --block-interval 0 &
+    ferro load --dir D --seconds 30 --burst-rate 300000 --no-history --mine-at-end
+
+Once each, with the same nodes: the old generator had not finished after 150 s, and its slowest rescue read 13.7 s. The
+mended one finished in 70 s with none late, its slowest 8.3 s, which was its own lag in the burst. What began the
+backlog in the long run is not recorded.
