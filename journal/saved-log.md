@@ -51,3 +51,7 @@ row is so much dearer than it was in the other journal.
 We do not know what caused the 91 ms; others were writing to that disk. In the 48-node run on a quiet
 machine the thread fell to 0.47 to 0.53 s, which saves 3.6 µs a transaction. Most of what is left is
 the kernel putting it to sleep and waking it.
+
+The whole process showed less. [Timed against the baseline](../docs/performance.md#step-by-step), the step
+that has the log took a relay's mean from 0.69 of the baseline's CPU to 0.67, which is within the noise.
+The busiest relay fell by a tenth.

@@ -43,9 +43,11 @@ timed by itself.
 
 ## What it gave
 
-The runs are in [docs/performance.md](../docs/performance.md). The relays' median longest turn went from
+In the 48-node run of [docs/performance.md](../docs/performance.md#step-by-step), the relays' median longest turn went from
 136 to 180 ms to 68 to 80, and p99 to 0.181 to 0.190 s, in four runs of five. In the fifth everything was
-slower, the turn took 150 ms and p99 was 0.248 s, so the margin depends on the host.
+slower, the turn took 150 ms and p99 was 0.248 s, so the margin depends on the host. Timed again later,
+each alternately with the baseline, p99 was 0.186 to 0.224 s before and 0.191 to 0.197 after, and the
+slowest rescue 0.31 to 0.43 s and 0.26 to 0.35.
 
 Slicing the pool's part was not tried. Every read would have to see past transactions that are confirmed
 and not yet gone, for at most 0.01 s of p99 on a quiet machine.
