@@ -25,6 +25,7 @@ mod index;
 mod ledger;
 mod log;
 mod merge;
+mod resident;
 mod run;
 #[cfg(test)]
 mod tests;
