@@ -6,13 +6,12 @@ use std::time::Duration;
 use std::{io, mem};
 
 use axum::Router;
-use axum::body::{Body, Bytes};
+use axum::body::Bytes;
 use axum::extract::{Request, State};
 use axum::http::header::{AUTHORIZATION, CONTENT_TYPE, HOST, ORIGIN, WWW_AUTHENTICATE};
-use axum::http::{HeaderMap, Method, StatusCode};
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use futures_util::FutureExt;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -56,14 +55,13 @@ pub(super) async fn serve(listener: TcpListener, gate: Gate, backend: Backend) {
         .merge(dashboard::routes())
         .with_state(backend.clone());
     let (routes, gate) = (TowerToHyperService::new(routes), Arc::new(gate));
-    let shared = backend.clone();
     let service = service_fn(move |request: Request<_>| {
-        if !is_allowed(&gate, &request) {
-            turn_away().map(Ok).boxed()
-        } else if (request.method(), request.uri().path()) == (&Method::POST, "/") {
-            call(State(shared.clone()), request.map(Body::new)).map(Ok).boxed()
-        } else {
-            routes.call(request).boxed()
+        let response = is_allowed(&gate, &request).then(|| routes.call(request));
+        async move {
+            match response {
+                Some(response) => response.await,
+                None => Ok(turn_away().await),
+            }
         }
     });
 

@@ -3,7 +3,6 @@
 
 use std::cmp::{Ordering, Reverse};
 use std::collections::BinaryHeap;
-use std::hint::black_box;
 use std::time::Duration;
 
 use smallvec::SmallVec;
@@ -21,8 +20,6 @@ const ALL_QUEUED_WANTS: usize = 1 << 21;
 /// Queued offers are taken this many at a time. Most have come from another peer meanwhile, and
 /// finding that out is a few cache misses each, which can then overlap.
 const DRAINED_AT_ONCE: usize = 64;
-/// The table of flights is not shrunk below this.
-const USUAL_FLIGHTS: usize = 512;
 /// What looking up one offer is charged.
 const OFFER_COST_BYTES: u64 = 2;
 /// The offers of one peer that a flight keeps. More than one needs a collision or a second witness.
@@ -104,26 +101,10 @@ impl Gossip {
             Magnitude::of_feerate(cx.pool.floor()).max(self.shedding_floor(slot, cx.clock.now));
         let is_its_turn = !self.neighbours[slot].asks.is_benched(cx.clock.now);
         let offers = offers.iter().filter(|offer| offer.feerate >= floor);
-        self.prefetch(offers.clone().map(|offer| offer.id.prefix));
+        self.inventory.prefetch(offers.clone().map(|offer| offer.id.prefix));
         for &offer in offers {
             self.wants_seen += 1;
             self.pursue(slot, Want { offer, source, serial: self.wants_seen }, is_its_turn, cx);
-        }
-    }
-
-    /// Warms the cache for pursuing offers, a table at a time, so that the misses overlap.
-    fn prefetch(&self, prefixes: impl Iterator<Item = u32>) {
-        let lacking = self.inventory.recent.prefetch(prefixes);
-        self.inventory.prefetch_pooled(lacking.iter().copied());
-        let flights = lacking.iter().filter_map(|prefix| self.flights.get(prefix));
-        black_box(flights.map(|it| it.asked.len() as usize + it.reserves.len()).sum::<usize>());
-    }
-
-    /// Gives back the room that a burst took. In a large table every lookup misses the cache.
-    pub(super) fn shrink_flights(&mut self) {
-        let enough = (2 * self.flights.len()).max(USUAL_FLIGHTS);
-        if self.flights.capacity() > 4 * enough {
-            self.flights.shrink_to(enough);
         }
     }
 
@@ -159,7 +140,7 @@ impl Gossip {
             let queue = &mut self.neighbours[slot].queue;
             let best = std::iter::from_fn(|| queue.pop()).take(DRAINED_AT_ONCE);
             let best: Vec<Want> = best.filter(|want| want.offer.feerate >= floor).collect();
-            self.prefetch(best.iter().map(|want| want.offer.id.prefix));
+            self.inventory.prefetch(best.iter().map(|want| want.offer.id.prefix));
             best.into_iter().for_each(|want| self.pursue(slot, want, true, cx));
         }
     }

@@ -134,6 +134,11 @@ impl Inventory {
         self.pooled.remove(self.hasher.hash(&prefix), |entry| entry.1 == key);
     }
 
+    /// Warms the cache for settling a message's offers, a table at a time, so that the misses overlap.
+    pub(super) fn prefetch(&self, prefixes: impl Iterator<Item = u32>) {
+        self.prefetch_pooled(self.recent.prefetch(prefixes).into_iter());
+    }
+
     /// Warms the cache for adding, finding or removing pooled transactions with these prefixes.
     pub(super) fn prefetch_pooled(&self, prefixes: impl Iterator<Item = u32>) {
         self.pooled.prefetch(prefixes.map(|prefix| self.hasher.hash(&prefix)), |it| it.0);

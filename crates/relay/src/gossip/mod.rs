@@ -278,7 +278,6 @@ impl Gossip {
                 self.sweep_if_due(slot, cx);
             }
             self.inventory.recent.age(now);
-            self.shrink_flights();
             self.parking.expire(now);
             self.last_tick = self.tick_before(now);
             let ticks = if self.is_busy() { 1 } else { IDLE_TICKS };

@@ -201,16 +201,15 @@ impl Gossip {
 
     fn send_offers(&mut self, slot: Slot, again: bool, all: &[Announcement], cx: &mut Context<'_>) {
         let neighbour = &mut self.neighbours[slot];
-        let mut due = all.iter().filter(|each| each.again == again && each.audience.contains(slot));
-        let mut left = due.clone().count();
-        if left > 0 {
+        let mut offers = (all.iter())
+            .filter(|each| each.again == again && each.audience.contains(slot))
+            .map(|each| each.listing.offer(neighbour.our_salt))
+            .peekable();
+        if offers.peek().is_some() {
             neighbour.serving.refund(std::mem::take(&mut neighbour.offered_bytes));
         }
-        while left > 0 {
-            let mut offers = Vec::with_capacity(left.min(MAX_ITEMS));
-            let batch = due.by_ref().take(MAX_ITEMS);
-            offers.extend(batch.map(|each| each.listing.offer(neighbour.our_salt)));
-            left -= offers.len();
+        while offers.peek().is_some() {
+            let offers: Vec<Offer> = offers.by_ref().take(MAX_ITEMS).collect();
             // Sizes are rounded down, and fetching what we offer must never put a peer in debt.
             neighbour.offered_bytes += offers.iter().map(|it| it.size.value() * 9 / 8).sum::<u64>();
             cx.outbox.send(neighbour.link, GossipMessage::Announce { again, offers });

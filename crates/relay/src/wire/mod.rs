@@ -48,7 +48,6 @@ impl Message {
 
     /// Appends the message to `bytes`.
     pub fn encode(&self, bytes: &mut Vec<u8>) {
-        bytes.reserve(self.encoded_len());
         self.write(bytes);
     }
 

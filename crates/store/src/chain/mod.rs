@@ -25,7 +25,6 @@ mod index;
 mod ledger;
 mod log;
 mod merge;
-mod resident;
 mod run;
 #[cfg(test)]
 mod tests;

@@ -10,7 +10,6 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use super::file::{self, Appender, Fault, Fields};
-use super::resident::Resident;
 use crate::seal::SEAL_BYTES;
 
 const PAGE_BYTES: usize = 1_024;
@@ -57,8 +56,6 @@ impl Shape {
 pub struct Run {
     file: File,
     pub shape: Shape,
-    /// Present if it is small and was written since the start.
-    resident: Option<Resident>,
 }
 
 impl Run {
@@ -67,7 +64,7 @@ impl Run {
     }
 
     pub fn open(dir: &Path, shape: Shape) -> io::Result<Self> {
-        Ok(Self { file: File::open(dir.join(Self::name(shape.id)))?, shape, resident: None })
+        Ok(Self { file: File::open(dir.join(Self::name(shape.id)))?, shape })
     }
 
     /// Writes and syncs run `id` from at most `bound` sorted entries. A failure leaves no file.
@@ -79,16 +76,9 @@ impl Run {
     ) -> Result<Self, Fault> {
         let path = dir.join(Self::name(id));
         let shape = Shape { id, home_pages: bound / MEAN_PAGE_ENTRIES + 1, ..Shape::default() };
-        let mut resident = Resident::with_room(bound);
-        let entries = entries.inspect(|entry| {
-            if let (Some(resident), Ok(entry)) = (&mut resident, entry) {
-                resident.push(*entry);
-            }
-        });
         let written = file::create(&path)
             .map_err(Fault::from)
-            .and_then(|file| Ok((write_pages(&file, shape, entries)?, file)));
-        let written = written.map(|(shape, file)| Self { file, shape, resident });
+            .and_then(|file| write_pages(&file, shape, entries).map(|shape| Self { file, shape }));
         written.inspect_err(|_| _ = fs::remove_file(path))
     }
 
@@ -98,9 +88,6 @@ impl Run {
         key: u64,
         mut judge: impl FnMut(u64) -> Result<Option<T>, Fault>,
     ) -> Result<Option<T>, Fault> {
-        if let Some(resident) = &self.resident {
-            return resident.values(key).find_map(|value| judge(value).transpose()).transpose();
-        }
         let mut sealed = [0; PAGE_BYTES];
         for page in self.shape.home_page(key)..self.shape.pages {
             self.file.read_exact_at(&mut sealed, page * PAGE_BYTES as u64)?;
