@@ -6,9 +6,6 @@
 //! than an idle one. Waking up costs more still, and so does starting on a few messages with a cold
 //! cache. So a relay then *rests* for as long as its [`Pace`] allows: it serves other threads at once, but lets
 //! whatever its peers send gather for the next turn.
-//!
-//! What gathers can be more than one turn's work. The timer and the writes then wait for the last
-//! of those turns, so that a tick announces all that has come, and to nobody who has offered it.
 
 use std::collections::HashMap;
 use std::future::poll_fn;
@@ -125,12 +122,7 @@ impl MainLoop {
         let ControlFlow::Continue(has_more) = self.take_inputs(cx, started + TURN) else {
             return Poll::Ready(());
         };
-        if has_more && self.pace.is_catching_up(self.transport.now()) {
-            self.transport.flush_express();
-            self.turns.record(self.transport.now() - started);
-        } else {
-            self.end_turn(started);
-        }
+        self.end_turn(started);
         if !has_more && self.rest(self.pace.next_turn(started)).is_break() {
             return Poll::Ready(());
         }
@@ -173,7 +165,6 @@ impl MainLoop {
                 let until = until.min(self.transport.release_express());
                 // Blocking is the point: no socket can wake a parked thread, and any request does.
                 thread::park_timeout(until - now);
-                self.pace.note_sleep(self.transport.now());
             }
         }
     }

@@ -16,21 +16,16 @@ const HURRY: u32 = 4;
 const HURRY_AFTER_PUSH: Duration = Duration::from_secs(60);
 /// Longer than any round trip of fetching a block.
 const HURRY_AFTER_BLOCK: Duration = Duration::from_millis(500);
-/// Reading what has gathered may put off the timer and the writes for one part in this many of a
-/// rest. A relay that is flooded never sleeps, and so puts off nothing.
-const CATCH_UP: u32 = 4;
 
 pub(crate) struct Pace {
     gather: Duration,
     hurries_until: Moment,
-    woke: Moment,
 }
 
 impl Pace {
     /// Without a courier, rescues depend on gossip, so the hurry never ends.
     pub(crate) fn new(gather: Duration, has_courier: bool) -> Self {
-        let hurries_until = if has_courier { Moment::START } else { Moment::NEVER };
-        Self { gather, hurries_until, woke: Moment::START }
+        Self { gather, hurries_until: if has_courier { Moment::START } else { Moment::NEVER } }
     }
 
     pub(crate) fn note(&mut self, message: &Message, now: Moment) {
@@ -44,21 +39,7 @@ impl Pace {
 
     /// When the links are next read, after a turn that began at `started`.
     pub(crate) fn next_turn(&self, started: Moment) -> Moment {
-        started + self.rest(started)
-    }
-
-    /// The main loop has been asleep until `now`.
-    pub(crate) fn note_sleep(&mut self, now: Moment) {
-        self.woke = now;
-    }
-
-    /// Whether the inputs that are left may be those that gathered during the last rest.
-    pub(crate) fn is_catching_up(&self, now: Moment) -> bool {
-        now < self.woke + self.rest(now) / CATCH_UP
-    }
-
-    fn rest(&self, now: Moment) -> Duration {
-        if now < self.hurries_until { self.gather / HURRY } else { self.gather }
+        started + if started < self.hurries_until { self.gather / HURRY } else { self.gather }
     }
 }
 
@@ -79,16 +60,5 @@ mod tests {
         let later = now + HURRY_AFTER_PUSH;
         assert_eq!(pace.next_turn(later), later + gather);
         assert_eq!(Pace::new(gather, false).next_turn(later), later + gather / HURRY);
-    }
-
-    #[test]
-    fn catching_up_ends_soon_after_a_sleep_and_a_builder_never_does_it() {
-        let (gather, woke) = (Duration::from_millis(40), Moment::START + Duration::from_secs(1));
-        let (mut relay, mut builder) = (Pace::new(gather, true), Pace::new(Duration::ZERO, true));
-        assert!(!relay.is_catching_up(woke));
-        relay.note_sleep(woke);
-        builder.note_sleep(woke);
-        assert!(relay.is_catching_up(woke) && !builder.is_catching_up(woke));
-        assert!(!relay.is_catching_up(woke + gather / CATCH_UP));
     }
 }

@@ -211,16 +211,15 @@ impl Transport {
     pub fn flush(&mut self) {
         self.release_express();
         while let Some(id) = self.unflushed.pop() {
-            self.flush_link(id);
+            if let Some(link) = self.links.get_mut(&id) {
+                link.flush();
+                if std::mem::take(&mut link.has_express) && !link.one_way.is_zero() {
+                    let due = Moment::START + (self.started.elapsed() + link.one_way);
+                    self.departures.insert((due, id));
+                }
+                self.recount(id);
+            }
         }
-    }
-
-    /// As [`flush`](Self::flush), but only for the links that have an express message queued.
-    pub fn flush_express(&mut self) {
-        self.release_express();
-        let has_express = |id: &mut LinkId| self.links.get(id).is_some_and(|link| link.has_express);
-        let express: Vec<_> = self.unflushed.extract_if(.., has_express).collect();
-        express.into_iter().for_each(|id| self.flush_link(id));
     }
 
     /// Reads nothing from a link for a while.
@@ -326,16 +325,6 @@ impl Transport {
         lanes.queue(lane).append(write);
         if !std::mem::replace(&mut link.is_unflushed, true) {
             self.unflushed.push(id);
-        }
-        self.recount(id);
-    }
-
-    fn flush_link(&mut self, id: LinkId) {
-        let Some(link) = self.links.get_mut(&id) else { return };
-        link.flush();
-        if std::mem::take(&mut link.has_express) && !link.one_way.is_zero() {
-            let due = Moment::START + (self.started.elapsed() + link.one_way);
-            self.departures.insert((due, id));
         }
         self.recount(id);
     }
