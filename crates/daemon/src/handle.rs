@@ -1,9 +1,11 @@
 //! How other threads reach the main loop.
 
+use std::sync::{Arc, Mutex, PoisonError};
 use std::thread::{self, Thread};
 
 use ferro_node::{Call, Input, Node, Reply};
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
 
 use crate::Gauges;
 
@@ -16,6 +18,7 @@ pub struct NodeHandle {
     requests: mpsc::UnboundedSender<Request>,
     /// Parked while it lets messages gather.
     main_thread: Thread,
+    next_tick: Arc<Mutex<Instant>>,
 }
 
 /// The node stopped before it answered.
@@ -37,7 +40,8 @@ impl NodeHandle {
     /// Must be called on the main loop's thread.
     pub(crate) fn new() -> (Self, mpsc::UnboundedReceiver<Request>) {
         let (requests, receiver) = mpsc::unbounded_channel();
-        (Self { requests, main_thread: thread::current() }, receiver)
+        let next_tick = Arc::new(Mutex::new(Instant::now()));
+        (Self { requests, main_thread: thread::current(), next_tick }, receiver)
     }
 
     /// Looks at the node between two inputs. The main loop waits, so take only a cheap snapshot.
@@ -74,6 +78,15 @@ impl NodeHandle {
     /// Stops the node, after the requests already queued.
     pub fn stop(&self) {
         self.request(Request::Stop);
+    }
+
+    /// When gossip will next announce what is new, as of the last turn.
+    pub(crate) fn next_tick(&self) -> Instant {
+        *self.next_tick.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(crate) fn set_next_tick(&self, tick: Instant) {
+        *self.next_tick.lock().unwrap_or_else(PoisonError::into_inner) = tick;
     }
 
     /// If the main loop is gone the request is dropped, which is how its caller learns so.

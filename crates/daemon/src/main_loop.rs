@@ -16,7 +16,7 @@ use std::thread;
 use std::time::{Duration, SystemTime};
 
 use ferro_chain::StoreError;
-use ferro_node::{CallId, Input, Node, Output, Reply};
+use ferro_node::{CallId, Input, Node, Output, Reply, Write};
 use ferro_relay::{Clock, LinkAction, Moment};
 use ferro_transport::{Event, Transport};
 use tokio::sync::{mpsc, oneshot};
@@ -43,6 +43,8 @@ pub(crate) struct MainLoop {
     requests: mpsc::UnboundedReceiver<Request>,
     callers: HashMap<CallId, oneshot::Sender<Reply>>,
     calls_made: u64,
+    /// Kept back while more calls are ready, so that all of them share a sync.
+    writes: Vec<Write>,
     /// What the timer is set for.
     alarm: Moment,
     pace: Pace,
@@ -93,6 +95,7 @@ impl MainLoop {
             requests,
             callers: HashMap::new(),
             calls_made: 0,
+            writes: Vec::new(),
             alarm: Moment::START,
             pace,
             turns: TurnTimes::default(),
@@ -109,7 +112,8 @@ impl MainLoop {
     }
 
     /// Hangs up on peers and callers, and waits for the writes that are under way.
-    pub(crate) fn finish(self) -> Result<(), StoreError> {
+    pub(crate) fn finish(mut self) -> Result<(), StoreError> {
+        self.start_writes();
         drop((self.transport, self.requests, self.callers));
         drop(self.storage);
         // Freeing a million transactions one by one would only delay the exit.
@@ -141,7 +145,9 @@ impl MainLoop {
         if self.node.poll_timeout() <= self.transport.now() {
             self.feed(Input::Timer);
         }
+        self.start_writes();
         self.transport.flush();
+        self.handle.set_next_tick(self.transport.instant(self.node.gossip().poll_timeout()));
         self.turns.record(self.transport.now() - started);
     }
 
@@ -187,6 +193,7 @@ impl MainLoop {
                     break;
                 }
             }
+            self.start_writes();
             if is_idle || now >= until {
                 return ControlFlow::Continue(!is_idle);
             }
@@ -238,6 +245,10 @@ impl MainLoop {
         self.carry_out();
     }
 
+    fn start_writes(&mut self) {
+        self.writes.drain(..).for_each(|write| self.storage.write(write, self.handle.clone()));
+    }
+
     fn carry_out(&mut self) {
         while let Some(output) = self.node.poll_output() {
             match output {
@@ -258,7 +269,7 @@ impl MainLoop {
                         handle.request(Request::Input(Input::JobDone(job.run())))
                     });
                 }
-                Output::Write(write) => self.storage.write(write, self.handle.clone()),
+                Output::Write(write) => self.writes.push(write),
                 Output::Event(event) => self.events.push(event),
                 Output::RememberContacts(contacts) => self.storage.remember(contacts),
                 Output::Stop(damage) => {

@@ -126,7 +126,8 @@ fn start_rpc(config: &Config, node: &NodeHandle, events: &EventLog) -> Result<Se
         None => Auth::Cookie(config.node.cookie_file()),
     };
     let block_vbytes = config.is_builder().then_some(config.network.block_vbytes);
-    Ok(Server::start(listener, &auth, node.clone(), events.clone(), block_vbytes)?)
+    let payment_gap = Duration::from_millis(config.node.rpc.gather_ms.into());
+    Ok(Server::start(listener, &auth, node.clone(), events.clone(), block_vbytes, payment_gap)?)
 }
 
 fn handle_signals(handle: &NodeHandle) -> io::Result<()> {

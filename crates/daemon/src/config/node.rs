@@ -56,6 +56,8 @@ pub struct RpcSection {
     pub listen: SocketAddr,
     /// `user:password`. Without it, a fresh password goes into `.cookie` in the data directory.
     pub auth: Option<String>,
+    /// How long a payment may wait for other clients' payments, to share their work.
+    pub gather_ms: u8,
 }
 
 impl NodeFile {
@@ -126,6 +128,6 @@ impl Default for NodeFile {
 
 impl Default for RpcSection {
     fn default() -> Self {
-        Self { listen: (Ipv4Addr::LOCALHOST, 18_643).into(), auth: None }
+        Self { listen: (Ipv4Addr::LOCALHOST, 18_643).into(), auth: None, gather_ms: 20 }
     }
 }

@@ -26,11 +26,18 @@ const CALLS_PER_TRIP: usize = 256;
 /// Stops a batch of large reads from exhausting memory. Calls after this point are not run.
 const MAX_REPLY_BYTES: usize = 512 << 20;
 
-/// Returns the HTTP status and body.
-pub(super) async fn run(backend: &Backend, body: Bytes) -> (StatusCode, Vec<u8>) {
+/// Returns the HTTP status and body. If `may_wait`, a lone payment waits a moment for others.
+pub(super) async fn run(backend: &Backend, body: Bytes, may_wait: bool) -> (StatusCode, Vec<u8>) {
     let (mut replies, plans) = match body.len() {
         ..=INLINE_BODY_BYTES => decode(&body),
         _ => on_worker(move || decode(&body)).await,
+    };
+    let is_lone_payment =
+        matches!(&plans[..], [Plan::Submit(call, _)] if Lane::of(call) == Lane::Payments);
+    let _caller = if is_lone_payment && may_wait {
+        Some(backend.company.join(backend.node.next_tick()).await)
+    } else {
+        None
     };
     let mut plans = plans.into_iter().peekable();
     while let Some(first) = plans.next() {

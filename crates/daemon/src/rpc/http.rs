@@ -7,7 +7,7 @@ use std::{io, mem};
 
 use axum::Router;
 use axum::body::Bytes;
-use axum::extract::{Request, State};
+use axum::extract::{Extension, Request, State};
 use axum::http::header::{AUTHORIZATION, CONTENT_TYPE, HOST, ORIGIN, WWW_AUTHENTICATE};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
@@ -23,6 +23,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 use super::auth::Gate;
+use super::company::Rhythm;
 use super::{Backend, batch, dashboard, events, health, metrics};
 
 /// Stops clients from using up the file descriptors that peers and the disk need.
@@ -55,7 +56,7 @@ pub(super) async fn serve(listener: TcpListener, gate: Gate, backend: Backend) {
         .merge(dashboard::routes())
         .with_state(backend.clone());
     let (routes, gate) = (TowerToHyperService::new(routes), Arc::new(gate));
-    let service = service_fn(move |request: Request<_>| {
+    let respond = move |request: Request<_>| {
         let response = is_allowed(&gate, &request).then(|| routes.call(request));
         async move {
             match response {
@@ -63,7 +64,7 @@ pub(super) async fn serve(listener: TcpListener, gate: Gate, backend: Backend) {
                 None => Ok(turn_away().await),
             }
         }
-    });
+    };
 
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).title_case_headers(true);
@@ -76,7 +77,12 @@ pub(super) async fn serve(listener: TcpListener, gate: Gate, backend: Backend) {
             };
             // Only a connection that is already dead refuses this, and the first read will say so.
             stream.set_nodelay(true).ok();
-            let connection = http.serve_connection(TokioIo::new(stream), service.clone());
+            let (respond, rhythm) = (respond.clone(), Rhythm::default());
+            let service = service_fn(move |mut request: Request<_>| {
+                request.extensions_mut().insert(rhythm.clone());
+                respond(request)
+            });
+            let connection = http.serve_connection(TokioIo::new(stream), service);
             let connection = connections.watch(connection);
             tokio::spawn(async move { (connection.await, drop(slot)) });
         }
@@ -99,7 +105,11 @@ async fn turn_away() -> Response {
 }
 
 /// The request's `Content-Type` is ignored: clients send several, or none.
-async fn call(State(backend): State<Backend>, request: Request) -> Response {
+async fn call(
+    State(backend): State<Backend>,
+    Extension(rhythm): Extension<Rhythm>,
+    request: Request,
+) -> Response {
     if is_from_another_site(request.headers()) {
         return (StatusCode::FORBIDDEN, "Another site's page may not call this node\n")
             .into_response();
@@ -109,7 +119,8 @@ async fn call(State(backend): State<Backend>, request: Request) -> Response {
         let complaint = format!("A request is limited to {limit} bytes, and must arrive whole\n");
         return (StatusCode::PAYLOAD_TOO_LARGE, complaint).into_response();
     };
-    let (status, json) = batch::run(&backend, body).await;
+    let (status, json) = batch::run(&backend, body, rhythm.note_call()).await;
+    rhythm.note_reply();
     (status, [(CONTENT_TYPE, "application/json")], Bytes::from_owner(Sent(json))).into_response()
 }
 

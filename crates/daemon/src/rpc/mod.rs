@@ -6,8 +6,8 @@
 //! 1. `http` takes the connection, and `auth` checks the credentials;
 //! 2. `envelope` splits the body into calls;
 //! 3. `table` finds each call's method, which decodes its `args` into a `plan`;
-//! 4. `batch` carries the plans out, as `admission` lets it. This is the only step on the main loop,
-//!    which copies a snapshot or makes a change, and nothing else;
+//! 4. `batch` carries the plans out, as `company` and `admission` let it. This is the only step on
+//!    the main loop, which copies a snapshot or makes a change, and nothing else;
 //! 5. the `json` shapes write the answer.
 //!
 //! All other steps run on this module's own thread, or on its workers if they are long. So a large
@@ -19,6 +19,7 @@ mod amount;
 mod args;
 mod auth;
 mod batch;
+mod company;
 mod dashboard;
 mod envelope;
 mod error;
@@ -35,7 +36,7 @@ use std::io;
 use std::net::TcpListener;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tokio::sync::Mutex;
 use tokio_util::sync::CancellationToken;
@@ -66,6 +67,7 @@ struct Shared {
     node: NodeHandle,
     events: EventLog,
     admission: admission::Admission,
+    company: company::Company,
     submissions: metrics::Submissions,
     /// Held while a snapshot that grows with the pool is being taken.
     long_reads: Mutex<()>,
@@ -76,13 +78,14 @@ struct Shared {
 
 impl Server {
     /// Serves `node` on `listener`. A builder gives `block_vbytes`, so that requests may be large
-    /// enough to hold a block.
+    /// enough to hold a block. Payments that come close together go in at most `payment_gap` apart.
     pub fn start(
         listener: TcpListener,
         auth: &Auth,
         node: NodeHandle,
         events: EventLog,
         block_vbytes: Option<u64>,
+        payment_gap: Duration,
     ) -> io::Result<Self> {
         // A vbyte is at most four bytes, and a byte is two hex digits.
         let block_digits = block_vbytes.map_or(0, |vbytes| 8 * vbytes as usize);
@@ -91,6 +94,7 @@ impl Server {
             node,
             events,
             admission: admission::Admission::new(),
+            company: company::Company::new(payment_gap),
             submissions: metrics::Submissions::new(),
             long_reads: Mutex::default(),
             max_request_bytes: MAX_REQUEST_BYTES.max(block_digits + (1 << 10)),
