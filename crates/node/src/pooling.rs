@@ -81,9 +81,6 @@ impl Node {
             prefetch::touch_ids(txs.clone());
             self.gossip.prefetch_changes(txs);
             for change in batch {
-                if let Change::Added { tx, .. } = change {
-                    self.blocks.handle_pooled(tx);
-                }
                 self.gossip.handle_pool_change(change, self.clock.now);
                 self.door.handle_pool_change(change, &mut self.outbox);
                 self.saved.handle_pool_change(change, &self.pool, self.clock.now);

@@ -1,10 +1,5 @@
 //! One block on its way in: the outline, then the short ids, then whatever is still missing.
-//!
-//! After a partition, gossip brings a block's transactions while the block is being fetched, and
-//! both go best first. So what the pool gains fills the block's gaps, and for each gap that is filled
-//! we ask for two from the block's far end. The two then meet, having brought little twice.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use ferro_chain::{Block, BlockHash, Outline, PAGE_TXS, Tx};
@@ -62,7 +57,10 @@ impl Download {
                 }
             }
             (Self::Body(body), BlockRequest::Transactions { positions, .. }) => {
-                positions.iter().for_each(|position| body.want_again(*position as usize));
+                for position in positions.iter().map(|position| *position as usize) {
+                    body.is_asked[position] = false;
+                    body.first_unasked = body.first_unasked.min(position);
+                }
             }
             _ => {}
         }
@@ -169,10 +167,8 @@ pub(super) struct Body {
     pages: Vec<Page>,
     unfinished_pages: usize,
     is_asked: Vec<bool>,
-    /// Everything outside these positions is here or asked for.
-    unasked: Range<usize>,
-    /// The gaps that the pool has lately filled, less those that we then asked for at the far end.
-    gossip_lead: usize,
+    /// Everything before this position is here or asked for.
+    first_unasked: usize,
     received_bytes: u64,
     is_bulky: bool,
 }
@@ -180,8 +176,6 @@ pub(super) struct Body {
 struct Page {
     missing: usize,
     origin: Origin,
-    /// It then takes nothing more from the pool, so a collision cannot spoil it over and over.
-    has_failed: bool,
 }
 
 /// Who is to blame if a page turns out wrong.
@@ -202,8 +196,7 @@ impl Body {
             is_bulky: ids.is_none() || missing > BULKY_TXS,
             unfinished_pages: pages.iter().filter(|page| page.missing > 0).count(),
             is_asked: vec![false; found.slots.len()],
-            unasked: 0..found.slots.len(),
-            gossip_lead: 0,
+            first_unasked: 0,
             received_bytes: 0,
             outline,
             ids,
@@ -232,20 +225,6 @@ impl Body {
         Ok(())
     }
 
-    /// Takes a transaction that the pool has gained, if a bulky body lacks it. The last gap of each
-    /// page is left to a peer, so that pages are checked and blocks delivered in one place.
-    pub(super) fn add_pooled(&mut self, tx: &Tx) {
-        let Matches { slots, verified, index } = &mut self.found;
-        let index = index.as_ref().filter(|_| self.is_bulky);
-        let Some(position) = index.and_then(|index| index.gap_for(tx, slots)) else { return };
-        let page = &mut self.pages[position / PAGE_TXS as usize];
-        if page.missing > 1 && !page.has_failed {
-            (slots[position], verified[position]) = (Some(tx.clone()), true);
-            (page.missing, page.origin) = (page.missing - 1, Origin::Unclear);
-            self.gossip_lead = (self.gossip_lead + 2).min(BULKY_TXS);
-        }
-    }
-
     pub(super) fn is_whole(&self) -> bool {
         self.unfinished_pages == 0
     }
@@ -263,34 +242,25 @@ impl Body {
             return self.ids.as_ref().map_or(Ok(()), |ids| ids.audit(page, slots));
         }
         self.found.clear_page(&self.outline, page);
-        let emptied = Page { has_failed: true, ..Page::new(&self.outline, &self.found, page) };
-        self.outline.page_range(page).for_each(|position| self.want_again(position as usize));
+        let emptied = Page::new(&self.outline, &self.found, page);
+        let range = self.outline.page_range(page);
+        self.is_asked[range.start as usize..range.end as usize].fill(false);
+        self.first_unasked = self.first_unasked.min(range.start as usize);
         match std::mem::replace(&mut self.pages[page as usize], emptied).origin {
             Origin::Peer(link) => Err(Lie::Page(link)),
             Origin::Empty | Origin::Unclear => Ok(()),
         }
     }
 
-    fn want_again(&mut self, position: usize) {
-        self.is_asked[position] = false;
-        self.unasked = self.unasked.start.min(position)..self.unasked.end.max(position + 1);
-    }
-
     fn next_positions(&mut self) -> Vec<u32> {
-        let from_far_end = self.gossip_lead >= MAX_REQUESTED_TXS;
         let mut positions = Vec::new();
-        while positions.len() < MAX_REQUESTED_TXS
-            && let Some(position) =
-                if from_far_end { self.unasked.next_back() } else { self.unasked.next() }
-        {
+        while positions.len() < MAX_REQUESTED_TXS && self.first_unasked < self.is_asked.len() {
+            let position = self.first_unasked;
             if self.found.slots[position].is_none() && !self.is_asked[position] {
                 self.is_asked[position] = true;
                 positions.push(position as u32);
             }
-        }
-        if from_far_end {
-            self.gossip_lead -= positions.len();
-            positions.reverse();
+            self.first_unasked += 1;
         }
         positions
     }
@@ -302,7 +272,6 @@ impl Page {
         let missing = slots.iter().filter(|slot| slot.is_none()).count();
         // The coinbase came with the outline, and is beyond doubt.
         let is_empty = missing + usize::from(page == 0) == slots.len();
-        let origin = if is_empty { Origin::Empty } else { Origin::Unclear };
-        Self { missing, origin, has_failed: false }
+        Self { missing, origin: if is_empty { Origin::Empty } else { Origin::Unclear } }
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ferro_chain::hashing::KeyedHasher;
-use ferro_chain::{BlockHash, BlockReader, Outline, PAGE_TXS, Tx, prefetch};
+use ferro_chain::{BlockReader, Outline, PAGE_TXS, Tx, prefetch};
 use hashbrown::HashTable;
 
 use super::short_id::ShortId;
@@ -28,36 +28,6 @@ pub(super) struct Matches {
     pub(super) slots: Vec<Option<Tx>>,
     /// By position: whether it came from the pool, which has checked its witnesses.
     pub(super) verified: Vec<bool>,
-    /// For placing what the pool gains later.
-    pub(super) index: Option<Index>,
-}
-
-/// Finds positions by short id. Of equal ids only the first is kept.
-pub(super) struct Index {
-    block: BlockHash,
-    ids: Arc<[ShortId]>,
-    hasher: KeyedHasher,
-    positions: HashTable<u32>,
-}
-
-impl Index {
-    fn new(block: BlockHash, ids: Arc<[ShortId]>, hasher: KeyedHasher) -> Self {
-        let mut positions = HashTable::with_capacity(ids.len());
-        let rehash = |position: &u32| hasher.hash(&ids[*position as usize]);
-        for (position, id) in (0..).zip(ids.iter()).skip(1) {
-            let is_same = |other: &u32| ids[*other as usize] == *id;
-            positions.entry(hasher.hash(id), is_same, rehash).or_insert(position);
-        }
-        Self { block, ids, hasher, positions }
-    }
-
-    /// The empty slot that has the short id of `tx`, if there is one.
-    pub(super) fn gap_for(&self, tx: &Tx, slots: &[Option<Tx>]) -> Option<usize> {
-        let id = ShortId::new(&self.block, tx);
-        let is_same = |position: &u32| self.ids[*position as usize] == id;
-        let position = *self.positions.find(self.hasher.hash(&id), is_same)? as usize;
-        slots[position].is_none().then_some(position)
-    }
 }
 
 impl Matches {
@@ -65,7 +35,7 @@ impl Matches {
     pub(super) fn none(outline: &Outline) -> Self {
         let mut slots = vec![None; outline.tx_count() as usize];
         slots[0] = Some(outline.coinbase().clone());
-        Self { verified: vec![false; slots.len()], slots, index: None }
+        Self { verified: vec![false; slots.len()], slots }
     }
 
     /// Forgets a page that failed its check.
@@ -84,12 +54,12 @@ impl Matches {
 
 impl Matching {
     pub(super) fn run(self) -> Matches {
-        let index = Index::new(self.outline.hash(), self.ids, self.hasher);
+        let positions = self.index();
         let mut found = Matches::none(&self.outline);
         let mut missing = found.slots.len() - 1;
         for tx in prefetch::with_ids(&self.pooled) {
-            if let Some(position) = index.gap_for(tx, &found.slots) {
-                (found.slots[position], found.verified[position]) = (Some(tx.clone()), true);
+            if let Some(position) = self.place(&positions, &mut found, tx) {
+                found.verified[position] = true;
                 missing -= 1;
             }
         }
@@ -99,11 +69,8 @@ impl Matching {
                     break;
                 }
                 // What cannot be read is downloaded instead.
-                for tx in rival.transactions(start..start + PAGE_TXS).unwrap_or_default() {
-                    if let Some(position) = index.gap_for(&tx, &found.slots) {
-                        found.slots[position] = Some(tx);
-                        missing -= 1;
-                    }
+                for tx in &rival.transactions(start..start + PAGE_TXS).unwrap_or_default() {
+                    missing -= usize::from(self.place(&positions, &mut found, tx).is_some());
                 }
             }
         }
@@ -114,7 +81,28 @@ impl Matching {
                 found.clear_page(&self.outline, page);
             }
         }
-        Matches { index: Some(index), ..found }
+        found
+    }
+
+    /// Finds positions by short id. Of equal ids only the first is kept.
+    fn index(&self) -> HashTable<u32> {
+        let mut positions = HashTable::with_capacity(self.ids.len());
+        let rehash = |position: &u32| self.hasher.hash(&self.ids[*position as usize]);
+        for (position, id) in (0..).zip(self.ids.iter()).skip(1) {
+            let is_same = |other: &u32| self.ids[*other as usize] == *id;
+            positions.entry(self.hasher.hash(id), is_same, rehash).or_insert(position);
+        }
+        positions
+    }
+
+    /// Puts `tx` in the empty slot that has its short id, if there is one.
+    fn place(&self, positions: &HashTable<u32>, found: &mut Matches, tx: &Tx) -> Option<usize> {
+        let id = ShortId::new(&self.outline.hash(), tx);
+        let is_same = |position: &u32| self.ids[*position as usize] == id;
+        let position = *positions.find(self.hasher.hash(&id), is_same)? as usize;
+        let slot = &mut found.slots[position];
+        slot.is_none().then(|| *slot = Some(tx.clone()))?;
+        Some(position)
     }
 }
 

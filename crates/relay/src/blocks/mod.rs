@@ -38,7 +38,6 @@ use std::time::Duration;
 use ferro_chain::hashing::KeyedHasher;
 use ferro_chain::{Chain, HeaderId, Tx};
 
-use download::Download;
 use fetching::Fetch;
 use matching::{Matches, Matching};
 pub use message::{BlockMessage, BlockRequest, BlockResponse};
@@ -163,15 +162,6 @@ impl Blocks {
             context.outbox.close(link, CloseReason::Misbehaved(what));
         }
         self.advance(context);
-    }
-
-    /// Takes a transaction that the pool has gained, which a block on its way may lack.
-    pub fn handle_pooled(&mut self, tx: &Tx) {
-        for fetch in self.fetches.values_mut() {
-            if let Download::Body(body) = &mut fetch.download {
-                body.add_pooled(tx);
-            }
-        }
     }
 
     /// The next piece of long work, if any. `pooled` lists the pool's transactions, and is called
