@@ -63,7 +63,8 @@ pub enum GossipMessage {
         start: PageStart,
         /// The most offers wanted.
         limit: u16,
-        /// The height of the sender's tip. A pool that is a block behind is not worth comparing.
+        /// The height that the pool must stand on, or it is not worth comparing. That is the sender's
+        /// or, while the sender still knows what its tip confirmed, the one below.
         height: u32,
     },
     /// The sender has left a branch, and has its transactions back in the pool without announcing
@@ -129,7 +130,7 @@ pub enum PageEnd {
     More,
     /// Nothing: the next page starts at the top again.
     Last,
-    /// The two nodes are at different heights, so the page is empty.
+    /// The sender is not at the height that was asked for, so the page is empty.
     OtherTip,
 }
 

@@ -122,6 +122,12 @@ impl Gossip {
         self.reminders.extend(keys);
     }
 
+    /// Whether offers of what the latest block took from our pool will be recognized for a while
+    /// yet, so that a pool which is a block behind can be compared with ours.
+    pub(super) fn knows_what_tip_confirmed(&self, now: Moment) -> bool {
+        now + Duration::from_secs(1) < self.tip_changed + FLOORS_SETTLE
+    }
+
     fn queue_offer(&mut self, key: TxKey, fingerprint: Fingerprint, again: bool, now: Moment) {
         let recent = self.inventory.recent.touch(fingerprint);
         if again {

@@ -4,7 +4,11 @@
 //! has left a branch that we never saw. After that each link gets a short page now and then, by
 //! turns from the top of the pool and from further down. That heals restarts, partitions and
 //! overflow without anyone having to notice them.
+//!
+//! After a partition the ten seconds depend on a full sweep, so it asks for several pages at once,
+//! and does not wait for a peer that is still fetching our newest block.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bitcoin::hashes::Hash;
@@ -16,9 +20,16 @@ use super::neighbour::Slot;
 use super::offering::Listing;
 use super::{Context, Gossip, GossipMessage, MAX_ITEMS, Offer, PageEnd, PageStart};
 use crate::Moment;
+use crate::budget::Budget;
 
-/// The pause between the pages of a full sweep.
+/// The least time from one request of a full sweep to the next.
 const FULL_PAGE_GAP: Duration = Duration::from_millis(150);
+/// The pages that a full sweep asks for at once, beside the first. That is about as much as the
+/// peer's allowance for serving us will bear.
+const EXTRA_PAGES_AT_ONCE: usize = 4;
+/// The extra pages of one link, each second and at once: a full pool's worth. Whoever causes one
+/// sweep after another, by freeing coins or by flooding, gets them at the slow pace.
+const EXTRA_PAGES: (u64, u64) = (1, 200);
 /// The pause after a page that could not be compared.
 const OTHER_TIP_GAP: Duration = Duration::from_millis(500);
 /// The mean pause between one link's routine pages.
@@ -28,15 +39,22 @@ const ROUTINE_GAP: Duration = Duration::from_secs(8);
 const ROUTINE_OFFERS: (u16, u16) = (256, 1024);
 /// What listing one transaction is charged, so that a peer cannot have us walk the pool for ever.
 pub(super) const LISTING_COST_BYTES: u64 = 64;
+/// A sweep goes no further while less than this is left of the peer's allowance. It would run into
+/// debt, and its requests for packages would wait with the rest.
+const SERVING_RESERVE_BYTES: u64 = 512 << 10;
 /// Our former tips that are remembered. A neighbour that leaves an older one is swept needlessly.
 const REMEMBERED_TIPS: usize = 32;
 
 /// Both directions of sweeping on one link.
 pub(super) struct Sweeps {
-    /// When to ask for the next page.
+    /// When to ask for more, and when we last did.
     due: Moment,
-    /// The page that the peer owes, and since when.
-    owed: Option<(PageStart, Moment)>,
+    asked: Moment,
+    /// The pages that the peer owes, oldest first.
+    owed: VecDeque<PageStart>,
+    extra_pages: Budget,
+    /// We ask for the pool as it is one block below our tip.
+    looks_back: bool,
     /// The quickest that a page has come, which is as good as a ping.
     pub(super) round_trip: Option<Duration>,
     /// A full sweep is under way.
@@ -51,9 +69,18 @@ pub(super) struct Sweeps {
 
 impl Sweeps {
     pub(super) fn new(now: Moment) -> Self {
-        let cursor = ChunkCursor::default();
-        let (is_running, is_wanted, peeks_next) = (false, true, false);
-        Self { due: now, owed: None, round_trip: None, is_running, is_wanted, peeks_next, cursor }
+        Self {
+            due: now,
+            asked: now,
+            owed: VecDeque::new(),
+            extra_pages: Budget::new(EXTRA_PAGES.0, EXTRA_PAGES.1, now),
+            looks_back: false,
+            round_trip: None,
+            is_running: false,
+            is_wanted: true,
+            peeks_next: false,
+            cursor: ChunkCursor::default(),
+        }
     }
 
     /// We may lack something, anywhere in the peer's pool. The best of it must not wait for a
@@ -65,7 +92,7 @@ impl Sweeps {
     }
 
     pub(super) fn is_busy(&self) -> bool {
-        self.is_full() && self.owed.is_none()
+        self.is_full() && self.owed.is_empty()
     }
 
     fn is_full(&self) -> bool {
@@ -105,20 +132,30 @@ impl Gossip {
     }
 
     pub(super) fn sweep_if_due(&mut self, slot: Slot, cx: &mut Context<'_>) {
+        let (now, may_look_back) = (cx.clock.now, self.knows_what_tip_confirmed(cx.clock.now));
         let neighbour = &mut self.neighbours[slot];
         let sweeps = &mut neighbour.sweeps;
         let can_take_more = neighbour.queue.is_empty() && neighbour.their_salt.is_some();
-        if sweeps.owed.is_some() || sweeps.due > cx.clock.now || !can_take_more || !cx.is_ready {
+        if !sweeps.owed.is_empty() || sweeps.due > now || !can_take_more || !cx.is_ready {
             return;
         }
         let (start, limit) = sweeps.next_page();
-        sweeps.owed = Some((start, cx.clock.now));
+        sweeps.asked = now;
+        sweeps.owed.push_back(start);
+        if sweeps.is_running && start == PageStart::Next {
+            while sweeps.owed.len() <= EXTRA_PAGES_AT_ONCE && sweeps.extra_pages.try_spend(1, now) {
+                sweeps.owed.push_back(start);
+            }
+        }
         if start == PageStart::Top {
             (sweeps.is_running, sweeps.is_wanted) = (true, false);
         }
         sweeps.peeks_next = !sweeps.is_running && start == PageStart::Next;
-        let height = cx.view.tip().height;
-        cx.outbox.send(neighbour.link, GossipMessage::Sweep { start, limit, height });
+        sweeps.looks_back &= sweeps.is_running && may_look_back;
+        let height = cx.view.tip().height.saturating_sub(sweeps.looks_back.into());
+        for _ in &sweeps.owed {
+            cx.outbox.send(neighbour.link, GossipMessage::Sweep { start, limit, height });
+        }
     }
 
     pub(super) fn handle_page(
@@ -128,10 +165,14 @@ impl Gossip {
         offers: &[Offer],
         cx: &mut Context<'_>,
     ) -> Result<(), &'static str> {
+        let (now, may_look_back) = (cx.clock.now, self.knows_what_tip_confirmed(cx.clock.now));
         let sweeps = &mut self.neighbours[slot].sweeps;
-        let (start, asked) = sweeps.owed.take().ok_or("a page that was not asked for")?;
-        let took = cx.clock.now - asked;
+        let start = sweeps.owed.pop_front().ok_or("a page that was not asked for")?;
+        let took = now - sweeps.asked;
         sweeps.round_trip = Some(sweeps.round_trip.map_or(took, |best| best.min(took)));
+        if offers.is_empty() && !sweeps.owed.is_empty() {
+            sweeps.extra_pages.refund(1);
+        }
         match (start, end) {
             (PageStart::Top, PageEnd::OtherTip) => {
                 (sweeps.is_running, sweeps.is_wanted) = (false, true)
@@ -140,12 +181,17 @@ impl Gossip {
             (PageStart::Top | PageStart::Next, PageEnd::Last) => sweeps.is_running = false,
             _ => {}
         }
-        let gap = match end {
-            _ if !sweeps.is_full() => ROUTINE_GAP.mul_f64(self.rng.random_range(0.5..1.5)),
-            PageEnd::OtherTip => OTHER_TIP_GAP,
-            PageEnd::More | PageEnd::Last => FULL_PAGE_GAP,
-        };
-        sweeps.due = cx.clock.now + gap;
+        if sweeps.owed.is_empty() {
+            // Just after a block, the peer is at our height or the one below. We try them by turns.
+            sweeps.looks_back ^= end == PageEnd::OtherTip;
+            sweeps.due = match end {
+                _ if !sweeps.is_full() => {
+                    now + ROUTINE_GAP.mul_f64(self.rng.random_range(0.5..1.5))
+                }
+                PageEnd::OtherTip if !may_look_back => now + OTHER_TIP_GAP,
+                _ => sweeps.asked + FULL_PAGE_GAP,
+            };
+        }
         self.handle_offers(slot, offers, Source::Sweep, cx);
         Ok(())
     }
@@ -159,9 +205,14 @@ impl Gossip {
         cx: &mut Context<'_>,
     ) {
         let neighbour = &mut self.neighbours[slot];
+        let mut decline =
+            |end| cx.outbox.send(neighbour.link, GossipMessage::Page { end, offers: Vec::new() });
         if height != cx.view.tip().height {
-            let page = GossipMessage::Page { end: PageEnd::OtherTip, offers: Vec::new() };
-            return cx.outbox.send(neighbour.link, page);
+            return decline(PageEnd::OtherTip);
+        }
+        if start == PageStart::Next && neighbour.serving.left(cx.clock.now) < SERVING_RESERVE_BYTES
+        {
+            return decline(PageEnd::More);
         }
         let mut cursor =
             if start == PageStart::Next { neighbour.sweeps.cursor } else { ChunkCursor::default() };

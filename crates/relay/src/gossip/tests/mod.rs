@@ -4,6 +4,7 @@ mod honest;
 mod hostile;
 mod mesh;
 mod overload;
+mod sweeps;
 mod ties;
 mod vacancies;
 

@@ -1,0 +1,80 @@
+//! How soon a full sweep ends, and what it may cost.
+
+use super::mesh::Mesh;
+use super::*;
+use crate::gossip::{GossipMessage, MAX_ITEMS, PageEnd, PageStart, Salt};
+
+/// Two members with no link, which both hold `count` payments. Returns those, cheapest first.
+fn sharing(count: u32) -> (Mesh, Vec<Tx>) {
+    let mut mesh = Mesh::new(2);
+    let shared: Vec<Tx> = (1..=count).map(|coin| payment(coin, 2_000 + u64::from(coin))).collect();
+    for tx in &shared {
+        (0..2).for_each(|index| mesh.submit(index, &[tx]));
+    }
+    mesh.run_ms(200);
+    (mesh, shared)
+}
+
+#[test]
+fn a_new_link_finds_the_cheapest_of_a_large_pool_in_seconds() {
+    let (mut mesh, _) = sharing(50_000);
+    let cheapest = payment(0, 1_000);
+    mesh.submit(0, &[&cheapest]);
+    mesh.run_ms(200);
+    mesh.link(0, 1);
+    mesh.run_ms(2_000);
+    assert!(mesh.holds(1, &[&cheapest]));
+}
+
+#[test]
+fn a_peer_that_still_lacks_our_newest_block_is_swept_and_the_block_is_not_downloaded() {
+    let (mut mesh, shared) = sharing(9_000);
+    let cheapest = payment(0, 1_000);
+    mesh.submit(0, &[&cheapest]);
+    mesh.run_ms(200);
+    mesh.mine(1, &shared[4_000..]);
+    mesh.link(0, 1);
+    mesh.run_ms(1_000);
+    assert!(mesh.holds(1, &[&cheapest]));
+    assert_eq!(mesh.members[1].gossip.stats().bodies, 1);
+}
+
+#[test]
+fn a_peer_that_stays_a_block_behind_is_not_swept_once_we_have_forgotten_that_block() {
+    let (mut mesh, shared) = sharing(100);
+    mesh.mine(1, &shared);
+    mesh.run_ms(8_000);
+    mesh.link(0, 1);
+    mesh.run_ms(3_000);
+    assert_eq!(mesh.members[1].gossip.stats().offers, 0);
+}
+
+#[test]
+fn whoever_causes_one_sweep_after_another_soon_gets_them_at_the_slow_pace() {
+    let (mut mesh, _) = sharing(30_000);
+    mesh.link(0, 1);
+    mesh.run_ms(100);
+    let mut pages_in_ten_seconds = || {
+        let before = mesh.members[1].gossip.stats().offers;
+        for _ in 0..100 {
+            mesh.say(0, 1, GossipMessage::Undone { tip: 7 });
+            mesh.run_ms(100);
+        }
+        (mesh.members[1].gossip.stats().offers - before) / MAX_ITEMS as u64
+    };
+    let pages = [(); 3].map(|()| pages_in_ten_seconds());
+    assert!(pages[0] > 100 && pages[2] <= 60, "{pages:?}");
+}
+
+#[test]
+fn a_peer_that_sweeps_too_fast_gets_empty_pages_and_is_still_read() {
+    let (mut mesh, _) = sharing(3_000);
+    mesh.link(9, 0);
+    mesh.say(9, 0, GossipMessage::Open(Salt(1)));
+    for _ in 0..200 {
+        mesh.say(9, 0, GossipMessage::Sweep { start: PageStart::Next, limit: u16::MAX, height: 0 });
+    }
+    let empty = GossipMessage::Page { end: PageEnd::More, offers: Vec::new() };
+    assert_eq!(mesh.to_puppets.last(), Some(&(9, empty)));
+    assert_eq!(mesh.members[0].gossip.stats().pauses, 0);
+}
