@@ -217,6 +217,9 @@ impl Gossip {
             return self.note_failure(target.prefix, owner, cx);
         }
         let missing = refusal.missing.first().map(|outpoint| outpoint.txid);
+        if missing.is_some() && want.is_some() {
+            self.neighbours[owner].note_orphan(cx.clock.now);
+        }
         case.obstacles = Obstacles::of(refusal);
         cx.pool.note_loser(refusal);
         let scope = scope_for(&case.txs, refusal, cx.pool);

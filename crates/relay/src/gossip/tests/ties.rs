@@ -11,17 +11,32 @@ use super::*;
 use crate::LinkId;
 
 /// Shows a member, whose tip holds `ours`, that a neighbour's tip of the same height holds `theirs`.
-fn tie(mesh: &mut Mesh, (member, ours): (usize, &[Tx]), (neighbour, theirs): (u64, &[Tx])) {
+fn tie(mesh: &mut Mesh, ours: (usize, &[Tx]), theirs: (u64, &[Tx])) {
+    show_rival(mesh, ours, theirs, true);
+}
+
+/// The same, but only the rival's header has come unless it `is_whole`.
+fn show_rival(
+    mesh: &mut Mesh,
+    (member, ours): (usize, &[Tx]),
+    (neighbour, theirs): (u64, &[Tx]),
+    is_whole: bool,
+) {
     let builders = [BuilderKey::public_key(&[7; 32])].into();
     let params = ChainParams { builders, ..ChainParams::default() };
     let key = BuilderKey::new(&[7; 32], &params).unwrap();
     let (store, verifier) = (Arc::new(MemoryStore::default()), Arc::new(StandInVerifier::new(0)));
     let mut chain = Chain::open(params, store, verifier, None).unwrap();
-    let [_, rival] = [ours, theirs].map(|txs| {
+    let [ours, theirs] = [ours, theirs].map(|txs| {
         let (parent, txs, payout) = (chain.tip(), txs.to_vec(), Script::faucet());
         let draft = Draft { parent, unix_s: 1 << 31, txs, fee_sat: 0, payout, extra_nonce: 0 };
-        chain.add_block(Arc::new(draft.assemble(&key).unwrap()), Vec::new()).unwrap()
+        Arc::new(draft.assemble(&key).unwrap())
     });
+    chain.add_block(ours, Vec::new()).unwrap();
+    let rival = chain.add_header(theirs.header()).unwrap();
+    if is_whole {
+        chain.add_block(theirs, Vec::new()).unwrap();
+    }
     while let Some(job) = chain.poll_job() {
         chain.finish(job.run());
     }
@@ -78,4 +93,25 @@ fn what_the_other_side_takes_from_our_branch_is_not_downloaded_again() {
     for member in &mesh.members {
         assert_eq!((member.pool.len(), member.gossip.stats().bodies), (300, 0));
     }
+}
+
+#[test]
+fn few_orphans_are_taken_from_a_rival_until_its_block_has_come_and_its_best_still_are() {
+    let mut mesh = Mesh::new(2);
+    let block: Vec<Tx> = (1..=3_000).map(|coin| payment(coin, 500)).collect();
+    mesh.mine(0, &block);
+    mesh.mine(1, &[]);
+    block.iter().for_each(|parent| mesh.submit(0, &[&child(parent, 0, 500)]));
+    mesh.run_ms(200);
+    mesh.link(1, 0);
+    show_rival(&mut mesh, (1, &[]), (0, &block), false);
+    mesh.run_ms(2_000);
+    let rescue = payment(0, 9_000);
+    mesh.submit(0, &[&rescue]);
+    mesh.run_ms(400);
+    assert!(mesh.holds(1, &[&rescue]));
+    assert!(mesh.members[1].gossip.stats().bodies < 500);
+    tie(&mut mesh, (1, &[]), (0, &block));
+    mesh.run_ms(2_000);
+    assert_eq!(mesh.members[1].pool.len(), 6_001);
 }

@@ -89,6 +89,11 @@ impl Gossip {
         arrived: impl Fn(HeaderId) -> &'a [Option<Tx>],
     ) {
         let (ties, tree) = (&mut self.ties, chain.tree());
+        for slot in self.neighbours.present().iter() {
+            let neighbour = &mut self.neighbours[slot];
+            let rival = tied.iter().find(|(link, _)| *link == neighbour.link);
+            neighbour.expect_orphans(rival.is_some_and(|(_, tip)| !tree[*tip].is_complete()));
+        }
         ties.links = tied.iter().map(|(link, _)| *link).collect();
         for rival in tied.iter().map(|(_, rival)| *rival).collect::<BTreeSet<_>>() {
             let fork = tree.fork(chain.tip_id(), rival);
