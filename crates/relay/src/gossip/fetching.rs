@@ -314,7 +314,7 @@ impl Gossip {
         }
     }
 
-    fn enqueue(&mut self, slot: Slot, want: Want, now: Moment) {
+    pub(super) fn enqueue(&mut self, slot: Slot, want: Want, now: Moment) {
         let share = ALL_QUEUED_WANTS / self.neighbours.present().len().next_power_of_two() as usize;
         let neighbour = &mut self.neighbours[slot];
         neighbour.queue.push(want);

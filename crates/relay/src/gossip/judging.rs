@@ -217,8 +217,10 @@ impl Gossip {
             return self.note_failure(target.prefix, owner, cx);
         }
         let missing = refusal.missing.first().map(|outpoint| outpoint.txid);
-        if missing.is_some() && want.is_some() {
-            self.neighbours[owner].note_orphan(cx.clock.now);
+        if let Some(want) = want.filter(|_| missing.is_some())
+            && let Some(orphans) = &mut self.neighbours[owner].early_orphans
+        {
+            orphans.note(want, cx.clock.now);
         }
         case.obstacles = Obstacles::of(refusal);
         cx.pool.note_loser(refusal);

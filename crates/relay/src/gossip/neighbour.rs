@@ -8,6 +8,7 @@ use super::asks::Asks;
 use super::express::{PushAllowance, Route};
 use super::fetching::Want;
 use super::sweep::Sweeps;
+use super::ties::EarlyOrphans;
 use super::{Magnitude, PeerStats, Salt};
 use crate::budget::Budget;
 use crate::{Direction, LinkId, Moment, Peer};
@@ -30,9 +31,6 @@ const GUEST_SHARES: u64 = 12;
 const THIN_START_BYTES: u64 = 96 << 10;
 /// What requests leave of the waste allowance, for the peer's offers and pushes.
 const SPARE_BYTES: u64 = 32 << 10;
-/// The orphans that we take, each second and at once, from a peer whose branch we are still fetching.
-/// Much of its pool spends from that branch, and would come in vain, in the way of the blocks.
-const EARLY_ORPHANS: (u64, u64) = (50, 256);
 
 /// One peer on a gossip link.
 pub(super) struct Neighbour {
@@ -59,7 +57,7 @@ pub(super) struct Neighbour {
     pub(super) waste: Budget,
     pub(super) serving: Budget,
     /// Present while it is on a rival branch that we have only part of.
-    early_orphans: Option<Budget>,
+    pub(super) early_orphans: Option<EarlyOrphans>,
     /// What is left of our last announcement to it. Fetching that is free, however much it was.
     pub(super) offered_bytes: u64,
     pub(super) stats: PeerStats,
@@ -107,20 +105,9 @@ impl Neighbour {
     /// we ask for is ours to ration.
     pub(super) fn can_take(&self, want: Want, now: Moment) -> bool {
         let at_risk = self.asks.cost_if_refused(want) + SPARE_BYTES;
-        let may_be_orphans = |allowed: &Budget| (self.asks.len() as u64) < allowed.left(now);
         self.asks.has_room()
             && at_risk <= self.waste.left(now)
-            && self.early_orphans.as_ref().is_none_or(may_be_orphans)
-    }
-
-    /// Notes whether its pool stands on rival blocks that have yet to reach us.
-    pub(super) fn expect_orphans(&mut self, are_expected: bool) {
-        let fresh = || Budget::new(EARLY_ORPHANS.0, EARLY_ORPHANS.1, Moment::START);
-        self.early_orphans = are_expected.then(|| self.early_orphans.take().unwrap_or_else(fresh));
-    }
-
-    pub(super) fn note_orphan(&mut self, now: Moment) {
-        self.early_orphans.iter_mut().for_each(|allowed| allowed.spend(1, now));
+            && self.early_orphans.as_ref().is_none_or(|it| it.allows_more(self.asks.len(), now))
     }
 
     /// Whether anyone could have opened this link.

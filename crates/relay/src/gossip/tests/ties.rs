@@ -115,3 +115,23 @@ fn few_orphans_are_taken_from_a_rival_until_its_block_has_come_and_its_best_stil
     mesh.run_ms(2_000);
     assert_eq!(mesh.members[1].pool.len(), 6_001);
 }
+
+#[test]
+fn early_orphans_that_were_too_many_to_park_do_not_wait_for_a_sweep() {
+    let mut mesh = Mesh::new(2);
+    for tx in (10_000..60_000).map(|coin| payment(coin, 5_000)) {
+        (0..2).for_each(|index| mesh.submit(index, &[&tx]));
+    }
+    let block: Vec<Tx> = (1..=320).map(|coin| payment(coin, 500)).collect();
+    mesh.mine(0, &block);
+    mesh.mine(1, &[]);
+    mesh.link(1, 0);
+    show_rival(&mut mesh, (1, &[]), (0, &block), false);
+    mesh.run_ms(100);
+    block.iter().for_each(|parent| mesh.submit(0, &[&child(parent, 0, 500)]));
+    mesh.run_ms(5_000);
+    assert!(mesh.members[1].gossip.stats().bodies >= 320);
+    tie(&mut mesh, (1, &[]), (0, &block));
+    mesh.run_ms(500);
+    assert_eq!(mesh.members[1].pool.len(), 50_640);
+}

@@ -7,6 +7,7 @@
 //! The other side does the same with our blocks, and then offers us what we have confirmed. A
 //! [`Roster`] of our own side of the fork lets us ignore that.
 
+mod orphans;
 mod reading;
 mod strays;
 
@@ -15,10 +16,12 @@ use std::sync::Arc;
 
 use ferro_chain::{BlockReader, Chain, HeaderId, Tx};
 
+pub(super) use self::orphans::EarlyOrphans;
 pub(super) use self::reading::Roster;
 use self::reading::{Found, Piece, Work};
 pub use self::reading::{TieJob, TieOutcome};
 use self::strays::Strays;
+use super::neighbour::SlotSet;
 use super::{Context, Gossip};
 use crate::LinkId;
 
@@ -33,6 +36,8 @@ pub(super) struct Ties {
     round: u64,
     /// The neighbours that are on a rival branch.
     links: Vec<LinkId>,
+    /// Those of them whose branch has not all come.
+    awaited: SlotSet,
     /// The lowest of our blocks that the roster has or is about to have.
     lowest_listed: Option<HeaderId>,
     unlisted: Vec<BlockReader>,
@@ -89,10 +94,12 @@ impl Gossip {
         arrived: impl Fn(HeaderId) -> &'a [Option<Tx>],
     ) {
         let (ties, tree) = (&mut self.ties, chain.tree());
-        for slot in self.neighbours.present().iter() {
-            let neighbour = &mut self.neighbours[slot];
-            let rival = tied.iter().find(|(link, _)| *link == neighbour.link);
-            neighbour.expect_orphans(rival.is_some_and(|(_, tip)| !tree[*tip].is_complete()));
+        ties.awaited = SlotSet::default();
+        let awaited = tied.iter().filter(|(_, rival)| !tree[*rival].is_complete());
+        for (link, _) in awaited {
+            let Some(slot) = self.neighbours.slot_of(*link) else { continue };
+            ties.awaited.insert(slot);
+            self.neighbours[slot].early_orphans.get_or_insert_with(EarlyOrphans::new);
         }
         ties.links = tied.iter().map(|(link, _)| *link).collect();
         for rival in tied.iter().map(|(_, rival)| *rival).collect::<BTreeSet<_>>() {
@@ -153,6 +160,18 @@ impl Gossip {
                     self.neighbours[slot].sweeps.note_missed(cx.clock.now);
                 }
             }
+        }
+        if is_done {
+            self.recall_early_orphans(cx);
+        }
+    }
+
+    /// Asks again for the orphans of each neighbour whose branch is no longer on its way.
+    fn recall_early_orphans(&mut self, cx: &mut Context<'_>) {
+        for slot in self.neighbours.present().without(self.ties.awaited).iter() {
+            let Some(orphans) = self.neighbours[slot].early_orphans.take() else { continue };
+            orphans.wants.into_iter().for_each(|want| self.enqueue(slot, want, cx.clock.now));
+            self.wake_at_next_tick(cx.clock.now);
         }
     }
 
