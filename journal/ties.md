@@ -79,10 +79,10 @@ In seed 4 the last 3,500 were in the other side's pools, and about half had no p
 them to be waiting for the new links' sweeps, which go best first through pools that have just grown
 tenfold.
 
-**So the ten seconds are still missed after a minute's partition at peak.** With the usual eight outbound
+**So the ten seconds were still missed after a minute's partition at peak.** With the usual eight outbound
 links, 675 and 646 packages were late, the p99 was 8.9 s and the slowest took 12.1 s. After a partition
 of 22 s (`--seconds 30 --seed 6`) the slowest took 3.3 s. With no partition (`--seed 5`, three links,
-2b00141) it took 0.8 s.
+2b00141) it took 0.8 s. [Healing](healing.md) shows that it was the sweeps, and what was done about it.
 
 ## A mistake in the timing
 
