@@ -57,6 +57,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 |---|---|
 | [Main loop](main-loop.md) | One thread owns the node and its links, gathers messages before waking, and allocates with mimalloc. |
 | [Cold caches](cold-caches.md) | A relay pays for each turn, so it reads ordinary gossip twice a tick, and sooner only for blocks and rescues. |
+| [Payments together](payments-together.md) | Lone payments from several wallets share a trip to the main loop and a sync, and leave in time for the tick. |
 | [Signatures](signatures-off-the-main-loop.md) | Costly ones are checked by a job, between a dry run and the real submission. |
 | [JSON-RPC](rpc-envelope.md) | An envelope of our own, because existing wallets' clients are not strict JSON-RPC 2.0. |
 | [Reading the whole pool](rpc-snapshots.md) | Copy it in slices, and copy again what changed meanwhile. |

@@ -11,7 +11,7 @@ In the 48-node run of [docs/performance.md](../docs/performance.md), the thread 
 
 | | |
 |---|---|
-| Let `sendrawtransaction` wait some milliseconds for company | Not built. It helps only the few busy relays, and a client that sends one payment after another would pay the whole wait each time. |
+| Let `sendrawtransaction` wait some milliseconds for company | Not built. It helps only the few busy relays, and a client that sends one payment after another would pay the whole wait each time. It was [built later](payments-together.md), with that client let through. |
 | fjall | Half the cost, but it was turned down for how it fails, and that has not changed. |
 | A log of our own, which redb takes over in batches | Chosen (7fce32f). |
 
