@@ -26,7 +26,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Courier](courier.md) | A wallet's package also goes straight to the builders, whose receipts drive its ladder. |
 | [Blocks](block-relay.md) | A block is pulled in pages that its header proves, so any peer can take over at any point. |
 | [Ties](ties.md) | A rival branch of equal work is fetched, and what only it has confirmed goes into the pool. |
-| [Healing](healing.md) | After a partition the time went to our own sweeps, and to orphans. What is left is bandwidth. |
+| [Healing](healing.md) | After a partition the time went to our own sweeps, and to orphans. Ties at peak still have little margin. |
 | [Discovery](discovery.md) | Address messages of our own instead of Kademlia, and a graph without hubs. |
 | [Transport](transport.md) | libp2p's Noise without its swarm, and two lanes of our own instead of yamux. |
 | [Overload](overload.md) | Windows follow the delay, so that the queue forms where the best goes first. |

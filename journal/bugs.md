@@ -50,7 +50,7 @@ The [fuzzers](../docs/fuzzing.md) found none of these. They came from reading th
 | After a partition in which both sides made blocks, payments from the losing side took 15 to 30 s to reach the other's builders, and not best first. | Returned transactions are not announced, since whoever saw the old branch has them. Those who had not were left to routine sweeps. A node now says which tip it has left. | `what_a_reorganization_returns_reaches_those_who_never_saw_the_old_branch` |
 | When a partition healed with branches of equal work, what had confirmed on one reached the other's builders only with the next block. | It was in no pool, and a rival block was not fetched ([ties](ties.md)). | `what_one_of_two_or_three_equal_branches_confirmed_reaches_the_others_builders` |
 | After a partition, payments that had waited in one side's pools took up to 11 s to reach the other's builder, and 12 s in a simulated tie. | A sweep asked for one page at a time, and stood still while the peer lacked our newest block ([healing](healing.md)). | `a_new_link_finds_the_cheapest_of_a_large_pool_in_seconds`, `a_peer_that_still_lacks_our_newest_block_is_swept_and_the_block_is_not_downloaded` |
-| In a simulated tie, orphans crowded out the blocks that they waited for, and one package took 18 s. | Every link fetched them at once, and what parking dropped was left to a second sweep. | `few_orphans_are_taken_from_a_rival_until_its_block_has_come_and_its_best_still_are`, `early_orphans_that_were_too_many_to_park_do_not_wait_for_a_sweep` |
+| In a simulated tie, orphans crowded out the blocks that they waited for. | Every link fetched them at once, and what parking dropped was left to a second sweep. | `few_orphans_are_taken_from_a_rival_until_its_block_has_come_and_its_best_still_are`, `early_orphans_that_were_too_many_to_park_do_not_wait_for_a_sweep` |
 | A saved package that returned just after a block stayed at its node for seconds. | It was held against the neighbours' floors from before the block. | `what_is_under_a_floor_that_a_block_is_about_to_lower_is_offered_when_it_falls` |
 | A full pool that had gained room went on lacking what its neighbours held. | A refusal for the floor was remembered for two blocks. | `a_healed_network_agrees_and_has_lost_nothing` |
 | `net up` failed about once in twenty starts on some machines. | Their outgoing connections use ports from 16,384, among ours. | `ports_keep_clear_of_a_lowered_outgoing_range` |
