@@ -23,7 +23,8 @@ const RETRY: Duration = Duration::from_secs(1);
 /// What is left to write. Each record is here once at most.
 #[derive(Debug, Default)]
 pub(super) struct Chores {
-    deletions: Vec<u64>,
+    /// In order, because neighbours share the disk's pages.
+    deletions: BTreeSet<u64>,
     notes: BTreeSet<Slot>,
     /// Those of the write that is under way.
     writing: Option<(Vec<u64>, BTreeSet<Slot>)>,
@@ -98,8 +99,8 @@ impl Saved {
         }
         let notes: BTreeSet<Slot> =
             std::iter::from_fn(|| chores.notes.pop_first()).take(CHANGES_PER_WRITE).collect();
-        let kept = chores.deletions.len().saturating_sub(CHANGES_PER_WRITE - notes.len());
-        let deletions = chores.deletions.split_off(kept);
+        let deletions = std::iter::from_fn(|| chores.deletions.pop_first());
+        let deletions: Vec<u64> = deletions.take(CHANGES_PER_WRITE - notes.len()).collect();
         let mut changes: Vec<_> = deletions.iter().map(|key| (*key, None)).collect();
         for slot in &notes {
             let record = &mut self.shelf[*slot];

@@ -30,6 +30,9 @@ const LOG_FILE: &str = "packages.log";
 const NOTE_FILE: &str = "logged";
 /// About 700 payments, which the table takes over in a few milliseconds.
 const LOG_BYTES: usize = 256 << 10;
+/// A deletion is small here and as dear as a record there. Without a limit of their own, 20,000 would
+/// fit, and a rescue would wait a second for the table to take them over.
+const MAX_DELETIONS: usize = 256;
 /// A sealed number: the file starts with its secret, and each entry with its length.
 const HEAD_BYTES: usize = 8 + SEAL_BYTES;
 /// In place of a record's length.
@@ -44,6 +47,8 @@ pub struct LoggedTable {
     /// Part of every seal. Old entries hold bytes that strangers chose, which must not pass for new.
     secret: u64,
     logged: Vec<Change>,
+    /// How many of those are deletions.
+    deletions: usize,
     end: usize,
     /// How much of a failed entry may still lie at `end`.
     failed_bytes: usize,
@@ -87,6 +92,7 @@ impl LoggedTable {
                 note,
                 secret,
                 logged: Vec::new(),
+                deletions: 0,
                 end: HEAD_BYTES,
                 failed_bytes: 0,
                 may_append: true,
@@ -104,13 +110,17 @@ impl LoggedTable {
 
     /// Makes and syncs `changes`, or leaves no trace of them, or says that it is in doubt.
     pub fn commit(&mut self, changes: Vec<Change>) -> Result<(), SavedError> {
-        if let Some(entry) = self.encode(&changes).filter(|_| self.may_append) {
+        let deletions = self.deletions + count_deletions(&changes);
+        let may_append = self.may_append && deletions <= MAX_DELETIONS;
+        if let Some(entry) = self.encode(&changes).filter(|_| may_append) {
             self.append(&entry)?;
             self.logged.extend(changes);
+            self.deletions = deletions;
         } else {
             self.may_append = false;
             self.table.commit(self.logged.iter().chain(&changes))?;
             self.logged.clear();
+            self.deletions = 0;
             (self.end, self.failed_bytes, self.may_append) = (HEAD_BYTES, 0, true);
         }
         if let Err(error) = self.acknowledge() {
@@ -174,6 +184,7 @@ impl LoggedTable {
             self.logged.extend(decode(body).ok_or_else(|| damage("an entry does not decode"))?);
             self.end += HEAD_BYTES + body.len() + SEAL_BYTES;
         }
+        self.deletions = count_deletions(&self.logged);
         let mut sealed = [0; 16 + SEAL_BYTES];
         self.note.read_at(&mut sealed, 0)?;
         let is_behind = unseal(&sealed, 0).is_some_and(|(noted, _)| *noted > *self.position());
@@ -243,6 +254,10 @@ fn decode(mut body: &[u8]) -> Option<Vec<Change>> {
         });
     }
     Some(changes)
+}
+
+fn count_deletions(changes: &[Change]) -> usize {
+    changes.iter().filter(|(_, bytes)| bytes.is_none()).count()
 }
 
 /// The table's records, which are in key order, after `changes`.

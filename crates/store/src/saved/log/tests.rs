@@ -198,3 +198,14 @@ fn a_write_that_a_crash_could_bring_back_is_said_to_be_in_doubt() {
         assert!(doubts > 0);
     }
 }
+
+#[test]
+fn deletions_do_not_pile_up_for_one_long_commit_of_the_table() {
+    let mut fixture = Fixture::new();
+    for first in (0..2_000).step_by(100) {
+        let deletions: Vec<Change> = (first..first + 100).map(|key| (key, None)).collect();
+        fixture.commit(&deletions).unwrap();
+        assert!(count_deletions(&fixture.log.logged) <= MAX_DELETIONS);
+    }
+    assert_eq!(fixture.log.table.commits(), Fixture::new().log.table.commits() + 6);
+}
