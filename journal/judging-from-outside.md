@@ -94,3 +94,87 @@ The one that was left was [a tie between two branches](ties.md).
 
 Ninety runs with faults back to back had not shown this, because another fault usually excuses the
 delay. It took runs with long calms.
+
+## On many machines
+
+Power cuts, slow disks, wrong clocks and lost machines must be done to machines from outside. Start
+a network on them with `ferro net plan --remote-rpc` and `ferro net host`. On another machine, run
+`ferro net list` and then `ferro faults --watch`. Write what you did in one more `.jsonl` file in that
+directory, in the format of `crates/check/src/event.rs`, and run `ferro check --dir` on it:
+
+    {"unix_us": 1799078752300000}
+    {"fault": {"kind": "partition", "nodes": [], "from_us": 72000000, "until_us": 102000000}}
+    {"disk_lost": {"node": 3, "from_us": 0, "until_us": 163000000}}
+
+The last such runs were at `85c5250`, with `--outbound 4`. In 320 s: each region loses power in turn; two regions are
+cut off for 30 s; all 16 machines lose power at once; a region's disks slow to 40 operations a second, and then it
+loses power; one region's clocks go 3 h ahead and another's 10 min behind; a region is not heard for 20 s; 10% of
+packets are lost between two regions; and all 16 lose power again. Since whole regions restarted together, only one
+first tip after a power cut could be judged.
+
+## The whole apparatus can fail
+
+- With `fsync` made to do nothing, none of 16 nodes came back from a power cut. The four logs that we
+  read said that the saved packages were damaged.
+- `ferro faults --nodes 4 --rate 100 --seconds 15 --at-once 0 --courier off --set saved.restore=false
+  --set pool.defences.restoration=false` left 52 packages unconfirmed, 26 of 30 victims of a cycle
+  waiting, and ladders on their lowest rung.
+
+## Earlier checks
+
+In no run was a package that could still confirm lost from a disk that we had left in place. These promises were
+broken, and each has [a fix and a test](bugs.md):
+
+| What was broken | Runs | Fixed by |
+|---|---|---|
+| -28: a starting node took the word of a peer that was starting too | seeds 1067, 2064 | `6d2de23` |
+| Ten seconds: after a partition, what the losing branch had confirmed took 15 to over 30 s to reach the winner's builders | 2021, 13 of 41 *splits*, and 293 packages on 16 machines. We traced three runs; at least one of the rest looks like the tie | `8a5eb08` |
+| -28: a node whose only peer died just after they met answered one block behind | 3 of 48 small runs | `d2bb46b` |
+| Ten seconds: when a partition healed in a [tie](ties.md), what one branch had confirmed waited for the next block | 4031, 4071, 4111 | `2b00141` |
+| A ladder showed a low rung for up to 1.6 s after the tip had reached its deadline less 2 | 38 of the first 46 runs that looked, and about 10 more | `5da9fb0` |
+| A ladder stayed low for a whole block, if that tip came during `submitladder` | at least 7 of about 100 small runs | `d1155e1` |
+| `/events` left out a `displaced` or a `restored` that a status had shown | 8231, 8351 | `d1155e1` |
+| A submission that met a full disk in mid-write got error -20, not `storage-failed` | 7332, at `fda93d0` | `85c5250`. The seed passes since, but the race is rare, so the evidence is a unit test |
+| A `conflicted` record ended 16 blocks after its conflict, not 24 | 8110, at `85c5250` | `a289a53` |
+| Ten seconds: 11 packages reached one builder 10 to 11 s after a one-way partition healed, with the machine's load at 185 | 4113, at `85c5250` | Perhaps `966f9df`: [a gain on real nodes is not shown](healing.md) |
+
+| Commits | Runs | Faults | Of them power cuts | Acknowledged | Failed |
+|---|--:|--:|--:|--:|--:|
+| `d518b5f` to `8a5eb08` | 318 | 8,169 | 128 | 59 million | 18 on one machine, and 2 of 4 on 16 |
+| `d2bb46b` | 61 | 1,138 | 60 | 10 million | 3 |
+| `a77fd71` | 54 | 1,216 | | 8.6 million | 0 |
+| `fda93d0`, with 88 of the last check's seeds | 88 | 1,529 | | 16 million | 1 |
+| `85c5250`, the same and two on 16 machines | 90 | 1,454 | 104 | 17 million | 3: seeds 4113, 8110 and 8200 |
+| `a289a53` | 11 | 384 | | 1.6 million | 0 |
+| `bb22780` to `e21e8b7`, nearly all with new seeds | 65 | 1,313 | | 6.8 million | 5, by the judge's mistake |
+
+That leaves out the small runs, and about 100 full ones made while the second set of checks was written. The first row
+includes real full disks, and a builder's machine destroyed and replaced, which were not repeated.
+`git show bb22780:docs/reliability.md` has the check of `85c5250` in full, with the simulated ties of that time,
+and `f8ee585` the first two rows.
+
+## Before the last check
+
+The same 88 seeds had been run twice, so we tried what they leave out: five builders, two outbound links, no timed
+blocks, a block a second, pools of 200,000 vbytes, disk faults alone, splits by gossip alone and across the world, and
+each of five `ferro attack`s in the middle of the faults. None of the 65 runs found a bug in the node. The judge gained
+three checks and lost two mistakes.
+
+**Ladders were judged only at their deadline**, although what they do before it is what a wallet pays for. Now each
+block on top of an earlier look must have cost a rung. And where nobody fights a ladder, no pool was full and no block
+was half full, it may be no higher than the number of blocks since it was saved. The third check is that records do end.
+
+**"It does not come down" could hardly fail.** A block that takes a lower rung is an excuse, and the judge accepted any
+block of the run that took any other rung. Most ladders end that way. Now the block must be no higher than the tip of
+the status. We found this by reading, and the node passes the stricter check.
+
+**Thousands of records were "lost"** in seeds 9020 and 9021, and more in 9233, 9254 and 9275:
+
+    --nodes 5 --block-interval 1 --kinds one-way-partition,partition,isolation,kill-in-reorg,restart
+      and for the first two      --silence-ms 25000 --at-once 2 --gap-ms 2000 --rate 1000
+      and for the other three    --kinds kill,old-disk --silence-ms 14000 --at-once 3 --gap-ms 1000 --rate 500
+
+In the first, a side stayed cut off for up to 65 blocks. Its records rightly ended at 24, and then the reorganization made them shallow
+again. The judge looked only at the present tip. It now also excuses a record that was 24 deep on a tip that the same
+node showed between the acknowledgement and the lookup. The same five records then passed. Every such package was
+decided again on the winning branch, which the judge still requires.
