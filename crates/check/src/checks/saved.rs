@@ -1,7 +1,6 @@
 //! Acknowledged packages: whether their nodes keep them, and what becomes of them.
 
 use std::collections::{HashMap, HashSet};
-use std::ops::Range;
 
 use bitcoin::Txid;
 
@@ -123,11 +122,8 @@ impl<'a> Debts<'a> {
                     && answer.at_us < asked_us
                     && self.is_owed(package, answer, answered_us)
             })?;
-            let buries = |it: &Branch| {
-                it.settled_depth(&self.history.ledger, &package.txids) >= BURIED_DEPTH
-            };
-            let is_buried = buries(branch)
-                || self.branches_shown(node, answer.at_us..asked_us).any(|it| buries(&it));
+            let is_buried =
+                self.buries(branch, package) || self.was_buried(package, answer, asked_us);
             (!is_buried).then_some([&package.line, &answer.line, line])
         });
         match owed {
@@ -142,20 +138,17 @@ impl<'a> Debts<'a> {
         }
     }
 
-    /// The chains that a node was surely on at some moment between these times. A record that ended
-    /// on one of them is not brought back by a reorganization, however deep.
-    fn branches_shown(
-        &self,
-        node: usize,
-        times_us: Range<u64>,
-    ) -> impl Iterator<Item = Branch<'a>> {
-        let is_within = move |it: &&Sighting| {
-            [it.at_us.saturating_sub(it.took_us), it.at_us]
-                .iter()
-                .all(|at_us| times_us.contains(at_us))
-        };
-        let shown = self.tips.get(&node).into_iter().flatten().copied().filter(is_within);
-        shown.filter_map(|it| self.history.chain.branch(&it.hash))
+    fn buries(&self, branch: &Branch, package: &Package) -> bool {
+        branch.settled_depth(&self.history.ledger, &package.txids) >= BURIED_DEPTH
+    }
+
+    /// Whether a node surely had a tip that buried the package, between its answer and `until_us`.
+    /// A record that ended so is not brought back by a reorganization, however deep.
+    fn was_buried(&self, package: &Package, answer: &Answer, until_us: u64) -> bool {
+        let tips = self.tips.get(&answer.node).into_iter().flatten();
+        tips.filter(|it| it.at_us.saturating_sub(it.took_us) >= answer.at_us && it.at_us < until_us)
+            .filter_map(|it| self.history.chain.branch(&it.hash))
+            .any(|branch| self.buries(&branch, package))
     }
 
     /// After a drain, every package that is still owed must be decided. Without one, all that can
@@ -181,7 +174,10 @@ impl<'a> Debts<'a> {
             let lost_its_footing = family().any(|txid| {
                 !package.txids.contains(&txid) && chain.holding(&txid).next().is_some()
             });
-            match package.acknowledgements().find(|it| self.is_owed(package, it, u64::MAX)) {
+            let binds = |it: &&Answer| {
+                self.is_owed(package, it, u64::MAX) && !self.was_buried(package, it, u64::MAX)
+            };
+            match package.acknowledgements().find(binds) {
                 Some(answer) if !lost_its_footing => {
                     let txid = package.txids[package.txids.len() - 1];
                     let problem =

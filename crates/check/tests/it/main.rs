@@ -175,6 +175,21 @@ fn a_record_that_its_own_node_saw_buried_stays_ended_after_a_deeper_reorganizati
 }
 
 #[test]
+fn a_package_whose_record_ended_so_need_not_confirm() {
+    let stuck = &[Check::Comebacks][..];
+    for (depth, node, broken) in [(24, 1, &[][..]), (23, 1, stuck), (24, 2, stuck)] {
+        expect(broken, |it| {
+            // The victim is conflicted from block 101 on, and is not in the chain that wins.
+            it.set("second", "/block/txids", json!([it.child, it.retreat]));
+            (2..=24).for_each(|height| it.add("", block(100 + height, 99 + height, height, &[])));
+            it.add("", tip(10 * SECOND, node, 100 + depth));
+            it.remove("reorganization");
+            it.remove("return");
+        });
+    }
+}
+
+#[test]
 fn a_record_must_end_with_the_next_block() {
     for (height, broken) in [(25, &[][..]), (26, &[Check::Expiries])] {
         expect(broken, |it| {
