@@ -71,8 +71,8 @@ The package has 28 members, and its parent has confirmed on one branch. On the o
 other relatives, and the cluster is full at 64. The simulator's check knows floors and conflicts, but not cluster
 limits. We have not changed it.
 
-**There is little margin, and seeds 12 and 7 were late in their last trials.** Neither was run to the end on the final
-code. In seed 12 each node of one side needs 139,000 transactions, which take 4 s of its 100 Mbit/s, and gets many of them
+**There is little margin, and seeds 12 and 7 are late.** Run to the end at b4cfc0f, they had 6,503 and 3,537 late of
+224,000, and the slowest took 10.4 and 11.6 s. Neither was run on the old code. In seed 12 each node of one side needs 139,000 transactions, which take 4 s of its 100 Mbit/s, and gets many of them
 twice. Nothing flows for the first 2 to 3 s, partly because a dial into a partition takes 5 s to fail. The simulator never
 resends its first packet, as TCP would. Giving up sooner would help here, and could shut out a peer that is only overloaded.
 
