@@ -122,8 +122,8 @@ first tip after a power cut could be judged.
 
 ## Earlier checks
 
-In no run was a package that could still confirm lost from a disk that we had left in place. These promises were
-broken, and each has [a fix and a test](bugs.md):
+In none of these runs was a package that could still confirm lost from a disk that we had left in place. These promises
+were broken, and each has [a fix and a test](bugs.md):
 
 | What was broken | Runs | Fixed by |
 |---|---|---|
@@ -147,6 +147,7 @@ broken, and each has [a fix and a test](bugs.md):
 | `85c5250`, the same and two on 16 machines | 90 | 1,454 | 104 | 17 million | 3: seeds 4113, 8110 and 8200 |
 | `a289a53` | 11 | 384 | | 1.6 million | 0 |
 | `bb22780` to `e21e8b7`, nearly all with new seeds | 65 | 1,313 | | 6.8 million | 5, by the judge's mistake |
+| `b4cfc0f` | 93 | 1,535 | | 16.5 million | 0 |
 
 That leaves out the small runs, and about 100 full ones made while the second set of checks was written. The first row
 includes real full disks, and a builder's machine destroyed and replaced, which were not repeated.
@@ -177,4 +178,12 @@ the status. We found this by reading, and the node passes the stricter check.
 In the first, a side stayed cut off for up to 65 blocks. Its records rightly ended at 24, and then the reorganization made them shallow
 again. The judge looked only at the present tip. It now also excuses a record that was 24 deep on a tip that the same
 node showed between the acknowledgement and the lookup. The same five records then passed. Every such package was
-decided again on the winning branch, which the judge still requires.
+decided again on the winning branch, so we went on requiring that.
+
+## The last check
+
+That was luck. At `32049f9`, seed 9254 met the other case. A rescue lost its anchor to a rival child in block 41, its
+node ended the record at block 65, and then a reorganization of 37 blocks undid the rival. The rival's own wallet had
+meanwhile spent its fee coin elsewhere, so nothing stood in the rescue's way, and it never confirmed. The node did what
+§4 says, so the judge now gives the end of a run the same excuse as a lookup, and passes that record. We count the run as
+failed all the same: it is the one time that we saw a package that could still confirm go missing from a good disk.
