@@ -1,0 +1,4 @@
+//! Tests of whole nodes, through their inputs and outputs alone.
+
+mod model;
+mod rig;

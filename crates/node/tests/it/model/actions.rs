@@ -1,0 +1,269 @@
+//! What wallets, strangers, builders and hardware do to the node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ferro_chain::Tx;
+use ferro_node::{Call, LadderSubmission, Submission};
+use rand::Rng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+
+use super::history::{Crash, History, Request};
+use super::maker::Maker;
+use super::record::{Fate, Record};
+use crate::rig::Health;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// `sendrawtransaction`.
+    Payment,
+    /// `submitpackage`.
+    Package,
+    Ladder,
+    /// A watchtower saves many unrelated transactions, each paying more than the last.
+    Batch,
+    /// A wallet submits an earlier package again, or one rung of a ladder.
+    Repeat,
+    /// A wallet double-spends a saved transaction.
+    Bump,
+    Abandon,
+    /// A stranger sends any package.
+    Stranger,
+    /// A stranger double-spends a saved transaction.
+    Rival,
+    /// A stranger double-spends any pooled transaction, which may free a saved one.
+    Cycle,
+    /// A stranger sends a saved package or a rung, as another copy of the ladder would.
+    Echo,
+    /// A stranger sends many unrelated transactions.
+    Flood,
+    Block,
+    /// Enough blocks to end some records.
+    ManyBlocks,
+    Reorganize,
+    ReorganizeDeeply,
+    Restart,
+    /// The chain moves while the node is down.
+    Outage,
+    /// The disk starts to fail, or recovers.
+    DiskFault,
+}
+
+impl Action {
+    pub const WEIGHTS: &[(Self, u32)] = &[
+        (Self::Payment, 60),
+        (Self::Package, 80),
+        (Self::Ladder, 60),
+        (Self::Batch, 4),
+        (Self::Repeat, 30),
+        (Self::Bump, 50),
+        (Self::Abandon, 20),
+        (Self::Stranger, 60),
+        (Self::Rival, 60),
+        (Self::Cycle, 60),
+        (Self::Echo, 10),
+        (Self::Flood, 40),
+        (Self::Block, 70),
+        (Self::ManyBlocks, 2),
+        (Self::Reorganize, 30),
+        (Self::ReorganizeDeeply, 2),
+        (Self::Restart, 20),
+        (Self::Outage, 5),
+        (Self::DiskFault, 10),
+    ];
+}
+
+impl History {
+    /// Starts one or more actions. The node has yet to come to rest after the last.
+    pub fn act(&mut self) {
+        let delay_ms = self.rng.random_range(0..=self.setup.write_ms);
+        self.rig.hosts[self.setup.subject()].saved.delay = Duration::from_millis(delay_ms);
+        if self.rng.random_bool(self.setup.crashes) {
+            let soon = Crash::AfterInputs(self.rng.random_range(0..12));
+            self.crash = Some(if self.rng.random() { soon } else { Crash::AtReply });
+        }
+        loop {
+            let weighted = self.setup.weights.choose_weighted(&mut self.rng, |(_, weight)| *weight);
+            self.span.actions += 1;
+            self.perform(weighted.expect("some action has a weight").0);
+            if !self.rng.random_bool(self.setup.overlaps) {
+                return;
+            }
+            let mut turns = 0..self.rng.random_range(0..10);
+            self.run_until(Duration::from_millis(delay_ms), |_| turns.next().is_none());
+        }
+    }
+
+    fn perform(&mut self, action: Action) {
+        match action {
+            Action::Payment => {
+                let tx = self.maker().payment();
+                self.submit(vec![tx], true);
+            }
+            Action::Package => {
+                let txs = self.maker().package();
+                self.submit(txs, false);
+            }
+            Action::Ladder => self.submit_ladder(),
+            Action::Batch => {
+                for index in 0..self.rng.random_range(5..50) {
+                    let tx = self.maker().filler_paying(2.0 + f64::from(index));
+                    self.submit(vec![tx], false);
+                }
+            }
+            Action::Repeat => self.saved_rung().into_iter().for_each(|it| self.submit(it, false)),
+            Action::Bump => self.rival_package().into_iter().for_each(|it| self.submit(it, false)),
+            Action::Abandon => self.abandon(),
+            Action::Stranger => {
+                let txs = self.maker().package();
+                self.push([txs]);
+            }
+            Action::Rival => {
+                let txs = self.rival_package();
+                self.push(txs);
+            }
+            Action::Cycle => self.cycle(),
+            Action::Echo => {
+                let txs = self.saved_rung();
+                self.push(txs);
+            }
+            Action::Flood => {
+                let count = self.rng.random_range(2..10);
+                let packages: Vec<_> = (0..count).map(|_| vec![self.maker().filler()]).collect();
+                self.push(packages);
+            }
+            Action::Block => self.mine(),
+            Action::ManyBlocks => self.mine_many(),
+            Action::Reorganize => self.reorganize(3),
+            Action::ReorganizeDeeply => self.reorganize(40),
+            Action::Restart | Action::Outage => self.restart(action == Action::Outage),
+            Action::DiskFault => self.change_disk_health(),
+        }
+    }
+
+    pub fn maker(&mut self) -> Maker<'_> {
+        Maker {
+            rng: &mut self.rng,
+            catalog: &mut self.catalog,
+            setup: &self.setup,
+            ledger: &self.ledger,
+            pool: self.rig.node(self.setup.subject()).pool(),
+        }
+    }
+
+    /// The members of a saved package, or of one rung of a ladder. It is usually open.
+    pub fn saved_rung(&mut self) -> Option<Vec<Tx>> {
+        let is_any = self.rng.random_bool(0.1);
+        let records = self.records.all.iter();
+        let records = records.filter(|it| is_any || !it.is_gone() && it.fate() == Fate::Open);
+        Some(records.choose(&mut self.rng)?.rungs.choose(&mut self.rng)?.members.clone())
+    }
+
+    /// A saved package in which one member, and what spends from it, has given way to a rival.
+    pub fn rival_package(&mut self) -> Option<Vec<Tx>> {
+        let members = self.saved_rung()?;
+        let victim = members.choose(&mut self.rng)?;
+        let rival = self.maker().rival(victim);
+        let is_parent = |tx: &&Tx| rival.outpoints().any(|coin| coin.txid == tx.txid());
+        let with_parents = self.rng.random_bool(0.6);
+        let parents = members.iter().filter(|tx| with_parents && is_parent(tx));
+        Some(parents.chain([&rival]).cloned().collect())
+    }
+
+    fn submit(&mut self, txs: Vec<Tx>, is_payment: bool) {
+        self.records.note_foreign(txs.iter());
+        let submission =
+            Submission { txs: txs.clone(), max_feerate: None, by_courier: !is_payment };
+        self.save(Call::Submit(submission), Record::package(txs, is_payment));
+    }
+
+    fn submit_ladder(&mut self) {
+        let (parents, children) = self.maker().ladder();
+        let blocks = if self.rng.random() { self.rng.random_range(1..10) } else { 1_000 };
+        let deadline_height = self.ledger.height() + blocks;
+        let record = Record::ladder(&parents, &children, deadline_height);
+        self.save(Call::Ladder(LadderSubmission { parents, children, deadline_height }), record);
+    }
+
+    fn save(&mut self, call: Call, mut record: Record) {
+        record.judge(&self.catalog, &self.ledger);
+        let valid = record.members().filter(|tx| self.catalog.has_valid_witness(tx));
+        let unconfirmed = record.rungs.iter().flat_map(|rung| &rung.unconfirmed);
+        record.on_disk = valid.chain(unconfirmed).map(Tx::txid).collect();
+        let id = self.rig.call(self.setup.subject(), call);
+        self.tell(|it| format!("  call {}: {}", id.0 % 1000, record.describe(&it.catalog)));
+        self.unanswered.insert(id, Request::Save(Box::new(record)));
+        self.observe();
+    }
+
+    fn abandon(&mut self) {
+        let Some(members) = self.saved_rung() else { return };
+        let tx = members.choose(&mut self.rng).expect("a package has a member");
+        let holders = self.records.live().filter(|record| record.holds(&tx.txid()));
+        if holders.count() > 1 || !self.unanswered.is_empty() {
+            return;
+        }
+        let id = self.rig.call(self.setup.subject(), Call::Abandon(tx.txid()));
+        let txs = std::slice::from_ref(tx);
+        self.tell(|it| format!("  call {}: abandon {}", id.0 % 1000, it.catalog.names(txs)));
+        self.unanswered.insert(id, Request::Abandon(tx.txid()));
+        self.observe();
+    }
+
+    fn cycle(&mut self) {
+        let mut pooled = self.node().pool().all_txs();
+        self.catalog.sort_parents_first(&mut pooled);
+        let recent = &pooled[pooled.len().saturating_sub(self.rng.random_range(1..8))..];
+        if let Some(victim) = recent.choose(&mut self.rng) {
+            let rival = self.maker().rival(victim);
+            self.push([vec![rival]]);
+        }
+    }
+
+    fn push(&mut self, packages: impl IntoIterator<Item = Vec<Tx>>) {
+        let packages: Vec<Vec<Tx>> = packages.into_iter().collect();
+        if packages.is_empty() {
+            return;
+        }
+        self.records.note_foreign(packages.iter().flatten());
+        self.tell(|it| {
+            let names: Vec<_> = packages.iter().map(|txs| it.catalog.names(txs)).collect();
+            format!("  a stranger sends {}", names.concat())
+        });
+        self.rig.push_as_stranger(self.setup.subject(), &packages);
+    }
+
+    /// Only a relay can miss blocks, or get its chain back after losing it.
+    fn restart(&mut self, is_outage: bool) {
+        self.kill();
+        if is_outage && self.setup.is_relay {
+            match self.rng.random_range(0..8) {
+                0..=3 => (0..self.rng.random_range(1..4)).for_each(|_| self.mine()),
+                4..=6 => self.reorganize(3),
+                _ => self.mine_many(),
+            }
+            if self.rng.random_bool(0.2) {
+                self.wipe_chain();
+            }
+        }
+        self.start();
+    }
+
+    pub fn wipe_chain(&mut self) {
+        self.tell(|_| "  the node's chain data is deleted".into());
+        self.rig.hosts[self.setup.subject()].chain = Arc::default();
+    }
+
+    pub fn change_disk_health(&mut self) {
+        let disk = &mut self.rig.hosts[self.setup.subject()].saved;
+        disk.spared_writes = self.rng.random_range(0..3);
+        disk.health = match disk.health {
+            Health::Sound if self.rng.random_bool(0.7) => Health::Full,
+            Health::Sound => Health::InDoubt,
+            _ => Health::Sound,
+        };
+        let (health, spared) = (disk.health, disk.spared_writes);
+        self.disk_sound_since = (health == Health::Sound).then_some(self.rig.now);
+        self.tell(|_| format!("  after {spared} more writes the disk is {health:?}"));
+    }
+}

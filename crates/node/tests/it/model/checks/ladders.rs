@@ -1,0 +1,106 @@
+//! A ladder never misses, never overpays, and never pays twice.
+
+use ferro_chain::Tx;
+use ferro_pool::Pool;
+
+use super::Violation;
+use crate::model::history::History;
+use crate::model::record::{Climb, Fate, Presence, Record};
+
+/// A ladder is on its dearest acceptable rung from this many blocks before its deadline.
+const LAST_BLOCKS: u32 = 2;
+
+impl History {
+    /// A block that leaves a pooled rung out obliges the ladder to climb.
+    pub(super) fn raise_ladders(&mut self) {
+        let span = &self.span;
+        if span.connected == 0 || span.disconnected > 0 || span.actions > 1 {
+            return;
+        }
+        for record in self.records.live_mut().filter(|record| record.fate() == Fate::Open) {
+            if let Some(climb) = &mut record.climb
+                && let Some(shown) = climb.last_shown
+            {
+                climb.owed = climb.owed.max(shown + 1).min(record.rungs.len() - 1);
+            }
+        }
+    }
+
+    /// Checks that no ladder is too low.
+    pub(super) fn check_ladders(&mut self) -> Result<(), Violation> {
+        let is_ladder = |it: &&Record| it.climb.is_some() && it.presence == Presence::Saved;
+        let ladders: Vec<Record> = self.records.live().filter(is_ladder).cloned().collect();
+        let template = if ladders.is_empty() { Vec::new() } else { self.template() };
+        ladders.iter().try_for_each(|ladder| self.check_ladder(ladder, &template))
+    }
+
+    fn check_ladder(&mut self, ladder: &Record, template: &[Tx]) -> Result<(), Violation> {
+        let (pool, climb) = (self.node().pool(), ladder.climb.expect("it is a ladder"));
+        let is_paid = |child: &&Tx| pool.contains(&child.txid()) || self.ledger.is_confirmed(child);
+        if ladder.rungs.iter().map(|rung| rung.child()).filter(is_paid).count() > 1 {
+            return Err(self.violation("a ladder pays twice", ladder, "two rungs are in"));
+        }
+        let Some(shown) = ladder.shown(pool) else { return Ok(()) };
+        let child = ladder.rungs[shown].child().txid();
+        let (least, kind) = if self.ledger.height() + LAST_BLOCKS >= climb.deadline_height {
+            (shown + 1, "a ladder is not on its dearest acceptable rung at its deadline")
+        } else if !self.setup.is_relay && template.iter().all(|tx| tx.txid() != child) {
+            (shown + 1, "a ladder stays on a rung that is out of the template")
+        } else if shown < climb.owed {
+            (climb.owed, "a ladder is below a rung that it had reached, or that a block called for")
+        } else {
+            return Ok(());
+        };
+        for (index, rung) in ladder.rungs.iter().enumerate().skip(least) {
+            if ladder.can_offer(rung) && self.is_acceptable(rung.package()) {
+                let detail = format!("it shows rung {shown}, and rung {index} is acceptable");
+                return Err(self.violation(kind, ladder, &detail));
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks that no ladder has passed a rung that would have done.
+    pub(super) fn check_overpayment(&mut self) -> Result<(), Violation> {
+        let span = &self.span;
+        // Between two tips, the model cannot tell what an earlier pool would have taken.
+        let tips = span.connected + span.disconnected;
+        let is_clear = !self.setup.is_relay && (tips == 0 || tips == 1 && span.actions == 1);
+        for at in 0..self.records.all.len() {
+            let ladder = &self.records.all[at];
+            let Some(mut climb) = ladder.climb.filter(|_| !ladder.is_gone()) else { continue };
+            climb.allowed = climb.allowed.saturating_add(span.connected as usize);
+            climb.allowed = climb.allowed.max(climb.highest_foreign.unwrap_or(0));
+            let sufficed = |index: &usize| self.always_sufficed(ladder, *index);
+            if is_clear && let Some(index) = (climb.allowed..climb.highest).find(sufficed) {
+                let detail = format!("it showed rung {}, where {index} would do", climb.highest);
+                return Err(self.violation("a ladder overpays", ladder, &detail));
+            }
+            climb.allowed = climb.allowed.max(climb.highest);
+            self.records.all[at].climb = Some(climb);
+        }
+        Ok(())
+    }
+}
+
+impl Climb {
+    /// Near its deadline, a ladder may go to the top.
+    pub fn note_tip(&mut self, height: u32) {
+        if height + LAST_BLOCKS >= self.deadline_height {
+            self.allowed = usize::MAX;
+        }
+    }
+}
+
+impl Record {
+    /// Remembers where it stands now that all is checked.
+    pub(super) fn note_rest(&mut self, pool: &Pool) {
+        let is_sure = self.presence == Presence::Saved;
+        self.last_state = (is_sure && !self.has_lost_ancestor()).then(|| self.state(pool));
+        let shown = self.shown(pool).filter(|_| is_sure);
+        if let Some(climb) = &mut self.climb {
+            climb.last_shown = shown.filter(|_| shown > climb.highest_foreign);
+            climb.owed = climb.owed.max(climb.last_shown.unwrap_or(0));
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! A naive model of saved packages and ladders (`docs/spec.md` §1 and §3 to §5), and a driver that
+//! holds a real node to it through random histories.
+//!
+//! A history is a series of steps. In each, something happens to the node ([`actions`],
+//! [`mining`]), the node has two seconds to come to rest, and then the model tries every record and
+//! every rung against the pool and the template ([`checks`]). The model keeps no index and waits for
+//! nothing. It knows what clients were told ([`records`]) and what is in the chain ([`ledger`]).
+
+mod actions;
+mod catalog;
+mod checks;
+mod history;
+mod ledger;
+mod maker;
+mod mining;
+mod record;
+mod records;
+mod search;
+mod setup;
+mod supersession;
+
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+use checks::Violation;
+use history::History;
+use search::{Trial, search};
+
+#[test]
+#[ignore = "saved packages do not keep these promises yet"]
+fn one_node_keeps_its_promises() {
+    search::<History>(20_000);
+}
+
+impl Trial for History {
+    const TEST: &str = "one_node_keeps_its_promises -- --ignored";
+    const STEPS: u64 = 100;
+
+    fn new(seed: u64, is_told: bool) -> Self {
+        let mut history = History::new(seed, is_told);
+        history.tell(|it| it.setup.to_string());
+        history
+    }
+
+    fn step(&mut self, dice: u64) -> Result<(), Violation> {
+        self.rng = SmallRng::seed_from_u64(dice);
+        self.act();
+        self.check()
+    }
+
+    fn story(mut self) -> Vec<String> {
+        if self.rig.is_running(self.setup.subject()) {
+            self.tell_pool();
+        }
+        self.story.unwrap_or_default()
+    }
+}

@@ -1,0 +1,235 @@
+//! One saved package or ladder, as the specification describes it.
+
+use std::collections::BTreeSet;
+
+use ferro_chain::{Tx, Txid};
+use ferro_node::PackageState;
+use ferro_pool::Pool;
+
+use super::catalog::Catalog;
+use super::ledger::Ledger;
+
+/// How long a confirmed `sendrawtransaction` is kept.
+const PAYMENT_BLOCKS: u32 = 24;
+
+#[derive(Clone)]
+pub struct Record {
+    /// Later submissions have higher stamps.
+    pub stamp: u64,
+    pub presence: Presence,
+    /// A plain package has one.
+    pub rungs: Vec<Rung>,
+    /// Whether only `sendrawtransaction` has submitted it.
+    pub is_payment: bool,
+    pub climb: Option<Climb>,
+    /// The members and ancestors that the node must have on disk, with valid witnesses.
+    pub on_disk: BTreeSet<Txid>,
+    /// Those that it has seen leave the chain, and may not have had time to write yet.
+    pub in_memory: BTreeSet<Txid>,
+    /// Whether some tip since the last check was deep enough to end it.
+    pub was_buried: bool,
+    /// Its state at the last check, and the events since. A crash forgets both.
+    pub last_state: Option<PackageState>,
+    pub events: Vec<&'static str>,
+    /// An event that a call has made due.
+    pub owed_event: Option<&'static str>,
+}
+
+/// Whether the node must have a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Presence {
+    Saved,
+    /// The specification allows either, as after a call that a crash left unanswered. The node's
+    /// next answer decides, and binds it from then on.
+    Unknown,
+    /// The same, but a failed write may still be on disk, so only a restart decides.
+    InDoubt,
+    Gone(Cause),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cause {
+    NeverSaved,
+    Abandoned,
+    Superseded,
+    /// `is_final` is false until the node has had time to delete it from the disk.
+    Buried {
+        is_final: bool,
+    },
+}
+
+/// A package, or the parents of a ladder with one of its children.
+#[derive(Clone)]
+pub struct Rung {
+    /// As submitted. A ladder's child comes last.
+    pub members: Vec<Tx>,
+    /// The members and ancestors that are not in the chain, parents first.
+    pub unconfirmed: Vec<Tx>,
+    pub fate: Fate,
+}
+
+/// What the chain says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    Open,
+    Confirmed { height: u32 },
+    Conflicted { height: u32 },
+}
+
+/// Where a ladder may and must be.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Climb {
+    pub deadline_height: u32,
+    /// It must be this high, if a rung this high is acceptable.
+    pub owed: usize,
+    /// The same after a crash.
+    pub owed_on_disk: usize,
+    /// It may be this high without any further reason.
+    pub allowed: usize,
+    /// The highest rung that has been in the pool.
+    pub highest: usize,
+    /// The highest rung that reached the pool by another way than this ladder.
+    pub highest_foreign: Option<usize>,
+    /// The rung that was pooled at the last check.
+    pub last_shown: Option<usize>,
+}
+
+impl Record {
+    pub fn package(members: Vec<Tx>, is_payment: bool) -> Self {
+        Self { is_payment, ..Self::new(vec![members]) }
+    }
+
+    pub fn ladder(parents: &[Tx], children: &[Tx], deadline_height: u32) -> Self {
+        let rung = |child| parents.iter().chain([child]).cloned().collect();
+        let climb = Some(Climb { deadline_height, ..Climb::default() });
+        Self { climb, ..Self::new(children.iter().map(rung).collect()) }
+    }
+
+    fn new(rungs: Vec<Vec<Tx>>) -> Self {
+        let rung = |members| Rung { members, unconfirmed: Vec::new(), fate: Fate::Open };
+        Self {
+            stamp: 0,
+            presence: Presence::Saved,
+            rungs: rungs.into_iter().map(rung).collect(),
+            is_payment: false,
+            climb: None,
+            on_disk: BTreeSet::new(),
+            in_memory: BTreeSet::new(),
+            was_buried: false,
+            last_state: None,
+            events: Vec::new(),
+            owed_event: None,
+        }
+    }
+
+    pub fn is_gone(&self) -> bool {
+        matches!(self.presence, Presence::Gone(_))
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = &Tx> {
+        self.rungs.iter().flat_map(|rung| &rung.members)
+    }
+
+    pub fn holds(&self, txid: &Txid) -> bool {
+        self.members().any(|tx| tx.txid() == *txid)
+    }
+
+    /// Whether submitting `other` only repeats this one.
+    pub fn is_same(&self, other: &Self) -> bool {
+        let is_same = |(ours, theirs): (&Rung, &Rung)| {
+            ours.is_named(&theirs.members.iter().map(Tx::txid).collect::<Vec<_>>())
+        };
+        self.climb.is_some() == other.climb.is_some()
+            && self.rungs.len() == other.rungs.len()
+            && self.rungs.iter().zip(&other.rungs).all(is_same)
+    }
+
+    /// Works out afresh what the chain says about each rung.
+    pub fn judge(&mut self, catalog: &Catalog, ledger: &Ledger) {
+        for rung in &mut self.rungs {
+            rung.unconfirmed = catalog.unconfirmed_family(&rung.members, ledger);
+            let conflict =
+                rung.unconfirmed.iter().filter_map(|tx| ledger.conflict_height(tx)).min();
+            let heights = rung.members.iter().map(|tx| ledger.confirmed_height(&tx.txid()));
+            rung.fate = match (conflict, heights.max().flatten()) {
+                (Some(height), _) => Fate::Conflicted { height },
+                (None, Some(height)) if rung.unconfirmed.is_empty() => Fate::Confirmed { height },
+                _ => Fate::Open,
+            };
+        }
+    }
+
+    /// A ladder is confirmed with any rung, and conflicted with its last.
+    pub fn fate(&self) -> Fate {
+        let rank = |fate: &Fate| match *fate {
+            Fate::Conflicted { height } => (0, height),
+            Fate::Open => (1, 0),
+            Fate::Confirmed { height } => (2, height),
+        };
+        self.rungs.iter().map(|rung| rung.fate).max_by_key(rank).expect("there is a rung")
+    }
+
+    pub fn state(&self, pool: &Pool) -> PackageState {
+        match self.fate() {
+            Fate::Confirmed { .. } => PackageState::Confirmed,
+            Fate::Conflicted { .. } => PackageState::Conflicted,
+            Fate::Open if self.shown(pool).is_some() => PackageState::Pooled,
+            Fate::Open => PackageState::Waiting,
+        }
+    }
+
+    /// The rung that is in the pool.
+    pub fn shown(&self, pool: &Pool) -> Option<usize> {
+        self.rungs.iter().rposition(|rung| {
+            rung.fate == Fate::Open && rung.unconfirmed.iter().all(|tx| pool.contains(&tx.txid()))
+        })
+    }
+
+    pub fn is_buried(&self, tip_height: u32, keep_blocks: u32) -> bool {
+        match self.fate() {
+            Fate::Open => false,
+            Fate::Confirmed { height } if self.is_payment => tip_height >= height + PAYMENT_BLOCKS,
+            Fate::Confirmed { height } | Fate::Conflicted { height } => {
+                tip_height >= height + keep_blocks
+            }
+        }
+    }
+
+    pub fn knows(&self, tx: &Tx) -> bool {
+        self.on_disk.contains(&tx.txid()) || self.in_memory.contains(&tx.txid())
+    }
+
+    /// Whether it has an unconfirmed ancestor that the node need not know: one that was confirmed
+    /// when it was saved, and whose block the node lost in a crash instead of undoing it.
+    pub fn has_lost_ancestor(&self) -> bool {
+        self.rungs.iter().flat_map(|rung| &rung.unconfirmed).any(|tx| !self.knows(tx))
+    }
+
+    pub fn describe(&self, catalog: &Catalog) -> String {
+        let rungs: Vec<String> = self.rungs.iter().map(|it| catalog.names(&it.members)).collect();
+        match self.climb {
+            Some(climb) => format!("ladder {}, deadline {}", rungs.concat(), climb.deadline_height),
+            None if self.is_payment => format!("payment {}", rungs[0]),
+            None => format!("package {}", rungs[0]),
+        }
+    }
+}
+
+impl Rung {
+    /// The child, if this is a ladder's rung.
+    pub fn child(&self) -> &Tx {
+        self.members.last().expect("a package has a member")
+    }
+
+    /// Whether these are the txids of its members, in any order.
+    pub fn is_named(&self, txids: &[Txid]) -> bool {
+        self.members.len() == txids.len()
+            && self.members.iter().all(|tx| txids.contains(&tx.txid()))
+    }
+
+    /// What a wallet would submit to bring it back. Confirmed members keep it connected.
+    pub fn package(&self) -> Vec<Tx> {
+        let is_confirmed = |tx: &&Tx| self.unconfirmed.iter().all(|it| it.txid() != tx.txid());
+        self.members.iter().filter(is_confirmed).chain(&self.unconfirmed).cloned().collect()
+    }
+}

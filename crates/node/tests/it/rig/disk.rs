@@ -1,0 +1,91 @@
+//! The disk that holds a node's saved packages. It can be slow, fail, and lose power.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use ferro_node::{Input, StorageError, Write};
+use ferro_relay::Moment;
+
+/// What the disk does with a write.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Health {
+    #[default]
+    Sound,
+    /// The write fails and leaves no trace.
+    Full,
+    /// The write fails but stays, so that the next start finds it.
+    InDoubt,
+}
+
+#[derive(Default)]
+pub struct SavedDisk {
+    pub health: Health,
+    /// How many more writes succeed before `health` applies.
+    pub spared_writes: u32,
+    /// How long a write takes.
+    pub delay: Duration,
+    records: BTreeMap<u64, Vec<u8>>,
+    queue: VecDeque<(Moment, Write)>,
+    /// A write that failed and could not be undone. The next sound write undoes it.
+    in_doubt: Option<Write>,
+}
+
+impl SavedDisk {
+    pub fn push(&mut self, write: Write, now: Moment) {
+        self.queue.push_back((now + self.delay, write));
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    /// When the oldest write will be done.
+    pub fn due_at(&self) -> Moment {
+        self.queue.front().map_or(Moment::NEVER, |(due_at, _)| *due_at)
+    }
+
+    /// Finishes the oldest write, and returns the input that reports it.
+    pub fn finish(&mut self) -> Input {
+        let (_, write) = self.queue.pop_front().expect("a write is due");
+        let id = write.id;
+        let health = if self.spared_writes > 0 { Health::Sound } else { self.health };
+        self.spared_writes = self.spared_writes.saturating_sub(1);
+        let result = match health {
+            Health::Sound => {
+                self.in_doubt = None;
+                self.apply(write);
+                Ok(())
+            }
+            Health::InDoubt if self.in_doubt.is_none() => {
+                self.in_doubt = Some(write);
+                Err(StorageError::InDoubt("the disk is gone".into()))
+            }
+            _ => Err(StorageError::Failed("the disk is full".into())),
+        };
+        Input::Written(id, result)
+    }
+
+    /// Of the writes that were not yet reported, only the first `survivors` reach the disk.
+    pub fn lose_power(&mut self, survivors: usize) {
+        let survivors = if self.health == Health::Sound { survivors } else { 0 };
+        let queued = std::mem::take(&mut self.queue).into_iter().take(survivors);
+        let in_doubt = self.in_doubt.take().filter(|_| queued.len() == 0);
+        for write in in_doubt.into_iter().chain(queued.map(|(_, write)| write)) {
+            self.apply(write);
+        }
+    }
+
+    /// What a starting node is given.
+    pub fn contents(&self) -> Vec<(u64, Vec<u8>)> {
+        self.records.clone().into_iter().collect()
+    }
+
+    fn apply(&mut self, write: Write) {
+        for (key, value) in write.changes {
+            match value {
+                Some(bytes) => self.records.insert(key, bytes),
+                None => self.records.remove(&key),
+            };
+        }
+    }
+}

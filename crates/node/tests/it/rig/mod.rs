@@ -1,0 +1,213 @@
+//! A few real nodes wired together in memory, under virtual time, run one input at a time.
+
+mod disk;
+mod members;
+mod stranger;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use ferro_chain::MemoryStore;
+use ferro_node::{Call, CallId, Disk, Event, Input, Node, Output, Reply, Settings};
+use ferro_relay::gossip::GossipMessage;
+use ferro_relay::wire::Message;
+use ferro_relay::{Clock, Contact, LinkAction, LinkId, Moment};
+
+pub use disk::{Health, SavedDisk};
+pub use members::{builder_key, contact, network};
+
+/// The wall clock when a rig starts: early in 2027.
+const START_UNIX_MS: u64 = 1_800_000_000_000;
+
+/// One end of a link: a host, and its name for the link.
+type End = (usize, LinkId);
+
+pub struct Rig {
+    pub now: Moment,
+    pub hosts: Vec<Host>,
+    /// Whether links between hosts carry packages by gossip, or only blocks.
+    pub carries_gossip: bool,
+    /// Replies that nobody has taken yet, oldest first.
+    pub replies: VecDeque<(CallId, Reply)>,
+    inbox: VecDeque<(usize, Input)>,
+    links: BTreeMap<End, End>,
+    strangers: Vec<End>,
+    /// Counts calls, starts and strangers, to give each a name of its own.
+    serial: u64,
+}
+
+/// A machine: its disks, and the node that may be running on it.
+pub struct Host {
+    pub settings: Settings,
+    pub chain: Arc<MemoryStore>,
+    pub saved: SavedDisk,
+    /// Events that nobody has taken yet, oldest first.
+    pub events: Vec<Event>,
+    node: Option<Box<Node>>,
+    timeout: Moment,
+}
+
+impl Rig {
+    /// Starts a node with empty disks for each of these settings.
+    pub fn new(settings: Vec<Settings>, seed: u64) -> Self {
+        let host = |settings| Host {
+            settings,
+            chain: Arc::default(),
+            saved: SavedDisk::default(),
+            events: Vec::new(),
+            node: None,
+            timeout: Moment::NEVER,
+        };
+        let mut rig = Self {
+            now: Moment::START,
+            hosts: settings.into_iter().map(host).collect(),
+            carries_gossip: true,
+            replies: VecDeque::new(),
+            inbox: VecDeque::new(),
+            links: BTreeMap::new(),
+            strangers: Vec::new(),
+            serial: seed << 24,
+        };
+        (0..rig.hosts.len()).for_each(|host| rig.start(host));
+        rig
+    }
+
+    pub fn clock(&self) -> Clock {
+        Clock { now: self.now, unix_ms: START_UNIX_MS + self.now.as_micros() / 1000 }
+    }
+
+    pub fn is_running(&self, host: usize) -> bool {
+        self.hosts[host].node.is_some()
+    }
+
+    pub fn node(&self, host: usize) -> &Node {
+        self.hosts[host].node.as_ref().expect("the node is running")
+    }
+
+    pub fn start(&mut self, index: usize) {
+        let mut seed = [0; 32];
+        seed[..8].copy_from_slice(&self.next_serial().to_le_bytes());
+        let (clock, host) = (self.clock(), &mut self.hosts[index]);
+        let disk =
+            Disk { chain: host.chain.clone(), saved: host.saved.contents(), contacts: Vec::new() };
+        let node = Node::new(host.settings.clone(), disk, seed, clock).expect("a sound disk");
+        host.node = Some(Box::new(node));
+        self.carry_out(index);
+    }
+
+    /// Cuts the power. Only the first `surviving_writes` of those under way reach the disk.
+    pub fn kill(&mut self, index: usize, surviving_writes: usize) {
+        let host = &mut self.hosts[index];
+        (host.node, host.timeout) = (None, Moment::NEVER);
+        host.saved.lose_power(surviving_writes);
+        self.inbox.retain(|(to, _)| *to != index);
+        self.strangers.retain(|(to, _)| *to != index);
+        let ends: Vec<End> = self.links.keys().copied().filter(|end| end.0 == index).collect();
+        ends.into_iter().for_each(|end| self.hang_up(end));
+    }
+
+    /// Makes a call, whose reply will join [`replies`](Self::replies).
+    pub fn call(&mut self, host: usize, call: Call) -> CallId {
+        let id = CallId(self.next_serial());
+        self.deliver(host, Input::Call(id, call));
+        id
+    }
+
+    /// Makes a call that needs neither time nor the disk, and returns its reply.
+    pub fn ask(&mut self, host: usize, call: Call) -> Reply {
+        let id = self.call(host, call);
+        let at = self.replies.iter().rposition(|(answered, _)| *answered == id);
+        self.replies.remove(at.expect("the reply comes at once")).expect("it was found").1
+    }
+
+    /// Gives one node one input, unless nothing happens by `end`. Returns which node it was.
+    pub fn turn(&mut self, end: Moment) -> Option<usize> {
+        let (host, input) = self.inbox.pop_front().or_else(|| self.wait(end))?;
+        self.deliver(host, input);
+        Some(host)
+    }
+
+    /// Lets time pass until the next write or timer, or until `end` if that is sooner.
+    fn wait(&mut self, end: Moment) -> Option<(usize, Input)> {
+        let now = self.now;
+        let next = self.hosts.iter().enumerate().flat_map(|(index, host)| {
+            [(host.saved.due_at().max(now), false, index), (host.timeout.max(now), true, index)]
+        });
+        let (at, is_timer, index) = next.min().expect("there is a host");
+        self.now = at.min(end).max(now);
+        (at <= end).then(|| match is_timer {
+            true => (index, Input::Timer),
+            false => (index, self.hosts[index].saved.finish()),
+        })
+    }
+
+    fn deliver(&mut self, host: usize, input: Input) {
+        let clock = self.clock();
+        self.node_mut(host).handle(clock, input);
+        self.carry_out(host);
+    }
+
+    fn carry_out(&mut self, host: usize) {
+        while let Some(output) = self.node_mut(host).poll_output() {
+            match output {
+                Output::Link(action) => self.act_on_link(host, action),
+                Output::Reply(id, reply) => self.replies.push_back((id, reply)),
+                Output::Job(job) => self.inbox.push_back((host, Input::JobDone(job.run()))),
+                Output::Write(write) => self.hosts[host].saved.push(write, self.now),
+                Output::Event(event) => self.hosts[host].events.push(event),
+                Output::RememberContacts(_) => {}
+                Output::Stop(error) => panic!("the node stopped: {error}"),
+            }
+        }
+        self.hosts[host].timeout = self.node(host).poll_timeout();
+    }
+
+    fn act_on_link(&mut self, host: usize, action: LinkAction) {
+        match action {
+            LinkAction::Dial { link, contact } => self.dial((host, link), contact),
+            LinkAction::Send { link, message } => {
+                let is_dropped = !self.carries_gossip
+                    && matches!(&message, Message::Gossip(it) if !matches!(it, GossipMessage::Open(_)));
+                if let Some(&(to, link)) = self.links.get(&(host, link)).filter(|_| !is_dropped) {
+                    self.inbox.push_back((to, Input::Message(link, message)));
+                }
+            }
+            LinkAction::Close { link, .. } => self.hang_up((host, link)),
+            LinkAction::Pause { .. } => {}
+        }
+    }
+
+    fn dial(&mut self, from: End, callee: Contact) {
+        let answers = |to: &usize| contact(*to) == callee && self.is_running(*to);
+        let Some(to) = (0..self.hosts.len()).find(answers) else {
+            return self.inbox.push_back((from.0, Input::LinkDown(from.1)));
+        };
+        let to = (to, self.node_mut(to).new_link());
+        for ((host, link), other) in [(to, from), (from, to)] {
+            let Contact { id: peer, address } = contact(other.0);
+            self.links.insert((host, link), other);
+            self.inbox.push_back((host, Input::LinkUp { link, peer, address }));
+        }
+    }
+
+    /// Closes a link from one end. The other end hears of it after what was already sent.
+    fn hang_up(&mut self, end: End) {
+        self.strangers.retain(|other| *other != end);
+        self.inbox.retain(|(to, input)| {
+            !matches!(input, Input::Message(link, _) | Input::LinkDown(link) if (*to, *link) == end)
+        });
+        if let Some((host, link)) = self.links.remove(&end) {
+            self.links.remove(&(host, link));
+            self.inbox.push_back((host, Input::LinkDown(link)));
+        }
+    }
+
+    fn node_mut(&mut self, host: usize) -> &mut Node {
+        self.hosts[host].node.as_mut().expect("the node is running")
+    }
+
+    fn next_serial(&mut self) -> u64 {
+        self.serial += 1;
+        self.serial
+    }
+}
