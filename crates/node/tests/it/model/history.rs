@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ferro_chain::{BuilderKey, ChainView, Tip, Tx, Txid};
 use ferro_linearize::FeeRate;
-use ferro_node::{AbandonError, CallId, LadderVerdict, Node, Reply};
+use ferro_node::{CallId, LadderVerdict, Node, Reply};
 use ferro_relay::Moment;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -245,7 +245,7 @@ impl History {
             Some(Reply::Judged(verdict) | Reply::Ladder(Ok(LadderVerdict { verdict, .. }))) => {
                 Ok(verdict.is_ok())
             }
-            Some(Reply::Abandoned(result)) => Ok(!matches!(result, Err(AbandonError::Storage(_)))),
+            Some(Reply::Abandoned(result)) => Ok(result.is_ok()),
             Some(_) => Ok(false),
         };
         let mut record = match request {

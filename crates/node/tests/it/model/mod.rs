@@ -9,6 +9,7 @@
 mod actions;
 mod catalog;
 mod checks;
+mod copies;
 mod history;
 mod ledger;
 mod maker;
@@ -23,6 +24,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use checks::Violation;
+use copies::Copies;
 use history::History;
 use search::{Trial, search};
 
@@ -30,6 +32,12 @@ use search::{Trial, search};
 #[ignore = "saved packages do not keep these promises yet"]
 fn one_node_keeps_its_promises() {
     search::<History>(20_000);
+}
+
+#[test]
+#[ignore = "saved packages do not keep these promises yet"]
+fn copies_of_a_ladder_climb_as_one() {
+    search::<Copies>(1_000);
 }
 
 impl Trial for History {

@@ -43,6 +43,8 @@ pub struct Host {
     pub saved: SavedDisk,
     /// Events that nobody has taken yet, oldest first.
     pub events: Vec<Event>,
+    /// A paused node takes no inputs. They wait for it, and its links stay open.
+    pub is_paused: bool,
     node: Option<Box<Node>>,
     timeout: Moment,
 }
@@ -55,6 +57,7 @@ impl Rig {
             chain: Arc::default(),
             saved: SavedDisk::default(),
             events: Vec::new(),
+            is_paused: false,
             node: None,
             timeout: Moment::NEVER,
         };
@@ -122,7 +125,8 @@ impl Rig {
 
     /// Gives one node one input, unless nothing happens by `end`. Returns which node it was.
     pub fn turn(&mut self, end: Moment) -> Option<usize> {
-        let (host, input) = self.inbox.pop_front().or_else(|| self.wait(end))?;
+        let next = self.inbox.iter().position(|(host, _)| !self.hosts[*host].is_paused);
+        let (host, input) = next.and_then(|at| self.inbox.remove(at)).or_else(|| self.wait(end))?;
         self.deliver(host, input);
         Some(host)
     }
@@ -130,7 +134,8 @@ impl Rig {
     /// Lets time pass until the next write or timer, or until `end` if that is sooner.
     fn wait(&mut self, end: Moment) -> Option<(usize, Input)> {
         let now = self.now;
-        let next = self.hosts.iter().enumerate().flat_map(|(index, host)| {
+        let awake = self.hosts.iter().enumerate().filter(|(_, host)| !host.is_paused);
+        let next = awake.flat_map(|(index, host)| {
             [(host.saved.due_at().max(now), false, index), (host.timeout.max(now), true, index)]
         });
         let (at, is_timer, index) = next.min().expect("there is a host");
