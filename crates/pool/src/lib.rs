@@ -49,6 +49,7 @@
 //! ```
 
 mod admission;
+pub mod blockers;
 mod change;
 mod commit;
 mod eviction;

@@ -1,5 +1,6 @@
 //! Worked examples of each rule of the specification's §3.
 
+mod blockers;
 mod blocks;
 mod conflicts;
 mod full_pool;
