@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bitcoin::{BlockHash, OutPoint, Txid};
 
-use crate::{Block, Coin, Outline, SignedHeader, Tx};
+use crate::{Block, BlockPrices, Coin, Outline, SignedHeader, Tx};
 
 /// Keeps headers, blocks and coins. The daemon provides a disk and the simulator provides memory.
 ///
@@ -122,13 +122,15 @@ pub struct HeaderRecord {
     pub is_pruned: bool,
     /// Whether the block broke a rule or was ruled out by the operator.
     pub is_invalid: bool,
+    /// What space in the block cost, once it has been validated.
+    pub prices: Option<BlockPrices>,
 }
 
 impl HeaderRecord {
     /// The length of an encoded record.
     pub const LEN: usize = SignedHeader::LEN + 13;
 
-    /// The record's bytes on a disk.
+    /// The record's bytes on a disk, without its prices, which have an encoding of their own.
     pub fn encode(&self) -> Vec<u8> {
         let flags = u8::from(self.is_pruned) | u8::from(self.is_invalid) << 1;
         let numbers = [self.height, self.tx_count, self.size_bytes].map(u32::to_le_bytes);
@@ -146,6 +148,7 @@ impl HeaderRecord {
             size_bytes: u32::from_le_bytes(*size_bytes),
             is_pruned: flags & 1 != 0,
             is_invalid: flags & 2 != 0,
+            prices: None,
         })
     }
 }

@@ -116,7 +116,7 @@ export class Diagram {
     const side = edge > left + width / 2 ? -1 : 1;
     ctx.textAlign = side > 0 ? "left" : "right";
     const price = hasRoom ? "room for all" : `over ${rate(next_block_feerate)} sat/vB`;
-    ctx.fillText(`Next block: ${price}`, edge + side * 8 * px, top + 6 * px);
+    ctx.fillText(`Next block of this pool: ${price}`, edge + side * 8 * px, top + 6 * px);
     if (this.#isRate) {
       const y = plot.valToPos(floor_feerate, "y", true);
       ctx.fillStyle = ctx.strokeStyle = colour("text");

@@ -45,8 +45,9 @@ export class Overview {
     const tipAge = `${duration(it.now - it.ferro_chain_tip_timestamp_seconds)} old`;
     const builders = it.ferro_courier_builders;
     return [
-      ["Next block", rate(it.ferro_next_block_sat_per_vbyte), "sat/vB",
-        `the floor is ${rate(it.ferro_pool_floor_sat_per_vbyte)}`],
+      ["Next block", rate(it.ferro_going_price_sat_per_vbyte), "sat/vB",
+        `${it.ferro_price_reports ? `by ${plural(it.ferro_price_reports, "builder")}; ` : ""}` +
+          `the floor here is ${rate(it.ferro_pool_floor_sat_per_vbyte)}`],
       ["Pool", whole(it.ferro_pool_transactions), "tx",
         `${scaled(it.ferro_pool_vbytes, "vB")} of ${scaled(it.ferro_pool_limit_vbytes, "vB")}`],
       ["Accepted", accepted === undefined ? "–" : rate(accepted), "tx/s",

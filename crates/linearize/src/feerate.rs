@@ -30,6 +30,16 @@ impl FeeRate {
         self.lead_over(other).cmp(&0)
     }
 
+    /// This feerate, unless `other` has the higher ratio.
+    pub fn higher(self, other: Self) -> Self {
+        if other.cmp_rate(self).is_gt() { other } else { self }
+    }
+
+    /// This feerate, unless `other` has the lower ratio.
+    pub fn lower(self, other: Self) -> Self {
+        if other.cmp_rate(self).is_lt() { other } else { self }
+    }
+
     /// The difference of the two ratios times both sizes. It needs at most 97 bits.
     #[inline]
     pub(crate) fn lead_over(self, other: Self) -> i128 {

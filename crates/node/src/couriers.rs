@@ -2,7 +2,7 @@
 
 use ferro_relay::courier::{Courier, CourierMessage, Door};
 use ferro_relay::gossip::Context;
-use ferro_relay::{Direction, LinkId, Moment};
+use ferro_relay::{Direction, Moment, Peer};
 
 use crate::Node;
 
@@ -17,14 +17,27 @@ impl Node {
         &self.door
     }
 
-    pub(crate) fn handle_courier_message(
-        &mut self,
-        link: LinkId,
-        direction: Direction,
-        message: CourierMessage,
-    ) {
-        if direction == Direction::Inbound {
-            return self.drive_door(|door, cx| door.handle_message(link, message, cx));
+    pub(crate) fn handle_courier_up(&mut self, peer: &Peer) {
+        self.courier.handle_peer_up(peer.link, &mut self.outbox, self.clock.now);
+        if peer.direction == Direction::Outbound && !self.is_builder() {
+            self.outbox.send(peer.link, CourierMessage::WantPrices);
+        }
+    }
+
+    pub(crate) fn handle_courier_message(&mut self, peer: &Peer, message: CourierMessage) {
+        let link = peer.link;
+        match (peer.direction, &message) {
+            (Direction::Inbound, CourierMessage::WantPrices) => {
+                let pool = self.is_ready().then_some(&self.pool);
+                return self.reporter.subscribe(link, pool, &mut self.outbox);
+            }
+            (Direction::Inbound, _) => {
+                return self.drive_door(|door, cx| door.handle_message(link, message, cx));
+            }
+            (Direction::Outbound, CourierMessage::Prices(report)) => {
+                return self.going.handle_report(peer.id, *report);
+            }
+            (Direction::Outbound, _) => {}
         }
         let news = self.courier.handle_message(link, message, &mut self.outbox, self.clock.now);
         if let Some(news) = news {
@@ -35,12 +48,17 @@ impl Node {
     }
 
     pub(crate) fn poll_courier_timeout(&self) -> Moment {
-        self.courier.poll_timeout().min(self.door.poll_timeout())
+        let reports_at =
+            if self.is_ready() { self.reporter.poll_timeout(&self.pool) } else { Moment::NEVER };
+        self.courier.poll_timeout().min(self.door.poll_timeout()).min(reports_at)
     }
 
     pub(crate) fn handle_courier_timeout(&mut self) {
         self.courier.handle_timeout(&mut self.outbox, self.clock.now);
         self.drive_door(Door::handle_timeout);
+        if self.is_ready() {
+            self.reporter.handle_timeout(&self.pool, &mut self.outbox, self.clock.now);
+        }
     }
 
     fn drive_door(&mut self, input: impl FnOnce(&mut Door, &mut Context<'_>)) {

@@ -138,6 +138,7 @@ impl Node {
         let connected = contents(&change.connected);
         let unix_s = self.clock.unix_s().into();
         self.publish_confirmed(usize::MAX);
+        self.follow_prices(change);
         self.pool.apply_tip_change(&disconnected, &connected, &self.chain, unix_s);
         let now = self.clock.now;
         match (&*change.disconnected, &*change.connected) {

@@ -17,6 +17,7 @@ mod following;
 mod links;
 mod node;
 mod pooling;
+mod prices;
 mod saved;
 mod settings;
 mod wallets;

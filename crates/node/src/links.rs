@@ -46,7 +46,7 @@ impl Node {
                 .outbox
                 .close(link, CloseReason::Misbehaved("it spoke before the greeting"));
         };
-        let direction = peer.direction;
+        let peer = *peer;
         match (message, peer.purpose) {
             (Message::Block(message), Purpose::Gossip) => {
                 self.drive_blocks(|blocks, context| blocks.handle_message(link, message, context));
@@ -55,7 +55,7 @@ impl Node {
                 self.drive_gossip(|gossip, context| gossip.handle_message(link, message, context));
             }
             (Message::Courier(message), Purpose::Courier) => {
-                self.handle_courier_message(link, direction, message);
+                self.handle_courier_message(&peer, message);
             }
             _ => self
                 .outbox
@@ -88,7 +88,7 @@ impl Node {
             self.drive_blocks(|blocks, context| blocks.handle_peer_up(peer, context));
             self.drive_gossip(|gossip, context| gossip.handle_peer_up(peer, context));
         } else {
-            self.courier.handle_peer_up(peer.link, &mut self.outbox, self.clock.now);
+            self.handle_courier_up(peer);
         }
     }
 
@@ -100,6 +100,7 @@ impl Node {
         } else {
             self.courier.handle_peer_down(peer.link, self.clock.now);
             self.door.handle_peer_down(peer.link);
+            self.reporter.handle_peer_down(peer.link);
         }
     }
 }

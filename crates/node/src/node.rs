@@ -7,7 +7,7 @@ use std::sync::Arc;
 use ferro_chain::{Chain, ChainStore, StandInVerifier, StoreError};
 use ferro_pool::{Change, Limits, Pool};
 use ferro_relay::blocks::Blocks;
-use ferro_relay::courier::{Courier, Door};
+use ferro_relay::courier::{Courier, Door, Reporter};
 use ferro_relay::gossip::Gossip;
 use ferro_relay::peers::Peers;
 use ferro_relay::{Clock, CloseReason, Contact, LinkId, Moment, Outbox};
@@ -16,6 +16,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::building::Orders;
 use crate::following::Following;
+use crate::prices::GoingPrice;
 use crate::saved::{Request, Saved};
 use crate::{Call, CallId, DamagedRecord, Input, Job, JobOutcome, Output, Reply, Settings};
 
@@ -36,6 +37,8 @@ pub struct Node {
     pub(crate) saved: Saved,
     pub(crate) courier: Courier,
     pub(crate) door: Door,
+    pub(crate) reporter: Reporter,
+    pub(crate) going: GoingPrice,
 }
 
 /// Why a node cannot start from what is on its disk.
@@ -83,6 +86,7 @@ impl Node {
         let keep_blocks = settings.chain.keep_blocks.filter(|_| !orders.can_sign());
         let chain = Chain::open(settings.params, disk.chain, verifier, keep_blocks)?;
         let saved = Saved::load(settings.saved, disk.saved, &chain, seeds.random())?;
+        let going = GoingPrice::new(pool.limits().min_relay_feerate(), chain.recent_prices());
         let me = peers.membership();
         let builders = me.network.published.iter().copied().filter(|it| it.id != me.id).collect();
         let mut node = Self {
@@ -100,6 +104,8 @@ impl Node {
             saved,
             courier: Courier::new(&settings.courier, builders, seeds.random(), clock.now),
             door: Door::new(&settings.courier, seeds.random(), clock.now),
+            reporter: Reporter::default(),
+            going,
         };
         node.follow();
         Ok(node)

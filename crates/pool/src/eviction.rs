@@ -5,6 +5,9 @@ use ferro_linearize::FeeRate;
 use crate::graph::ChunkKey;
 use crate::{Limits, Pool, RemoveCause};
 
+/// The room that a price for the next block must buy: a commitment and its child, with some to spare.
+const SMALL_PACKAGE_VBYTES: u64 = 500;
+
 /// The least feerate that the pool admits, as an exact fraction.
 #[derive(Clone, Copy)]
 pub(crate) struct Floor {
@@ -20,9 +23,39 @@ pub(crate) struct Outlook {
     pub horizon: Option<ChunkKey>,
     pub vbytes: u64,
     pub floor: FeeRate,
+    /// False when judging against the going price, which is then `floor`.
+    pub is_capped: bool,
+}
+
+impl Outlook {
+    /// A pool of this size as it is, but with no cap and with `price` for its floor.
+    pub fn uncapped(vbytes: u64, price: FeeRate) -> Self {
+        Self { horizon: None, vbytes, floor: price, is_capped: false }
+    }
 }
 
 impl Pool {
+    /// Lowers the floor to the price of a block that has joined the chain, if that is lower. Call it
+    /// for each such block, before [`apply_tip_change`](Self::apply_tip_change).
+    pub fn note_block_price(&mut self, price: FeeRate) {
+        if self.limits.defences.falling_floor {
+            self.floor = self.floor.at_most(price);
+        }
+    }
+
+    /// The least feerate that gets a small package into both this pool and its next block. This is
+    /// cheap.
+    pub fn next_block_price(&self) -> FeeRate {
+        let index = self.graph.index();
+        let room_vbytes = self.limits.block_vbytes.min(self.limits.max_vbytes);
+        let depth_vbytes = room_vbytes.saturating_sub(SMALL_PACKAGE_VBYTES);
+        let Some(rival) = index.first_beyond(depth_vbytes) else { return self.floor() };
+        // A tie goes to the chunk that came first. Prices are quoted to the sat for 1,000 vbytes.
+        let FeeRate { fee, size } = rival.feerate();
+        let sat_per_kvb = i128::from(fee) * 1_000 / i128::from(size) + 1;
+        self.floor().higher(FeeRate::new(sat_per_kvb.try_into().unwrap_or(i64::MAX), 1_000))
+    }
+
     /// Evicts the worst chunks until the pool is within its cap.
     pub(crate) fn drain(&mut self) {
         if self.vbytes() <= self.limits.max_vbytes {
@@ -52,7 +85,7 @@ impl Pool {
 
     /// The pool as it is.
     pub(crate) fn present(&self) -> Outlook {
-        Outlook { horizon: None, vbytes: self.vbytes(), floor: self.floor() }
+        Outlook { horizon: None, vbytes: self.vbytes(), floor: self.floor(), is_capped: true }
     }
 
     /// The pool as a drain would leave it. Evicting a cluster's last chunk leaves its other chunks
@@ -87,24 +120,13 @@ impl Floor {
     /// The floor once a chunk of this feerate has been evicted.
     pub fn above(self, evicted: FeeRate) -> Self {
         let increment = self.increment_sat_per_vbyte * i64::from(evicted.size);
-        Self { feerate: higher(self.feerate, evicted + FeeRate::new(increment, 0)), ..self }
+        Self { feerate: self.feerate.higher(evicted + FeeRate::new(increment, 0)), ..self }
     }
 
-    /// The floor a block later. It rounds, upward, only when the denominator has no bit to spare,
-    /// and so by less than a billionth of a sat per vbyte.
-    pub fn halved(self) -> Self {
-        let FeeRate { fee, size } = self.feerate;
-        let half = match size.checked_mul(2) {
-            Some(doubled) if fee % 2 == 1 => FeeRate::new(fee, doubled),
-            _ => FeeRate::new((fee + 1) / 2, size),
-        };
-        Self { feerate: higher(self.minimum, half), ..self }
+    /// The floor after a block of this price.
+    pub fn at_most(self, price: FeeRate) -> Self {
+        Self { feerate: self.feerate.lower(self.minimum.higher(price)), ..self }
     }
-}
-
-/// `first`, unless `second` is higher.
-pub(crate) fn higher(first: FeeRate, second: FeeRate) -> FeeRate {
-    if second.cmp_rate(first).is_gt() { second } else { first }
 }
 
 #[cfg(test)]
@@ -112,21 +134,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_floor_halves_exactly_down_to_the_minimum() {
+    fn evictions_only_raise_the_floor_and_blocks_only_lower_it() {
         let floor = Floor::new(&Limits::default()).above(FeeRate::new(1_000, 141));
         assert_eq!(floor.feerate, FeeRate::new(1_141, 141));
         assert_eq!(floor.above(FeeRate::new(999, 141)).feerate, floor.feerate);
-        assert_eq!(floor.halved().halved().halved().feerate, FeeRate::new(1_141, 8 * 141));
-        assert_eq!(floor.halved().halved().halved().halved().feerate, FeeRate::new(1, 1));
-    }
-
-    #[test]
-    fn the_highest_floor_comes_down_too() {
-        let mut floor =
-            Floor::new(&Limits::default()).above(FeeRate::new(2_100_000_000_000_000, 61));
-        for _ in 0..45 {
-            floor = floor.halved();
-        }
-        assert_eq!(floor.feerate, FeeRate::new(1, 1));
+        assert_eq!(floor.at_most(FeeRate::new(1_142, 141)).feerate, floor.feerate);
+        assert_eq!(floor.at_most(FeeRate::new(1_140, 141)).feerate, FeeRate::new(1_140, 141));
+        assert_eq!(floor.at_most(FeeRate::new(0, 1)).feerate, FeeRate::new(1, 1));
     }
 }

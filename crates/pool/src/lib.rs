@@ -65,7 +65,9 @@ mod restoration;
 mod survey;
 mod tip_change;
 
-pub use admission::{Accepted, Member, Options, Replacement, Signatures, Standing};
+pub use admission::{
+    Accepted, Bid, BidAccepted, Member, Options, Replacement, Signatures, Standing,
+};
 pub use change::{AddCause, Change, RemoveCause};
 pub use ferro_linearize::{FeeRate, TxSet};
 pub use graph::TxKey;

@@ -72,8 +72,8 @@ pub struct Defences {
     pub total_fee: bool,
     /// Displaced transactions come back when their conflicts go.
     pub restoration: bool,
-    /// The floor halves with each block, so that flushing the pool does not keep it high.
-    pub floor_halving: bool,
+    /// The floor falls to each block's price, so that flushing the pool does not keep it high.
+    pub falling_floor: bool,
 }
 
 impl Limits {
@@ -130,7 +130,7 @@ impl Default for Defences {
             feerate_diagram: true,
             total_fee: true,
             restoration: true,
-            floor_halving: true,
+            falling_floor: true,
         }
     }
 }

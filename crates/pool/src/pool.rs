@@ -15,7 +15,8 @@ use crate::{Change, Limits};
 ///
 /// Its owner must:
 /// - give every call the same chain, and report each move of it to
-///   [`apply_tip_change`](Self::apply_tip_change) before anything else;
+///   [`apply_tip_change`](Self::apply_tip_change) before anything else but
+///   [`note_block_price`](Self::note_block_price);
 /// - after each change, call [`restore`](Self::restore) and empty
 ///   [`drain_changes`](Self::drain_changes);
 /// - call [`improve`](Self::improve) when idle, until [`is_optimal`](Self::is_optimal).

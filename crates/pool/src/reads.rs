@@ -6,7 +6,6 @@ use std::collections::BTreeMap;
 use ferro_chain::{OutPoint, Tx, Txid, prefetch};
 use ferro_linearize::{FeeRate, TxSet};
 
-use crate::eviction::higher;
 use crate::graph::{ChunkKey, Cluster, Slot};
 use crate::lookup::BATCH_TXS;
 use crate::{Pool, TxKey};
@@ -157,7 +156,7 @@ impl Pool {
     /// relay feerate. This is cheap.
     pub fn next_block_feerate(&self) -> FeeRate {
         let minimum = self.limits.min_relay_feerate();
-        self.graph.index().first_left_out().map_or(minimum, |key| higher(minimum, key.feerate()))
+        self.graph.index().first_left_out().map_or(minimum, |key| minimum.higher(key.feerate()))
     }
 
     /// Takes chunks best first, skipping those that do not fit or that depend on one that did not

@@ -29,9 +29,6 @@ impl Pool {
         if !disconnected.is_empty() {
             self.return_unconfirmed(disconnected, connected, chain, unix_s, &mut budget_ops);
         }
-        if self.limits.defences.floor_halving {
-            self.floor = connected.iter().fold(self.floor, |floor, _| floor.halved());
-        }
         self.drain();
         self.displaced.stir_all();
     }

@@ -6,6 +6,7 @@ mod header;
 mod index;
 mod merkle;
 mod outline;
+mod prices;
 
 use std::fmt;
 use std::sync::{Arc, LazyLock, OnceLock};
@@ -22,6 +23,7 @@ pub use header::{BITS, BuilderKey, SignedHeader};
 use index::BlockIndex;
 pub(crate) use outline::MAX_TX_BYTES;
 pub use outline::{MAX_BLOCK_TXS, Outline, PAGE_TXS};
+pub use prices::{BlockPrices, FeeTally};
 
 use crate::{COIN_SAT, Coin, Tx};
 

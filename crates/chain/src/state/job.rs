@@ -7,7 +7,9 @@ use super::coins::Coins;
 use super::reader::BlockReader;
 use super::tree::HeaderId;
 use super::validate::{Failure, Validator};
-use crate::{Block, BlockError, ChainStore, Commit, Direction, Step, StoreError, Tip, Verifier};
+use crate::{
+    Block, BlockError, BlockPrices, ChainStore, Commit, Direction, Step, StoreError, Tip, Verifier,
+};
 
 /// Work that is too long for the main loop. Run it, and give the outcome to
 /// [`Chain::finish`](super::Chain::finish). Jobs may run at the same time and finish in any order.
@@ -26,7 +28,7 @@ pub struct ChainOutcome(pub(super) Done);
 
 #[derive(Debug)]
 pub(super) enum Done {
-    Moved { steps: Vec<Step>, tip: HeaderId },
+    Moved { steps: Vec<Step>, prices: Vec<BlockPrices>, tip: HeaderId },
     FoundInvalid(HeaderId, BlockError),
     CouldNotRead(StoreError),
     Saved(Result<(), StoreError>),
@@ -107,7 +109,7 @@ impl Move {
             let step = Step { direction: Direction::Disconnect, height: top - below, block };
             self.coins.unsaved.push(step);
         }
-        let mut tip = self.base;
+        let (mut tip, mut prices) = (self.base, Vec::new());
         for arrival in &self.connect {
             let block = arrival.reader.block()?;
             let validator = Validator {
@@ -118,7 +120,7 @@ impl Move {
                 verifier: &*self.verifier,
             };
             match validator.check(&block, &arrival.verified) {
-                Ok(()) => {}
+                Ok(paid) => prices.push(paid),
                 Err(Failure::Store(error)) => return Err(error),
                 Err(Failure::Invalid(error)) if block.matches_outline() => {
                     return Ok(Done::FoundInvalid(arrival.id, error));
@@ -132,6 +134,10 @@ impl Move {
             let step = Step { direction: Direction::Connect, height: tip.height, block };
             self.coins.unsaved.push(step);
         }
-        Ok(Done::Moved { steps: self.coins.unsaved.split_off(first_step), tip: self.destination })
+        Ok(Done::Moved {
+            steps: self.coins.unsaved.split_off(first_step),
+            prices,
+            tip: self.destination,
+        })
     }
 }

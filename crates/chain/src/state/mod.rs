@@ -24,8 +24,8 @@ use saving::Saving;
 pub use tree::{HeaderEntry, HeaderId, HeaderTree};
 
 use crate::{
-    Block, BlockError, ChainParams, ChainStore, ChainView, Coin, Place, SignedHeader, StoreError,
-    Tip, Tx, Verifier,
+    Block, BlockError, BlockPrices, ChainParams, ChainStore, ChainView, Coin, Place, SignedHeader,
+    StoreError, Tip, Tx, Verifier,
 };
 
 /// The header tree, and the coins at the tip of its best valid branch.
@@ -90,6 +90,8 @@ pub struct TipChange {
     pub disconnected: Vec<Arc<Block>>,
     /// The blocks that joined it, lowest first.
     pub connected: Vec<Arc<Block>>,
+    /// What space cost in each of those.
+    pub prices: Vec<BlockPrices>,
 }
 
 /// Why the operator may not invalidate a block.
@@ -205,9 +207,9 @@ impl Chain {
     /// Takes the outcome of a job.
     pub fn finish(&mut self, outcome: ChainOutcome) -> Option<ChainEvent> {
         match outcome.0 {
-            Done::Moved { steps, tip } => {
+            Done::Moved { steps, prices, tip } => {
                 self.mover = Worker::Idle;
-                Some(ChainEvent::TipChanged(self.finish_move(steps, tip)))
+                Some(ChainEvent::TipChanged(self.finish_move(steps, prices, tip)))
             }
             Done::FoundInvalid(id, error) => {
                 self.mover = Worker::Idle;
@@ -274,6 +276,11 @@ impl Chain {
     /// The block at `height` in the active chain.
     pub fn active_at(&self, height: u32) -> Option<HeaderId> {
         self.active.get(height as usize).copied()
+    }
+
+    /// What space cost in the blocks of the active chain, newest first.
+    pub fn recent_prices(&self) -> impl Iterator<Item = BlockPrices> + Clone {
+        self.active.iter().rev().map_while(|id| self.tree[*id].record().prices)
     }
 
     /// Whether a block is in the active chain.

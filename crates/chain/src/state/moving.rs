@@ -2,7 +2,7 @@
 
 use super::job::{Arrival, Move, Work};
 use super::{Chain, HeaderId, TipChange, Worker};
-use crate::{Direction, Step};
+use crate::{BlockPrices, Direction, Step};
 
 /// How much one move may hold in memory.
 #[derive(Clone, Copy)]
@@ -59,7 +59,12 @@ impl Chain {
         Some(Work::Move(Box::new(plan)))
     }
 
-    pub(super) fn finish_move(&mut self, steps: Vec<Step>, tip: HeaderId) -> TipChange {
+    pub(super) fn finish_move(
+        &mut self,
+        steps: Vec<Step>,
+        prices: Vec<BlockPrices>,
+        tip: HeaderId,
+    ) -> TipChange {
         let blocks = |direction| {
             let going = steps.iter().filter(move |step| step.direction == direction);
             going.map(|step| step.block.clone())
@@ -67,9 +72,13 @@ impl Chain {
         let change = TipChange {
             disconnected: blocks(Direction::Disconnect).rev().collect(),
             connected: blocks(Direction::Connect).collect(),
+            prices,
         };
         self.active.truncate(self.active.len() - change.disconnected.len());
-        self.active.extend(self.tree.path(self.tip_id(), tip));
+        for (id, prices) in self.tree.path(self.tip_id(), tip).into_iter().zip(&change.prices) {
+            self.tree.set_prices(id, *prices);
+            self.active.push(id);
+        }
         self.coins.unsaved.extend(steps);
         self.is_reorganizing = false;
         change

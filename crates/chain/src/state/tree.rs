@@ -5,7 +5,7 @@ use std::ops::Index;
 
 use bitcoin::BlockHash;
 
-use crate::{HeaderRecord, SignedHeader, StoreError};
+use crate::{BlockPrices, HeaderRecord, SignedHeader, StoreError};
 
 /// Timestamps that the median time of a block is taken over.
 const MEDIAN_TIME_SPAN: usize = 11;
@@ -123,6 +123,7 @@ impl HeaderTree {
             let kept = tree.record_mut(id);
             kept.is_pruned = record.is_pruned;
             kept.is_invalid |= record.is_invalid;
+            kept.prices = record.prices;
         }
         tree.take_changed();
         Ok(tree)
@@ -139,6 +140,7 @@ impl HeaderTree {
                 size_bytes: 285,
                 is_pruned: false,
                 is_invalid: false,
+                prices: None,
             },
             parent: HeaderId::GENESIS,
             jump: HeaderId::GENESIS,
@@ -218,6 +220,7 @@ impl HeaderTree {
                 size_bytes: 0,
                 is_pruned: false,
                 is_invalid: above.is_invalid(),
+                prices: None,
             },
             parent,
             jump: if is_even { over.jump } else { parent },
@@ -257,6 +260,10 @@ impl HeaderTree {
         for id in self.subtree(id, |entry| !entry.is_invalid()) {
             self.record_mut(id).is_invalid = true;
         }
+    }
+
+    pub(super) fn set_prices(&mut self, id: HeaderId, prices: BlockPrices) {
+        self.record_mut(id).prices = Some(prices);
     }
 
     pub(super) fn prune(&mut self, id: HeaderId) {

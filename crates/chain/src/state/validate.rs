@@ -4,7 +4,10 @@ use smallvec::SmallVec;
 
 use super::coins::Coins;
 use crate::block::{MAX_TX_BYTES, height_script};
-use crate::{Block, BlockError, Coin, StoreError, Tip, Tx, Verifier, prefetch, rules, subsidy_sat};
+use crate::{
+    Block, BlockError, BlockPrices, Coin, FeeTally, StoreError, Tip, Tx, Verifier, prefetch, rules,
+    subsidy_sat,
+};
 
 /// The chain that a block is to extend.
 pub(super) struct Validator<'a> {
@@ -30,11 +33,12 @@ impl From<BlockError> for Failure {
 }
 
 impl Validator<'_> {
-    /// Checks everything but the witnesses of transactions that are marked in `verified`.
+    /// Checks everything but the witnesses of transactions that are marked in `verified`, and
+    /// returns what the block's space cost.
     ///
     /// A witness is good or bad whatever the chain, because an outpoint fixes the coin that it
     /// names. So that one check, the dearest, is safe to take from the pool. No other is taken.
-    pub(super) fn check(&self, block: &Block, verified: &[bool]) -> Result<(), Failure> {
+    pub(super) fn check(&self, block: &Block, verified: &[bool]) -> Result<BlockPrices, Failure> {
         if block.weight() > self.block_vbytes.saturating_mul(4) {
             return Err(BlockError::Weight.into());
         }
@@ -46,21 +50,29 @@ impl Validator<'_> {
         }
         let mut fee_sat: u64 = 0;
         let mut spent = SmallVec::<[Coin; 4]>::new();
+        let (mut tally, mut parents) = (FeeTally::default(), SmallVec::<[u32; 4]>::new());
         for (position, tx) in (0..).zip(prefetch::with_bytes(block.txs())).skip(1) {
             check_alone(tx)?;
             spent.clear();
             for outpoint in tx.outpoints() {
                 let coin = match block.position(&outpoint.txid) {
                     Some(parent) if parent >= position => None,
-                    Some(parent) => block.coin(parent, outpoint.vout, self.tip.height + 1),
+                    Some(parent) => {
+                        // The tally leaves out the coinbase, whose spender is refused below.
+                        parents.extend(parent.checked_sub(1));
+                        block.coin(parent, outpoint.vout, self.tip.height + 1)
+                    }
                     None => self.coins.coin(&outpoint).map_err(Failure::Store)?,
                 };
                 spent.push(coin.ok_or_else(|| BlockError::MissingInput(tx.txid()))?);
             }
             let is_verified = verified.get(position as usize) == Some(&true);
-            fee_sat = fee_sat.saturating_add(self.check_spends(tx, &spent, is_verified)?);
+            let tx_fee_sat = self.check_spends(tx, &spent, is_verified)?;
+            fee_sat = fee_sat.saturating_add(tx_fee_sat);
+            tally.push(tx_fee_sat, tx.vsize(), parents.drain(..));
         }
-        Ok(self.check_coinbase(block.outline().coinbase(), fee_sat)?)
+        self.check_coinbase(block.outline().coinbase(), fee_sat)?;
+        Ok(tally.prices(self.block_vbytes))
     }
 
     /// Returns the fee.

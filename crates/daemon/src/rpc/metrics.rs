@@ -94,6 +94,14 @@ fn pool(page: &mut Page, node: &Node) {
     page.add("ferro_pool_floor_sat_per_vbyte", "The floor.", sat_per_vbyte(pool.floor()));
     page.add("ferro_next_block_sat_per_vbyte", "The feerate to beat for the next block.",
         sat_per_vbyte(pool.next_block_feerate()));
+    page.add("ferro_going_price_sat_per_vbyte", "What the builders take for their next block.",
+        sat_per_vbyte(node.going_price()));
+    page.add("ferro_builders_floor_sat_per_vbyte", "The median of their floors; NaN with no reports.",
+        node.builders_report().map_or(f64::NAN, |report| sat_per_vbyte(report.floor)));
+    page.add("ferro_price_reports", "Builders that have reported since the block before last.",
+        node.report_count() as f64);
+    page.add("ferro_block_price_sat_per_vbyte", "The median price of the last three blocks.",
+        sat_per_vbyte(node.recent_block_price()));
     page.add("ferro_accepted_transactions_total", "Transactions admitted, from clients and peers.",
         stats.admitted_txs as f64);
     page.add("ferro_accepted_bytes_total", "Their serialized size.", stats.admitted_bytes as f64);

@@ -43,7 +43,7 @@ impl FeeJudge<'_> {
         if !proposal.is_replacement() {
             // A drain can cut a staged cluster in two, and the far part can make room like any other.
             proposal.stage.solve_all(self.solver);
-            let stays = self.has_room(proposal, feerate);
+            let stays = !self.outlook.is_capped || self.has_room(proposal, feerate);
             return if stays { Ok(()) } else { underpaid(Reason::MempoolMinFee) };
         }
         if self.unpaid_sat(proposal) > 0 {
@@ -117,7 +117,8 @@ impl FeeJudge<'_> {
         match underpaid.reason {
             Reason::MinRelayFee => under("the minimum", self.limits.min_relay_feerate()),
             Reason::MempoolMinFee if underpaid.feerate.cmp_rate(self.outlook.floor).is_lt() => {
-                under("the floor", self.outlook.floor)
+                let what = if self.outlook.is_capped { "the floor" } else { "the going price" };
+                under(what, self.outlook.floor)
             }
             Reason::MempoolMinFee => {
                 format!("a chunk pays {fee} sat for {size} vbytes, and would be evicted at once")

@@ -2,6 +2,7 @@
 
 mod accepted;
 mod fees;
+mod going_price;
 mod inputs;
 mod package;
 mod proposal;
@@ -14,6 +15,7 @@ use smallvec::SmallVec;
 
 pub use accepted::{Accepted, Member, Replacement, Standing};
 use fees::{FeeJudge, new_fee_sat};
+pub use going_price::{Bid, BidAccepted};
 use inputs::{Resolved, Resolver, Twin};
 use package::Package;
 use proposal::{Proposal, conflict_txids, stage_package};
@@ -141,7 +143,8 @@ impl Pool {
         // A replacement that the headroom cannot hold waits for a drain. It is judged as if that had
         // happened, so that a refusal still changes nothing and a quote still holds.
         let ceiling_vbytes = self.limits.ceiling_vbytes();
-        if outlook.vbytes > self.limits.max_vbytes
+        if outlook.is_capped
+            && outlook.vbytes > self.limits.max_vbytes
             && proposals.iter().any(|way| way.is_replacement() && way.pool_vbytes > ceiling_vbytes)
         {
             return self.judge(package, chain, options, self.drained());

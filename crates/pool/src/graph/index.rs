@@ -140,34 +140,40 @@ impl ChunkIndex {
 
     /// The best chunk that the next block has no room for.
     pub fn first_left_out(&self) -> Option<ChunkKey> {
-        Some(self.block_end().0).filter(|&key| key != ChunkKey::LAST)
+        self.first_beyond(self.block_vbytes)
+    }
+
+    /// The best chunk that does not fit in the first `depth_vbytes`. It is found by walking from the
+    /// end of the next block or of the pool, so `depth_vbytes` should be near whichever comes first.
+    pub fn first_beyond(&self, depth_vbytes: u64) -> Option<ChunkKey> {
+        Some(self.end_of(depth_vbytes).0).filter(|&key| key != ChunkKey::LAST)
     }
 
     /// Moves the mark back to the end of the next block, if it has drifted.
     pub fn follow_block_end(&mut self) {
         if self.ahead_vbytes.abs_diff(self.vbytes.min(self.block_vbytes)) > MAX_DRIFT_VBYTES {
-            (self.mark, self.ahead_vbytes) = self.block_end();
+            (self.mark, self.ahead_vbytes) = self.end_of(self.block_vbytes);
         }
     }
 
-    fn block_end(&self) -> (ChunkKey, u64) {
-        if self.vbytes <= self.block_vbytes {
+    fn end_of(&self, depth_vbytes: u64) -> (ChunkKey, u64) {
+        if self.vbytes <= depth_vbytes {
             return (ChunkKey::LAST, self.vbytes);
         }
         let mut ahead_vbytes = self.ahead_vbytes;
-        let found = if ahead_vbytes > self.block_vbytes {
+        let found = if ahead_vbytes > depth_vbytes {
             self.keys.range(..self.mark).rfind(|key| {
                 ahead_vbytes -= key.vbytes();
-                ahead_vbytes <= self.block_vbytes
+                ahead_vbytes <= depth_vbytes
             })
         } else {
             self.keys.range(self.mark..).find(|key| {
-                let fits = ahead_vbytes + key.vbytes() <= self.block_vbytes;
+                let fits = ahead_vbytes + key.vbytes() <= depth_vbytes;
                 ahead_vbytes += if fits { key.vbytes() } else { 0 };
                 !fits
             })
         };
-        (*found.expect("there is more than a block"), ahead_vbytes)
+        (*found.expect("there is more than that"), ahead_vbytes)
     }
 
     pub fn len(&self) -> usize {

@@ -84,7 +84,9 @@ impl Door {
                 self.postpone(link, id, ask_cost_bytes(&txids), cx);
             }
             CourierMessage::Ask(id, txids) => self.answer_ask(link, id, txids, cx),
-            CourierMessage::Receipt(..) | CourierMessage::Notice(_) => {
+            // The `Reporter` answers it.
+            CourierMessage::WantPrices => {}
+            CourierMessage::Receipt(..) | CourierMessage::Notice(_) | CourierMessage::Prices(_) => {
                 cx.outbox.close(link, CloseReason::Misbehaved("a receipt from a sender"));
             }
         }

@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
+use bitcoin::hashes::Hash;
 use ferro_chain::{Tx, Txid};
+use ferro_linearize::FeeRate;
 use ferro_pool::{Reason, Refusal};
 
-use super::{ParcelId, Priority};
+use super::{ParcelId, Priority, Report};
 use crate::wire::{Reader, WireError, Writer};
 
 /// The most transactions in a parcel. A package has 64, but saved ancestors come on top.
@@ -14,6 +16,9 @@ pub(super) const MAX_PARCEL_TXS: usize = 512;
 /// the sender's memory.
 const MAX_CONFLICTS: usize = 128;
 const MAX_DETAIL_BYTES: usize = 256;
+
+/// The name in the `Ask` that stands for `WantPrices`. No parcel has it.
+const NO_PARCEL: ParcelId = ParcelId { priority: Priority(0), serial: u64::MAX };
 
 /// A message on a courier link. The builder answers each `Offer` and `Ask` with one `Receipt`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -26,6 +31,13 @@ pub enum CourierMessage {
     Receipt(ParcelId, Answer),
     /// The last answer is out of date: the package was dropped, or what stood in its way has moved.
     Notice(ParcelId),
+    /// Please send [`Prices`](Self::Prices) for as long as this link lasts.
+    ///
+    /// A node ends a link over a kind of message that it does not know. So this is written as an `Ask`
+    /// for the txid of all zeros, which a builder that does not report answers harmlessly.
+    WantPrices,
+    /// What the builder's pool and its next block cost.
+    Prices(Report),
 }
 
 /// What a builder says about a package.
@@ -95,10 +107,18 @@ impl Answer {
 impl CourierMessage {
     pub(crate) fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
         let kind = reader.u8()?;
+        if kind == 4 {
+            let floor = read_feerate(reader)?;
+            return Ok(Self::Prices(Report { floor, next_block: read_feerate(reader)? }));
+        }
         let id = ParcelId { priority: Priority(reader.u32()?), serial: reader.varint()? };
         match kind {
             0 => Ok(Self::Offer(id, some(reader.list(MAX_PARCEL_TXS, Reader::tx)?)?.into())),
-            1 => Ok(Self::Ask(id, some(reader.list(MAX_PARCEL_TXS, Reader::txid)?)?)),
+            1 => {
+                let txids = some(reader.list(MAX_PARCEL_TXS, Reader::txid)?)?;
+                let wants_prices = id == NO_PARCEL && txids == [Txid::all_zeros()];
+                Ok(if wants_prices { Self::WantPrices } else { Self::Ask(id, txids) })
+            }
             2 => Ok(Self::Receipt(id, Answer::read(reader)?)),
             3 => Ok(Self::Notice(id)),
             _ => Err(WireError::UnknownKind(kind)),
@@ -106,19 +126,33 @@ impl CourierMessage {
     }
 
     pub(crate) fn write(&self, writer: &mut impl Writer) {
-        let (kind, id) = match self {
-            Self::Offer(id, _) => (0, id),
-            Self::Ask(id, _) => (1, id),
-            Self::Receipt(id, _) => (2, id),
-            Self::Notice(id) => (3, id),
-        };
-        let writer = writer.u8(kind).u32(id.priority.0).varint(id.serial);
         match self {
-            Self::Offer(_, txs) => writer.list(txs, Writer::tx),
-            Self::Ask(_, txids) => writer.list(txids, Writer::txid),
-            Self::Receipt(_, answer) => answer.write(writer),
-            Self::Notice(_) => writer,
+            Self::Offer(id, txs) => write_id(writer.u8(0), *id).list(txs, Writer::tx),
+            Self::Ask(id, txids) => write_id(writer.u8(1), *id).list(txids, Writer::txid),
+            Self::WantPrices => {
+                write_id(writer.u8(1), NO_PARCEL).list(&[Txid::all_zeros()], Writer::txid)
+            }
+            Self::Receipt(id, answer) => answer.write(write_id(writer.u8(2), *id)),
+            Self::Notice(id) => write_id(writer.u8(3), *id),
+            Self::Prices(Report { floor, next_block }) => {
+                write_feerate(write_feerate(writer.u8(4), *floor), *next_block)
+            }
         };
+    }
+}
+
+fn write_id<W: Writer>(writer: &mut W, id: ParcelId) -> &mut W {
+    writer.u32(id.priority.0).varint(id.serial)
+}
+
+fn write_feerate<W: Writer>(writer: &mut W, feerate: FeeRate) -> &mut W {
+    writer.varint(feerate.fee.cast_unsigned()).varint(feerate.size.into())
+}
+
+fn read_feerate(reader: &mut Reader<'_>) -> Result<FeeRate, WireError> {
+    match (reader.varint()?.try_into(), reader.varint()?.try_into()) {
+        (Ok(fee), Ok(size @ 1..)) => Ok(FeeRate::new(fee, size)),
+        _ => Err(WireError::Invalid("feerate")),
     }
 }
 

@@ -16,6 +16,7 @@ mod door;
 mod lobby;
 mod message;
 mod parcel;
+mod reports;
 mod route;
 mod sender;
 #[cfg(test)]
@@ -25,6 +26,7 @@ mod watches;
 pub use door::{Door, DoorStats};
 pub use message::{Answer, CourierMessage};
 pub use parcel::{ParcelId, Priority, connected_parts};
+pub use reports::{Report, Reporter};
 pub use sender::{Courier, CourierStats, News, Receipts};
 
 /// Choices about the courier, and about a builder's door.

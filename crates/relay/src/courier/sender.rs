@@ -192,7 +192,9 @@ impl Courier {
                 self.stats.notices += 1;
                 self.routes[index].handle_notice(id, self.parcels.get(&id)?);
             }
-            CourierMessage::Offer(..) | CourierMessage::Ask(..) => {
+            // The node keeps the builders' reports.
+            CourierMessage::Prices(_) => {}
+            CourierMessage::Offer(..) | CourierMessage::Ask(..) | CourierMessage::WantPrices => {
                 outbox.close(link, CloseReason::Misbehaved("a builder sent a parcel"));
             }
         }

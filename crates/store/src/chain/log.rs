@@ -8,7 +8,7 @@ use std::fs::File;
 use std::io::{self, BufReader, Read, Seek};
 
 use bitcoin::hashes::Hash;
-use ferro_chain::{BlockHash, HeaderRecord};
+use ferro_chain::{BlockHash, BlockPrices, HeaderRecord};
 
 use super::file::{Appender, Fault, Fields};
 use super::index::Secret;
@@ -48,6 +48,9 @@ impl LogRecord {
         for (hash, len) in &self.bodies {
             bytes.extend(hash.to_byte_array().into_iter().chain(len.to_le_bytes()));
         }
+        for header in &self.headers {
+            bytes.extend(header.prices.map_or(vec![0; BlockPrices::LEN], |prices| prices.encode()));
+        }
         let mut out = Appender::new(log, offset);
         out.raw(&((bytes.len() + SEAL_BYTES) as u64).to_le_bytes());
         out.sealed(FORMAT ^ offset, |buffer| buffer.extend(bytes))?;
@@ -84,10 +87,14 @@ impl LogRecord {
             let header = HeaderRecord::decode(fields.bytes(HeaderRecord::LEN)?);
             header.ok_or(Fault::Damaged("a header does not decode"))
         });
-        let headers = headers.collect::<Result<_, _>>()?;
+        let mut headers: Vec<_> = headers.collect::<Result<_, _>>()?;
         let bodies =
             (0..bodies).map(|_| Ok((BlockHash::from_byte_array(fields.array()?), fields.u64()?)));
         let bodies = bodies.collect::<Result<_, Fault>>()?;
+        // The prices come last, because logs from before they were kept end here.
+        for (header, prices) in headers.iter_mut().zip(fields.0.chunks_exact(BlockPrices::LEN)) {
+            header.prices = BlockPrices::decode(prices);
+        }
         Ok(Self { secret, tip, ledger_bytes, next_flags, runs, headers, bodies })
     }
 }

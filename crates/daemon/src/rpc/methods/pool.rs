@@ -21,11 +21,14 @@ pub(super) const METHODS: &[Method] = &[
     Method {
         name: "getmempoolinfo",
         about: "Describes the pool. `bytes` and `maxmempool` are in vbytes, `usage` is memory, and \
-                `mempoolminfee` is the floor.",
+                `mempoolminfee` is the floor. A wallet's package under the floor is still saved and sent \
+                if it pays `goingprice`, which `pricereports` builders have vouched for. `blockprice` is \
+                the median price of the last three blocks.",
         params: &[],
         result: "`{loaded, size, bytes, usage, total_fee, maxmempool, mempoolminfee, minrelaytxfee, \
                  incrementalrelayfee, unbroadcastcount, fullrbf, permitbaremultisig, \
-                 maxdatacarriersize, limitclustercount, limitclustersize, optimal}`.",
+                 maxdatacarriersize, limitclustercount, limitclustersize, optimal, goingprice, \
+                 pricereports, blockprice}`.",
         plan: |_| Ok(Plan::read(getmempoolinfo)),
     },
     Method {
@@ -88,6 +91,9 @@ fn getmempoolinfo(node: &Node) -> Outcome {
         limitclustercount: usize,
         limitclustersize: u32,
         optimal: bool,
+        goingprice: Coins,
+        pricereports: usize,
+        blockprice: Coins,
     }
     let pool = node.pool();
     let (totals, limits) = (pool.totals(), pool.limits());
@@ -109,6 +115,9 @@ fn getmempoolinfo(node: &Node) -> Outcome {
         limitclustercount: limits.cluster_txs,
         limitclustersize: limits.cluster_vbytes,
         optimal: pool.is_optimal(),
+        goingprice: Coins::at_least_per_kvb(node.going_price()),
+        pricereports: node.report_count(),
+        blockprice: Coins::at_least_per_kvb(node.recent_block_price()),
     })
 }
 

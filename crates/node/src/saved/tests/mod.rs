@@ -120,6 +120,7 @@ impl Rig {
         let next_block = (undone.is_empty() && blocks.len() == 1).then(|| blocks[0].clone());
         let blocks: Vec<&[Tx]> = blocks.iter().map(Vec::as_slice).collect();
         self.with(|saved, cx| {
+            cx.pool.note_block_price(cx.pool.limits().min_relay_feerate());
             cx.pool.apply_tip_change(&undone, &blocks, cx.chain, 0);
             match next_block {
                 Some(block) => saved.handle_next_block(Arc::new(block), cx.clock.now),

@@ -1,6 +1,6 @@
 //! The floor, eviction and headroom (rules 2 and 6).
 
-use ferro_pool::{FeeRate, RemoveCause};
+use ferro_pool::{Bid, FeeRate, RemoveCause};
 
 use super::*;
 
@@ -23,7 +23,7 @@ fn assert_floor(rig: &Rig, fee: i64, size: u32) {
 }
 
 #[test]
-fn eviction_raises_the_floor_and_blocks_halve_it() {
+fn eviction_raises_the_floor_and_blocks_lower_it_to_their_price() {
     let (mut rig, txs) = full();
     assert_floor(&rig, 1, 1);
     // It would be evicted at once, even at the same feerate as the worst.
@@ -32,12 +32,45 @@ fn eviction_raises_the_floor_and_blocks_halve_it() {
     assert!(!rig.holds(&txs[0]));
     assert_floor(&rig, 11, 1);
 
+    rig.pool.note_block_price(FeeRate::new(12, 1));
+    assert_floor(&rig, 11, 1);
+    rig.pool.note_block_price(FeeRate::new(11, 2));
     rig.mine(&[&txs[9]]);
     assert_floor(&rig, 11, 2);
     let (_, paid_sat) = rig.haggle(Reason::MempoolMinFee, &[], &spend([coin(1)]), VBYTES);
     assert_eq!(2 * (VBYTES + paid_sat), 11 * VBYTES);
-    rig.reorganize(0, &[&[], &[], &[]]);
+    rig.pool.note_block_price(FeeRate::new(0, 1));
     assert_floor(&rig, 1, 1);
+}
+
+#[test]
+fn a_bid_that_beats_the_going_price_passes_with_its_unpooled_ancestors() {
+    let (mut rig, _) = full();
+    let parent = pay([coin(0)], 0);
+    let child = |rate: u64| pay([Utxo::of(&parent, 0)], 2 * rate * VBYTES);
+    let mut submit = |child: Tx| {
+        let (txs, ancestors) = (&[child], std::slice::from_ref(&parent));
+        let bid = Bid { txs, ancestors, going_price: FeeRate::new(5, 1) };
+        let answer = rig.pool.submit_bid(bid, &rig.chain, QUOTED);
+        (answer, rig.pool.contains(&parent.txid()))
+    };
+    assert_eq!(submit(child(4)).0.unwrap_err().shortfall_sat, Some(2 * VBYTES));
+    let (answer, is_pooled) = submit(child(5));
+    assert_eq!(
+        (answer.unwrap().kept_out.unwrap().reason, is_pooled),
+        (Reason::MempoolMinFee, false)
+    );
+    let (answer, is_pooled) = submit(child(30));
+    let answer = answer.unwrap();
+    assert_eq!((answer.kept_out, answer.accepted.members.len(), is_pooled), (None, 1, true));
+}
+
+#[test]
+fn the_next_block_price_outbids_enough_to_make_room() {
+    let (rig, _) = full();
+    // The five worst must go for 500 vbytes to fit.
+    assert_eq!(rig.pool.next_block_price(), FeeRate::new(14_001, 1_000));
+    assert_eq!(Rig::new().pool.next_block_price(), FeeRate::new(1, 1));
 }
 
 #[test]

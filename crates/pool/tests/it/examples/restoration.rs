@@ -1,5 +1,7 @@
 //! Restoration (rule 10): every way of cycling a victim out, and of attacking the store.
 
+use ferro_pool::FeeRate;
+
 use super::*;
 
 /// The attacker's own coin, which he spends beside the contested one and then takes back.
@@ -82,6 +84,7 @@ fn a_victim_waits_out_a_high_floor() {
     let flood = spend([coin(50)]).pad(1_800).fee_sat(200_000).build();
     rig.accept(&[&flood]);
     rig.assert_holds_only(&[&flood]);
+    rig.pool.note_block_price(FeeRate::new(0, 1));
     rig.mine(&[&flood, &pay([coin(LEVER)], 0)]);
     rig.assert_holds_only(&[&parent, &child]);
 }

@@ -1,13 +1,13 @@
 //! Blocks and reorganizations (rule 8, promise 5).
 
-use ferro_chain::{ChainView, Tx};
+use ferro_chain::{ChainView, FeeTally, Tx};
 use ferro_pool::{Reason, RemoveCause};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use super::Run;
 use super::audit::removed;
-use super::chain::{collide, has_dust};
+use super::chain::{collide, has_dust, spends};
 use super::ledger::{Entry, Ledger, Txids};
 use super::traffic::Scene;
 
@@ -42,7 +42,6 @@ impl Run {
         let trimmed =
             valid.select(|tx| !self.pool.contains(&tx.txid()) && !evicted.contains(&tx.txid()));
         self.follow_trim(valid, &trimmed);
-        new.iter().for_each(|_| self.model.halve_floor());
         self.follow_evictions(&evicted);
 
         self.audit_contents();
@@ -56,9 +55,32 @@ impl Run {
     fn mine(&mut self, candidates: &[Tx]) -> Vec<Tx> {
         let scene = Scene { chain: &self.chain, pool: &self.model.ledger };
         let block = self.traffic.block(scene, candidates);
+        self.follow_price(&block);
         let elapsed_s = *[0, 1, 60, 511, 512, 1_024].choose(&mut self.traffic.rng).unwrap();
         self.chain.connect(block.clone(), elapsed_s);
         block
+    }
+
+    /// Prices a block that is about to be connected: for the pool as a node does, and for the model.
+    fn follow_price(&mut self, block: &[Tx]) {
+        let (mut tally, mut entries) = (FeeTally::default(), Vec::<Entry>::new());
+        for (at, tx) in block.iter().enumerate().skip(1) {
+            let fee_sat = self.chain.validate(tx, block[..at].iter()).expect("the block is valid");
+            let parents = (0..).zip(&entries).filter(|(_, parent)| spends(tx, &parent.tx));
+            tally.push(fee_sat, tx.vsize(), parents.map(|(number, _)| number));
+            entries.push(Entry { tx: tx.clone(), fee_sat });
+        }
+        self.pool.note_block_price(tally.prices(self.model.limits.block_vbytes).price);
+        let before = self.model.floor;
+        self.model.follow_block(&entries);
+        if self.model.floor > self.model.min_relay() {
+            let has_fallen = self.model.floor < before;
+            self.reach(if has_fallen {
+                "the floor fell to a price"
+            } else {
+                "a block left the floor"
+            });
+        }
     }
 
     /// Those of `candidates`, which have parents first, that pass rule 1 on the new tip.

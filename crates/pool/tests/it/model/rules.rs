@@ -308,8 +308,24 @@ impl Model {
         self.floor = self.floor.max(Rate { fee, size });
     }
 
-    pub fn halve_floor(&mut self) {
-        self.floor = self.min_relay().max(Rate { size: 2 * self.floor.size, ..self.floor });
+    /// Rule 2: the floor after a block, which is given without its coinbase.
+    pub fn follow_block(&mut self, block: &[Entry]) {
+        let ledger = Ledger(block.iter().map(|entry| (entry.tx.txid(), entry.clone())).collect());
+        let mut chunks = Vec::new();
+        for cluster in ledger.clusters(&ledger.txids()) {
+            let order = block.iter().map(|entry| entry.tx.txid());
+            let mut rest: Vec<_> = order.filter(|txid| cluster.contains(txid)).collect();
+            while let Some(best) = (1..=rest.len()).max_by_key(|&len| ledger.rate(&rest[..len])) {
+                chunks.push(ledger.rate(&rest[..best]));
+                rest.drain(..best);
+            }
+        }
+        let fills = |rate: &&Rate| {
+            let vbytes: i128 = chunks.iter().filter(|it| it >= rate).map(|it| it.size).sum();
+            100 * vbytes >= 95 * i128::from(self.limits.block_vbytes)
+        };
+        let price = chunks.iter().filter(fills).copied().fold(self.min_relay(), Rate::max);
+        self.floor = self.floor.min(price);
     }
 
     pub fn min_relay(&self) -> Rate {

@@ -1,12 +1,14 @@
 //! Submitting packages: verdicts, dry runs, quotes and promise 2.
 
 use ferro_chain::Tx;
-use ferro_pool::{Accepted, Change, Options, Refusal, RemoveCause, Standing};
+use ferro_pool::{Accepted, Bid, Change, FeeRate, Options, Refusal, RemoveCause, Standing};
+
+use rand::Rng;
 
 use super::Run;
 use super::audit::{added, removed};
 use super::chain::spends;
-use super::ledger::Txids;
+use super::ledger::{Rate, Txids};
 use super::rules::{Verdict, txids_of};
 use super::traffic::Scene;
 
@@ -26,11 +28,51 @@ impl Run {
         }
         let answer = self.submit(&package);
         assert_eq!(dry_run, answer, "the dry run");
+        if let Err(refusal) = &answer {
+            self.check_going_price(&package, refusal);
+        }
         if let Err(refusal) = answer
             && let Some(paid) = self.check_quote(&package, &refusal)
             && self.traffic.chance(0.5)
         {
             self.submit(&paid).expect("the quote is enough");
+        }
+    }
+
+    /// §4: a package that the pool refuses is judged again, as by a pool with no cap whose floor is
+    /// the going price. The quote is exact for the cheaper of the two ways.
+    fn check_going_price(&mut self, package: &[Tx], own_refusal: &Refusal) {
+        let going_price = FeeRate::new(self.traffic.rng.random_range(3..60), 3);
+        let mut uncapped = self.model.clone();
+        uncapped.limits.max_vbytes = u32::MAX.into();
+        uncapped.floor = Rate { fee: going_price.fee.into(), size: going_price.size.into() };
+        let mut judge = |txs: &[Tx]| {
+            let bid = Bid { txs, ancestors: &[], going_price };
+            let answer = self.pool.test_bid(bid, &self.chain, QUOTED);
+            let is_pooled = self.pool.test(txs, &self.chain, QUOTED).is_ok();
+            let beats_price = uncapped.judge(txs, &self.chain).iter().any(Verdict::is_accepted);
+            let expected = (is_pooled || beats_price).then_some(is_pooled);
+            assert_eq!(
+                answer.as_ref().ok().map(|it| it.kept_out.is_none()),
+                expected,
+                "{answer:?}"
+            );
+            answer
+        };
+        let Err(refusal) = judge(package) else { return self.reach("beat only the going price") };
+        let Some(shortfall_sat) = refusal.shortfall_sat else {
+            return assert_eq!(own_refusal.shortfall_sat, None);
+        };
+        let is_childless = |tx: &Tx| !package.iter().any(|child| spends(child, tx));
+        let payer = package.iter().position(is_childless).expect("it has a quote");
+        let mut paid = package.to_vec();
+        for extra_sat in [shortfall_sat - 1, shortfall_sat] {
+            let Some(tx) = self.traffic.bump(&package[payer], extra_sat) else { return };
+            paid[payer] = tx;
+            assert_eq!(judge(&paid).is_ok(), extra_sat == shortfall_sat, "the quote is exact");
+        }
+        if own_refusal.shortfall_sat != Some(shortfall_sat) {
+            self.reach("the cheaper way was the going price");
         }
     }
 

@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{
-    Block, BuilderKey, ChainParams, ChainStore, ChainView, Commit, Direction, Draft, HeaderRecord,
-    MemoryStore, MemoryView, OutPoint, Script, Step, StoreError, StoredChain, Tx, genesis_outpoint,
+    Block, BlockPrices, BuilderKey, ChainParams, ChainStore, ChainView, Commit, Direction, Draft,
+    HeaderRecord, MemoryStore, MemoryView, OutPoint, Script, Step, StoreError, StoredChain, Tx,
+    genesis_outpoint,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -140,6 +141,7 @@ impl History {
         let (height, tx_count) = (parent.height + 1, block.txs().len() as u32);
         let header = block.header().clone();
         commit.headers.push(HeaderRecord {
+            prices: BlockPrices::decode(&[self.rng.random_range(0..3); BlockPrices::LEN]),
             size_bytes: block.size().try_into().unwrap(),
             header,
             height,

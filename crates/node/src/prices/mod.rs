@@ -1,0 +1,42 @@
+//! What block space costs, by the builders' word and by their blocks.
+//!
+//! A relay's own pool is no evidence of that: it can be filled with junk that no builder takes.
+
+mod going;
+
+use ferro_chain::TipChange;
+use ferro_linearize::FeeRate;
+use ferro_relay::courier::Report;
+
+pub(crate) use going::GoingPrice;
+
+use crate::Node;
+
+impl Node {
+    /// The least feerate that gets a package into the builders' pools and the next block.
+    pub fn going_price(&self) -> FeeRate {
+        if self.is_builder() { self.pool.next_block_price() } else { self.going.price() }
+    }
+
+    /// The median price of the last three blocks, and at least the minimum relay feerate.
+    pub fn recent_block_price(&self) -> FeeRate {
+        self.going.recent_block_price()
+    }
+
+    /// The lower medians of the builders' current reports, if there are any.
+    pub fn builders_report(&self) -> Option<Report> {
+        self.going.reported()
+    }
+
+    /// How many builders have reported since the block before last.
+    pub fn report_count(&self) -> usize {
+        self.going.report_count()
+    }
+
+    /// Takes in the prices of new blocks. It comes before the pool's own change of tip, which evicts.
+    pub(crate) fn follow_prices(&mut self, change: &TipChange) {
+        change.prices.iter().for_each(|block| self.pool.note_block_price(block.price));
+        self.going.handle_tip_change(change.connected.len(), self.chain.recent_prices());
+        self.reporter.handle_block();
+    }
+}

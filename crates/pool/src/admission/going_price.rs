@@ -1,0 +1,139 @@
+//! A wallet's second way in (`docs/spec.md` §4).
+//!
+//! A relay's pool can be full of junk that no builder will take. So a wallet's package that only this
+//! pool's floor or cap keeps out is judged again, against the builders' going price instead.
+
+use std::borrow::Cow;
+
+use ferro_chain::{ChainView, Tx};
+use ferro_linearize::{FeeRate, TxSet};
+
+use super::package::Package;
+use super::{Accepted, Options};
+use crate::eviction::Outlook;
+use crate::{Pool, Reason, Refusal};
+
+/// A wallet's package, with all that it is judged by besides the pool.
+#[derive(Clone, Copy, Debug)]
+pub struct Bid<'a> {
+    /// Its transactions, in any order.
+    pub txs: &'a [Tx],
+    /// Ancestors of them that the pool may lack. They enter with the package or not at all.
+    pub ancestors: &'a [Tx],
+    /// The least feerate that the builders take.
+    pub going_price: FeeRate,
+}
+
+/// A bid that gets in, one way or the other.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BidAccepted {
+    /// The verdict. Its members are those of [`Bid::txs`].
+    pub accepted: Accepted,
+    /// Why this pool does not take it, if it only beats the going price. It then replaces nothing.
+    pub kept_out: Option<Refusal>,
+}
+
+impl Pool {
+    /// Judges a bid, and admits it if the pool's own rules allow. A refusal quotes the cheaper way.
+    pub fn submit_bid(
+        &mut self,
+        bid: Bid<'_>,
+        chain: &dyn ChainView,
+        options: Options,
+    ) -> Result<BidAccepted, Refusal> {
+        self.judge_bid(bid, chain, options, Self::submit)
+    }
+
+    /// Answers as [`submit_bid`](Self::submit_bid) would, and adds and removes nothing.
+    pub fn test_bid(
+        &mut self,
+        bid: Bid<'_>,
+        chain: &dyn ChainView,
+        options: Options,
+    ) -> Result<BidAccepted, Refusal> {
+        self.judge_bid(bid, chain, options, Self::test)
+    }
+
+    fn judge_bid(
+        &mut self,
+        bid: Bid<'_>,
+        chain: &dyn ChainView,
+        options: Options,
+        own_way: impl Fn(&mut Self, &[Tx], &dyn ChainView, Options) -> Result<Accepted, Refusal>,
+    ) -> Result<BidAccepted, Refusal> {
+        let txs = self.with_ancestors(bid, chain)?;
+        let refusal = match own_way(self, &txs, chain, options) {
+            Ok(accepted) => return Ok(BidAccepted::new(accepted, bid, None)),
+            Err(refusal) => refusal,
+        };
+        let package = Package::new(&txs, &self.limits)?;
+        let lacks_fee = refusal.reason.is_fee();
+        // Over the cap, any refusal may be due to a drain that the second way does not need.
+        let may_differ = self.vbytes() > self.limits.max_vbytes
+            || lacks_fee && self.vbytes() + package.vbytes() > self.limits.max_vbytes
+            || lacks_fee && bid.going_price.cmp_rate(self.floor()).is_lt();
+        if !may_differ {
+            return Err(refusal);
+        }
+        let skip_signatures = options.skip_signatures || lacks_fee && options.quote;
+        let outlook = Outlook::uncapped(self.vbytes(), bid.going_price);
+        match self.judge(&package, chain, Options { skip_signatures, ..options }, outlook) {
+            Ok(plan) => {
+                let judged = Accepted::new(self, &package, &plan.resolved, plan.proposal.as_ref());
+                let accepted = Accepted { replaced: Vec::new(), replacement: None, ..judged };
+                Ok(BidAccepted::new(accepted, bid, Some(refusal)))
+            }
+            Err(other) => Err(nearer_miss(refusal, other)),
+        }
+    }
+
+    /// The bid's transactions, followed by the ancestors that are neither pooled nor confirmed.
+    fn with_ancestors<'a>(
+        &self,
+        bid: Bid<'a>,
+        chain: &dyn ChainView,
+    ) -> Result<Cow<'a, [Tx]>, Refusal> {
+        let mut txs = Cow::Borrowed(bid.txs);
+        for ancestor in bid.ancestors {
+            let txid = ancestor.txid();
+            let is_known = txs.iter().any(|tx| tx.txid() == txid)
+                || self.contains(&txid)
+                || chain.confirmed_height(&txid).is_some();
+            if !is_known {
+                txs.to_mut().push(ancestor.clone());
+            }
+        }
+        if txs.len() == bid.txs.len() {
+            return Ok(txs);
+        }
+        // A fault of shape that the ancestors cause is named as it would be if they were pooled.
+        Package::new(bid.txs, &self.limits)?;
+        let Err(refusal) = Package::new(&txs, &self.limits) else { return Ok(txs) };
+        let reason = match refusal.reason {
+            Reason::PackageTooManyTransactions | Reason::PackageTooLarge => Reason::TooLargeCluster,
+            Reason::ConflictInPackage => Reason::SpendsConflict,
+            reason => reason,
+        };
+        Err(Refusal::new(reason, format!("with its ancestors, {}", refusal.detail)))
+    }
+}
+
+impl BidAccepted {
+    fn new(mut accepted: Accepted, bid: Bid<'_>, kept_out: Option<Refusal>) -> Self {
+        accepted.members.truncate(bid.txs.len());
+        let own = TxSet::below(bid.txs.len());
+        accepted.members.iter_mut().for_each(|it| it.chunk_mates = it.chunk_mates & own);
+        Self { accepted, kept_out }
+    }
+}
+
+/// Of the refusals of the two ways, the one that passed more of the fee rules, with the lower quote.
+fn nearer_miss(own: Refusal, other: Refusal) -> Refusal {
+    let shortfall_sat = own.shortfall_sat.into_iter().chain(other.shortfall_sat).min();
+    let progress = |refusal: &Refusal| {
+        let fee_rule = refusal.reason.is_fee().then_some(refusal.reason);
+        (fee_rule, refusal.shortfall_sat == shortfall_sat)
+    };
+    let nearer = if progress(&other) > progress(&own) { other } else { own };
+    Refusal { shortfall_sat, ..nearer }
+}

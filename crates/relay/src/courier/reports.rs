@@ -1,0 +1,114 @@
+//! A builder tells the couriers that have asked what its next block costs.
+
+use std::collections::BTreeSet;
+use std::ops::Bound;
+use std::time::Duration;
+
+use ferro_linearize::FeeRate;
+use ferro_pool::Pool;
+
+use super::CourierMessage;
+use crate::{CloseReason, LinkId, Moment, Outbox};
+
+/// How often the pool is looked at while it changes.
+const LOOK_INTERVAL: Duration = Duration::from_millis(100);
+/// Reports sent in each interval. So however many couriers ask, and however an attacker moves the
+/// price, reporting costs a builder at most 2,000 small messages a second.
+const REPORTS_PER_LOOK: usize = 200;
+/// A change of price by less than one part in this many waits for [`SMALL_CHANGE_DELAY`].
+const SMALL_CHANGE_PARTS: i128 = 16;
+const SMALL_CHANGE_DELAY: Duration = Duration::from_secs(2);
+
+/// What a builder says about its pool.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Report {
+    /// Its floor.
+    pub floor: FeeRate,
+    /// The least feerate that gets into both its pool and its next block.
+    pub next_block: FeeRate,
+}
+
+/// Sends a builder's [`Report`] to each subscriber: at once, after each block, and when it changes.
+#[derive(Debug, Default)]
+pub struct Reporter {
+    /// The cap on courier links bounds it.
+    subscribers: BTreeSet<LinkId>,
+    /// Present while a round of reports is under way: the subscribers that it has yet to reach.
+    rest: Option<Bound<LinkId>>,
+    /// The report with which the last round began, and when. A block clears it.
+    last_round: Option<(Report, Moment)>,
+    /// The pool's count of changes when all subscribers were last known to be up to date.
+    settled_changes: Option<u64>,
+    next_look_at: Moment,
+}
+
+impl Report {
+    fn of(pool: &Pool) -> Self {
+        Self { floor: pool.floor(), next_block: pool.next_block_price() }
+    }
+
+    fn is_near(self, other: Self) -> bool {
+        let (own, other) = (self.next_block, other.next_block);
+        let scaled = |a: FeeRate, b: FeeRate| i128::from(a.fee) * i128::from(b.size);
+        (scaled(own, other) - scaled(other, own)).abs() * SMALL_CHANGE_PARTS < scaled(other, own)
+    }
+}
+
+impl Reporter {
+    /// A courier asks for reports. `pool` is absent until the builder has caught up with the chain.
+    pub fn subscribe(&mut self, link: LinkId, pool: Option<&Pool>, outbox: &mut Outbox) {
+        if !self.subscribers.insert(link) {
+            return outbox.close(link, CloseReason::Misbehaved("it asked for prices twice"));
+        }
+        let Some(pool) = pool else { return self.handle_block() };
+        // The newcomer is told what the others were, so that one comparison serves for all.
+        let report = self.last_round.map_or_else(|| Report::of(pool), |(report, _)| report);
+        outbox.send(link, CourierMessage::Prices(report));
+    }
+
+    /// A link is gone, whether or not it was a subscriber's.
+    pub fn handle_peer_down(&mut self, link: LinkId) {
+        self.subscribers.remove(&link);
+        if self.subscribers.is_empty() {
+            *self = Self::default();
+        }
+    }
+
+    /// The tip has moved. Couriers let old reports lapse, so all need a new one.
+    pub fn handle_block(&mut self) {
+        (self.last_round, self.settled_changes) = (None, None);
+    }
+
+    /// When [`handle_timeout`](Self::handle_timeout) is next wanted.
+    pub fn poll_timeout(&self, pool: &Pool) -> Moment {
+        let is_idle = self.subscribers.is_empty()
+            || self.settled_changes == Some(pool.totals().stats.changes);
+        if is_idle { Moment::NEVER } else { self.next_look_at }
+    }
+
+    /// Sends the reports that are due.
+    pub fn handle_timeout(&mut self, pool: &Pool, outbox: &mut Outbox, now: Moment) {
+        if now < self.poll_timeout(pool) {
+            return;
+        }
+        self.next_look_at = now + LOOK_INTERVAL;
+        let report = Report::of(pool);
+        if self.rest.is_none() {
+            match self.last_round {
+                Some((sent, _)) if sent == report => {
+                    self.settled_changes = Some(pool.totals().stats.changes);
+                    return;
+                }
+                Some((sent, at)) if report.is_near(sent) && now - at < SMALL_CHANGE_DELAY => return,
+                _ => self.last_round = Some((report, now)),
+            }
+        }
+        let start = self.rest.take().unwrap_or(Bound::Unbounded);
+        let mut links = self.subscribers.range((start, Bound::Unbounded)).copied();
+        let report = self.last_round.map_or(report, |(report, _)| report);
+        for link in links.by_ref().take(REPORTS_PER_LOOK) {
+            outbox.send(link, CourierMessage::Prices(report));
+        }
+        self.rest = links.next().map(Bound::Included);
+    }
+}
