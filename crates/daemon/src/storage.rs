@@ -22,7 +22,8 @@ impl Storage {
     /// Locks the directory, and reads what a node starts from.
     pub(crate) fn open(path: &Path) -> Result<(Self, Disk), StartError> {
         let dir = DataDir::lock(path)?;
-        let (saved, records) = SavedStore::open(&path.join("saved"))?;
+        let saved = SavedStore::open(&path.join("saved"))?;
+        let records = saved.reader().records()?;
         let chain = Arc::new(DiskChainStore::open(&path.join("chain"))?);
         let contacts = dir.recall(CONTACTS_FILE).unwrap_or_default();
         let contacts = String::from_utf8_lossy(&contacts);

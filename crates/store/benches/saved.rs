@@ -51,7 +51,7 @@ fn main() -> Result<()> {
     let args = Args::parse();
     let dir = tempfile::tempdir_in(&args.dir)?;
     let path = dir.path().join("saved");
-    let (store, _) = SavedStore::open(&path)?;
+    let store = SavedStore::open(&path)?;
     for first in (0..args.records).step_by(1_000) {
         let changes = (first..args.records.min(first + 1_000)).map(|key| (key, Some(record(key))));
         timed_write(&store, changes.collect(), Instant::now(), mpsc::channel().0);
@@ -84,7 +84,7 @@ fn main() -> Result<()> {
 
     drop(store);
     let start = Instant::now();
-    let (_store, records) = SavedStore::open(&path)?;
+    let records = SavedStore::open(&path)?.reader().records()?;
     println!(", opens in {:.2?}", start.elapsed());
     let writes = writes as u64;
     check(&records, writes - writes % DELETE_BATCH..args.records + writes)

@@ -12,4 +12,4 @@ mod seal;
 
 pub use chain::DiskChainStore;
 pub use dir::{DataDir, LockError};
-pub use saved::{Change, Record, SavedError, SavedStore};
+pub use saved::{Change, Record, SavedError, SavedReader, SavedStore};

@@ -33,24 +33,25 @@ pub(crate) fn saved(input: &[u8]) {
     let note = OsString::from("logged");
     let oldest = if files.get(&note) == images[last].get(&note) { last } else { 0 };
     let dir = write_files(&files);
-    let (store, mut records) = match SavedStore::open(dir.path()) {
+    let store = match SavedStore::open(dir.path()) {
         Ok(opened) => opened,
         Err(error) => return assert!(matches!(error, SavedError::Damaged { .. }), "{error}"),
     };
+    let mut records = store.reader().records().unwrap();
     assert!(states[oldest..=last].contains(&records), "wrong records");
 
     if commit(&store, u64::MAX, Some(vec![7; 5_000])).is_ok() {
         drop(store);
         records.push((u64::MAX, vec![7; 5_000]));
-        assert!(SavedStore::open(dir.path()).is_ok_and(|(_, found)| found == records));
+        assert!(SavedStore::open(dir.path()).unwrap().reader().records() == Ok(records));
     }
 }
 
-/// What a kill would leave after each of some commits, which fill the log twice over, and after a
+/// What a kill would leave after each of some commits, which make the log grow twice, and after a
 /// clean stop.
 fn saved_past() -> (Vec<Files>, Vec<Vec<Record>>) {
     let dir = tempdir().unwrap();
-    let (store, _) = SavedStore::open(dir.path()).unwrap();
+    let store = SavedStore::open(dir.path()).unwrap();
     let (mut images, mut states) = (vec![read_files(dir.path())], vec![Vec::new()]);
     let mut records = BTreeMap::new();
     for step in 1..24u64 {

@@ -1,277 +1,220 @@
-//! A short log in front of the [`Table`], so that a write is one page and one sync.
-//!
-//! A commit of the table rewrites about ten scattered pages, however little it changes. So commits
-//! go to the log until it is full, and then all of them go to the table as one. The file is made at
-//! its full length, which spares each sync a change of size, and is used again from the start.
-//!
-//! Each entry is sealed for its offset and for the table's commit that it follows. The commit that
-//! takes the entries over thereby voids them, in the same instant.
+//! The writing end of the log: commits go on at one end, and old segments come off the other.
 
-use std::collections::BTreeMap;
-use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
-use std::io::{self, Write};
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::io;
+use std::path::Path;
 use std::sync::Arc;
 
-use redb::backends::FileBackend;
-use redb::{BackendError, StorageBackend};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
-
-use super::backend::holds;
-use super::table::{Table, classify};
-use super::{Change, Record, SavedError};
-use crate::dir::{create_dir, sync_dir};
+use super::disk::{Directory, DiskFile};
+use super::entry::{self, Draft, HEAD_BYTES};
+use super::error::Failure;
+use super::reader::SavedReader;
+use super::replay::replay;
+use super::segment::Segment;
 use crate::seal::{SEAL_BYTES, seal, unseal};
 
-const LOG_FILE: &str = "packages.log";
-/// How far the log had come at the last acknowledgement. Like the table's note, it is not synced.
-const NOTE_FILE: &str = "logged";
-/// About 700 payments, which the table takes over in a few milliseconds.
-const LOG_BYTES: usize = 256 << 10;
-/// A deletion is small here and as dear as a record there. Without a limit of their own, 20,000 would
-/// fit, and a rescue would wait a second for the table to take them over.
-const MAX_DELETIONS: usize = 256;
-/// A sealed number: the file starts with its secret, and each entry with its length.
-const HEAD_BYTES: usize = 8 + SEAL_BYTES;
-/// In place of a record's length.
-const DELETED: u32 = u32::MAX;
+/// Holds the log's end as of the last acknowledgement. It is not synced with each commit, which
+/// would double the wait, so after a power cut it may be behind. It is never ahead.
+///
+/// The format before this one had a file of this name too, so an older program refuses a newer
+/// store, and does not take it for an empty one.
+pub const NOTE_FILE: &str = "logged";
+/// A segment is closed at this fraction of the live bytes, which keeps the open files few.
+const SEGMENTS_PER_STORE: u64 = 32;
+/// The dead bytes that are put up with, as a fraction of the live ones.
+const LIVE_PER_DEAD: u64 = 4;
+/// The least size of a closed segment, and the dead bytes that any store may have.
+pub const SLACK_BYTES: u64 = if cfg!(test) { 32 << 10 } else { 4 << 20 };
+/// A start reads each segment into memory whole.
+const MAX_SEGMENT_BYTES: u64 = 64 << 20;
 
-/// The table, and the commits that it has yet to take over.
-pub struct LoggedTable {
-    path: PathBuf,
-    table: Table,
-    file: Arc<dyn StorageBackend>,
-    note: File,
-    /// Part of every seal. Old entries hold bytes that strangers chose, which must not pass for new.
-    secret: u64,
-    logged: Vec<Change>,
-    /// How many of those are deletions.
-    deletions: usize,
-    end: usize,
-    /// How much of a failed entry may still lie at `end`.
-    failed_bytes: usize,
-    /// False once the table has failed a commit, which might yet be found on the disk after a crash
-    /// and would void any later entry.
-    may_append: bool,
+/// The open log.
+#[derive(Debug)]
+pub struct Log {
+    dir: Box<dyn Directory>,
+    note: Arc<dyn DiskFile>,
+    reader: SavedReader,
+    newest: Segment,
+    /// Whether the newest segment's name, and a note that points into it, will outlast the power.
+    is_newest_recorded: bool,
+    /// Where the next entry goes.
+    end: u64,
+    /// From `end` to here the newest segment holds synced zeros, apart from `torn_bytes`.
+    limit: u64,
+    /// How much of a failed or torn entry may still lie at `end`.
+    torn_bytes: u64,
+    /// No live record lies before this position.
+    cleaned_to: u64,
 }
 
-impl LoggedTable {
-    /// Opens or creates the files in the directory `path`, and reads every record.
-    pub fn open(path: &Path) -> Result<(Self, Vec<Record>), SavedError> {
-        let open_file = || -> Result<_, redb::Error> {
-            if !Table::exists(path)? && !path.join(NOTE_FILE).try_exists()? {
-                create(path)?;
-            }
-            Ok(FileBackend::new(File::options().read(true).write(true).open(path.join(LOG_FILE))?))
-        };
-        let file = Arc::new(open_file().map_err(|error| classify(path, error))?);
-        Self::open_on(path, Table::open(path)?, file)
+impl Log {
+    /// Makes an empty log in a directory that has none.
+    pub fn create(dir: &dyn Directory) -> io::Result<()> {
+        Segment::create(dir, 0, RandomState::new().hash_one(()))?;
+        dir.sync()
     }
 
-    /// As [`open`](Self::open), with a table that is open already and `file` in place of the log.
-    fn open_on(
-        path: &Path,
-        (table, records): (Table, Vec<Record>),
-        file: Arc<dyn StorageBackend>,
-    ) -> Result<(Self, Vec<Record>), SavedError> {
-        let open = || -> Result<_, redb::Error> {
-            let mut bytes = vec![0; LOG_BYTES];
-            file.read(0, &mut bytes).map_err(redb::StorageError::from)?;
-            // A process that was killed may have left an entry that is only in the kernel's cache.
-            file.sync_data().map_err(redb::StorageError::from)?;
-            let secret =
-                read_head(&bytes, 0).ok_or_else(|| damage("its head fails its checksum"))?;
-            let mut options = File::options();
-            let note = options.read(true).write(true).create(true).open(path.join(NOTE_FILE))?;
-            let mut log = Self {
-                path: path.to_owned(),
-                table,
-                file,
-                note,
-                secret,
-                logged: Vec::new(),
-                deletions: 0,
-                end: HEAD_BYTES,
-                failed_bytes: 0,
-                may_append: true,
-            };
-            log.replay(&bytes)?;
-            log.acknowledge()?;
-            // The process that named these files may have been killed before it synced the names.
-            sync_dir(&log.path)?;
-            Ok(log)
+    /// Opens the log in `dir`, which messages call `path`, and checks all of it.
+    pub fn open(dir: Box<dyn Directory>, path: &Path) -> Result<Self, Failure> {
+        let segments = Segment::open_all(&*dir)?;
+        let newest = segments.last().cloned();
+        let newest = newest.ok_or_else(|| Failure::Damaged("the log is missing".into()))?;
+        // A process that was killed may have left an entry or a name only in the kernel's cache.
+        newest.sync()?;
+        dir.sync()?;
+        let note = dir.open(NOTE_FILE)?;
+        let replayed = replay(segments, read_note(&*note, newest.secret)?)?;
+        let log = Self {
+            dir,
+            note,
+            limit: newest.limit()?,
+            newest,
+            is_newest_recorded: false,
+            end: replayed.end,
+            torn_bytes: replayed.torn_bytes,
+            cleaned_to: replayed.index.segments[0].start,
+            reader: SavedReader::new(path, replayed.index),
         };
-        let log = open().map_err(|error| classify(path, error))?;
-        let records = merge(records, &log.logged);
-        Ok((log, records))
+        log.note_end();
+        Ok(log)
     }
 
-    /// Makes and syncs `changes`, or leaves no trace of them, or says that it is in doubt.
-    pub fn commit(&mut self, changes: Vec<Change>) -> Result<(), SavedError> {
-        let deletions = self.deletions + count_deletions(&changes);
-        let may_append = self.may_append && deletions <= MAX_DELETIONS;
-        if let Some(entry) = self.encode(&changes).filter(|_| may_append) {
-            self.append(&entry)?;
-            self.logged.extend(changes);
-            self.deletions = deletions;
-        } else {
-            self.may_append = false;
-            self.table.commit(self.logged.iter().chain(&changes))?;
-            self.logged.clear();
-            self.deletions = 0;
-            (self.end, self.failed_bytes, self.may_append) = (HEAD_BYTES, 0, true);
+    pub fn reader(&self) -> &SavedReader {
+        &self.reader
+    }
+
+    /// Makes and syncs the changes, or leaves no trace of them, or says that it is in doubt.
+    pub fn commit(&mut self, draft: Draft) -> Result<(), Failure> {
+        self.make_room(draft.size() as u64).map_err(Failure::Io)?;
+        let entry = draft.finish(self.newest.address(self.end), self.cleaned_to);
+        let written = self.newest.write(self.end, &entry);
+        let is_whole = written.is_ok();
+        if let Err(error) = written.and_then(|()| self.newest.sync()) {
+            self.torn_bytes = entry.len() as u64;
+            let may_return = self.erase_torn().is_err() && is_whole;
+            return Err(if may_return { Failure::InDoubt(error) } else { Failure::Io(error) });
         }
-        if let Err(error) = self.acknowledge() {
+        self.reader.index_mut().apply(self.end, &entry);
+        self.end += entry.len() as u64;
+        self.note_end();
+        Ok(())
+    }
+
+    /// Whether enough of the log is dead to be worth [cleaning](Self::clean).
+    pub fn wants_cleaning(&self) -> bool {
+        let index = self.reader.index();
+        let dead_bytes = self.end - index.segments[0].start - index.live_bytes();
+        dead_bytes > index.live_bytes() / LIVE_PER_DEAD + SLACK_BYTES
+    }
+
+    /// Goes through about `max_bytes` of the oldest segment and commits its live records again.
+    /// Removes the segment once it has none. Deletions need no copy: nothing older is left.
+    pub fn clean(&mut self, max_bytes: u64) -> Result<(), Failure> {
+        if self.reader.index().segments.len() == 1 {
+            self.make_room(0).and_then(|()| self.start_segment()).map_err(Failure::Io)?;
+        }
+        let [oldest, next] = [0, 1].map(|at| self.reader.index().segments[at].clone());
+        let mut position = self.cleaned_to.max(oldest.first_entry());
+        let until = next.start.min(position + max_bytes);
+        let mut copies = Draft::new();
+        while position < until {
+            let entry = oldest.read_entry(position)?;
+            self.copy_live(position, &entry, &mut copies);
+            position += entry.len() as u64;
+        }
+        if !copies.is_empty() {
+            self.commit(copies)?;
+        }
+        self.cleaned_to = position;
+        if position == next.start {
+            // The log says that the file is not needed before it goes, or it would be missed. And
+            // one removal is synced before the next, or a power cut could leave a gap.
+            self.commit(Draft::new())?;
+            self.dir.remove(&oldest.name()).and_then(|()| self.dir.sync()).map_err(Failure::Io)?;
+            self.reader.index_mut().segments.remove(0);
+        }
+        Ok(())
+    }
+
+    fn copy_live(&self, position: u64, entry: &[u8], copies: &mut Draft) {
+        let index = self.reader.index();
+        for change in entry::changes(entry) {
+            if let Some(sealed) = change.sealed
+                && index.is_live(change.key, position + change.offset as u64)
+            {
+                copies.push(change.key, Some(&sealed[..sealed.len() - SEAL_BYTES]));
+            }
+        }
+    }
+
+    /// Makes sure of synced zeros for an entry, and for the blank head that will mark the end.
+    fn make_room(&mut self, entry_bytes: u64) -> io::Result<()> {
+        self.erase_torn()?;
+        let wanted = |log: &Self| log.end + entry_bytes + HEAD_BYTES as u64;
+        if wanted(self) > self.limit {
+            let share = self.reader.index().live_bytes() / SEGMENTS_PER_STORE;
+            let is_full =
+                self.end - self.newest.start >= share.clamp(SLACK_BYTES, MAX_SEGMENT_BYTES);
+            // A long segment is harmless, so the lack of a file descriptor must not fail a write.
+            if is_full
+                && self.is_newest_recorded
+                && let Err(error) = self.start_segment()
+            {
+                tracing::warn!(%error, "cannot start a new file for saved packages");
+            }
+            self.limit = self.newest.grow(self.limit, wanted(self))?;
+        }
+        if !self.is_newest_recorded {
+            self.dir.sync()?;
+            self.write_note()?;
+            self.note.sync()?;
+            self.is_newest_recorded = true;
+        }
+        Ok(())
+    }
+
+    fn start_segment(&mut self) -> io::Result<()> {
+        self.newest = Segment::create(&*self.dir, self.end, self.newest.secret)?;
+        self.reader.index_mut().segments.push(self.newest.clone());
+        self.end = self.newest.first_entry();
+        self.limit = self.end + HEAD_BYTES as u64;
+        self.is_newest_recorded = false;
+        Ok(())
+    }
+
+    /// Keeps the next open from finding a failed entry. No other is written until this succeeds.
+    fn erase_torn(&mut self) -> io::Result<()> {
+        if self.torn_bytes > 0 {
+            self.newest.erase(self.end..self.end + self.torn_bytes)?;
+            self.torn_bytes = 0;
+        }
+        Ok(())
+    }
+
+    fn note_end(&self) {
+        if let Err(error) = self.write_note() {
             tracing::warn!(%error, "cannot note the last write, so damage to it could go unseen");
         }
-        Ok(())
     }
 
-    /// The next entry, if there is room for it.
-    fn encode(&self, changes: &[Change]) -> Option<Vec<u8>> {
-        let size = |(_, bytes): &Change| 8 + 4 + bytes.as_ref().map_or(0, Vec::len);
-        let len = changes.iter().map(size).sum::<usize>() + SEAL_BYTES;
-        if self.end + HEAD_BYTES + len > LOG_BYTES {
-            return None;
-        }
-        let mut entry = Vec::with_capacity(HEAD_BYTES + len);
-        entry.extend((len as u64).to_le_bytes());
-        seal(&mut entry, 0, self.place(self.end));
-        for (key, bytes) in changes {
-            entry.extend(key.to_le_bytes());
-            entry.extend(bytes.as_ref().map_or(DELETED, |bytes| bytes.len() as u32).to_le_bytes());
-            entry.extend_from_slice(bytes.as_deref().unwrap_or_default());
-        }
-        seal(&mut entry, HEAD_BYTES, self.place(self.end + HEAD_BYTES));
-        Some(entry)
-    }
-
-    fn append(&mut self, entry: &[u8]) -> Result<(), SavedError> {
-        self.erase_failed();
-        if let Err(error) = self.write_at_end(entry) {
-            self.failed_bytes = self.failed_bytes.max(entry.len());
-            self.erase_failed();
-            let error = redb::StorageError::from(error);
-            if self.failed_bytes > 0 && holds(&*self.file, self.end as u64, entry) != Some(false) {
-                let (path, detail) = (self.path.clone(), error.to_string());
-                return Err(SavedError::InDoubt { path, detail });
-            }
-            return Err(classify(&self.path, error.into()));
-        }
-        (self.end, self.failed_bytes) = (self.end + entry.len(), 0);
-        Ok(())
-    }
-
-    /// Keeps the next open from finding a failed entry. Its head is not enough, since a torn entry
-    /// of the same length would supply another. If this fails too, it is tried again later.
-    fn erase_failed(&mut self) {
-        if self.failed_bytes > 0 && self.write_at_end(&vec![0; self.failed_bytes]).is_ok() {
-            self.failed_bytes = 0;
-        }
-    }
-
-    fn write_at_end(&self, bytes: &[u8]) -> Result<(), BackendError> {
-        self.file.write(self.end as u64, bytes)?;
-        self.file.sync_data()
-    }
-
-    /// Reads up to the first entry that fails its checksum. That is a torn write, unless it was
-    /// acknowledged or another follows it: only one is ever under way.
-    fn replay(&mut self, bytes: &[u8]) -> Result<(), redb::Error> {
-        while let Some(body) = self.body_at(bytes, self.end) {
-            self.logged.extend(decode(body).ok_or_else(|| damage("an entry does not decode"))?);
-            self.end += HEAD_BYTES + body.len() + SEAL_BYTES;
-        }
-        self.deletions = count_deletions(&self.logged);
-        let mut sealed = [0; 16 + SEAL_BYTES];
-        self.note.read_at(&mut sealed, 0)?;
-        let is_behind = unseal(&sealed, 0).is_some_and(|(noted, _)| *noted > *self.position());
-        let is_head = |offset| read_head(&bytes[offset..], self.place(offset)).is_some();
-        if is_behind || (self.end + 1..LOG_BYTES).any(is_head) {
-            return Err(damage("a write that was acknowledged is not intact"));
-        }
-        Ok(())
-    }
-
-    fn body_at<'a>(&self, bytes: &'a [u8], offset: usize) -> Option<&'a [u8]> {
-        let len = read_head(&bytes[offset..], self.place(offset))?;
-        let sealed = bytes[offset + HEAD_BYTES..].get(..len as usize)?;
-        unseal(sealed, self.place(offset + HEAD_BYTES)).map(|(body, _)| body)
-    }
-
-    fn acknowledge(&self) -> io::Result<()> {
-        let mut bytes = self.position();
-        seal(&mut bytes, 0, 0);
-        self.note.write_all_at(&bytes, 0)
-    }
-
-    /// Bytes that sort higher after every commit.
-    fn position(&self) -> Vec<u8> {
-        [self.table.commits(), self.end as u64].map(u64::to_be_bytes).concat()
-    }
-
-    fn place(&self, offset: usize) -> u64 {
-        let place = [self.table.commits(), offset as u64].map(u64::to_le_bytes);
-        xxh3_64_with_seed(place.as_flattened(), self.secret)
+    fn write_note(&self) -> io::Result<()> {
+        let mut bytes = self.end.to_le_bytes().to_vec();
+        seal(&mut bytes, 0, self.newest.secret);
+        self.note.write(0, &bytes)
     }
 }
 
-impl Drop for LoggedTable {
+impl Drop for Log {
+    /// The last chance to take back a commit that failed while the disk refused everything.
     fn drop(&mut self) {
-        self.erase_failed();
+        let _ = self.erase_torn();
+        let _ = self.note.sync();
     }
 }
 
-/// Makes the log before the table, so that a table without one has lost it.
-fn create(path: &Path) -> io::Result<()> {
-    create_dir(path)?;
-    let mut bytes = RandomState::new().hash_one(()).to_le_bytes().to_vec();
-    seal(&mut bytes, 0, 0);
-    bytes.resize(LOG_BYTES, 0);
-    let draft = path.join("log.new");
-    let mut file = File::create(&draft)?;
-    // One large write would be cached as one large page, which each sync must then look through.
-    bytes.chunks(4_096).try_for_each(|page| file.write_all(page))?;
-    file.sync_all()?;
-    fs::rename(draft, path.join(LOG_FILE))?;
-    sync_dir(path)
+/// A note that is missing or spoiled proves nothing.
+fn read_note(note: &dyn DiskFile, secret: u64) -> io::Result<u64> {
+    let sealed = note.read(0, note.size()?.min(8 + SEAL_BYTES as u64) as usize)?;
+    let position = unseal(&sealed, secret).and_then(|(bytes, _)| bytes.try_into().ok());
+    Ok(position.map_or(0, u64::from_le_bytes))
 }
-
-fn read_head(bytes: &[u8], place: u64) -> Option<u64> {
-    let (number, _) = unseal(bytes.get(..HEAD_BYTES)?, place)?;
-    number.try_into().ok().map(u64::from_le_bytes)
-}
-
-fn decode(mut body: &[u8]) -> Option<Vec<Change>> {
-    let mut changes = Vec::new();
-    while !body.is_empty() {
-        let key = u64::from_le_bytes(body.split_off(..8)?.try_into().ok()?);
-        changes.push(match u32::from_le_bytes(body.split_off(..4)?.try_into().ok()?) {
-            DELETED => (key, None),
-            len => (key, Some(body.split_off(..len as usize)?.to_vec())),
-        });
-    }
-    Some(changes)
-}
-
-fn count_deletions(changes: &[Change]) -> usize {
-    changes.iter().filter(|(_, bytes)| bytes.is_none()).count()
-}
-
-/// The table's records, which are in key order, after `changes`.
-fn merge(mut records: Vec<Record>, changes: &[Change]) -> Vec<Record> {
-    let last: BTreeMap<_, _> = changes.iter().map(|(key, bytes)| (*key, bytes)).collect();
-    records.retain(|(key, _)| !last.contains_key(key));
-    records.extend(last.into_iter().filter_map(|(key, bytes)| Some((key, bytes.clone()?))));
-    records.sort_by_key(|(key, _)| *key);
-    records
-}
-
-fn damage(detail: &str) -> redb::Error {
-    redb::Error::Corrupted(format!("{LOG_FILE}: {detail}"))
-}
-
-#[cfg(test)]
-mod tests;

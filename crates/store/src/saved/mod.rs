@@ -1,23 +1,43 @@
 //! Saved packages: opaque records that are on disk before anyone is told so.
 //!
-//! The records live in a redb file ([`table`]), and the newest in a short [`log`] in front of it.
-//! One thread commits whatever has queued up since its last sync as one transaction, so the more
-//! writers there are, the more share each sync.
+//! The store is a [`log`] of commits in a row of files ([`segment`]), and an [`index`] in memory of
+//! where each record lies. One thread commits whatever has queued up since its last sync as one
+//! [`entry`], so the more writers there are, the more share each sync. In between, it gives space
+//! back by moving the oldest file's live records to the end. A start reads it all ([`replay`]).
 
-mod backend;
+mod disk;
+mod entry;
+mod error;
+mod index;
 mod log;
-mod table;
+mod reader;
+mod replay;
+mod segment;
 #[cfg(test)]
-mod test_disk;
+mod tests;
+mod upgrade;
 
-use std::path::{Path, PathBuf};
-use std::sync::mpsc::{self, Receiver, Sender};
+use std::path::Path;
+use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 
-use log::LoggedTable;
+use disk::{Directory, OsDirectory};
+use entry::Draft;
+use error::Failure;
+pub use error::SavedError;
+use log::Log;
+pub use reader::SavedReader;
+use segment::Segment;
 
 /// A group stops taking writes at this size, so that a backlog is answered as it is worked off.
-const GROUP_BYTES: usize = 4 << 20;
+const GROUP_BYTES: usize = 1 << 20;
+/// The least that one step of cleaning goes through: about a millisecond, if it is all live.
+const CLEANING_BYTES: u64 = 128 << 10;
+/// After a group, cleaning goes through this many times its size, so that it keeps up.
+const CLEANED_PER_WRITTEN: u64 = 6;
+/// How long cleaning rests after it has failed.
+const CLEANING_PAUSE: Duration = Duration::from_secs(10);
 
 /// A record's key and bytes.
 pub type Record = (u64, Vec<u8>);
@@ -27,42 +47,10 @@ pub type Change = (u64, Option<Vec<u8>>);
 /// The saved records of one node. Dropping it finishes the queued writes.
 #[derive(Debug)]
 pub struct SavedStore {
+    reader: SavedReader,
     /// Bounded by the caller, who has a client waiting on each write.
     queue: Option<Sender<Write>>,
     writer: Option<JoinHandle<()>>,
-}
-
-/// Why the saved records cannot be read or written.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum SavedError {
-    /// The disk is full or failing. Nothing changed, and a later try may work.
-    #[error("cannot use {path}: {detail}")]
-    Io {
-        /// The store's directory.
-        path: PathBuf,
-        /// What the system said.
-        detail: String,
-    },
-    /// The disk took the write, failed, and would not give it back. It is undone as soon as the disk
-    /// allows, but an open before then may find it.
-    #[error("cannot use {path}, nor undo the last write to it: {detail}")]
-    InDoubt {
-        /// The store's directory.
-        path: PathBuf,
-        /// What the system said.
-        detail: String,
-    },
-    /// Something that was saved is no longer there as it was written.
-    #[error(
-        "the saved packages in {path} are damaged: {detail}. Restore that directory from a \
-         backup, or move it away and have the wallets submit their packages again"
-    )]
-    Damaged {
-        /// The store's directory.
-        path: PathBuf,
-        /// What is wrong.
-        detail: String,
-    },
 }
 
 struct Write {
@@ -71,18 +59,25 @@ struct Write {
 }
 
 impl SavedStore {
-    /// Opens or creates the store in the directory `path`, and returns its records in key order.
+    /// Opens or creates the store in the directory `path`.
     ///
     /// Every record is checked. A write that a crash cut short is dropped: nobody was told that it
     /// was saved. Any other loss is [`SavedError::Damaged`].
-    pub fn open(path: &Path) -> Result<(Self, Vec<Record>), SavedError> {
-        let (table, records) = LoggedTable::open(path)?;
-        let (queue, writes) = mpsc::channel();
-        let writer = thread::Builder::new()
-            .name("saved".into())
-            .spawn(move || commit_groups(table, &writes))
-            .map_err(|error| SavedError::Io { path: path.into(), detail: error.to_string() })?;
-        Ok((Self { queue: Some(queue), writer: Some(writer) }, records))
+    pub fn open(path: &Path) -> Result<Self, SavedError> {
+        let open = || {
+            let log = open_log(Box::new(OsDirectory::create(path)?), path)?;
+            let reader = log.reader().clone();
+            let (queue, writes) = mpsc::channel();
+            let thread = thread::Builder::new().name("saved".into());
+            let writer = thread.spawn(move || run_writer(log, &writes))?;
+            Ok(Self { reader, queue: Some(queue), writer: Some(writer) })
+        };
+        open().map_err(|failure: Failure| failure.at(path))
+    }
+
+    /// A handle for reading the records.
+    pub fn reader(&self) -> SavedReader {
+        self.reader.clone()
     }
 
     /// Makes `changes` together or not at all, after all earlier writes. Does not block.
@@ -110,48 +105,54 @@ impl Drop for SavedStore {
     }
 }
 
-fn commit_groups(mut table: LoggedTable, writes: &Receiver<Write>) {
-    while let Ok(first) = writes.recv() {
-        let mut bytes = first.size_bytes();
-        let mut group = vec![first];
-        while bytes < GROUP_BYTES
-            && let Ok(write) = writes.try_recv()
+fn open_log(dir: Box<dyn Directory>, path: &Path) -> Result<Log, Failure> {
+    let names = dir.names()?;
+    let has = |file| names.iter().any(|name| name == file);
+    if has(upgrade::TABLE_FILE) {
+        upgrade::upgrade(&*dir, path)?;
+    } else if !has(log::NOTE_FILE) && Segment::open_all(&*dir)?.is_empty() {
+        Log::create(&*dir)?;
+    }
+    Log::open(dir, path)
+}
+
+/// Takes turns between a group of writes and a step of cleaning, so that neither starves.
+fn run_writer(mut log: Log, writes: &Receiver<Write>) {
+    let mut clean_from = Instant::now();
+    let mut written_bytes = 0;
+    loop {
+        let is_cleaning = log.wants_cleaning() && clean_from <= Instant::now();
+        if is_cleaning
+            && let Err(failure) = log.clean(CLEANING_BYTES.max(written_bytes * CLEANED_PER_WRITTEN))
         {
-            bytes += write.size_bytes();
-            group.push(write);
+            let error = failure.at(log.reader().path());
+            tracing::warn!(%error, "cannot give back the space of ended packages for now");
+            clean_from = Instant::now() + CLEANING_PAUSE;
         }
-        let result =
-            table.commit(group.iter_mut().flat_map(|write| write.changes.drain(..)).collect());
-        for write in group {
-            (write.done)(result.clone());
-        }
+        let first = match is_cleaning {
+            true => writes.try_recv(),
+            false => writes.recv().map_err(TryRecvError::from),
+        };
+        written_bytes = match first {
+            Ok(first) => commit_group(&mut log, first, writes),
+            Err(TryRecvError::Empty) => 0,
+            Err(TryRecvError::Disconnected) => return,
+        };
     }
 }
 
-impl Write {
-    /// A deletion counts as a typical record: it dirties as much of the file.
-    fn size_bytes(&self) -> usize {
-        self.changes.iter().map(|(_, bytes)| bytes.as_ref().map_or(1_024, Vec::len)).sum()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn writes_finish_in_order_and_outlast_the_store() {
-        let dir = tempfile::tempdir().unwrap();
-        let (store, records) = SavedStore::open(dir.path()).unwrap();
-        assert_eq!(records, []);
-        let (done, finished) = mpsc::channel();
-        for key in 1..=500 {
-            let done = done.clone();
-            let changes = vec![(key, Some(vec![key as u8; 20_000])), (key - 1, None)];
-            store.write(changes, move |result| done.send((key, result)).unwrap());
+/// Commits `first` with whatever else is waiting. Returns the size of the entry.
+fn commit_group(log: &mut Log, first: Write, writes: &Receiver<Write>) -> u64 {
+    let (mut draft, mut group) = (Draft::new(), Vec::new());
+    for write in [first].into_iter().chain(writes.try_iter()) {
+        write.changes.iter().for_each(|(key, record)| draft.push(*key, record.as_deref()));
+        group.push(write.done);
+        if draft.size() >= GROUP_BYTES {
+            break;
         }
-        drop((store, done));
-        assert!(finished.iter().eq((1..=500).map(|key| (key, Ok(())))));
-        assert_eq!(SavedStore::open(dir.path()).unwrap().1, [(500, vec![244; 20_000])]);
     }
+    let bytes = draft.size() as u64;
+    let result = log.commit(draft).map_err(|failure| failure.at(log.reader().path()));
+    group.into_iter().for_each(|done| done(result.clone()));
+    bytes
 }

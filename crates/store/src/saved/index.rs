@@ -1,0 +1,77 @@
+//! Where in the log each record lies.
+
+use std::collections::BTreeMap;
+
+use super::entry;
+use super::error::Failure;
+use super::segment::Segment;
+use crate::seal::{SEAL_BYTES, unseal};
+
+/// The records that have been committed and not deleted, and the segments that hold them.
+#[derive(Debug, Default)]
+pub struct Index {
+    records: BTreeMap<u64, Location>,
+    /// Oldest first.
+    pub segments: Vec<Segment>,
+    live_bytes: u64,
+}
+
+/// Packed, since there is one for each record.
+#[derive(Clone, Copy, Debug)]
+#[repr(C, packed(4))]
+struct Location {
+    position: u64,
+    len: u32,
+}
+
+/// A record that can be read without holding the index, even once its segment is removed.
+#[derive(Debug)]
+pub struct Located {
+    pub key: u64,
+    location: Location,
+    segment: Segment,
+}
+
+impl Index {
+    /// Makes the changes of the entry at `position`.
+    pub fn apply(&mut self, position: u64, entry: &[u8]) {
+        for change in entry::changes(entry) {
+            let old = match change.sealed {
+                Some(sealed) => {
+                    let (position, len) = (position + change.offset as u64, sealed.len() as u32);
+                    self.live_bytes += entry::stored_bytes(len);
+                    self.records.insert(change.key, Location { position, len })
+                }
+                None => self.records.remove(&change.key),
+            };
+            self.live_bytes -= old.map_or(0, |old| entry::stored_bytes(old.len));
+        }
+    }
+
+    /// What the records would take up in a log that held nothing else.
+    pub fn live_bytes(&self) -> u64 {
+        self.live_bytes
+    }
+
+    /// Whether the bytes at `position` are still the record with this key.
+    pub fn is_live(&self, key: u64, position: u64) -> bool {
+        self.records.get(&key).is_some_and(|location| { location.position } == position)
+    }
+
+    /// The record with the lowest key that is at least `key`.
+    pub fn first_from(&self, key: u64) -> Option<Located> {
+        let (&key, &location) = self.records.range(key..).next()?;
+        let later = self.segments.partition_point(|segment| segment.start <= location.position);
+        Some(Located { key, location, segment: self.segments[later - 1].clone() })
+    }
+}
+
+impl Located {
+    pub fn read(&self) -> Result<Vec<u8>, Failure> {
+        let Location { position, len } = self.location;
+        let mut bytes = self.segment.read(position, len as usize)?;
+        unseal(&bytes, self.key).ok_or_else(|| self.segment.damage(position))?;
+        bytes.truncate(bytes.len() - SEAL_BYTES);
+        Ok(bytes)
+    }
+}

@@ -1,0 +1,110 @@
+//! Files that have changed since they were written.
+
+use super::*;
+use crate::saved::log::NOTE_FILE;
+
+/// The files without the note, as the worst power cut would leave them.
+fn without_note(fixture: &Fixture) -> Files {
+    let mut files = fixture.disk.after_kill();
+    files.insert(NOTE_FILE.into(), Vec::new());
+    files
+}
+
+fn newest(files: &mut Files) -> &mut Vec<u8> {
+    files.iter_mut().rfind(|(name, _)| name.ends_with(".segment")).unwrap().1
+}
+
+fn used_bytes(file: &[u8]) -> usize {
+    file.iter().rposition(|byte| *byte != 0).unwrap() + 1
+}
+
+/// Three segments, after others have been cleaned away.
+fn several_segments() -> Fixture {
+    let mut fixture = Fixture::new();
+    for key in [20, 20, 20, 21, 22, 23] {
+        fixture.commit(&[put(key, 150_000)]).and_then(|()| fixture.clean()).unwrap();
+    }
+    assert!(fixture.disk.after_kill().len() > 3);
+    fixture
+}
+
+#[test]
+fn a_flipped_bit_in_any_entry_is_refused_even_without_the_note() {
+    let mut fixture = Fixture::new();
+    fixture.commit(&[(50, Some(vec![0; 2_000])), put(51, 100)]).unwrap();
+    let used = used_bytes(newest(&mut without_note(&fixture)));
+    for at in (0..used).filter(|at| *at < 100 || at % 97 == 0 || *at > used - 2_200) {
+        let mut files = without_note(&fixture);
+        newest(&mut files)[at] ^= 1 << (at % 8);
+        assert!(fixture.is_refused(files, "a flipped bit"), "byte {at}");
+    }
+}
+
+#[test]
+fn a_blanked_sector_is_refused_unless_it_is_of_the_last_entry_and_the_note_is_lost() {
+    let mut fixture = Fixture::new();
+    let last_entry = used_bytes(newest(&mut without_note(&fixture))).next_multiple_of(32);
+    let before = fixture.with(&[]);
+    fixture.commit(&[put(50, 3_000)]).unwrap();
+    for at in (0..last_entry + 3_000).step_by(512) {
+        let blank = |mut files| {
+            newest(&mut files)[at..at + 512].fill(0);
+            files
+        };
+        assert!(fixture.is_refused(blank(fixture.disk.after_kill()), "blanking"), "byte {at}");
+        match restart(blank(without_note(&fixture))) {
+            // The sector that the last two entries share takes the end of both.
+            Ok(records) => assert!(at + 512 > last_entry && (at < last_entry || records == before)),
+            Err(failure) => assert!(matches!(failure, Failure::Damaged(_)), "byte {at}"),
+        }
+    }
+}
+
+#[test]
+fn a_truncated_file_is_refused_or_whole() {
+    let fixture = Fixture::new();
+    for len in (0..40).map(|step| step * 256).chain([100_000]) {
+        let mut files = without_note(&fixture);
+        newest(&mut files).truncate(len);
+        assert!(fixture.is_refused(files, &format!("a length of {len}")) || len > 12 * 700);
+    }
+}
+
+#[test]
+fn bytes_after_the_end_are_ignored() {
+    let fixture = Fixture::new();
+    let mut files = fixture.disk.after_kill();
+    newest(&mut files).extend([0xa5; 100]);
+    assert!(!fixture.is_refused(files, "appending"));
+}
+
+#[test]
+fn a_missing_segment_is_damage_even_after_a_power_cut() {
+    for fixture in [Fixture::new(), several_segments()] {
+        let names = fixture.disk.after_kill().into_keys().filter(|name| name != NOTE_FILE);
+        for (name, seed) in names.flat_map(|name| (0..4).map(move |seed| (name.clone(), seed))) {
+            let mut files = fixture.disk.after_power_cut(seed);
+            files.remove(&name);
+            assert!(fixture.is_refused(files, &name), "{name}");
+        }
+    }
+}
+
+#[test]
+fn a_segment_from_another_store_is_damage() {
+    let (fixture, mut other) = (several_segments(), several_segments().disk.after_kill());
+    let mut files = fixture.disk.after_kill();
+    std::mem::swap(newest(&mut files), newest(&mut other));
+    assert!(fixture.is_refused(files, "a foreign segment"));
+}
+
+#[test]
+fn damage_while_the_store_is_open_is_neither_read_nor_copied() {
+    let mut fixture = Fixture::new();
+    let name = fixture.disk.after_kill().into_keys().next().unwrap();
+    fixture.disk.open(&name).unwrap().write(200, b"spoiled").unwrap();
+    assert!(matches!(fixture.log.reader().get(0), Err(SavedError::Damaged { .. })));
+    assert_eq!(fixture.log.reader().get(1), Ok(put(1, 700).1));
+    fixture.commit(&[put(20, 100_000), (20, None)]).unwrap();
+    assert!(matches!(fixture.clean(), Err(Failure::Damaged(_))));
+}

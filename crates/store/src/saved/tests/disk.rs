@@ -1,0 +1,161 @@
+//! A directory in memory that can fail, and that knows what has been synced.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::sync::{Arc, Mutex};
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::saved::disk::{Directory, DiskFile};
+
+/// What each file holds, by name.
+pub type Files = BTreeMap<String, Vec<u8>>;
+
+/// Clones are the same directory.
+#[derive(Clone, Debug, Default)]
+pub struct Disk(Arc<Mutex<State>>);
+
+#[derive(Debug, Default)]
+struct State {
+    contents: Vec<Versions<Vec<u8>>>,
+    /// Each name's place in `contents`.
+    names: Versions<BTreeMap<String, usize>>,
+    /// How many more changes succeed before `failures` of them fail.
+    fail_after: u32,
+    failures: u32,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Versions<T> {
+    cached: T,
+    synced: T,
+}
+
+#[derive(Debug)]
+struct OpenFile(Disk, usize);
+
+impl Disk {
+    pub fn holding(files: Files) -> Self {
+        let names: BTreeMap<_, _> = files.keys().cloned().zip(0..).collect();
+        let contents = files.into_values().map(|it| Versions { cached: it.clone(), synced: it });
+        let names = Versions { cached: names.clone(), synced: names };
+        Self(Arc::new(Mutex::new(State {
+            contents: contents.collect(),
+            names,
+            ..State::default()
+        })))
+    }
+
+    pub fn fail(&self, after: u32, failures: u32) {
+        let mut state = self.0.lock().unwrap();
+        (state.fail_after, state.failures) = (after, failures);
+    }
+
+    pub fn failures_left(&self) -> u32 {
+        self.0.lock().unwrap().failures
+    }
+
+    /// What the next process would find if this one were killed now.
+    pub fn after_kill(&self) -> Files {
+        let state = self.0.lock().unwrap();
+        let file =
+            |(name, at): (&String, &usize)| (name.clone(), state.contents[*at].cached.clone());
+        state.names.cached.iter().map(file).collect()
+    }
+
+    /// What was synced, and about half of the names, lengths and sectors that have changed since.
+    pub fn after_power_cut(&self, seed: u64) -> Files {
+        let (state, mut rng) = (self.0.lock().unwrap(), SmallRng::seed_from_u64(seed));
+        let Versions { cached, synced } = &state.names;
+        let mut files = Files::new();
+        for name in synced.keys().chain(cached.keys().filter(|name| !synced.contains_key(*name))) {
+            let Some(at) = if rng.random() { cached } else { synced }.get(name) else { continue };
+            let Versions { cached, synced } = &state.contents[*at];
+            let mut bytes = synced.clone();
+            bytes.resize(rng.random_range(synced.len()..=cached.len()), 0);
+            for (old, new) in bytes.chunks_mut(512).zip(cached.chunks(512)) {
+                if rng.random() {
+                    old.copy_from_slice(&new[..old.len()]);
+                }
+            }
+            files.insert(name.clone(), bytes);
+        }
+        files
+    }
+
+    fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> io::Result<T> {
+        let mut state = self.0.lock().unwrap();
+        if state.fail_after == 0 && state.failures > 0 {
+            state.failures -= 1;
+            return Err(ErrorKind::StorageFull.into());
+        }
+        state.fail_after = state.fail_after.saturating_sub(1);
+        Ok(change(&mut state))
+    }
+}
+
+impl Directory for Disk {
+    fn names(&self) -> io::Result<Vec<String>> {
+        Ok(self.0.lock().unwrap().names.cached.keys().cloned().collect())
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        let at = self.change(|State { contents, names, .. }| {
+            *names.cached.entry(name.into()).or_insert_with(|| {
+                contents.push(Versions::default());
+                contents.len() - 1
+            })
+        })?;
+        Ok(Arc::new(OpenFile(self.clone(), at)))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.change(|state| {
+            let at = state.names.cached.remove(from).unwrap();
+            state.names.cached.insert(to.into(), at);
+        })
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.change(|state| _ = state.names.cached.remove(name))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.change(|state| state.names.synced = state.names.cached.clone())
+    }
+}
+
+impl DiskFile for OpenFile {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.0.0.lock().unwrap().contents[self.1].cached.len() as u64)
+    }
+
+    fn read(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+        let state = self.0.0.lock().unwrap();
+        let bytes = state.contents[self.1].cached.get(offset as usize..offset as usize + len);
+        Ok(bytes.ok_or(ErrorKind::UnexpectedEof)?.to_vec())
+    }
+
+    /// A write that fails may have made its first pages, as on a full disk.
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let (offset, end) = (offset as usize, offset as usize + bytes.len());
+        let middle = offset.midpoint(end).next_multiple_of(4_096).min(end);
+        for range in [offset..middle, middle..end].into_iter().filter(|range| !range.is_empty()) {
+            self.0.change(|state| {
+                let cached = &mut state.contents[self.1].cached;
+                cached.resize(cached.len().max(range.end), 0);
+                cached[range.clone()]
+                    .copy_from_slice(&bytes[range.start - offset..range.end - offset]);
+            })?;
+        }
+        Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.change(|state| {
+            let Versions { cached, synced } = &mut state.contents[self.1];
+            synced.clone_from(cached);
+        })
+    }
+}

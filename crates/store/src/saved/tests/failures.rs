@@ -1,0 +1,168 @@
+//! Disks that fail, and power that is cut, at every step.
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+
+/// A replacement, a write that grows the file, one that starts another, and one that leaves most
+/// of the log dead. Each is followed by whatever cleaning it calls for.
+fn workload() -> [Vec<Change>; 5] {
+    [
+        vec![put(20, 900), (3, None), put(4, 50)],
+        vec![put(21, 270_000), (5, None)],
+        vec![put(22, 260_000), (23, Some(vec![0; 3_000]))],
+        vec![(21, None), (22, None)],
+        vec![put(24, 10)],
+    ]
+}
+
+/// Fails each step of the workload in turn, and shows `check` the commit's changes and outcome.
+fn fail_every_step(
+    failures: u32,
+    check: impl Fn(&mut Fixture, &[Change], &Result<(), Failure>, &str),
+) {
+    let workload = workload();
+    for (index, changes) in workload.iter().enumerate() {
+        for step in 0.. {
+            let mut fixture = Fixture::new();
+            for earlier in &workload[..index] {
+                fixture.commit(earlier).and_then(|()| fixture.clean()).unwrap();
+            }
+            fixture.disk.fail(step, failures);
+            let result = fixture.commit(changes);
+            let cleaned = if result.is_ok() { fixture.clean() } else { Ok(()) };
+            if fixture.disk.failures_left() == failures {
+                assert!(step > 0 && result.is_ok() && cleaned.is_ok());
+                break;
+            }
+            let what = format!("commit {index} failing at step {step}: {result:?}, {cleaned:?}");
+            assert!(!what.contains("Damaged"), "{what}");
+            assert!(fixture.log.reader().records().expect(&what) == fixture.with(&[]), "{what}");
+            check(&mut fixture, changes, &result, &what);
+
+            fixture.disk.fail(0, 0);
+            fixture.commit(&[put(99, 100)]).and_then(|()| fixture.clean()).expect(&what);
+            assert!(!fixture.is_refused(fixture.disk.after_power_cut(0), &what), "{what}");
+        }
+    }
+}
+
+/// What a kill and some power cuts would leave.
+fn crashes(disk: &Disk) -> impl Iterator<Item = Files> {
+    (0..4).map(|seed| disk.after_power_cut(seed)).chain([disk.after_kill()])
+}
+
+#[test]
+fn a_failed_write_leaves_no_trace_and_the_next_one_works() {
+    fail_every_step(1, |fixture, _, result, what| {
+        assert!(!matches!(result, Err(Failure::InDoubt(_))), "{what}");
+        assert!(crashes(&fixture.disk).all(|files| !fixture.is_refused(files, what)), "{what}");
+    });
+}
+
+#[test]
+fn a_crash_keeps_all_of_a_write_or_none_and_only_one_in_doubt_can_return() {
+    fail_every_step(u32::MAX, |fixture, changes, result, what| {
+        let next = fixture.commit(&[put(98, 100)]);
+        assert!(matches!(next, Err(Failure::Io(_))), "{what}, then {next:?}");
+        let mut may_return = false;
+        for files in crashes(&fixture.disk) {
+            let records = restart(files).expect(what);
+            assert!(records == fixture.with(&[]) || records == fixture.with(changes), "{what}");
+            may_return |= records != fixture.with(&[]);
+        }
+        assert_eq!(matches!(result, Err(Failure::InDoubt(_))), may_return, "{what}");
+    });
+}
+
+#[test]
+fn a_write_that_could_not_be_taken_back_at_once_is_gone_after_a_clean_stop() {
+    let mut doubts = 0;
+    for len in [900, 300_000] {
+        for step in 0.. {
+            let mut fixture = Fixture::new();
+            fixture.disk.fail(step, u32::MAX);
+            let Err(failure) = fixture.commit(&[put(20, len)]) else { break };
+            doubts += u32::from(matches!(failure, Failure::InDoubt(_)));
+            fixture.disk.fail(0, 0);
+            let saved = fixture.with(&[]);
+            drop(fixture.log);
+            assert!(crashes(&fixture.disk).all(|files| restart(files).unwrap() == saved), "{step}");
+        }
+    }
+    assert_eq!(doubts, 2);
+}
+
+#[test]
+fn the_head_of_a_torn_entry_does_not_revive_a_failed_one_of_its_length() {
+    let mut fixture = Fixture::new();
+    fixture.disk.fail(1, 1);
+    fixture.commit(&[put(20, 900)]).unwrap_err();
+    fixture.disk.fail(1, u32::MAX);
+    fixture.commit(&[put(21, 900)]).unwrap_err();
+    for seed in 0..50 {
+        let records = restart(fixture.disk.after_power_cut(seed)).unwrap();
+        assert!(records == fixture.with(&[]) || records == fixture.with(&[put(21, 900)]));
+    }
+}
+
+#[test]
+fn a_crash_while_the_store_is_made_leaves_one_that_opens() {
+    for step in 0.. {
+        let disk = Disk::default();
+        disk.fail(step, u32::MAX);
+        let started = Fixture::start(disk.clone());
+        assert!(crashes(&disk).all(|files| restart(files).unwrap().is_empty()), "step {step}");
+        if started.is_ok() {
+            break;
+        }
+    }
+}
+
+/// Each life starts from what the last one's crash left, with failures of any length in between.
+#[test]
+fn nothing_acknowledged_is_lost_over_many_crashes() {
+    for seed in 0..30 {
+        let (mut rng, mut fixture) = (SmallRng::seed_from_u64(seed), Fixture::new());
+        let mut in_doubt = Vec::new();
+        for step in 0..300 {
+            let what = format!("seed {seed}, step {step}");
+            if rng.random_bool(0.2) {
+                fixture.disk.fail(rng.random_range(0..90), rng.random_range(1..6));
+                if rng.random() {
+                    fixture.disk.fail(rng.random_range(0..5), rng.random_range(1..6));
+                }
+            }
+            let change =
+                |rng: &mut SmallRng| match (rng.random_range(0..40), rng.random_range(0..4)) {
+                    (key, 0) => (key, None),
+                    (key, 1) => (key, Some(vec![0; rng.random_range(0..3_000)])),
+                    (key, _) => put(key, 1 << rng.random_range(0..16)),
+                };
+            let changes: Vec<_> = (0..rng.random_range(1..4)).map(|_| change(&mut rng)).collect();
+            match fixture.commit(&changes) {
+                Ok(()) => in_doubt.clear(),
+                Err(Failure::InDoubt(_)) => in_doubt = changes,
+                Err(failure) => assert!(matches!(failure, Failure::Io(_)), "{what}"),
+            }
+            if fixture.log.wants_cleaning() {
+                let cleaned = fixture.log.clean(30_000);
+                assert!(!matches!(cleaned, Err(Failure::Damaged(_))), "{what}");
+            }
+            if rng.random_bool(0.2) {
+                let outcomes = [fixture.with(&[]), fixture.with(&std::mem::take(&mut in_doubt))];
+                let disk = match rng.random() {
+                    true => Disk::holding(fixture.disk.after_power_cut(rng.random())),
+                    false => fixture.disk.clone(),
+                };
+                // A killed process runs no destructor.
+                fixture.disk.fail(0, u32::MAX);
+                drop(fixture);
+                disk.fail(0, 0);
+                fixture = Fixture::start(disk).expect(&what);
+                assert!(outcomes.contains(&fixture.with(&[])), "{what}");
+            }
+        }
+    }
+}

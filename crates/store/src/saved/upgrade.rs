@@ -1,0 +1,193 @@
+//! Moving a store from the format before this one: a redb table, with a short log in front of it.
+//!
+//! The old files are checked as they used to be, and removed only when the log has every record.
+//! If that is interrupted, the next start does it again.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::path::Path;
+
+use redb::backends::FileBackend;
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::disk::{Directory, OsDirectory};
+use super::entry::{Draft, take};
+use super::error::Failure;
+use super::log::{Log, NOTE_FILE};
+use super::segment::Segment;
+use crate::seal::{SEAL_BYTES, unseal};
+
+/// A directory that has this file has yet to be upgraded.
+pub const TABLE_FILE: &str = "packages.redb";
+const TABLE_NOTE_FILE: &str = "acknowledged";
+const OLD_LOG_FILE: &str = "packages.log";
+/// The records, and under the key `None` the number of commits and the sum of the checksums.
+const RECORDS: TableDefinition<Option<u64>, &[u8]> = TableDefinition::new("records");
+/// A number and its checksum: the old log's secret, or the length of one of its entries.
+const OLD_HEAD_BYTES: usize = 8 + SEAL_BYTES;
+const RECORDS_PER_COMMIT: usize = 1_024;
+
+type Records = BTreeMap<u64, Vec<u8>>;
+
+pub fn upgrade(dir: &dyn Directory, path: &Path) -> Result<(), Failure> {
+    let (mut records, commits) = read_table(path).map_err(|error| match error {
+        redb::Error::Io(error) if error.kind() != std::io::ErrorKind::InvalidData => error.into(),
+        error => Failure::Damaged(format!("{TABLE_FILE}: {error}")),
+    })?;
+    let end = replay_old_log(&fs::read(path.join(OLD_LOG_FILE))?, commits, &mut records)
+        .ok_or_else(|| Failure::Damaged(format!("{OLD_LOG_FILE} is not intact")))?;
+    let position = [commits, end as u64].map(u64::to_be_bytes).concat();
+    let noted_commits = read_old_note(path, TABLE_NOTE_FILE).and_then(|it| it.try_into().ok());
+    if noted_commits.map(u64::from_le_bytes) > Some(commits)
+        || read_old_note(path, NOTE_FILE) > Some(position)
+    {
+        return Err(Failure::Damaged("a write that was acknowledged is not intact".into()));
+    }
+
+    if Segment::open_all(dir)?.is_empty() {
+        Log::create(dir)?;
+    }
+    let mut log = Log::open(Box::new(OsDirectory::create(path)?), path)?;
+    let copied = log.reader().records().map_err(|error| Failure::Damaged(error.to_string()))?;
+    for (key, bytes) in copied {
+        if records.remove(&key) != Some(bytes) {
+            return Err(Failure::Damaged(format!("{TABLE_FILE} lies among another store's files")));
+        }
+    }
+    for batch in Vec::from_iter(records).chunks(RECORDS_PER_COMMIT) {
+        let mut draft = Draft::new();
+        batch.iter().for_each(|(key, bytes)| draft.push(*key, Some(bytes)));
+        log.commit(draft)?;
+    }
+    for name in [TABLE_FILE, OLD_LOG_FILE, TABLE_NOTE_FILE] {
+        dir.remove(name)?;
+        dir.sync()?;
+    }
+    tracing::info!("moved the saved packages to the present format");
+    Ok(())
+}
+
+/// The table's records, and the number of its last commit.
+fn read_table(path: &Path) -> Result<(Records, u64), redb::Error> {
+    let damage = || redb::Error::Corrupted("a record is missing or fails its checksum".into());
+    let file = File::options().read(true).write(true).open(path.join(TABLE_FILE))?;
+    let mut builder = Database::builder();
+    builder.set_cache_size(4 << 20).set_check_integrity_on_open(true);
+    let database = builder.create_with_backend(FileBackend::new(file))?;
+    let (mut records, mut sum, mut summary) = (Records::new(), 0u64, Vec::new());
+    for row in database.begin_read()?.open_table(RECORDS)?.iter()? {
+        let (key, sealed) = row?;
+        let (bytes, checksum) =
+            unseal(sealed.value(), key.value().unwrap_or(0)).ok_or_else(damage)?;
+        match key.value() {
+            Some(key) => {
+                sum = sum.wrapping_add(checksum);
+                records.insert(key, bytes.to_vec());
+            }
+            None => summary = bytes.to_vec(),
+        }
+    }
+    match summary.as_chunks() {
+        (&[commits, noted_sum], []) if noted_sum == sum.to_le_bytes() => {
+            Ok((records, u64::from_le_bytes(commits)))
+        }
+        _ => Err(damage()),
+    }
+}
+
+/// Makes the changes that followed the table's last commit. Returns the offset after them.
+fn replay_old_log(log: &[u8], commits: u64, records: &mut Records) -> Option<usize> {
+    let number = |offset: usize, seed| {
+        let (mut bytes, _) = unseal(log.get(offset..offset + OLD_HEAD_BYTES)?, seed)?;
+        take(&mut bytes).map(u64::from_le_bytes)
+    };
+    let secret = number(0, 0)?;
+    let seed = |offset: usize| {
+        xxh3_64_with_seed([commits, offset as u64].map(u64::to_le_bytes).as_flattened(), secret)
+    };
+    let changes_at = |offset: usize| {
+        let (len, from) = (number(offset, seed(offset))?, offset + OLD_HEAD_BYTES);
+        unseal(log[from..].get(..len as usize)?, seed(from)).map(|(changes, _)| changes)
+    };
+    let mut end = OLD_HEAD_BYTES;
+    while let Some(mut changes) = changes_at(end) {
+        end += OLD_HEAD_BYTES + changes.len() + SEAL_BYTES;
+        while let Some(key) = take(&mut changes).map(u64::from_le_bytes) {
+            match u32::from_le_bytes(take(&mut changes)?) {
+                u32::MAX => records.remove(&key),
+                len => records.insert(key, changes.split_off(..len as usize)?.to_vec()),
+            };
+        }
+    }
+    (end + 1..log.len()).all(|offset| number(offset, seed(offset)).is_none()).then_some(end)
+}
+
+fn read_old_note(path: &Path, name: &str) -> Option<Vec<u8>> {
+    unseal(&fs::read(path.join(name)).ok()?, 0).map(|(bytes, _)| bytes.to_vec())
+}
+
+#[cfg(test)]
+mod tests {
+    use tempfile::TempDir;
+
+    use super::*;
+    use crate::{SavedError, SavedStore};
+
+    /// Copies what e160449 left when it was killed with writes in both its table and its log.
+    fn copy_sample(dir: &TempDir, names: &[&str]) {
+        let sample = Path::new(env!("CARGO_MANIFEST_DIR")).join("src/saved/upgrade/sample");
+        for name in names {
+            fs::copy(sample.join(name), dir.path().join(name)).unwrap();
+        }
+    }
+
+    fn sample() -> TempDir {
+        let dir = tempfile::tempdir().unwrap();
+        copy_sample(&dir, &[TABLE_FILE, TABLE_NOTE_FILE, OLD_LOG_FILE, NOTE_FILE]);
+        dir
+    }
+
+    fn open(dir: &TempDir) -> Result<Vec<(u64, Vec<u8>)>, SavedError> {
+        SavedStore::open(dir.path())?.reader().records()
+    }
+
+    #[test]
+    fn an_old_store_keeps_its_records_even_if_the_upgrade_is_repeated() {
+        let dir = sample();
+        let expected = [(1, "in the table 1"), (3, "in the log 3"), (4, "in the log 4")];
+        let expected = expected.map(|(key, text)| (key, text.as_bytes().to_vec()));
+        assert_eq!(open(&dir).unwrap(), expected);
+        assert!(!dir.path().join(TABLE_FILE).exists());
+        assert_eq!(open(&dir).unwrap(), expected);
+        copy_sample(&dir, &[TABLE_FILE, TABLE_NOTE_FILE, OLD_LOG_FILE]);
+        assert_eq!(open(&dir).unwrap(), expected);
+    }
+
+    #[test]
+    fn damage_to_an_old_store_is_still_refused() {
+        let cases =
+            [(TABLE_FILE, "in the table 1"), (OLD_LOG_FILE, "log 4"), (OLD_LOG_FILE, "log 3")];
+        for (name, text) in cases {
+            let dir = sample();
+            let mut bytes = fs::read(dir.path().join(name)).unwrap();
+            let at = bytes.windows(text.len()).position(|it| it == text.as_bytes()).unwrap();
+            bytes[at] ^= 1;
+            fs::write(dir.path().join(name), bytes).unwrap();
+            assert!(matches!(open(&dir), Err(SavedError::Damaged { .. })), "{text}");
+        }
+        for name in [TABLE_FILE, OLD_LOG_FILE] {
+            let dir = sample();
+            fs::remove_file(dir.path().join(name)).unwrap();
+            assert!(matches!(open(&dir), Err(SavedError::Damaged { .. })), "{name}");
+        }
+    }
+
+    #[test]
+    fn an_old_store_is_not_mixed_into_a_newer_one() {
+        let dir = tempfile::tempdir().unwrap();
+        SavedStore::open(dir.path()).unwrap().write(vec![(1, Some(vec![7]))], Result::unwrap);
+        copy_sample(&dir, &[TABLE_FILE, TABLE_NOTE_FILE, OLD_LOG_FILE]);
+        assert!(matches!(open(&dir), Err(SavedError::Damaged { .. })));
+    }
+}
