@@ -22,6 +22,9 @@ pub(crate) struct Branch<'a> {
     chain: &'a Chain,
     /// How many confirmations each block has, or 0 if it is not on this branch.
     depths: Vec<u32>,
+    /// The places of its recorded blocks, from the tip down.
+    places: Vec<usize>,
+    height: u32,
 }
 
 impl Chain {
@@ -58,17 +61,27 @@ impl Chain {
     /// The chain at `tip`, unless one of its blocks since the start was never recorded.
     pub fn branch(&self, tip: &BlockHash) -> Option<Branch<'_>> {
         let mut depths = vec![0; self.blocks.len()];
-        let mut hash = tip;
-        for depth in 1..=self.height(tip)?.saturating_sub(self.start_height?) {
+        let (mut hash, mut places, height) = (tip, Vec::new(), self.height(tip)?);
+        for depth in 1..=height.saturating_sub(self.start_height?) {
             let place = *self.by_hash.get(hash)?;
             depths[place] = depth;
+            places.push(place);
             hash = &self.blocks[place].0.previous;
         }
-        Some(Branch { chain: self, depths })
+        Some(Branch { chain: self, depths, places, height })
     }
 }
 
 impl Branch<'_> {
+    pub fn height(&self) -> u32 {
+        self.height
+    }
+
+    pub fn hash_at(&self, height: u32) -> Option<&BlockHash> {
+        let place = self.places.get(self.height.checked_sub(height)? as usize)?;
+        Some(&self.chain.blocks[*place].0.hash)
+    }
+
     pub fn contains(&self, hash: &BlockHash) -> bool {
         self.chain.by_hash.get(hash).is_none_or(|place| self.depths[*place] > 0)
     }

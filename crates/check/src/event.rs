@@ -40,6 +40,8 @@ pub enum Event {
     Arrived { at_us: u64, id: u64 },
     /// A node showed a new tip.
     Tip(Sighting),
+    /// A builder made a block because it was asked to.
+    Mined(Sighting),
     /// A block, whether or not it stayed in the chain.
     Block(Block),
     /// A node stopped answering, or answers again.
@@ -91,6 +93,8 @@ pub enum Event {
     /// Traffic and faults ended, and blocks were made until no more would confirm. These are the
     /// last tips of the nodes that still exist; `None` stands for one that does not answer.
     Drained { at_us: u64, tips: Vec<(usize, Option<BlockHash>)> },
+    /// What the benchmark's own measurement made of the traffic.
+    Measured(Measured),
     /// What a node consumed, which no promise is about.
     Usage(Value),
 }
@@ -104,6 +108,23 @@ pub struct Submission {
     pub txs: Vec<String>,
     /// Whether it beats every floor and conflict, and its arrival is watched for.
     pub eligible: bool,
+    /// When it was due to be sent. Without this, it was sent on time.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub scheduled_us: Option<u64>,
+    /// Within how many blocks it must confirm, counted from the highest that its file has so far.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub deadline_blocks: Option<u32>,
+}
+
+/// The verdict of the benchmark's measurement, which knows nothing of faults.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Measured {
+    /// Eligible packages that were refused, or took over ten seconds.
+    pub late: usize,
+    /// Rescues that were unconfirmed at their deadline.
+    pub deadlines_missed: usize,
+    /// Each other kind of thing that it found wrong, with how often and an example.
+    pub violations: Vec<String>,
 }
 
 /// An answer to `getbestblockhash`.
@@ -245,10 +266,18 @@ pub enum Notice {
 pub struct Fault {
     /// What was done.
     pub kind: String,
-    /// To whom. Empty if it was done to the links, which may affect anyone.
+    /// To whom. Empty if it was done to the links.
     pub nodes: Vec<usize>,
+    /// If it split the network, in one direction or both, the nodes on one side.
+    #[serde(default)]
+    pub side: Vec<usize>,
     /// When it began.
     pub from_us: u64,
     /// When it was undone.
     pub until_us: u64,
+}
+
+impl Fault {
+    /// The kind that makes a node's writes fail.
+    pub const FULL_DISK: &str = "full-disk";
 }

@@ -10,8 +10,9 @@ use std::rc::Rc;
 
 use bitcoin::Txid;
 use bitcoin::consensus::encode::deserialize_hex;
+use serde_json::Value;
 
-use crate::chain::Chain;
+use crate::chain::{Branch, Chain};
 use crate::event::{Event, Setup, Sighting, Submission};
 use crate::ledger::Ledger;
 use crate::reply::Verdict;
@@ -38,7 +39,10 @@ pub struct History {
 pub(crate) struct Package {
     pub txids: Vec<Txid>,
     pub eligible: bool,
+    pub scheduled_us: u64,
     pub sent_us: u64,
+    /// The heights of the blocks that it must confirm in.
+    pub deadline: Option<RangeInclusive<u32>>,
     pub arrived_us: Option<u64>,
     pub answers: Vec<Answer>,
     pub line: Line,
@@ -49,6 +53,8 @@ pub(crate) struct Answer {
     pub at_us: u64,
     pub node: usize,
     pub verdict: Verdict,
+    /// Whether the reply was a txid and nothing else, which only `sendrawtransaction` gives.
+    pub is_bare_txid: bool,
     pub line: Line,
 }
 
@@ -72,6 +78,8 @@ pub struct ReadError {
 #[derive(Default)]
 struct Source {
     origin_us: Option<u64>,
+    /// The height of its highest block so far.
+    height: u32,
     packages: HashMap<u64, usize>,
 }
 
@@ -107,8 +115,35 @@ impl History {
 
     /// Whether we took from a node something that it may have written between these times.
     pub(crate) fn lost_disk(&self, node: usize, from_us: u64, until_us: u64) -> bool {
-        let mut losses = self.disk_losses.iter();
-        losses.any(|(of, lost)| *of == node && until_us >= *lost.start() && from_us <= *lost.end())
+        self.disk_lost_us(node, from_us, until_us).is_some()
+    }
+
+    /// When we first did so.
+    pub(crate) fn disk_lost_us(&self, node: usize, from_us: u64, until_us: u64) -> Option<u64> {
+        let losses = self.disk_losses.iter().filter(|(of, _)| *of == node).map(|(_, lost)| lost);
+        let losses = losses.filter(|lost| until_us >= *lost.start() && from_us <= *lost.end());
+        losses.map(|lost| *lost.end()).min()
+    }
+
+    /// Whether any pool was seen at its cap, or with a raised floor.
+    pub(crate) fn pools_filled(&self) -> bool {
+        self.observations.iter().any(|(event, _)| matches!(event, Event::PoolFull { .. }))
+    }
+
+    /// The chain at the highest tip of the drain, or else at the highest that any node showed.
+    pub(crate) fn last_branch(&self) -> Option<Branch<'_>> {
+        let mut tips = Vec::new();
+        for (event, _) in &self.observations {
+            match event {
+                Event::Tip(sighting) => tips.push(sighting.hash),
+                Event::Drained { tips: last, .. } => {
+                    tips = last.iter().filter_map(|(_, tip)| *tip).collect();
+                    break;
+                }
+                _ => {}
+            }
+        }
+        self.chain.branch(&tips.into_iter().max_by_key(|tip| self.chain.height(tip))?)
     }
 
     fn add_line(
@@ -122,6 +157,7 @@ impl History {
             source.origin_us = Some(setup.unix_us);
             self.builders = setup.builders.unwrap_or(self.builders);
             self.block_vbytes = setup.terrain.map(|it| it.block_vbytes).or(self.block_vbytes);
+            source.height = setup.height.unwrap_or(0);
             setup.height.into_iter().for_each(|height| self.chain.start_from(height));
             return Ok(());
         };
@@ -129,21 +165,35 @@ impl History {
         times(&mut event).into_iter().for_each(|time| *time = time.saturating_add(origin_us));
         let place_of = |id| source.packages.get(&id).copied().ok_or("that id was never sent");
         match event {
-            Event::Sent { at_us: sent_us, submission: Submission { id, txs, eligible } } => {
+            Event::Sent { at_us: sent_us, submission } => {
+                let Submission { id, txs, eligible, scheduled_us, deadline_blocks } = submission;
                 let txids =
                     txs.iter().map(|hex| deserialize_hex(hex).map(|tx| self.ledger.add(tx)));
                 let txids = txids.collect::<Result<_, _>>()?;
                 source.packages.insert(id, self.packages.len());
-                let (arrived_us, answers) = (None, Vec::with_capacity(1));
-                self.packages.push(Package { txids, eligible, sent_us, arrived_us, answers, line });
+                let height = source.height;
+                self.packages.push(Package {
+                    txids,
+                    eligible,
+                    scheduled_us: scheduled_us.unwrap_or(sent_us),
+                    sent_us,
+                    deadline: deadline_blocks.map(|it| height + 1..=height.saturating_add(it)),
+                    arrived_us: None,
+                    answers: Vec::with_capacity(1),
+                    line,
+                });
             }
             Event::Answered { at_us, id, node, reply } => {
                 let package = &mut self.packages[place_of(id)?];
+                let is_bare_txid = matches!(reply, Some(Value::String(_)));
                 let verdict = Verdict::read(reply, &package.txids);
-                package.answers.push(Answer { at_us, node, verdict, line });
+                package.answers.push(Answer { at_us, node, verdict, is_bare_txid, line });
             }
             Event::Arrived { at_us, id } => self.packages[place_of(id)?].arrived_us = Some(at_us),
-            Event::Block(block) => self.chain.add(block, line),
+            Event::Block(block) => {
+                source.height = source.height.max(block.height);
+                self.chain.add(block, line);
+            }
             Event::DiskLost { node, from_us, until_us } => {
                 self.disk_losses.push((node, from_us..=until_us));
             }
@@ -155,10 +205,13 @@ impl History {
 
 fn times(event: &mut Event) -> Vec<&mut u64> {
     match event {
-        Event::Sent { at_us, .. }
-        | Event::Answered { at_us, .. }
+        Event::Sent { at_us, submission } => {
+            submission.scheduled_us.iter_mut().chain([at_us]).collect()
+        }
+        Event::Answered { at_us, .. }
         | Event::Arrived { at_us, .. }
         | Event::Tip(Sighting { at_us, .. })
+        | Event::Mined(Sighting { at_us, .. })
         | Event::Liveness { at_us, .. }
         | Event::PoolFull { at_us, .. }
         | Event::Statuses { asked_us: at_us, .. }
@@ -180,17 +233,27 @@ fn times(event: &mut Event) -> Vec<&mut u64> {
         | Event::Cycled { .. }
         | Event::Health { .. }
         | Event::Replacements { .. }
+        | Event::Measured(_)
         | Event::Usage(_) => Vec::new(),
     }
 }
 
 impl Package {
     pub fn acknowledgements(&self) -> impl Iterator<Item = &Answer> {
-        self.answers.iter().filter(|answer| matches!(answer.verdict, Verdict::Acknowledged(_)))
+        self.answers.iter().filter(|answer| answer.is_acknowledgement())
+    }
+
+    /// The lines of the submission and of its last answer.
+    pub fn lines(&self) -> impl Iterator<Item = &Line> {
+        [&self.line].into_iter().chain(self.answers.last().map(|answer| &answer.line))
     }
 }
 
 impl Answer {
+    pub fn is_acknowledgement(&self) -> bool {
+        matches!(self.verdict, Verdict::Acknowledged(_))
+    }
+
     pub fn is_refusal(&self) -> bool {
         matches!(self.verdict, Verdict::Refused(_))
     }

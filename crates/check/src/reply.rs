@@ -6,6 +6,7 @@ use bitcoin::Txid;
 use serde::Deserialize;
 use serde_json::Value;
 
+pub(crate) const STORAGE_FAILED: &str = "storage-failed";
 const ALREADY_CONFIRMED: i64 = -27;
 const CATCHING_UP: i64 = -28;
 

@@ -30,9 +30,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use ferro_check::event::{Event, Measured};
 use ferro_lab::client::CallError;
 use ferro_lab::load::{self, LoadError};
-use ferro_lab::measure::Report;
+use ferro_lab::measure::{Report, Violation};
 use ferro_lab::network::{self, Directory, NetworkError};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -132,6 +133,7 @@ async fn record(
     traffic.history = Some(traffic_history.clone());
     traffic.acknowledgements = Some(acknowledgements);
     traffic.mine_at_end = true;
+    traffic.outlast_faults = true;
 
     let (mut observers, mut listeners) = (JoinSet::new(), JoinSet::new());
     for node in 0..witness.nodes.len() {
@@ -163,10 +165,25 @@ async fn record(
         },
         sabotage,
     )?;
+    witness.record(Event::Measured(verdict(&measurements)));
     auditor::drain(&witness).await;
     observers.shutdown().await;
     witness.is_over.store(true, Ordering::Relaxed);
     _ = timeout(LAST_EVENTS, listeners.join_all()).await;
     observer::read_blocks(&witness).await;
     Ok(Recording { histories: vec![traffic_history, witness.close()?], measurements })
+}
+
+/// All that fails the measurement, for the judge to answer for. The measurement takes every
+/// `storage-failed` for a wrong answer. Those are left out, since the judge holds each to a fault.
+fn verdict(measurements: &Report) -> Measured {
+    let Report { gates, traffic, violations, .. } = measurements;
+    let unwritten = traffic.refusals.get("storage-failed").copied().unwrap_or(0);
+    let violations = violations.0.iter().filter_map(|(kind, (count, example))| {
+        let count =
+            count.saturating_sub(if *kind == Violation::WrongAnswer { unwritten } else { 0 });
+        (count > 0).then(|| format!("{count} × {kind:?}, perhaps {example}"))
+    });
+    let violations = violations.collect();
+    Measured { late: gates.late, deadlines_missed: gates.deadlines_missed, violations }
 }

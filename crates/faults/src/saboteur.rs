@@ -108,20 +108,26 @@ impl Saboteur {
         for victim in &victims {
             claims.push(self.claims[*victim].lock().await);
         }
-        let from_us = self.witness.now_us();
         if kind.is_global() {
-            self.break_links(kind, &victims, rng).await?;
-        } else if kind == Kind::MassKill {
+            return self.break_links(kind, &victims, rng).await;
+        }
+        let from_us = self.witness.now_us();
+        if kind == Kind::MassKill {
             join_all(victims.iter().map(|node| self.kill(*node))).await;
             sleep(MASS_OUTAGE).await;
             try_join_all(victims.iter().map(|node| self.bring_up(*node))).await?;
         } else {
             self.break_node(kind, victims[0], rng).await?;
         }
-        let nodes = if kind.is_global() { Vec::new() } else { victims };
-        let until_us = self.witness.now_us();
-        self.witness.record(Event::Fault(Fault { kind: kind.name(), nodes, from_us, until_us }));
+        self.note(kind, &victims, &[], from_us);
         Ok(())
+    }
+
+    /// Records a fault that has just been undone: one done to `nodes`, or a split around `side`.
+    fn note(&self, kind: Kind, nodes: &[usize], side: &[usize], from_us: u64) {
+        let (kind, nodes, side) = (kind.name(), nodes.to_vec(), side.to_vec());
+        let until_us = self.witness.now_us();
+        self.witness.record(Event::Fault(Fault { kind, nodes, side, from_us, until_us }));
     }
 
     /// In rising order. For a split, they are one side of it, with a builder first.
@@ -213,6 +219,7 @@ impl Saboteur {
     ) -> Result<(), Error> {
         let rest: Vec<_> = (0..self.claims.len()).filter(|node| !side.contains(node)).collect();
         let links = self.links.as_ref().filter(|_| kind != Kind::Isolation);
+        let from_us = self.witness.now_us();
         match (links, kind) {
             (Some(links), Kind::PacketLoss) => links.lose_an_eighth()?,
             (Some(links), Kind::OneWayPartition) if rng.random() => links.cut(side, &rest)?,
@@ -236,12 +243,16 @@ impl Saboteur {
             Some(links) => links.heal()?,
             None => self.set_network_active(side[0], true).await,
         }
+        let split = if links.is_some() { Kind::Partition } else { Kind::Isolation };
+        self.note(if kind == Kind::KillInReorg { split } else { kind }, &[], side, from_us);
         if kind == Kind::KillInReorg {
             let victim = side[rng.random_range(0..side.len())];
             self.await_rival_block(victim, rest[0]).await;
             wait(rng, 0..100).await;
+            let from_us = self.witness.now_us();
             self.kill(victim).await;
             self.bring_up(victim).await?;
+            self.note(kind, &[victim], &[], from_us);
         }
         Ok(())
     }

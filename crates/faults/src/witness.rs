@@ -10,7 +10,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use bitcoin::hex::DisplayHex;
 use ferro_chain::{BlockHash, Tx, Txid};
-use ferro_check::event::{Event, Ladder, Setup, Submission};
+use ferro_check::event::{Event, Ladder, Setup, Sighting, Submission};
 use ferro_lab::FAUCET_ADDRESS;
 use ferro_lab::client::{CallError, Client, Reply, RpcError};
 use ferro_lab::network::NodeEntry;
@@ -151,8 +151,12 @@ impl Witness {
 
     /// Asks a builder for a block, which it may be in no state to make.
     pub async fn mine(&self, builder: usize) -> Option<BlockHash> {
+        let asked_us = self.now_us();
         let call = self.nodes[builder].client.call("generatetoaddress", (1, FAUCET_ADDRESS));
         let [hash]: [BlockHash; 1] = call.await.ok()?;
+        let at_us = self.now_us();
+        let took_us = at_us - asked_us;
+        self.record(Event::Mined(Sighting { at_us, took_us, node: builder, hash }));
         self.want(hash, builder);
         Some(hash)
     }
@@ -186,7 +190,13 @@ impl Witness {
     fn note_sent(&self, txs: &[Tx]) -> u64 {
         lock(&self.sent).extend(txs.iter().map(Tx::txid));
         let id = self.next_id.fetch_add(1, Ordering::Relaxed);
-        let submission = Submission { id, txs: hex(txs), eligible: false };
+        let submission = Submission {
+            id,
+            txs: hex(txs),
+            eligible: false,
+            scheduled_us: None,
+            deadline_blocks: None,
+        };
         self.record(Event::Sent { at_us: self.now_us(), submission });
         id
     }

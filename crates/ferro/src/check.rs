@@ -1,10 +1,11 @@
 //! `ferro check`: judges a history against the promises.
 
+use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::Context;
-use ferro_check::History;
+use anyhow::{Context, anyhow};
+use ferro_check::{Expected, History, Rules};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -24,22 +25,44 @@ pub struct Judging {
     /// Leave out the promises about time, for a machine too busy to keep them
     #[arg(long)]
     untimed: bool,
+    /// For how many blocks the nodes were set to keep a confirmed or conflicted record
+    #[arg(long, value_name = "N", default_value_t = Rules::default().record_blocks)]
+    record_blocks: u32,
+    /// A list of known failures, such as tools/expected-failures. They are reported as ever, but
+    /// only the others decide the exit status
+    #[arg(long, value_name = "FILE", value_parser = read_expected)]
+    expect: Option<Expected>,
     /// Print the report as one line of JSON instead of a table
     #[arg(long)]
     json: bool,
 }
 
 impl Judging {
-    /// Prints the report, and fails if a promise was broken.
+    /// Prints the report, and fails if a promise was broken in a way that is not expected.
     pub fn conclude(&self, histories: &[PathBuf]) -> anyhow::Result<ExitCode> {
-        let report = ferro_check::judge(&History::from_files(histories)?, !self.untimed);
-        println!(
-            "{}",
-            if self.json { serde_json::to_string(&report)? } else { report.to_string() }
-        );
-        anyhow::ensure!(!report.findings.is_empty(), "the history holds nothing to judge");
-        Ok(if report.broken().is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        let rules = Rules { timed: !self.untimed, record_blocks: self.record_blocks };
+        let report = ferro_check::judge(&History::from_files(histories)?, rules);
+        anyhow::ensure!(!report.is_empty(), "the history holds nothing to judge");
+        let text = if self.json { serde_json::to_string(&report)? } else { report.to_string() };
+        // A reader that has seen enough, such as `head`, does not change the verdict.
+        match writeln!(io::stdout(), "{text}") {
+            Err(error) if error.kind() != io::ErrorKind::BrokenPipe => return Err(error.into()),
+            _ => {}
+        }
+        let expected = self.expect.clone().unwrap_or_default();
+        for (name, has_failed) in expected.outcomes(&report) {
+            let outcome = if has_failed { "failed as expected" } else { "expected, but passed" };
+            _ = writeln!(io::stderr(), "{outcome}: {name}");
+        }
+        let unexpected = expected.unexpected(&report);
+        unexpected.iter().for_each(|name| _ = writeln!(io::stderr(), "failed: {name}"));
+        Ok(if unexpected.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
+}
+
+fn read_expected(path: &str) -> anyhow::Result<Expected> {
+    let text = std::fs::read_to_string(path)?;
+    Expected::parse(&text).map_err(|line| anyhow!("`{line}` is not a check's name and a reason"))
 }
 
 pub fn run(Args { mut histories, dir, judging }: Args) -> anyhow::Result<ExitCode> {

@@ -18,7 +18,9 @@ use crate::interrupt::until_interrupted;
 #[command(mut_arg("builders", |it| it.default_value("2")))]
 #[command(mut_arg("block_interval_s", |it| it.default_value("10")))]
 #[command(
-    after_help = "To drop packets too, run it in a network of its own: unshare -rn ferro faults ..."
+    after_help = "It fails if a package was late or missed its deadline, unless a fault had cut that \
+                  package off.\n\
+                  To drop packets too, run it in a network of its own: unshare -rn ferro faults ..."
 )]
 pub struct Args {
     /// A fresh directory for the network, its logs, the histories and `measurements.txt`

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use clap::value_parser;
-use ferro_check::History;
+use ferro_check::{History, Rules};
 use ferro_lab::load::FIRST_COIN;
 use ferro_lab::load::spread::{self, Merged, Script};
 use ferro_lab::network::{Directory, Plan};
@@ -92,7 +92,7 @@ pub fn load(args: LoadArgs) -> anyhow::Result<ExitCode> {
 
 pub fn merge(args: MergeArgs) -> anyhow::Result<ExitCode> {
     let merged = spread::merge(&Plan::load(&args.plan)?, &args.records, &args.history)?;
-    let check = ferro_check::judge(&History::from_files(&[args.history])?, true);
+    let check = ferro_check::judge(&History::from_files(&[args.history])?, Rules::default());
     let passed = merged.passed() && check.broken().is_empty();
     args.output.conclude(&Verdict { check, merged }, passed)
 }

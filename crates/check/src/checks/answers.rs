@@ -4,10 +4,11 @@ use std::collections::HashMap;
 
 use bitcoin::Txid;
 
-use crate::event::Event;
+use crate::event::{Event, Measured};
 use crate::history::Line;
 use crate::ledger::Ledger;
-use crate::reply::{Figures, Refusal, Replacement, Verdict};
+use crate::outages::Outages;
+use crate::reply::{Figures, Refusal, Replacement, STORAGE_FAILED, Verdict};
 use crate::{Check, History, Report};
 
 const REASONS: [&str; 25] = [
@@ -35,10 +36,10 @@ const REASONS: [&str; 25] = [
     "insufficient fee",
     "replacement-failed",
     "max-fee-exceeded",
-    "storage-failed",
+    STORAGE_FAILED,
 ];
 
-pub(super) fn judge(history: &History, report: &mut Report) {
+pub(super) fn judge(history: &History, outages: &Outages<'_>, report: &mut Report) {
     let ledger = &history.ledger;
     for package in &history.packages {
         for answer in &package.answers {
@@ -48,7 +49,13 @@ pub(super) fn judge(history: &History, report: &mut Report) {
                 Verdict::Malformed => Some("neither an acknowledgement nor a refusal".to_owned()),
                 Verdict::Refused(refusal) => {
                     *report.totals.refusals.entry(refusal.reason.clone()).or_default() += 1;
-                    untrue_refusal(ledger, &package.txids, refusal)
+                    let has_room =
+                        || outages.full_disk(answer.node, package.sent_us, answer.at_us).is_none();
+                    if refusal.reason == STORAGE_FAILED && has_room() {
+                        Some(format!("node {} could not write, with no fault", answer.node))
+                    } else {
+                        untrue_refusal(ledger, &package.txids, refusal)
+                    }
                 }
                 Verdict::Acknowledged(replacement) => {
                     report.judge(Check::Admissions, inadmissible(ledger, &package.txids), evidence);
@@ -66,9 +73,17 @@ pub(super) fn judge(history: &History, report: &mut Report) {
         }
     }
     for (event, line) in &history.observations {
-        if let Event::Replacements { fee_gain_sat, bytes, .. } = event {
-            let problem = || format!("replacements gained {fee_gain_sat} sat for {bytes} bytes");
-            report.judge(Check::Replacements, (fee_gain_sat < bytes).then(problem), [line]);
+        match event {
+            Event::Replacements { fee_gain_sat, bytes, .. } => {
+                let problem =
+                    || format!("replacements gained {fee_gain_sat} sat for {bytes} bytes");
+                report.judge(Check::Replacements, (fee_gain_sat < bytes).then(problem), [line]);
+            }
+            Event::Measured(Measured { violations, .. }) => {
+                let problem = (!violations.is_empty()).then(|| violations.join("; "));
+                report.judge(Check::Gates, problem, [line]);
+            }
+            _ => {}
         }
     }
     judge_refused(history, report);

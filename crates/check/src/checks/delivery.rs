@@ -1,104 +1,210 @@
-//! The promises about time: the ten seconds, and coming back at once.
+//! The promises about time: the ten seconds, deadlines, and coming back at once.
+//!
+//! All are judged as §7 of the specification says, and [`Outages`] holds the only excuse.
 
 use std::collections::HashMap;
 
-use crate::event::{Event, Fault};
+use bitcoin::BlockHash;
+
+use crate::chain::Branch;
+use crate::event::{Event, Measured, Receipts, Sighting};
+use crate::history::{Line, Package};
+use crate::outages::{Holder, Outages};
+use crate::reply::{STORAGE_FAILED, Verdict};
+use crate::report::Timing;
 use crate::{Check, History, Report};
 
 const PROMISED_US: u64 = 10_000_000;
-/// How long `ferro load` watches for a package. It stops sooner if a second node refuses it.
-const WATCHED_US: u64 = 30_000_000;
 /// The specification says "as soon as". This allows a second.
 const MAX_IDLE_POLLS: u32 = 4;
 
-pub(super) fn judge(history: &History, report: &mut Report) {
-    let disturbances = disturbances(history);
-    judge_arrivals(history, &disturbances, report);
+pub(super) fn judge(history: &History, outages: &Outages<'_>, report: &mut Report) {
+    let mut timing = Timing::default();
+    let (ending, origins) = (history.last_branch(), origins(history));
+    for package in history.packages.iter().filter(|it| it.eligible || it.deadline.is_some()) {
+        let trip = Trip { package, holders: holders(history, package), outages };
+        if package.eligible {
+            trip.judge_arrival(&mut timing, report);
+        }
+        trip.judge_deadline(ending.as_ref(), &origins, &mut timing, report);
+    }
     for (event, line) in &history.observations {
         match event {
-            Event::Receipts(look) if look.asked_us > look.saved_us + PROMISED_US => {
-                let builder = look.lacking.iter().find(|node| **node < history.builders);
-                let is_excused = concerning(history, &disturbances, look.node).any(|fault| {
-                    fault.from_us <= look.at_us
-                        && look.asked_us <= fault.until_us.saturating_add(PROMISED_US)
-                });
-                if builder.is_some() && is_excused {
-                    report.skip(Check::Retention);
-                    continue;
-                }
-                let problem = builder.map(|it| format!("builder {it} is without {}", look.txid));
-                report.judge(Check::Retention, problem, [line]);
-            }
+            Event::Receipts(look) => judge_retention(history, outages, look, line, report),
             Event::Cycled { node, txid, idle_polls } => {
                 let problem = || format!("node {node} left {txid} waiting for nothing");
                 let is_slow = *idle_polls > MAX_IDLE_POLLS;
                 report.judge(Check::Promptness, is_slow.then(problem), [line]);
             }
+            Event::Measured(measured) => judge_gates(measured, &timing, line, report),
             _ => {}
         }
     }
+    report.timing = Some(timing);
 }
 
-/// The clock starts at the acknowledgement. A fault may cost time, so one that comes before the
-/// time is up starts the clock again when it ends.
-fn judge_arrivals(history: &History, disturbances: &[Fault], report: &mut Report) {
-    for package in history.packages.iter().filter(|package| package.eligible) {
-        let Some(answer) = package.acknowledgements().last() else {
-            report.skip(Check::Delivery);
-            continue;
+/// One package's way to the builders and into a block.
+struct Trip<'a> {
+    package: &'a Package,
+    holders: Vec<Holder>,
+    outages: &'a Outages<'a>,
+}
+
+impl Trip<'_> {
+    /// The clock starts when the package was scheduled. One that is refused or is never seen to
+    /// arrive has taken for ever, unless it was cut off for ever.
+    fn judge_arrival(&self, timing: &mut Timing, report: &mut Report) {
+        let Self { package, holders, outages } = self;
+        let arrived_us = package.arrived_us.unwrap_or(u64::MAX);
+        let clock = outages.clock(holders, package.scheduled_us..arrived_us);
+        // A wallet that meets a full disk goes on to another node, and its clock keeps running.
+        // Whether we had filled that disk is judged with the other replies.
+        let refusal = package.answers.iter().find_map(|answer| match &answer.verdict {
+            Verdict::Refused(refusal) if refusal.reason != STORAGE_FAILED => Some(&refusal.reason),
+            _ => None,
+        });
+        let is_refused = package.acknowledgements().next().is_none()
+            && package.answers.last().is_some_and(|answer| answer.is_refusal());
+        let is_slow = arrived_us.saturating_sub(package.scheduled_us) > PROMISED_US;
+        timing.eligible += 1;
+        timing.never_cut_off += usize::from(clock.stopped_by.is_none());
+        timing.late += usize::from(is_slow || is_refused || refusal.is_some());
+
+        let (cause, problem) = if let Some(reason) = refusal {
+            ("refused", format!("it was refused: {reason}"))
+        } else if clock.running_us <= PROMISED_US {
+            timing.slowest_ms = timing.slowest_ms.max(clock.running_us / 1_000);
+            return match clock.stopped_by.filter(|_| is_slow) {
+                Some(fault) => {
+                    *timing.late_while_cut_off.entry(fault.kind.clone()).or_default() += 1;
+                    report.skip(Check::Delivery);
+                }
+                None => report.judge(Check::Delivery, None, []),
+            };
+        } else if package.arrived_us.is_none() {
+            ("never", "it never arrived".to_owned())
+        } else {
+            let running_ms = clock.running_us / 1_000;
+            timing.slowest_ms = timing.slowest_ms.max(running_ms);
+            let besides = clock.stopped_by.map(|it| format!(", besides what a {} cost", it.kind));
+            ("late", format!("it took {running_ms} ms{}", besides.unwrap_or_default()))
         };
-        let mut due_us = answer.at_us + PROMISED_US;
-        for fault in concerning(history, disturbances, answer.node) {
-            if fault.from_us <= due_us {
-                due_us = due_us.max(fault.until_us.saturating_add(PROMISED_US));
-            }
+        report.fail(Check::Delivery, cause, problem, package.lines());
+    }
+
+    /// A deadline counts blocks as the clock counts time. A block that was made while a fault cut
+    /// the package off from where it was made does not count, and every other block does.
+    fn judge_deadline(
+        &self,
+        ending: Option<&Branch<'_>>,
+        origins: &Origins<'_>,
+        timing: &mut Timing,
+        report: &mut Report,
+    ) {
+        let Self { package, holders, outages } = self;
+        let Some((deadline, child)) = package.deadline.as_ref().zip(package.txids.last()) else {
+            return;
+        };
+        let Some(branch) = ending else { return report.skip(Check::Rescues) };
+        let depth = branch.depth(child);
+        let last_passed = branch.height() - depth;
+        if last_passed < *deadline.end() && depth == 0 {
+            return report.skip(Check::Rescues);
         }
-        let refusal = package.answers.iter().find(|answer| answer.is_refusal());
-        let watched_until_us = refusal.map_or(package.sent_us + WATCHED_US, |it| it.at_us);
-        let problem = match package.arrived_us {
-            Some(at_us) if at_us <= answer.at_us + PROMISED_US => None,
-            Some(at_us) if at_us > due_us => {
-                Some(format!("it arrived {} ms late", (at_us - due_us) / 1_000))
+        timing.deadlines += 1;
+        if last_passed < *deadline.end() {
+            return report.judge(Check::Rescues, None, []);
+        }
+        timing.missed += 1;
+        let obstacles = (*deadline.start()..=last_passed).filter_map(|height| {
+            let (at_us, node) = *origins.get(branch.hash_at(height)?)?;
+            outages.cut_off(holders, &[node], 1, at_us)
+        });
+        let obstacles: Vec<_> = obstacles.collect();
+        match obstacles.last() {
+            Some(fault) if last_passed - (obstacles.len() as u32) < *deadline.end() => {
+                *timing.missed_while_cut_off.entry(fault.kind.clone()).or_default() += 1;
+                report.skip(Check::Rescues);
             }
-            None if due_us < watched_until_us => Some("it never arrived".to_owned()),
             _ => {
-                report.skip(Check::Delivery);
-                continue;
+                let problem = format!(
+                    "{child} was due by block {}; blocks {} to {last_passed} left it out, and it \
+                     was cut off from {} of them",
+                    deadline.end(),
+                    deadline.start(),
+                    obstacles.len(),
+                );
+                report.judge(Check::Rescues, Some(problem), package.lines());
             }
-        };
-        report.judge(Check::Delivery, problem, [&package.line, &answer.line]);
-    }
-}
-
-/// The faults that touch a wallet's node, a builder or the links. Any other relay is no excuse.
-fn concerning<'a>(
-    history: &'a History,
-    faults: &'a [Fault],
-    home: usize,
-) -> impl Iterator<Item = &'a Fault> {
-    let matters = move |node: &usize| *node == home || *node < history.builders;
-    faults.iter().filter(move |it| it.nodes.is_empty() || it.nodes.iter().any(matters))
-}
-
-/// The noted faults and the times that nodes were seen down, earliest first.
-fn disturbances(history: &History) -> Vec<Fault> {
-    let (mut faults, mut down) = (Vec::new(), HashMap::new());
-    for (event, line) in &history.observations {
-        match *event {
-            Event::Fault(ref fault) => faults.push(fault.clone()),
-            Event::Liveness { at_us, node, running: false } => {
-                down.insert((line.file(), node), faults.len());
-                let (kind, nodes) = (String::new(), vec![node]);
-                faults.push(Fault { kind, nodes, from_us: at_us, until_us: at_us });
-            }
-            Event::Liveness { at_us, node, running: true } => {
-                down.remove(&(line.file(), node))
-                    .into_iter()
-                    .for_each(|it| faults[it].until_us = at_us);
-            }
-            _ => {}
         }
     }
-    faults.sort_by_key(|fault| fault.from_us);
-    faults
+}
+
+/// Each node that the wallet called, until it answered, and from then on if it acknowledged.
+fn holders(history: &History, package: &Package) -> Vec<Holder> {
+    let (mut holders, mut since_us) = (Vec::new(), 0);
+    for answer in &package.answers {
+        let (node, at_us) = (answer.node, answer.at_us);
+        holders.push(Holder { node, during_us: since_us..at_us, disk_lost_us: None });
+        if answer.is_acknowledgement() {
+            holders.push(Holder::acknowledging(history, node, package.sent_us, at_us));
+        }
+        since_us = at_us;
+    }
+    holders
+}
+
+/// When each block was first known of, and at which node. During a split that gives its side.
+type Origins<'a> = HashMap<&'a BlockHash, (u64, usize)>;
+
+fn origins(history: &History) -> Origins<'_> {
+    let mut origins = Origins::new();
+    for (event, _) in &history.observations {
+        if let Event::Mined(it) | Event::Tip(it) | Event::Returned { sighting: it, .. } = event {
+            let Sighting { at_us, node, ref hash, .. } = *it;
+            let origin = origins.entry(hash).or_insert((at_us, node));
+            *origin = (at_us, node).min(*origin);
+        }
+    }
+    origins
+}
+
+/// A builder's pool is empty when it starts, so its ten seconds run from then at the earliest.
+fn judge_retention(
+    history: &History,
+    outages: &Outages<'_>,
+    look: &Receipts,
+    line: &Line,
+    report: &mut Report,
+) {
+    let Receipts { sent_us, saved_us, asked_us, at_us, node, txid, .. } = *look;
+    if asked_us <= sent_us + PROMISED_US {
+        return;
+    }
+    let holders = [Holder::acknowledging(history, node, sent_us, saved_us)];
+    let is_overdue = |builder: &&usize| {
+        let since_us = sent_us.max(outages.last_down_us(**builder, at_us));
+        outages.clock(&holders, since_us..asked_us).running_us > PROMISED_US
+    };
+    let mut lacking = look.lacking.iter().filter(|it| **it < history.builders).peekable();
+    let is_held = lacking.peek().is_none();
+    match lacking.find(is_overdue) {
+        None if !is_held => report.skip(Check::Retention),
+        builder => {
+            let problem = builder.map(|it| format!("builder {it} is without {txid}"));
+            report.judge(Check::Retention, problem, [line]);
+        }
+    }
+}
+
+/// The benchmark's own gates know nothing of faults. Whatever they count must have been judged
+/// above, so that it has either failed the run or been laid to a named fault.
+fn judge_gates(measured: &Measured, timing: &Timing, line: &Line, report: &mut Report) {
+    for (what, counted, judged) in [
+        ("late packages", measured.late, timing.late),
+        ("missed deadlines", measured.deadlines_missed, timing.missed),
+    ] {
+        let problem = || format!("it measured {counted} {what}, and the history has {judged}");
+        report.judge(Check::Gates, (counted > judged).then(problem), [line]);
+    }
 }

@@ -4,7 +4,7 @@ use bitcoin::Txid;
 
 use super::wallets::Lookup;
 use crate::chain::Branch;
-use crate::event::{Event, Ladder};
+use crate::event::Ladder;
 use crate::history::Line;
 use crate::{Check, History, Report};
 
@@ -27,7 +27,7 @@ impl<'a> Ladders<'a> {
             history.block_vbytes.is_some_and(|limit| history.ledger.total_vbytes(txids) < limit / 2)
         };
         let is_roomy = history.chain.blocks().iter().all(|(block, _)| is_spare(&block.txids))
-            && !history.observations.iter().any(|(it, _)| matches!(it, Event::PoolFull { .. }));
+            && !history.pools_filled();
         Self { history, is_roomy }
     }
 

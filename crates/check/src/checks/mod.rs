@@ -3,26 +3,42 @@
 mod answers;
 mod contents;
 mod delivery;
+mod endings;
 mod ladders;
 mod nodes;
 mod saved;
 mod tips;
 mod wallets;
 
+use crate::outages::Outages;
 use crate::{History, Report};
 
-/// Holds a history to every promise. Only `timed` histories are held to those about time, which an
-/// overloaded machine cannot keep.
-pub fn judge(history: &History, timed: bool) -> Report {
-    let mut report = Report::default();
-    answers::judge(history, &mut report);
+/// What a history is held to.
+#[derive(Clone, Copy, Debug)]
+pub struct Rules {
+    /// Whether the promises about time count. An overloaded machine cannot keep them.
+    pub timed: bool,
+    /// For how many blocks the nodes were set to keep a record that the chain has decided.
+    pub record_blocks: u32,
+}
+
+impl Default for Rules {
+    fn default() -> Self {
+        Self { timed: true, record_blocks: 144 }
+    }
+}
+
+/// Holds a history to every promise.
+pub fn judge(history: &History, rules: Rules) -> Report {
+    let (mut report, outages) = (Report::default(), Outages::new(history));
+    answers::judge(history, &outages, &mut report);
     contents::judge(history, &mut report);
-    saved::judge(history, &mut report);
+    saved::judge(history, rules.record_blocks, &mut report);
     wallets::judge(history, &mut report);
     nodes::judge(history, &mut report);
     tips::judge(history, &mut report);
-    if timed {
-        delivery::judge(history, &mut report);
+    if rules.timed {
+        delivery::judge(history, &outages, &mut report);
     }
     report
 }

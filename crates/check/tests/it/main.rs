@@ -1,5 +1,7 @@
 //! Shows that each check can fail, and that it holds its peace where the documents allow.
 
+mod delivery;
+mod endings;
 mod story;
 mod tips;
 mod wallets;
@@ -106,32 +108,9 @@ fn an_acknowledged_forgery() {
 #[test]
 fn a_refused_transaction_that_confirms() {
     expect(&[Check::Refusals], |it| {
-        it.set("victim", "/answered/reply", refused("storage-failed", &[], None));
+        it.set("victim", "/answered/reply", refused("dust", &[], None));
     });
     expect(&[], |it| it.set("victim", "/answered/reply", Value::Null));
-}
-
-#[test]
-fn a_late_package_is_excused_only_by_a_fault_that_concerns_it() {
-    expect(&[Check::Delivery], |it| it.remove("arrival"));
-    for (node, broken) in [(0, &[][..]), (1, &[]), (2, &[Check::Delivery])] {
-        expect(broken, |it| {
-            it.set("arrival", "/arrived/at_us", json!(11 * SECOND));
-            let pause = json!({"kind": "pause", "nodes": [node], "from_us": 0, "until_us": SECOND});
-            it.add("", json!({"fault": pause}));
-        });
-    }
-}
-
-#[test]
-fn a_package_is_not_late_if_a_refusal_ended_the_watch_before_its_time_was_up() {
-    for (at_us, broken) in [(9 * SECOND, &[][..]), (11 * SECOND, &[Check::Delivery])] {
-        expect(broken, |it| {
-            it.remove("arrival");
-            let reply = refused("storage-failed", &[], None);
-            it.add("", json!({"answered": {"at_us": at_us, "id": 1, "node": 2, "reply": reply}}));
-        });
-    }
 }
 
 #[test]
@@ -143,61 +122,6 @@ fn a_lost_record_is_excused_only_by_the_loss_of_the_disk_that_held_it() {
         expect(broken, |it| {
             forget_package(it);
             it.add("", disk_lost(loss.0, loss.1));
-        });
-    }
-}
-
-#[test]
-fn a_record_may_end_at_24_confirmations_and_no_sooner() {
-    for (height, broken) in [(24, &[Check::Records][..]), (25, &[])] {
-        expect(broken, |it| {
-            (3..=height).for_each(|height| it.add("", block(height, height - 1, height, &[])));
-            it.set("audit", "/statuses/tip", json!(hash(height)));
-            it.set("audit", "/statuses/statuses", json!([[it.child, null]]));
-        });
-    }
-}
-
-#[test]
-fn a_record_that_its_own_node_saw_buried_stays_ended_after_a_deeper_reorganization() {
-    let lost = &[Check::Records][..];
-    for (depth, node, at_s, broken) in
-        [(24, 1, 10, &[][..]), (23, 1, 10, lost), (24, 2, 10, lost), (24, 1, 25, lost)]
-    {
-        expect(broken, |it| {
-            (3..=25).for_each(|height| it.add("", block(height, height - 1, height, &[])));
-            it.add("", tip(at_s * SECOND, node, depth + 1));
-            it.remove("reorganization");
-            it.remove("return");
-            forget_package(it);
-        });
-    }
-}
-
-#[test]
-fn a_package_whose_record_ended_so_need_not_confirm() {
-    let stuck = &[Check::Comebacks][..];
-    for (depth, node, broken) in [(24, 1, &[][..]), (23, 1, stuck), (24, 2, stuck)] {
-        expect(broken, |it| {
-            // The victim is conflicted from block 101 on, and is not in the chain that wins.
-            it.set("second", "/block/txids", json!([it.child, it.retreat]));
-            (2..=24).for_each(|height| it.add("", block(100 + height, 99 + height, height, &[])));
-            it.add("", tip(10 * SECOND, node, 100 + depth));
-            it.remove("reorganization");
-            it.remove("return");
-        });
-    }
-}
-
-#[test]
-fn a_record_must_end_with_the_next_block() {
-    for (height, broken) in [(25, &[][..]), (26, &[Check::Expiries])] {
-        expect(broken, |it| {
-            (3..=height).for_each(|height| it.add("", block(height, height - 1, height, &[])));
-            it.set("audit", "/statuses/tip", json!(hash(height)));
-            let status =
-                json!({"state": "confirmed", "txids": [it.child], "confirmations": height - 1});
-            it.set("audit", "/statuses/statuses", json!([[it.child, status]]));
         });
     }
 }

@@ -9,7 +9,7 @@ use bitcoin::{
     Amount, BlockHash, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Txid, WPubkeyHash, Witness,
     absolute, transaction,
 };
-use ferro_check::{History, Report, judge};
+use ferro_check::{History, Report, Rules, judge};
 use serde_json::{Value, json};
 
 pub const SECOND: u64 = 1_000_000;
@@ -91,13 +91,19 @@ impl Story {
         self.add("audit", json!({"statuses": audit}));
         self.add("totals", json!({"replacements": {"node": 0, "fee_gain_sat": 9, "bytes": 9}}));
         self.add("reorganization", tip(23 * SECOND, 1, 2));
+        self.add(
+            "gates",
+            json!({"measured": {"late": 0, "deadlines_missed": 0, "violations": []}}),
+        );
         let tips = [(0, hash(2)), (1, hash(2))];
         self.add("end", json!({"drained": {"at_us": 30 * SECOND, "tips": tips}}));
     }
 
     pub fn call(&mut self, name: &str, node: usize, txs: &[&Transaction], reply: Value) {
         let (id, hex) = (self.lines.len(), txs.iter().map(serialize_hex).collect::<Vec<_>>());
-        let submission = json!({"id": id, "txs": hex, "eligible": id == 1});
+        let (eligible, deadline) = (id == 1, (id == 1).then_some(3));
+        let submission =
+            json!({"id": id, "txs": hex, "eligible": eligible, "deadline_blocks": deadline});
         self.add(&format!("{name} sent"), json!({"sent": {"at_us": id, "submission": submission}}));
         self.add(
             name,
@@ -133,7 +139,7 @@ pub fn judge_files(files: &[String]) -> Report {
     for (number, text) in files.iter().enumerate() {
         history.read(&format!("file-{number}"), text.as_bytes()).unwrap();
     }
-    judge(&history, true)
+    judge(&history, Rules::default())
 }
 
 pub fn hash(number: u8) -> BlockHash {

@@ -176,16 +176,28 @@ fn receipts_that_their_holders_belie() {
 }
 
 #[test]
-fn a_builder_may_be_without_a_package_for_ten_seconds_after_a_fault() {
-    for (until_s, broken) in [(0, &[Check::Retention][..]), (1, &[])] {
+fn a_builder_has_ten_seconds_from_its_restart_to_get_a_package_again() {
+    for (node, until_s, broken) in
+        [(0, 0, &[Check::Retention][..]), (0, 1, &[]), (2, 1, &[Check::Retention])]
+    {
         expect(broken, |it| {
             it.set("receipts", "/receipts/holding", json!(0));
             it.set("receipts", "/receipts/lacking", json!([0]));
-            let kill =
-                json!({"kind": "kill", "nodes": [0], "from_us": 0, "until_us": until_s * SECOND});
-            it.add("", json!({"fault": kill}));
+            for (at_us, running) in [(0, false), (until_s * SECOND, true)] {
+                it.add("", json!({"liveness": {"at_us": at_us, "node": node, "running": running}}));
+            }
         });
     }
+}
+
+#[test]
+fn only_a_full_pool_may_acknowledge_a_package_as_waiting() {
+    let wait = |it: &mut Story| it.set("audit", "/statuses/statuses/0/1/state", json!("waiting"));
+    expect(&[Check::Events], wait);
+    expect(&[], |it| {
+        wait(it);
+        it.add("", json!({"pool_full": {"at_us": 0, "node": 1}}));
+    });
 }
 
 #[test]

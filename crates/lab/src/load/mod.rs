@@ -58,6 +58,9 @@ pub struct Options {
     pub alone: bool,
     /// Whether to ask a builder for the blocks that the last rescues need, instead of waiting.
     pub mine_at_end: bool,
+    /// Whether faults are being injected. If so, a wallet that meets a full disk turns to the next
+    /// node, and no package is given up until well after the last fault.
+    pub outlast_faults: bool,
     /// Where to write the history: the [`Setup`], then each [`Event`], as lines of JSON.
     pub history: Option<PathBuf>,
     /// Where to announce each acknowledgement: the node, and the submission's last txid.
@@ -75,6 +78,7 @@ impl Options {
             first_coin: None,
             alone: false,
             mine_at_end: false,
+            outlast_faults: false,
             history: None,
             acknowledgements: None,
             show_progress: false,
@@ -156,7 +160,8 @@ pub async fn run(directory: &Directory, options: &Options) -> Result<Report, Loa
     };
     let recorder = Recorder::start(setup.clone(), options.history.as_deref())?;
     let (run, tips, feedback_inbox) = Run::new(start, setup, nodes, recorder);
-    let run = Arc::new(Run { acknowledgements: options.acknowledgements.clone(), ..run });
+    let Options { acknowledgements, outlast_faults, .. } = options.clone();
+    let run = Arc::new(Run { acknowledgements, outlast_faults, ..run });
 
     let mut observers = JoinSet::new();
     (0..builders).for_each(|builder| _ = observers.spawn(watcher::watch(run.clone(), builder)));
@@ -183,6 +188,7 @@ struct Run {
     new_tips: mpsc::UnboundedSender<(usize, BlockHash)>,
     feedback: mpsc::UnboundedSender<sender::Feedback>,
     acknowledgements: Option<mpsc::UnboundedSender<(usize, Txid)>>,
+    outlast_faults: bool,
 }
 
 type Inbox<T> = mpsc::UnboundedReceiver<T>;
@@ -207,6 +213,7 @@ impl Run {
             new_tips,
             feedback,
             acknowledgements: None,
+            outlast_faults: false,
         };
         (run, tips, feedback_inbox)
     }

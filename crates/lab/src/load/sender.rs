@@ -70,11 +70,16 @@ async fn see_through(run: Arc<Run>, submission: Submission) {
     _ = run.feedback.send(Feedback::Answered { id, acknowledged });
 
     while submission.eligible && run.watchlist().is_watching(id) {
-        if matches!(answer, Answer::Refused(_)) {
-            return run.watchlist().forget(id);
+        match &answer {
+            Answer::Refused(reason) if run.outlast_faults && reason == "storage-failed" => {
+                node = (node + 1) % run.nodes.len();
+            }
+            Answer::Refused(_) => return run.watchlist().forget(id),
+            _ => {}
         }
         sleep(WALLET_PATIENCE).await;
-        if matches!(answer, Answer::None(_)) || !run.nodes[node].is_running() {
+        let is_unsaved = matches!(answer, Answer::None(_) | Answer::Refused(_));
+        if is_unsaved || !run.nodes[node].is_running() {
             node = running_node(&run, node);
             answer = submit(&run, node, &submission, true).await;
         }

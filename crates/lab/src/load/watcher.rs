@@ -23,6 +23,8 @@ const POLL_PERIOD: Duration = Duration::from_millis(5);
 const YOUNG_US: u64 = 3_000_000;
 /// Three times what is promised. What has not arrived by then counts as never arriving.
 pub(super) const GIVE_UP_US: u64 = 30_000_000;
+/// A fault can cut a package off for longer than that, but is over by this long after the traffic.
+const LAST_FAULT: Duration = Duration::from_secs(90);
 
 /// The packages being timed, shared by all the builders' watchers.
 pub(super) struct Watchlist {
@@ -94,8 +96,9 @@ impl Watchlist {
         self.gaps_us.iter().map(|gap_us| f64::from(*gap_us) / 1e6).collect()
     }
 
-    fn due(&mut self, now_us: u64, round: u64) -> Vec<Arc<Watched>> {
-        while let Some(oldest) = self.packages.values().next()
+    fn due(&mut self, now_us: u64, round: u64, may_give_up: bool) -> Vec<Arc<Watched>> {
+        while may_give_up
+            && let Some(oldest) = self.packages.values().next()
             && oldest.scheduled_us + GIVE_UP_US < now_us
         {
             self.forget(oldest.id);
@@ -113,7 +116,9 @@ pub(super) async fn watch(run: Arc<Run>, builder: usize) {
     for round in 0.. {
         ticks.tick().await;
         let asked_us = run.now_us();
-        let due = run.watchlist().due(asked_us, round);
+        let may_give_up =
+            !run.outlast_faults || run.start.elapsed() > run.setup.profile.duration + LAST_FAULT;
+        let due = run.watchlist().due(asked_us, round, may_give_up);
         let previous_us = last_answer_us.take();
         if due.is_empty() || !node.is_running() {
             continue;

@@ -1,0 +1,146 @@
+//! The three ways in which a record may end: it is abandoned, superseded or buried.
+//!
+//! Eviction is not among them. The only other excuse for a missing record is that we took away the
+//! disk that it was on.
+
+use std::collections::{HashMap, HashSet};
+use std::slice;
+
+use bitcoin::Txid;
+
+use crate::History;
+use crate::chain::Branch;
+use crate::event::{Abandonment, Event, Ladder, Sighting, State, Status};
+use crate::history::{Answer, Package};
+
+/// For how many blocks a confirmed `sendrawtransaction` is kept.
+pub(super) const RAW_RECORD_BLOCKS: u32 = 24;
+
+/// A history, indexed for asking whether a node still owes a wallet its package.
+pub(super) struct Endings<'a> {
+    history: &'a History,
+    /// For how many blocks any other decided record is kept.
+    pub record_blocks: u32,
+    holding: HashMap<Txid, Vec<&'a Package>>,
+    /// Each rung's ladder.
+    ladders: HashMap<Txid, &'a Ladder>,
+    /// The calls that may have ended a record.
+    abandoned: HashMap<Txid, Vec<&'a Abandonment>>,
+    /// The tips that each node showed, with the chain at each.
+    tips: HashMap<usize, Vec<(&'a Sighting, Branch<'a>)>>,
+}
+
+impl<'a> Endings<'a> {
+    pub fn new(history: &'a History, record_blocks: u32) -> Self {
+        let mut holding: HashMap<_, Vec<_>> = HashMap::new();
+        for package in &history.packages {
+            package.txids.iter().for_each(|txid| holding.entry(*txid).or_default().push(package));
+        }
+        let (mut ladders, mut abandoned) = (HashMap::new(), HashMap::<_, Vec<_>>::new());
+        let mut tips: HashMap<_, Vec<_>> = HashMap::new();
+        for (event, _) in &history.observations {
+            match event {
+                Event::Tip(it) => {
+                    let shown = history.chain.branch(&it.hash).map(|branch| (it, branch));
+                    tips.entry(it.node).or_default().extend(shown);
+                }
+                Event::Ladder(it) => ladders.extend(it.rungs.iter().map(|rung| (*rung, it))),
+                Event::Abandoned(it) if it.ended != Some(false) => {
+                    abandoned.entry(it.txid).or_default().push(it)
+                }
+                _ => {}
+            }
+        }
+        Self { history, record_blocks, holding, ladders, abandoned, tips }
+    }
+
+    /// The submissions that held a transaction.
+    pub fn holding(&self, txid: &Txid) -> impl Iterator<Item = &'a Package> + use<'a, '_> {
+        self.holding.get(txid).into_iter().flatten().copied()
+    }
+
+    /// Whether an acknowledgement still binds its node at `at_us`, blocks aside.
+    pub fn is_owed(&self, package: &Package, answer: &Answer, at_us: u64) -> bool {
+        let mut calls = package.txids.iter().filter_map(|txid| self.abandoned.get(txid)).flatten();
+        let is_abandoned = calls
+            .any(|it| it.node == answer.node && it.at_us > package.sent_us && it.sent_us < at_us);
+        let rivals = package.txids.iter().flat_map(|txid| self.history.ledger.rivals(*txid));
+        let is_superseded = rivals.flat_map(|rival| self.holding(&rival)).any(|later| {
+            // The node's stamps are not recorded, so of two calls that overlap either may be later.
+            let may_be_saved = |it: &Answer| {
+                it.node == answer.node && it.at_us > package.sent_us && !it.is_refusal()
+            };
+            later.sent_us < at_us
+                && later.answers.iter().any(may_be_saved)
+                && self.supersedes(later, package)
+        });
+        !is_abandoned
+            && !is_superseded
+            && !self.history.lost_disk(answer.node, package.sent_us, answer.at_us)
+    }
+
+    /// Whether the record was as old as a node that keeps records for `blocks` lets them grow:
+    /// either `now`, or at a tip that its node surely had between its answer and `until_us`.
+    pub fn was_buried(
+        &self,
+        package: &Package,
+        answer: &Answer,
+        blocks: u32,
+        now: &Branch<'_>,
+        until_us: u64,
+    ) -> bool {
+        let buries = |branch: &Branch<'_>| {
+            (answer.is_bare_txid && branch.confirmed_depth(&package.txids) >= RAW_RECORD_BLOCKS)
+                || branch.settled_depth(&self.history.ledger, &package.txids) >= blocks
+        };
+        let mut earlier = self.tips.get(&answer.node).into_iter().flatten().filter(|(it, _)| {
+            it.at_us.saturating_sub(it.took_us) >= answer.at_us && it.at_us < until_us
+        });
+        buries(now) || earlier.any(|(_, branch)| buries(branch))
+    }
+
+    /// For how many blocks after it was decided a record with this status may still be there.
+    pub fn longest_life(&self, status: &Status) -> u32 {
+        let is_raw = |package: &Package| {
+            package.txids.len() == 1 && package.answers.iter().any(|it| it.is_bare_txid)
+        };
+        let mut submissions = status.txids.iter().flat_map(|txid| self.holding(txid));
+        match status.state == State::Confirmed && submissions.all(is_raw) {
+            true => RAW_RECORD_BLOCKS.min(self.record_blocks),
+            false => self.record_blocks,
+        }
+    }
+
+    /// Whether `later` double-spends `earlier` (every rung, for a ladder), spends no outside coin
+    /// that it does not, and pays more in its new transactions than those that it double-spends.
+    /// An earlier ladder pays what its cheapest rung does, and a later one what its dearest does.
+    fn supersedes(&self, later: &Package, earlier: &Package) -> bool {
+        let ledger = &self.history.ledger;
+        let (old, mut new) = (self.versions(earlier), self.versions(later));
+        if old.iter().any(|version| new.contains(version)) {
+            return false;
+        }
+        let Some(new) = new.pop() else { return false };
+        let double_spent = |version: &[Txid]| -> Vec<Txid> {
+            let is_spent = |txid: &Txid| ledger.rivals(*txid).any(|rival| new.contains(&rival));
+            version.iter().copied().filter(is_spent).collect()
+        };
+        let members: HashSet<_> = old.iter().flatten().collect();
+        let coins: HashSet<_> = members.iter().flat_map(|txid| ledger.inputs(txid)).collect();
+        let is_inside = |txid| members.contains(&txid) || new.contains(&txid);
+        let mut inputs = new.iter().flat_map(|txid| ledger.inputs(txid));
+        let added: Vec<_> = new.iter().copied().filter(|txid| !members.contains(txid)).collect();
+        let fees_sat =
+            ledger.total_fee_sat(&added).zip(ledger.total_fee_sat(&double_spent(&old[0])));
+        old.iter().all(|version| !double_spent(version).is_empty())
+            && inputs.all(|coin| coins.contains(&coin) || is_inside(coin.txid))
+            && fees_sat.is_none_or(|(new_sat, old_sat)| new_sat > old_sat)
+    }
+
+    /// The transactions of a package, or of each rung of its ladder, cheapest first.
+    fn versions(&self, package: &Package) -> Vec<Vec<Txid>> {
+        let Some((child, parents)) = package.txids.split_last() else { return Vec::new() };
+        let rungs = self.ladders.get(child).map_or(slice::from_ref(child), |it| &it.rungs);
+        rungs.iter().map(|rung| [parents, slice::from_ref(rung)].concat()).collect()
+    }
+}

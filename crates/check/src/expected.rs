@@ -1,0 +1,37 @@
+//! Failures that are known and not yet fixed.
+
+use std::collections::BTreeSet;
+
+use crate::{Check, Report};
+
+/// A list with one failure to a line: its name, as a report gives it, and then why it fails.
+/// Lines that begin with `#` are comments.
+///
+/// An expected failure is judged, counted and quoted like any other. It only does not decide the
+/// exit status, so that a new failure can be told from an old one.
+#[derive(Clone, Debug, Default)]
+pub struct Expected(BTreeSet<String>);
+
+impl Expected {
+    /// Reads a list. The error is a line that names no check or gives no reason.
+    pub fn parse(text: &str) -> Result<Self, &str> {
+        let lines = text.lines().filter(|line| !line.trim().is_empty() && !line.starts_with('#'));
+        let names = lines.map(|line| {
+            let (name, _reason) = line.trim().split_once(' ').ok_or(line)?;
+            let is_named = |check: Check| name.split('/').next() == Some(&check.name());
+            let is_known = Check::ALL.iter().any(|(check, ..)| is_named(*check));
+            is_known.then(|| name.to_owned()).ok_or(line)
+        });
+        names.collect::<Result<_, _>>().map(Self)
+    }
+
+    /// The report's failures that are not on the list.
+    pub fn unexpected<'a>(&self, report: &'a Report) -> Vec<&'a str> {
+        report.failures().filter(|name| !self.0.contains(*name)).collect()
+    }
+
+    /// Each name on the list, and whether the report has that failure.
+    pub fn outcomes(&self, report: &Report) -> impl Iterator<Item = (&str, bool)> {
+        self.0.iter().map(|name| (name.as_str(), report.failures().any(|it| it == name)))
+    }
+}

@@ -1,0 +1,164 @@
+//! The one excuse for lateness: a package's clock stops while a recorded fault cuts it off.
+//!
+//! A package is cut off while no node that has it can reach 95% of the running builders, because
+//! that node is down or is on the wrong side of a split, or because no builder runs at all. Nothing
+//! else stops the clock, and nothing restarts it. So lost packets, a dead builder, a dead relay
+//! that the wallet has left, and the time that links take to come back are all charged to the node.
+
+use std::collections::{BTreeSet, HashMap};
+use std::ops::Range;
+
+use crate::History;
+use crate::event::{Event, Fault};
+
+/// The faults of a history, and when each node was seen to be down.
+pub(crate) struct Outages<'a> {
+    history: &'a History,
+    faults: Vec<&'a Fault>,
+    down_us: HashMap<usize, Vec<Range<u64>>>,
+    /// Every moment at which a fault or an outage began or ended.
+    changes_us: BTreeSet<u64>,
+}
+
+/// A node that has a package, or that is being offered it.
+#[derive(Clone, Debug)]
+pub(crate) struct Holder {
+    pub node: usize,
+    /// When it counts.
+    pub during_us: Range<u64>,
+    /// When we took away the disk on which it had saved the package, if we did.
+    pub disk_lost_us: Option<u64>,
+}
+
+/// How a stretch of a package's life was spent.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Clock<'a> {
+    /// The time during which it was not cut off.
+    pub running_us: u64,
+    /// The fault that cut it off last, if any did.
+    pub stopped_by: Option<&'a Fault>,
+}
+
+impl<'a> Outages<'a> {
+    pub fn new(history: &'a History) -> Self {
+        let (mut faults, mut down_us) = (Vec::new(), HashMap::<_, Vec<_>>::new());
+        let (mut changes_us, mut down_since_us) = (BTreeSet::new(), HashMap::new());
+        for (event, line) in &history.observations {
+            match *event {
+                Event::Fault(ref fault) => {
+                    changes_us.extend([fault.from_us, fault.until_us]);
+                    faults.push(fault);
+                }
+                Event::Liveness { at_us, node, running } => {
+                    changes_us.insert(at_us);
+                    if !running {
+                        down_since_us.entry((line.file(), node)).or_insert(at_us);
+                    } else if let Some(since_us) = down_since_us.remove(&(line.file(), node)) {
+                        down_us.entry(node).or_default().push(since_us..at_us);
+                    }
+                }
+                // A restart can be too quick for any poll to fail.
+                Event::Returned { sighting, absent_us } => {
+                    changes_us.extend([absent_us, sighting.at_us]);
+                    down_us.entry(sighting.node).or_default().push(absent_us..sighting.at_us);
+                }
+                _ => {}
+            }
+        }
+        for ((_, node), since_us) in down_since_us {
+            down_us.entry(node).or_default().push(since_us..u64::MAX);
+        }
+        Self { history, faults, down_us, changes_us }
+    }
+
+    /// Times a package that these nodes hold, on its way to the builders.
+    pub fn clock(&self, holders: &[Holder], span_us: Range<u64>) -> Clock<'a> {
+        let mut clock = Clock::default();
+        if span_us.is_empty() {
+            return clock;
+        }
+        let own = holders.iter().flat_map(|it| {
+            [it.during_us.start, it.during_us.end].into_iter().chain(it.disk_lost_us)
+        });
+        let mut moments: BTreeSet<_> = own.filter(|at_us| span_us.contains(at_us)).collect();
+        moments.extend(self.changes_us.range(span_us.clone()));
+        moments.extend([span_us.start, span_us.end]);
+        for (&from_us, &until_us) in moments.iter().zip(moments.iter().skip(1)) {
+            match self.cut_off_from_builders(holders, from_us) {
+                Some(fault) => clock.stopped_by = Some(fault),
+                None => clock.running_us += until_us - from_us,
+            }
+        }
+        clock
+    }
+
+    /// The fault that keeps every holder from `needed` of the `targets` at this moment, if one does.
+    pub fn cut_off(
+        &self,
+        holders: &[Holder],
+        targets: &[usize],
+        needed: usize,
+        at_us: u64,
+    ) -> Option<&'a Fault> {
+        let obstacle = |holder: &Holder| {
+            if let Some(lost_us) = holder.disk_lost_us.filter(|lost_us| *lost_us <= at_us) {
+                return self.fault_on(holder.node, lost_us);
+            }
+            if self.is_down(holder.node, at_us) {
+                return self.fault_on(holder.node, at_us);
+            }
+            self.in_force(at_us).find(|split| {
+                let side = |node: &usize| split.side.contains(node);
+                targets.iter().filter(|it| side(it) == side(&holder.node)).count() < needed
+            })
+        };
+        let mut obstacles = holders.iter().filter(|it| it.during_us.contains(&at_us)).map(obstacle);
+        let first = obstacles.next()??;
+        obstacles.all(|it| it.is_some()).then_some(first)
+    }
+
+    /// The fault that had filled a node's disk at some moment between these times, if one had.
+    pub fn full_disk(&self, node: usize, from_us: u64, until_us: u64) -> Option<&'a Fault> {
+        self.faults.iter().copied().find(|it| {
+            it.kind == Fault::FULL_DISK
+                && it.nodes.contains(&node)
+                && it.from_us <= until_us
+                && from_us <= it.until_us
+        })
+    }
+
+    /// The last moment, up to `at_us`, at which a node was down.
+    pub fn last_down_us(&self, node: usize, at_us: u64) -> u64 {
+        let begun = self.down_us.get(&node).into_iter().flatten().filter(|it| it.start <= at_us);
+        begun.map(|down| down.end.min(at_us)).max().unwrap_or(0)
+    }
+
+    fn cut_off_from_builders(&self, holders: &[Holder], at_us: u64) -> Option<&'a Fault> {
+        let builders = 0..self.history.builders;
+        let running: Vec<_> = builders.clone().filter(|it| !self.is_down(*it, at_us)).collect();
+        if running.is_empty() {
+            return builders.map(|it| self.fault_on(it, at_us)).collect::<Option<Vec<_>>>()?.pop();
+        }
+        self.cut_off(holders, &running, (95 * running.len()).div_ceil(100), at_us)
+    }
+
+    fn is_down(&self, node: usize, at_us: u64) -> bool {
+        self.down_us.get(&node).into_iter().flatten().any(|down| down.contains(&at_us))
+    }
+
+    fn fault_on(&self, node: usize, at_us: u64) -> Option<&'a Fault> {
+        self.in_force(at_us).find(|fault| fault.nodes.contains(&node))
+    }
+
+    fn in_force(&self, at_us: u64) -> impl Iterator<Item = &'a Fault> {
+        self.faults.iter().copied().filter(move |it| (it.from_us..it.until_us).contains(&at_us))
+    }
+}
+
+impl Holder {
+    /// A node that acknowledged a package which was sent at `sent_us`, from `at_us` on.
+    pub fn acknowledging(history: &History, node: usize, sent_us: u64, at_us: u64) -> Self {
+        let disk_lost_us = history.disk_lost_us(node, sent_us, at_us);
+        Self { node, during_us: at_us..u64::MAX, disk_lost_us }
+    }
+}
