@@ -97,7 +97,7 @@ impl Trip<'_> {
     fn judge_deadline(
         &self,
         ending: Option<&Branch<'_>>,
-        origins: &Origins<'_>,
+        origins: &HashMap<&BlockHash, Origin>,
         timing: &mut Timing,
         report: &mut Report,
     ) {
@@ -116,27 +116,30 @@ impl Trip<'_> {
             return report.judge(Check::Rescues, None, []);
         }
         timing.missed += 1;
+        let origin = |height| origins.get(branch.hash_at(height)?);
         let obstacles = (*deadline.start()..=last_passed).filter_map(|height| {
-            let (at_us, node) = *origins.get(branch.hash_at(height)?)?;
+            let &Origin { at_us, node, .. } = origin(height)?;
             outages.cut_off(holders, &[node], 1, at_us)
         });
         let obstacles: Vec<_> = obstacles.collect();
-        match obstacles.last() {
-            Some(fault) if last_passed - (obstacles.len() as u32) < *deadline.end() => {
-                *timing.missed_while_cut_off.entry(fault.kind.clone()).or_default() += 1;
-                report.skip(Check::Rescues);
-            }
-            _ => {
-                let problem = format!(
-                    "{child} was due by block {}; blocks {} to {last_passed} left it out, and it \
-                     was cut off from {} of them",
-                    deadline.end(),
-                    deadline.start(),
-                    obstacles.len(),
-                );
-                report.judge(Check::Rescues, Some(problem), package.lines());
-            }
+        let unreachable = obstacles.len() as u32;
+        if let Some(fault) =
+            obstacles.last().filter(|_| last_passed - unreachable < *deadline.end())
+        {
+            *timing.missed_while_cut_off.entry(fault.kind.clone()).or_default() += 1;
+            return report.skip(Check::Rescues);
         }
+        // A fault can order blocks a fraction of a second apart. That fails too, under another name.
+        let is_outrun = origin(last_passed)
+            .is_some_and(|last| last.is_ordered && package.arrived_us > Some(last.at_us));
+        let problem = format!(
+            "{child} was due by block {}; blocks {} to {last_passed} left it out, and it was cut \
+             off from {unreachable} of them",
+            deadline.end(),
+            deadline.start(),
+        );
+        let cause = if is_outrun { "outrun" } else { "passed-over" };
+        report.fail(Check::Rescues, cause, problem, package.lines());
     }
 }
 
@@ -154,16 +157,23 @@ fn holders(history: &History, package: &Package) -> Vec<Holder> {
     holders
 }
 
-/// When each block was first known of, and at which node. During a split that gives its side.
-type Origins<'a> = HashMap<&'a BlockHash, (u64, usize)>;
+/// When a block was first known of, and at which node. During a split that gives its side.
+#[derive(Clone, Copy)]
+struct Origin {
+    at_us: u64,
+    node: usize,
+    /// Whether its builder was asked for it, rather than making it in its turn.
+    is_ordered: bool,
+}
 
-fn origins(history: &History) -> Origins<'_> {
-    let mut origins = Origins::new();
+fn origins(history: &History) -> HashMap<&BlockHash, Origin> {
+    let mut origins = HashMap::new();
     for (event, _) in &history.observations {
         if let Event::Mined(it) | Event::Tip(it) | Event::Returned { sighting: it, .. } = event {
             let Sighting { at_us, node, ref hash, .. } = *it;
-            let origin = origins.entry(hash).or_insert((at_us, node));
-            *origin = (at_us, node).min(*origin);
+            let origin = origins.entry(hash).or_insert(Origin { at_us, node, is_ordered: false });
+            (origin.at_us, origin.node) = (at_us, node).min((origin.at_us, origin.node));
+            origin.is_ordered |= matches!(event, Event::Mined(_));
         }
     }
     origins

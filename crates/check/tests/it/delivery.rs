@@ -202,7 +202,7 @@ fn a_full_disk_sends_the_wallet_on_with_its_clock_running() {
 
 #[test]
 fn a_missed_deadline_is_explained_only_by_blocks_that_the_package_could_not_reach() {
-    let missed = &["rescues"];
+    let missed = &["rescues/passed-over"];
     arriving_at(1).confirm_in_block(3, 0).fails(&[]);
     arriving_at(1).confirm_in_block(4, 0).fails(missed);
     arriving_at(1).confirm_in_block(4, 0).kill(1, [0, 9]).fails(missed);
@@ -215,8 +215,16 @@ fn a_missed_deadline_is_explained_only_by_blocks_that_the_package_could_not_reac
 }
 
 #[test]
+fn blocks_that_a_fault_ordered_are_no_excuse_but_have_a_name_of_their_own() {
+    let ordered = json!({"mined": {"at_us": 3 * SECOND, "node": 0, "hash": hash(3)}});
+    for (arrival_s, name) in [(4, "rescues/outrun"), (2, "rescues/passed-over")] {
+        arriving_at(arrival_s).confirm_in_block(4, 0).add(ordered.clone()).fails(&[name]);
+    }
+}
+
+#[test]
 fn a_rescue_that_never_confirms_misses_its_deadline_once_that_has_come() {
-    for (blocks, names) in [(2, &[][..]), (3, &["rescues"])] {
+    for (blocks, names) in [(2, &[][..]), (3, &["rescues/passed-over"])] {
         let mut run = arriving_at(1);
         (1..=blocks).for_each(|height| _ = run.add(block(height, height - 1, height, &[])));
         run.add(json!({"tip": {"at_us": SECOND, "node": 0, "hash": hash(blocks)}})).fails(names);
@@ -239,10 +247,10 @@ fn whatever_the_measurement_counts_must_be_accounted_for() {
 
 #[test]
 fn expecting_one_failure_hides_no_other_and_shows_when_it_stops() {
-    let expected = Expected::parse("# Known.\n\ndelivery/late  slow\nrescues  slow\n").unwrap();
+    let expected = Expected::parse("# Known.\n\ndelivery/late  slow\ngates  slow\n").unwrap();
     let report = arriving_at(11).save(1, 0).judge();
     assert_eq!(expected.unexpected(&report), ["delivery/never"]);
-    assert!(expected.outcomes(&report).eq([("delivery/late", true), ("rescues", false)]));
+    assert!(expected.outcomes(&report).eq([("delivery/late", true), ("gates", false)]));
     assert!(Expected::parse("delivery/late").is_err() && Expected::parse("speed slow").is_err());
 }
 

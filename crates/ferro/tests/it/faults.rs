@@ -25,7 +25,7 @@ fn survive(flags: &str) -> tempfile::TempDir {
     assert!(output.status.success(), "ferro faults --dir DIR {flags}\n{}", printed.concat());
     // Written past the test harness, which would hide it.
     for line in printed[1].lines().filter(|line| line.contains("expected")) {
-        writeln!(io::stderr(), "ferro faults {flags}: {line}").unwrap();
+        _ = writeln!(io::stderr(), "ferro faults {flags}: {line}");
     }
 
     let report: Value = serde_json::from_slice(&output.stdout).unwrap();
