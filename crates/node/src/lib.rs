@@ -16,6 +16,7 @@ mod couriers;
 mod following;
 mod links;
 mod node;
+mod pairing;
 mod pooling;
 mod prices;
 mod saved;

@@ -16,6 +16,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::building::Orders;
 use crate::following::Following;
+use crate::pairing::Pairing;
 use crate::prices::GoingPrice;
 use crate::saved::{Request, Saved};
 use crate::{Call, CallId, DamagedRecord, Input, Job, JobOutcome, Output, Reply, Settings};
@@ -34,6 +35,7 @@ pub struct Node {
     pub(crate) blocks: Blocks,
     pub(crate) following: Following,
     pub(crate) orders: Orders,
+    pairing: Pairing,
     pub(crate) saved: Saved,
     pub(crate) courier: Courier,
     pub(crate) door: Door,
@@ -101,6 +103,7 @@ impl Node {
             chain,
             following: Following::NEW,
             orders,
+            pairing: Pairing::new(settings.courier.every_transaction),
             saved,
             courier: Courier::new(&settings.courier, builders, seeds.random(), clock.now),
             door: Door::new(&settings.courier, seeds.random(), clock.now),
@@ -122,7 +125,10 @@ impl Node {
             Input::Malformed(link, _) => {
                 self.outbox.close(link, CloseReason::Misbehaved("malformed message"));
             }
-            Input::Call(id, call) => self.handle_call(id, call),
+            Input::Call(id, mut call) => {
+                self.pairing.handle_call(id, &mut call, &self.chain, clock.now);
+                self.handle_call(id, call);
+            }
             Input::JobDone(JobOutcome::Chain(outcome)) => self.handle_chain_outcome(outcome),
             Input::JobDone(JobOutcome::Blocks(outcome)) => {
                 self.drive_blocks(|blocks, context| blocks.finish(outcome, context))
@@ -143,7 +149,11 @@ impl Node {
 
     /// Takes the oldest output.
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.outputs.pop_front()
+        let mut output = self.outputs.pop_front()?;
+        if let Output::Reply(id, reply) = &mut output {
+            self.pairing.handle_reply(*id, reply, self.clock.now);
+        }
+        Some(output)
     }
 
     /// When the node next wants an [`Input::Timer`]. A moment that has passed means that it has

@@ -14,6 +14,7 @@ mod lightning;
 mod network;
 mod operating;
 mod pool;
+mod prices;
 mod rescue;
 mod tools;
 mod wallets;

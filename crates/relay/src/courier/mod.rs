@@ -35,6 +35,8 @@ pub use sender::{Courier, CourierStats, News, Receipts};
 pub struct Settings {
     /// Whether this node sends its packages by courier. A builder's door is open either way.
     pub enabled: bool,
+    /// Whether `sendrawtransaction` uses it too, which shows the builders where a payment came from.
+    pub every_transaction: bool,
     /// Whether links to the builders are opened at the start, so that the first rescue does not wait
     /// for a handshake. A node with no wallet behind it can spare the builders that.
     pub warm_from_start: bool,
@@ -46,6 +48,12 @@ pub struct Settings {
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { enabled: true, warm_from_start: true, warm_s: 24 * 3600, door_ms_per_s: 300 }
+        Self {
+            enabled: true,
+            every_transaction: false,
+            warm_from_start: true,
+            warm_s: 24 * 3600,
+            door_ms_per_s: 300,
+        }
     }
 }

@@ -70,7 +70,9 @@ pub(super) const METHODS: &[Method] = &[
         name: "sendrawtransaction",
         about: "Submits and saves one transaction, and relays it by gossip alone, which does not \
                 show builders where it came from. A refusal is error -25 (missing inputs, or the \
-                fee cap) or -26, with the refusal as its `data`. Error -27 if it is confirmed.",
+                fee cap) or -26, with the refusal as its `data`. Error -27 if it is confirmed. \
+                One that is refused for its fee alone is remembered for ten minutes: a later call \
+                that spends it is judged, saved and sent with it, as one `submitpackage`.",
         params: &[
             Param::required("hexstring", Kind::Text, "the transaction"),
             MAXFEERATE,

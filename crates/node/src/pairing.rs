@@ -1,0 +1,208 @@
+//! Serves wallets that send a parent and its child one at a time (`docs/spec.md` §4).
+//!
+//! Such a wallet's parent is refused for its fee, and its child would then be refused for a missing
+//! input. So what was refused for fee alone is remembered, and a later call that spends it becomes a
+//! package with it. The rest of the node sees only that package, and the caller only its own part.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ferro_chain::{ChainView, Tx, Txid};
+use ferro_linearize::MAX_TXS;
+use ferro_pool::{Accepted, Refusal};
+use ferro_relay::Moment;
+
+use crate::{Call, CallId, LadderVerdict, Reply};
+
+const REMEMBER_FOR: Duration = Duration::from_secs(600);
+/// Bounds the memory that a client can take by sending what it knows will be refused. The oldest
+/// goes first, and a child follows its parent within moments.
+const MAX_BYTES: usize = 8 << 20;
+/// About what a remembered transaction takes in the two maps.
+const ENTRY_BYTES: usize = 160;
+
+/// Remembers refused parents, and adds them to the calls that spend them.
+#[derive(Debug, Default)]
+pub(crate) struct Pairing {
+    /// Whether every lone transaction goes by courier, paired or not.
+    couriers_all: bool,
+    /// Each refused transaction, with when it was last refused.
+    refused: BTreeMap<Txid, (Tx, Moment)>,
+    by_age: BTreeSet<(Moment, Txid)>,
+    bytes: usize,
+    /// The calls whose replies matter here. The RPC server bounds how many are open.
+    open: BTreeMap<CallId, OpenCall>,
+}
+
+#[derive(Debug)]
+struct OpenCall {
+    /// What to remember if the call is refused for its fee.
+    sent: Vec<Tx>,
+    /// How many parents were put in front of the caller's transactions.
+    added: usize,
+}
+
+impl Pairing {
+    pub fn new(couriers_all: bool) -> Self {
+        Self { couriers_all, ..Self::default() }
+    }
+
+    /// Adds to `call` the remembered transactions that it spends.
+    pub fn handle_call(&mut self, id: CallId, call: &mut Call, chain: &dyn ChainView, now: Moment) {
+        self.forget_while(|oldest, _| now - oldest > REMEMBER_FOR);
+        let mut sent = Vec::new();
+        let added = match call {
+            Call::Submit(submission) => {
+                let added = self.add_parents(&mut submission.txs, &[], chain);
+                // Only `sendrawtransaction` does without the courier.
+                if !submission.by_courier {
+                    sent.clone_from(&submission.txs);
+                }
+                submission.by_courier |= added > 0 || self.couriers_all;
+                added
+            }
+            Call::Ladder(ladder) => self.add_parents(&mut ladder.parents, &ladder.children, chain),
+            Call::Test { txs, .. } => self.add_parents(txs, &[], chain),
+            _ => 0,
+        };
+        if added > 0 || !sent.is_empty() {
+            self.open.insert(id, OpenCall { sent, added });
+        }
+    }
+
+    /// Notes a refusal for fee, and takes the added parents out of an acceptance.
+    pub fn handle_reply(&mut self, id: CallId, reply: &mut Reply, now: Moment) {
+        let Some(OpenCall { sent, added }) = self.open.remove(&id) else { return };
+        let (Reply::Judged(verdict) | Reply::Ladder(Ok(LadderVerdict { verdict, .. }))) = reply
+        else {
+            return;
+        };
+        match verdict {
+            Ok(accepted) => hide_first(accepted, added),
+            Err(Refusal { reason, .. }) if reason.is_fee() => {
+                sent.into_iter().for_each(|tx| self.remember(tx, now));
+            }
+            Err(_) => {}
+        }
+    }
+
+    /// Puts the remembered, unconfirmed ancestors of `txs` and `children` in front of `txs`, and
+    /// returns their number. It stops once the package is too large to be accepted.
+    fn add_parents(&self, txs: &mut Vec<Tx>, children: &[Tx], chain: &dyn ChainView) -> usize {
+        if self.refused.is_empty() || txs.len() + children.len() > 2 * MAX_TXS {
+            return 0;
+        }
+        let mut family: Vec<&Tx> = txs.iter().chain(children).collect();
+        let (own, mut next) = (family.len(), 0);
+        while let Some(&tx) = family.get(next) {
+            for (parent, _) in tx.outpoints().filter_map(|spent| self.refused.get(&spent.txid)) {
+                if family.len() - own < MAX_TXS
+                    && family.iter().all(|known| known.txid() != parent.txid())
+                    && chain.confirmed_height(&parent.txid()).is_none()
+                {
+                    family.push(parent);
+                }
+            }
+            next += 1;
+        }
+        let parents: Vec<Tx> = family[own..].iter().rev().copied().cloned().collect();
+        let added = parents.len();
+        txs.splice(..0, parents);
+        added
+    }
+
+    fn remember(&mut self, tx: Tx, now: Moment) {
+        let txid = tx.txid();
+        self.forget(txid);
+        self.bytes += tx.allocated_bytes() + ENTRY_BYTES;
+        self.refused.insert(txid, (tx, now));
+        self.by_age.insert((now, txid));
+        self.forget_while(|_, bytes| bytes > MAX_BYTES);
+    }
+
+    /// Forgets the oldest for as long as `is_due` holds of its time and of the memory in use.
+    fn forget_while(&mut self, is_due: impl Fn(Moment, usize) -> bool) {
+        while let Some(&(oldest, txid)) = self.by_age.first()
+            && is_due(oldest, self.bytes)
+        {
+            self.forget(txid);
+        }
+    }
+
+    fn forget(&mut self, txid: Txid) {
+        if let Some((tx, at)) = self.refused.remove(&txid) {
+            self.bytes -= tx.allocated_bytes() + ENTRY_BYTES;
+            self.by_age.remove(&(at, txid));
+        }
+    }
+}
+
+/// Makes a verdict describe the package without its first `count` members.
+fn hide_first(accepted: &mut Accepted, count: usize) {
+    accepted.members.drain(..count);
+    for member in &mut accepted.members {
+        let mates = member.chunk_mates.iter().filter_map(|mate| mate.checked_sub(count));
+        member.chunk_mates = mates.collect();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ferro_chain::MemoryView;
+    use ferro_chain::wallet::{TxBuilder, Utxo};
+    use ferro_pool::Reason;
+
+    use super::*;
+    use crate::Submission;
+
+    /// Sends `tx` alone at second `at_s`, has it refused, and returns what the node was asked.
+    fn refuse(pairing: &mut Pairing, tx: &Tx, reason: Reason, at_s: u64) -> Submission {
+        let now = Moment::START + Duration::from_secs(at_s);
+        let submission = Submission { txs: vec![tx.clone()], max_feerate: None, by_courier: false };
+        let mut call = Call::Submit(submission);
+        pairing.handle_call(CallId(0), &mut call, &MemoryView::new(), now);
+        pairing.handle_reply(CallId(0), &mut Reply::Judged(Err(Refusal::new(reason, ""))), now);
+        let Call::Submit(submission) = call else { unreachable!() };
+        submission
+    }
+
+    fn child_of(parent: &Tx) -> Tx {
+        TxBuilder::new([Utxo::of(parent, 0)]).build()
+    }
+
+    #[test]
+    fn only_a_refusal_for_fee_is_remembered_and_only_for_ten_minutes() {
+        let parent = TxBuilder::new([Utxo::genesis(0)]).build();
+        let cases =
+            [(Reason::MinRelayFee, 600, 2), (Reason::MinRelayFee, 601, 1), (Reason::Dust, 0, 1)];
+        for (reason, later_s, size) in cases {
+            let mut pairing = Pairing::default();
+            assert!(!refuse(&mut pairing, &parent, reason, 0).by_courier);
+            let asked = refuse(&mut pairing, &child_of(&parent), Reason::Dust, later_s);
+            assert_eq!((asked.txs.len(), asked.by_courier), (size, size > 1));
+        }
+    }
+
+    #[test]
+    fn a_chain_of_refusals_comes_together_parents_first() {
+        let mut pairing = Pairing::default();
+        let mut chain = vec![TxBuilder::new([Utxo::genesis(0)]).build()];
+        for at_s in [0, 500, 1_000] {
+            let last = chain.last().unwrap();
+            assert_eq!(refuse(&mut pairing, last, Reason::MempoolMinFee, at_s).txs, chain);
+            chain.push(child_of(last));
+        }
+    }
+
+    #[test]
+    fn memory_is_bounded_and_the_newest_stays() {
+        let mut pairing = Pairing::default();
+        let large = |coin| TxBuilder::new([Utxo::genesis(coin)]).pad(90_000).build();
+        for coin in 0..200 {
+            refuse(&mut pairing, &large(coin), Reason::MinRelayFee, coin.into());
+            assert!(pairing.bytes <= MAX_BYTES);
+        }
+        assert_eq!(refuse(&mut pairing, &child_of(&large(0)), Reason::Dust, 200).txs.len(), 1);
+        assert_eq!(refuse(&mut pairing, &child_of(&large(199)), Reason::Dust, 200).txs.len(), 2);
+    }
+}
