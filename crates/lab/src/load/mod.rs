@@ -161,7 +161,8 @@ pub async fn run(directory: &Directory, options: &Options) -> Result<Report, Loa
     let recorder = Recorder::start(setup.clone(), options.history.as_deref())?;
     let (run, tips, feedback_inbox) = Run::new(start, setup, nodes, recorder);
     let Options { acknowledgements, outlast_faults, .. } = options.clone();
-    let run = Arc::new(Run { acknowledgements, outlast_faults, ..run });
+    let directory = Some(directory.path().to_owned());
+    let run = Arc::new(Run { acknowledgements, outlast_faults, directory, ..run });
 
     let mut observers = JoinSet::new();
     (0..builders).for_each(|builder| _ = observers.spawn(watcher::watch(run.clone(), builder)));
@@ -189,6 +190,8 @@ struct Run {
     feedback: mpsc::UnboundedSender<sender::Feedback>,
     acknowledgements: Option<mpsc::UnboundedSender<(usize, Txid)>>,
     outlast_faults: bool,
+    /// Where the nodes are listed, if they are listed in one place.
+    directory: Option<PathBuf>,
 }
 
 type Inbox<T> = mpsc::UnboundedReceiver<T>;
@@ -214,6 +217,7 @@ impl Run {
             feedback,
             acknowledgements: None,
             outlast_faults: false,
+            directory: None,
         };
         (run, tips, feedback_inbox)
     }

@@ -15,6 +15,7 @@ use super::process::Process;
 use super::sender::Feedback;
 use crate::client::{CallError, Client};
 use crate::measure::{Block, Event};
+use crate::network::NodeEntry;
 
 /// Rare enough to add well under a microsecond to a node's CPU per transaction at peak.
 pub(super) const MONITOR_PERIOD: Duration = Duration::from_millis(200);
@@ -38,10 +39,13 @@ pub(super) async fn monitor(run: Arc<Run>, index: usize) {
     let client = node.client.clone().with_timeout(Duration::from_secs(1));
     let mut ticks = tokio::time::interval(MONITOR_PERIOD);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut was_full = false;
+    let (mut was_full, mut process) = (false, node.process);
     for round in 0_u64.. {
         ticks.tick().await;
-        if node.process.is_some_and(Process::is_paused) {
+        if process.is_some_and(Process::is_gone) {
+            process = restarted_process(&run, index).or(process);
+        }
+        if process.is_some_and(Process::is_paused) {
             run.set_running(index, false);
             continue;
         }
@@ -59,6 +63,11 @@ pub(super) async fn monitor(run: Arc<Run>, index: usize) {
             run.recorder.record(Event::PoolFull { at_us: run.now_us(), node: index });
         }
     }
+}
+
+/// The process that the network's list now gives for a node, which is new after a restart.
+fn restarted_process(run: &Run, index: usize) -> Option<Process> {
+    Process::find(NodeEntry::load_all(run.directory.as_ref()?).ok()?.get(index)?)
 }
 
 async fn is_full(client: &Client) -> Result<bool, CallError> {

@@ -21,6 +21,11 @@ impl Process {
         process.read("cmdline")?.split_terminator('\0').eq(&entry.command).then_some(process)
     }
 
+    /// Whether it has ended, and its parent has noticed.
+    pub(crate) fn is_gone(self) -> bool {
+        self.stat_fields().is_none()
+    }
+
     /// Whether a signal has stopped it.
     pub(crate) fn is_paused(self) -> bool {
         self.stat_fields().is_some_and(|fields| fields.starts_with('T'))
