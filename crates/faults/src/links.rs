@@ -29,10 +29,14 @@ impl Links {
         pairs.try_for_each(|[from, to]| drop_if(&format!("match ip src {from} match ip dst {to}")))
     }
 
-    /// Drops each packet between nodes whose IP identification ends in three zero bits.
+    /// Drops each packet between nodes whose IP identification ends in three one bits. Linux gives
+    /// every SYN-ACK the identification 0, so those are chosen by their TCP timestamp instead.
     pub fn lose_an_eighth(&self) -> io::Result<()> {
         let nodes = format!("{}/24", address(0));
-        drop_if(&format!("match ip src {nodes} match ip dst {nodes} match u16 0 7 at 4"))
+        let choices = ["match u16 7 7 at 4", "match u8 0x12 0xff at 33 match u32 7 7 at 48"];
+        choices.into_iter().try_for_each(|choice| {
+            drop_if(&format!("match ip src {nodes} match ip dst {nodes} {choice}"))
+        })
     }
 
     pub fn heal(&self) -> io::Result<()> {
