@@ -35,7 +35,7 @@ pub(crate) struct Holder {
 pub(crate) struct Clock<'a> {
     /// The time during which it was not cut off.
     pub running_us: u64,
-    /// The fault that cut it off last, if any did.
+    /// The fault that cut it off for longest, if any did.
     pub stopped_by: Option<&'a Fault>,
 }
 
@@ -83,12 +83,19 @@ impl<'a> Outages<'a> {
         let mut moments: BTreeSet<_> = own.filter(|at_us| span_us.contains(at_us)).collect();
         moments.extend(self.changes_us.range(span_us.clone()));
         moments.extend([span_us.start, span_us.end]);
+        let mut stops: Vec<(&Fault, u64)> = Vec::new();
         for (&from_us, &until_us) in moments.iter().zip(moments.iter().skip(1)) {
-            match self.cut_off_from_builders(holders, from_us) {
-                Some(fault) => clock.stopped_by = Some(fault),
-                None => clock.running_us += until_us - from_us,
+            let length_us = until_us - from_us;
+            let Some(fault) = self.cut_off_from_builders(holders, from_us) else {
+                clock.running_us += length_us;
+                continue;
+            };
+            match stops.iter_mut().find(|(known, _)| std::ptr::eq(*known, fault)) {
+                Some((_, total_us)) => *total_us += length_us,
+                None => stops.push((fault, length_us)),
             }
         }
+        clock.stopped_by = stops.into_iter().max_by_key(|(_, total_us)| *total_us).map(|it| it.0);
         clock
     }
 
