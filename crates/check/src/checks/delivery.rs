@@ -116,22 +116,26 @@ impl Trip<'_> {
             return report.judge(Check::Rescues, None, []);
         }
         timing.missed += 1;
-        let origin = |height| origins.get(branch.hash_at(height)?);
-        let obstacles = (*deadline.start()..=last_passed).filter_map(|height| {
-            let &Origin { at_us, node, .. } = origin(height)?;
-            outages.cut_off(holders, &[node], 1, at_us)
-        });
-        let obstacles: Vec<_> = obstacles.collect();
+        let (mut obstacles, mut rushed) = (Vec::new(), 0);
+        for height in *deadline.start()..=last_passed {
+            let Some(origin) = branch.hash_at(height).and_then(|it| origins.get(it)) else {
+                continue;
+            };
+            match outages.cut_off(holders, &[origin.node], 1, origin.at_us) {
+                Some(fault) => obstacles.push(fault),
+                None if origin.is_ordered && package.arrived_us > Some(origin.at_us) => rushed += 1,
+                None => {}
+            }
+        }
         let unreachable = obstacles.len() as u32;
-        if let Some(fault) =
-            obstacles.last().filter(|_| last_passed - unreachable < *deadline.end())
-        {
+        let is_in_time_but_for = |blocks: u32| last_passed - blocks < *deadline.end();
+        if let Some(fault) = obstacles.last().filter(|_| is_in_time_but_for(unreachable)) {
             *timing.missed_while_cut_off.entry(fault.kind.clone()).or_default() += 1;
             return report.skip(Check::Rescues);
         }
-        // A fault can order blocks a fraction of a second apart. That fails too, under another name.
-        let is_outrun = origin(last_passed)
-            .is_some_and(|last| last.is_ordered && package.arrived_us > Some(last.at_us));
+        // A fault orders blocks a fraction of a second apart. To lose to those while still on the
+        // way fails too, but under a name of its own.
+        let is_outrun = is_in_time_but_for(unreachable + rushed);
         let problem = format!(
             "{child} was due by block {}; blocks {} to {last_passed} left it out, and it was cut \
              off from {unreachable} of them",
