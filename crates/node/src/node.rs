@@ -7,7 +7,7 @@ use std::sync::Arc;
 use ferro_chain::{Chain, ChainStore, StandInVerifier, StoreError};
 use ferro_pool::{Change, Limits, Pool};
 use ferro_relay::blocks::Blocks;
-use ferro_relay::courier::{Courier, Door};
+use ferro_relay::courier::{Courier, Door, Reporter};
 use ferro_relay::gossip::Gossip;
 use ferro_relay::peers::Peers;
 use ferro_relay::{Clock, CloseReason, Contact, LinkId, Moment, Outbox};
@@ -16,6 +16,8 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::building::Orders;
 use crate::following::Following;
+use crate::pairing::Pairing;
+use crate::prices::GoingPrice;
 use crate::saved::{Request, Saved};
 use crate::{Call, CallId, DamagedRecord, Input, Job, JobOutcome, Output, Reply, Settings};
 
@@ -33,9 +35,12 @@ pub struct Node {
     pub(crate) blocks: Blocks,
     pub(crate) following: Following,
     pub(crate) orders: Orders,
+    pairing: Pairing,
     pub(crate) saved: Saved,
     pub(crate) courier: Courier,
     pub(crate) door: Door,
+    pub(crate) reporter: Reporter,
+    pub(crate) going: GoingPrice,
 }
 
 /// Why a node cannot start from what is on its disk.
@@ -83,6 +88,7 @@ impl Node {
         let keep_blocks = settings.chain.keep_blocks.filter(|_| !orders.can_sign());
         let chain = Chain::open(settings.params, disk.chain, verifier, keep_blocks)?;
         let saved = Saved::load(settings.saved, disk.saved, &chain, seeds.random())?;
+        let going = GoingPrice::new(pool.limits().min_relay_feerate(), chain.recent_prices());
         let me = peers.membership();
         let builders = me.network.published.iter().copied().filter(|it| it.id != me.id).collect();
         let mut node = Self {
@@ -97,9 +103,12 @@ impl Node {
             chain,
             following: Following::NEW,
             orders,
+            pairing: Pairing::new(settings.courier.every_transaction),
             saved,
             courier: Courier::new(&settings.courier, builders, seeds.random(), clock.now),
             door: Door::new(&settings.courier, seeds.random(), clock.now),
+            reporter: Reporter::default(),
+            going,
         };
         node.follow();
         Ok(node)
@@ -116,7 +125,10 @@ impl Node {
             Input::Malformed(link, _) => {
                 self.outbox.close(link, CloseReason::Misbehaved("malformed message"));
             }
-            Input::Call(id, call) => self.handle_call(id, call),
+            Input::Call(id, mut call) => {
+                self.pairing.handle_call(id, &mut call, &self.chain, clock.now);
+                self.handle_call(id, call);
+            }
             Input::JobDone(JobOutcome::Chain(outcome)) => self.handle_chain_outcome(outcome),
             Input::JobDone(JobOutcome::Blocks(outcome)) => {
                 self.drive_blocks(|blocks, context| blocks.finish(outcome, context))
@@ -137,7 +149,11 @@ impl Node {
 
     /// Takes the oldest output.
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.outputs.pop_front()
+        let mut output = self.outputs.pop_front()?;
+        if let Output::Reply(id, reply) = &mut output {
+            self.pairing.handle_reply(*id, reply, self.clock.now);
+        }
+        Some(output)
     }
 
     /// When the node next wants an [`Input::Timer`]. A moment that has passed means that it has
