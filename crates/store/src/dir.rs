@@ -4,7 +4,7 @@ use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use crate::seal::{seal, unseal};
+use crate::checksum::{append_checksum, strip_checksum};
 
 /// A directory that this process alone may use, until the value is dropped or the process ends.
 #[derive(Debug)]
@@ -44,17 +44,17 @@ impl DataDir {
 
     /// Replaces a small file whose loss only costs time, such as the list of peers. It is not synced.
     pub fn remember(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        let mut sealed = bytes.to_vec();
-        seal(&mut sealed, 0, 0);
+        let mut checksummed = bytes.to_vec();
+        append_checksum(&mut checksummed, 0, 0);
         let draft = self.path.join(format!("{name}.new"));
-        fs::write(&draft, sealed)?;
+        fs::write(&draft, checksummed)?;
         fs::rename(draft, self.path.join(name))
     }
 
     /// What was last [remembered](Self::remember) as `name`, unless it is missing or damaged.
     pub fn recall(&self, name: &str) -> Option<Vec<u8>> {
-        let sealed = fs::read(self.path.join(name)).ok()?;
-        unseal(&sealed, 0).map(|(bytes, _)| bytes.to_vec())
+        let checksummed = fs::read(self.path.join(name)).ok()?;
+        strip_checksum(&checksummed, 0).map(|(bytes, _)| bytes.to_vec())
     }
 }
 

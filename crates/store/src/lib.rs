@@ -6,9 +6,9 @@
 //! [`DataDir`] keeps a second node away from both.
 
 mod chain;
+mod checksum;
 mod dir;
 mod saved;
-mod seal;
 
 pub use chain::DiskChainStore;
 pub use dir::{DataDir, LockError};

@@ -1,7 +1,7 @@
 //! One block in one file.
 //!
-//! The file is the sealed number of transactions, a table of offsets, and then sealed *parts*: the
-//! outline, and the transactions in small groups. The offsets have no seal of their own, because a
+//! The file is the checksummed number of transactions, a table of offsets, and then checksummed *parts*: the
+//! outline, and the transactions in small groups. The offsets have no checksum of their own, because a
 //! wrong one makes a part fail its own.
 
 use std::fs::File;
@@ -15,11 +15,11 @@ use ferro_chain::{Block, BlockHash, Outline, Tx};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::file::{self, Appender, Fault, Fields};
-use crate::seal::SEAL_BYTES;
+use crate::checksum::CHECKSUM_BYTES;
 
 /// A peer that asks for one transaction costs a read of about 5 KB.
 const GROUP_TXS: u32 = 16;
-const COUNT_BYTES: usize = 4 + SEAL_BYTES;
+const COUNT_BYTES: usize = 4 + CHECKSUM_BYTES;
 const DAMAGE: &str = "a block fails its checksum";
 
 /// An open block file.
@@ -41,19 +41,23 @@ impl Body {
         let mut out = Appender::new(&file, 0);
         let place = xxh3_64(block.hash().as_ref());
         let (outline, groups) = (block.outline().encode(), block.txs().chunks(GROUP_TXS as usize));
-        out.sealed(!place, |bytes| bytes.extend(block.outline().tx_count().to_le_bytes()))?;
+        out.append_checksummed(!place, |bytes| {
+            bytes.extend(block.outline().tx_count().to_le_bytes())
+        })?;
 
         let mut offset = out.offset() + 8 * (groups.len() as u64 + 2);
         out.raw(&offset.to_le_bytes());
         let group_lens = groups.clone().map(|txs| txs.iter().map(|tx| tx.bytes().len()).sum());
         for len in once(outline.len()).chain(group_lens) {
-            offset += (len + SEAL_BYTES) as u64;
+            offset += (len + CHECKSUM_BYTES) as u64;
             out.raw(&offset.to_le_bytes());
         }
 
-        out.sealed(place, |bytes| bytes.extend(outline))?;
+        out.append_checksummed(place, |bytes| bytes.extend(outline))?;
         for (part, txs) in (1..).zip(groups) {
-            out.sealed(place ^ part, |bytes| txs.iter().for_each(|tx| bytes.extend(tx.bytes())))?;
+            out.append_checksummed(place ^ part, |bytes| {
+                txs.iter().for_each(|tx| bytes.extend(tx.bytes()))
+            })?;
         }
         out.finish()
     }
@@ -64,9 +68,9 @@ impl Body {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             file => file?,
         };
-        let (place, mut sealed) = (xxh3_64(hash.as_ref()), [0; COUNT_BYTES]);
-        file.read_exact_at(&mut sealed, 0)?;
-        let tx_count = Fields::unseal(&sealed, !place, DAMAGE)?.u32()?;
+        let (place, mut checksummed) = (xxh3_64(hash.as_ref()), [0; COUNT_BYTES]);
+        file.read_exact_at(&mut checksummed, 0)?;
+        let tx_count = Fields::strip_checksum(&checksummed, !place, DAMAGE)?.u32()?;
         Ok(Some(Self { file, place, tx_count }))
     }
 
@@ -122,6 +126,6 @@ impl Body {
     ) -> Result<&'a [u8], Fault> {
         bytes.resize((bounds[1] - bounds[0]) as usize, 0);
         self.file.read_exact_at(bytes, bounds[0])?;
-        Ok(Fields::unseal(bytes, self.place ^ u64::from(part), DAMAGE)?.0)
+        Ok(Fields::strip_checksum(bytes, self.place ^ u64::from(part), DAMAGE)?.0)
     }
 }

@@ -1,11 +1,11 @@
-//! Reading and appending sealed bytes.
+//! Reading and appending checksummed bytes.
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use crate::seal::{seal, unseal};
+use crate::checksum::{append_checksum, strip_checksum};
 
 /// How much is gathered for one write. Small enough to stay in the processor's cache.
 const WRITE_BYTES: usize = 256 << 10;
@@ -35,9 +35,15 @@ impl From<io::Error> for Fault {
 pub struct Fields<'a>(pub &'a [u8]);
 
 impl<'a> Fields<'a> {
-    /// What was sealed for `place`.
-    pub fn unseal(sealed: &'a [u8], place: u64, damage: &'static str) -> Result<Self, Fault> {
-        unseal(sealed, place).map(|(bytes, _)| Self(bytes)).ok_or(Fault::Damaged(damage))
+    /// What was checksummed for `place`.
+    pub fn strip_checksum(
+        checksummed: &'a [u8],
+        place: u64,
+        damage: &'static str,
+    ) -> Result<Self, Fault> {
+        strip_checksum(checksummed, place)
+            .map(|(bytes, _)| Self(bytes))
+            .ok_or(Fault::Damaged(damage))
     }
 
     pub fn bytes(&mut self, len: usize) -> Result<&'a [u8], Fault> {
@@ -104,16 +110,20 @@ impl<'a> Appender<'a> {
         self.written + self.buffer.len() as u64
     }
 
-    /// Appends `bytes` with no seal.
+    /// Appends `bytes` with no checksum.
     pub fn raw(&mut self, bytes: &[u8]) {
         self.buffer.extend_from_slice(bytes);
     }
 
-    /// Appends what `fill` adds to a buffer, sealed for `place`.
-    pub fn sealed(&mut self, place: u64, fill: impl FnOnce(&mut Vec<u8>)) -> io::Result<()> {
+    /// Appends what `fill` adds to a buffer, checksummed for `place`.
+    pub fn append_checksummed(
+        &mut self,
+        place: u64,
+        fill: impl FnOnce(&mut Vec<u8>),
+    ) -> io::Result<()> {
         let from = self.buffer.len();
         fill(&mut self.buffer);
-        seal(&mut self.buffer, from, place);
+        append_checksum(&mut self.buffer, from, place);
         if self.buffer.len() >= WRITE_BYTES {
             self.write()?;
             if self.written - self.synced >= SYNC_BYTES {

@@ -93,7 +93,7 @@ impl Record {
         flags: Flags,
     ) -> io::Result<Extent> {
         let offset = out.offset();
-        out.sealed(offset, |bytes| {
+        out.append_checksummed(offset, |bytes| {
             bytes.extend_from_slice(tx.txid().as_ref());
             for field in [number, place.height, place.index] {
                 bytes.extend_from_slice(&field.to_le_bytes());
@@ -112,9 +112,10 @@ impl Record {
     }
 
     pub fn read(ledger: &File, extent: Extent) -> Result<Self, Fault> {
-        let mut sealed = vec![0; extent.len()];
-        ledger.read_exact_at(&mut sealed, extent.offset())?;
-        let mut fields = Fields::unseal(&sealed, extent.offset(), "the ledger fails its checksum")?;
+        let mut checksummed = vec![0; extent.len()];
+        ledger.read_exact_at(&mut checksummed, extent.offset())?;
+        let mut fields =
+            Fields::strip_checksum(&checksummed, extent.offset(), "the ledger fails its checksum")?;
         Ok(Self {
             txid: fields.array()?,
             number: fields.u32()?,

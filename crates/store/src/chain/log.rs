@@ -14,10 +14,10 @@ use super::file::{Appender, Fault, Fields};
 use super::index::Secret;
 use super::ledger::Flags;
 use super::run::Shape;
-use crate::seal::SEAL_BYTES;
+use crate::checksum::CHECKSUM_BYTES;
 
 pub const FILE: &str = "log";
-/// Part of every seal, so that a store in another format reads as empty.
+/// Part of every checksum, so that a store in another format reads as empty.
 const FORMAT: u64 = 1 << 56;
 
 /// One commit.
@@ -52,8 +52,8 @@ impl LogRecord {
             bytes.extend(header.prices.map_or(vec![0; BlockPrices::LEN], |prices| prices.encode()));
         }
         let mut out = Appender::new(log, offset);
-        out.raw(&((bytes.len() + SEAL_BYTES) as u64).to_le_bytes());
-        out.sealed(FORMAT ^ offset, |buffer| buffer.extend(bytes))?;
+        out.raw(&((bytes.len() + CHECKSUM_BYTES) as u64).to_le_bytes());
+        out.append_checksummed(FORMAT ^ offset, |buffer| buffer.extend(bytes))?;
         out.finish()
     }
 
@@ -61,14 +61,19 @@ impl LogRecord {
     pub fn replay(log: &File, len: u64, mut visit: impl FnMut(Self)) -> Result<u64, Fault> {
         let mut reader = BufReader::new(log);
         reader.rewind()?;
-        let (mut offset, mut prefix, mut sealed) = (0, [0; 8], Vec::new());
+        let (mut offset, mut prefix, mut checksummed) = (0, [0; 8], Vec::new());
         while let Some(left) = len.checked_sub(offset + 8) {
             reader.read_exact(&mut prefix)?;
-            sealed.clear();
-            reader.by_ref().take(u64::from_le_bytes(prefix).min(left)).read_to_end(&mut sealed)?;
-            let Ok(fields) = Fields::unseal(&sealed, FORMAT ^ offset, "") else { break };
+            checksummed.clear();
+            reader
+                .by_ref()
+                .take(u64::from_le_bytes(prefix).min(left))
+                .read_to_end(&mut checksummed)?;
+            let Ok(fields) = Fields::strip_checksum(&checksummed, FORMAT ^ offset, "") else {
+                break;
+            };
             visit(Self::decode(fields)?);
-            offset += 8 + sealed.len() as u64;
+            offset += 8 + checksummed.len() as u64;
         }
         Ok(offset)
     }

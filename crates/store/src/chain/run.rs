@@ -10,11 +10,11 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use super::file::{self, Appender, Fault, Fields};
-use crate::seal::SEAL_BYTES;
+use crate::checksum::CHECKSUM_BYTES;
 
 const PAGE_BYTES: usize = 1_024;
-/// With a count and a seal, this many fill a page.
-const PAGE_ENTRIES: usize = (PAGE_BYTES - 8 - SEAL_BYTES) / 16;
+/// With a count and a checksum, this many fill a page.
+const PAGE_ENTRIES: usize = (PAGE_BYTES - 8 - CHECKSUM_BYTES) / 16;
 const MEAN_PAGE_ENTRIES: u64 = 54;
 /// How many pages a scan reads at once.
 const SCAN_PAGES: u64 = 64;
@@ -88,10 +88,10 @@ impl Run {
         key: u64,
         mut judge: impl FnMut(u64) -> Result<Option<T>, Fault>,
     ) -> Result<Option<T>, Fault> {
-        let mut sealed = [0; PAGE_BYTES];
+        let mut checksummed = [0; PAGE_BYTES];
         for page in self.shape.home_page(key)..self.shape.pages {
-            self.file.read_exact_at(&mut sealed, page * PAGE_BYTES as u64)?;
-            let entries = self.unseal(page, &sealed)?;
+            self.file.read_exact_at(&mut checksummed, page * PAGE_BYTES as u64)?;
+            let entries = self.strip_checksum(page, &checksummed)?;
             let first = entries.partition_point(|entry| decode(entry).key < key);
             for entry in entries[first..].iter().map(decode) {
                 if entry.key != key {
@@ -110,12 +110,17 @@ impl Run {
 
     /// Starts to read every entry in order.
     pub fn scan(&self) -> Scan<'_> {
-        Scan { run: self, next_page: 0, sealed: Vec::new(), entries: Vec::new(), at: 0 }
+        Scan { run: self, next_page: 0, checksummed: Vec::new(), entries: Vec::new(), at: 0 }
     }
 
-    fn unseal<'a>(&self, page: u64, sealed: &'a [u8]) -> Result<&'a [[u8; 16]], Fault> {
+    fn strip_checksum<'a>(
+        &self,
+        page: u64,
+        checksummed: &'a [u8],
+    ) -> Result<&'a [[u8; 16]], Fault> {
         let place = self.shape.place(page);
-        let mut fields = Fields::unseal(sealed, place, "the index fails its checksum")?;
+        let mut fields =
+            Fields::strip_checksum(checksummed, place, "the index fails its checksum")?;
         let count = fields.u64()? as usize;
         Ok(fields.bytes(16 * count)?.as_chunks().0)
     }
@@ -125,7 +130,7 @@ impl Run {
 pub struct Scan<'a> {
     run: &'a Run,
     next_page: u64,
-    sealed: Vec<u8>,
+    checksummed: Vec<u8>,
     entries: Vec<Entry>,
     at: usize,
 }
@@ -146,12 +151,13 @@ impl Scan<'_> {
 
     fn refill(&mut self) -> Result<(), Fault> {
         let pages = SCAN_PAGES.min(self.run.shape.pages - self.next_page);
-        self.sealed.resize(pages as usize * PAGE_BYTES, 0);
-        self.run.file.read_exact_at(&mut self.sealed, self.next_page * PAGE_BYTES as u64)?;
+        self.checksummed.resize(pages as usize * PAGE_BYTES, 0);
+        self.run.file.read_exact_at(&mut self.checksummed, self.next_page * PAGE_BYTES as u64)?;
         self.entries.clear();
         self.at = 0;
-        for sealed in self.sealed.chunks(PAGE_BYTES) {
-            self.entries.extend(self.run.unseal(self.next_page, sealed)?.iter().map(decode));
+        for checksummed in self.checksummed.chunks(PAGE_BYTES) {
+            self.entries
+                .extend(self.run.strip_checksum(self.next_page, checksummed)?.iter().map(decode));
             self.next_page += 1;
         }
         Ok(())
@@ -166,7 +172,7 @@ fn write_pages(
     let mut out = Appender::new(file, 0);
     let mut end_page = |shape: &mut Shape, page: &mut Vec<[u8; 16]>| {
         shape.pages += 1;
-        out.sealed(shape.place(shape.pages - 1), |bytes| {
+        out.append_checksummed(shape.place(shape.pages - 1), |bytes| {
             bytes.extend_from_slice(&(page.len() as u64).to_le_bytes());
             page.resize(PAGE_ENTRIES, [0; 16]);
             bytes.extend_from_slice(page.as_flattened());

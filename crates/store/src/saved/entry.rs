@@ -8,7 +8,7 @@
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::seal::{SEAL_BYTES, seal, unseal};
+use crate::checksum::{CHECKSUM_BYTES, append_checksum, strip_checksum};
 
 /// The size of a head, and what every entry's size is a multiple of.
 pub const HEAD_BYTES: usize = 32;
@@ -43,10 +43,10 @@ pub struct Head {
 #[derive(Clone, Copy, Debug)]
 pub struct Stored<'a> {
     pub key: u64,
-    /// From the start of the entry to `sealed`.
+    /// From the start of the entry to `checksummed`.
     pub offset: usize,
     /// The record with its own checksum, or `None` for a deletion.
-    pub sealed: Option<&'a [u8]>,
+    pub checksummed: Option<&'a [u8]>,
 }
 
 /// What lies where an entry should.
@@ -78,12 +78,12 @@ impl Draft {
 
     pub fn push(&mut self, key: u64, record: Option<&[u8]>) {
         self.0.extend(key.to_le_bytes());
-        let len = record.map_or(DELETED, |record| (record.len() + SEAL_BYTES) as u32);
+        let len = record.map_or(DELETED, |record| (record.len() + CHECKSUM_BYTES) as u32);
         self.0.extend(len.to_le_bytes());
         if let Some(record) = record {
             let from = self.0.len();
             self.0.extend_from_slice(record);
-            seal(&mut self.0, from, key);
+            append_checksum(&mut self.0, from, key);
         }
     }
 
@@ -96,7 +96,7 @@ impl Draft {
         head.extend(count_blank_sectors(&entry, address).to_le_bytes());
         head.extend(needed_from.to_le_bytes());
         head.extend(xxh3_64_with_seed(&entry[HEAD_BYTES..], address.seed).to_le_bytes());
-        seal(&mut head, 0, address.seed);
+        append_checksum(&mut head, 0, address.seed);
         entry[..HEAD_BYTES].copy_from_slice(&head);
         entry
     }
@@ -104,7 +104,7 @@ impl Draft {
 
 impl Head {
     pub fn read(bytes: &[u8], address: Address) -> Option<Self> {
-        let (mut fields, _) = unseal(bytes.get(..HEAD_BYTES)?, address.seed)?;
+        let (mut fields, _) = strip_checksum(bytes.get(..HEAD_BYTES)?, address.seed)?;
         Some(Self {
             changes_bytes: u32::from_le_bytes(take(&mut fields)?),
             blank_sectors: u32::from_le_bytes(take(&mut fields)?),
@@ -146,14 +146,14 @@ pub fn changes(entry: &[u8]) -> impl Iterator<Item = Stored<'_>> {
         let key = u64::from_le_bytes(take(&mut rest)?);
         let len = u32::from_le_bytes(take(&mut rest)?);
         let offset = end - rest.len();
-        let sealed = if len == DELETED { None } else { Some(rest.split_off(..len as usize)?) };
-        Some(Stored { key, offset, sealed })
+        let checksummed = if len == DELETED { None } else { Some(rest.split_off(..len as usize)?) };
+        Some(Stored { key, offset, checksummed })
     })
 }
 
 /// What a record of this length, checksum included, takes up in an entry.
-pub fn stored_bytes(sealed_len: u32) -> u64 {
-    LABEL_BYTES as u64 + u64::from(sealed_len)
+pub fn stored_bytes(checksummed_len: u32) -> u64 {
+    LABEL_BYTES as u64 + u64::from(checksummed_len)
 }
 
 pub fn is_blank(bytes: &[u8]) -> bool {

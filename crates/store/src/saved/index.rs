@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::entry;
 use super::error::Failure;
 use super::segment::Segment;
-use crate::seal::{SEAL_BYTES, unseal};
+use crate::checksum::{CHECKSUM_BYTES, strip_checksum};
 
 /// The records that have been committed and not deleted, and the segments that hold them.
 #[derive(Debug, Default)]
@@ -36,9 +36,10 @@ impl Index {
     /// Makes the changes of the entry at `position`.
     pub fn apply(&mut self, position: u64, entry: &[u8]) {
         for change in entry::changes(entry) {
-            let old = match change.sealed {
-                Some(sealed) => {
-                    let (position, len) = (position + change.offset as u64, sealed.len() as u32);
+            let old = match change.checksummed {
+                Some(checksummed) => {
+                    let (position, len) =
+                        (position + change.offset as u64, checksummed.len() as u32);
                     self.live_bytes += entry::stored_bytes(len);
                     self.records.insert(change.key, Location { position, len })
                 }
@@ -70,8 +71,8 @@ impl Located {
     pub fn read(&self) -> Result<Vec<u8>, Failure> {
         let Location { position, len } = self.location;
         let mut bytes = self.segment.read(position, len as usize)?;
-        unseal(&bytes, self.key).ok_or_else(|| self.segment.damage(position))?;
-        bytes.truncate(bytes.len() - SEAL_BYTES);
+        strip_checksum(&bytes, self.key).ok_or_else(|| self.segment.damage(position))?;
+        bytes.truncate(bytes.len() - CHECKSUM_BYTES);
         Ok(bytes)
     }
 }

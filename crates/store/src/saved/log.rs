@@ -11,7 +11,7 @@ use super::error::Failure;
 use super::reader::SavedReader;
 use super::replay::replay;
 use super::segment::Segment;
-use crate::seal::{SEAL_BYTES, seal, unseal};
+use crate::checksum::{CHECKSUM_BYTES, append_checksum, strip_checksum};
 
 /// Holds the log's end as of the last acknowledgement. It is not synced with each commit, which
 /// would double the wait, so after a power cut it may be behind. It is never ahead.
@@ -139,10 +139,10 @@ impl Log {
     fn copy_live(&self, position: u64, entry: &[u8], copies: &mut Draft) {
         let index = self.reader.index();
         for change in entry::changes(entry) {
-            if let Some(sealed) = change.sealed
+            if let Some(checksummed) = change.checksummed
                 && index.is_live(change.key, position + change.offset as u64)
             {
-                copies.push(change.key, Some(&sealed[..sealed.len() - SEAL_BYTES]));
+                copies.push(change.key, Some(&checksummed[..checksummed.len() - CHECKSUM_BYTES]));
             }
         }
     }
@@ -199,7 +199,7 @@ impl Log {
 
     fn write_note(&self) -> io::Result<()> {
         let mut bytes = self.end.to_le_bytes().to_vec();
-        seal(&mut bytes, 0, self.newest.secret);
+        append_checksum(&mut bytes, 0, self.newest.secret);
         self.note.write(0, &bytes)
     }
 }
@@ -214,7 +214,8 @@ impl Drop for Log {
 
 /// A note that is missing or spoiled proves nothing.
 fn read_note(note: &dyn DiskFile, secret: u64) -> io::Result<u64> {
-    let sealed = note.read(0, note.size()?.min(8 + SEAL_BYTES as u64) as usize)?;
-    let position = unseal(&sealed, secret).and_then(|(bytes, _)| bytes.try_into().ok());
+    let checksummed = note.read(0, note.size()?.min(8 + CHECKSUM_BYTES as u64) as usize)?;
+    let position =
+        strip_checksum(&checksummed, secret).and_then(|(bytes, _)| bytes.try_into().ok());
     Ok(position.map_or(0, u64::from_le_bytes))
 }

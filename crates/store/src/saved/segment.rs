@@ -10,7 +10,7 @@ use std::sync::Arc;
 use super::disk::{Directory, DiskFile};
 use super::entry::{self, Address, Found, HEAD_BYTES, Head};
 use super::error::Failure;
-use crate::seal::{SEAL_BYTES, seal, unseal};
+use crate::checksum::{CHECKSUM_BYTES, append_checksum, strip_checksum};
 
 /// A file is made under this name, so that one with a segment's name is always complete.
 const DRAFT_FILE: &str = "segment.new";
@@ -18,7 +18,7 @@ const DRAFT_FILE: &str = "segment.new";
 const GROWTH_BYTES: u64 = 256 << 10;
 /// Starts a file. It is followed by the store's secret and a checksum.
 const FORMAT: &[u8; 16] = b"ferro saved 2\n\0\0";
-const _: () = assert!(FORMAT.len() + 8 + SEAL_BYTES == HEAD_BYTES);
+const _: () = assert!(FORMAT.len() + 8 + CHECKSUM_BYTES == HEAD_BYTES);
 
 /// An open segment. Clones share the file.
 #[derive(Clone, Debug)]
@@ -35,7 +35,7 @@ impl Segment {
         dir.remove(DRAFT_FILE)?;
         let segment = Self { start, secret, file: dir.open(DRAFT_FILE)? };
         let mut header = [FORMAT.as_slice(), &secret.to_le_bytes()].concat();
-        seal(&mut header, 0, start);
+        append_checksum(&mut header, 0, start);
         segment.write(start, &header)?;
         segment.erase(segment.first_entry()..segment.first_entry() + HEAD_BYTES as u64)?;
         dir.rename(DRAFT_FILE, &segment.name())?;
@@ -50,7 +50,7 @@ impl Segment {
         let open = |name: &str, start| {
             let file = dir.open(name)?;
             let header = file.read(0, HEAD_BYTES)?;
-            let secret = unseal(&header, start)
+            let secret = strip_checksum(&header, start)
                 .and_then(|(header, _)| header.strip_prefix(FORMAT)?.try_into().ok())
                 .ok_or_else(|| Failure::Damaged(format!("{name} has a bad header")))?;
             Ok(Self { start, secret: u64::from_le_bytes(secret), file })

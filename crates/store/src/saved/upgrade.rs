@@ -16,7 +16,7 @@ use super::entry::{Draft, take};
 use super::error::Failure;
 use super::log::{Log, NOTE_FILE};
 use super::segment::Segment;
-use crate::seal::{SEAL_BYTES, unseal};
+use crate::checksum::{CHECKSUM_BYTES, strip_checksum};
 
 /// A directory that has this file has yet to be upgraded.
 pub const TABLE_FILE: &str = "packages.redb";
@@ -25,7 +25,7 @@ const OLD_LOG_FILE: &str = "packages.log";
 /// The records, and under the key `None` the number of commits and the sum of the checksums.
 const RECORDS: TableDefinition<Option<u64>, &[u8]> = TableDefinition::new("records");
 /// A number and its checksum: the old log's secret, or the length of one of its entries.
-const OLD_HEAD_BYTES: usize = 8 + SEAL_BYTES;
+const OLD_HEAD_BYTES: usize = 8 + CHECKSUM_BYTES;
 const RECORDS_PER_COMMIT: usize = 1_024;
 
 type Records = BTreeMap<u64, Vec<u8>>;
@@ -77,9 +77,9 @@ fn read_table(path: &Path) -> Result<(Records, u64), redb::Error> {
     let database = builder.create_with_backend(FileBackend::new(file))?;
     let (mut records, mut sum, mut summary) = (Records::new(), 0u64, Vec::new());
     for row in database.begin_read()?.open_table(RECORDS)?.iter()? {
-        let (key, sealed) = row?;
+        let (key, checksummed) = row?;
         let (bytes, checksum) =
-            unseal(sealed.value(), key.value().unwrap_or(0)).ok_or_else(damage)?;
+            strip_checksum(checksummed.value(), key.value().unwrap_or(0)).ok_or_else(damage)?;
         match key.value() {
             Some(key) => {
                 sum = sum.wrapping_add(checksum);
@@ -99,7 +99,7 @@ fn read_table(path: &Path) -> Result<(Records, u64), redb::Error> {
 /// Makes the changes that followed the table's last commit. Returns the offset after them.
 fn replay_old_log(log: &[u8], commits: u64, records: &mut Records) -> Option<usize> {
     let number = |offset: usize, seed| {
-        let (mut bytes, _) = unseal(log.get(offset..offset + OLD_HEAD_BYTES)?, seed)?;
+        let (mut bytes, _) = strip_checksum(log.get(offset..offset + OLD_HEAD_BYTES)?, seed)?;
         take(&mut bytes).map(u64::from_le_bytes)
     };
     let secret = number(0, 0)?;
@@ -108,11 +108,11 @@ fn replay_old_log(log: &[u8], commits: u64, records: &mut Records) -> Option<usi
     };
     let changes_at = |offset: usize| {
         let (len, from) = (number(offset, seed(offset))?, offset + OLD_HEAD_BYTES);
-        unseal(log[from..].get(..len as usize)?, seed(from)).map(|(changes, _)| changes)
+        strip_checksum(log[from..].get(..len as usize)?, seed(from)).map(|(changes, _)| changes)
     };
     let mut end = OLD_HEAD_BYTES;
     while let Some(mut changes) = changes_at(end) {
-        end += OLD_HEAD_BYTES + changes.len() + SEAL_BYTES;
+        end += OLD_HEAD_BYTES + changes.len() + CHECKSUM_BYTES;
         while let Some(key) = take(&mut changes).map(u64::from_le_bytes) {
             match u32::from_le_bytes(take(&mut changes)?) {
                 u32::MAX => records.remove(&key),
@@ -124,7 +124,7 @@ fn replay_old_log(log: &[u8], commits: u64, records: &mut Records) -> Option<usi
 }
 
 fn read_old_note(path: &Path, name: &str) -> Option<Vec<u8>> {
-    unseal(&fs::read(path.join(name)).ok()?, 0).map(|(bytes, _)| bytes.to_vec())
+    strip_checksum(&fs::read(path.join(name)).ok()?, 0).map(|(bytes, _)| bytes.to_vec())
 }
 
 #[cfg(test)]
