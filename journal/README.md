@@ -41,6 +41,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Lineage](lineage.md) | Sharing ancestors between records saved two fifths of the disk, and gave eight ways to a wrong answer. Each keeps its own copy. |
 | [Store](saved-store.md) | redb, though fjall is faster, because of how each fails. |
 | [Log](saved-log.md) | A short log in front of redb makes a commit one page and one sync. |
+| [Segments](saved-segments.md) | That log grew to be the whole store: it can be read on a full disk, gives space back, and tells damage from a torn write. |
 | [Endings](endings.md) | Deleting old records held rescues up for half a second, from the 25th minute on. The benchmark was too short to see it. |
 | [Long runs](long-runs.md) | Why memory kept growing for an hour. Confirmed records are packed by block; waiting ones stay in memory. |
 

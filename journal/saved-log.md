@@ -1,5 +1,7 @@
 # A log in front of the saved packages
 
+*Since replaced by [a segmented log](saved-segments.md). The commands here work at e160449.*
+
 ## The problem
 
 In the 48-node run of [docs/performance.md](../docs/performance.md), the thread that saves packages took

@@ -1,5 +1,7 @@
 # Where saved packages are kept
 
+*Since replaced by [a segmented log](saved-segments.md). The commands here work at e160449.*
+
 ## The problem
 
 A saved package is synced before the reply, so the disk is on the rescue's critical path. The store
