@@ -10,6 +10,7 @@ use ferro_linearize::FeeRate;
 use ferro_pool::{Accepted, Refusal};
 use ferro_relay::blocks::{BlockJob, BlockOutcome};
 use ferro_relay::gossip::{SignatureJob, SignatureOutcome, TieJob, TieOutcome};
+use ferro_relay::intake;
 use ferro_relay::wire::{Message, WireError};
 use ferro_relay::{Contact, LinkAction, LinkId, NodeId};
 
@@ -129,6 +130,8 @@ pub enum Job {
     Assemble(Box<Assembly>),
     /// Check costly signatures that peers have sent.
     Signatures(SignatureJob),
+    /// Verify costly signatures.
+    Verify(intake::SignatureJob),
     /// Find what only a rival branch has confirmed.
     Tie(TieJob),
 }
@@ -141,8 +144,15 @@ impl Job {
             Self::Blocks(job) => job.tx_count(),
             Self::Assemble(job) => job.tx_count(),
             Self::Signatures(job) => job.package_count(),
+            Self::Verify(job) => job.signatures() as u64,
             Self::Tie(job) => job.tx_count(),
         }
+    }
+
+    /// Whether a rescue may be waiting for it, so that it must not queue behind other jobs. Such jobs
+    /// are short, and at most [`intake::MAX_LIGHT_JOBS`] run at once.
+    pub fn is_urgent(&self) -> bool {
+        matches!(self, Self::Verify(job) if job.is_light())
     }
 
     /// Does the work. Jobs may run at the same time, and finish in any order.
@@ -152,6 +162,7 @@ impl Job {
             Self::Blocks(job) => JobOutcome::Blocks(job.run()),
             Self::Assemble(job) => JobOutcome::Assembled(job.run()),
             Self::Signatures(job) => JobOutcome::Signatures(job.run()),
+            Self::Verify(job) => JobOutcome::Verified(job.run()),
             Self::Tie(job) => JobOutcome::Tie(job.run()),
         }
     }
@@ -168,6 +179,8 @@ pub enum JobOutcome {
     Assembled(Result<Arc<Block>, BlockError>),
     /// Of a [`Job::Signatures`].
     Signatures(SignatureOutcome),
+    /// Of a [`Job::Verify`].
+    Verified(intake::SignatureOutcome),
     /// Of a [`Job::Tie`].
     Tie(TieOutcome),
 }

@@ -1,7 +1,6 @@
 //! Both ends of the courier: this node's packages going out, and a builder's door.
 
-use ferro_relay::courier::{Courier, CourierMessage, Door};
-use ferro_relay::gossip::Context;
+use ferro_relay::courier::{Courier, CourierMessage, Door, DoorContext};
 use ferro_relay::{Direction, Moment, Peer};
 
 use crate::Node;
@@ -55,15 +54,16 @@ impl Node {
 
     pub(crate) fn handle_courier_timeout(&mut self) {
         self.courier.handle_timeout(&mut self.outbox, self.clock.now);
-        self.drive_door(Door::handle_timeout);
+        self.door.handle_timeout(&mut self.outbox);
         if self.is_ready() {
             self.reporter.handle_timeout(&self.pool, &mut self.outbox, self.clock.now);
         }
     }
 
-    fn drive_door(&mut self, input: impl FnOnce(&mut Door, &mut Context<'_>)) {
-        let (clock, is_ready) = (self.clock, self.is_ready());
-        let (pool, view, outbox) = (&mut self.pool, &self.chain, &mut self.outbox);
-        input(&mut self.door, &mut Context { clock, pool, view, is_ready, outbox });
+    pub(crate) fn drive_door(&mut self, input: impl FnOnce(&mut Door, &mut DoorContext<'_>)) {
+        let (now, is_ready) = (self.clock.now, self.is_ready());
+        let (pool, view, outbox) = (&self.pool, &self.chain, &mut self.outbox);
+        let intake = &mut self.intake;
+        input(&mut self.door, &mut DoorContext { now, intake, pool, view, is_ready, outbox });
     }
 }

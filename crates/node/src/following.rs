@@ -146,6 +146,7 @@ impl Node {
             _ => self.saved.handle_tip_change(&disconnected, &connected, &self.chain, now),
         }
         let is_reorganization = !disconnected.is_empty();
+        self.intake.handle_tip_change();
         self.drive_gossip(|gossip, context| gossip.handle_tip_change(is_reorganization, context));
         let tip = self.chain.tip();
         let (height, hash) = (tip.height, tip.hash);

@@ -19,6 +19,7 @@ mod node;
 mod pairing;
 mod pooling;
 mod prices;
+mod receiving;
 mod saved;
 mod settings;
 mod wallets;

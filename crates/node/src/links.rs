@@ -84,6 +84,7 @@ impl Node {
 
     /// A link has been greeted, and the parts that serve its purpose may use it.
     fn handle_peer_up(&mut self, peer: &Peer) {
+        self.intake.handle_peer_up(peer, self.clock.now);
         if peer.purpose == Purpose::Gossip {
             self.drive_blocks(|blocks, context| blocks.handle_peer_up(peer, context));
             self.drive_gossip(|gossip, context| gossip.handle_peer_up(peer, context));
@@ -94,6 +95,8 @@ impl Node {
 
     /// A link that was up is gone, or the courier's dial failed.
     fn handle_peer_down(&mut self, peer: &Peer) {
+        self.intake.handle_peer_down(peer.link);
+        self.pass_on_verdicts();
         if peer.purpose == Purpose::Gossip {
             self.drive_blocks(|blocks, context| blocks.handle_peer_down(peer.link, context));
             self.drive_gossip(|gossip, context| gossip.handle_peer_down(peer.link, context));

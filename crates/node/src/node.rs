@@ -9,6 +9,7 @@ use ferro_pool::{Change, Limits, Pool};
 use ferro_relay::blocks::Blocks;
 use ferro_relay::courier::{Courier, Door, Reporter};
 use ferro_relay::gossip::Gossip;
+use ferro_relay::intake::Intake;
 use ferro_relay::peers::Peers;
 use ferro_relay::{Clock, CloseReason, Contact, LinkId, Moment, Outbox};
 use rand::{Rng, SeedableRng};
@@ -30,6 +31,7 @@ pub struct Node {
     pub(crate) pool: Pool,
     /// What the last tip change took out of the pool, and the other parts have yet to hear of.
     pub(crate) confirmed: Vec<Change>,
+    pub(crate) intake: Intake,
     pub(crate) gossip: Gossip,
     pub(crate) chain: Chain,
     pub(crate) blocks: Blocks,
@@ -106,7 +108,8 @@ impl Node {
             pairing: Pairing::new(settings.courier.every_transaction),
             saved,
             courier: Courier::new(&settings.courier, builders, seeds.random(), clock.now),
-            door: Door::new(&settings.courier, seeds.random(), clock.now),
+            door: Door::new(seeds.random()),
+            intake: Intake::new(seeds.random(), clock.now),
             reporter: Reporter::default(),
             going,
         };
@@ -137,6 +140,9 @@ impl Node {
             Input::JobDone(JobOutcome::Signatures(outcome)) => {
                 self.drive_gossip(|gossip, context| gossip.handle_checked(outcome, context))
             }
+            Input::JobDone(JobOutcome::Verified(outcome)) => {
+                self.intake.handle_verified(outcome, &mut self.pool);
+            }
             Input::JobDone(JobOutcome::Tie(outcome)) => {
                 self.drive_gossip(|gossip, context| gossip.handle_read(outcome, context))
             }
@@ -162,6 +168,7 @@ impl Node {
         self.peers
             .poll_timeout()
             .min(self.poll_chain_timeout())
+            .min(self.intake.poll_timeout())
             .min(self.poll_pool_timeout())
             .min(self.saved.poll_timeout(self.is_ready()))
             .min(self.poll_courier_timeout())
@@ -175,6 +182,8 @@ impl Node {
     fn handle_timeout(&mut self) {
         self.handle_peers_timeout();
         self.handle_chain_timeout();
+        self.handle_intake_timeout();
+        self.publish_pool_changes();
         self.handle_pool_timeout();
         self.drive_saved(Saved::handle_timeout);
         self.handle_courier_timeout();
@@ -204,11 +213,13 @@ impl Node {
     /// Passes on what the input caused: the pool's changes to the parts that watch it, and the
     /// parts' actions to the driver.
     fn settle(&mut self) {
+        self.pass_on_verdicts();
         self.publish_pool_changes();
         self.apply_saved_effects();
         while let Some(action) = self.outbox.poll() {
             self.handle_link_action(action);
         }
+        self.start_signature_jobs();
         while let Some(job) = self.gossip.poll_job() {
             self.outputs.push_back(Output::Job(Job::Signatures(job)));
         }

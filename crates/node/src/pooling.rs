@@ -82,7 +82,8 @@ impl Node {
             self.gossip.prefetch_changes(txs);
             for change in batch {
                 self.gossip.handle_pool_change(change, self.clock.now);
-                self.door.handle_pool_change(change, &mut self.outbox);
+                self.intake.handle_pool_change(change);
+                self.door.handle_pool_change(change);
                 self.saved.handle_pool_change(change, &self.pool, self.clock.now);
             }
         }

@@ -66,7 +66,8 @@ mod survey;
 mod tip_change;
 
 pub use admission::{
-    Accepted, Bid, BidAccepted, Member, Options, Replacement, Signatures, Standing,
+    Accepted, Bid, BidAccepted, Member, Options, Replacement, Sender, SignatureCheck, Signatures,
+    Standing, Verified,
 };
 pub use change::{AddCause, Change, RemoveCause};
 pub use ferro_linearize::{FeeRate, TxSet};

@@ -1,10 +1,12 @@
 //! The pool's state.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use ferro_chain::{Coin, OutPoint, Tx, Txid, Verifier, rules};
 use ferro_linearize::FeeRate;
 
+use crate::admission::SignatureCache;
 use crate::eviction::Floor;
 use crate::graph::{ClusterLimit, Slot, Solver, TxGraph};
 use crate::lookup::Lookup;
@@ -22,10 +24,12 @@ use crate::{Change, Limits};
 /// - call [`improve`](Self::improve) when idle, until [`is_optimal`](Self::is_optimal).
 pub struct Pool {
     pub(crate) limits: Limits,
-    pub(crate) verifier: Arc<dyn Verifier>,
+    pub(crate) signatures: SignatureCache,
     pub(crate) graph: TxGraph<Stored>,
     pub(crate) lookup: Lookup,
     pub(crate) solver: Box<Solver>,
+    /// The work of verdicts that is not the solver's. Steps that only read the pool count too.
+    pub(crate) checking_ops: Cell<u64>,
     pub(crate) floor: Floor,
     pub(crate) displaced: Displaced,
     pub(crate) vacated: Vacated,
@@ -102,10 +106,11 @@ impl Pool {
     /// An empty pool. `seed` keys its tables and its linearizer, and must be unknown to peers.
     pub fn new(limits: Limits, verifier: Arc<dyn Verifier>, seed: u64) -> Self {
         Self {
-            verifier,
+            signatures: SignatureCache::new(verifier),
             graph: TxGraph::new(limits.block_vbytes),
             lookup: Lookup::new(seed),
             solver: Box::new(Solver::new(seed)),
+            checking_ops: Cell::new(0),
             floor: Floor::new(&limits),
             displaced: Displaced::new(limits.displaced_bytes),
             vacated: Vacated::default(),
@@ -139,8 +144,7 @@ impl Pool {
         }
     }
 
-    /// The operations spent on clusters so far. The difference across a call is what to charge the
-    /// peer that caused it, accepted or not.
+    /// The operations spent on clusters so far.
     pub fn spent_ops(&self) -> u64 {
         self.solver.spent_ops
     }

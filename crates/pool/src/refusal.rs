@@ -4,7 +4,7 @@ use std::fmt;
 
 use ferro_chain::rules::TxError;
 use ferro_chain::{OutPoint, Tx, Txid};
-use ferro_linearize::FeeRate;
+use ferro_linearize::{FeeRate, TxSet};
 
 /// The answer to a package that was not accepted. The pool is as it was.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -25,6 +25,8 @@ pub struct Refusal {
     pub culprit: Option<Txid>,
     /// The inputs of `culprit` that are in neither the package, the pool nor the chain.
     pub missing: Vec<OutPoint>,
+    /// The positions of the members that are [`Reason::Unverified`].
+    pub unverified: TxSet,
 }
 
 impl Refusal {
@@ -38,6 +40,7 @@ impl Refusal {
             feerate: None,
             culprit: None,
             missing: Vec::new(),
+            unverified: TxSet::EMPTY,
         }
     }
 
@@ -159,6 +162,9 @@ reasons! {
     MaxFeeExceeded = 90, "max-fee-exceeded";
     /// The node could not save the package. The pool itself never says this.
     StorageFailed = 91, "storage-failed";
+    /// It is no verdict yet: a [`SignatureCheck`](crate::SignatureCheck) must come first. No client or
+    /// peer is ever told this.
+    Unverified = 92, "unverified";
 }
 
 impl Reason {
@@ -224,7 +230,8 @@ impl Reason {
             | Self::ReplacementFailed
             // These are our own.
             | Self::MaxFeeExceeded
-            | Self::StorageFailed => false,
+            | Self::StorageFailed
+            | Self::Unverified => false,
         }
     }
 }

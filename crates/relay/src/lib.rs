@@ -7,6 +7,9 @@
 //! - [`blocks`] spreads blocks and catches up with the chain.
 //! - [`courier`] takes a node's own packages straight to the builders, and brings back receipts.
 //!
+//! Every package that they receive is judged by one [`intake`], and so is what [`forks`] reads from
+//! the other side of an equal-work fork.
+//!
 //! A part is told the time and what arrived (`handle_*`), puts what it wants done into an
 //! [`Outbox`], and says when it next wants to run (`poll_timeout`). Nothing here reads a clock or
 //! touches a socket, so the daemon and the simulator run the same code. [`wire`] turns messages
@@ -15,11 +18,16 @@
 pub mod blocks;
 mod budget;
 pub mod courier;
+mod fingerprint;
+pub mod forks;
 pub mod gossip;
+pub mod intake;
 mod link;
 mod outbox;
+mod parts;
 pub mod peers;
 mod time;
+mod waiters;
 pub mod wire;
 
 pub use link::{CloseReason, Contact, Direction, LinkId, NodeId, ParseNameError, Peer, Purpose};

@@ -99,8 +99,7 @@ impl NodeFile {
         source.require(keeps_enough, "chain.keep_blocks", &at_least)?;
         source.require_in(0..=19, "job_niceness", self.job_niceness)?;
         source.require_in(0..=MAX_OUTBOUND, "peers.outbound", self.peers.outbound)?;
-        source.require_in(1..=5_000, "gossip.tick_ms", self.gossip.tick_ms)?;
-        source.require_in(1..=1_000, "courier.door_ms_per_s", self.courier.door_ms_per_s)
+        source.require_in(1..=5_000, "gossip.tick_ms", self.gossip.tick_ms)
     }
 }
 

@@ -153,6 +153,7 @@ fn chain_and_saved(page: &mut Page, node: &Node) {
 #[rustfmt::skip]
 fn courier(page: &mut Page, node: &Node) {
     let (courier, door) = (node.courier().stats(), node.door().stats());
+    let intake = node.intake().stats();
     page.add_by("ferro_courier_requests_total", "Requests sent to builders.", "kind", [
         ("offer", courier.offers),
         ("ask", courier.asks),
@@ -169,12 +170,21 @@ fn courier(page: &mut Page, node: &Node) {
         ("duplicate", door.duplicates),
         ("refused", door.refused),
     ]);
-    page.add("ferro_door_queued_total", "Parcels that waited for their turn.",
-        door.queued as f64);
     page.add("ferro_door_postponed_total", "Requests told to come back later.",
         door.postponed as f64);
     page.add("ferro_door_pauses_total", "Times a wasteful sender was not read.",
-        door.pauses as f64);
+        intake.pauses as f64);
+    page.add_by("ferro_intake_operations_total",
+        "Metered work on remote packages, in operations of about 15 ns.", "outcome", [
+        ("useful", intake.useful_ops),
+        ("wasted", intake.wasted_ops),
+    ]);
+    page.add("ferro_intake_signatures_total", "Real signatures verified for the pool.",
+        intake.signatures as f64);
+    page.add("ferro_intake_dropped_total", "Packages lost to a full queue or a closed link.",
+        intake.dropped as f64);
+    page.add("ferro_intake_queued_bytes", "Memory of the packages that wait to be judged.",
+        node.intake().queued_bytes() as f64);
 }
 
 #[rustfmt::skip]

@@ -130,7 +130,7 @@ impl Context<'_> {
     /// How to judge a package for a client, who is owed a quote.
     pub(crate) fn client_options(&self, max_feerate: Option<FeeRate>) -> Options {
         let unix_s = self.clock.unix_s().into();
-        Options { unix_s, max_feerate, quote: true, skip_signatures: false }
+        Options { unix_s, max_feerate, quote: true, ..Options::default() }
     }
 }
 

@@ -7,7 +7,7 @@ use ferro_chain::Tx;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_linearize::shapes::{Fees, Shape};
 use ferro_linearize::{Linearizer, MAX_TXS, TxSet};
-use ferro_pool::{Options, Reason};
+use ferro_pool::{Options, Reason, Sender};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -139,19 +139,20 @@ fn bump_loop(_seed: u64) {
 fn costly_refusals(seed: u64) {
     let mut ferro = Ferro::new(None, 3_300, 0);
     let mut rng = SmallRng::seed_from_u64(seed);
-    let mut submit = |txs: &[Tx], quote| {
-        let options = Options { quote, ..Options::default() };
-        timed(|| ferro.pool.submit(txs, &ferro.chain, options))
+    let mut submit = |txs: &[Tx], options| {
+        let before_ops = ferro.pool.metered_ops();
+        let (verdict, seconds) = timed(|| ferro.pool.submit(txs, &ferro.chain, options));
+        (verdict, seconds, ferro.pool.metered_ops() - before_ops)
     };
     let first_coins = (SPARE_COINS..).step_by(MAX_TXS).take(100);
     let mut conflict_fee_sat = 0;
     for first_coin in first_coins.clone() {
-        let accepted = submit(&cluster(Shape::Layered, first_coin, &mut rng), false).0;
+        let accepted = submit(&cluster(Shape::Layered, first_coin, &mut rng), Options::default()).0;
         conflict_fee_sat += accepted.expect("it pays").members[MAX_TXS - 1].fee_sat;
     }
     let parent = |coin| TxBuilder::new([Utxo::genesis(coin)]).fee_sat(2_000);
     for coin in 0..63 {
-        submit(&[parent(coin).witness_pad(1_000).build()], false).0.expect("it pays");
+        submit(&[parent(coin).witness_pad(1_000).build()], Options::default()).0.expect("it pays");
     }
 
     for (parents, label) in [(0, "100 hard clusters"), (63, "those and 63 witnesses")] {
@@ -160,10 +161,16 @@ fn costly_refusals(seed: u64) {
         let inputs = conflicts.chain(package.iter().map(|parent| Utxo::of(parent, 0)));
         let child = TxBuilder::new(inputs).pad(55_000);
         package.push(child.fee_sat(conflict_fee_sat + 100_000).build());
-        for (quote, with) in [(false, ""), (true, ", with a quote")] {
-            let (verdict, seconds) = submit(&package, quote);
+        let plain = Options::default();
+        let from_peer = Options { sender: Sender::Peer { quote_ops: 30_000 }, ..plain };
+        let quoted = Options { quote: true, ..plain };
+        for (options, with) in
+            [(plain, ""), (quoted, ", with a quote"), (from_peer, ", from a peer")]
+        {
+            let (verdict, seconds, ops) = submit(&package, options);
             assert_eq!(verdict.expect_err("it is too large").reason, Reason::ReplacementFailed);
             report(&format!("Costliest refusal, {label}{with}, ms"), 1e3 * seconds);
+            report(&format!("Metered, {label}{with}, ns an operation"), 1e9 * seconds / ops as f64);
         }
     }
     ferro.finish();

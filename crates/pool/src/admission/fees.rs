@@ -5,6 +5,7 @@ use std::cmp::Ordering;
 use ferro_linearize::{FeeRate, compare_diagrams};
 
 use super::proposal::Proposal;
+use super::work::DIAGRAM_TX_OPS;
 use crate::eviction::Outlook;
 use crate::graph::{ChunkIndex, Solver};
 use crate::{Limits, Reason};
@@ -18,7 +19,12 @@ pub struct FeeJudge<'a> {
     pub outlook: Outlook,
     pub index: &'a ChunkIndex,
     pub solver: &'a mut Solver,
+    /// What may still be spent on the clusters that only lose members.
+    pub remains_ops: u64,
 }
+
+/// A quote was abandoned.
+struct OutOfBudget;
 
 /// The first fee rule that a proposal breaks.
 #[derive(Clone, Copy)]
@@ -50,8 +56,8 @@ impl FeeJudge<'_> {
             return underpaid(Reason::InsufficientFee);
         }
         // Only now, when they are paid for, are the remains of up to 100 clusters linearized.
-        proposal.stage.solve_all(self.solver);
-        self.solver.spent_ops += proposal.stage.nodes().len() as u64;
+        proposal.stage.solve_within(self.solver, &mut self.remains_ops);
+        self.solver.spent_ops += DIAGRAM_TX_OPS * proposal.stage.nodes().len() as u64;
         match compare_diagrams(proposal.stage.new_diagram(), proposal.stage.old_diagram()) {
             Some(Ordering::Greater) => Ok(()),
             _ if !self.limits.defences.feerate_diagram => Ok(()),
@@ -68,41 +74,61 @@ impl FeeJudge<'_> {
         (proposal.conflict_fee_sat + relay_sat).saturating_sub(new_fee_sat(proposal))
     }
 
+    /// The least that newcomer `payer` must add for any of the refused `proposals` to pass, unless
+    /// finding that would take more than `budget_ops`.
+    pub fn quote(
+        &mut self,
+        proposals: &mut [Proposal],
+        payer: usize,
+        budget_ops: u64,
+    ) -> Option<u64> {
+        let end_ops = self.solver.spent_ops.saturating_add(budget_ops);
+        let cheapest = proposals.iter_mut().rev().try_fold(None, |cheapest, proposal| {
+            let found = self.shortfall_sat(proposal, proposal.first_new + payer, cheapest, end_ops);
+            found.map(|found| found.or(cheapest))
+        });
+        cheapest.ok().flatten()
+    }
+
     /// The least that `payer`, a node, must add for a refused proposal to pass, if that is at most
     /// `most_sat`.
     ///
     /// More fee never breaks a rule: it lowers no transaction's optimal chunk feerate, lowers no
     /// point of the diagram, and changes no conflict. So the answer is found by bisection, asking
     /// [`check`](Self::check) itself, and cannot disagree with it.
-    pub fn shortfall_sat(
+    fn shortfall_sat(
         &mut self,
         proposal: &mut Proposal,
         payer: usize,
         most_sat: Option<u64>,
-    ) -> Option<u64> {
+        end_ops: u64,
+    ) -> Result<Option<u64>, OutOfBudget> {
         let mut too_little = self.unpaid_sat(proposal).saturating_sub(1);
         let most_sat = most_sat.unwrap_or(MAX_SHORTFALL_SAT);
         let offered = proposal.stage.nodes()[payer].feerate;
         let mut is_enough = |extra_sat: u64| {
+            if self.solver.spent_ops >= end_ops {
+                return Err(OutOfBudget);
+            }
             proposal.stage.set_feerate(payer, offered + FeeRate::new(extra_sat.cast_signed(), 0));
-            self.check(proposal).is_ok()
+            Ok(self.check(proposal).is_ok())
         };
-        if !is_enough(most_sat) {
-            return None;
+        if !is_enough(most_sat)? {
+            return Ok(None);
         }
         // The rule on total fees is usually the one that decides, so look near it first.
         let mut enough = most_sat;
         let mut stride = 1_u64;
         while enough - too_little > 1 {
             let probe = too_little + stride.min((enough - too_little) / 2);
-            if is_enough(probe) {
+            if is_enough(probe)? {
                 enough = probe;
             } else {
                 too_little = probe;
                 stride = stride.saturating_mul(16);
             }
         }
-        Some(enough)
+        Ok(Some(enough))
     }
 
     /// Says what `underpaid` means, with the numbers.
@@ -135,7 +161,7 @@ impl FeeJudge<'_> {
 
     /// Whether evicting only chunks under `feerate` would bring the pool within its cap. On a tie
     /// the pooled chunk stays.
-    fn has_room(&self, proposal: &Proposal, feerate: FeeRate) -> bool {
+    fn has_room(&mut self, proposal: &Proposal, feerate: FeeRate) -> bool {
         let mut excess_vbytes = proposal.pool_vbytes.saturating_sub(self.limits.max_vbytes);
         if excess_vbytes == 0 {
             return true;
@@ -143,6 +169,7 @@ impl FeeJudge<'_> {
         let is_worse = |other: &FeeRate| other.cmp_rate(feerate).is_lt();
         let staged = proposal.stage.chunks().map(|chunk| chunk.feerate).filter(is_worse);
         let untouched = (self.index.worst_first())
+            .inspect(|_| self.solver.spent_ops += 1)
             .skip_while(|key| self.outlook.horizon.is_some_and(|horizon| *key >= horizon))
             .filter(|key| !proposal.stage.has_copied(key))
             .map(|key| key.feerate())

@@ -5,6 +5,7 @@ use ferro_linearize::{FeeRate, TxSet};
 use smallvec::SmallVec;
 
 use super::package::Package;
+use super::work::{COIN_OPS, OUTPUT_OPS, TX_OPS};
 use crate::commit::feerate_of;
 use crate::eviction::Outlook;
 use crate::graph::Slot;
@@ -17,7 +18,8 @@ pub struct Resolved<'a> {
     pub newcomers: SmallVec<[Newcomer<'a>; 1]>,
     /// The members that are pooled already, with any witness.
     pub pooled: SmallVec<[Twin<'a>; 2]>,
-    /// Those of them that have a valid, lighter witness than the pool's, fewest bytes first.
+    /// Those of them that have a lighter witness than the pool's, fewest bytes first. None is known to
+    /// be invalid, but costly ones may be unverified.
     pub lighter: Vec<Twin<'a>>,
     /// The pooled transactions that spend the same outputs as a newcomer.
     pub rivals: SmallVec<[Slot; 4]>,
@@ -60,6 +62,7 @@ impl Resolver<'_> {
         let mut resolved = Resolved::default();
         for &position in &package.order {
             let tx = &package.txs[position];
+            self.pool.meter(TX_OPS);
             if let Some(slot) = self.pooled(&tx.txid()) {
                 resolved.pooled.push(Twin { tx, position, slot });
                 continue;
@@ -77,24 +80,28 @@ impl Resolver<'_> {
             }
         }
         if self.pool.limits.defences.witness_swap && !resolved.newcomers.is_empty() {
-            resolved.lighter.extend(resolved.pooled.iter().filter(|twin| self.may_swap(twin)));
+            let may_swap = |twin: &&Twin| self.may_swap(twin) != Some(false);
+            resolved.lighter.extend(resolved.pooled.iter().filter(may_swap));
             resolved.lighter.sort_by_key(|twin| twin.tx.size());
         }
         Ok(resolved)
     }
 
     fn check(&self, tx: &Tx, earlier: &[Newcomer]) -> Result<(u64, Sources), Refusal> {
+        self.pool.meter(OUTPUT_OPS * tx.output_count() as u64);
         policy::check_alone(tx, &self.pool.limits, &self.tip)?;
         let sources = self.sources(tx, earlier)?;
         Ok((policy::check_spends(tx, &sources.coins, self.chain, &self.tip)?, sources))
     }
 
-    /// The witness is always checked here: an earlier dry run may have passed without it.
-    pub fn may_swap(&self, twin: &Twin) -> bool {
-        let is_valid =
-            |sources: Sources| self.pool.verifier.verify(twin.tx, &sources.coins).is_ok();
-        twin.tx.weight() < self.pool.tx_at(twin.slot).weight()
-            && self.sources(twin.tx, &[]).is_ok_and(is_valid)
+    /// Whether its witness is lighter than the pool's and valid. There is no answer if that needs
+    /// costly signatures verified.
+    pub fn may_swap(&self, twin: &Twin) -> Option<bool> {
+        let is_lighter = twin.tx.weight() < self.pool.tx_at(twin.slot).weight();
+        match is_lighter.then(|| self.sources(twin.tx, &[])) {
+            Some(Ok(sources)) => Some(self.pool.witness_answer(twin.tx, &sources.coins)?.is_ok()),
+            _ => Some(false),
+        }
     }
 
     fn sources(&self, tx: &Tx, earlier: &[Newcomer]) -> Result<Sources, Refusal> {
@@ -103,6 +110,7 @@ impl Resolver<'_> {
         let next_height = self.tip.height + 1;
         for outpoint in tx.outpoints() {
             let OutPoint { txid, vout } = outpoint;
+            self.pool.meter(COIN_OPS);
             let coin = if let Some(at) = earlier.iter().position(|new| new.tx.txid() == txid) {
                 sources.new_parents.insert(at);
                 earlier[at].tx.coin(vout, next_height)
@@ -137,13 +145,6 @@ impl Resolver<'_> {
 }
 
 impl Resolved<'_> {
-    pub fn check_signatures(&self, pool: &Pool) -> Result<(), Refusal> {
-        self.newcomers.iter().try_for_each(|new| {
-            let verdict = pool.verifier.verify(new.tx, &new.sources.coins);
-            verdict.map_err(|error| Refusal::of(new.tx, Reason::ScriptFailed, error))
-        })
-    }
-
     pub fn check_max_feerate(&self, max: FeeRate) -> Result<(), Refusal> {
         let Some(new) = self.newcomers.iter().find(|new| new.feerate().cmp_rate(max).is_gt())
         else {

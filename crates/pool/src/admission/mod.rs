@@ -1,6 +1,7 @@
 //! Judging a package, and letting it in. The crate's tour lists the steps.
 
 mod accepted;
+mod deferred;
 mod fees;
 mod going_price;
 mod inputs;
@@ -8,18 +9,23 @@ mod package;
 mod proposal;
 mod signatures;
 pub(crate) mod truc;
+mod work;
 
 use ferro_chain::{ChainView, Tx};
 use ferro_linearize::FeeRate;
 use smallvec::SmallVec;
 
 pub use accepted::{Accepted, Member, Replacement, Standing};
+pub use deferred::Signatures;
 use fees::{FeeJudge, new_fee_sat};
 pub use going_price::{Bid, BidAccepted};
 use inputs::{Resolved, Resolver, Twin};
 use package::Package;
 use proposal::{Proposal, conflict_txids, stage_package};
-pub use signatures::Signatures;
+pub(crate) use signatures::SignatureCache;
+pub use signatures::{SignatureCheck, Verified};
+pub use work::Sender;
+use work::{PEER_REMAINS_OPS, STAGED_TX_OPS};
 
 use crate::eviction::Outlook;
 use crate::pool::{Locks, Stored};
@@ -31,18 +37,20 @@ use crate::{AddCause, Pool, Refusal, RemoveCause};
 /// price by no more than the package's own bytes.
 const PARTIAL_SWAP_OPS: u64 = 1_000;
 
-/// How to judge one package. The default suits a package from a peer.
+/// How to judge one package.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {
     /// The time of arrival, which is only recorded.
     pub unix_s: u64,
     /// Refuse a new transaction that by itself pays more than this.
     pub max_feerate: Option<FeeRate>,
-    /// Work out [`Refusal::shortfall_sat`]. Since that says that only fee is lacking, signatures
-    /// are then checked before fees. Otherwise they are checked last, so that junk costs least.
+    /// Work out [`Refusal::shortfall_sat`] for a local sender. Since that says that only fee is
+    /// lacking, signatures are then checked before fees. Otherwise they are checked last.
     pub quote: bool,
-    /// These very transactions have passed a dry run, so their signatures need no second check.
+    /// Every one of these transactions has been verified with this very witness.
     pub skip_signatures: bool,
+    /// Who wants the verdict, which decides how much work it may take.
+    pub sender: Sender,
 }
 
 /// A package that has passed.
@@ -88,11 +96,11 @@ impl Pool {
         Ok(fees_sat)
     }
 
-    /// Whether `tx` is pooled with a heavier witness, and its own is valid.
+    /// Whether `tx` is pooled with a heavier witness, and its own is known to be valid.
     pub fn has_heavier_twin(&self, tx: &Tx, chain: &dyn ChainView) -> bool {
         let resolver = Resolver { pool: self, outlook: self.present(), chain, tip: chain.tip() };
         let twin = self.slot_of(&tx.txid()).map(|slot| Twin { tx, position: 0, slot });
-        twin.is_some_and(|twin| resolver.may_swap(&twin))
+        twin.is_some_and(|twin| resolver.may_swap(&twin) == Some(true))
     }
 
     pub(crate) fn admit(
@@ -129,13 +137,38 @@ impl Pool {
         options: Options,
         outlook: Outlook,
     ) -> Result<Plan<'a>, Refusal> {
+        loop {
+            match self.judge_once(package, chain, options, outlook) {
+                // Local senders do not hand their checks to jobs yet.
+                Err(refusal)
+                    if !refusal.unverified.is_empty() && options.sender == Sender::Local =>
+                {
+                    let check = self.signature_check_for(&refusal, package.txs, chain);
+                    self.note_verified(&check.expect("its coins were just found").run());
+                }
+                verdict => return verdict,
+            }
+        }
+    }
+
+    fn judge_once<'a>(
+        &mut self,
+        package: &Package<'a>,
+        chain: &dyn ChainView,
+        options: Options,
+        outlook: Outlook,
+    ) -> Result<Plan<'a>, Refusal> {
         let resolved = self.resolve(package, chain, outlook)?;
         let needs_drain = outlook.horizon.is_some();
         if resolved.newcomers.is_empty() {
             return Ok(Plan { resolved, proposal: None, needs_drain });
         }
-        if options.quote && !options.skip_signatures {
-            resolved.check_signatures(self)?;
+        if options.sender != Sender::Local {
+            self.check_reach(&resolved)?;
+        }
+        let are_signatures_first = options.quote && options.sender == Sender::Local;
+        if are_signatures_first && !options.skip_signatures {
+            self.check_witnesses(&resolved, resolved.lighter.len())?;
         }
         self.optimize_for(package, &resolved);
         let mut proposals = self.propose(&resolved, outlook)?;
@@ -153,11 +186,16 @@ impl Pool {
         if let Some(max) = options.max_feerate {
             resolved.check_max_feerate(max)?;
         }
-        let payer = package.only_childless().filter(|_| options.quote);
+        let (remains_ops, quote_ops) = match options.sender {
+            Sender::Local => (u64::MAX, if options.quote { u64::MAX } else { 0 }),
+            Sender::Peer { quote_ops } => (PEER_REMAINS_OPS, quote_ops),
+        };
+        let payer = package.only_childless().filter(|_| quote_ops > 0);
         let payer = resolved.newcomers.iter().position(|new| Some(new.position) == payer);
-        let chosen = self.choose(&mut proposals, outlook, payer)?;
-        if !options.quote && !options.skip_signatures {
-            resolved.check_signatures(self)?;
+        let chosen =
+            self.choose(&mut proposals, outlook, remains_ops, payer.zip(Some(quote_ops)))?;
+        if !are_signatures_first && !options.skip_signatures {
+            self.check_witnesses(&resolved, proposals[chosen].swaps)?;
         }
         Ok(Plan { resolved, proposal: Some(proposals.swap_remove(chosen)), needs_drain })
     }
@@ -200,6 +238,7 @@ impl Pool {
             }
             let stage = stage_package(self, outlook, resolved, swaps);
             self.solver.spent_ops += stage.nodes().len() as u64;
+            self.meter(STAGED_TX_OPS * stage.nodes().len() as u64);
             match Proposal::new(self, outlook, resolved, swaps, stage) {
                 Ok(proposal) => proposals.push(proposal),
                 Err(error) => refusal = Some(error),
@@ -211,15 +250,17 @@ impl Pool {
         }
     }
 
-    /// The first proposal that pays enough. If none does, `payer` is the newcomer to quote for.
+    /// The first proposal that pays enough. If none does, `quote` has the newcomer to quote for,
+    /// and the operations that this may take.
     fn choose(
         &mut self,
         proposals: &mut [Proposal],
         outlook: Outlook,
-        payer: Option<usize>,
+        remains_ops: u64,
+        quote: Option<(usize, u64)>,
     ) -> Result<usize, Refusal> {
         let (limits, index) = (&self.limits, self.graph.index());
-        let mut judge = FeeJudge { limits, outlook, index, solver: &mut self.solver };
+        let mut judge = FeeJudge { limits, outlook, index, solver: &mut self.solver, remains_ops };
         let mut refused = None;
         let last = proposals.len() - 1;
         for (way, proposal) in proposals.iter_mut().enumerate() {
@@ -236,10 +277,8 @@ impl Pool {
         let mut refusal =
             Refusal::new(underpaid.reason, judge.describe(&proposals[way], underpaid));
         refusal.feerate = Some(underpaid.feerate);
-        if let Some(payer) = payer {
-            refusal.shortfall_sat = proposals.iter_mut().rev().fold(None, |cheapest, proposal| {
-                judge.shortfall_sat(proposal, proposal.first_new + payer, cheapest).or(cheapest)
-            });
+        if let Some((payer, quote_ops)) = quote {
+            refusal.shortfall_sat = judge.quote(proposals, payer, quote_ops);
         }
         refusal.conflicts = conflict_txids(self, &proposals[way].stage);
         Err(refusal)

@@ -1,68 +1,185 @@
-//! Lets a package's signatures be checked away from the pool.
+//! Real signatures are verified away from the pool, which only remembers the answers.
+//!
+//! A package that needs one which has not been verified gets [`Reason::Unverified`]. Its submitter
+//! takes a [`SignatureCheck`] to another thread, gives the result to [`Pool::note_verified`], and
+//! submits again. An outpoint's value and script never change, so an answer holds for a wtxid
+//! whatever happens to the pool or the chain meanwhile.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
-use ferro_chain::{ChainView, Coin, Tx, Verifier};
-use ferro_linearize::FeeRate;
+use ferro_chain::{ChainView, Coin, OutPoint, SpendError, Tx, Txid, Verifier, Wtxid};
+use ferro_linearize::TxSet;
 use smallvec::SmallVec;
 
-use super::Options;
-use super::package::Package;
-use crate::Pool;
+use super::inputs::Resolved;
+use super::work::{BYTES_PER_HASH_OP, CHEAP_WITNESS_OPS, COIN_OPS};
+use crate::{Pool, Reason, Refusal};
 
-/// The signatures of a package that has passed every other rule. Any thread may check them.
-///
-/// An outpoint's value and script never change, so the answer outlives any change of the pool or
-/// the chain. If it is yes, submit the same transactions with [`Options::skip_signatures`].
-pub struct Signatures {
+/// The answers in one of the cache's two generations. It bounds what a flood of forgeries can
+/// take to about 2 MiB. An answer that is pushed out is only worked out again.
+const GENERATION_ANSWERS: usize = 16_384;
+
+type Answer = Result<(), SpendError>;
+
+/// The pool's only hold on the verifier. It has no way to verify a costly signature.
+pub(crate) struct SignatureCache {
+    pub(super) verifier: Arc<dyn Verifier>,
+    /// The newer, then the older.
+    generations: [BTreeMap<Wtxid, Answer>; 2],
+}
+
+/// Signatures to verify, on any thread.
+pub struct SignatureCheck {
     verifier: Arc<dyn Verifier>,
     spends: Vec<(Tx, SmallVec<[Coin; 2]>)>,
-    feerate: FeeRate,
 }
 
-impl Signatures {
-    /// What the new transactions pay together.
-    pub fn feerate(&self) -> FeeRate {
-        self.feerate
+/// What a [`SignatureCheck`] found.
+#[derive(Debug)]
+pub struct Verified {
+    answers: SmallVec<[(Wtxid, Answer); 2]>,
+    signatures: usize,
+}
+
+impl SignatureCache {
+    pub fn new(verifier: Arc<dyn Verifier>) -> Self {
+        Self { verifier, generations: Default::default() }
     }
 
-    /// Does the work.
-    pub fn are_valid(&self) -> bool {
-        self.spends.iter().all(|(tx, spent)| self.verifier.verify(tx, spent).is_ok())
+    fn get(&self, tx: &Tx) -> Option<Answer> {
+        self.generations.iter().find_map(|answers| answers.get(&tx.wtxid()).copied())
+    }
+
+    fn insert(&mut self, wtxid: Wtxid, answer: Answer) {
+        if self.generations[0].len() >= GENERATION_ANSWERS {
+            self.generations[1] = std::mem::take(&mut self.generations[0]);
+        }
+        self.generations[0].insert(wtxid, answer);
     }
 }
 
-impl fmt::Debug for Signatures {
+impl SignatureCheck {
+    /// How many costly signatures it verifies if all are valid.
+    pub fn signatures(&self) -> usize {
+        self.spends.iter().map(|(tx, _)| self.verifier.costly_signatures(tx)).sum()
+    }
+
+    /// Does the work, up to the first signature that is not valid.
+    pub fn run(self) -> Verified {
+        let mut verified = Verified { answers: SmallVec::new(), signatures: 0 };
+        for (tx, spent) in &self.spends {
+            let (answer, all) =
+                (self.verifier.verify(tx, spent), self.verifier.costly_signatures(tx));
+            verified.answers.push((tx.wtxid(), answer));
+            verified.signatures +=
+                answer.map_or_else(|it| all.min(it.input as usize + 1), |()| all);
+            if answer.is_err() {
+                break;
+            }
+        }
+        verified
+    }
+}
+
+impl fmt::Debug for SignatureCheck {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_list().entries(self.spends.iter().map(|(tx, _)| tx.txid())).finish()
     }
 }
 
+impl Verified {
+    /// How many costly signatures were really verified.
+    pub fn signatures(&self) -> usize {
+        self.signatures
+    }
+}
+
 impl Pool {
-    /// How many signatures in `txs` are worth another thread.
+    /// How many signatures in `txs` are too costly for the pool's own thread.
     pub fn costly_signatures(&self, txs: &[Tx]) -> usize {
-        txs.iter().map(|tx| self.verifier.costly_signatures(tx)).sum()
+        txs.iter().map(|tx| self.signatures.verifier.costly_signatures(tx)).sum()
     }
 
-    /// What is left to check, if a package would be accepted but for that.
-    ///
-    /// There is no answer if a member would be passed over, because it is confirmed or pooled with
-    /// another witness. That may change during the check, and its own witness would then slip in.
-    pub fn unchecked_signatures(
-        &mut self,
+    /// All that a verdict on any of `txs` could need verified, unless that is nothing. They need not
+    /// be a package. One whose coins are not among them, in the pool or in the chain is left out.
+    pub fn signature_check(&self, txs: &[Tx], chain: &dyn ChainView) -> Option<SignatureCheck> {
+        let may_enter = |tx: &&Tx| {
+            self.slot_of(&tx.txid()).is_none_or(|twin| tx.weight() < self.tx_at(twin).weight())
+        };
+        self.check_of(txs.iter().filter(|tx| self.is_unverified(tx)).filter(may_enter), txs, chain)
+    }
+
+    /// Only what `refusal`, the answer to `txs`, has just found [unverified](Reason::Unverified).
+    pub fn signature_check_for(
+        &self,
+        refusal: &Refusal,
         txs: &[Tx],
         chain: &dyn ChainView,
-    ) -> Option<Signatures> {
-        let package = Package::new(txs, &self.limits).ok()?;
-        let options = Options { skip_signatures: true, ..Options::default() };
-        let resolved = self.judge(&package, chain, options, self.present()).ok()?.resolved;
-        let identical = resolved.pooled.iter().filter(|twin| self.tx_at(twin.slot) == twin.tx);
-        if identical.count() + resolved.newcomers.len() < txs.len() {
-            return None;
+    ) -> Option<SignatureCheck> {
+        self.check_of(refusal.unverified.iter().map(|position| &txs[position]), txs, chain)
+    }
+
+    /// Remembers what a [`SignatureCheck`] found, for the next submission of those transactions.
+    pub fn note_verified(&mut self, verified: &Verified) {
+        verified.answers.iter().for_each(|&(wtxid, answer)| self.signatures.insert(wtxid, answer));
+    }
+
+    /// Whether the witnesses of `tx` are valid, unless that needs a [`SignatureCheck`] first.
+    pub(super) fn witness_answer(&self, tx: &Tx, spent: &[Coin]) -> Option<Answer> {
+        if self.signatures.verifier.costly_signatures(tx) > 0 {
+            return self.signatures.get(tx);
         }
-        let feerate = resolved.newcomers.iter().map(|new| new.feerate()).reduce(|a, b| a + b)?;
-        let spends = resolved.newcomers.into_iter().map(|new| (new.tx.clone(), new.sources.coins));
-        Some(Signatures { verifier: self.verifier.clone(), spends: spends.collect(), feerate })
+        let hashing_ops = u64::from(tx.size()) / BYTES_PER_HASH_OP;
+        self.meter(CHEAP_WITNESS_OPS * spent.len() as u64 + hashing_ops);
+        Some(self.signatures.verifier.verify(tx, spent))
+    }
+
+    /// Refuses a package unless its new members, and the first `swaps` of its lighter twins, are
+    /// known to have valid witnesses.
+    pub(super) fn check_witnesses(&self, resolved: &Resolved, swaps: usize) -> Result<(), Refusal> {
+        // Twins that are known to be invalid are not among the lighter ones.
+        let twins = resolved.lighter[..swaps].iter().filter(|twin| self.is_unverified(twin.tx));
+        let mut unverified: TxSet = twins.map(|twin| twin.position).collect();
+        for new in &resolved.newcomers {
+            match self.witness_answer(new.tx, &new.sources.coins) {
+                Some(Ok(())) => {}
+                Some(Err(error)) => return Err(Refusal::of(new.tx, Reason::ScriptFailed, error)),
+                None => unverified.insert(new.position),
+            }
+        }
+        if unverified.is_empty() {
+            return Ok(());
+        }
+        Err(Refusal { unverified, ..Refusal::new(Reason::Unverified, "") })
+    }
+
+    fn is_unverified(&self, tx: &Tx) -> bool {
+        self.signatures.verifier.costly_signatures(tx) > 0 && self.signatures.get(tx).is_none()
+    }
+
+    fn check_of<'a>(
+        &self,
+        wanted: impl Iterator<Item = &'a Tx>,
+        relatives: &[Tx],
+        chain: &dyn ChainView,
+    ) -> Option<SignatureCheck> {
+        let mut wanted = wanted.peekable();
+        wanted.peek()?;
+        let relatives: BTreeMap<Txid, &Tx> = relatives.iter().map(|tx| (tx.txid(), tx)).collect();
+        let coin = |outpoint: OutPoint| {
+            self.meter(COIN_OPS);
+            let pooled = || Some(self.tx_at(self.slot_of(&outpoint.txid)?));
+            match relatives.get(&outpoint.txid).copied().or_else(pooled) {
+                // A signature covers a coin's value and script, and not its height.
+                Some(parent) => parent.coin(outpoint.vout, 0),
+                None => chain.coin(&outpoint),
+            }
+        };
+        let spend = |tx: &Tx| Some((tx.clone(), tx.outpoints().map(coin).collect::<Option<_>>()?));
+        let spends: Vec<_> = wanted.filter_map(spend).collect();
+        let verifier = self.signatures.verifier.clone();
+        (!spends.is_empty()).then_some(SignatureCheck { verifier, spends })
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! The [`Courier`] holds the node's *parcels*, and one *route* to each builder that publishes an
 //! address. A new parcel leaves on every route at once. At the other end the builder's [`Door`]
-//! submits it to the pool and says what happened. That answer is the receipt: the link proves who
+//! hands it to the [`intake`](crate::intake) and says what happened. That answer is the receipt: the link proves who
 //! gave it, so it needs no signature.
 //!
 //! Three things keep a receipt true. The door *watches* what it has answered, and sends a notice
@@ -13,7 +13,6 @@
 
 mod dialer;
 mod door;
-mod lobby;
 mod message;
 mod parcel;
 mod reports;
@@ -23,13 +22,14 @@ mod sender;
 mod tests;
 mod watches;
 
-pub use door::{Door, DoorStats};
+pub use crate::parts::connected_parts;
+pub use door::{Door, DoorContext, DoorStats};
 pub use message::{Answer, CourierMessage};
-pub use parcel::{ParcelId, Priority, connected_parts};
+pub use parcel::{ParcelId, Priority};
 pub use reports::{Report, Reporter};
 pub use sender::{Courier, CourierStats, News, Receipts};
 
-/// Choices about the courier, and about a builder's door.
+/// Choices about the courier.
 #[derive(Clone, Debug, serde::Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
@@ -42,18 +42,10 @@ pub struct Settings {
     pub warm_from_start: bool,
     /// How long links stay open with nothing to carry, after the start or a wallet's last call.
     pub warm_s: u64,
-    /// How much of each second a builder spends on judging parcels, by estimate, in milliseconds.
-    pub door_ms_per_s: u64,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self {
-            enabled: true,
-            every_transaction: false,
-            warm_from_start: true,
-            warm_s: 24 * 3600,
-            door_ms_per_s: 300,
-        }
+        Self { enabled: true, every_transaction: false, warm_from_start: true, warm_s: 24 * 3600 }
     }
 }

@@ -7,10 +7,11 @@ use std::time::Duration;
 use ferro_pool::Refusal;
 
 use super::dialer::Dialer;
-use super::parcel::{ask_cost_bytes, childless, offer_cost_bytes};
+use super::parcel::{ask_cost_bytes, offer_cost_bytes};
 use super::sender::{CourierStats, Parcel};
 use super::{Answer, CourierMessage, ParcelId};
 use crate::budget::Budget;
+use crate::parts::childless;
 use crate::{CloseReason, Contact, LinkId, Moment, Outbox};
 
 /// Unanswered requests allowed for new parcels: 2,000 a second on the longest path fit. The bounds
@@ -25,7 +26,7 @@ const MAX_QUEUED: usize = 4096;
 /// send it once every round trip.
 const ROUND: Duration = Duration::from_millis(400);
 /// Repeats stop while questions and refused offers exceed this. It is well under what a door
-/// tolerates, so they never get the link paused.
+/// tolerates unless thousands of other senders waste its time too.
 const WASTE_BYTES_PER_S: u64 = 96 << 10;
 const WASTE_BYTES_BURST: u64 = 1 << 20;
 /// How many parcels are asked after when a block arrives. With more, each block takes the next lot.

@@ -11,9 +11,10 @@ use rand::rngs::SmallRng;
 
 use super::dialer::Need;
 use super::message::MAX_PARCEL_TXS;
-use super::parcel::{childless, offer_cost_bytes};
+use super::parcel::offer_cost_bytes;
 use super::route::{Errand, Route};
 use super::{CourierMessage, ParcelId, Settings};
+use crate::parts::childless;
 use crate::wire::MAX_MESSAGE_BYTES;
 use crate::{CloseReason, Contact, LinkId, Moment, NodeId, Outbox};
 

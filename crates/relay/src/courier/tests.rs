@@ -9,14 +9,16 @@ use ferro_chain::{MemoryView, StandInVerifier, Tx};
 use ferro_pool::{Limits, Options, Pool, Reason};
 
 use super::*;
-use crate::gossip::Context;
+use crate::intake::{Context, Intake};
 use crate::wire::Message;
-use crate::{Clock, Contact, LinkAction, LinkId, Moment, NodeId, Outbox};
+use crate::{Clock, Contact, Direction, LinkAction, LinkId, Moment, NodeId, Outbox, Peer, Purpose};
 
 const ONE_WAY: Duration = Duration::from_millis(50);
+const FIRST: ParcelId = ParcelId { priority: Priority(0), serial: 0 };
 
 struct Builder {
     door: Door,
+    intake: Intake,
     pool: Pool,
     link: Option<LinkId>,
     is_ready: bool,
@@ -40,10 +42,53 @@ struct Network {
 }
 
 impl Builder {
-    fn new(settings: &Settings) -> Self {
+    fn new() -> Self {
         let pool = Pool::new(Limits::default(), Arc::new(StandInVerifier::new(0)), 1);
-        let door = Door::new(settings, 1, Moment::START);
-        Self { door, pool, link: None, is_ready: true, is_frozen: false }
+        let (door, intake) = (Door::new(1), Intake::new(1, Moment::START));
+        Self { door, intake, pool, link: None, is_ready: true, is_frozen: false }
+    }
+
+    fn open(&mut self, link: LinkId, now: Moment) {
+        let (id, address) = (NodeId([0; 32]), ([127, 0, 0, 1], 1).into());
+        let (direction, purpose) = (Direction::Inbound, Purpose::Courier);
+        self.intake.handle_peer_up(
+            &Peer { link, id, address, direction, purpose, is_builder: false },
+            now,
+        );
+    }
+
+    /// Takes a message, if there is one, and then has its timer fire once.
+    fn step(
+        &mut self,
+        message: Option<(LinkId, CourierMessage)>,
+        view: &MemoryView,
+        now: Moment,
+    ) -> Vec<LinkAction> {
+        let Self { door, intake, pool, is_ready, .. } = self;
+        let (is_ready, outbox) = (*is_ready, &mut Outbox::default());
+        if let Some((link, message)) = message {
+            door.handle_message(
+                link,
+                message,
+                &mut DoorContext { now, intake, pool, view, is_ready, outbox },
+            );
+        }
+        intake.handle_timeout(&mut Context {
+            clock: Clock { now, unix_ms: 0 },
+            pool,
+            view,
+            outbox,
+        });
+        for verdict in intake.take_verdicts() {
+            door.handle_verdict(
+                verdict,
+                &mut DoorContext { now, intake, pool, view, is_ready, outbox },
+            );
+        }
+        pool.drain_changes().iter().for_each(|change| door.handle_pool_change(change));
+        door.handle_timeout(outbox);
+        intake.assert_invariants();
+        std::iter::from_fn(|| outbox.poll()).collect()
     }
 }
 
@@ -53,7 +98,7 @@ impl Network {
         let mut network = Self {
             courier: Courier::new(settings, (0..builders).map(contact).collect(), 1, Moment::START),
             outbox: Outbox::default(),
-            builders: (0..builders).map(|_| Builder::new(settings)).collect(),
+            builders: (0..builders).map(|_| Builder::new()).collect(),
             chain: MemoryView::new(),
             packets: VecDeque::new(),
             now: Moment::START,
@@ -73,7 +118,10 @@ impl Network {
         let end = self.now + Duration::from_millis(span_ms);
         loop {
             self.carry_out_couriers_actions();
-            let doors = self.builders.iter().map(|builder| builder.door.poll_timeout());
+            let doors = self
+                .builders
+                .iter()
+                .map(|builder| builder.door.poll_timeout().min(builder.intake.poll_timeout()));
             let packet = self.packets.front().map(|(at, _)| *at);
             let next = doors.chain(packet).fold(self.courier.poll_timeout(), Moment::min);
             self.now = self.now.max(next).min(end);
@@ -84,7 +132,7 @@ impl Network {
                 Some((_, packet)) => self.deliver(packet),
                 None => {
                     self.courier.handle_timeout(&mut self.outbox, self.now);
-                    (0..self.builders.len()).for_each(|at| self.at_door(at, Door::handle_timeout));
+                    (0..self.builders.len()).for_each(|at| self.at_door(at, None));
                 }
             }
         }
@@ -95,7 +143,9 @@ impl Network {
             let packet = match action {
                 LinkAction::Dial { link, contact } => {
                     self.dials += 1;
-                    self.builders[usize::from(contact.id.0[0])].link = Some(link);
+                    let builder = &mut self.builders[usize::from(contact.id.0[0])];
+                    builder.link = Some(link);
+                    builder.open(link, self.now);
                     Packet::Up(link)
                 }
                 LinkAction::Send { link, message } => Packet::ToDoor(link, over_the_wire(&message)),
@@ -117,29 +167,15 @@ impl Network {
             Packet::ToDoor(link, message) => {
                 let hears = |builder: &Builder| builder.link == Some(link) && !builder.is_frozen;
                 if let Some(at) = self.builders.iter().position(hears) {
-                    self.at_door(at, |door, cx| door.handle_message(link, message, cx));
+                    self.at_door(at, Some((link, message)));
                 }
             }
         }
     }
 
     /// An honest courier must never be paused or thrown out.
-    fn at_door(&mut self, at: usize, act: impl FnOnce(&mut Door, &mut Context<'_>)) {
-        let Builder { door, pool, is_ready, .. } = &mut self.builders[at];
-        let mut outbox = Outbox::default();
-        let clock = Clock { now: self.now, unix_ms: 0 };
-        act(
-            door,
-            &mut Context {
-                clock,
-                pool,
-                view: &self.chain,
-                is_ready: *is_ready,
-                outbox: &mut outbox,
-            },
-        );
-        pool.drain_changes().iter().for_each(|change| door.handle_pool_change(change, &mut outbox));
-        while let Some(action) = outbox.poll() {
+    fn at_door(&mut self, at: usize, message: Option<(LinkId, CourierMessage)>) {
+        for action in self.builders[at].step(message, &self.chain, self.now) {
             let LinkAction::Send { link, message } = action else { panic!("{action:?}") };
             let packet = Packet::ToCourier(link, over_the_wire(&message));
             self.packets.push_back((self.now + ONE_WAY, packet));
@@ -148,20 +184,22 @@ impl Network {
 
     /// Puts a package in one builder's pool, as gossip would.
     fn plant(&mut self, at: usize, txs: &[Tx]) {
-        self.at_door(at, |_, cx| _ = cx.pool.submit(txs, cx.view, Options::default()).unwrap());
+        self.builders[at].pool.submit(txs, &self.chain, Options::default()).unwrap();
+        self.at_door(at, None);
     }
 
     fn cut(&mut self, link: LinkId) {
         self.courier.handle_peer_down(link, self.now);
         for builder in &mut self.builders {
             builder.link.take_if(|it| *it == link);
+            builder.intake.handle_peer_down(link);
             builder.door.handle_peer_down(link);
         }
     }
 
     fn restart(&mut self, at: usize) {
         self.cut(self.builders[at].link.unwrap());
-        self.builders[at] = Builder::new(&Settings::default());
+        self.builders[at] = Builder::new();
     }
 
     fn holding(&self, id: ParcelId) -> usize {
@@ -246,7 +284,7 @@ fn a_block_uncovers_a_loss_that_was_not_reported() {
     let mut network = Network::new(1, &Settings::default());
     network.send(0, &rescue(10_000, 1));
     network.run_ms(100);
-    network.builders[0].pool = Builder::new(&Settings::default()).pool;
+    network.builders[0].pool = Builder::new().pool;
     network.courier.handle_block();
     network.run_ms(200);
     assert_eq!(network.builders[0].pool.len(), 2);
@@ -270,38 +308,33 @@ fn a_frozen_builder_delays_nobody_and_gets_everything_when_it_thaws() {
 }
 
 #[test]
-fn an_overloaded_door_goes_by_real_fees_and_not_by_claims() {
-    let mut network = Network::new(1, &Settings { door_ms_per_s: 1, ..Settings::default() });
-    let (link, best) = (network.builders[0].link.unwrap(), payment(9_999, 50_000));
-    let boasts = (0..3_000).map(|k| (u32::MAX, k, payment(k, 1_000)));
-    for (priority, serial, txs) in boasts.chain([(0, 9_999, best.clone())]) {
-        let id = ParcelId { priority: Priority(priority), serial: serial.into() };
-        let offer = CourierMessage::Offer(id, txs.into());
-        network.at_door(0, |door, cx| door.handle_message(link, offer, cx));
-    }
-    network.run_ms(30);
-    let pool = &network.builders[0].pool;
-    assert!(pool.contains(&best[0].txid()) && pool.len() < 2_000);
+fn a_door_pauses_waste_and_throws_out_forgery() {
+    let (mut builder, view) = (Builder::new(), MemoryView::new());
+    (1..=2).for_each(|link| builder.open(LinkId(link), Moment::START));
+    let mut offer = |link, tx: Tx| {
+        let offer = CourierMessage::Offer(FIRST, [tx].into());
+        builder.step(Some((LinkId(link), offer)), &view, Moment::START)
+    };
+    let is_pause = |action: &LinkAction| matches!(action, LinkAction::Pause { .. });
+    let cheap = TxBuilder::new([Utxo::genesis(0)]).fee_sat(0).pad(90_000);
+    assert!((0..50).any(|_| offer(1, cheap.build()).iter().any(is_pause)));
+    let forged = TxBuilder::new([Utxo::genesis(0)]).fee_sat(1_000).bad_signature();
+    assert!(matches!(offer(2, forged.build())[..], [LinkAction::Close { .. }]));
 }
 
 #[test]
-fn a_door_pauses_waste_and_throws_out_forgery() {
-    let Builder { mut door, mut pool, .. } = Builder::new(&Settings::default());
-    let (view, mut outbox) = (MemoryView::new(), Outbox::default());
-    let cheap = TxBuilder::new([Utxo::genesis(0)]).fee_sat(0).pad(90_000);
-    let mut offer = |tx: Tx| {
-        let clock = Clock { now: Moment::START, unix_ms: 0 };
-        let mut cx =
-            Context { clock, pool: &mut pool, view: &view, is_ready: true, outbox: &mut outbox };
-        door.handle_message(
-            LinkId(1),
-            CourierMessage::Offer(ParcelId::FIRST, [tx].into()),
-            &mut cx,
-        );
-        std::iter::from_fn(|| outbox.poll()).last().unwrap()
-    };
-    assert!((0..50).any(|_| matches!(offer(cheap.build()), LinkAction::Pause { .. })));
-    assert!(matches!(offer(cheap.bad_signature().build()), LinkAction::Close { .. }));
+fn notices_to_a_crowd_leave_in_slices() {
+    let (mut builder, view) = (Builder::new(), MemoryView::new());
+    let held = payment(0, 1_000);
+    builder.pool.submit(&held, &view, Options::default()).unwrap();
+    for link in (0..1_000).map(LinkId) {
+        builder.open(link, Moment::START);
+        let ask = CourierMessage::Ask(FIRST, vec![held[0].txid()]);
+        builder.step(Some((link, ask)), &view, Moment::START);
+    }
+    builder.pool.submit(&payment(0, 9_000), &view, Options::default()).unwrap();
+    let slices: Vec<_> = (0..5).map(|_| builder.step(None, &view, Moment::START).len()).collect();
+    assert_eq!(slices, [256, 256, 256, 232, 0]);
 }
 
 #[test]

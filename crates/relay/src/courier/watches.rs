@@ -1,113 +1,140 @@
 //! Which senders to tell when a transaction enters or leaves a builder's pool.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use ferro_chain::Txid;
 use ferro_chain::hashing::KeyedHasher;
+use ferro_pool::{Change, RemoveCause};
 
 use super::ParcelId;
 use crate::LinkId;
+use crate::waiters::Waiters;
 
-/// Watches cost a sender nothing, so they are capped, at some tens of MiB in all. Past the cap a sender
+/// Watches cost a sender little, so they are capped, at some tens of MiB in all. Past the cap a sender
 /// with few can still add some, or whoever came first would leave none for anyone else.
-const MAX_WATCHES: usize = 250_000;
-const WATCHES_ASSURED: usize = 32;
+const MAX_WATCHES: usize = 200_000;
+const WATCHES_ASSURED: usize = 8;
 /// For one parcel. A pin of 64 transactions fits.
-const MAX_TXIDS: usize = 64;
+pub(super) const MAX_TXIDS: usize = 64;
+/// The watches that are ended in one slice. One transaction, or one link, may have all of them.
+const WATCHES_PER_SLICE: usize = 256;
 
 /// Each watch fires once. A sender learns of what is not watched when it asks after a block.
 #[derive(Debug)]
 pub(super) struct Watches {
     hasher: KeyedHasher,
-    by_txid: BTreeSet<(u64, LinkId, ParcelId)>,
+    waiters: Waiters<(LinkId, ParcelId), Happening>,
     by_sender: BTreeMap<LinkId, Sender>,
+    /// Links that are gone, and still have watches to end.
+    closed: Vec<LinkId>,
 }
 
-/// What became of a transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Happening {
-    Added,
+enum Happening {
+    /// The last answer is out of date.
+    News,
+    /// A transaction that was held has confirmed, so it is still held.
     Confirmed,
-    Dropped,
 }
 
 #[derive(Debug, Default)]
 struct Sender {
-    parcels: BTreeMap<ParcelId, Watch>,
+    /// The keys of each parcel.
+    parcels: BTreeMap<ParcelId, Box<[u64]>>,
     count: usize,
-}
-
-#[derive(Debug)]
-struct Watch {
-    hashes: Box<[u64]>,
-    is_holding: bool,
 }
 
 impl Watches {
     pub(super) fn new(seed: u64) -> Self {
-        Self {
-            hasher: KeyedHasher::new(seed),
-            by_txid: BTreeSet::new(),
-            by_sender: BTreeMap::new(),
-        }
+        let (waiters, by_sender, closed) = Default::default();
+        Self { hasher: KeyedHasher::new(seed), waiters, by_sender, closed }
     }
 
-    /// Replaces the watch for a parcel. Where there is no room, the sender's worst parcels lose theirs.
-    pub(super) fn set(&mut self, link: LinkId, id: ParcelId, txids: &[Txid], is_holding: bool) {
+    /// Replaces the watch for a parcel: on its own transactions if it `is_held`, and otherwise on
+    /// those in its way. Where there is no room, the sender's worst parcels lose theirs. Returns how
+    /// many transactions it watches.
+    pub(super) fn set(
+        &mut self,
+        link: LinkId,
+        id: ParcelId,
+        txids: &[Txid],
+        is_held: bool,
+    ) -> usize {
         self.remove(link, id);
+        let txids = &txids[..txids.len().min(MAX_TXIDS)];
         if txids.is_empty() {
-            return;
+            return 0;
         }
-        let hashes: Box<[u64]> =
-            txids.iter().take(MAX_TXIDS).map(|it| self.hasher.hash(it)).collect();
-        self.by_txid.extend(hashes.iter().map(|hash| (*hash, link, id)));
+        let keys: Box<[u64]> =
+            txids.iter().map(|txid| self.hasher.hash(&(txid, is_held))).collect();
+        self.waiters.insert((link, id), &keys);
         let sender = self.by_sender.entry(link).or_default();
-        sender.count += hashes.len();
-        sender.parcels.insert(id, Watch { hashes, is_holding });
-        while self.by_txid.len() > MAX_WATCHES
+        sender.count += keys.len();
+        sender.parcels.insert(id, keys);
+        while self.waiters.len() > MAX_WATCHES
             && let Some(sender) = self.by_sender.get(&link).filter(|it| it.count > WATCHES_ASSURED)
             && let Some((&worst, _)) = sender.parcels.last_key_value()
         {
             self.remove(link, worst);
         }
+        txids.len()
     }
 
-    /// Ends the watches that this concerns, and returns those whose answer is now out of date.
-    pub(super) fn fire(&mut self, txid: &Txid, happening: Happening) -> Vec<(LinkId, ParcelId)> {
-        if self.by_txid.is_empty() {
-            return Vec::new();
-        }
-        let hash = self.hasher.hash(txid);
-        let watchers = self.by_txid.range((hash, LinkId(0), ParcelId::FIRST)..);
-        let mut fired: Vec<_> =
-            watchers.take_while(|it| it.0 == hash).map(|&(_, link, id)| (link, id)).collect();
-        fired.retain(|&(link, id)| {
-            let watch = &self.by_sender[&link].parcels[&id];
-            let (is_holding, is_only) = (watch.is_holding, watch.hashes.len() == 1);
-            match happening {
-                Happening::Added if is_holding => return false,
-                Happening::Confirmed if is_holding && !is_only => return false,
-                _ => self.remove(link, id),
+    pub(super) fn handle_change(&mut self, change: &Change) {
+        let (tx, if_held) = match change {
+            _ if self.waiters.is_empty() => return,
+            Change::Added { tx, .. } => (tx, None),
+            Change::Removed { cause: RemoveCause::WitnessSwapped, .. } => return,
+            Change::Removed { tx, cause: RemoveCause::Confirmed, .. } => {
+                (tx, Some(Happening::Confirmed))
             }
-            !is_holding || happening == Happening::Dropped
-        });
-        fired
+            Change::Removed { tx, .. } => (tx, Some(Happening::News)),
+        };
+        self.waiters.stir(self.hasher.hash(&(tx.txid(), false)), Happening::News);
+        if let Some(happening) = if_held {
+            self.waiters.stir(self.hasher.hash(&(tx.txid(), true)), happening);
+        }
     }
 
     pub(super) fn remove_sender(&mut self, link: LinkId) {
-        for (id, watch) in self.by_sender.remove(&link).unwrap_or_default().parcels {
-            for hash in watch.hashes {
-                self.by_txid.remove(&(hash, link, id));
-            }
-        }
+        self.closed.extend(self.by_sender.contains_key(&link).then_some(link));
     }
 
-    fn remove(&mut self, link: LinkId, id: ParcelId) {
-        let Some(sender) = self.by_sender.get_mut(&link) else { return };
-        let Some(watch) = sender.parcels.remove(&id) else { return };
-        sender.count -= watch.hashes.len();
-        for hash in watch.hashes {
-            self.by_txid.remove(&(hash, link, id));
+    pub(super) fn has_work(&self) -> bool {
+        self.waiters.is_stirred() || !self.closed.is_empty()
+    }
+
+    /// Ends a slice of the watches that are over, and returns those whose answer is out of date.
+    pub(super) fn fire_some(&mut self) -> Vec<(LinkId, ParcelId)> {
+        let (mut notices, mut ended) = (Vec::new(), 0);
+        while ended < WATCHES_PER_SLICE
+            && let Some(((link, id), happening)) = self.waiters.next_woken()
+        {
+            // The others of several transactions are no longer watched, so the sender must ask again.
+            let count = self.remove(link, id);
+            notices.extend((happening == Happening::News || count > 1).then_some((link, id)));
+            ended += count;
         }
+        while ended < 2 * WATCHES_PER_SLICE
+            && let Some(&link) = self.closed.last()
+        {
+            match self.by_sender.get(&link).and_then(|sender| sender.parcels.keys().next()) {
+                Some(&id) => ended += self.remove(link, id),
+                None => _ = self.closed.pop(),
+            }
+        }
+        notices
+    }
+
+    /// Returns how many transactions the parcel watched.
+    fn remove(&mut self, link: LinkId, id: ParcelId) -> usize {
+        let Some(sender) = self.by_sender.get_mut(&link) else { return 0 };
+        let Some(keys) = sender.parcels.remove(&id) else { return 0 };
+        sender.count -= keys.len();
+        if sender.count == 0 {
+            self.by_sender.remove(&link);
+        }
+        self.waiters.remove((link, id), &keys);
+        keys.len()
     }
 }

@@ -1,8 +1,9 @@
 //! How gossip names a transaction, and says roughly what it pays and weighs, in eight bytes.
 
-use bitcoin::hashes::Hash;
-use ferro_chain::{Tx, Txid};
+use ferro_chain::Tx;
 use ferro_linearize::FeeRate;
+
+pub(super) use crate::fingerprint::{Fingerprint, prefix_of};
 
 /// A transaction's name on one link.
 ///
@@ -32,26 +33,6 @@ impl Salt {
         let tag = (fingerprint.digest.wrapping_mul(self.0 | 1) >> 48) as u16;
         ShortId { prefix: fingerprint.prefix, tag }
     }
-}
-
-/// A transaction's name inside one node: enough to work out its id on any link.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) struct Fingerprint {
-    pub(super) prefix: u32,
-    /// The first eight bytes of the wtxid.
-    pub(super) digest: u64,
-}
-
-impl Fingerprint {
-    pub(super) fn of(tx: &Tx) -> Self {
-        let [a, b, c, d, e, f, g, h, ..] = tx.wtxid().to_byte_array();
-        Self { prefix: prefix_of(tx.txid()), digest: u64::from_le_bytes([a, b, c, d, e, f, g, h]) }
-    }
-}
-
-pub(super) fn prefix_of(txid: Txid) -> u32 {
-    let [a, b, c, d, ..] = txid.to_byte_array();
-    u32::from_le_bytes([a, b, c, d])
 }
 
 /// A number in one byte: rounded down to one of eight steps in each doubling.

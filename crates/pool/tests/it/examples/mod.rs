@@ -14,8 +14,13 @@ use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{MemoryView, StandInVerifier, Tx, Txid};
 use ferro_pool::{Accepted, Change, Limits, Options, Pool, Reason, Refusal};
 
-const QUOTED: Options =
-    Options { unix_s: 0, max_feerate: None, quote: true, skip_signatures: false };
+const QUOTED: Options = Options {
+    unix_s: 0,
+    max_feerate: None,
+    quote: true,
+    skip_signatures: false,
+    sender: ferro_pool::Sender::Local,
+};
 
 /// A pool on a chain, driven as a node would, and checked after every step.
 struct Rig {

@@ -12,8 +12,13 @@ use super::ledger::{Rate, Txids};
 use super::rules::{Verdict, txids_of};
 use super::traffic::Scene;
 
-const QUOTED: Options =
-    Options { unix_s: 0, max_feerate: None, quote: true, skip_signatures: false };
+const QUOTED: Options = Options {
+    unix_s: 0,
+    max_feerate: None,
+    quote: true,
+    skip_signatures: false,
+    sender: ferro_pool::Sender::Local,
+};
 
 impl Run {
     /// Submits a random package. If it lacks only fee, pays the quote half of the time, so that the

@@ -1,0 +1,85 @@
+//! Counting the work of a verdict, and bounding it for a package from a peer.
+//!
+//! An operation takes about 15 ns, as in the linearizer. Each step is counted where it is done, so
+//! the total is what happened and not what the package looked like.
+
+use smallvec::SmallVec;
+
+use super::inputs::Resolved;
+use crate::{Pool, Reason, Refusal};
+
+/// Checking one transaction by itself, and finding out whether it is known.
+pub const TX_OPS: u64 = 100;
+/// Finding one coin in the pool or the chain, and who else spends it.
+pub const COIN_OPS: u64 = 50;
+/// Checking one output.
+pub const OUTPUT_OPS: u64 = 2;
+/// Checking one witness that has no costly signature.
+pub const CHEAP_WITNESS_OPS: u64 = 30;
+/// Hashing, which a witness script needs.
+pub const BYTES_PER_HASH_OP: u64 = 16;
+/// Copying one pooled transaction to a stage, and the passes over it there.
+pub const STAGED_TX_OPS: u64 = 10;
+/// Sorting one staged transaction's chunk into both diagrams.
+pub const DIAGRAM_TX_OPS: u64 = 8;
+
+/// What a peer's replacement may spend on linearizing what its conflicts leave behind. The rest
+/// keeps the order that it had. That can only make the new diagram look worse, so nothing is ever
+/// accepted wrongly, and it takes conflicts in dozens of hard clusters to make any difference.
+pub const PEER_REMAINS_OPS: u64 = 150_000;
+
+/// Who wants a verdict.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Sender {
+    /// This node or one of its wallets. It gets the first reason in the specification's order, and
+    /// an exact verdict, whatever those cost.
+    #[default]
+    Local,
+    /// Anyone. It gets whichever true reason is cheapest to find, and its signatures come last.
+    Peer {
+        /// It gets a quote only if that is found within this many operations.
+        quote_ops: u64,
+    },
+}
+
+impl Pool {
+    /// The operations spent on verdicts and clusters so far. The difference across a call is what
+    /// to charge whoever caused it.
+    pub fn metered_ops(&self) -> u64 {
+        self.solver.spent_ops + self.checking_ops.get()
+    }
+
+    pub(super) fn meter(&self, ops: u64) {
+        self.checking_ops.set(self.checking_ops.get() + ops);
+    }
+
+    /// Refuses what touches too many clusters to be acceptable, before they are copied. Otherwise
+    /// one transaction of 2,400 inputs would have 150,000 pooled ones staged.
+    pub(super) fn check_reach(&self, resolved: &Resolved) -> Result<(), Refusal> {
+        let parents = resolved.newcomers.iter().flat_map(|new| &new.sources.pooled_parents);
+        let most = self.limits.cluster_txs;
+        if has_more_distinct(parents.map(|&slot| self.tx_at(slot).txid()), most) {
+            let detail = format!("it has over {most} pooled parents");
+            return Err(Refusal::new(Reason::TooLargeCluster, detail));
+        }
+        let most = self.limits.conflict_clusters;
+        let clusters = resolved.rivals.iter().map(|&slot| self.graph.chunk_key(slot).arrival());
+        if has_more_distinct(clusters, most) {
+            let detail = format!("it has conflicts in over {most} clusters");
+            let rivals = resolved.rivals.iter().take(most);
+            let conflicts = rivals.map(|&slot| self.tx_at(slot).txid()).collect();
+            return Err(Refusal { conflicts, ..Refusal::new(Reason::TooManyReplacements, detail) });
+        }
+        Ok(())
+    }
+}
+
+fn has_more_distinct<T: Ord>(items: impl Iterator<Item = T> + Clone, most: usize) -> bool {
+    if items.clone().count() <= most {
+        return false;
+    }
+    let mut items: SmallVec<[T; 1]> = items.collect();
+    items.sort_unstable();
+    items.dedup();
+    items.len() > most
+}

@@ -1,0 +1,211 @@
+//! Carrying payments across a fork whose sides have equal work.
+//!
+//! What has confirmed on one side is in no pool there, so nobody would offer it to the builders of
+//! the other. Instead each node takes it from the other side's blocks, which `blocks` fetches, and
+//! submits it to the [`Intake`] like any remote package. From there it spreads as usual.
+//!
+//! The other side does the same with our blocks, and then offers us what we have confirmed. A
+//! roster of our own side lets gossip ignore that.
+
+mod backlog;
+mod reading;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use ferro_chain::{BlockReader, Chain, HeaderId, Tx};
+use ferro_pool::{Pool, Standing};
+
+use self::backlog::Backlog;
+pub use self::reading::{ForkJob, ForkOutcome};
+use self::reading::{Found, Piece, Roster, Work};
+use crate::LinkId;
+use crate::intake::{Arrival, Intake, Origin, Outcome, Verdict};
+
+/// One job reads this much of a block, and none starts while as much is waiting. So a deep fork of
+/// full blocks takes no more memory than a shallow one.
+const TXS_PER_JOB: u32 = 8_192;
+
+/// One node's dealings with equal-work forks.
+#[derive(Default)]
+pub struct Forks {
+    /// Counts our tips, so that what was read or submitted for an earlier one is dropped.
+    round: u64,
+    progress: Progress,
+    /// What our side has confirmed.
+    roster: Option<Arc<Roster>>,
+    adopted: u64,
+}
+
+/// The work that the present tip's rivals call for.
+#[derive(Default)]
+struct Progress {
+    /// The peers that are on another side.
+    links: Vec<LinkId>,
+    /// Those of them whose blocks have not all come.
+    awaited: Vec<LinkId>,
+    /// The lowest of our blocks that the roster has or is about to have.
+    lowest_listed: Option<HeaderId>,
+    unlisted: Vec<BlockReader>,
+    /// How much of each of their blocks has been queued. The coinbase is of no use to a pool, and
+    /// counts from the start.
+    queued: BTreeMap<HeaderId, u32>,
+    unread: VecDeque<Piece>,
+    is_reading: bool,
+    backlog: Backlog,
+    /// Since the peers were last synced: whether anything was found, and whether a block became whole.
+    has_found: bool,
+    has_whole_block: bool,
+}
+
+impl Forks {
+    /// Notes which peers are on which tips of the same work as ours, and what has come of their
+    /// branches. `arrived` gives the start of a block that is still on its way.
+    pub fn follow<'a>(
+        &mut self,
+        tied: &[(LinkId, HeaderId)],
+        chain: &Chain,
+        arrived: impl Fn(HeaderId) -> &'a [Option<Tx>],
+    ) {
+        let (progress, tree) = (&mut self.progress, chain.tree());
+        let awaited = tied.iter().filter(|(_, rival)| !tree[*rival].is_complete());
+        progress.awaited = awaited.map(|(link, _)| *link).collect();
+        progress.links = tied.iter().map(|(link, _)| *link).collect();
+        for rival in tied.iter().map(|(_, rival)| *rival).collect::<BTreeSet<_>>() {
+            let fork = tree.fork(chain.tip_id(), rival);
+            progress.list_ours(fork, chain);
+            for id in tree.path(fork, rival) {
+                if !tree[id].is_complete() {
+                    progress.queue_start(id, arrived(id));
+                    break;
+                }
+                progress.queue_whole(id, chain);
+            }
+        }
+    }
+
+    /// Takes the next job. Its outcome must come back to [`handle_read`](Self::handle_read).
+    pub fn poll_job(&mut self) -> Option<ForkJob> {
+        let progress = &mut self.progress;
+        if progress.is_reading || progress.backlog.len() >= TXS_PER_JOB as usize {
+            return None;
+        }
+        let work = if progress.unlisted.is_empty() {
+            Work::Sift(progress.unread.pop_front()?, self.roster.clone())
+        } else {
+            Work::List(std::mem::take(&mut progress.unlisted))
+        };
+        progress.is_reading = true;
+        Some(ForkJob { round: self.round, work })
+    }
+
+    /// Takes what a job has read.
+    pub fn handle_read(&mut self, outcome: ForkOutcome, intake: &mut Intake, pool: &Pool) {
+        if outcome.round != self.round {
+            return;
+        }
+        self.progress.is_reading = false;
+        match outcome.found {
+            Found::Roster(roster) => self.roster = Some(Arc::new(roster)),
+            Found::Theirs(txs) => {
+                self.progress.has_found |= !txs.is_empty();
+                self.progress.backlog.extend(txs);
+            }
+        }
+        self.submit_more(intake, pool);
+    }
+
+    /// Takes a verdict whose origin is [`Origin::Fork`].
+    pub fn handle_verdict(&mut self, verdict: &Verdict, intake: &mut Intake, pool: &Pool) {
+        if let Outcome::Accepted(accepted) = &verdict.outcome {
+            let added = accepted.members.iter().filter(|it| it.standing == Standing::Added);
+            self.adopted += added.count() as u64;
+        }
+        if verdict.token == Some(self.round) {
+            self.progress.backlog.finish(&verdict.target.txid());
+            self.submit_more(intake, pool);
+        }
+    }
+
+    /// A new tip ends every fork. If our side won, the losers go on offering what it holds until they
+    /// hear of that, so the roster stays for one block more.
+    pub fn handle_tip_change(&mut self, is_reorganization: bool) {
+        if is_reorganization || self.progress.lowest_listed.is_none() {
+            self.roster = None;
+        }
+        self.round += 1;
+        self.progress = Progress::default();
+    }
+
+    /// The peers whose pools should be synced, once their blocks have been judged. What they built on
+    /// those blocks may have reached us too early.
+    pub fn poll_adopted(&mut self) -> Option<Vec<LinkId>> {
+        let progress = &mut self.progress;
+        (progress.has_found && progress.has_whole_block && progress.is_idle()).then(|| {
+            (progress.has_found, progress.has_whole_block) = (false, false);
+            progress.links.clone()
+        })
+    }
+
+    /// Whether our side has confirmed a transaction with this txid prefix and such a wtxid digest.
+    pub fn has_confirmed(&self, prefix: u32, is_digest: impl Fn(u64) -> bool) -> bool {
+        self.roster.as_ref().is_some_and(|roster| roster.contains(prefix, is_digest))
+    }
+
+    /// Whether a peer is on another side whose blocks have not all come and been judged. What its pool
+    /// spends from them is an orphan here until then.
+    pub fn awaits_branch_of(&self, link: LinkId) -> bool {
+        let progress = &self.progress;
+        progress.awaited.contains(&link) || !progress.is_idle() && progress.links.contains(&link)
+    }
+
+    /// The transactions that the pool has taken from other sides since the start.
+    pub fn adopted(&self) -> u64 {
+        self.adopted
+    }
+
+    fn submit_more(&mut self, intake: &mut Intake, pool: &Pool) {
+        while let Some(tx) = self.progress.backlog.next() {
+            let (target, txs) = (tx.txid(), [tx].into_iter().collect());
+            let arrival =
+                Arrival { origin: Origin::Fork, token: self.round, txs, target, priority: 0 };
+            intake.submit(arrival, pool);
+        }
+    }
+}
+
+impl Progress {
+    fn is_idle(&self) -> bool {
+        self.backlog.len() == 0 && self.unread.is_empty() && !self.is_reading
+    }
+
+    /// Makes sure that the roster reaches down to `fork`.
+    fn list_ours(&mut self, fork: HeaderId, chain: &Chain) {
+        let ours = chain.tree().path(fork, chain.tip_id());
+        if self.lowest_listed.is_none_or(|lowest| ours.first().is_some_and(|id| *id < lowest)) {
+            self.lowest_listed = ours.first().copied();
+            self.unlisted = ours.iter().rev().filter_map(|id| chain.reader(*id)).collect();
+        }
+    }
+
+    fn queue_whole(&mut self, id: HeaderId, chain: &Chain) {
+        let start = self.queued.insert(id, u32::MAX).unwrap_or(1);
+        let Some(block) = chain.reader(id).filter(|_| start != u32::MAX) else { return };
+        self.has_whole_block = true;
+        for start in (start..block.tx_count()).step_by(TXS_PER_JOB as usize) {
+            let end = block.tx_count().min(start + TXS_PER_JOB);
+            self.unread.push_back(Piece::Stored(block.clone(), start..end));
+        }
+    }
+
+    /// A block starts with its best, which need not wait for the rest.
+    fn queue_start(&mut self, id: HeaderId, arrived: &[Option<Tx>]) {
+        let queued = self.queued.entry(id).or_insert(1);
+        let new = arrived.get(*queued as usize..).unwrap_or_default();
+        if self.unread.is_empty() && !new.is_empty() {
+            let txs: Vec<Tx> = new.iter().take(TXS_PER_JOB as usize).flatten().cloned().collect();
+            *queued += txs.len() as u32;
+            self.unread.push_back(Piece::Arrived(txs));
+        }
+    }
+}

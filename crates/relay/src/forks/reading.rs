@@ -1,0 +1,111 @@
+//! Reading both sides of a fork, away from the main loop.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use ferro_chain::{BlockReader, PAGE_TXS, Tx};
+
+use crate::fingerprint::Fingerprint;
+
+/// Six ample blocks, in 16 MiB. What a longer branch holds below them is fetched in vain if it is
+/// offered, and charged like any other waste.
+const MAX_ROSTER_TXS: usize = 1 << 20;
+
+/// Blocks to read, on any thread.
+#[derive(Debug)]
+pub struct ForkJob {
+    pub(super) round: u64,
+    pub(super) work: Work,
+}
+
+#[derive(Debug)]
+pub(super) enum Work {
+    /// Make a roster of these blocks of ours, newest first.
+    List(Vec<BlockReader>),
+    /// Find the transactions in this piece that are not on the roster.
+    Sift(Piece, Option<Arc<Roster>>),
+}
+
+/// Consecutive transactions of a block of the other side.
+#[derive(Debug)]
+pub(super) enum Piece {
+    Stored(BlockReader, Range<u32>),
+    /// From a block that is still on its way.
+    Arrived(Vec<Tx>),
+}
+
+/// What a [`ForkJob`] found.
+#[derive(Debug)]
+pub struct ForkOutcome {
+    pub(super) round: u64,
+    pub(super) found: Found,
+}
+
+#[derive(Debug)]
+pub(super) enum Found {
+    Roster(Roster),
+    Theirs(Vec<Tx>),
+}
+
+impl ForkJob {
+    /// How many transactions it reads, for a caller that models its time.
+    pub fn tx_count(&self) -> u64 {
+        match &self.work {
+            Work::List(blocks) => blocks.iter().map(|block| u64::from(block.tx_count())).sum(),
+            Work::Sift(Piece::Stored(_, positions), _) => positions.len() as u64,
+            Work::Sift(Piece::Arrived(txs), _) => txs.len() as u64,
+        }
+    }
+
+    /// Does the work.
+    pub fn run(self) -> ForkOutcome {
+        let found = match self.work {
+            Work::List(blocks) => {
+                let txs = blocks.iter().flat_map(|block| read(block, 1..block.tx_count()));
+                Found::Roster(Roster::new(txs.take(MAX_ROSTER_TXS)))
+            }
+            Work::Sift(piece, ours) => {
+                let mut txs = match piece {
+                    Piece::Stored(block, positions) => read(&block, positions).collect(),
+                    Piece::Arrived(txs) => txs,
+                };
+                txs.retain(|tx| ours.as_ref().is_none_or(|ours| !ours.holds(tx)));
+                Found::Theirs(txs)
+            }
+        };
+        ForkOutcome { round: self.round, found }
+    }
+}
+
+/// What cannot be read waits for the fork to be decided.
+fn read(block: &BlockReader, positions: Range<u32>) -> impl Iterator<Item = Tx> {
+    let end = positions.end;
+    let pages = positions.step_by(PAGE_TXS as usize).map(move |at| at..end.min(at + PAGE_TXS));
+    pages.flat_map(|page| block.transactions(page).unwrap_or_default())
+}
+
+/// The transactions on our side of a fork.
+#[derive(Debug)]
+pub(super) struct Roster(Vec<Fingerprint>);
+
+impl Roster {
+    fn new(txs: impl Iterator<Item = Tx>) -> Self {
+        let mut fingerprints: Vec<_> = txs.map(|tx| Fingerprint::of(&tx)).collect();
+        fingerprints.sort_unstable_by_key(|fingerprint| fingerprint.prefix);
+        Self(fingerprints)
+    }
+
+    pub(super) fn contains(&self, prefix: u32, is_digest: impl Fn(u64) -> bool) -> bool {
+        self.with_prefix(prefix).any(|twin| is_digest(twin.digest))
+    }
+
+    fn holds(&self, tx: &Tx) -> bool {
+        let fingerprint = Fingerprint::of(tx);
+        self.with_prefix(fingerprint.prefix).any(|twin| *twin == fingerprint)
+    }
+
+    fn with_prefix(&self, prefix: u32) -> impl Iterator<Item = &Fingerprint> {
+        let first = self.0.partition_point(|other| other.prefix < prefix);
+        self.0[first..].iter().take_while(move |other| other.prefix == prefix)
+    }
+}

@@ -1,0 +1,100 @@
+//! A package on its way through the intake.
+
+use ferro_chain::{Tx, Txid};
+use ferro_pool::{Pool, Reason, Refusal};
+
+use super::meter::{BYTES_PER_OP, DECODE_TX_OPS, SIGNATURE_OPS};
+use super::{Arrival, Origin, Outcome, Package, Verdict};
+use crate::parts::{relatives, spends};
+
+/// The memory of a package's place in a queue or the orphanage, beside its transactions.
+const OVERHEAD_BYTES: usize = 384;
+
+/// A package that is queued, being verified, or kept as an orphan.
+#[derive(Clone, Debug)]
+pub(super) struct Candidate {
+    pub origin: Origin,
+    pub token: Option<u64>,
+    pub txs: Package,
+    pub target: Tx,
+    pub priority: u32,
+    /// How many members, at the front, `origin` sent. It is not to blame for the others.
+    pub sent: usize,
+    /// The most that verifying it can cost. It is 0 if no signature is costly.
+    pub verifying_ops: u64,
+    /// The work that it has taken since it was last queued.
+    pub spent_ops: u64,
+    /// The work that its retries as an orphan have counted as.
+    pub retry_ops: u64,
+    /// Whether it is what was left of a refused package, and not something that anyone sent.
+    pub is_remainder: bool,
+}
+
+impl Candidate {
+    pub fn new(arrival: Arrival, pool: &Pool) -> Self {
+        let Arrival { origin, token, txs, target, priority } = arrival;
+        let target = txs.iter().find(|tx| tx.txid() == target).or(txs.last());
+        Self {
+            origin,
+            token: Some(token),
+            target: target.expect("a package is not empty").clone(),
+            priority,
+            sent: txs.len(),
+            verifying_ops: verifying_ops(pool.costly_signatures(&txs), &txs),
+            spent_ops: receiving_ops(&txs),
+            retry_ops: 0,
+            is_remainder: false,
+            txs,
+        }
+    }
+
+    /// Its size as a job, for ranking. What it is charged is metered later.
+    pub fn size_ops(&self) -> u64 {
+        receiving_ops(&self.txs) + self.verifying_ops
+    }
+
+    pub fn allocated_bytes(&self) -> usize {
+        OVERHEAD_BYTES + self.txs.iter().map(Tx::allocated_bytes).sum::<usize>()
+    }
+
+    pub fn was_sent(&self, txid: Txid) -> bool {
+        self.txs[..self.sent].iter().any(|tx| tx.txid() == txid)
+    }
+
+    /// Whether its origin must have known of a fault that makes a member invalid everywhere.
+    pub fn is_to_blame(&self, refusal: &Refusal) -> bool {
+        // A courier's other faults may be in an ancestor that it took from a disconnected block.
+        let is_courier = matches!(self.origin, Origin::Courier(_));
+        refusal.culprit.is_some_and(|culprit| self.was_sent(culprit))
+            && (!is_courier || refusal.reason == Reason::ScriptFailed)
+    }
+
+    /// Drops the members that the target does not descend from, and says whether there were any.
+    pub fn keep_only_ancestors(&mut self) -> bool {
+        let target = self.txs.iter().position(|tx| *tx == self.target);
+        let mut kept =
+            relatives(target.into_iter().collect(), &spends(&self.txs), |it| (it.1, it.0));
+        if kept.len() == self.txs.len() {
+            return false;
+        }
+        kept.sort_unstable();
+        self.sent = kept.partition_point(|&position| position < self.sent);
+        self.txs = kept.into_iter().map(|position| self.txs[position].clone()).collect();
+        true
+    }
+
+    pub fn into_verdict(self, outcome: Outcome) -> Verdict {
+        let Self { origin, token, txs, target, spent_ops: cost_ops, .. } = self;
+        Verdict { origin, token, txs, target, outcome, cost_ops }
+    }
+}
+
+/// What it took to read, decrypt and hash these transactions.
+pub(crate) fn receiving_ops(txs: &[Tx]) -> u64 {
+    txs.iter().map(|tx| DECODE_TX_OPS + u64::from(tx.size()) / BYTES_PER_OP).sum()
+}
+
+/// What verifying that many costly signatures of `txs` takes. The first one hashes the transaction.
+pub(super) fn verifying_ops(signatures: usize, txs: &[Tx]) -> u64 {
+    if signatures == 0 { 0 } else { SIGNATURE_OPS * signatures as u64 + receiving_ops(txs) }
+}

@@ -1,0 +1,107 @@
+//! Submitting one package to the pool, with the relatives that give it the best chance.
+
+use ferro_chain::{Tx, Txid};
+use ferro_pool::{Accepted, Options, Pool, Reason, Refusal, Sender};
+
+use super::candidate::Candidate;
+use super::unpaid::Unpaid;
+use super::{Context, Origin, Package, Scope};
+
+/// The most transactions in one package.
+pub(super) const MAX_PACKAGE_TXS: usize = 64;
+/// Once a package has taken this much work, about 2 ms, it is not tried with fewer members too.
+/// Otherwise one more member would double the longest turn that a stranger can cause.
+const SECOND_TRY_OPS: u64 = 130_000;
+
+/// Judges a candidate. Its members may change, and then the answer is about those that it has.
+pub(super) fn judge(
+    candidate: &mut Candidate,
+    unpaid: &Unpaid,
+    quote_ops: u64,
+    cx: &mut Context<'_>,
+) -> Result<Accepted, Refusal> {
+    let (unix_s, sender) = (cx.clock.unix_s().into(), Sender::Peer { quote_ops });
+    let options = Options { unix_s, sender, ..Options::default() };
+    let (start_ops, mut may_grow) = (cx.pool.metered_ops(), true);
+    loop {
+        let refusal = match cx.pool.submit(&candidate.txs, cx.view, options) {
+            Err(refusal) => refusal,
+            accepted => return accepted,
+        };
+        if may_grow && add_relatives(candidate, &refusal, unpaid, cx.pool) {
+            continue;
+        }
+        // Relatives that a peer sent to help may be the trouble.
+        let may_shrink = matches!(candidate.origin, Origin::Gossip(_))
+            && refusal.reason != Reason::Unverified
+            && invalid_member(&refusal).is_none_or(|culprit| !candidate.was_sent(culprit))
+            && (2..=MAX_PACKAGE_TXS).contains(&candidate.txs.len())
+            && cx.pool.metered_ops() - start_ops < SECOND_TRY_OPS;
+        if !(may_shrink && candidate.keep_only_ancestors()) {
+            return Err(refusal);
+        }
+        may_grow = false;
+    }
+}
+
+/// Adds what this node has that could cure `refusal`, and says whether there was any.
+fn add_relatives(
+    candidate: &mut Candidate,
+    refusal: &Refusal,
+    unpaid: &Unpaid,
+    pool: &Pool,
+) -> bool {
+    let txs = &mut candidate.txs;
+    match (refusal.reason, candidate.origin) {
+        (_, Origin::Courier(_)) => false,
+        // Its members may be connected only through pooled ones, which nobody sends twice.
+        (Reason::PackageNotConnected, _) => {
+            let parents = |tx: &Tx| tx.outpoints().map(|spent| spent.txid).collect();
+            grow(txs, parents, |txid| pool.tx(pool.key_of(txid)?))
+        }
+        (Reason::MissingInputs, _) => unpaid.add_ancestors(txs),
+        // Children may pay for a parent only together.
+        (reason, Origin::Fork) => reason.is_fee() && unpaid.add_relatives(txs),
+        _ => false,
+    }
+}
+
+/// Adds what `find` has of the members' `relatives`, and of theirs. Says whether it added any.
+pub(super) fn grow<'a>(
+    package: &mut Package,
+    relatives: impl Fn(&Tx) -> Vec<Txid>,
+    find: impl Fn(&Txid) -> Option<&'a Tx>,
+) -> bool {
+    let (before, mut next, mut added_vbytes) = (package.len(), 0, 0);
+    while next < package.len() {
+        for tx in relatives(&package[next]).iter().filter_map(&find) {
+            // No package is larger, and a small child must not have us look through megabytes.
+            let has_room = package.len() < MAX_PACKAGE_TXS && added_vbytes <= 101_000;
+            if has_room && package.iter().all(|member| member.txid() != tx.txid()) {
+                added_vbytes += tx.vsize();
+                package.push(tx.clone());
+            }
+        }
+        next += 1;
+    }
+    package.len() > before
+}
+
+/// The member that is invalid on every node. A fault of the whole package is nobody's, since we may
+/// have put the package together ourselves.
+pub(super) fn invalid_member(refusal: &Refusal) -> Option<Txid> {
+    refusal.culprit.filter(|_| refusal.reason.sender_is_to_blame())
+}
+
+/// Which relatives could change a refusal. A transaction with none is judged on its own bytes. For
+/// any other, a peer may hold better.
+pub(super) fn lacking(txs: &[Tx], refusal: &Refusal, pool: &Pool) -> Option<Scope> {
+    let has_pooled_parent = |tx: &Tx| tx.outpoints().any(|spent| pool.contains(&spent.txid));
+    if refusal.missing.is_empty() && txs.len() == 1 && !has_pooled_parent(&txs[0]) {
+        None
+    } else if refusal.reason.is_fee() {
+        Some(Scope::Cluster)
+    } else {
+        Some(Scope::Ancestors)
+    }
+}

@@ -1,0 +1,76 @@
+//! The packages that one origin has waiting.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::candidate::Candidate;
+
+/// One turn in this many goes to the oldest package. Otherwise a forwarder that is fed junk which
+/// claims to pay well would never get a rescue judged.
+const OLDEST_EVERY: u64 = 4;
+
+#[derive(Default)]
+pub(super) struct Line {
+    by_arrival: BTreeMap<u64, Candidate>,
+    /// Highest first, and then oldest, which keeps parents before their children.
+    by_priority: BTreeSet<(Reverse<u32>, u64)>,
+    arrivals: u64,
+    turns: u64,
+    bytes: usize,
+}
+
+impl Line {
+    pub fn push(&mut self, candidate: Candidate) {
+        self.arrivals += 1;
+        self.bytes += candidate.allocated_bytes();
+        self.by_priority.insert((Reverse(candidate.priority), self.arrivals));
+        self.by_arrival.insert(self.arrivals, candidate);
+    }
+
+    /// What [`pop`](Self::pop) would take.
+    pub fn peek(&self) -> Option<&Candidate> {
+        self.by_arrival.get(&self.next()?)
+    }
+
+    pub fn pop(&mut self) -> Option<Candidate> {
+        let next = self.next()?;
+        self.turns += 1;
+        self.remove(next)
+    }
+
+    pub fn pop_worst(&mut self) -> Option<Candidate> {
+        self.remove(self.by_priority.last()?.1)
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn into_candidates(self) -> impl Iterator<Item = Candidate> {
+        self.by_arrival.into_values()
+    }
+
+    pub fn assert_invariants(&self) {
+        let listed = self.by_arrival.iter().map(|(arrival, it)| (Reverse(it.priority), *arrival));
+        assert_eq!(listed.collect::<BTreeSet<_>>(), self.by_priority);
+        assert_eq!(
+            self.by_arrival.values().map(Candidate::allocated_bytes).sum::<usize>(),
+            self.bytes
+        );
+    }
+
+    fn next(&self) -> Option<u64> {
+        if self.turns % OLDEST_EVERY == OLDEST_EVERY - 1 {
+            self.by_arrival.keys().next().copied()
+        } else {
+            self.by_priority.first().map(|(_, arrival)| *arrival)
+        }
+    }
+
+    fn remove(&mut self, arrival: u64) -> Option<Candidate> {
+        let candidate = self.by_arrival.remove(&arrival)?;
+        self.by_priority.remove(&(Reverse(candidate.priority), arrival));
+        self.bytes -= candidate.allocated_bytes();
+        Some(candidate)
+    }
+}

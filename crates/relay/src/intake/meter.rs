@@ -1,0 +1,214 @@
+//! Each origin's account of the work that it has caused in vain.
+//!
+//! Work is counted in operations of about 15 ns. Work that adds to the pool is paid for by fees, and
+//! earns credit. The rest is *debt*. Identities are free, so debt is not forgiven link by link: each
+//! class of origin has one rate of forgiveness, which its debtors share equally. However many links
+//! an attacker opens, together they get that rate, and a link that wastes less than its share of it
+//! never runs up a debt.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::Origin;
+use crate::Moment;
+
+pub(super) const NANOS_PER_OP: u64 = 15;
+/// Reading, decrypting and hashing.
+pub(super) const BYTES_PER_OP: u64 = 3;
+/// Decoding one transaction, beside its bytes.
+pub(super) const DECODE_TX_OPS: u64 = 100;
+/// Verifying one ECDSA signature.
+pub(super) const SIGNATURE_OPS: u64 = 3_000;
+
+const OPS_PER_MS: u64 = 1_000_000 / NANOS_PER_OP;
+/// What all the debtors of one class are forgiven in a second, and the most for one of them.
+const FORGIVEN_OPS_PER_S: (u64, u64) = (200 * OPS_PER_MS, 30 * OPS_PER_MS);
+/// The debt that they may run up between them, and the most for one.
+const TOLERATED_OPS: (u64, u64) = (50 * OPS_PER_MS, 20 * OPS_PER_MS);
+/// However many debtors there are, each may owe this. It is less than a handshake costs, so a new
+/// identity gains an attacker little, and it is enough for a wallet's first few refusals.
+const LEAST_TOLERATED_OPS: u64 = OPS_PER_MS / 5;
+/// What a package that adds to the pool earns, and the most that can be saved up.
+const CREDIT_OPS: (u64, u64) = (OPS_PER_MS, 50 * OPS_PER_MS);
+/// A closed link stays a debtor until it has paid, or hanging up would be a way to a larger share.
+/// This bounds how many do.
+const MAX_DEBTORS: usize = 32_768;
+/// Debts are kept in millionths of an operation, so that a microsecond's share is not lost.
+const MICRO: u128 = 1_000_000;
+
+/// Origins that compete with each other. No class can take another's share of anything.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Class {
+    /// Gossip peers that we dialled, and builders.
+    Chosen,
+    /// Gossip peers that anyone could be.
+    Inbound,
+    Courier,
+    Fork,
+}
+
+impl Class {
+    pub const COUNT: usize = 4;
+}
+
+/// What an origin is ranked by.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Standing {
+    pub class: Class,
+    /// Its debt, with the checks under way that may yet turn out to be in vain.
+    pub owed_ops: u64,
+    /// When it last had a turn, or else when it connected.
+    pub served_at: Moment,
+}
+
+#[derive(Default)]
+pub(super) struct Meter {
+    accounts: BTreeMap<Origin, Account>,
+    ledgers: [Ledger; Class::COUNT],
+}
+
+struct Account {
+    class: Class,
+    /// Its debt is what its ledger's `forgiven` lacks of this.
+    paid_at: u128,
+    /// Credit puts off a suspension, and does not improve a rank. Otherwise many links could each
+    /// buy a little, and spend it together ahead of a new wallet.
+    credit_ops: u64,
+    verifying_ops: u64,
+    served_at: Moment,
+}
+
+/// The debtors of one class.
+#[derive(Default)]
+struct Ledger {
+    /// What a link that had always been in debt would have been forgiven by now.
+    forgiven: u128,
+    as_of: Moment,
+    debtors: BTreeSet<(u128, Origin)>,
+}
+
+impl Meter {
+    pub fn open(&mut self, origin: Origin, class: Class, now: Moment) {
+        let account =
+            Account { class, paid_at: 0, credit_ops: 0, verifying_ops: 0, served_at: now };
+        self.accounts.insert(origin, account);
+    }
+
+    /// Closes an account. What stays of its debt is no more than a link may owe without a pause.
+    pub fn close(&mut self, origin: Origin) {
+        let Some(mut account) = self.accounts.remove(&origin) else { return };
+        let ledger = &mut self.ledgers[account.class as usize];
+        let kept_ops = if ledger.debtors.len() < MAX_DEBTORS { ledger.tolerated_ops() } else { 0 };
+        ledger.set_debt(origin, &mut account, |debt_ops| debt_ops.min(kept_ops));
+    }
+
+    /// Forgives what is due by `now`.
+    pub fn advance(&mut self, now: Moment) {
+        self.ledgers.iter_mut().for_each(|ledger| ledger.advance(now));
+    }
+
+    /// It has none once its account is closed.
+    pub fn standing(&self, origin: Origin) -> Option<Standing> {
+        let account @ &Account { class, verifying_ops, served_at, .. } =
+            self.accounts.get(&origin)?;
+        let owed_ops = self.ledgers[class as usize].debt_ops(account) + verifying_ops;
+        Some(Standing { class, owed_ops, served_at })
+    }
+
+    /// How much more it can waste before it is over its share.
+    pub fn left_ops(&self, origin: Origin) -> u64 {
+        let Some(account) = self.accounts.get(&origin) else { return 0 };
+        let ledger = &self.ledgers[account.class as usize];
+        (ledger.tolerated_ops() + account.credit_ops).saturating_sub(ledger.debt_ops(account))
+    }
+
+    /// Notes a turn, and the most that the check which it started can cost.
+    pub fn note_turn(&mut self, origin: Origin, verifying_ops: u64, now: Moment) {
+        if let Some(account) = self.accounts.get_mut(&origin) {
+            account.served_at = now;
+            account.verifying_ops += verifying_ops;
+        }
+    }
+
+    /// Notes that such a check is over.
+    pub fn note_verified(&mut self, origin: Origin, verifying_ops: u64) {
+        if let Some(account) = self.accounts.get_mut(&origin) {
+            account.verifying_ops -= verifying_ops;
+        }
+    }
+
+    /// Charges work that brought nothing. If that puts `origin` over its share, returns how long it
+    /// will take to be within it again.
+    pub fn charge(&mut self, origin: Origin, ops: u64) -> Option<Duration> {
+        let account = self.accounts.get_mut(&origin)?;
+        let ledger = &mut self.ledgers[account.class as usize];
+        let over_ops = (ledger.debt_ops(account) + ops).saturating_sub(ledger.tolerated_ops());
+        let covered_ops = over_ops.min(account.credit_ops);
+        account.credit_ops -= covered_ops;
+        ledger.set_debt(origin, account, |debt_ops| debt_ops + ops - covered_ops);
+        let micros = (over_ops - covered_ops).saturating_mul(1_000_000) / ledger.share_ops_per_s();
+        (micros > 0).then(|| Duration::from_micros(micros))
+    }
+
+    /// Credits a package that added to the pool.
+    pub fn reward(&mut self, origin: Origin) {
+        let Some(account) = self.accounts.get_mut(&origin) else { return };
+        let ledger = &mut self.ledgers[account.class as usize];
+        let repaid_ops = ledger.debt_ops(account).min(CREDIT_OPS.0);
+        account.credit_ops = (account.credit_ops + CREDIT_OPS.0 - repaid_ops).min(CREDIT_OPS.1);
+        if repaid_ops > 0 {
+            ledger.set_debt(origin, account, |debt_ops| debt_ops - repaid_ops);
+        }
+    }
+
+    /// Panics unless the ledgers agree with the accounts, and `verifying_ops` with their checks.
+    pub fn assert_invariants(&self, verifying_ops: impl Fn(Origin) -> u64) {
+        for (&origin, account) in &self.accounts {
+            let ledger = &self.ledgers[account.class as usize];
+            let is_listed = ledger.debtors.contains(&(account.paid_at, origin));
+            assert_eq!(is_listed, account.paid_at > ledger.forgiven, "{origin:?}");
+            assert_eq!(account.verifying_ops, verifying_ops(origin), "{origin:?}");
+            assert!(account.credit_ops <= CREDIT_OPS.1);
+        }
+        assert!(
+            self.ledgers.iter().all(|it| it.debtors.len() <= MAX_DEBTORS + self.accounts.len())
+        );
+    }
+}
+
+impl Ledger {
+    fn advance(&mut self, now: Moment) {
+        self.forgiven += (now - self.as_of).as_micros() * u128::from(self.share_ops_per_s());
+        self.as_of = self.as_of.max(now);
+        while self.debtors.first().is_some_and(|(paid_at, _)| *paid_at <= self.forgiven) {
+            self.debtors.pop_first();
+        }
+    }
+
+    fn debt_ops(&self, account: &Account) -> u64 {
+        match account.paid_at.saturating_sub(self.forgiven) {
+            0 => 0,
+            debt => debt.div_ceil(MICRO) as u64,
+        }
+    }
+
+    fn set_debt(&mut self, origin: Origin, account: &mut Account, change: impl FnOnce(u64) -> u64) {
+        self.debtors.remove(&(account.paid_at, origin));
+        account.paid_at = self.forgiven + u128::from(change(self.debt_ops(account))) * MICRO;
+        if account.paid_at > self.forgiven {
+            self.debtors.insert((account.paid_at, origin));
+        }
+    }
+
+    fn share_ops_per_s(&self) -> u64 {
+        self.share_of(FORGIVEN_OPS_PER_S).max(1)
+    }
+
+    fn tolerated_ops(&self) -> u64 {
+        self.share_of(TOLERATED_OPS).max(LEAST_TOLERATED_OPS)
+    }
+
+    fn share_of(&self, (total, most): (u64, u64)) -> u64 {
+        most.min(total / self.debtors.len().max(1) as u64)
+    }
+}

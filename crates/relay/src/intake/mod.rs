@@ -1,0 +1,377 @@
+//! The one way in which a remote package reaches the pool, whether it was requested, pushed, offered
+//! by a courier, kept as an orphan, or read from a fork.
+//!
+//! 1. [`Intake::submit`] only queues it, in its origin's own `line`.
+//! 2. On the node's timer, the `queue` picks packages until a slice of work is done.
+//! 3. The pool applies every rule but the costly signatures (`judge`). Most junk ends here.
+//! 4. If only those are left, a job of the `verifier` checks them, and the pool is asked again.
+//! 5. The `meter` charges the origin for what was really done, unless the pool gained something.
+//!    Debt lowers an origin's place in the queue. A courier that is over its share is also not served,
+//!    or read, until it is within it. A gossip peer never is, since it may be forwarding in good faith.
+//! 6. The [`Verdict`] goes to whoever submitted the package. Refused gossip that may yet pass waits in
+//!    the `orphanage`, and returns to step 1.
+
+mod candidate;
+mod judge;
+mod line;
+mod meter;
+mod orphanage;
+mod queue;
+mod settling;
+mod turns;
+mod unpaid;
+mod verdict;
+mod verifier;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use ferro_chain::ChainView;
+use ferro_pool::{Change, Pool, Reason, RemoveCause, SignatureCheck};
+
+pub(crate) use self::candidate::receiving_ops;
+use self::candidate::{Candidate, verifying_ops};
+use self::meter::{Class, Meter, NANOS_PER_OP, SIGNATURE_OPS};
+use self::orphanage::{Event, Orphanage};
+use self::queue::{Claim, Queue};
+use self::turns::Turns;
+use self::unpaid::Unpaid;
+pub use self::verdict::{Arrival, Origin, Outcome, Package, Scope, Verdict};
+use self::verifier::{Lane, Verifier, Waiter};
+pub use self::verifier::{MAX_LIGHT_JOBS, SignatureJob, SignatureOutcome};
+use crate::{Clock, Direction, LinkId, Moment, Outbox, Peer, Purpose};
+
+/// A slice starts no package after this much work, which is about 1.5 ms.
+const SLICE_OPS: u64 = 100_000;
+/// The intake's own work for one package, and that of whoever takes its verdict.
+const TURN_OPS: u64 = 150;
+/// The most that a courier's quote may take. An honest one takes a fiftieth of it.
+const QUOTE_OPS: u64 = 30_000;
+/// The orphans that are woken, and that expire, in one slice.
+const ORPHANS_PER_SLICE: usize = 128;
+
+/// The rest of the node, as the intake sees it for the length of one call.
+pub struct Context<'a> {
+    /// The time.
+    pub clock: Clock,
+    /// The pool.
+    pub pool: &'a mut Pool,
+    /// The chain under the pool.
+    pub view: &'a dyn ChainView,
+    /// Where links are paused and closed.
+    pub outbox: &'a mut Outbox,
+}
+
+/// Totals since the start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct IntakeStats {
+    /// Work on packages that added to the pool, in operations of about 15 ns.
+    pub useful_ops: u64,
+    /// All other work that was charged to anyone.
+    pub wasted_ops: u64,
+    /// Costly signatures that were verified.
+    pub signatures: u64,
+    /// Packages that were not judged, because the queue was full or their link closed.
+    pub dropped: u64,
+    /// Times that a courier was over its share, and was not read for a while.
+    pub pauses: u64,
+}
+
+/// One node's intake.
+pub struct Intake {
+    meter: Meter,
+    /// One for each lane of the verifier.
+    queues: [Queue; 2],
+    lane_turns: Turns<2>,
+    verifier: Verifier,
+    /// Packages whose check has come back. They have had their wait, and go first.
+    verified: VecDeque<Candidate>,
+    /// The couriers that are over their share, and until when.
+    suspended: BTreeMap<Origin, Moment>,
+    resumptions: BTreeSet<(Moment, Origin)>,
+    orphanage: Orphanage,
+    unpaid: Unpaid,
+    /// No slice starts before this, so that waste never takes over half of the main loop.
+    rests_until: Moment,
+    verdicts: Vec<Verdict>,
+    stats: IntakeStats,
+}
+
+impl Intake {
+    /// Starts with no peers. `seed` must be secret.
+    pub fn new(seed: u64, now: Moment) -> Self {
+        let mut meter = Meter::default();
+        meter.open(Origin::Fork, Class::Fork, now);
+        Self {
+            meter,
+            queues: Default::default(),
+            lane_turns: Turns::default(),
+            verifier: Verifier::default(),
+            verified: VecDeque::new(),
+            suspended: BTreeMap::new(),
+            resumptions: BTreeSet::new(),
+            orphanage: Orphanage::new(seed),
+            unpaid: Unpaid::default(),
+            rests_until: now,
+            verdicts: Vec::new(),
+            stats: IntakeStats::default(),
+        }
+    }
+
+    /// A link has been greeted.
+    pub fn handle_peer_up(&mut self, peer: &Peer, now: Moment) {
+        let is_chosen = peer.direction == Direction::Outbound || peer.is_builder;
+        let (origin, class) = match peer.purpose {
+            Purpose::Gossip if is_chosen => (Origin::Gossip(peer.link), Class::Chosen),
+            Purpose::Gossip => (Origin::Gossip(peer.link), Class::Inbound),
+            Purpose::Courier => (Origin::Courier(peer.link), Class::Courier),
+        };
+        self.meter.open(origin, class, now);
+    }
+
+    /// A link is gone. What it had waiting is [`Outcome::Dropped`].
+    pub fn handle_peer_down(&mut self, link: LinkId) {
+        self.close(Origin::Gossip(link));
+        self.close(Origin::Courier(link));
+    }
+
+    /// Queues a package. It gets exactly one [`Verdict`] with its token.
+    pub fn submit(&mut self, arrival: Arrival, pool: &Pool) {
+        self.enqueue(Candidate::new(arrival, pool));
+    }
+
+    /// Has the node's own signatures verified, ahead of everyone else's. The token comes back from
+    /// [`handle_verified`](Self::handle_verified).
+    pub fn verify(&mut self, token: u64, check: SignatureCheck) {
+        let ops = SIGNATURE_OPS * check.signatures() as u64;
+        self.verifier.push(Lane::of(ops), check, ops, Waiter::Local(token));
+    }
+
+    /// Charges an origin for other work that it has caused, such as answering its questions.
+    pub fn charge(&mut self, origin: Origin, ops: u64, now: Moment, outbox: &mut Outbox) {
+        self.meter.advance(now);
+        self.stats.wasted_ops += ops;
+        if let (Some(span), Origin::Courier(link)) = (self.meter.charge(origin, ops), origin) {
+            let until = now + span;
+            if let Some(earlier) = self.suspended.insert(origin, until) {
+                self.resumptions.remove(&(earlier, origin));
+            }
+            self.resumptions.insert((until, origin));
+            self.stats.pauses += 1;
+            outbox.pause(link, until);
+        }
+        self.rerank(origin);
+    }
+
+    /// Whether an origin's link is up, and has not been closed for an invalid package.
+    pub fn is_open(&self, origin: Origin) -> bool {
+        self.meter.standing(origin).is_some()
+    }
+
+    /// Follows one change of the pool, whatever caused it.
+    pub fn handle_pool_change(&mut self, change: &Change) {
+        match change {
+            Change::Removed { cause: RemoveCause::Confirmed, .. } => {}
+            Change::Added { tx, .. } | Change::Removed { tx, .. } => {
+                self.orphanage.handle_change(&tx.txid());
+            }
+        }
+    }
+
+    /// The tip has moved, which ends every fork.
+    pub fn handle_tip_change(&mut self) {
+        self.unpaid = Unpaid::default();
+        self.orphanage.handle_event(Event::Block);
+    }
+
+    /// Some coins have become cheaper to spend. Wakes the orphans that cannot tell if they are theirs.
+    pub fn wake_orphans(&mut self) {
+        self.orphanage.handle_event(Event::Vacancy);
+    }
+
+    /// When [`handle_timeout`](Self::handle_timeout) is next wanted.
+    pub fn poll_timeout(&self) -> Moment {
+        let has_work = Lane::ALL.into_iter().any(|lane| self.has_turn(lane))
+            || !self.verified.is_empty()
+            || self.orphanage.has_woken();
+        let resumption = self.resumptions.first().map_or(Moment::NEVER, |(at, _)| *at);
+        self.rests_until.max(if has_work { Moment::START } else { resumption })
+    }
+
+    /// Does one slice of the work that waits.
+    pub fn handle_timeout(&mut self, cx: &mut Context<'_>) {
+        let now = cx.clock.now;
+        if now < self.rests_until {
+            return;
+        }
+        self.meter.advance(now);
+        self.resume_due(now);
+        self.orphanage.expire(ORPHANS_PER_SLICE, now);
+        for _ in 0..ORPHANS_PER_SLICE {
+            let Some(orphan) = self.orphanage.take_woken() else { break };
+            self.enqueue(orphan);
+        }
+        let (mut spent_ops, wasted_ops) = (0, self.stats.wasted_ops);
+        while spent_ops < SLICE_OPS
+            && let Some(ops) = self.take_turn(cx)
+        {
+            spent_ops += ops;
+        }
+        let wasted_ops = spent_ops.min(self.stats.wasted_ops - wasted_ops);
+        if spent_ops >= SLICE_OPS {
+            self.rests_until = now + Duration::from_nanos(2 * NANOS_PER_OP * wasted_ops);
+        }
+    }
+
+    /// Takes the next job. Its outcome must come back to [`handle_verified`](Self::handle_verified).
+    pub fn poll_job(&mut self) -> Option<SignatureJob> {
+        self.verifier.poll_job()
+    }
+
+    /// Tells the pool what a job has found. Returns the tokens of the node's own checks in it.
+    pub fn handle_verified(&mut self, outcome: SignatureOutcome, pool: &mut Pool) -> Vec<u64> {
+        let mut tokens = Vec::new();
+        for (waiter, verified) in self.verifier.finish(outcome) {
+            pool.note_verified(&verified);
+            self.stats.signatures += verified.signatures() as u64;
+            match waiter {
+                Waiter::Local(token) => tokens.push(token),
+                Waiter::Remote(mut candidate, most_ops) => {
+                    self.meter.note_verified(candidate.origin, most_ops);
+                    candidate.spent_ops += verifying_ops(verified.signatures(), &candidate.txs);
+                    self.verified.push_back(candidate);
+                }
+            }
+        }
+        tokens
+    }
+
+    /// Takes the verdicts that have been reached, oldest first.
+    pub fn take_verdicts(&mut self) -> Vec<Verdict> {
+        std::mem::take(&mut self.verdicts)
+    }
+
+    /// Totals since the start.
+    pub fn stats(&self) -> IntakeStats {
+        self.stats
+    }
+
+    /// The memory of the packages that wait for their turn.
+    pub fn queued_bytes(&self) -> usize {
+        self.queues.iter().map(Queue::bytes).sum()
+    }
+
+    /// The memory of the orphans.
+    pub fn orphan_bytes(&self) -> usize {
+        self.orphanage.bytes()
+    }
+
+    /// Panics unless its parts agree with each other and keep their bounds. It is slow.
+    pub fn assert_invariants(&self) {
+        self.queues.iter().for_each(|queue| queue.assert_invariants(|origin| self.claim(origin)));
+        self.meter.assert_invariants(|origin| self.verifier.ops_for(origin));
+        self.orphanage.assert_invariants(|origin| self.is_open(origin));
+        let due = self.suspended.iter().map(|(origin, until)| (*until, *origin));
+        assert_eq!(due.collect::<BTreeSet<_>>(), self.resumptions);
+        assert!(self.suspended.keys().all(|it| matches!(it, Origin::Courier(_))));
+    }
+
+    /// Judges the next package, and returns the work that this took on the main loop.
+    fn take_turn(&mut self, cx: &mut Context<'_>) -> Option<u64> {
+        if let Some(candidate) = self.verified.pop_front() {
+            return Some(self.judge(candidate, cx).0);
+        }
+        let has_turn = Lane::ALL.map(|lane| self.has_turn(lane));
+        let lane = self.lane_turns.next(|lane| has_turn[lane])?;
+        let (candidate, turn) = self.queues[lane].pop()?;
+        let (judging_ops, verifying_ops) = self.judge(candidate, cx);
+        self.lane_turns.spend(lane, judging_ops);
+        self.queues[lane].spend(turn, judging_ops + verifying_ops);
+        Some(judging_ops)
+    }
+
+    /// Returns the work that was done, and the most that the check which it started can cost.
+    fn judge(&mut self, mut candidate: Candidate, cx: &mut Context<'_>) -> (u64, u64) {
+        let (origin, start_ops) = (candidate.origin, cx.pool.metered_ops());
+        if !self.is_open(origin) {
+            self.drop_candidate(candidate);
+            return (TURN_OPS, 0);
+        }
+        let quote_ops = match origin {
+            Origin::Courier(_) => self.meter.left_ops(origin).min(QUOTE_OPS),
+            _ => 0,
+        };
+        let answer = judge::judge(&mut candidate, &self.unpaid, quote_ops, cx);
+        let unverified = answer.as_ref().err().filter(|it| it.reason == Reason::Unverified);
+        let check = unverified.map(|it| cx.pool.signature_check_for(it, &candidate.txs, cx.view));
+        let mut ops = TURN_OPS + cx.pool.metered_ops() - start_ops;
+        candidate.spent_ops += ops;
+        let mut most_ops = 0;
+        if let Some(check) = check {
+            let check = check.expect("the pool has just found the coins");
+            most_ops = verifying_ops(check.signatures(), &candidate.txs);
+            let lane = Lane::of(most_ops);
+            self.verifier.push(lane, check, most_ops + ops, Waiter::Remote(candidate, most_ops));
+        } else {
+            ops += self.settle(candidate, answer, cx);
+        }
+        self.meter.note_turn(origin, most_ops, cx.clock.now);
+        self.rerank(origin);
+        (ops, most_ops)
+    }
+
+    fn enqueue(&mut self, candidate: Candidate) {
+        let Some(claim) = self.claim(candidate.origin) else {
+            return self.drop_candidate(candidate);
+        };
+        let lane = Lane::of(candidate.verifying_ops);
+        for dropped in self.queues[lane as usize].push(candidate, claim) {
+            self.drop_candidate(dropped);
+        }
+    }
+
+    fn drop_candidate(&mut self, candidate: Candidate) {
+        if candidate.token.is_some() {
+            self.stats.dropped += 1;
+            self.verdicts.push(candidate.into_verdict(Outcome::Dropped));
+        }
+    }
+
+    fn close(&mut self, origin: Origin) {
+        let Some(standing) = self.meter.standing(origin) else { return };
+        self.meter.close(origin);
+        self.orphanage.remove_origin(origin);
+        if let Some(until) = self.suspended.remove(&origin) {
+            self.resumptions.remove(&(until, origin));
+        }
+        for lane in 0..self.queues.len() {
+            self.queues[lane].remove(origin, standing.class).for_each(|it| self.drop_candidate(it));
+        }
+    }
+
+    fn resume_due(&mut self, now: Moment) {
+        for _ in 0..SLICE_OPS / TURN_OPS {
+            let Some(&(due, origin)) = self.resumptions.first().filter(|it| it.0 <= now) else {
+                return;
+            };
+            self.resumptions.remove(&(due, origin));
+            self.suspended.remove(&origin);
+            self.rerank(origin);
+        }
+    }
+
+    fn has_turn(&self, lane: Lane) -> bool {
+        self.queues[lane as usize].has_turn() && self.verifier.has_room(lane)
+    }
+
+    fn rerank(&mut self, origin: Origin) {
+        if let Some(claim) = self.claim(origin) {
+            self.queues.iter_mut().for_each(|queue| queue.rerank(claim));
+        }
+    }
+
+    fn claim(&self, origin: Origin) -> Option<Claim> {
+        let is_suspended = self.suspended.contains_key(&origin);
+        Some(Claim { origin, standing: self.meter.standing(origin)?, is_suspended })
+    }
+}

@@ -1,0 +1,188 @@
+//! Whose package is judged next.
+//!
+//! Before its signatures are verified, all that a package says is free to fake: its fee, and the
+//! coins that it names. So the order goes only by what cannot be faked. The classes of origin share
+//! the work equally, and within a class two orders do:
+//!
+//! - **Cheapest first**: what an origin owes, plus the size of its next package. A small package
+//!   from a link with no debt, such as a new wallet's first rescue, waits only for others like it,
+//!   and each of those that fails puts its sender behind.
+//! - **Longest unserved first**, counting from when the link opened. Nothing starves, and a large
+//!   package on an old link is not kept waiting by a stream of new identities.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::Origin;
+use super::candidate::Candidate;
+use super::line::Line;
+use super::meter::{Class, Standing};
+use super::turns::Turns;
+
+/// The memory that one class can fill in one queue. Beyond it, the origin with the most queued and
+/// owed loses its worst package, so a flood pushes out only itself.
+const CLASS_BYTES: usize = 24 << 20;
+/// The same for one origin. It holds the largest window of requests, and bounds the work of
+/// dropping what a closed link had queued.
+const LINE_BYTES: usize = 4 << 20;
+const ORDERS: usize = 2;
+
+#[derive(Default)]
+pub(super) struct Queue {
+    classes: [ClassQueue; Class::COUNT],
+    turns: Turns<{ Class::COUNT }>,
+}
+
+/// Says whom to charge for the work on a package that was taken.
+#[derive(Clone, Copy)]
+pub(super) struct Turn {
+    class: usize,
+    order: usize,
+}
+
+#[derive(Default)]
+struct ClassQueue {
+    lines: BTreeMap<Origin, (Line, Rank)>,
+    orders: [BTreeSet<(u64, Origin)>; ORDERS],
+    by_load: BTreeSet<(u64, Origin)>,
+    turns: Turns<ORDERS>,
+    bytes: usize,
+}
+
+/// A line's keys in the indexes. One that is suspended has no place in the orders.
+#[derive(Clone, Copy, Default)]
+struct Rank {
+    orders: [Option<u64>; ORDERS],
+    load: Option<u64>,
+}
+
+/// An origin, and all that decides its place.
+#[derive(Clone, Copy)]
+pub(super) struct Claim {
+    pub origin: Origin,
+    pub standing: Standing,
+    pub is_suspended: bool,
+}
+
+impl Queue {
+    /// Queues a package, and returns those that had to go to make room.
+    pub fn push(&mut self, candidate: Candidate, claim: Claim) -> Vec<Candidate> {
+        let class = &mut self.classes[claim.standing.class as usize];
+        class.bytes += candidate.allocated_bytes();
+        class.lines.entry(claim.origin).or_default().0.push(candidate);
+        class.rerank(claim);
+        let mut dropped = Vec::new();
+        while class.lines.get(&claim.origin).is_some_and(|(line, _)| line.bytes() > LINE_BYTES) {
+            dropped.extend(class.take(claim.origin, Line::pop_worst));
+        }
+        while class.bytes > CLASS_BYTES
+            && let Some(&(_, origin)) = class.by_load.last()
+        {
+            dropped.extend(class.take(origin, Line::pop_worst));
+        }
+        dropped
+    }
+
+    pub fn has_turn(&self) -> bool {
+        self.classes.iter().any(ClassQueue::has_turn)
+    }
+
+    /// Takes the next package. The caller then reports its work, and reranks its origin.
+    pub fn pop(&mut self) -> Option<(Candidate, Turn)> {
+        let index = self.turns.next(|class| self.classes[class].has_turn())?;
+        let class = &mut self.classes[index];
+        let order = class.turns.next(|_| true)?;
+        let &(_, origin) = class.orders[order].first()?;
+        Some((class.take(origin, Line::pop)?, Turn { class: index, order }))
+    }
+
+    pub fn spend(&mut self, turn: Turn, ops: u64) {
+        self.turns.spend(turn.class, ops);
+        self.classes[turn.class].turns.spend(turn.order, ops);
+    }
+
+    pub fn rerank(&mut self, claim: Claim) {
+        self.classes[claim.standing.class as usize].rerank(claim);
+    }
+
+    /// Takes all that an origin has waiting.
+    pub fn remove(
+        &mut self,
+        origin: Origin,
+        class: Class,
+    ) -> impl Iterator<Item = Candidate> + use<> {
+        self.classes[class as usize].remove(origin).into_candidates()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.classes.iter().map(|class| class.bytes).sum()
+    }
+
+    /// Panics unless the indexes agree with the lines, and with each origin's `claim`.
+    pub fn assert_invariants(&self, claim: impl Fn(Origin) -> Option<Claim>) {
+        for ClassQueue { lines, orders, by_load, bytes, .. } in &self.classes {
+            for (origin, (line, rank)) in lines {
+                line.assert_invariants();
+                assert!((1..=LINE_BYTES).contains(&line.bytes()));
+                let claim = claim(*origin).expect("a closed link has nothing queued");
+                assert!(rank.orders.iter().all(|key| key.is_none() == claim.is_suspended));
+            }
+            let index = |key: &dyn Fn(&Rank) -> Option<u64>| -> BTreeSet<_> {
+                lines.iter().filter_map(|(origin, (_, rank))| Some((key(rank)?, *origin))).collect()
+            };
+            (0..ORDERS).for_each(|at| assert_eq!(orders[at], index(&|rank| rank.orders[at])));
+            assert_eq!(*by_load, index(&|rank| rank.load));
+            assert_eq!(*bytes, lines.values().map(|(line, _)| line.bytes()).sum::<usize>());
+            assert!(*bytes <= CLASS_BYTES);
+        }
+    }
+}
+
+impl ClassQueue {
+    fn has_turn(&self) -> bool {
+        !self.orders[0].is_empty()
+    }
+
+    fn take(
+        &mut self,
+        origin: Origin,
+        pick: fn(&mut Line) -> Option<Candidate>,
+    ) -> Option<Candidate> {
+        let (line, _) = self.lines.get_mut(&origin)?;
+        let candidate = pick(line)?;
+        self.bytes -= candidate.allocated_bytes();
+        if line.bytes() == 0 {
+            self.remove(origin);
+        }
+        Some(candidate)
+    }
+
+    fn remove(&mut self, origin: Origin) -> Line {
+        let (line, rank) = self.lines.remove(&origin).unwrap_or_default();
+        self.bytes -= line.bytes();
+        self.move_keys(origin, rank, Rank::default());
+        line
+    }
+
+    fn rerank(&mut self, Claim { origin, standing, is_suspended }: Claim) {
+        let Some((line, rank)) = self.lines.get_mut(&origin) else { return };
+        let size_ops = line.peek().map_or(0, Candidate::size_ops);
+        let orders = [standing.owed_ops + size_ops, standing.served_at.as_micros()];
+        // Only the order of magnitude counts, so that this key seldom moves.
+        let load = (standing.owed_ops + line.bytes() as u64).next_power_of_two();
+        let new =
+            Rank { orders: orders.map(|key| (!is_suspended).then_some(key)), load: Some(load) };
+        let old = std::mem::replace(rank, new);
+        self.move_keys(origin, old, new);
+    }
+
+    fn move_keys(&mut self, origin: Origin, old: Rank, new: Rank) {
+        let indexes = self.orders.iter_mut().chain([&mut self.by_load]);
+        let keys = |rank: Rank| rank.orders.into_iter().chain([rank.load]);
+        for (index, (old, new)) in indexes.zip(keys(old).zip(keys(new))) {
+            if old != new {
+                old.inspect(|&key| _ = index.remove(&(key, origin)));
+                index.extend(new.map(|key| (key, origin)));
+            }
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! What follows from the pool's answer: the charge, the verdict, and any second chance.
+
+use ferro_chain::Tx;
+use ferro_pool::blockers::Blockers;
+use ferro_pool::{Accepted, Pool, Refusal};
+
+use super::candidate::Candidate;
+use super::judge::{invalid_member, lacking};
+use super::{Arrival, Context, Intake, Origin, Outcome, Package};
+use crate::CloseReason;
+use crate::parts::{connected_parts, relatives, spends};
+
+/// A refused package gets no more second chances once they have taken this much work. It is what
+/// keeps a bump loop from having its losers judged for ever.
+const RETRY_OPS: u64 = 24_000;
+/// The least that one of them counts as, so that there are at most eight.
+const LEAST_RETRY_OPS: u64 = RETRY_OPS / 8;
+/// Looking up one conflict, or one input's neighbours.
+const LOOKUP_OPS: u64 = 20;
+
+impl Intake {
+    /// Ends a package's stay. Returns the work that this took beside the pool's.
+    pub(super) fn settle(
+        &mut self,
+        mut candidate: Candidate,
+        answer: Result<Accepted, Refusal>,
+        cx: &mut Context<'_>,
+    ) -> u64 {
+        let origin = candidate.origin;
+        let mut ops = 0;
+        let outcome = match answer {
+            Ok(accepted) => {
+                self.unpaid.remove(&candidate.txs);
+                self.orphanage.forget(&candidate);
+                Outcome::Accepted(accepted)
+            }
+            Err(refusal) if invalid_member(&refusal).is_some() => Outcome::Invalid(refusal),
+            Err(refusal) => {
+                let inputs: usize = candidate.txs.iter().map(Tx::input_count).sum();
+                ops = LOOKUP_OPS * (refusal.conflicts.len() + 2 * inputs) as u64;
+                self.give_second_chances(&candidate, &refusal, cx);
+                Outcome::Refused { lacks: lacking(&candidate.txs, &refusal, cx.pool), refusal }
+            }
+        };
+        candidate.spent_ops += ops;
+        if matches!(&outcome, Outcome::Accepted(accepted) if accepted.has_added()) {
+            self.stats.useful_ops += candidate.spent_ops;
+            self.meter.reward(origin);
+        } else {
+            self.charge(origin, candidate.spent_ops, cx.clock.now, cx.outbox);
+        }
+        let offender = match &outcome {
+            Outcome::Invalid(refusal) if candidate.is_to_blame(refusal) => {
+                origin.link().map(|link| (link, refusal.reason.as_str()))
+            }
+            _ => None,
+        };
+        // A fee that is lacking must not be held against a parent that nobody sent alone.
+        if !candidate.is_remainder || matches!(outcome, Outcome::Accepted(_)) {
+            self.verdicts.push(candidate.into_verdict(outcome));
+        }
+        if let Some((link, offence)) = offender {
+            cx.outbox.close(link, CloseReason::Misbehaved(offence));
+            self.close(origin);
+        }
+        ops
+    }
+
+    fn give_second_chances(
+        &mut self,
+        refused: &Candidate,
+        refusal: &Refusal,
+        cx: &mut Context<'_>,
+    ) {
+        if refused.origin == Origin::Fork && refusal.reason.is_fee() {
+            self.unpaid.insert(&refused.target);
+            // An orphan that lacks only this parent can now bring it along.
+            self.orphanage.handle_change(&refused.target.txid());
+        }
+        if !matches!(refused.origin, Origin::Gossip(_)) {
+            return;
+        }
+        cx.pool.note_loser(refusal);
+        let counted_ops =
+            if refused.token.is_some() { 0 } else { refused.spent_ops.max(LEAST_RETRY_OPS) };
+        let retry_ops = refused.retry_ops + counted_ops;
+        if retry_ops >= RETRY_OPS || refused.is_remainder {
+            return;
+        }
+        let retry = |candidate| Candidate { token: None, spent_ops: 0, retry_ops, ..candidate };
+        let mut blockers = Blockers::default();
+        blockers.add_refusal(&refused.txs, refusal, cx.pool);
+        self.orphanage.insert(&retry(refused.clone()), &blockers, cx.clock.now);
+        // Only the first refusal leaves remainders, or they would multiply.
+        if refused.token.is_none() {
+            return;
+        }
+        for txs in connected_parts(&untroubled(refused, refusal, cx.pool)) {
+            let (target, priority) = (txs[txs.len() - 1].txid(), refused.priority);
+            let arrival =
+                Arrival { origin: refused.origin, token: 0, txs: txs.into(), target, priority };
+            let candidate = Candidate::new(arrival, cx.pool);
+            self.enqueue(Candidate { is_remainder: true, ..retry(candidate) });
+        }
+    }
+}
+
+/// The members that a refusal was not about, if it was about some. Only a chunk's last child is
+/// offered. So anyone who can attach a child to a payment, and have that child refused at the next
+/// node, could otherwise keep the payment from travelling.
+fn untroubled(refused: &Candidate, refusal: &Refusal, pool: &Pool) -> Package {
+    let txs = &refused.txs[..refused.sent];
+    let lacks_only_feerate = refusal.reason.is_fee() && refusal.conflicts.is_empty();
+    if txs.len() < 2 || lacks_only_feerate {
+        return Package::new();
+    }
+    let is_new = |tx: &Tx| !pool.contains(&tx.txid());
+    let is_at_fault = |tx: &Tx| match refusal.culprit {
+        Some(culprit) => tx.txid() == culprit,
+        None => is_new(tx) && tx.outpoints().any(|spent| pool.spender(&spent).is_some()),
+    };
+    let mut troubled: Vec<usize> = (0..txs.len()).filter(|&at| is_at_fault(&txs[at])).collect();
+    if troubled.is_empty() {
+        troubled.extend(txs.iter().position(|tx| *tx == refused.target));
+    }
+    let troubled = relatives(troubled, &spends(txs), |spend| spend);
+    let kept = (0..txs.len()).filter(|at| !troubled.contains(at)).map(|at| &txs[at]);
+    kept.filter(|tx| is_new(tx)).cloned().collect()
+}

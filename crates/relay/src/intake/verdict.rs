@@ -1,0 +1,92 @@
+//! What goes into the intake, and what comes out.
+
+use ferro_chain::{Tx, Txid};
+use ferro_pool::{Accepted, Refusal};
+use smallvec::SmallVec;
+
+use crate::LinkId;
+
+/// Transactions that travel and are judged together.
+pub type Package = SmallVec<[Tx; 2]>;
+
+/// Where a package came from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Origin {
+    /// A gossip peer delivered or pushed it.
+    Gossip(LinkId),
+    /// Another node's courier offered it.
+    Courier(LinkId),
+    /// A fork with as much work as our chain has confirmed it.
+    Fork,
+}
+
+impl Origin {
+    /// The link that it came over.
+    pub fn link(self) -> Option<LinkId> {
+        match self {
+            Self::Gossip(link) | Self::Courier(link) => Some(link),
+            Self::Fork => None,
+        }
+    }
+}
+
+/// A package to judge.
+#[derive(Clone, Debug)]
+pub struct Arrival {
+    /// Who is charged for it.
+    pub origin: Origin,
+    /// Comes back with its verdict.
+    pub token: u64,
+    /// At least one transaction, in any order.
+    pub txs: Package,
+    /// The member that the others were sent for.
+    pub target: Txid,
+    /// Higher goes first among the packages of this origin. It is only the sender's claim, so it
+    /// never counts against anyone else's.
+    pub priority: u32,
+}
+
+/// What became of a package.
+#[derive(Clone, Debug)]
+pub struct Verdict {
+    /// Who sent it.
+    pub origin: Origin,
+    /// That of its [`Arrival`], which gets exactly one verdict. An orphan's retry has none.
+    pub token: Option<u64>,
+    /// What was judged in the end. Relatives may have been added or left out.
+    pub txs: Package,
+    /// The member that the others were sent for.
+    pub target: Tx,
+    /// What happened.
+    pub outcome: Outcome,
+    /// All the work that it took, signatures included, in operations of about 15 ns.
+    pub cost_ops: u64,
+}
+
+/// The kinds of [`Verdict`].
+#[derive(Clone, Debug)]
+pub enum Outcome {
+    /// It is in the pool or the chain, whether or not any of it was new.
+    Accepted(Accepted),
+    /// The pool does not take it now. If it came by gossip and that may change, it is an orphan.
+    Refused {
+        /// Why.
+        refusal: Refusal,
+        /// Which relatives could help. With none it was judged on its own bytes alone, and only
+        /// such a refusal may be remembered against it.
+        lacks: Option<Scope>,
+    },
+    /// No node would take it. If the fault was its sender's, the link has been closed.
+    Invalid(Refusal),
+    /// It was not judged, because its link closed or the queue was full.
+    Dropped,
+}
+
+/// Which relatives of a transaction are wanted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Scope {
+    /// Its unconfirmed ancestors.
+    Ancestors,
+    /// Those, and the rest of its cluster, which may pay for them.
+    Cluster,
+}

@@ -1,0 +1,69 @@
+//! Who is to be woken when a transaction enters or leaves the pool, for waiters that strangers make.
+//!
+//! A stranger can have any number of packages wait for one transaction, and then move it. So a change
+//! only marks its key, and the owner takes the waiters a few at a time.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Waiters, each filed under a few keyed hashes. `E` says what happened to a key.
+#[derive(Debug)]
+pub(crate) struct Waiters<W, E> {
+    /// `None` is never stored. It is where the range of a key starts.
+    by_key: BTreeSet<(u64, Option<W>)>,
+    stirred: BTreeMap<u64, E>,
+}
+
+impl<W: Copy + Ord, E: Copy> Waiters<W, E> {
+    pub(crate) fn insert(&mut self, waiter: W, keys: &[u64]) {
+        self.by_key.extend(keys.iter().map(|key| (*key, Some(waiter))));
+    }
+
+    pub(crate) fn remove(&mut self, waiter: W, keys: &[u64]) {
+        keys.iter().for_each(|key| _ = self.by_key.remove(&(*key, Some(waiter))));
+    }
+
+    /// How many filings there are.
+    pub(crate) fn len(&self) -> usize {
+        self.by_key.len()
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.by_key.is_empty()
+    }
+
+    /// Notes that something happened to a key. Of several events, the first is kept.
+    pub(crate) fn stir(&mut self, key: u64, event: E) {
+        if self.first(key).is_some() {
+            self.stirred.entry(key).or_insert(event);
+        }
+    }
+
+    pub(crate) fn is_stirred(&self) -> bool {
+        !self.stirred.is_empty()
+    }
+
+    /// Takes a waiter off a key that has been stirred. Its other keys stay.
+    pub(crate) fn next_woken(&mut self) -> Option<(W, E)> {
+        loop {
+            let (&key, &event) = self.stirred.first_key_value()?;
+            let waiter = self.first(key);
+            self.by_key.remove(&(key, waiter));
+            if self.first(key).is_none() {
+                self.stirred.remove(&key);
+            }
+            if let Some(waiter) = waiter {
+                return Some((waiter, event));
+            }
+        }
+    }
+
+    fn first(&self, key: u64) -> Option<W> {
+        self.by_key.range((key, None)..).next().filter(|it| it.0 == key)?.1
+    }
+}
+
+impl<W, E> Default for Waiters<W, E> {
+    fn default() -> Self {
+        Self { by_key: BTreeSet::new(), stirred: BTreeMap::new() }
+    }
+}
