@@ -59,6 +59,8 @@ pub(super) struct Standing {
     pub owed_ops: u64,
     /// When it last had a turn, or else when it connected.
     pub served_at: Moment,
+    /// Whether it has brought the pool more than it has wasted.
+    pub has_credit: bool,
 }
 
 #[derive(Default)]
@@ -71,8 +73,8 @@ struct Account {
     class: Class,
     /// Its debt is what its ledger's `forgiven` lacks of this.
     paid_at: u128,
-    /// Credit puts off a suspension, and does not improve a rank. Otherwise many links could each
-    /// buy a little, and spend it together ahead of a new wallet.
+    /// Credit puts off a suspension, and does not count against what it owes. Otherwise many links
+    /// could each buy a little, and spend it together ahead of a new wallet.
     credit_ops: u64,
     verifying_ops: u64,
     served_at: Moment,
@@ -112,7 +114,7 @@ impl Meter {
         let account @ &Account { class, verifying_ops, served_at, .. } =
             self.accounts.get(&origin)?;
         let owed_ops = self.ledgers[class as usize].debt_ops(account) + verifying_ops;
-        Some(Standing { class, owed_ops, served_at })
+        Some(Standing { class, owed_ops, served_at, has_credit: account.credit_ops > 0 })
     }
 
     /// How much more it can waste before it is over its share.

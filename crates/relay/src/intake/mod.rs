@@ -18,6 +18,8 @@ mod meter;
 mod orphanage;
 mod queue;
 mod settling;
+#[cfg(test)]
+mod tests;
 mod turns;
 mod unpaid;
 mod verdict;

@@ -7,8 +7,9 @@
 //! - **Cheapest first**: what an origin owes, plus the size of its next package. A small package
 //!   from a link with no debt, such as a new wallet's first rescue, waits only for others like it,
 //!   and each of those that fails puts its sender behind.
-//! - **Longest unserved first**, counting from when the link opened. Nothing starves, and a large
-//!   package on an old link is not kept waiting by a stream of new identities.
+//! - **Longest unserved first**, counting from when the link opened, and links with credit before the
+//!   others. So a large package is not kept waiting by a stream of new identities, nor by any free
+//!   ones if its sender has ever paid a fee here.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -32,6 +33,20 @@ pub(super) struct Queue {
     turns: Turns<{ Class::COUNT }>,
 }
 
+/// The rankings that are being compared.
+#[derive(Clone, Copy, Debug, Default)]
+#[cfg_attr(not(test), expect(dead_code))]
+pub(super) enum Ranking {
+    RoundRobin,
+    Feerate,
+    Coins,
+    Shortest,
+    History,
+    Cheapest,
+    #[default]
+    Mixed,
+}
+
 /// Says whom to charge for the work on a package that was taken.
 #[derive(Clone, Copy)]
 pub(super) struct Turn {
@@ -41,6 +56,7 @@ pub(super) struct Turn {
 
 #[derive(Default)]
 struct ClassQueue {
+    ranking: Ranking,
     lines: BTreeMap<Origin, (Line, Rank)>,
     orders: [BTreeSet<(u64, Origin)>; ORDERS],
     by_load: BTreeSet<(u64, Origin)>,
@@ -64,6 +80,11 @@ pub(super) struct Claim {
 }
 
 impl Queue {
+    #[cfg(test)]
+    pub fn set_ranking(&mut self, ranking: Ranking) {
+        self.classes.iter_mut().for_each(|class| class.ranking = ranking);
+    }
+
     /// Queues a package, and returns those that had to go to make room.
     pub fn push(&mut self, candidate: Candidate, claim: Claim) -> Vec<Candidate> {
         let class = &mut self.classes[claim.standing.class as usize];
@@ -166,7 +187,21 @@ impl ClassQueue {
     fn rerank(&mut self, Claim { origin, standing, is_suspended }: Claim) {
         let Some((line, rank)) = self.lines.get_mut(&origin) else { return };
         let size_ops = line.peek().map_or(0, Candidate::size_ops);
-        let orders = [standing.owed_ops + size_ops, standing.served_at.as_micros()];
+        let seniority = u64::from(!standing.has_credit) << 63 | standing.served_at.as_micros();
+        let worst_first = |key: fn(&Candidate) -> u64| u64::MAX - line.peek().map_or(0, key);
+        let orders = match self.ranking {
+            Ranking::Mixed => [standing.owed_ops + size_ops, seniority],
+            Ranking::RoundRobin => [standing.served_at.as_micros(); 2],
+            Ranking::Feerate => [worst_first(|it| it.priority.into()); 2],
+            Ranking::Coins => {
+                [worst_first(|it| {
+                    it.txs.iter().flat_map(|tx| tx.outputs()).map(|it| it.value_sat).sum()
+                }); 2]
+            }
+            Ranking::Shortest => [size_ops; 2],
+            Ranking::History => [standing.owed_ops; 2],
+            Ranking::Cheapest => [standing.owed_ops + size_ops; 2],
+        };
         // Only the order of magnitude counts, so that this key seldom moves.
         let load = (standing.owed_ops + line.bytes() as u64).next_power_of_two();
         let new =

@@ -1,0 +1,209 @@
+use super::*;
+
+fn child(parent: &Tx, fee_sat: u64) -> Tx {
+    TxBuilder::new([Utxo::of(parent, 0)]).fee_sat(fee_sat).build()
+}
+
+#[test]
+fn signatures_come_last_and_are_verified_once() {
+    let mut rig = Rig::new();
+    let (courier, peer) = (rig.open(Purpose::Courier), rig.open(Purpose::Gossip));
+    rig.submit(courier, &[spend(0..1_400).fee_sat(0).build()], 0);
+    rig.settle();
+    assert_eq!(rig.intake.stats().signatures, 0);
+
+    let txs = rescue(0);
+    rig.submit(courier, &txs, 0);
+    rig.settle();
+    rig.submit(peer, &txs, 0);
+    rig.settle();
+    assert!(rig.holds(&txs));
+    assert_eq!(rig.intake.stats().signatures, 2);
+}
+
+#[test]
+fn a_lighter_twin_is_verified_only_if_it_would_be_swapped_in() {
+    let mut rig = Rig::new();
+    let bait = spend(0..100).fee_sat(20_000);
+    let (light, heavy) = (bait.clone().build(), bait.witness_pad(8).build());
+    rig.plant(&[heavy]);
+    let (peer, before) = (rig.open(Purpose::Gossip), rig.intake.stats().signatures);
+    rig.submit(peer, &[light.clone(), child(&light, 1)], 0);
+    rig.submit(peer, &[light.clone(), child(&light, 200)], 0);
+    rig.settle();
+    assert_eq!(rig.intake.stats().signatures - before, 1);
+
+    rig.submit(peer, &[light.clone(), child(&light, 50_000)], 0);
+    rig.settle();
+    assert_eq!(rig.pool.tx(rig.pool.key_of(&light.txid()).unwrap()), Some(&light));
+}
+
+#[test]
+fn a_rescue_does_not_wait_for_a_heavy_check() {
+    let mut rig = Rig::new();
+    let stranger = rig.open(Purpose::Courier);
+    for first in [10_000, 20_000] {
+        rig.submit(stranger, &[spend(first..first + 1_400).fee_sat(1_000_000).build()], 0);
+    }
+    rig.slice();
+    let heavy = rig.intake.poll_job().unwrap();
+    assert!(!heavy.is_light());
+
+    let wallet = rig.open(Purpose::Courier);
+    rig.submit(wallet, &rescue(0), 0);
+    rig.settle();
+    assert_eq!(rig.pool.len(), 2);
+    rig.finish(heavy);
+    rig.settle();
+    assert_eq!(rig.pool.len(), 4);
+}
+
+#[test]
+fn the_nodes_own_check_goes_before_everything_queued() {
+    let mut rig = Rig::new();
+    let stranger = rig.open(Purpose::Gossip);
+    (10..1_000).for_each(|coin| _ = rig.submit(stranger, &[spend([coin]).fee_sat(900).build()], 0));
+    rig.slice();
+    let mut running: Vec<_> = std::iter::from_fn(|| rig.intake.poll_job()).collect();
+    assert_eq!(running.len(), MAX_LIGHT_JOBS);
+    rig.intake.verify(7, rig.pool.signature_check(&rescue(0), &rig.view).unwrap());
+    rig.finish(running.remove(0));
+    let job = rig.intake.poll_job().unwrap();
+    assert_eq!(rig.finish(job), [7]);
+    assert!(rig.pool.signature_check(&rescue(0), &rig.view).is_none());
+}
+
+#[test]
+fn a_forgery_ends_its_link_and_spoils_nothing_for_the_real_package() {
+    let mut rig = Rig::new();
+    let (forger, honest) = (rig.open(Purpose::Gossip), rig.open(Purpose::Gossip));
+    let [parent, real] = rescue(0);
+    let forged = anchor_child(&parent, 1).fee_sat(15_000).bad_signature().build();
+    assert_eq!(forged.txid(), real.txid());
+    rig.submit(forger, &[parent.clone(), forged], 0);
+    assert!(matches!(rig.settle()[..], [Verdict { outcome: Outcome::Invalid(_), .. }]));
+    assert!(
+        matches!(rig.actions()[..], [LinkAction::Close { link, .. }] if Some(link) == forger.link())
+    );
+    rig.submit(honest, &[parent, real], 0);
+    rig.settle();
+    assert_eq!(rig.pool.len(), 2);
+}
+
+#[test]
+fn a_claim_orders_only_its_senders_own_packages() {
+    let mut rig = Rig::new();
+    let (boaster, wallet) = (rig.open(Purpose::Courier), rig.open(Purpose::Courier));
+    let payment = |coin| [spend([coin]).fee_sat(1_000).build()];
+    (10..3_000).for_each(|coin| _ = rig.submit(boaster, &payment(coin), u32::MAX));
+    (3_000..4_000).for_each(|coin| _ = rig.submit(wallet, &payment(coin), 0));
+    let best = rig.submit(wallet, &rescue(0), 1);
+    assert!(rig.settle().iter().position(|verdict| verdict.token == Some(best)).unwrap() < 8);
+}
+
+#[test]
+fn a_flood_pushes_out_only_itself() {
+    let mut rig = Rig::new();
+    let wallet = rig.open(Purpose::Courier);
+    rig.submit(wallet, &rescue(0), 0);
+    let junk = [spend([9]).fee_sat(0).pad(90_000).build()];
+    for _ in 0..20 {
+        let flooder = rig.open(Purpose::Courier);
+        (0..50).for_each(|_| _ = rig.submit(flooder, &junk, u32::MAX));
+    }
+    rig.intake.assert_invariants();
+    let dropped = rig.intake.take_verdicts();
+    assert!(dropped.len() > 600 && dropped.iter().all(|verdict| verdict.origin != wallet));
+}
+
+#[test]
+fn couriers_together_waste_a_bounded_share_and_a_forwarder_is_never_paused() {
+    let mut rig = Rig::new();
+    let junk = [spend(0..400).fee_sat(0).build()];
+    let forwarder = rig.open(Purpose::Gossip);
+    (0..60).for_each(|_| _ = rig.submit(forwarder, &junk, 0));
+    rig.settle();
+    assert!(rig.actions().is_empty());
+
+    let (before, start) = (rig.intake.stats().wasted_ops, rig.now);
+    for _ in 0..40 {
+        let courier = rig.open(Purpose::Courier);
+        (0..10).for_each(|_| _ = rig.submit(courier, &junk, 0));
+    }
+    rig.settle();
+    let wasted = Duration::from_nanos((rig.intake.stats().wasted_ops - before) * NANOS_PER_OP);
+    assert!(wasted < (rig.now - start) / 3, "{wasted:?} in {:?}", rig.now - start);
+}
+
+#[test]
+fn an_orphan_gets_in_when_its_parent_comes_or_its_conflict_goes() {
+    let mut rig = Rig::new();
+    let peer = rig.open(Purpose::Gossip);
+    let parent = spend([0]).fee_sat(1_000).build();
+    let (orphan, loser) = (child(&parent, 1_000), spend([1]).fee_sat(1_000).build());
+    rig.plant(&[spend([1, 2]).fee_sat(9_000).build()]);
+    rig.submit(peer, std::slice::from_ref(&orphan), 0);
+    rig.submit(peer, std::slice::from_ref(&loser), 0);
+    let lacks = |verdict: &Verdict| match verdict.outcome {
+        Outcome::Refused { lacks, .. } => lacks,
+        _ => panic!("{verdict:?}"),
+    };
+    assert_eq!(rig.settle().iter().map(lacks).collect::<Vec<_>>(), [Some(Scope::Ancestors), None]);
+    rig.plant(&[parent]);
+    rig.plant(&[spend([2]).fee_sat(10_000).build()]);
+    assert!(rig.holds(&[orphan, loser]));
+    assert_eq!(rig.intake.orphan_bytes(), 0);
+}
+
+#[test]
+fn a_bump_loop_does_not_retry_its_losers_for_ever() {
+    let mut rig = Rig::new();
+    let peer = rig.open(Purpose::Gossip);
+    let mut retries = 0;
+    for bump in 0..50 {
+        rig.submit(peer, &[spend([0]).fee_sat(9_000 + 1_000 * bump).build()], 0);
+        retries += rig.settle().iter().filter(|verdict| verdict.token.is_none()).count();
+        if bump == 0 {
+            rig.submit(peer, &[spend([0]).fee_sat(1_000).build()], 0);
+            rig.settle();
+        }
+    }
+    assert_eq!((retries, rig.intake.orphan_bytes()), (8, 0));
+}
+
+#[test]
+fn a_pinned_child_does_not_keep_its_parents_out() {
+    let mut rig = Rig::new();
+    let peer = rig.open(Purpose::Gossip);
+    rig.plant(&[spend([5]).fee_sat(900_000).build()]);
+    let payment = spend([0]).fee_sat(2_000).anchor().build();
+    let rider = TxBuilder::new([Utxo::anchor_of(&payment), Utxo::genesis(5)]).fee_sat(50_000);
+    rig.submit(peer, &[payment.clone(), rider.build()], 0);
+    rig.settle();
+    assert!(rig.holds(&[payment]));
+}
+
+#[test]
+fn a_forks_unpaid_parent_joins_a_child_that_came_first() {
+    let mut rig = Rig::new();
+    let (peer, [parent, child]) = (rig.open(Purpose::Gossip), rescue(0));
+    rig.submit(peer, &[child], 0);
+    rig.settle();
+    rig.submit(Origin::Fork, &[parent], 0);
+    rig.settle();
+    assert_eq!(rig.pool.len(), 2);
+}
+
+#[test]
+fn a_package_that_touches_thousands_of_clusters_is_refused_before_they_are_copied() {
+    let mut rig = Rig::new();
+    let peer = rig.open(Purpose::Gossip);
+    let pooled: Vec<Tx> = (0..1_000).map(|coin| spend([coin]).fee_sat(1_000).build()).collect();
+    pooled.iter().for_each(|tx| _ = rig.submit(peer, std::slice::from_ref(tx), 0));
+    rig.settle();
+    let staged_ops = rig.pool.spent_ops();
+    rig.submit(peer, &[spend(0..1_000).fee_sat(9_000_000).build()], 0);
+    rig.submit(peer, &[TxBuilder::new(pooled.iter().map(|tx| Utxo::of(tx, 0))).build()], 0);
+    assert!(rig.settle().iter().all(|it| matches!(it.outcome, Outcome::Refused { .. })));
+    assert_eq!(rig.pool.spent_ops(), staged_ops);
+}

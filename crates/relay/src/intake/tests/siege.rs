@@ -1,0 +1,302 @@
+//! A builder's intake under thousands of hostile couriers, in virtual time.
+//!
+//! The main loop's time is the metered work, and jobs share two cores. The transport is left out: a
+//! message costs its decoding, and an honest one is read at the next turn. `FERRO_SIEGE=full` runs
+//! 15,000 links for longer, and with `--nocapture` prints how long rescues waited.
+
+use std::collections::VecDeque;
+
+use super::*;
+
+const BYTES_PER_S: u64 = 100_000_000;
+/// What the handshakes' share of a core allows.
+const DIALS_PER_S: u64 = 1_000;
+const READING: Duration = Duration::from_millis(2);
+const RESCUE_EVERY: Duration = Duration::from_millis(50);
+const CORES: usize = 2;
+/// The attacker names coins from here on. It need not own those that it forges for.
+const COINS: u32 = 1 << 31;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Attack {
+    /// One forged signature, which is the smallest job there is, on a huge fee.
+    Small,
+    /// The next rescue's own parent, and a forged child that spends its anchor and its coin.
+    Anchor,
+    /// Nineteen good signatures and a bad one: just under a large wallet's rescue.
+    Medium,
+    /// 1,400 signatures, the last of them bad.
+    Heavy,
+    /// Sound and well paid, but short of its conflict. It never costs its sender the link.
+    Loser,
+    /// The same with 20 coins, which makes it rich.
+    RichLoser,
+    /// Every link saves its `Small` forgery, and all send together.
+    Volley,
+}
+
+impl Attack {
+    const ALL: [Self; 7] = [
+        Self::Small,
+        Self::Anchor,
+        Self::Medium,
+        Self::Heavy,
+        Self::Loser,
+        Self::RichLoser,
+        Self::Volley,
+    ];
+
+    fn package(self, serial: u64, victim_coin: u32) -> Vec<Tx> {
+        let fee_sat = 10_000_000 + serial;
+        let forged = |inputs| {
+            vec![spend(COINS + 100..COINS + 100 + inputs).fee_sat(fee_sat).bad_signature().build()]
+        };
+        match self {
+            Self::Small | Self::Volley => forged(1),
+            Self::Medium => forged(20),
+            Self::Heavy => forged(1_400),
+            Self::Anchor => {
+                let parent = commitment(victim_coin);
+                let child = anchor_child(&parent, victim_coin + 1).fee_sat(fee_sat).bad_signature();
+                vec![parent, child.build()]
+            }
+            Self::Loser => vec![spend([COINS]).fee_sat(fee_sat).build()],
+            Self::RichLoser => vec![spend(COINS..COINS + 20).fee_sat(fee_sat).build()],
+        }
+    }
+}
+
+struct Siege {
+    rig: Rig,
+    attack: Attack,
+    links: usize,
+    /// The hostile links that may send now, and when each of the others may.
+    ready: VecDeque<Origin>,
+    paused: BTreeSet<(Moment, Origin)>,
+    paused_until: BTreeMap<Origin, Moment>,
+    open: BTreeSet<Origin>,
+    dials: u64,
+    sent_bytes: u64,
+    volley_left: usize,
+    cores: [Moment; CORES],
+    jobs: BTreeMap<(Moment, u64), SignatureOutcome>,
+    jobs_started: u64,
+    /// The rescues that have no verdict yet, and the times of the others: for each kind of wallet.
+    waiting: BTreeMap<u64, (Moment, usize)>,
+    times: [Vec<Duration>; 3],
+    next_coin: u32,
+}
+
+impl Siege {
+    /// Returns the longest waits of two signatures on a new link, of 21 on a link that has delivered
+    /// one payment, and of 21 on a link that is only older than the attack.
+    fn run(
+        attack: Attack,
+        links: usize,
+        span: Duration,
+        setup: impl Fn(&mut Intake),
+    ) -> [Duration; 3] {
+        let mut rig = Rig::new();
+        setup(&mut rig.intake);
+        rig.plant(&[spend([COINS]).fee_sat(50_000_000).build()]);
+        // The attacker's first links are older than any wallet's.
+        let ready: VecDeque<_> = (0..links).map(|_| rig.open(Purpose::Courier)).collect();
+        rig.now += Duration::from_secs(60);
+        let rescues = span.as_millis() / RESCUE_EVERY.as_millis();
+        let mut wallets = Vec::new();
+        for coin in (COINS / 2..).take(rescues as usize) {
+            let links = [(); 2].map(|()| rig.open(Purpose::Courier));
+            rig.submit(links[0], &[spend([coin]).fee_sat(200).build()], 0);
+            wallets.push(links);
+        }
+        rig.settle();
+        let (paused, paused_until, jobs, waiting, times) = Default::default();
+        let mut siege = Self {
+            open: ready.iter().copied().collect(),
+            cores: [rig.now; CORES],
+            rig,
+            attack,
+            links,
+            ready,
+            paused,
+            paused_until,
+            jobs,
+            waiting,
+            times,
+            dials: 0,
+            sent_bytes: 0,
+            volley_left: 0,
+            jobs_started: 0,
+            next_coin: 0,
+        };
+        let start = siege.rig.now;
+        let mut rescue_at = start;
+        while siege.rig.now < start + span
+            || !siege.waiting.is_empty() && siege.rig.now < start + 2 * span
+        {
+            siege.read_attackers(siege.rig.now - start);
+            while rescue_at <= siege.rig.now
+                && let Some(wallet) = wallets.pop()
+            {
+                siege.send_rescues(wallet, rescue_at);
+                rescue_at += RESCUE_EVERY;
+            }
+            siege.end_turn();
+        }
+        for (sent, kind) in siege.waiting.into_values() {
+            siege.times[kind].push(siege.rig.now - sent);
+        }
+        siege.rig.intake.assert_invariants();
+        siege.times.map(|times| times.into_iter().max().unwrap_or_default())
+    }
+
+    fn read_attackers(&mut self, elapsed: Duration) {
+        let (micros, until) = (elapsed.as_micros() as u64, self.rig.now + READING);
+        self.dials = self.dials.max((micros * DIALS_PER_S / 1_000_000).saturating_sub(20));
+        while self.dials < micros * DIALS_PER_S / 1_000_000 && self.open.len() < self.links {
+            let origin = self.rig.open(Purpose::Courier);
+            self.open.insert(origin);
+            self.ready.push_front(origin);
+            self.dials += 1;
+        }
+        while let Some(&(due, origin)) = self.paused.first().filter(|it| it.0 <= self.rig.now) {
+            self.paused.remove(&(due, origin));
+            self.ready.push_back(origin);
+        }
+        if self.attack != Attack::Volley || self.volley_left == 0 && self.ready.len() >= self.links
+        {
+            self.volley_left = self.links;
+        }
+        while self.rig.now < until
+            && self.volley_left > 0
+            && self.sent_bytes <= micros * BYTES_PER_S / 1_000_000
+            && let Some(origin) = self.ready.pop_front()
+        {
+            match self.paused_until.get(&origin).filter(|due| **due > self.rig.now) {
+                _ if !self.open.contains(&origin) => {}
+                Some(&due) => _ = self.paused.insert((due, origin)),
+                None => self.attack_from(origin),
+            }
+        }
+    }
+
+    fn attack_from(&mut self, origin: Origin) {
+        let txs = self.attack.package(self.rig.tokens, self.next_coin);
+        self.sent_bytes += txs.iter().map(|tx| u64::from(tx.size())).sum::<u64>();
+        self.spend(TURN_OPS + receiving_ops(&txs));
+        self.rig.submit(origin, &txs, u32::MAX);
+        self.volley_left -= 1;
+        // A forger loses its link, so only one of its packages ever costs a signature.
+        if matches!(self.attack, Attack::Loser | Attack::RichLoser) {
+            self.ready.push_back(origin);
+        }
+    }
+
+    fn send_rescues(&mut self, old_links: [Origin; 2], now: Moment) {
+        let (coin, new_link) = (self.next_coin, self.rig.open(Purpose::Courier));
+        self.next_coin += 100;
+        self.waiting.insert(self.rig.submit(new_link, &rescue(coin), 50_000), (now, 0));
+        for (kind, (link, coin)) in (1..).zip(old_links.into_iter().zip([coin + 10, coin + 50])) {
+            let parent = spend([coin]).fee_sat(0).anchor().build();
+            let inputs =
+                (coin + 1..=coin + 20).map(Utxo::genesis).chain([Utxo::anchor_of(&parent)]);
+            let large = [parent.clone(), TxBuilder::new(inputs).fee_sat(80_000).build()];
+            self.waiting.insert(self.rig.submit(link, &large, 50_000), (now, kind));
+        }
+    }
+
+    fn end_turn(&mut self) {
+        while let Some(done) = self.jobs.first_entry().filter(|it| it.key().0 <= self.rig.now) {
+            self.rig.intake.handle_verified(done.remove(), &mut self.rig.pool);
+        }
+        let before_ops = self.rig.pool.metered_ops();
+        let verdicts = self.rig.slice();
+        self.spend(
+            self.rig.pool.metered_ops() - before_ops + TURN_OPS * verdicts.len() as u64 + 3_000,
+        );
+        for verdict in verdicts {
+            self.take_verdict(&verdict);
+        }
+        while let Some(job) = self.rig.intake.poll_job() {
+            let took = Duration::from_nanos(job.signatures() as u64 * SIGNATURE_OPS * NANOS_PER_OP);
+            // The one heavy job has a third core.
+            let core = self.cores.iter_mut().min().filter(|_| job.is_light());
+            let done = core.map_or(self.rig.now + took, |free_at| {
+                *free_at = self.rig.now.max(*free_at) + took;
+                *free_at
+            });
+            self.jobs_started += 1;
+            self.jobs.insert((done, self.jobs_started), self.rig.run(job));
+        }
+        for action in self.rig.actions() {
+            match action {
+                LinkAction::Pause { link, until } => {
+                    _ = self.paused_until.insert(Origin::Courier(link), until)
+                }
+                LinkAction::Close { link, .. } => _ = self.open.remove(&Origin::Courier(link)),
+                _ => unreachable!("{action:?}"),
+            }
+        }
+    }
+
+    fn take_verdict(&mut self, verdict: &Verdict) {
+        let Rig { intake, outbox, now, .. } = &mut self.rig;
+        let rescue = verdict.token.and_then(|token| self.waiting.remove(&token));
+        if let Outcome::Dropped = verdict.outcome {
+            intake.charge(verdict.origin, verdict.cost_ops, *now, outbox);
+            match rescue {
+                Some(rescue) => {
+                    _ = self
+                        .waiting
+                        .insert(self.rig.submit(verdict.origin, &verdict.txs, 50_000), rescue)
+                }
+                None => self.ready.extend(
+                    matches!(self.attack, Attack::Medium | Attack::Heavy).then_some(verdict.origin),
+                ),
+            }
+        } else if let Some((sent, kind)) = rescue {
+            assert!(matches!(verdict.outcome, Outcome::Accepted(_)), "{verdict:?}");
+            self.times[kind].push(*now - sent);
+        }
+    }
+
+    fn spend(&mut self, ops: u64) {
+        self.rig.now += Duration::from_nanos(ops * NANOS_PER_OP);
+    }
+}
+
+#[test]
+fn rescues_get_through_a_siege() {
+    let is_full = std::env::var_os("FERRO_SIEGE").is_some();
+    let (links, span_s) = if is_full { (15_000, 20) } else { (2_000, 1) };
+    for attack in Attack::ALL {
+        let [new, paying, unknown] = Siege::run(attack, links, Duration::from_secs(span_s), |_| {});
+        println!("{attack:?}: {new:.0?} / {paying:.0?} / {unknown:.0?}");
+        assert!(is_full || new.max(paying) < Duration::from_millis(500), "{attack:?}");
+        // Nothing tells such a link from the attacker's older ones, until each of those has failed once.
+        let each = Duration::from_nanos(32 * SIGNATURE_OPS * NANOS_PER_OP);
+        assert!(unknown < each * links as u32 / CORES as u32, "{attack:?}");
+    }
+}
+
+#[test]
+#[ignore = "it only prints a table"]
+fn rankings() {
+    use crate::intake::queue::Ranking::*;
+    let row = |ranking| {
+        let cell = |attack| {
+            let set = |intake: &mut Intake| {
+                intake.queues.iter_mut().for_each(|it| it.set_ranking(ranking))
+            };
+            let waits = Siege::run(attack, 15_000, Duration::from_secs(20), set);
+            waits.map(|wait| format!("{:.2}", wait.as_secs_f64())).join(" / ")
+        };
+        format!("| {ranking:?} | {} |", Attack::ALL.map(cell).join(" | "))
+    };
+    println!("| | {} |", Attack::ALL.map(|attack| format!("{attack:?}")).join(" | "));
+    std::thread::scope(|scope| {
+        let rankings = [RoundRobin, Feerate, Coins, Shortest, History, Cheapest, Mixed];
+        let rows = rankings.map(|ranking| scope.spawn(move || row(ranking)));
+        rows.into_iter().for_each(|row| println!("{}", row.join().unwrap()));
+    });
+}
