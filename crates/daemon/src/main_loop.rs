@@ -15,6 +15,7 @@ use std::task::{Context, Poll};
 use std::thread;
 use std::time::{Duration, SystemTime};
 
+use cpu_time::ThreadTime;
 use ferro_chain::StoreError;
 use ferro_node::{CallId, Input, Node, Output, Reply, Write};
 use ferro_relay::{Clock, LinkAction, Moment};
@@ -49,6 +50,8 @@ pub(crate) struct MainLoop {
     alarm: Moment,
     pace: Pace,
     turns: TurnTimes,
+    /// The thread's CPU clock when the last turn ended. A turn includes the wake-up before it.
+    cpu_clock: ThreadTime,
     /// Why the node asked to be stopped, if it has.
     damage: Option<StoreError>,
 }
@@ -75,6 +78,10 @@ pub struct TurnTimes {
     pub total: Duration,
     /// The longest.
     pub longest: Duration,
+    /// The most CPU time that one took. Unlike its length, that does not depend on other programs.
+    pub most_cpu: Duration,
+    /// How many took more than 10 ms of CPU time.
+    pub over_10_ms_of_cpu: u64,
 }
 
 impl MainLoop {
@@ -99,6 +106,7 @@ impl MainLoop {
             alarm: Moment::START,
             pace,
             turns: TurnTimes::default(),
+            cpu_clock: ThreadTime::now(),
             damage: None,
         }
     }
@@ -148,7 +156,9 @@ impl MainLoop {
         self.start_writes();
         self.transport.flush();
         self.handle.set_next_tick(self.transport.instant(self.node.gossip().poll_timeout()));
-        self.turns.record(self.transport.now() - started);
+        let cpu_before = std::mem::replace(&mut self.cpu_clock, ThreadTime::now());
+        self.turns
+            .record(self.transport.now() - started, self.cpu_clock.duration_since(cpu_before));
     }
 
     /// Leaves the links unread until `until`, unless the node's timer or a dial cannot wait that
@@ -181,6 +191,7 @@ impl MainLoop {
             let (started, mut is_idle) = (self.transport.now(), true);
             if let Poll::Ready(event) = self.transport.poll_event(cx) {
                 self.handle_event(event);
+                self.transport.charge_for_event();
                 is_idle = false;
             }
             // One message can be hundreds of transactions, so the two share time and not inputs.
@@ -282,8 +293,10 @@ impl MainLoop {
 }
 
 impl TurnTimes {
-    fn record(&mut self, turn: Duration) {
+    fn record(&mut self, turn: Duration, cpu: Duration) {
         self.count += 1;
+        self.most_cpu = self.most_cpu.max(cpu);
+        self.over_10_ms_of_cpu += u64::from(cpu > Duration::from_millis(10));
         self.over_10_ms += u64::from(turn > Duration::from_millis(10));
         self.over_100_ms += u64::from(turn > Duration::from_millis(100));
         self.total += turn;

@@ -22,7 +22,7 @@ use crate::{NodeHandle, logs};
 const MAX_WORKERS: usize = 4;
 
 /// File descriptors kept from couriers, for gossip, handshakes, RPC clients and the disk.
-const RESERVED_FILES: u64 = 2_500;
+const RESERVED_FILES: u64 = 4_800;
 
 /// Why a node could not start, or go on.
 #[derive(Debug, thiserror::Error)]
@@ -77,9 +77,10 @@ async fn serve(config: Config) -> Result<(), StartError> {
     let latency = config.network.latency;
     let address = config.node.listen;
     let source = Some(address.ip()).filter(|ip| !ip.is_unspecified());
+    let builders = config.network.builders.iter().map(|builder| builder.id).collect();
     let mut transport = Transport::new(
         &identity,
-        ferro_transport::Config { latency, source, ..Default::default() },
+        ferro_transport::Config { latency, source, builders, ..Default::default() },
     );
     let listening = transport.listen(address);
     let address =

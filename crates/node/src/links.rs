@@ -41,7 +41,7 @@ impl Node {
             }
             return;
         }
-        let Some(peer) = self.peers.handle_traffic(now, link) else {
+        let Some(peer) = self.peers.handle_traffic(link) else {
             return self
                 .outbox
                 .close(link, CloseReason::Misbehaved("it spoke before the greeting"));
@@ -76,6 +76,7 @@ impl Node {
                 self.peers.handle_dial(&mut self.outbox, self.clock.now, link, contact);
             }
             LinkAction::Pause { link, until } => self.peers.handle_pause(link, until),
+            LinkAction::Credit { link, .. } => self.peers.handle_credit(link),
             LinkAction::Close { link, reason } => self.handle_link_down(link, Some(reason)),
             LinkAction::Send { .. } => {}
         }

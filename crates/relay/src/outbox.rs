@@ -36,6 +36,11 @@ impl Outbox {
         self.actions.push_back(LinkAction::Pause { link, until });
     }
 
+    /// Notes that a courier brought the pool something new, which pays `fee_sat`.
+    pub fn credit(&mut self, link: LinkId, fee_sat: u64) {
+        self.actions.push_back(LinkAction::Credit { link, fee_sat });
+    }
+
     /// Ends a link. Every part hears that it is down before the node takes another input.
     pub fn close(&mut self, link: LinkId, reason: CloseReason) {
         self.actions.push_back(LinkAction::Close { link, reason });
@@ -70,6 +75,14 @@ pub enum LinkAction {
         link: LinkId,
         /// When to read again.
         until: Moment,
+    },
+    /// The link brought the pool something new. Identities are free and fees are not, so it is
+    /// read ahead of other strangers, for a time that grows with the fee.
+    Credit {
+        /// Which link.
+        link: LinkId,
+        /// What the new transactions pay.
+        fee_sat: u64,
     },
     /// Send what is queued if that is quick, and hang up. The link need not be reported as down.
     Close {

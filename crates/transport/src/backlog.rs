@@ -30,16 +30,17 @@ impl Backlog {
         }
     }
 
-    /// Moves the first `len` bytes to `record`.
-    pub(crate) fn take(&mut self, mut len: usize, record: &mut Frames) {
-        while len > 0 {
+    /// Fills `record` with the first bytes. There must be enough.
+    pub(crate) fn take(&mut self, mut record: &mut [u8]) {
+        while !record.is_empty() {
             let Some(piece) = self.pieces.front() else {
-                record.extend(&self.tail.waiting()[..len]);
-                return self.tail.consume(len);
+                record.copy_from_slice(&self.tail.waiting()[..record.len()]);
+                return self.tail.consume(record.len());
             };
-            let part = &piece[self.taken..PIECE_BYTES.min(self.taken + len)];
-            record.extend(part);
-            (len, self.taken) = (len - part.len(), (self.taken + part.len()) % PIECE_BYTES);
+            let part = &piece[self.taken..PIECE_BYTES.min(self.taken + record.len())];
+            let (filled, rest) = record.split_at_mut(part.len());
+            filled.copy_from_slice(part);
+            (record, self.taken) = (rest, (self.taken + part.len()) % PIECE_BYTES);
             if self.taken == 0 {
                 self.pieces.pop_front();
             }
@@ -74,7 +75,7 @@ mod tests {
             assert!(is_tight(&backlog));
         }
         while backlog.len() > 0 {
-            backlog.take(backlog.len().min(10_000), &mut Frames::default());
+            backlog.take(&mut vec![0; backlog.len().min(10_000)]);
             assert!(is_tight(&backlog));
         }
         assert_eq!(backlog.allocated_bytes(), 0);

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use ferro_relay::NodeId;
-use libp2p_identity::{Keypair, PeerId, PublicKey, ed25519};
+use libp2p_identity::{Keypair, ed25519};
 
 /// An ed25519 key. Its public half is the [`NodeId`].
 #[derive(Clone)]
@@ -30,11 +30,4 @@ impl fmt::Debug for Identity {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_tuple("Identity").field(&self.id()).finish()
     }
-}
-
-/// The key inside a libp2p peer id, if it is an ed25519 key: those are short enough to be held
-/// whole instead of hashed.
-pub(crate) fn node_id(peer: PeerId) -> Option<NodeId> {
-    let key = PublicKey::try_decode_protobuf(peer.as_ref().digest()).ok()?;
-    Some(NodeId(key.try_into_ed25519().ok()?.to_bytes()))
 }

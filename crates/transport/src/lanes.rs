@@ -5,20 +5,18 @@
 //! segment of bulk. There are no windows to negotiate: TCP's own slows the sender down.
 
 use std::io;
-use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use ferro_relay::wire::{Lane, Message, WireError};
-use futures::{AsyncRead, AsyncWrite};
 
 use crate::backlog::Backlog;
+use crate::channel::Channel;
 use crate::frames::Frames;
-use crate::handshake::Channel;
 
-/// The most that is encrypted and written at once. Noise keeps buffers as large as the largest
-/// record, so this also bounds what a link holds after a burst.
+/// The most that is encrypted and written at once.
 const RECORD_BYTES: usize = 16 * 1024;
-const READ_BYTES: usize = 4 * 1024;
+/// Records written in one turn. Stops a fast reader with a long backlog from keeping the thread.
+const RECORDS_PER_TURN: usize = 4;
 const HEADER_BYTES: usize = size_of::<u16>();
 /// The header's top bit is the lane, and the rest is the length.
 const LANE_SHIFT: u32 = 15;
@@ -27,8 +25,6 @@ const LANE_SHIFT: u32 = 15;
 pub(crate) struct Lanes {
     channel: Channel,
     outgoing: [Backlog; 2],
-    /// Segments that have left their lanes, and that the channel has not taken yet.
-    record: Frames,
     incoming: [Frames; 2],
     reading: Reading,
 }
@@ -47,8 +43,8 @@ enum Reading {
 
 impl Lanes {
     pub(crate) fn new(channel: Channel) -> Self {
-        let (outgoing, record, incoming, reading) = Default::default();
-        Self { channel, outgoing, record, incoming, reading }
+        let (outgoing, incoming, reading) = Default::default();
+        Self { channel, outgoing, incoming, reading }
     }
 
     /// Where to put what is to be sent in a lane.
@@ -62,36 +58,35 @@ impl Lanes {
         self.outgoing.iter().map(Backlog::len).chain(incoming).sum()
     }
 
-    /// The memory that holds them.
+    /// The memory that holds them, and any records that are half read or half written.
     pub(crate) fn allocated_bytes(&self) -> usize {
         let incoming = self.incoming.iter().map(Frames::allocated_bytes);
-        self.outgoing.iter().map(Backlog::allocated_bytes).chain(incoming).sum()
+        let outgoing = self.outgoing.iter().map(Backlog::allocated_bytes);
+        outgoing.chain(incoming).sum::<usize>() + self.channel.allocated_bytes()
     }
 
-    /// Writes what is queued, urgent first. Ready once all of it is in the socket.
+    /// Writes some of what is queued, urgent first. Ready once all of it is in the socket.
     pub(crate) fn poll_send(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        loop {
-            while let record @ [_, ..] = self.record.waiting() {
-                let len = ready!(Pin::new(&mut self.channel).poll_write(cx, record))?;
-                self.record.consume(len);
-            }
+        for _ in 0..RECORDS_PER_TURN {
             // The next record is chosen only when this one is gone, so that it can be an urgent one.
-            ready!(Pin::new(&mut self.channel).poll_flush(cx))?;
-            fill_record(&mut self.outgoing, &mut self.record);
-            if self.record.waiting().is_empty() {
+            ready!(self.channel.poll_flush(cx))?;
+            if self.outgoing.iter().all(|backlog| backlog.len() == 0) {
                 return Poll::Ready(Ok(()));
             }
+            self.channel.write(cx, |record| fill_record(&mut self.outgoing, record))?;
         }
+        cx.waker().wake_by_ref();
+        Poll::Pending
     }
 
-    /// Reads a little, so that the link's turn is short.
-    pub(crate) fn poll_receive(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let mut buffer = [0; READ_BYTES];
-        match ready!(Pin::new(&mut self.channel).poll_read(cx, &mut buffer))? {
-            0 => return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into())),
-            len => self.reading.sort(&buffer[..len], &mut self.incoming),
-        }
-        Poll::Ready(Ok(()))
+    /// Reads about `limit_bytes` at most, so that the link's turn is short.
+    pub(crate) fn poll_receive(
+        &mut self,
+        cx: &mut Context<'_>,
+        limit_bytes: usize,
+    ) -> Poll<io::Result<()>> {
+        self.channel
+            .poll_read(cx, limit_bytes, |plain| self.reading.sort(plain, &mut self.incoming))
     }
 
     /// The next whole message that has been read, urgent first.
@@ -106,19 +101,23 @@ impl Lanes {
     /// Writes what is queued, and then tells the peer that nothing follows.
     pub(crate) fn poll_close(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         ready!(self.poll_send(cx))?;
-        Pin::new(&mut self.channel).poll_close(cx)
+        self.channel.poll_close(cx)
     }
 }
 
-fn fill_record(lanes: &mut [Backlog; 2], record: &mut Frames) {
+/// Moves segments to the start of `record`, and returns their length.
+fn fill_record(lanes: &mut [Backlog; 2], record: &mut [u8]) -> usize {
+    let mut end = 0;
     for (lane, backlog) in lanes.iter_mut().enumerate() {
-        let room = RECORD_BYTES.saturating_sub(record.waiting().len() + HEADER_BYTES);
-        let len = backlog.len().min(room);
+        let len = backlog.len().min(RECORD_BYTES.saturating_sub(end + HEADER_BYTES));
         if len > 0 {
-            record.extend(&((lane << LANE_SHIFT | len) as u16).to_le_bytes());
-            backlog.take(len, record);
+            let (header, body) = record[end..].split_at_mut(HEADER_BYTES);
+            header.copy_from_slice(&((lane << LANE_SHIFT | len) as u16).to_le_bytes());
+            backlog.take(&mut body[..len]);
+            end += HEADER_BYTES + len;
         }
     }
+    end
 }
 
 impl Reading {
@@ -165,10 +164,9 @@ mod tests {
                     outgoing[lane].append(|frames| frames.extend(&bytes));
                     sent[lane].extend(bytes);
                 }
-                let mut record = Frames::default();
-                fill_record(&mut outgoing, &mut record);
-                assert!(record.waiting().len() <= RECORD_BYTES, "seed {seed}");
-                wire.extend_from_slice(record.waiting());
+                let mut record = [0; RECORD_BYTES];
+                let len = fill_record(&mut outgoing, &mut record);
+                wire.extend_from_slice(&record[..len]);
             }
             let mut reading = Reading::default();
             wire.chunks(1 + seed as usize).for_each(|cut| reading.sort(cut, &mut incoming));

@@ -6,30 +6,44 @@
 //!
 //! 1. a TCP socket that counts its bytes (`socket`) and can pretend to be far away (`delay`,
 //!    [`Region`]);
-//! 2. libp2p's Noise handshake, which proves each end's [`Identity`] (`handshake`);
+//! 2. libp2p's Noise handshake, which proves each end's [`Identity`] (`handshake`, `noise`), and
+//!    then encrypted records (`channel`);
 //! 3. two lanes, so that the contents of a block never hold up a package (`lanes`);
 //! 4. length-prefixed messages in each lane (`frames`).
 //!
 //! Sending only queues. [`Transport::flush`] then writes everything queued for a link at once, so
 //! a caller that handles all that is ready before it flushes pays one system call for each link.
-//! Links that have something to read take turns, one message each, and couriers get more (`ready`).
+//!
+//! Nothing that a peer sends is free. Links that are `ready` take short turns, each of which is timed
+//! (`stopwatch`) and charged to the link, and the `schedule` shares the time out. The buffers of all
+//! links are inside one bound (`memory`), and so are the handshakes under way (`callers`).
 
 mod backlog;
+mod callers;
+mod channel;
+mod config;
 mod delay;
+mod event;
 mod frames;
 mod handshake;
 mod identity;
 mod lanes;
 mod link;
 mod listener;
+mod memory;
+mod noise;
 mod ready;
+mod schedule;
 mod socket;
+mod stopwatch;
 mod transport;
 mod world;
 
+pub use config::Config;
+pub use event::Event;
 pub use identity::Identity;
 pub use link::LinkError;
 pub use listener::Incoming;
 pub use socket::Traffic;
-pub use transport::{Config, Event, Transport};
+pub use transport::Transport;
 pub use world::{Latency, Region};

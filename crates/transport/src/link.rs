@@ -14,11 +14,21 @@ use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::handshake::Handshake;
 use crate::lanes::Lanes;
-use crate::ready::Ticket;
+use crate::memory::Holding;
+use crate::ready::LinkWaker;
+use crate::schedule::{Account, Class, Position};
 use crate::socket::Meter;
 
 /// How long a closed link may take to deliver its last messages.
 const LINGER: Duration = Duration::from_secs(1);
+
+/// What is read in one turn. What has been read waits in memory for the link's next turns, so
+/// thousands of strangers read less.
+const READ_BYTES: usize = 17 * 1024;
+const STRANGER_READ_BYTES: usize = 2 * 1024;
+
+/// An honest caller's handshake takes three turns. Stops one that is sent a byte at a time.
+const MAX_HANDSHAKE_TURNS: u8 = 16;
 
 /// Why a link failed, or never came up.
 #[derive(Debug, thiserror::Error)]
@@ -28,11 +38,11 @@ pub enum LinkError {
     Io(#[from] io::Error),
     /// The other end does not speak this protocol.
     #[error("the handshake failed: {0}")]
-    Handshake(#[from] libp2p_noise::Error),
+    Handshake(#[from] snow::Error),
     /// The handshake took too long.
     #[error("the handshake timed out")]
     TimedOut,
-    /// Somebody else answered at that address.
+    /// Somebody else answered at that address, or the peer did not prove who it is.
     #[error("the peer is not who was dialled")]
     WrongIdentity,
     /// The peer reads too slowly, or left too much half sent.
@@ -46,19 +56,20 @@ pub(crate) struct Link {
     pub(crate) meter: Arc<Meter>,
     /// The pretended delay, if this end adds it.
     pub(crate) one_way: Duration,
-    /// Memory for what is queued or half received, as last added to the transport's total.
-    pub(crate) counted_bytes: usize,
-    /// Orders the links by when those bytes were last none.
-    pub(crate) backlog_number: u64,
+    pub(crate) holding: Holding,
+    pub(crate) account: Account,
+    /// Where it waits for a turn, if it does.
+    pub(crate) position: Option<Position>,
     /// Whether it is on the transport's list of links to flush.
     pub(crate) is_unflushed: bool,
     /// Whether that is for an express message.
     pub(crate) has_express: bool,
     has_spoken: bool,
+    handshake_turns: u8,
     stage: Stage,
     /// The end of the handshake's patience, of a pause, or of lingering, by stage.
     timer: Option<Pin<Box<Sleep>>>,
-    ticket: Arc<Ticket>,
+    waker: Arc<LinkWaker>,
 }
 
 enum Stage {
@@ -90,49 +101,57 @@ impl Link {
         meter: Arc<Meter>,
         handshake: Handshake,
         deadline: Instant,
-        ticket: Arc<Ticket>,
+        account: Account,
+        waker: Arc<LinkWaker>,
     ) -> Self {
         Self {
             address,
             direction,
             meter,
             one_way: Duration::ZERO,
-            counted_bytes: 0,
-            backlog_number: 0,
+            holding: Holding::default(),
+            account,
+            position: None,
             is_unflushed: false,
             has_express: false,
             has_spoken: false,
+            handshake_turns: 0,
             stage: Stage::Handshaking(handshake),
             timer: Some(Box::pin(sleep_until(deadline))),
-            ticket,
+            waker,
         }
     }
 
     /// Does one bounded piece of work. If there may be more, the link queues for another turn.
     pub(crate) fn take_turn(&mut self) -> Poll<Result<Step, LinkError>> {
-        self.ticket.redeem();
+        self.waker.reset();
+        if self.account.class() == Class::Handshakes {
+            self.handshake_turns += 1;
+            if self.handshake_turns > MAX_HANDSHAKE_TURNS {
+                return Poll::Ready(Err(LinkError::TimedOut));
+            }
+        }
         let waker = self.waker();
         let step = ready!(self.poll_step(&mut Context::from_waker(&waker)))?;
         // Only the first message counts, since the node holds a link to the purpose stated there.
         if let Step::Received(message) = &step
             && !std::mem::replace(&mut self.has_spoken, true)
             && let Ok(Message::Peer(PeerMessage::Hello(hello))) = message
-            && (hello.purpose, self.direction) == (Purpose::Courier, Direction::Inbound)
+            && (hello.purpose, self.account.class()) == (Purpose::Gossip, Class::Strangers)
         {
-            self.ticket.mark_courier();
+            self.account.move_to(Class::Gossip);
         }
-        if !matches!(step, Step::Connected(_)) {
-            waker.wake();
-        }
+        waker.wake();
         Poll::Ready(Ok(step))
     }
 
-    /// Moves the link from the queue of handshakes to that of open links.
-    pub(crate) fn replace_ticket(&mut self, ticket: Arc<Ticket>) {
-        self.ticket = ticket;
+    /// Leaves what is queued for the link's own turns.
+    pub(crate) fn put_off_flush(&mut self) {
+        self.is_unflushed = false;
+        self.waker().wake();
     }
 
-    /// Writes as much as the socket takes. The rest goes out in the link's turns, and so does news
+    /// Writes one turn's worth. The rest goes out in the link's turns, and so does news
     /// of a failure.
     pub(crate) fn flush(&mut self) {
         self.is_unflushed = false;
@@ -155,9 +174,17 @@ impl Link {
     pub(crate) fn close(&mut self) {
         if let Stage::Open { phase: phase @ Phase::Talking, .. } = &mut self.stage {
             *phase = Phase::Finishing;
+            if self.account.class() == Class::Gossip {
+                // It no longer counts toward the node's cap on gossip links.
+                self.account.move_to(Class::Strangers);
+            }
             self.timer = Some(Box::pin(sleep_until(Instant::now() + LINGER)));
             self.waker().wake();
         }
+    }
+
+    pub(crate) fn has_sent(&self) -> bool {
+        self.meter.read().sent_bytes > 0
     }
 
     pub(crate) fn is_handshaking(&self) -> bool {
@@ -198,6 +225,8 @@ impl Link {
         if self.timer.as_mut().is_some_and(|timer| timer.as_mut().poll(cx).is_ready()) {
             self.timer = None;
         }
+        let is_stranger = self.account.class() == Class::Strangers;
+        let read_bytes = if is_stranger { STRANGER_READ_BYTES } else { READ_BYTES };
         match &mut self.stage {
             Stage::Open { lanes, phase: Phase::Talking } => {
                 let is_paused = self.timer.is_some();
@@ -206,7 +235,7 @@ impl Link {
                 }
                 // What was queued since the last flush waits for the next, to share its write.
                 let sent = if self.is_unflushed { Poll::Pending } else { lanes.poll_send(cx) };
-                if !is_paused && lanes.poll_receive(cx)?.is_ready() {
+                if !is_paused && lanes.poll_receive(cx, read_bytes)?.is_ready() {
                     return Poll::Ready(Ok(lanes.pop().map_or(Step::Progress, Step::Received)));
                 }
                 // A failed write counts only once the peer's last words have been read.
@@ -226,7 +255,7 @@ impl Link {
                     ready!(lanes.poll_close(cx))?;
                     *phase = Phase::Draining;
                 }
-                ready!(lanes.poll_receive(cx))?;
+                ready!(lanes.poll_receive(cx, read_bytes))?;
                 lanes.discard_unread();
                 Poll::Ready(Ok(Step::Progress))
             }
@@ -234,6 +263,6 @@ impl Link {
     }
 
     fn waker(&self) -> Waker {
-        Arc::clone(&self.ticket).into()
+        Arc::clone(&self.waker).into()
     }
 }

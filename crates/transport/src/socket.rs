@@ -38,7 +38,7 @@ impl Add for Traffic {
     }
 }
 
-/// Running [`Traffic`]. It is shared because the socket ends up out of reach, inside Noise.
+/// Running [`Traffic`]. It is shared because a handshake owns the socket while it lasts.
 #[derive(Debug, Default)]
 pub(crate) struct Meter {
     sent_bytes: AtomicU64,

@@ -1,100 +1,45 @@
 //! All of one node's links.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::future::poll_fn;
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use ferro_relay::wire::{Lane, Message, WireError};
+use ferro_relay::wire::{Lane, Message};
 use ferro_relay::{Contact, Direction, LinkAction, LinkId, Moment, NodeId};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::Instant;
 
+use crate::callers::Callers;
 use crate::frames::Frames;
 use crate::handshake::{Handshake, Handshaker};
 use crate::link::{Link, Step};
 use crate::listener::Listener;
+use crate::memory::Memory;
 use crate::ready::ReadyLinks;
+use crate::schedule::{Account, Class, Position, Schedule};
 use crate::socket::Meter;
-use crate::{Identity, Incoming, Latency, LinkError, Traffic};
+use crate::stopwatch::Stopwatch;
+use crate::{Config, Event, Identity, Incoming, LinkError, Traffic};
 
-/// Turns that may pass without an event before the caller gets its thread back.
-const QUIET_TURNS: usize = 32;
+/// How long turns may pass without an event before the caller gets its thread back.
+const QUIET_TIME: Duration = Duration::from_micros(500);
 
-/// The listener gets one turn in this many while links are busy.
-const TURNS_PER_ACCEPT: u32 = 16;
+/// How long a flush may write to inbound links. The rest are written to in their own turns.
+const FLUSH_TIME: Duration = Duration::from_millis(1);
 
-/// The limits of a [`Transport`].
-#[derive(Clone, Debug)]
-pub struct Config {
-    /// Delay added to the links that this end dials.
-    pub latency: Latency,
-    /// The address to dial from, on a host that has several.
-    pub source: Option<IpAddr>,
-    /// How long a connection may take to prove who it is. Stops sockets that say nothing.
-    pub handshake_timeout: Duration,
-    /// Inbound handshakes under way. A flood of dials displaces only its own address's oldest.
-    pub max_handshakes: usize,
-    /// Bytes buffered for one link. A peer that asks and does not read loses its link.
-    pub max_link_bytes: usize,
-    /// Memory allocated to the buffers of all links. Against thousands of slow readers and
-    /// half-sent messages, the link whose buffers were empty longest ago goes first. The fullest
-    /// would be an honest one.
-    pub max_total_bytes: usize,
-}
+/// Woken links that are put on the schedule between two turns. Thousands may wake at once.
+const WOKEN_PER_TURN: usize = 1024;
 
-impl Default for Config {
-    fn default() -> Self {
-        Self {
-            latency: Latency::None,
-            source: None,
-            handshake_timeout: Duration::from_secs(5),
-            max_handshakes: 1024,
-            max_link_bytes: 32 << 20,
-            max_total_bytes: 128 << 20,
-        }
-    }
-}
+/// Closed inbound links that may be delivering their last words. Stops a peer that is turned away
+/// again and again from using up the file descriptors.
+const MAX_LINGERING: usize = 256;
 
-/// What happened on the links.
-#[derive(Debug)]
-pub enum Event {
-    /// Somebody dialled us: see [`Transport::accept`].
-    Incoming(Incoming),
-    /// A handshake succeeded, and messages can be sent.
-    Up {
-        /// The link.
-        link: LinkId,
-        /// Who is there, and their end of the connection.
-        remote: Contact,
-        /// Who dialled.
-        direction: Direction,
-    },
-    /// A message arrived.
-    Message {
-        /// Where.
-        link: LinkId,
-        /// What.
-        message: Message,
-    },
-    /// The peer sent something that is not a message, and the link has been closed.
-    Malformed {
-        /// The link.
-        link: LinkId,
-        /// What was wrong.
-        error: WireError,
-    },
-    /// A dial failed, or a link that was up has ended. A link closed by the caller is not reported.
-    Down {
-        /// The link.
-        link: LinkId,
-        /// Why.
-        error: LinkError,
-    },
-}
+/// The name under which the listener waits for its turns.
+const LISTENER: LinkId = LinkId(u64::MAX);
 
 /// Dials, accepts, reads and writes. It must be used inside a tokio runtime. The caller names the
 /// links, and whatever it asks of a link that is not up is ignored.
@@ -104,19 +49,23 @@ pub struct Transport {
     started: Instant,
     handshaker: Handshaker,
     listener: Option<Listener>,
-    /// We choose the keys, so a fast hash is safe.
-    links: FxHashMap<LinkId, Link>,
+    /// We choose the keys, so a fast hash is safe. Boxes keep the table quick to grow.
+    links: FxHashMap<LinkId, Box<Link>>,
     ready: ReadyLinks,
-    turns: u32,
-    /// Inbound handshakes, oldest first.
-    accepting: Vec<(LinkId, IpAddr)>,
+    schedule: Schedule,
+    stopwatch: Stopwatch,
+    /// Who caused the last event.
+    last_served: Option<(LinkId, Class)>,
+    callers: Callers,
+    dials: FxHashSet<LinkId>,
+    /// The inbound links that were closed last, oldest first.
+    lingering: VecDeque<LinkId>,
     unflushed: Vec<LinkId>,
     /// When the pretended delays of express messages end. None is further off than the longest.
     departures: BTreeSet<(Moment, LinkId)>,
     /// Ends to report, at most one for each link.
     failures: VecDeque<(LinkId, LinkError)>,
-    allocated_bytes: usize,
-    backlogs_begun: u64,
+    memory: Memory,
     /// The traffic of links that are gone.
     past_traffic: Traffic,
 }
@@ -128,24 +77,27 @@ impl Transport {
             id: identity.id(),
             started: Instant::now(),
             handshaker: Handshaker::new(identity, config.source),
-            config,
             listener: None,
             links: FxHashMap::default(),
             ready: ReadyLinks::default(),
-            turns: 0,
-            accepting: Vec::new(),
+            schedule: Schedule::default(),
+            stopwatch: Stopwatch::new(),
+            last_served: None,
+            callers: Callers::new(config.max_handshakes),
+            dials: FxHashSet::default(),
+            lingering: VecDeque::new(),
             unflushed: Vec::new(),
             departures: BTreeSet::new(),
             failures: VecDeque::new(),
-            allocated_bytes: 0,
-            backlogs_begun: 0,
+            memory: Memory::new(config.max_total_bytes),
             past_traffic: Traffic::default(),
+            config,
         }
     }
 
     /// Starts to take connections, and says where: port 0 picks a free one.
     pub fn listen(&mut self, address: SocketAddr) -> io::Result<SocketAddr> {
-        self.listener.insert(Listener::bind(address)?).address()
+        self.listener.insert(Listener::bind(address, self.ready.waker(LISTENER))?).address()
     }
 
     /// The monotonic clock, which started when this transport was made.
@@ -164,6 +116,7 @@ impl Transport {
             LinkAction::Dial { link, contact } => self.dial(link, contact),
             LinkAction::Send { link, message } => self.send(link, &message),
             LinkAction::Pause { link, until } => self.pause(link, until),
+            LinkAction::Credit { link, fee_sat } => self.credit(link, fee_sat),
             LinkAction::Close { link, .. } => self.close(link),
         }
     }
@@ -175,17 +128,16 @@ impl Transport {
             handshaker.dial(contact, meter, one_way)
         });
         self.links.entry(link).and_modify(|link| link.one_way = one_way);
+        self.dials.insert(link);
     }
 
     /// Shakes hands with a caller. The link is reported only if it comes up.
     pub fn accept(&mut self, link: LinkId, incoming: Incoming) {
-        self.accepting.push((link, incoming.address.ip()));
+        let displaced = self.callers.insert(link, incoming.address);
         self.start(link, (incoming.address, Direction::Inbound), |handshaker, meter| {
             handshaker.accept(incoming.stream, meter)
         });
-        if self.accepting.len() > self.config.max_handshakes {
-            self.remove(oldest_of_most_crowded(&self.accepting));
-        }
+        displaced.and_then(|link| self.remove(link));
     }
 
     /// Queues a message until the next [`flush`](Self::flush).
@@ -206,19 +158,27 @@ impl Transport {
         self.queue(link, lane, |frames| frames.extend(bytes));
     }
 
-    /// Writes what has been queued since the last call, as far as the sockets take it. The rest
-    /// follows by itself while the transport is polled.
+    /// Writes what has been queued since the last call, as far as that is quick. The rest follows
+    /// by itself while the transport is polled.
     pub fn flush(&mut self) {
         self.release_express();
+        let mut inbound_time = Duration::ZERO;
+        self.stopwatch.start();
         while let Some(id) = self.unflushed.pop() {
-            if let Some(link) = self.links.get_mut(&id) {
-                link.flush();
-                if std::mem::take(&mut link.has_express) && !link.one_way.is_zero() {
-                    let due = Moment::START + (self.started.elapsed() + link.one_way);
-                    self.departures.insert((due, id));
-                }
-                self.recount(id);
+            let Some(link) = self.links.get_mut(&id) else { continue };
+            let class = link.account.class();
+            if class != Class::Chosen && inbound_time > FLUSH_TIME {
+                link.put_off_flush();
+                continue;
             }
+            link.flush();
+            if std::mem::take(&mut link.has_express) && !link.one_way.is_zero() {
+                let due = Moment::START + (self.started.elapsed() + link.one_way);
+                self.departures.insert((due, id));
+            }
+            self.recount(id);
+            let time = self.charge(id, class);
+            inbound_time += if class == Class::Chosen { Duration::ZERO } else { time };
         }
     }
 
@@ -233,9 +193,15 @@ impl Transport {
     /// Hangs up, after a brief attempt to deliver what is queued.
     pub fn close(&mut self, id: LinkId) {
         self.failures.retain(|(failed, _)| *failed != id);
-        match self.links.get_mut(&id) {
-            Some(link) if !link.is_handshaking() => link.close(),
-            _ => drop(self.remove(id)),
+        let Some(link) = self.links.get_mut(&id).filter(|link| !link.is_handshaking()) else {
+            return drop(self.remove(id));
+        };
+        if link.direction == Direction::Inbound && link.is_known() {
+            self.lingering.push_back(id);
+        }
+        link.close();
+        if self.lingering.len() > MAX_LINGERING {
+            self.lingering.pop_front().and_then(|oldest| self.remove(oldest));
         }
     }
 
@@ -247,18 +213,23 @@ impl Transport {
 
     /// The next event, without flushing.
     pub fn poll_event(&mut self, cx: &mut Context<'_>) -> Poll<Event> {
-        for _ in 0..QUIET_TURNS {
+        self.last_served = None;
+        self.stopwatch.start();
+        let mut quiet_time = Duration::ZERO;
+        while quiet_time < QUIET_TIME {
             if let Some((link, error)) = self.failures.pop_front() {
                 return Poll::Ready(Event::Down { link, error });
             }
-            self.turns = self.turns.wrapping_add(1);
-            if self.turns.is_multiple_of(TURNS_PER_ACCEPT)
-                && let Poll::Ready(incoming) = self.poll_accept(cx)
-            {
-                return Poll::Ready(incoming);
-            }
-            let Some(link) = self.ready.next(cx.waker()) else { return self.poll_accept(cx) };
-            if let Some(event) = self.serve(link) {
+            self.schedule_woken();
+            let Some(id) = self.schedule.pop() else {
+                self.ready.notify(cx.waker());
+                return Poll::Pending;
+            };
+            let class = self.links.get(&id).map_or(Class::Listener, |link| link.account.class());
+            let event = self.serve(id);
+            quiet_time += self.charge(id, class);
+            if let Some(event) = event {
+                self.last_served = Some((id, class));
                 return Poll::Ready(event);
             }
         }
@@ -266,15 +237,22 @@ impl Transport {
         Poll::Pending
     }
 
+    /// Charges the time since the last event was returned to the link that caused it. Call it as
+    /// soon as the event has been handled, so that a message costs its sender all that it costs us.
+    pub fn charge_for_event(&mut self) {
+        if let Some((id, class)) = self.last_served.take() {
+            self.charge(id, class);
+        }
+    }
+
     /// Whether polling again would get somewhere without waiting for a socket.
     pub fn has_work(&self) -> bool {
-        !self.failures.is_empty() || !self.ready.is_empty()
+        !self.failures.is_empty() || !self.schedule.is_empty() || !self.ready.is_empty()
     }
 
     /// Whether a dial is under way. It may be a cold courier's, so polling should not be put off.
     pub fn is_dialling(&self) -> bool {
-        let is_dial = |link: &Link| link.direction == Direction::Outbound && link.is_handshaking();
-        self.links.values().any(is_dial)
+        !self.dials.is_empty()
     }
 
     /// A message under a pretended delay has not really left. This writes the express ones whose
@@ -285,7 +263,7 @@ impl Transport {
                 return due + Duration::from_micros(1);
             }
             self.departures.pop_first();
-            self.links.entry(id).and_modify(Link::flush);
+            self.links.entry(id).and_modify(|link| link.flush());
             self.recount(id);
         }
         Moment::NEVER
@@ -293,7 +271,12 @@ impl Transport {
 
     /// Bytes queued for a link or half received from it.
     pub fn buffered_bytes(&self, link: LinkId) -> usize {
-        self.links.get(&link).map_or(0, Link::buffered_bytes)
+        self.links.get(&link).map_or(0, |link| link.buffered_bytes())
+    }
+
+    /// The memory behind the buffers of all links, which [`Config::max_total_bytes`] bounds.
+    pub fn allocated_bytes(&self) -> usize {
+        self.memory.total_bytes()
     }
 
     /// The bytes that have crossed each present link.
@@ -315,8 +298,9 @@ impl Transport {
         let meter = Arc::default();
         let handshake = handshake(&self.handshaker, Arc::clone(&meter));
         let deadline = Instant::now() + self.config.handshake_timeout;
-        let ticket = self.ready.ticket(id, true);
-        self.links.insert(id, Link::new(end, meter, handshake, deadline, ticket));
+        let class = if end.1 == Direction::Outbound { Class::Chosen } else { Class::Handshakes };
+        let (account, waker) = (Account::new(class, self.now()), self.ready.waker(id));
+        self.links.insert(id, Box::new(Link::new(end, meter, handshake, deadline, account, waker)));
     }
 
     fn queue(&mut self, id: LinkId, lane: Lane, write: impl FnOnce(&mut Frames)) {
@@ -329,18 +313,57 @@ impl Transport {
         self.recount(id);
     }
 
-    fn poll_accept(&mut self, cx: &mut Context<'_>) -> Poll<Event> {
-        let Some(listener) = &mut self.listener else { return Poll::Pending };
-        listener.poll_accept(cx).map(Event::Incoming)
+    fn credit(&mut self, id: LinkId, fee_sat: u64) {
+        let Some(link) = self.links.get_mut(&id) else { return };
+        link.account.credit(fee_sat);
+        if let Some(position) = &mut link.position {
+            self.schedule.remove(id, *position);
+            *position = link.account.position(self.stopwatch.last_reading());
+            self.schedule.insert(id, *position);
+        }
+    }
+
+    fn schedule_woken(&mut self) {
+        self.ready.drain(WOKEN_PER_TURN, |id| {
+            if id == LISTENER {
+                return self.schedule.insert(id, Position { class: Class::Listener, rank: 0 });
+            }
+            let Some(link) = self.links.get_mut(&id) else { return };
+            let position = match link.account.class() {
+                Class::Handshakes => self.callers.position(link.address, link.has_sent()),
+                _ => link.account.position(self.stopwatch.last_reading()),
+            };
+            self.schedule.insert(id, *link.position.insert(position));
+        });
+    }
+
+    /// Charges the stopwatch's lap to a class and, if it has not ended or left that class, a link.
+    fn charge(&mut self, id: LinkId, class: Class) -> Duration {
+        let time = self.stopwatch.lap();
+        self.schedule.charge(class, time);
+        if let Some(link) = self.links.get_mut(&id).filter(|link| link.account.class() == class) {
+            link.account.charge(time, self.stopwatch.last_reading());
+        }
+        time
     }
 
     fn serve(&mut self, id: LinkId) -> Option<Event> {
+        if id == LISTENER {
+            return self.listener.as_mut()?.take_turn().map(Event::Incoming);
+        }
         let link = self.links.get_mut(&id)?;
+        link.position = None;
         let event = match link.take_turn() {
+            Poll::Pending if link.account.class() == Class::Handshakes && link.has_sent() => {
+                self.callers.note_answer(id, link.address).and_then(|it| self.remove(it));
+                None
+            }
             Poll::Pending | Poll::Ready(Ok(Step::Progress)) => None,
             Poll::Ready(Ok(Step::Connected(peer))) => {
-                link.replace_ticket(self.ready.ticket(id, false));
-                self.accepting.retain(|(accepting, _)| *accepting != id);
+                let is_chosen = self.dials.remove(&id) || self.config.builders.contains(&peer);
+                let class = if is_chosen { Class::Chosen } else { Class::Strangers };
+                link.account = Account::new(class, self.stopwatch.last_reading());
+                self.callers.remove(id);
                 let remote = Contact { id: peer, address: link.address };
                 Some(Event::Up { link: id, remote, direction: link.direction })
             }
@@ -364,21 +387,15 @@ impl Transport {
     fn recount(&mut self, id: LinkId) {
         let Some(link) = self.links.get_mut(&id) else { return };
         let bytes = link.allocated_bytes();
-        self.allocated_bytes = self.allocated_bytes + bytes - link.counted_bytes;
-        if link.counted_bytes == 0 {
-            self.backlogs_begun += 1;
-            link.backlog_number = self.backlogs_begun;
-        }
-        link.counted_bytes = bytes;
+        self.memory.update(&mut link.holding, bytes);
         if link.buffered_bytes() > self.config.max_link_bytes {
             self.fail(id, LinkError::Overflow);
         }
-        while self.allocated_bytes > self.config.max_total_bytes {
-            let holders = self.links.iter().filter(|(_, link)| link.counted_bytes > 0);
-            let Some((&stalest, _)) = holders.min_by_key(|(_, link)| link.backlog_number) else {
-                break;
-            };
-            self.fail(stalest, LinkError::Overflow);
+        while let Some(victim) = self.memory.victim(
+            |id| self.links.get(&id).map(|link| link.holding),
+            self.links.iter().map(|(id, link)| (*id, link.account.class(), link.holding)),
+        ) {
+            self.fail(victim, LinkError::Overflow);
         }
     }
 
@@ -388,21 +405,15 @@ impl Transport {
         }
     }
 
-    fn remove(&mut self, id: LinkId) -> Option<Link> {
-        let link = self.links.remove(&id)?;
-        self.accepting.retain(|(accepting, _)| *accepting != id);
-        self.allocated_bytes -= link.counted_bytes;
+    fn remove(&mut self, id: LinkId) -> Option<Box<Link>> {
+        let mut link = self.links.remove(&id)?;
+        if let Some(position) = link.position {
+            self.schedule.remove(id, position);
+        }
+        self.callers.remove(id);
+        self.dials.remove(&id);
+        self.memory.update(&mut link.holding, 0);
         self.past_traffic = self.past_traffic + link.meter.read();
         Some(link)
     }
-}
-
-fn oldest_of_most_crowded(handshakes: &[(LinkId, IpAddr)]) -> LinkId {
-    let mut crowds = HashMap::<IpAddr, usize>::new();
-    for (_, address) in handshakes {
-        *crowds.entry(*address).or_default() += 1;
-    }
-    // Of equals, `max_by_key` takes the last.
-    let victim = handshakes.iter().rev().max_by_key(|(_, address)| crowds[address]);
-    victim.expect("one was just added").0
 }

@@ -24,6 +24,7 @@ pub(super) struct Health {
 
 /// 200 if the node is ready and has no warning; otherwise 503.
 pub(super) async fn report(State(backend): State<Backend>) -> (StatusCode, Json<Health>) {
+    let _turn = backend.health_reads.lock().await;
     let (status, warnings) = match backend.node.read(|node| (node.is_ready(), warnings(node))).await
     {
         Ok((true, warnings)) if warnings.is_empty() => ("ok", warnings),

@@ -1,6 +1,8 @@
 //! The HTTP side: connections, authentication, size limits and routes.
 
+use std::convert::Infallible;
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem};
@@ -8,10 +10,11 @@ use std::{io, mem};
 use axum::Router;
 use axum::body::Bytes;
 use axum::extract::{Extension, Request, State};
-use axum::http::header::{AUTHORIZATION, CONTENT_TYPE, HOST, ORIGIN, WWW_AUTHENTICATE};
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::header::{AUTHORIZATION, CONNECTION, CONTENT_TYPE, HOST, ORIGIN, WWW_AUTHENTICATE};
+use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
+use futures_util::future::select;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -20,16 +23,24 @@ use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
+use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
 use super::auth::Gate;
 use super::company::Rhythm;
+use super::strangers::{Caller, MAX_STRANGERS, Strangers};
 use super::{Backend, batch, dashboard, events, health, metrics};
 
-/// Stops clients from using up the file descriptors that peers and the disk need.
+/// Stops clients from using up the file descriptors that peers and the disk need. Strangers come on
+/// top.
 const MAX_CONNECTIONS: usize = 4_096;
-/// Stops connections that never finish a request's head from holding those slots for ever.
+/// Stops clients that are gone from holding those slots for ever.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+/// Stops a stranger from holding a large buffer. Browsers send the longest heads, with cookies.
+const MAX_HEAD_BYTES: usize = 32 << 10;
+/// Connections accepted before the others get a turn, so that each is read long before enough have
+/// followed to displace it.
+const ACCEPTS_PER_TURN: u64 = 16;
 /// Makes guessing a password slow.
 const WRONG_PASSWORD_DELAY: Duration = Duration::from_millis(250);
 /// How long replies that are under way get to leave, once the node stops.
@@ -56,35 +67,54 @@ pub(super) async fn serve(listener: TcpListener, gate: Gate, backend: Backend) {
         .merge(dashboard::routes())
         .with_state(backend.clone());
     let (routes, gate) = (TowerToHyperService::new(routes), Arc::new(gate));
-    let respond = move |request: Request<_>| {
-        let response = is_allowed(&gate, &request).then(|| routes.call(request));
+    let respond = move |caller: &Caller, request: Request<_>| {
+        let response = is_allowed(&gate, caller, &request).then(|| routes.call(request));
+        let is_stranger = !caller.is_admitted();
         async move {
-            match response {
+            let Ok(mut response) = match response {
                 Some(response) => response.await,
                 None => Ok(turn_away().await),
+            };
+            if is_stranger {
+                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
+            Ok::<_, Infallible>(response)
         }
     };
 
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).title_case_headers(true);
-    let (slots, connections) = (Arc::new(Semaphore::new(MAX_CONNECTIONS)), GracefulShutdown::new());
+    http.max_header_size(MAX_HEAD_BYTES);
+    let slots = Arc::new(Semaphore::new(MAX_CONNECTIONS + MAX_STRANGERS));
+    let (strangers, connections) = (Strangers::default(), GracefulShutdown::new());
     let accept = async {
-        while let Ok(slot) = slots.clone().acquire_owned().await {
-            let Ok((stream, _)) = listener.accept().await else {
-                sleep(ACCEPT_RETRY).await;
+        for attempt in 0_u64.. {
+            if attempt.is_multiple_of(ACCEPTS_PER_TURN) {
+                yield_now().await;
+            }
+            let Ok(slot) = slots.clone().acquire_owned().await else { return };
+            let Ok((stream, address)) = listener.accept().await else {
+                if !strangers.evict() {
+                    sleep(ACCEPT_RETRY).await;
+                }
+                yield_now().await;
                 continue;
             };
             // Only a connection that is already dead refuses this, and the first read will say so.
             stream.set_nodelay(true).ok();
-            let (respond, rhythm) = (respond.clone(), Rhythm::default());
+            let caller = Arc::new(strangers.enter(address));
+            let (respond, rhythm, asker) = (respond.clone(), Rhythm::default(), caller.clone());
             let service = service_fn(move |mut request: Request<_>| {
                 request.extensions_mut().insert(rhythm.clone());
-                respond(request)
+                respond(&asker, request)
             });
             let connection = http.serve_connection(TokioIo::new(stream), service);
             let connection = connections.watch(connection);
-            tokio::spawn(async move { (connection.await, drop(slot)) });
+            // The connection is polled first, so a request that has arrived always counts.
+            tokio::spawn(async move {
+                select(pin!(connection), pin!(caller.overstayed())).await;
+                drop(slot);
+            });
         }
     };
     backend.stopping.run_until_cancelled(accept).await;
@@ -93,9 +123,14 @@ pub(super) async fn serve(listener: TcpListener, gate: Gate, backend: Backend) {
 
 /// Decided from the head alone, so that a stranger's body is never read. `/health` is open,
 /// because the probes that ask it rarely carry credentials, and it shows nothing private.
-fn is_allowed<B>(gate: &Gate, request: &Request<B>) -> bool {
-    request.headers().get(AUTHORIZATION).is_some_and(|value| gate.admits(value.as_bytes()))
-        || request.uri().path() == "/health"
+fn is_allowed<B>(gate: &Gate, caller: &Caller, request: &Request<B>) -> bool {
+    caller.note_request();
+    let has_password =
+        request.headers().get(AUTHORIZATION).is_some_and(|value| gate.admits(value.as_bytes()));
+    if has_password {
+        caller.admit();
+    }
+    has_password || request.uri().path() == "/health"
 }
 
 async fn turn_away() -> Response {

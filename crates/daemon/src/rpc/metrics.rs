@@ -222,10 +222,16 @@ fn peers(page: &mut Page, node: &Node, gauges: Gauges) {
 }
 
 #[rustfmt::skip]
-fn main_loop(page: &mut Page, Gauges { turns, .. }: Gauges) {
+fn main_loop(page: &mut Page, Gauges { turns, transport, .. }: Gauges) {
     page.add("ferro_main_loop_turns_total", "Turns of the main loop.", turns.count as f64);
     page.add("ferro_main_loop_busy_seconds_total", "Their length.", turns.total.as_secs_f64());
     page.add("ferro_main_loop_longest_turn_seconds", "The longest.", turns.longest.as_secs_f64());
+    page.add("ferro_main_loop_longest_turn_cpu_seconds", "The most CPU time that one took.",
+        turns.most_cpu.as_secs_f64());
+    page.add("ferro_main_loop_costly_turns_total", "Turns that took over 10 ms of CPU time.",
+        turns.over_10_ms_of_cpu as f64);
+    page.add("ferro_link_buffer_bytes", "Memory behind all links' buffers.",
+        transport.allocated_bytes() as f64);
     page.add_by("ferro_main_loop_stalls_total", "Turns that kept others waiting.", "over_seconds",
         [("0.01", turns.over_10_ms), ("0.1", turns.over_100_ms)]);
 }

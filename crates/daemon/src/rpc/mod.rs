@@ -3,7 +3,8 @@
 //!
 //! A request passes through these files in order:
 //!
-//! 1. `http` takes the connection, and `auth` checks the credentials;
+//! 1. `http` takes the connection, and `auth` checks the credentials. Until then it is one of the
+//!    `strangers`;
 //! 2. `envelope` splits the body into calls;
 //! 3. `table` finds each call's method, which decodes its `args` into a `plan`;
 //! 4. `batch` carries the plans out, as `company` and `admission` let it. This is the only step on
@@ -30,6 +31,7 @@ mod json;
 mod methods;
 mod metrics;
 mod plan;
+mod strangers;
 mod table;
 
 use std::io;
@@ -71,6 +73,9 @@ struct Shared {
     submissions: metrics::Submissions,
     /// Held while a snapshot that grows with the pool is being taken.
     long_reads: Mutex<()>,
+    /// Held while `/health` is read. It needs no password, so a flood of them gets one place in the
+    /// main loop's queue.
+    health_reads: Mutex<()>,
     max_request_bytes: usize,
     started: Instant,
     stopping: CancellationToken,
@@ -97,6 +102,7 @@ impl Server {
             company: company::Company::new(payment_gap),
             submissions: metrics::Submissions::new(),
             long_reads: Mutex::default(),
+            health_reads: Mutex::default(),
             max_request_bytes: MAX_REQUEST_BYTES.max(block_digits + (1 << 10)),
             started: Instant::now(),
             stopping: stopping.clone(),

@@ -207,10 +207,10 @@ impl Blocks {
             let dead_at = neighbour.asked.front().map(|_| neighbour.awaited_since + DEAD_AFTER);
             [neighbour.due_at(), neighbour.resting_until, dead_at.unwrap_or(Moment::NEVER)]
         });
-        let timers = timers
-            .chain([self.announce_at, self.heartbeat_at(now)])
-            .chain(self.next_client().map(|(at, _)| at));
-        self.wake_at = timers.filter(|at| *at > now).min().unwrap_or(Moment::NEVER);
+        let timers =
+            timers.chain([self.announce_at, self.heartbeat_at(now)]).filter(|at| *at > now);
+        let next_answer = self.next_client().map(|(at, _)| at.max(now));
+        self.wake_at = timers.chain(next_answer).min().unwrap_or(Moment::NEVER);
     }
 
     /// When [`advance`](Self::advance) is next due.

@@ -24,6 +24,9 @@ const BURST: Duration = Duration::from_millis(100);
 const BASE_COST_BYTES: u64 = 2_048;
 /// Bytes that are read from the disk only to be hashed count for this much less.
 const READ_DISCOUNT: u64 = 8;
+/// What is answered on the main loop before other inputs get a turn. Stops many peers' saved-up
+/// allowance from being spent in one.
+const SLICE_BYTES: u64 = 256 << 10;
 /// Jobs that serve peers at one time, so that they cannot take every thread.
 const MAX_JOBS: usize = 2;
 const REQUESTS_PER_JOB: usize = 8;
@@ -92,14 +95,19 @@ impl Blocks {
     }
 
     pub(super) fn serve(&mut self, context: &mut Context<'_>) {
-        while let Some((_, link)) = self.next_client().filter(|(at, _)| *at <= context.now) {
+        let mut served_bytes = 0;
+        while served_bytes < SLICE_BYTES
+            && let Some((_, link)) = self.next_client().filter(|(at, _)| *at <= context.now)
+        {
             let Some(neighbour) = self.neighbours.get_mut(&link) else { return };
             let requests = &mut neighbour.client.requests;
             let mut tasks =
                 std::iter::from_fn(|| Some(Task::new(requests.pop_front()?, context.chain)));
             let Some(first) = tasks.next() else { return };
             if first.is_quick() {
-                self.send_answers(link, vec![first.run()], context);
+                let answer = first.run();
+                served_bytes += answer.cost_bytes;
+                self.send_answers(link, vec![answer], context);
                 continue;
             }
             let tasks = std::iter::once(first).chain(tasks).take(REQUESTS_PER_JOB).collect();

@@ -153,6 +153,7 @@ impl Network {
                     self.cut(link);
                     continue;
                 }
+                LinkAction::Credit { .. } => continue,
             };
             self.packets.push_back((self.now + ONE_WAY, packet));
         }

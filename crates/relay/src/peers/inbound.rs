@@ -23,7 +23,7 @@ impl Peers {
         hello: Hello,
     ) -> Result<Role, Farewell> {
         if hello.purpose == Purpose::Courier {
-            return self.admit_courier(out, peer).map(|()| Role::Courier);
+            return self.admit_courier(out).map(|()| Role::Courier);
         }
         let mut contacts = self.book.sample(&mut self.rng);
         contacts.retain(|contact| contact.id != peer.id);
@@ -92,19 +92,15 @@ impl Peers {
         crowd.choose(&mut self.rng).map(|guest| guest.info.peer.link)
     }
 
-    fn admit_courier(&mut self, out: &mut Outbox, peer: Peer) -> Result<(), Farewell> {
+    fn admit_courier(&mut self, out: &mut Outbox) -> Result<(), Farewell> {
         if !self.me.network.is_builder(self.me.id) {
             return Err(Farewell::Refused);
         }
         if self.links.count(Role::Courier) < self.settings.max_couriers {
             return Ok(());
         }
-        let couriers = self.links.with_role(Role::Courier);
-        let inbound = couriers.filter(|link| link.info.peer.direction == Direction::Inbound);
-        let idlest =
-            most_crowded(inbound.collect(), peer).into_iter().min_by_key(|it| it.last_used);
-        let victim = idlest.filter(|_| self.settings.evict_inbound).ok_or(Farewell::Busy)?;
-        self.dismiss(out, victim.info.peer.link, Farewell::Busy);
+        let victim = self.links.courier_to_evict().filter(|_| self.settings.evict_inbound);
+        self.dismiss(out, victim.ok_or(Farewell::Busy)?, Farewell::Busy);
         Ok(())
     }
 }

@@ -16,6 +16,8 @@ use crate::{Direction, Moment, Peer, Purpose};
 const GOSSIP_QUIET_TICKS: u8 = 2;
 const COURIER_QUIET_TICKS: u8 = 15;
 const BUILDER_QUIET_TICKS: u8 = 30;
+/// Ticks between pings of a courier that is not being read. It gives up after 15 s of silence.
+const PAUSED_COURIER_TICKS: u64 = 5;
 /// Further ticks of silence before the link counts as dead.
 const ANSWER_TICKS: u8 = 5;
 /// Ticks that a connection may take to greet. Stops sockets that shake hands and then idle.
@@ -70,8 +72,6 @@ pub(super) struct Link {
     pub(super) info: PeerInfo,
     pub(super) stage: Stage,
     pub(super) role: Role,
-    /// When the peer last sent anything but upkeep.
-    pub(super) last_used: Moment,
     pub(super) paused_until: Moment,
     /// What it has brought that was new to us, ever and as of the last review.
     pub(super) usefulness: u64,
@@ -102,7 +102,6 @@ impl Link {
             info: PeerInfo { peer, since: now, round_trip: None, listen_port: 0 },
             stage,
             role,
-            last_used: now,
             paused_until: Moment::START,
             usefulness: 0,
             reviewed_usefulness: 0,
@@ -142,8 +141,11 @@ impl Link {
     pub(super) fn tick(&mut self, now: Moment, rng: &mut impl Rng) -> Pulse {
         self.answers = 0;
         if self.paused_until > now {
-            // We are not reading its pings, so it must hear from us some other way.
-            return Pulse::Send(self.ping(now, rng));
+            // We are not reading its pings, so it must hear from us some other way. A courier is
+            // patient, and there may be thousands, so they are spread over several ticks.
+            let turn = self.info.peer.link.0 + now.as_micros() / 1_000_000;
+            let is_due = self.role != Role::Courier || turn.is_multiple_of(PAUSED_COURIER_TICKS);
+            return if is_due { Pulse::Send(self.ping(now, rng)) } else { Pulse::Fine };
         }
         self.silent_ticks = self.silent_ticks.saturating_add(1);
         let (quiet, is_unmeasured) = match (self.info.peer.purpose, self.info.peer.direction) {

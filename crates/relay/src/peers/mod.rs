@@ -12,6 +12,7 @@
 mod backoff;
 mod bans;
 mod book;
+mod crowds;
 mod greeting;
 mod group;
 mod inbound;
@@ -31,6 +32,7 @@ use rand_chacha::ChaCha8Rng;
 
 use self::bans::Bans;
 use self::book::{Book, Evidence};
+pub use self::crowds::Crowds;
 pub use self::link::PeerInfo;
 use self::link::{Link, Pulse, Role, Stage};
 pub use self::message::{Farewell, Hello, MAX_CONTACTS, PeerMessage};
@@ -40,6 +42,10 @@ use self::table::Table;
 use crate::{CloseReason, Contact, Direction, LinkId, Moment, Outbox, Peer, Purpose};
 
 const TICK: Duration = Duration::from_secs(1);
+
+/// Links that a tick visits before other inputs get a turn. Stops thousands of links that all need
+/// a ping, or all fall silent, from holding up the main loop.
+const LINKS_PER_SLICE: usize = 256;
 
 /// How often outbound peers are judged.
 const REVIEW_EVERY: Duration = Duration::from_secs(60);
@@ -67,6 +73,8 @@ pub struct Peers {
     stats: Stats,
     rng: ChaCha8Rng,
     next_tick: Moment,
+    /// The first link that the current tick has yet to visit.
+    unvisited: Option<LinkId>,
     ticks_alone: u8,
     last_review: Moment,
     contacts_changed: bool,
@@ -107,6 +115,7 @@ impl Peers {
             stats: Stats::default(),
             rng: ChaCha8Rng::from_seed(seed),
             next_tick: now + TICK,
+            unvisited: None,
             ticks_alone: 0,
             last_review: now,
             contacts_changed: false,
@@ -136,11 +145,16 @@ impl Peers {
         }
     }
 
+    /// Notes that a link brought the pool something new. If it is a courier's, it becomes the last
+    /// to be evicted.
+    pub fn handle_credit(&mut self, link: LinkId) {
+        self.links.renew_courier(link);
+    }
+
     /// Notes a message for another part, and says who sent it if the link is up.
-    pub fn handle_traffic(&mut self, now: Moment, link: LinkId) -> Option<&Peer> {
+    pub fn handle_traffic(&mut self, link: LinkId) -> Option<&Peer> {
         let link = self.links.link_mut(link).filter(|link| link.stage == Stage::Up)?;
         link.hear();
-        link.last_used = now;
         Some(&link.info.peer)
     }
 
@@ -223,10 +237,13 @@ impl Peers {
         now: Moment,
         usefulness: impl Fn(LinkId) -> u64,
     ) {
-        if now >= self.next_tick {
+        if self.unvisited.is_none() && now >= self.next_tick {
             self.next_tick = now + TICK;
             self.dialer.next_look = now;
-            self.tick(out, now, usefulness);
+            self.unvisited = Some(LinkId(0));
+        }
+        if let Some(first) = self.unvisited {
+            self.tick(out, now, first, usefulness);
         }
         if self.is_active && now >= self.dialer.next_look {
             self.dial_missing(out, now);
@@ -235,7 +252,8 @@ impl Peers {
 
     /// When [`handle_timeout`](Self::handle_timeout) is next due.
     pub fn poll_timeout(&self) -> Moment {
-        if self.is_active { self.next_tick.min(self.dialer.next_look) } else { self.next_tick }
+        let tick = if self.unvisited.is_some() { Moment::START } else { self.next_tick };
+        if self.is_active { tick.min(self.dialer.next_look) } else { tick }
     }
 
     /// Contacts to keep for the next start, when they have changed: our outbound peers first.
@@ -294,8 +312,16 @@ impl Peers {
         self.stats
     }
 
-    fn tick(&mut self, out: &mut Outbox, now: Moment, usefulness: impl Fn(LinkId) -> u64) {
-        for link in self.links.iter_mut() {
+    /// Visits one slice of the links, and after the last does what concerns them all.
+    fn tick(
+        &mut self,
+        out: &mut Outbox,
+        now: Moment,
+        first: LinkId,
+        usefulness: impl Fn(LinkId) -> u64,
+    ) {
+        let mut links = self.links.iter_mut_from(first);
+        for link in links.by_ref().take(LINKS_PER_SLICE) {
             let Peer { link: id, purpose, .. } = link.info.peer;
             if link.stage == Stage::Up && purpose == Purpose::Gossip {
                 link.usefulness = usefulness(id);
@@ -308,6 +334,10 @@ impl Peers {
                     out.close(id, CloseReason::Unwanted("the peer is silent"));
                 }
             }
+        }
+        self.unvisited = { links }.next().map(|link| link.info.peer.link);
+        if self.unvisited.is_some() {
+            return;
         }
         self.settle_lost(now);
         self.warn_if_alone();

@@ -12,7 +12,7 @@ use super::backoff::Retry;
 use super::group::Group;
 use super::link::{Link, Role, Stage};
 use super::{Farewell, Membership, PeerMessage, Peers, Settings};
-use crate::{Contact, Direction, Moment, NodeId, Outbox, Purpose};
+use crate::{Contact, Direction, LinkId, Moment, NodeId, Outbox, Purpose};
 
 /// How soon a node with something left to dial looks again.
 const LOOK_AGAIN: Duration = Duration::from_millis(100);
@@ -208,7 +208,7 @@ impl Peers {
         let is_idle = |it: &&Link| it.stage == Stage::Up && it.info.since <= since && gain(it) == 0;
         let idle = self.links.with_role(Role::Chosen).filter(is_idle).choose(&mut self.rng);
         let idle = idle.filter(|_| is_busy).map(|link| link.info.peer.link);
-        for link in self.links.iter_mut() {
+        for link in self.links.iter_mut_from(LinkId(0)) {
             link.is_useless = Some(link.info.peer.link) == idle;
             link.reviewed_usefulness = link.usefulness;
         }

@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::Crowds;
 use super::link::{Link, Role};
-use crate::{LinkId, NodeId};
+use crate::{Direction, LinkId, NodeId};
 
 /// Every link that is being dialled or is open. Work on the few gossip links never walks a
 /// builder's thousands of courier links.
@@ -11,19 +12,36 @@ use crate::{LinkId, NodeId};
 pub(super) struct Table {
     links: BTreeMap<LinkId, Box<Link>>,
     by_role: [BTreeSet<LinkId>; 5],
+    /// Ordered by when each greeted, or last brought the pool something new.
+    inbound_couriers: Crowds<LinkId>,
 }
 
 impl Table {
     pub(super) fn insert(&mut self, link: Box<Link>) {
         let id = link.info.peer.link;
         self.by_role[link.role as usize].insert(id);
+        if (link.role, link.info.peer.direction) == (Role::Courier, Direction::Inbound) {
+            self.inbound_couriers.insert(id, link.info.peer.address);
+        }
         self.links.insert(id, link);
     }
 
     pub(super) fn remove(&mut self, id: LinkId) -> Option<Box<Link>> {
         let link = self.links.remove(&id)?;
         self.by_role[link.role as usize].remove(&id);
+        self.inbound_couriers.remove(id);
         Some(link)
+    }
+
+    pub(super) fn renew_courier(&mut self, id: LinkId) {
+        if self.inbound_couriers.remove(id) {
+            self.inbound_couriers.insert(id, self.links[&id].info.peer.address);
+        }
+    }
+
+    /// Mere traffic does not protect a courier, because an attacker has more of that than anyone.
+    pub(super) fn courier_to_evict(&self) -> Option<LinkId> {
+        self.inbound_couriers.victim()
     }
 
     pub(super) fn link(&self, id: LinkId) -> Option<&Link> {
@@ -38,8 +56,8 @@ impl Table {
         self.links.values().map(|link| &**link)
     }
 
-    pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = &mut Link> {
-        self.links.values_mut().map(|link| &mut **link)
+    pub(super) fn iter_mut_from(&mut self, first: LinkId) -> impl Iterator<Item = &mut Link> {
+        self.links.range_mut(first..).map(|(_, link)| &mut **link)
     }
 
     /// Oldest first.

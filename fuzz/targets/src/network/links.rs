@@ -54,7 +54,7 @@ impl World {
                 }
             }
             // What was already read may still arrive, so a pause promises the node nothing.
-            LinkAction::Pause { .. } => {}
+            LinkAction::Pause { .. } | LinkAction::Credit { .. } => {}
             LinkAction::Close { link, reason } => {
                 let end = End { host, link };
                 let is_honest = self.links.get(&end).is_some_and(|it| !it.is_tampered);

@@ -190,7 +190,7 @@ impl Mesh {
             match action {
                 LinkAction::Send { link, message } => self.carry(index, link.0 as usize, &message),
                 LinkAction::Close { link, reason } => self.close(index, link, reason),
-                LinkAction::Dial { .. } | LinkAction::Pause { .. } => {}
+                LinkAction::Dial { .. } | LinkAction::Pause { .. } | LinkAction::Credit { .. } => {}
             }
         }
     }

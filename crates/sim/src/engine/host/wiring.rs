@@ -125,6 +125,8 @@ impl Host {
                 );
                 self.send(link, Ok(message), bytes, world);
             }
+            // Simulated links do not compete for the main loop as real ones do.
+            LinkAction::Credit { .. } => {}
             LinkAction::Pause { link, until } => {
                 if let Some(wire) = self.links.wires.get_mut(&link) {
                     wire.paused_until = until;

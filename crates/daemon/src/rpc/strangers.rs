@@ -1,0 +1,153 @@
+//! Connections that have not shown the password. They get little time, and room of their own.
+
+use std::collections::HashMap;
+use std::future::pending;
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use ferro_relay::peers::Crowds;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+
+/// Stops connections without a password from taking the wallets' room. A newcomer always gets in,
+/// and displaces another.
+pub(super) const MAX_STRANGERS: usize = 1_024;
+/// How long a new connection may take to send a request's head.
+const HEAD_PATIENCE: Duration = Duration::from_secs(2);
+/// How much longer it may stay for the answer, if that head had no valid password.
+const ANSWER_PATIENCE: Duration = Duration::from_secs(8);
+
+/// All such connections.
+#[derive(Clone, Default)]
+pub(super) struct Strangers(Arc<Mutex<Places>>);
+
+#[derive(Default)]
+struct Places {
+    arrivals: u64,
+    crowds: Crowds<u64>,
+    evictions: HashMap<u64, CancellationToken>,
+}
+
+/// One connection, which is a stranger until it is [admitted](Self::admit).
+pub(super) struct Caller {
+    strangers: Strangers,
+    number: u64,
+    eviction: CancellationToken,
+    has_asked: AtomicBool,
+    is_admitted: AtomicBool,
+}
+
+impl Strangers {
+    /// Takes a new connection, and evicts another if there are too many.
+    pub(super) fn enter(&self, address: SocketAddr) -> Caller {
+        let (mut places, eviction) = (self.places(), CancellationToken::new());
+        places.arrivals += 1;
+        let number = places.arrivals;
+        places.crowds.insert(number, address);
+        places.evictions.insert(number, eviction.clone());
+        if places.crowds.count() > MAX_STRANGERS {
+            places.evict();
+        }
+        let (has_asked, is_admitted) = Default::default();
+        Caller { strangers: self.clone(), number, eviction, has_asked, is_admitted }
+    }
+
+    /// Evicts one, if there is any, and says whether there was.
+    pub(super) fn evict(&self) -> bool {
+        self.places().evict()
+    }
+
+    fn places(&self) -> MutexGuard<'_, Places> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Places {
+    fn evict(&mut self) -> bool {
+        let eviction = self.crowds.victim().and_then(|victim| self.remove(victim));
+        eviction.inspect(CancellationToken::cancel).is_some()
+    }
+
+    fn remove(&mut self, number: u64) -> Option<CancellationToken> {
+        self.crowds.remove(number);
+        self.evictions.remove(&number)
+    }
+}
+
+impl Caller {
+    /// It has shown the password, so it keeps its connection.
+    pub(super) fn admit(&self) {
+        if !self.is_admitted.swap(true, Relaxed) {
+            self.strangers.places().remove(self.number);
+        }
+    }
+
+    pub(super) fn is_admitted(&self) -> bool {
+        self.is_admitted.load(Relaxed)
+    }
+
+    /// It has sent a request's head.
+    pub(super) fn note_request(&self) {
+        self.has_asked.store(true, Relaxed);
+    }
+
+    /// Ends when the connection should be dropped, which is never once it is admitted.
+    pub(super) async fn overstayed(&self) {
+        let is_late = timeout(HEAD_PATIENCE, self.eviction.cancelled()).await.is_err();
+        if is_late && self.has_asked.load(Relaxed) && !self.is_admitted() {
+            timeout(ANSWER_PATIENCE, self.eviction.cancelled()).await.ok();
+        }
+        if self.is_admitted() {
+            pending().await
+        }
+    }
+}
+
+impl Drop for Caller {
+    fn drop(&mut self) {
+        self.strangers.places().remove(self.number);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use tokio::time::Instant;
+
+    use super::*;
+
+    fn enter(strangers: &Strangers) -> Caller {
+        strangers.enter(([127, 0, 0, 1], 1).into())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_the_password_buys_more_than_a_few_seconds() {
+        let (strangers, start) = (Strangers::default(), Instant::now());
+        enter(&strangers).overstayed().await;
+        assert_eq!(start.elapsed(), HEAD_PATIENCE);
+
+        let (guesser, start) = (enter(&strangers), Instant::now());
+        guesser.note_request();
+        guesser.overstayed().await;
+        assert_eq!(start.elapsed(), HEAD_PATIENCE + ANSWER_PATIENCE);
+
+        let wallet = enter(&strangers);
+        wallet.admit();
+        assert!(timeout(Duration::from_hours(1), wallet.overstayed()).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn a_flood_displaces_its_oldest_and_never_a_wallet() {
+        let strangers = Strangers::default();
+        let wallet = enter(&strangers);
+        wallet.admit();
+        let flood: Vec<_> = (0..2 * MAX_STRANGERS).map(|_| enter(&strangers)).collect();
+        let is_evicted = |caller: &Caller| {
+            tokio::task::coop::unconstrained(caller.overstayed()).now_or_never().is_some()
+        };
+        assert!(flood[..MAX_STRANGERS].iter().all(is_evicted));
+        assert!(!flood[MAX_STRANGERS..].iter().any(is_evicted) && !is_evicted(&wallet));
+    }
+}

@@ -1,0 +1,52 @@
+//! The inbound handshakes under way: which goes next, and which goes when there are too many.
+
+use std::net::SocketAddr;
+
+use ferro_relay::LinkId;
+use ferro_relay::peers::Crowds;
+
+use crate::schedule::{Class, Position};
+
+/// An address group with more unanswered callers than this waits behind the others.
+const CROWD: usize = 8;
+
+/// Callers that we have answered must wait a round trip, and each cost us a key exchange. So they
+/// have places of their own, which sockets that are opened for nothing cannot take.
+pub(crate) struct Callers {
+    max_unanswered: usize,
+    unanswered: Crowds<LinkId>,
+    answered: Crowds<LinkId>,
+}
+
+impl Callers {
+    pub(crate) fn new(max_unanswered: usize) -> Self {
+        Self { max_unanswered, unanswered: Crowds::default(), answered: Crowds::default() }
+    }
+
+    /// Adds a caller, and returns one that has to go.
+    pub(crate) fn insert(&mut self, link: LinkId, address: SocketAddr) -> Option<LinkId> {
+        self.unanswered.insert(link, address);
+        self.unanswered.victim().filter(|_| self.unanswered.count() > self.max_unanswered)
+    }
+
+    /// Notes that a caller has our answer, and returns one that has to go.
+    pub(crate) fn note_answer(&mut self, link: LinkId, address: SocketAddr) -> Option<LinkId> {
+        if self.unanswered.remove(link) {
+            self.answered.insert(link, address);
+        }
+        self.answered.victim().filter(|_| self.answered.count() > 2 * self.max_unanswered)
+    }
+
+    pub(crate) fn remove(&mut self, link: LinkId) {
+        self.unanswered.remove(link);
+        self.answered.remove(link);
+    }
+
+    /// Handshakes that are half done are finished first. Of the rest the newest goes first, as the
+    /// schedule has it: a newcomer then does not wait for the callers that an attacker has lined up.
+    pub(crate) fn position(&self, address: SocketAddr, is_answered: bool) -> Position {
+        let is_in_crowd = self.unanswered.count_near(address) > CROWD;
+        let rank = if is_answered { 0 } else { 1 + i64::from(is_in_crowd) };
+        Position { class: Class::Handshakes, rank }
+    }
+}

@@ -1,0 +1,42 @@
+//! What a transport is told.
+
+use std::net::IpAddr;
+use std::time::Duration;
+
+use ferro_relay::NodeId;
+
+use crate::Latency;
+
+/// The limits of a [`Transport`](crate::Transport).
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Delay added to the links that this end dials.
+    pub latency: Latency,
+    /// The address to dial from, on a host that has several.
+    pub source: Option<IpAddr>,
+    /// How long a connection may take to prove who it is. Stops sockets that say nothing.
+    pub handshake_timeout: Duration,
+    /// The identities of the builders, whose links never wait behind strangers.
+    pub builders: Vec<NodeId>,
+    /// Inbound handshakes that wait for our answer. Twice as many may wait for the caller's.
+    pub max_handshakes: usize,
+    /// Bytes buffered for one link. A peer that asks and does not read loses its link.
+    pub max_link_bytes: usize,
+    /// Memory allocated to the buffers of all links. Stops thousands of slow readers, half-sent
+    /// records and half-sent messages.
+    pub max_total_bytes: usize,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            latency: Latency::None,
+            source: None,
+            handshake_timeout: Duration::from_secs(5),
+            builders: Vec::new(),
+            max_handshakes: 1024,
+            max_link_bytes: 32 << 20,
+            max_total_bytes: 128 << 20,
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! What a transport reports.
+
+use ferro_relay::wire::{Message, WireError};
+use ferro_relay::{Contact, Direction, LinkId};
+
+use crate::{Incoming, LinkError};
+
+/// What happened on the links.
+#[derive(Debug)]
+pub enum Event {
+    /// Somebody dialled us: see [`Transport::accept`](crate::Transport::accept).
+    Incoming(Incoming),
+    /// A handshake succeeded, and messages can be sent.
+    Up {
+        /// The link.
+        link: LinkId,
+        /// Who is there, and their end of the connection.
+        remote: Contact,
+        /// Who dialled.
+        direction: Direction,
+    },
+    /// A message arrived.
+    Message {
+        /// Where.
+        link: LinkId,
+        /// What.
+        message: Message,
+    },
+    /// The peer sent something that is not a message, and the link has been closed.
+    Malformed {
+        /// The link.
+        link: LinkId,
+        /// What was wrong.
+        error: WireError,
+    },
+    /// A dial failed, or a link that was up has ended. A link closed by the caller is not reported.
+    Down {
+        /// The link.
+        link: LinkId,
+        /// Why.
+        error: LinkError,
+    },
+}

@@ -1,0 +1,199 @@
+//! libp2p's Noise handshake: `XX`, in which each end signs its static key with its identity.
+//!
+//! `snow` does the cryptography. Reading is done here, so that no message is longer than an honest
+//! one, and nothing is computed or allocated for a caller until its first message is whole.
+
+use ferro_relay::NodeId;
+use futures::{AsyncReadExt, AsyncWriteExt};
+use libp2p_identity::PublicKey;
+use prost::Message;
+use snow::params::{CipherChoice, DHChoice, HashChoice};
+use snow::resolvers::{CryptoResolver, RingResolver};
+use snow::types::{Cipher, Dh, Hash, Random};
+use snow::{Builder, HandshakeState};
+use x25519_dalek::StaticSecret;
+
+use crate::channel::Channel;
+use crate::socket::Socket;
+use crate::{Identity, LinkError};
+
+const PROTOCOL: &str = "Noise_XX_25519_ChaChaPoly_SHA256";
+/// Mixed into the handshake, so that it fails with anything that frames its bytes differently.
+const PROLOGUE: &[u8] = b"ferro link 1";
+const SIGNATURE_DOMAIN: &[u8] = b"noise-libp2p-static-key:";
+/// The longest honest message has 200 bytes. Stops a stranger from holding a buffer of 64 KiB.
+const MAX_MESSAGE_BYTES: usize = 512;
+const KEY_BYTES: usize = 32;
+
+/// A node's static key, and the proof that it belongs to the node's identity.
+pub(crate) struct Credentials {
+    key: X25519,
+    proof: Vec<u8>,
+}
+
+/// libp2p's `NoiseHandshakePayload`.
+#[derive(Message)]
+struct Proof {
+    #[prost(bytes = "vec", tag = "1")]
+    identity: Vec<u8>,
+    #[prost(bytes = "vec", tag = "2")]
+    signature: Vec<u8>,
+}
+
+impl Credentials {
+    pub(crate) fn new(identity: &Identity) -> Self {
+        let (mut secret, mut key) = ([0; KEY_BYTES], X25519::default());
+        getrandom::fill(&mut secret).expect("the system has randomness");
+        key.set(&secret);
+        let keypair = identity.keypair();
+        let signed = [SIGNATURE_DOMAIN, key.pubkey()].concat();
+        let signature = keypair.sign(&signed).expect("ed25519 always signs");
+        let proof = Proof { identity: keypair.public().encode_protobuf(), signature };
+        Self { key, proof: proof.encode_to_vec() }
+    }
+
+    /// Shakes hands as the dialler, and says who answered.
+    pub(crate) async fn initiate(
+        &self,
+        mut socket: Box<dyn Socket>,
+    ) -> Result<(NodeId, Channel), LinkError> {
+        let mut noise = Box::new(self.builder()?.build_initiator()?);
+        send(&mut socket, &mut noise, &[]).await?;
+        let id = identify(&mut noise, &receive(&mut socket).await?)?;
+        send(&mut socket, &mut noise, &self.proof).await?;
+        Ok((id, Channel::new(socket, noise.into_transport_mode()?)))
+    }
+
+    /// Shakes hands with a caller, and says who it is.
+    pub(crate) async fn respond(
+        &self,
+        mut socket: Box<dyn Socket>,
+    ) -> Result<(NodeId, Channel), LinkError> {
+        let first = receive(&mut socket).await?;
+        let mut noise = Box::new(self.builder()?.build_responder()?);
+        noise.read_message(&first, &mut [])?;
+        send(&mut socket, &mut noise, &self.proof).await?;
+        let id = identify(&mut noise, &receive(&mut socket).await?)?;
+        Ok((id, Channel::new(socket, noise.into_transport_mode()?)))
+    }
+
+    fn builder(&self) -> Result<Builder<'_>, snow::Error> {
+        Builder::with_resolver(PROTOCOL.parse()?, Box::new(Primitives(self.key.clone())))
+            .prologue(PROLOGUE)?
+            .local_private_key(self.key.privkey())
+    }
+}
+
+async fn send(
+    socket: &mut Box<dyn Socket>,
+    noise: &mut HandshakeState,
+    payload: &[u8],
+) -> Result<(), LinkError> {
+    let mut bytes = vec![0; MAX_MESSAGE_BYTES];
+    let len = noise.write_message(payload, &mut bytes[2..])?;
+    bytes[..2].copy_from_slice(&(len as u16).to_be_bytes());
+    socket.write_all(&bytes[..2 + len]).await?;
+    Ok(socket.flush().await?)
+}
+
+async fn receive(socket: &mut Box<dyn Socket>) -> Result<Vec<u8>, LinkError> {
+    let mut prefix = [0; 2];
+    socket.read_exact(&mut prefix).await?;
+    let len = usize::from(u16::from_be_bytes(prefix));
+    if len > MAX_MESSAGE_BYTES {
+        return Err(snow::Error::Input.into());
+    }
+    let mut message = vec![0; len];
+    socket.read_exact(&mut message).await?;
+    Ok(message)
+}
+
+/// Takes the message that carries the peer's static key, and checks whose key that is.
+fn identify(noise: &mut HandshakeState, message: &[u8]) -> Result<NodeId, LinkError> {
+    let mut payload = [0; MAX_MESSAGE_BYTES];
+    let len = noise.read_message(message, &mut payload)?;
+    let proven = || {
+        let proof = Proof::decode(&payload[..len]).ok()?;
+        let key = PublicKey::try_decode_protobuf(&proof.identity).ok()?.try_into_ed25519().ok()?;
+        let signed = [SIGNATURE_DOMAIN, noise.get_remote_static()?].concat();
+        key.verify(&signed, &proof.signature).then(|| NodeId(key.to_bytes()))
+    };
+    proven().ok_or(LinkError::WrongIdentity)
+}
+
+/// `ring`'s primitives, and X25519, which `ring` offers only for keys that are used once. It holds
+/// the static key, so that its public half is not computed again for every handshake.
+struct Primitives(X25519);
+
+impl CryptoResolver for Primitives {
+    fn resolve_rng(&self) -> Option<Box<dyn Random>> {
+        RingResolver.resolve_rng()
+    }
+
+    fn resolve_dh(&self, _: &DHChoice) -> Option<Box<dyn Dh>> {
+        Some(Box::new(self.0.clone()))
+    }
+
+    fn resolve_hash(&self, choice: &HashChoice) -> Option<Box<dyn Hash>> {
+        RingResolver.resolve_hash(choice)
+    }
+
+    fn resolve_cipher(&self, choice: &CipherChoice) -> Option<Box<dyn Cipher>> {
+        RingResolver.resolve_cipher(choice)
+    }
+}
+
+#[derive(Clone)]
+struct X25519 {
+    secret: StaticSecret,
+    public: [u8; KEY_BYTES],
+}
+
+impl Default for X25519 {
+    fn default() -> Self {
+        Self { secret: [0; KEY_BYTES].into(), public: [0; KEY_BYTES] }
+    }
+}
+
+impl Dh for X25519 {
+    fn name(&self) -> &'static str {
+        "25519"
+    }
+
+    fn pub_len(&self) -> usize {
+        KEY_BYTES
+    }
+
+    fn priv_len(&self) -> usize {
+        KEY_BYTES
+    }
+
+    fn set(&mut self, secret: &[u8]) {
+        // Both keys are our own, so the time that this comparison takes tells nobody anything.
+        if secret != self.privkey() {
+            self.secret = (*secret.first_chunk::<KEY_BYTES>().expect("it is a key")).into();
+            self.public = x25519_dalek::PublicKey::from(&self.secret).to_bytes();
+        }
+    }
+
+    fn generate(&mut self, rng: &mut dyn Random) -> Result<(), snow::Error> {
+        let mut secret = [0; KEY_BYTES];
+        rng.try_fill_bytes(&mut secret)?;
+        self.set(&secret);
+        Ok(())
+    }
+
+    fn pubkey(&self) -> &[u8] {
+        &self.public
+    }
+
+    fn privkey(&self) -> &[u8] {
+        self.secret.as_bytes()
+    }
+
+    fn dh(&self, public: &[u8], out: &mut [u8]) -> Result<(), snow::Error> {
+        let public: [u8; KEY_BYTES] = *public.first_chunk().ok_or(snow::Error::Dh)?;
+        out[..KEY_BYTES].copy_from_slice(self.secret.diffie_hellman(&public.into()).as_bytes());
+        Ok(())
+    }
+}
