@@ -128,3 +128,64 @@ fn record_len(bytes: &[u8]) -> Option<usize> {
 fn invalid(error: snow::Error) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, error)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::future::poll_fn;
+    use std::time::Duration;
+
+    use futures::AsyncWriteExt;
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::*;
+    use crate::Identity;
+    use crate::noise::Credentials;
+    use crate::socket::prepare;
+
+    async fn pair() -> (Channel, Channel) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let dialled = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let [ours, theirs] = [dialled, listener.accept().await.unwrap().0]
+            .map(|stream| prepare(stream, Default::default(), Duration::ZERO).unwrap());
+        let credentials = Credentials::new(&Identity::from_secret([1; 32]));
+        let (a, b) = tokio::join!(credentials.initiate(ours), credentials.respond(theirs));
+        (a.unwrap().1, b.unwrap().1)
+    }
+
+    fn seal(channel: &mut Channel, plain: &[u8]) -> Vec<u8> {
+        let mut record = vec![0; plain.len() + 16];
+        let len = channel.noise.write_message(plain, &mut record).unwrap();
+        [&(len as u16).to_be_bytes(), &record[..]].concat()
+    }
+
+    #[tokio::test]
+    async fn a_read_opens_few_records_even_if_all_are_empty() {
+        let (mut attacker, mut node) = pair().await;
+        let wire: Vec<u8> = (0..1_000).flat_map(|_| seal(&mut attacker, &[])).collect();
+        attacker.socket.write_all(&wire).await.unwrap();
+        let mut records = 0;
+        poll_fn(|cx| node.poll_read(cx, 180, |_| records += 1)).await.unwrap();
+        assert_eq!(records, 10);
+    }
+
+    #[tokio::test]
+    async fn records_survive_any_cut_and_only_an_unfinished_one_holds_memory() {
+        let (mut sender, mut node) = pair().await;
+        for (len, cut) in [(0, 1), (1, 2), (100, 117), (20_000, 3), (65_519, 65_536)] {
+            let (plain, mut got) = (vec![len as u8; len], None);
+            let record = seal(&mut sender, &plain);
+            let (sent, ()) = tokio::join!(sender.socket.write_all(&record[..cut]), async {
+                while node.unopened.waiting().len() < cut {
+                    poll_fn(|cx| node.poll_read(cx, 64, |_| panic!("too soon"))).await.unwrap();
+                }
+            });
+            sent.unwrap();
+            assert!(node.allocated_bytes() >= cut);
+            sender.socket.write_all(&record[cut..]).await.unwrap();
+            while got.is_none() {
+                poll_fn(|cx| node.poll_read(cx, 64, |it| got = Some(it.to_vec()))).await.unwrap();
+            }
+            assert_eq!((got, node.allocated_bytes()), (Some(plain), 0));
+        }
+    }
+}

@@ -15,9 +15,10 @@
 //! a caller that handles all that is ready before it flushes pays one system call for each link.
 //!
 //! Nothing that a peer sends is free. Links that are `ready` take short turns, each of which is timed
-//! (`stopwatch`) and charged to the link, and the `schedule` shares the time out. The buffers of all
+//! (`stopwatch`) and charged to its `account`, and the `schedule` shares the time out. The buffers of all
 //! links are inside one bound (`memory`), and so are the handshakes under way (`callers`).
 
+mod account;
 mod backlog;
 mod callers;
 mod channel;

@@ -12,11 +12,12 @@ use ferro_relay::wire::{Message, WireError};
 use ferro_relay::{Direction, NodeId, Purpose};
 use tokio::time::{Instant, Sleep, sleep_until};
 
+use crate::account::Account;
 use crate::handshake::Handshake;
 use crate::lanes::Lanes;
 use crate::memory::Holding;
 use crate::ready::LinkWaker;
-use crate::schedule::{Account, Class, Position};
+use crate::schedule::{Class, Position};
 use crate::socket::Meter;
 
 /// How long a closed link may take to deliver its last messages.
@@ -137,9 +138,8 @@ impl Link {
         if let Step::Received(message) = &step
             && !std::mem::replace(&mut self.has_spoken, true)
             && let Ok(Message::Peer(PeerMessage::Hello(hello))) = message
-            && (hello.purpose, self.account.class()) == (Purpose::Gossip, Class::Strangers)
         {
-            self.account.move_to(Class::Gossip);
+            self.account.set_gossip(hello.purpose == Purpose::Gossip);
         }
         waker.wake();
         Poll::Ready(Ok(step))
@@ -174,10 +174,7 @@ impl Link {
     pub(crate) fn close(&mut self) {
         if let Stage::Open { phase: phase @ Phase::Talking, .. } = &mut self.stage {
             *phase = Phase::Finishing;
-            if self.account.class() == Class::Gossip {
-                // It no longer counts toward the node's cap on gossip links.
-                self.account.move_to(Class::Strangers);
-            }
+            self.account.set_gossip(false);
             self.timer = Some(Box::pin(sleep_until(Instant::now() + LINGER)));
             self.waker().wake();
         }
@@ -225,7 +222,7 @@ impl Link {
         if self.timer.as_mut().is_some_and(|timer| timer.as_mut().poll(cx).is_ready()) {
             self.timer = None;
         }
-        let is_stranger = self.account.class() == Class::Strangers;
+        let is_stranger = matches!(self.account.class(), Class::Newcomers | Class::Strangers);
         let read_bytes = if is_stranger { STRANGER_READ_BYTES } else { READ_BYTES };
         match &mut self.stage {
             Stage::Open { lanes, phase: Phase::Talking } => {

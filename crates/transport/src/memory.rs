@@ -67,6 +67,8 @@ impl Memory {
     fn choose_victims(&mut self, links: impl Iterator<Item = (LinkId, Class, Holding)>) {
         let mut classes: [(usize, Vec<_>); Class::COUNT] = Default::default();
         for (link, class, holding) in links.filter(|(_, _, holding)| holding.bytes > 0) {
+            // Newcomers count among the strangers, where they are the last to go.
+            let class = if class == Class::Newcomers { Class::Strangers } else { class };
             let (bytes, holders) = &mut classes[class as usize];
             *bytes += holding.bytes;
             holders.push((holding.since, link, holding.bytes));
@@ -82,5 +84,34 @@ impl Memory {
             }
         }
         self.victims.reverse();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    #[test]
+    fn strangers_that_fill_the_memory_displace_only_each_other_oldest_first() {
+        let (mut memory, mut links, mut victims) =
+            (Memory::new(100_000), BTreeMap::new(), Vec::new());
+        for number in 0..1_000 {
+            let (class, bytes) =
+                if number == 0 { (Class::Chosen, 30_000) } else { (Class::Strangers, 1_000) };
+            let mut holding = Holding::default();
+            memory.update(&mut holding, bytes);
+            links.insert(LinkId(number), (class, holding));
+            while let Some(victim) = memory.victim(
+                |link| links.get(&link).map(|(_, holding)| *holding),
+                links.iter().map(|(link, (class, holding))| (*link, *class, *holding)),
+            ) {
+                memory.update(&mut links.remove(&victim).unwrap().1, 0);
+                victims.push(victim.0);
+            }
+            assert!(memory.total_bytes() <= 100_000);
+        }
+        assert_eq!(victims, Vec::from_iter(1..930));
     }
 }

@@ -9,18 +9,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ferro_relay::{LinkId, Moment};
-
-/// A new stranger goes ahead of all others until it has used this much time or reached this age.
-/// That covers a greeting and a rescue, and is less than its handshake cost, so reconnecting gains
-/// an attacker nothing.
-const NEWCOMER_TIME: Duration = Duration::from_micros(200);
-const NEWCOMER_AGE: Duration = Duration::from_secs(1);
-
-/// The time that a courier earns for each satoshi of fees that it brings, and the most that it can
-/// save up. A rescue buys a hundred times what it costs to read.
-const CREDIT_PER_SAT: Duration = Duration::from_micros(1);
-const MAX_CREDIT: Duration = Duration::from_secs(1);
+use ferro_relay::LinkId;
 
 /// Links that share one part of the time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +20,8 @@ pub(crate) enum Class {
     Paying,
     /// Inbound gossip links, of which there are about a hundred at most.
     Gossip,
+    /// Inbound links that have only just come up.
+    Newcomers,
     /// All other inbound links.
     Strangers,
     /// Inbound handshakes.
@@ -47,16 +38,15 @@ impl Class {
         match self {
             Self::Chosen => 8,
             Self::Paying | Self::Gossip => 4,
-            Self::Strangers | Self::Handshakes => 2,
+            Self::Newcomers | Self::Strangers | Self::Handshakes => 2,
             Self::Listener => 1,
         }
     }
 
-    /// How long the time that a link took is held against it. Among thousands of strangers only a
-    /// long memory tells a flood from a wallet. Elsewhere the busiest links are the useful ones,
-    /// and must not wait for idle ones to catch up.
-    fn memory(self) -> Duration {
-        if self == Self::Strangers { Duration::from_secs(8) } else { Duration::from_millis(20) }
+    /// How long the time that a link took is held against it. That must be longer than a round of
+    /// the whole class, or a flood's last turn would be forgotten before its next.
+    pub(crate) fn memory(self) -> Duration {
+        Duration::from_secs(if self == Self::Strangers { 8 } else { 1 })
     }
 }
 
@@ -110,67 +100,18 @@ impl Schedule {
     }
 }
 
-/// What one link has cost and earned, and so where it waits.
-#[derive(Debug)]
-pub(crate) struct Account {
-    class: Class,
-    opened: Moment,
-    /// The logarithm of the microseconds used, where each weighs more the later it was used. So
-    /// ranks taken at different times can be compared, and a queue never has to be sorted again.
-    log_usage: f64,
-    total: Duration,
-    credit: Duration,
-}
-
-impl Account {
-    pub(crate) fn new(class: Class, now: Moment) -> Self {
-        let (total, credit) = Default::default();
-        Self { class, opened: now, log_usage: f64::NEG_INFINITY, total, credit }
-    }
-
-    pub(crate) fn class(&self) -> Class {
-        self.class
-    }
-
-    pub(crate) fn position(&self, now: Moment) -> Position {
-        let is_newcomer = self.class == Class::Strangers
-            && self.total < NEWCOMER_TIME
-            && now - self.opened < NEWCOMER_AGE;
-        let rank = if is_newcomer { i64::MIN } else { (self.log_usage * 1e6) as i64 };
-        Position { class: self.class, rank }
-    }
-
-    pub(crate) fn charge(&mut self, time: Duration, now: Moment) {
-        self.total += time;
-        self.credit = self.credit.saturating_sub(time);
-        if self.class == Class::Paying && self.credit.is_zero() {
-            self.move_to(Class::Strangers);
-        }
-        let age = (now - Moment::START).div_duration_f64(self.class.memory());
-        self.log_usage = ((self.log_usage - age).exp() + time.as_secs_f64() * 1e6).ln() + age;
-    }
-
-    pub(crate) fn credit(&mut self, fee_sat: u64) {
-        let earned = CREDIT_PER_SAT.saturating_mul(fee_sat.try_into().unwrap_or(u32::MAX));
-        self.credit = (self.credit + earned).min(MAX_CREDIT);
-        if self.class == Class::Strangers && !self.credit.is_zero() {
-            self.move_to(Class::Paying);
-        }
-    }
-
-    pub(crate) fn move_to(&mut self, class: Class) {
-        (self.class, self.log_usage) = (class, f64::NEG_INFINITY);
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use ferro_relay::Moment;
+
     use super::*;
+    use crate::account::{Account, NEWCOMER_TIME};
 
     const CROWD: usize = 15_000;
+    const DEAR: Duration = Duration::from_millis(1);
     const CHEAP: Duration = Duration::from_micros(30);
 
-    /// A crowd of strangers that always have more to say, at a millisecond for each turn.
+    /// A crowd of strangers that always have more to say, and nothing cheap.
     struct Flood {
         schedule: Schedule,
         accounts: Vec<Account>,
@@ -195,12 +136,13 @@ mod tests {
         }
 
         fn wake(&mut self, link: usize) {
-            self.schedule.insert(LinkId(link as u64), self.accounts[link].position(self.now));
+            let position = self.accounts[link].position(self.now);
+            self.schedule.insert(LinkId(link as u64), position);
         }
 
         fn turn(&mut self) -> usize {
             let link = self.schedule.pop().unwrap().0 as usize;
-            let time = if link < CROWD { Duration::from_millis(1) } else { CHEAP };
+            let time = if link < CROWD { DEAR } else { CHEAP };
             self.now += time;
             self.schedule.charge(self.accounts[link].class(), time);
             self.accounts[link].charge(time, self.now);
@@ -228,17 +170,19 @@ mod tests {
     #[test]
     fn a_newcomer_and_a_quiet_link_go_ahead_of_a_flood() {
         let mut flood = Flood::new();
-        let link = flood.open(Class::Strangers);
-        assert_eq!(flood.time_to_say(link, 3), 3 * CHEAP);
+        let link = flood.open(Class::Newcomers);
+        assert!(flood.time_to_say(link, 3) <= DEAR + 3 * CHEAP);
         flood.pass(5_000);
         assert_eq!(flood.time_to_say(link, 1), CHEAP);
+        assert_eq!(flood.accounts[link].class(), Class::Strangers);
     }
 
     #[test]
     fn other_classes_keep_their_share_whatever_the_size_of_the_flood() {
-        for class in [Class::Chosen, Class::Gossip, Class::Handshakes] {
+        for class in [Class::Chosen, Class::Gossip] {
             let mut flood = Flood::new();
             let link = flood.open(class);
+            flood.accounts[link].set_gossip(true);
             let took = flood.time_to_say(link, 10_000);
             assert!(took <= 2 * 10_000 * CHEAP + Duration::from_millis(2), "{class:?}: {took:?}");
         }
@@ -248,11 +192,24 @@ mod tests {
     fn fees_buy_a_busy_courier_its_time_until_they_are_spent() {
         let mut flood = Flood::new();
         let link = flood.open(Class::Strangers);
-        flood.accounts[link].credit(30_000);
-        assert!(flood.time_to_say(link, 999) < Duration::from_millis(50));
+        flood.accounts[link].credit(30_000, flood.now);
+        assert!(flood.time_to_say(link, 1_000) < Duration::from_millis(50));
         assert_eq!(flood.accounts[link].class(), Class::Paying);
         flood.time_to_say(link, 1);
         assert_eq!(flood.accounts[link].class(), Class::Strangers);
+    }
+
+    #[test]
+    fn fresh_gossip_links_do_not_starve_a_busy_one() {
+        let second = |n| Moment::START + Duration::from_secs(n);
+        let mut busy = Account::new(Class::Gossip, Moment::START);
+        busy.set_gossip(true);
+        (0..10).for_each(|n| busy.charge(2 * DEAR, second(n)));
+        let mut fresh = Account::new(Class::Newcomers, second(9));
+        fresh.set_gossip(true);
+        fresh.charge(NEWCOMER_TIME, second(9));
+        let [busy, fresh] = [busy, fresh].map(|mut it| it.position(second(9)));
+        assert!(busy.class == fresh.class && busy.rank < fresh.rank);
     }
 
     #[test]

@@ -13,6 +13,7 @@ use ferro_relay::{Contact, Direction, LinkAction, LinkId, Moment, NodeId};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::Instant;
 
+use crate::account::Account;
 use crate::callers::Callers;
 use crate::frames::Frames;
 use crate::handshake::{Handshake, Handshaker};
@@ -20,7 +21,7 @@ use crate::link::{Link, Step};
 use crate::listener::Listener;
 use crate::memory::Memory;
 use crate::ready::ReadyLinks;
-use crate::schedule::{Account, Class, Position, Schedule};
+use crate::schedule::{Class, Position, Schedule};
 use crate::socket::Meter;
 use crate::stopwatch::Stopwatch;
 use crate::{Config, Event, Identity, Incoming, LinkError, Traffic};
@@ -315,7 +316,7 @@ impl Transport {
 
     fn credit(&mut self, id: LinkId, fee_sat: u64) {
         let Some(link) = self.links.get_mut(&id) else { return };
-        link.account.credit(fee_sat);
+        link.account.credit(fee_sat, self.stopwatch.last_reading());
         if let Some(position) = &mut link.position {
             self.schedule.remove(id, *position);
             *position = link.account.position(self.stopwatch.last_reading());
@@ -361,7 +362,7 @@ impl Transport {
             Poll::Pending | Poll::Ready(Ok(Step::Progress)) => None,
             Poll::Ready(Ok(Step::Connected(peer))) => {
                 let is_chosen = self.dials.remove(&id) || self.config.builders.contains(&peer);
-                let class = if is_chosen { Class::Chosen } else { Class::Strangers };
+                let class = if is_chosen { Class::Chosen } else { Class::Newcomers };
                 link.account = Account::new(class, self.stopwatch.last_reading());
                 self.callers.remove(id);
                 let remote = Contact { id: peer, address: link.address };

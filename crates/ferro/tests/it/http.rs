@@ -1,5 +1,9 @@
 //! The envelope, authentication and limits, over raw sockets.
 
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::time::Duration;
+
 use ferro_chain::Tx;
 use serde_json::{Value, json};
 
@@ -90,6 +94,31 @@ fn only_health_is_open_to_strangers() {
         assert!(response.header("Www-Authenticate").is_some());
     }
     assert_eq!(network[0].http_as_stranger("GET /health", "", "").status, 200);
+}
+
+#[test]
+fn a_connection_without_the_password_is_not_kept() {
+    let network = Network::solo();
+    let endless_head = format!("POST / HTTP/1.1\r\nX: {}", "x".repeat(40_000));
+    let starts = [
+        "",
+        "POST / HTTP/1.1\r\nX: ",
+        &endless_head,
+        "POST / HTTP/1.1\r\nContent-Length: 1000\r\n\r\n{",
+        "GET /health HTTP/1.1\r\n\r\n",
+        "GET /health HTTP/1.1\r\nContent-Length: 1000\r\n\r\n{",
+    ];
+    let streams = starts.map(|start| {
+        let mut stream = TcpStream::connect(network[0].address()).unwrap();
+        stream.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+        stream.write_all(start.as_bytes()).unwrap();
+        stream
+    });
+    assert!(network[0].answers());
+    for (case, mut stream) in streams.into_iter().enumerate() {
+        let end = stream.read_to_end(&mut Vec::new()).map_err(|error| error.kind());
+        assert_ne!(end, Err(std::io::ErrorKind::WouldBlock), "case {case} is still open");
+    }
 }
 
 #[test]

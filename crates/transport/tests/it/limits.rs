@@ -121,3 +121,26 @@ async fn handshakes_that_stall_or_babble_are_dropped_unreported() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_caller_that_has_our_answer_outlasts_any_number_of_idle_sockets() {
+    let config = Config { max_handshakes: 4, handshake_timeout: PATIENCE, ..Config::default() };
+    let mut node = End::new(1, config);
+    let address = node.contact.address;
+    let callers = async {
+        let mut answered = TcpStream::connect(address).await.unwrap();
+        answered.write_all(&[&[0, 32], &[9; 32][..]].concat()).await.unwrap();
+        let len = answered.read_u16().await.unwrap();
+        answered.read_exact(&mut vec![0; len.into()]).await.unwrap();
+        let mut idlers = Vec::new();
+        for _ in 0..50 {
+            idlers.push(TcpStream::connect(address).await.unwrap());
+        }
+        assert_eq!(idlers[40].read(&mut [0]).await.unwrap(), 0);
+        assert!(answered.try_read(&mut [0]).is_err(), "it was dropped");
+    };
+    tokio::select! {
+        event = node.next() => panic!("{event:?}"),
+        () = callers => {}
+    }
+}

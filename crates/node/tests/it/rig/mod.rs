@@ -178,7 +178,7 @@ impl Rig {
                 }
             }
             LinkAction::Close { link, .. } => self.hang_up((host, link)),
-            LinkAction::Pause { .. } => {}
+            LinkAction::Pause { .. } | LinkAction::Credit { .. } => {}
         }
     }
 

@@ -167,6 +167,38 @@ fn filling_the_slots_evicts_only_the_fillers_own_links() {
 }
 
 #[test]
+fn a_courier_that_brings_fees_outlasts_a_flood_from_its_own_address() {
+    let mut door = Door::new(Settings { max_couriers: 100, ..Settings::default() });
+    let as_courier = |hello: &mut Hello| hello.purpose = Purpose::Courier;
+    let wallet = door.knock(0, 0, as_courier).unwrap();
+    for number in 1..1_000 {
+        door.knock(number, 0, as_courier).unwrap();
+        if number % 50 == 0 {
+            door.peers.handle_credit(wallet.link);
+        }
+    }
+    assert!(door.peers.info(wallet.link).is_some());
+}
+
+#[test]
+fn a_tick_visits_thousands_of_links_a_few_at_a_time() {
+    let mut door = Door::new(Settings::default());
+    for number in 0..3_000 {
+        door.knock(number, 0, |hello| hello.purpose = Purpose::Courier).unwrap();
+    }
+    let mut pings = 0;
+    for now in (1..=31).map(|second| Moment::START + second * SECOND) {
+        while door.peers.poll_timeout() <= now {
+            door.peers.handle_timeout(&mut door.out, now, |_| 0);
+            let actions = std::iter::from_fn(|| door.out.poll()).count();
+            assert!(actions <= LINKS_PER_SLICE);
+            pings += actions;
+        }
+    }
+    assert_eq!(pings, 3_000);
+}
+
+#[test]
 fn other_versions_other_networks_and_the_banned_are_refused() {
     let mut door = Door::new(Settings::default());
     assert_eq!(door.knock(1, 1, |hello| hello.version += 1), None);

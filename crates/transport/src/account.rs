@@ -1,0 +1,96 @@
+//! What one link has cost and earned, and so where it waits for its turns.
+
+use std::time::Duration;
+
+use ferro_relay::Moment;
+
+use crate::schedule::{Class, Position};
+
+/// An inbound link is a newcomer until it has used this much time or reached this age. That covers
+/// a greeting and a rescue, and is less than its handshake cost, so reconnecting gains little.
+pub(crate) const NEWCOMER_TIME: Duration = Duration::from_micros(200);
+const NEWCOMER_AGE: Duration = Duration::from_secs(1);
+
+/// What a gossip link counts as having used when it stops being a newcomer. Without this, a stream
+/// of fresh links would always go ahead of the busy ones that bring most of the traffic.
+const GOSSIP_ENTRY_TIME: Duration = Duration::from_millis(4);
+
+/// The time that a courier earns for each satoshi of fees that it brings, and the most that it can
+/// save up. A rescue buys a hundred times what it costs to read.
+const CREDIT_PER_SAT: Duration = Duration::from_micros(1);
+const MAX_CREDIT: Duration = Duration::from_secs(1);
+
+#[derive(Debug)]
+pub(crate) struct Account {
+    class: Class,
+    opened: Moment,
+    is_gossip: bool,
+    /// The logarithm of the microseconds used, where each weighs more the later it was used. So
+    /// ranks taken at different times can be compared, and a queue never has to be sorted again.
+    log_usage: f64,
+    total: Duration,
+    credit: Duration,
+}
+
+impl Account {
+    pub(crate) fn new(class: Class, now: Moment) -> Self {
+        let (is_gossip, total, credit) = Default::default();
+        Self { class, opened: now, is_gossip, log_usage: f64::NEG_INFINITY, total, credit }
+    }
+
+    pub(crate) fn class(&self) -> Class {
+        self.class
+    }
+
+    /// Where the link should wait for its next turn.
+    pub(crate) fn position(&mut self, now: Moment) -> Position {
+        let is_new = self.total < NEWCOMER_TIME && now - self.opened < NEWCOMER_AGE;
+        match self.class {
+            Class::Newcomers if is_new => {}
+            Class::Newcomers if self.is_gossip => {
+                self.move_to(Class::Gossip, GOSSIP_ENTRY_TIME, now)
+            }
+            Class::Newcomers => self.move_to(Class::Strangers, self.total, now),
+            Class::Gossip if !self.is_gossip => {
+                self.move_to(Class::Strangers, GOSSIP_ENTRY_TIME, now)
+            }
+            Class::Paying if self.credit.is_zero() => {
+                self.move_to(Class::Strangers, Duration::ZERO, now)
+            }
+            _ => {}
+        }
+        Position { class: self.class, rank: (self.log_usage * 1e6) as i64 }
+    }
+
+    pub(crate) fn charge(&mut self, time: Duration, now: Moment) {
+        self.total += time;
+        self.credit = self.credit.saturating_sub(time);
+        self.add_usage(time, now);
+    }
+
+    pub(crate) fn credit(&mut self, fee_sat: u64, now: Moment) {
+        let earned = CREDIT_PER_SAT.saturating_mul(fee_sat.try_into().unwrap_or(u32::MAX));
+        self.credit = (self.credit + earned).min(MAX_CREDIT);
+        if matches!(self.class, Class::Newcomers | Class::Strangers)
+            && !self.is_gossip
+            && !self.credit.is_zero()
+        {
+            self.move_to(Class::Paying, Duration::ZERO, now);
+        }
+    }
+
+    /// Says whether the link counts toward the node's cap on gossip links.
+    pub(crate) fn set_gossip(&mut self, is_gossip: bool) {
+        self.is_gossip = is_gossip;
+    }
+
+    fn move_to(&mut self, class: Class, usage: Duration, now: Moment) {
+        (self.class, self.log_usage) = (class, f64::NEG_INFINITY);
+        self.add_usage(usage, now);
+    }
+
+    fn add_usage(&mut self, time: Duration, now: Moment) {
+        let age = (now - Moment::START).div_duration_f64(self.class.memory());
+        self.log_usage = ((self.log_usage - age).exp() + time.as_secs_f64() * 1e6).ln() + age;
+    }
+}
