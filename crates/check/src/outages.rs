@@ -119,9 +119,11 @@ impl<'a> Outages<'a> {
                 targets.iter().filter(|it| side(it) == side(&holder.node)).count() < needed
             })
         };
-        let mut obstacles = holders.iter().filter(|it| it.during_us.contains(&at_us)).map(obstacle);
-        let first = obstacles.next()??;
-        obstacles.all(|it| it.is_some()).then_some(first)
+        // The fault that is named is the one in the way of the wallet's latest node.
+        let present = holders.iter().rev().filter(|it| it.during_us.contains(&at_us));
+        let mut obstacles = present.map(obstacle);
+        let latest = obstacles.next()??;
+        obstacles.all(|it| it.is_some()).then_some(latest)
     }
 
     /// The fault that had filled a node's disk at some moment between these times, if one had.

@@ -116,14 +116,17 @@ impl Trip<'_> {
             return report.judge(Check::Rescues, None, []);
         }
         timing.missed += 1;
-        let (mut obstacles, mut rushed) = (Vec::new(), 0);
-        for height in *deadline.start()..=last_passed {
-            let Some(origin) = branch.hash_at(height).and_then(|it| origins.get(it)) else {
-                continue;
-            };
-            match outages.cut_off(holders, &[origin.node], 1, origin.at_us) {
+        let heights = *deadline.start()..=last_passed;
+        let blocks = heights.filter_map(|height| origins.get(branch.hash_at(height)?));
+        let (mut obstacles, mut rushed, mut unfilled) = (Vec::new(), 0, 0);
+        for &Origin { at_us, node, is_ordered } in blocks {
+            let restarted_us = outages.last_down_us(node, at_us);
+            match outages.cut_off(holders, &[node], 1, at_us) {
                 Some(fault) => obstacles.push(fault),
-                None if origin.is_ordered && package.arrived_us > Some(origin.at_us) => rushed += 1,
+                None if is_ordered && package.arrived_us > Some(at_us) => rushed += 1,
+                None if restarted_us > package.sent_us && at_us - restarted_us < PROMISED_US => {
+                    unfilled += 1;
+                }
                 None => {}
             }
         }
@@ -133,16 +136,21 @@ impl Trip<'_> {
             *timing.missed_while_cut_off.entry(fault.kind.clone()).or_default() += 1;
             return report.skip(Check::Rescues);
         }
-        // A fault orders blocks a fraction of a second apart. To lose to those while still on the
-        // way fails too, but under a name of its own.
-        let is_outrun = is_in_time_but_for(unreachable + rushed);
+        // All three fail. The first two are told apart so that they cannot hide the third.
+        let cause = if is_in_time_but_for(unreachable + rushed) {
+            "outrun"
+        } else if is_in_time_but_for(unreachable + rushed + unfilled) {
+            "restarted-builder"
+        } else {
+            "passed-over"
+        };
         let problem = format!(
-            "{child} was due by block {}; blocks {} to {last_passed} left it out, and it was cut \
-             off from {unreachable} of them",
+            "{child} was due by block {}; blocks {} to {last_passed} left it out. It was cut off \
+             from {unreachable} of them, {rushed} were ordered while it was on its way, and \
+             {unfilled} came from a builder that had just restarted",
             deadline.end(),
             deadline.start(),
         );
-        let cause = if is_outrun { "outrun" } else { "passed-over" };
         report.fail(Check::Rescues, cause, problem, package.lines());
     }
 }

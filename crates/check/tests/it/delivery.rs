@@ -223,6 +223,11 @@ fn blocks_that_a_fault_ordered_are_no_excuse_but_have_a_name_of_their_own() {
 }
 
 #[test]
+fn nor_is_a_builder_that_has_just_restarted() {
+    arriving_at(0).confirm_in_block(4, 0).kill(0, [1, 2]).fails(&["rescues/restarted-builder"]);
+}
+
+#[test]
 fn a_rescue_that_never_confirms_misses_its_deadline_once_that_has_come() {
     for (blocks, names) in [(2, &[][..]), (3, &["rescues/passed-over"])] {
         let mut run = arriving_at(1);
