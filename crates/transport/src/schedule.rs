@@ -1,0 +1,222 @@
+//! Whose turn it is.
+//!
+//! Identities are free, so a turn for each link would give nearly all turns to an attacker. Instead
+//! each [`Class`] of link has a fixed share of the time, however many links it has, and whatever a
+//! class leaves unused goes to the others. Within a class, the link that has lately taken the least
+//! time goes first. Time is measured, so it does not matter what makes a peer's bytes expensive.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use ferro_relay::LinkId;
+
+/// Links that share one part of the time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Class {
+    /// Links that we dialled, and links from builders. No stranger can join these.
+    Chosen,
+    /// Inbound couriers that have credit left from the fees that they brought.
+    Paying,
+    /// Inbound gossip links, of which there are about a hundred at most.
+    Gossip,
+    /// Inbound links that have only just come up.
+    Newcomers,
+    /// All other inbound links.
+    Strangers,
+    /// Inbound handshakes.
+    Handshakes,
+    /// The listening socket.
+    Listener,
+}
+
+impl Class {
+    pub(crate) const COUNT: usize = Self::Listener as usize + 1;
+
+    /// Its share, when all classes are busy.
+    fn weight(self) -> u64 {
+        match self {
+            Self::Chosen => 8,
+            Self::Paying | Self::Gossip => 4,
+            Self::Newcomers | Self::Strangers | Self::Handshakes => 2,
+            Self::Listener => 1,
+        }
+    }
+
+    /// How long the time that a link took is held against it. That must be longer than a round of
+    /// the whole class, or a flood's last turn would be forgotten before its next.
+    pub(crate) fn memory(self) -> Duration {
+        Duration::from_secs(if self == Self::Strangers { 8 } else { 1 })
+    }
+}
+
+/// Where a link waits. Lower ranks go first, and of equals the newest link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Position {
+    pub(crate) class: Class,
+    pub(crate) rank: i64,
+}
+
+/// The links that wait for a turn.
+#[derive(Default)]
+pub(crate) struct Schedule {
+    queues: [Queue; Class::COUNT],
+    /// What the class that was served last had used by then.
+    clock: u64,
+}
+
+#[derive(Default)]
+struct Queue {
+    links: BTreeSet<(i64, Reverse<LinkId>)>,
+    /// Nanoseconds used, divided by the class's weight.
+    used: u64,
+}
+
+impl Schedule {
+    pub(crate) fn insert(&mut self, link: LinkId, position: Position) {
+        let queue = &mut self.queues[position.class as usize];
+        // A class cannot save up the time that it left unused.
+        queue.used = queue.used.max(self.clock);
+        queue.links.insert((position.rank, Reverse(link)));
+    }
+
+    pub(crate) fn remove(&mut self, link: LinkId, position: Position) {
+        self.queues[position.class as usize].links.remove(&(position.rank, Reverse(link)));
+    }
+
+    pub(crate) fn pop(&mut self) -> Option<LinkId> {
+        let waiting = self.queues.iter_mut().filter(|queue| !queue.links.is_empty());
+        let queue = waiting.min_by_key(|queue| queue.used)?;
+        self.clock = queue.used;
+        queue.links.pop_first().map(|(_, Reverse(link))| link)
+    }
+
+    pub(crate) fn charge(&mut self, class: Class, time: Duration) {
+        self.queues[class as usize].used += time.as_nanos() as u64 / class.weight();
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.queues.iter().all(|queue| queue.links.is_empty())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ferro_relay::Moment;
+
+    use super::*;
+    use crate::account::{Account, NEWCOMER_TIME};
+
+    const CROWD: usize = 15_000;
+    const DEAR: Duration = Duration::from_millis(1);
+    const CHEAP: Duration = Duration::from_micros(30);
+
+    /// A crowd of strangers that always have more to say, and nothing cheap.
+    struct Flood {
+        schedule: Schedule,
+        accounts: Vec<Account>,
+        now: Moment,
+    }
+
+    impl Flood {
+        fn new() -> Self {
+            let (schedule, accounts) = Default::default();
+            let mut flood = Self { schedule, accounts, now: Moment::START };
+            for _ in 0..CROWD {
+                let link = flood.open(Class::Strangers);
+                flood.wake(link);
+            }
+            flood.pass(2 * CROWD);
+            flood
+        }
+
+        fn open(&mut self, class: Class) -> usize {
+            self.accounts.push(Account::new(class, self.now));
+            self.accounts.len() - 1
+        }
+
+        fn wake(&mut self, link: usize) {
+            let position = self.accounts[link].position(self.now);
+            self.schedule.insert(LinkId(link as u64), position);
+        }
+
+        fn turn(&mut self) -> usize {
+            let link = self.schedule.pop().unwrap().0 as usize;
+            let time = if link < CROWD { DEAR } else { CHEAP };
+            self.now += time;
+            self.schedule.charge(self.accounts[link].class(), time);
+            self.accounts[link].charge(time, self.now);
+            if link < CROWD {
+                self.wake(link);
+            }
+            link
+        }
+
+        fn pass(&mut self, turns: usize) {
+            (0..turns).for_each(|_| _ = self.turn());
+        }
+
+        /// How long `link` takes to have `messages` read.
+        fn time_to_say(&mut self, link: usize, messages: usize) -> Duration {
+            let start = self.now;
+            for _ in 0..messages {
+                self.wake(link);
+                while self.turn() != link {}
+            }
+            self.now - start
+        }
+    }
+
+    #[test]
+    fn a_newcomer_and_a_quiet_link_go_ahead_of_a_flood() {
+        let mut flood = Flood::new();
+        let link = flood.open(Class::Newcomers);
+        assert!(flood.time_to_say(link, 3) <= DEAR + 3 * CHEAP);
+        flood.pass(5_000);
+        assert_eq!(flood.time_to_say(link, 1), CHEAP);
+        assert_eq!(flood.accounts[link].class(), Class::Strangers);
+    }
+
+    #[test]
+    fn other_classes_keep_their_share_whatever_the_size_of_the_flood() {
+        for class in [Class::Chosen, Class::Gossip] {
+            let mut flood = Flood::new();
+            let link = flood.open(class);
+            flood.accounts[link].set_gossip(true);
+            let took = flood.time_to_say(link, 10_000);
+            assert!(took <= 2 * 10_000 * CHEAP + Duration::from_millis(2), "{class:?}: {took:?}");
+        }
+    }
+
+    #[test]
+    fn fees_buy_a_busy_courier_its_time_until_they_are_spent() {
+        let mut flood = Flood::new();
+        let link = flood.open(Class::Strangers);
+        flood.accounts[link].credit(30_000, flood.now);
+        assert!(flood.time_to_say(link, 1_000) < Duration::from_millis(50));
+        assert_eq!(flood.accounts[link].class(), Class::Paying);
+        flood.time_to_say(link, 1);
+        assert_eq!(flood.accounts[link].class(), Class::Strangers);
+    }
+
+    #[test]
+    fn fresh_gossip_links_do_not_starve_a_busy_one() {
+        let second = |n| Moment::START + Duration::from_secs(n);
+        let mut busy = Account::new(Class::Gossip, Moment::START);
+        busy.set_gossip(true);
+        (0..10).for_each(|n| busy.charge(2 * DEAR, second(n)));
+        let mut fresh = Account::new(Class::Newcomers, second(9));
+        fresh.set_gossip(true);
+        fresh.charge(NEWCOMER_TIME, second(9));
+        let [busy, fresh] = [busy, fresh].map(|mut it| it.position(second(9)));
+        assert!(busy.class == fresh.class && busy.rank < fresh.rank);
+    }
+
+    #[test]
+    fn a_stranger_that_has_used_more_than_the_flood_is_served_in_the_end() {
+        let mut flood = Flood::new();
+        let link = flood.open(Class::Strangers);
+        flood.accounts[link].charge(Duration::from_millis(3), flood.now);
+        assert!(flood.time_to_say(link, 1) < Duration::from_secs(30));
+    }
+}
