@@ -19,6 +19,7 @@ mod pace;
 pub mod rpc;
 mod start;
 mod storage;
+mod workers;
 
 pub use handle::{NodeHandle, Stopped};
 pub use main_loop::{Gauges, TurnTimes};

@@ -22,7 +22,6 @@ use ferro_relay::{Clock, LinkAction, Moment};
 use ferro_transport::{Event, Transport};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::coop::unconstrained;
-use tokio::task::spawn_blocking;
 use tokio::time::{Sleep, sleep};
 use tracing::debug;
 
@@ -31,6 +30,7 @@ use crate::handle::Request;
 use crate::pace::Pace;
 use crate::rpc::EventLog;
 use crate::storage::Storage;
+use crate::workers::Workers;
 
 /// A turn takes no new input after this long, so that replies leave and new arrivals are noticed.
 const TURN: Duration = Duration::from_millis(2);
@@ -39,6 +39,7 @@ pub(crate) struct MainLoop {
     node: Node,
     transport: Transport,
     storage: Storage,
+    workers: Workers,
     events: EventLog,
     handle: NodeHandle,
     requests: mpsc::UnboundedReceiver<Request>,
@@ -89,6 +90,7 @@ impl MainLoop {
         node: Node,
         transport: Transport,
         storage: Storage,
+        workers: Workers,
         events: EventLog,
         (handle, requests): (NodeHandle, mpsc::UnboundedReceiver<Request>),
         pace: Pace,
@@ -97,6 +99,7 @@ impl MainLoop {
             node,
             transport,
             storage,
+            workers,
             events,
             handle,
             requests,
@@ -274,12 +277,7 @@ impl MainLoop {
                         drop(caller.send(reply));
                     }
                 }
-                Output::Job(job) => {
-                    let handle = self.handle.clone();
-                    spawn_blocking(move || {
-                        handle.request(Request::Input(Input::JobDone(job.run())))
-                    });
-                }
+                Output::Job(job) => self.workers.start(job, self.handle.clone()),
                 Output::Write(write) => self.writes.push(write),
                 Output::Event(event) => self.events.push(event),
                 Output::RememberContacts(contacts) => self.storage.remember(contacts),

@@ -16,6 +16,7 @@ use crate::main_loop::{MainLoop, read_clock};
 use crate::pace::Pace;
 use crate::rpc::{self, Auth, EventLog, Server};
 use crate::storage::Storage;
+use crate::workers::Workers;
 use crate::{NodeHandle, logs};
 
 /// Threads for the node's jobs. They start when needed, and end when idle.
@@ -100,7 +101,8 @@ async fn serve(config: Config) -> Result<(), StartError> {
     // Couriers arrive at builders, and those must not wait.
     let gather_ms = if config.is_builder() { 0 } else { config.node.gather_ms };
     let pace = Pace::new(Duration::from_millis(gather_ms.into()), config.node.courier.enabled);
-    let mut main_loop = MainLoop::new(node, transport, storage, events, (handle, requests), pace);
+    let mut main_loop =
+        MainLoop::new(node, transport, storage, Workers::new()?, events, (handle, requests), pace);
     main_loop.run().await;
     let outcome = main_loop.finish();
     drop(rpc);

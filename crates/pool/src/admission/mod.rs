@@ -158,13 +158,13 @@ impl Pool {
         options: Options,
         outlook: Outlook,
     ) -> Result<Plan<'a>, Refusal> {
-        let resolved = self.resolve(package, chain, outlook)?;
+        let mut resolved = self.resolve(package, chain, outlook)?;
         let needs_drain = outlook.horizon.is_some();
         if resolved.newcomers.is_empty() {
             return Ok(Plan { resolved, proposal: None, needs_drain });
         }
         if options.sender != Sender::Local {
-            self.check_reach(&resolved)?;
+            self.limit_reach(&mut resolved)?;
         }
         let are_signatures_first = options.quote && options.sender == Sender::Local;
         if are_signatures_first && !options.skip_signatures {

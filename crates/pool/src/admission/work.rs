@@ -3,7 +3,7 @@
 //! An operation takes about 15 ns, as in the linearizer. Each step is counted where it is done, so
 //! the total is what happened and not what the package looked like.
 
-use smallvec::SmallVec;
+use std::collections::BTreeMap;
 
 use super::inputs::Resolved;
 use crate::{Pool, Reason, Refusal};
@@ -27,6 +27,9 @@ pub const DIAGRAM_TX_OPS: u64 = 8;
 /// keeps the order that it had. That can only make the new diagram look worse, so nothing is ever
 /// accepted wrongly, and it takes conflicts in dozens of hard clusters to make any difference.
 pub const PEER_REMAINS_OPS: u64 = 150_000;
+/// A peer's package that touches more pooled transactions than this, which takes over 30 full clusters,
+/// is judged with the pool's witnesses. Trying its own too would stage them all twice.
+const PEER_SWAP_REACH_TXS: usize = 2_000;
 
 /// Who wants a verdict.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -55,7 +58,7 @@ impl Pool {
 
     /// Refuses what touches too many clusters to be acceptable, before they are copied. Otherwise
     /// one transaction of 2,400 inputs would have 150,000 pooled ones staged.
-    pub(super) fn check_reach(&self, resolved: &Resolved) -> Result<(), Refusal> {
+    pub(super) fn limit_reach(&self, resolved: &mut Resolved) -> Result<(), Refusal> {
         let parents = resolved.newcomers.iter().flat_map(|new| &new.sources.pooled_parents);
         let most = self.limits.cluster_txs;
         if has_more_distinct(parents.map(|&slot| self.tx_at(slot).txid()), most) {
@@ -70,6 +73,13 @@ impl Pool {
             let conflicts = rivals.map(|&slot| self.tx_at(slot).txid()).collect();
             return Err(Refusal { conflicts, ..Refusal::new(Reason::TooManyReplacements, detail) });
         }
+        if !resolved.lighter.is_empty() {
+            let cluster = |slot| self.graph.cluster(slot);
+            let sizes = resolved.touched().map(cluster).map(|it| (it.arrival, it.members.len()));
+            if BTreeMap::from_iter(sizes).values().sum::<usize>() > PEER_SWAP_REACH_TXS {
+                resolved.lighter.clear();
+            }
+        }
         Ok(())
     }
 }
@@ -78,7 +88,7 @@ fn has_more_distinct<T: Ord>(items: impl Iterator<Item = T> + Clone, most: usize
     if items.clone().count() <= most {
         return false;
     }
-    let mut items: SmallVec<[T; 1]> = items.collect();
+    let mut items: Vec<T> = items.collect();
     items.sort_unstable();
     items.dedup();
     items.len() > most

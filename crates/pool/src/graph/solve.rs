@@ -12,6 +12,8 @@ use super::{Cluster, Slot, Stage};
 pub struct Solver {
     linearizer: Linearizer,
     graph: Graph,
+    /// By node, its position in the part that is being solved. Other nodes' entries are stale.
+    positions: Vec<u8>,
     pub spent_ops: u64,
 }
 
@@ -118,9 +120,10 @@ impl Part {
             Some(chunk_starts) => (chunk_starts, true),
             None => self.linearize(staged, solver, budget_ops),
         };
+        self.note_positions(staged, solver);
         let mut members = SmallVec::<[ClusterTx; 2]>::with_capacity(self.nodes.len());
         for (position, &node) in self.nodes.iter().enumerate() {
-            let ancestors = (self.positions_of(&staged[node].parents).iter())
+            let ancestors = (self.positions_of(&staged[node].parents, solver).iter())
                 .fold(TxSet::single(position), |set, parent| set | members[parent].ancestors);
             members.push(ClusterTx::new(Slot::NONE, staged[node].feerate, ancestors));
         }
@@ -154,8 +157,9 @@ impl Part {
         budget_ops: u64,
     ) -> (TxSet, bool) {
         solver.graph.clear();
+        self.note_positions(staged, solver);
         for &node in &self.nodes {
-            let parents = self.positions_of(&staged[node].parents);
+            let parents = self.positions_of(&staged[node].parents, solver);
             solver.graph.push(staged[node].feerate, parents).expect("a part is within the limits");
         }
         let result = solver.linearizer.linearize(&solver.graph, Some(&[]), budget_ops);
@@ -170,15 +174,26 @@ impl Part {
         (chunk_starts, result.optimal)
     }
 
-    /// Leaves out those that are not in this part: parents that a block has taken.
-    fn positions_of(&self, nodes: &[usize]) -> TxSet {
+    fn note_positions(&self, staged: &[Staged], solver: &mut Solver) {
         debug_assert!(self.nodes.len() <= MAX_TXS);
-        nodes.iter().filter_map(|node| self.nodes.iter().rposition(|own| own == node)).collect()
+        solver.positions.resize(solver.positions.len().max(staged.len()), 0);
+        (0..).zip(&self.nodes).for_each(|(position, &node)| solver.positions[node] = position);
+    }
+
+    /// Leaves out those that are not in this part: parents that a block has taken.
+    fn positions_of(&self, nodes: &[usize], solver: &Solver) -> TxSet {
+        let positions = nodes.iter().map(|node| (node, usize::from(solver.positions[*node])));
+        positions.filter(|&(node, at)| self.nodes.get(at) == Some(node)).map(|(_, at)| at).collect()
     }
 }
 
 impl Solver {
     pub fn new(seed: u64) -> Self {
-        Self { linearizer: Linearizer::new(seed), graph: Graph::new(), spent_ops: 0 }
+        Self {
+            linearizer: Linearizer::new(seed),
+            graph: Graph::new(),
+            positions: Vec::new(),
+            spent_ops: 0,
+        }
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use ferro_chain::{ChainView, Tx, Txid};
-use ferro_pool::{Change, Pool};
+use ferro_pool::{Accepted, Change, Pool, Standing};
 
 use super::watches::Watches;
 use super::{Answer, CourierMessage, ParcelId};
@@ -97,6 +97,7 @@ impl Door {
         match verdict.outcome {
             Outcome::Accepted(accepted) => {
                 offer.has_added |= accepted.has_added();
+                credit(link, &accepted, cx.outbox);
             }
             Outcome::Refused { refusal, .. } | Outcome::Invalid(refusal) => {
                 let missing = refusal.missing.iter().map(|outpoint| outpoint.txid);
@@ -222,4 +223,16 @@ fn is_held(txids: &[Txid], cx: &DoorContext<'_>) -> bool {
 /// Charges a request that brought nothing, and `ops` more.
 fn charge(link: LinkId, ops: u64, cx: &mut DoorContext<'_>) {
     cx.intake.charge(Origin::Courier(link), REQUEST_OPS + ops, cx.now, cx.outbox);
+}
+
+/// Tells the transport what a sender has brought the pool, so that it is read before strangers.
+fn credit(link: LinkId, accepted: &Accepted, outbox: &mut Outbox) {
+    let added = accepted.members.iter().filter(|member| member.standing == Standing::Added);
+    let fee_sat = match accepted.replacement {
+        Some(replacement) => replacement.fee_gain_sat,
+        None => added.map(|member| member.fee_sat).sum(),
+    };
+    if fee_sat > 0 {
+        outbox.credit(link, fee_sat);
+    }
 }

@@ -88,7 +88,8 @@ impl Builder {
         pool.drain_changes().iter().for_each(|change| door.handle_pool_change(change));
         door.handle_timeout(outbox);
         intake.assert_invariants();
-        std::iter::from_fn(|| outbox.poll()).collect()
+        let is_credit = |action: &LinkAction| matches!(action, LinkAction::Credit { .. });
+        std::iter::from_fn(|| outbox.poll()).filter(|action| !is_credit(action)).collect()
     }
 }
 

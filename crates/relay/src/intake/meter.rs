@@ -59,8 +59,8 @@ pub(super) struct Standing {
     pub owed_ops: u64,
     /// When it last had a turn, or else when it connected.
     pub served_at: Moment,
-    /// Whether it has brought the pool more than it has wasted.
-    pub has_credit: bool,
+    /// What its useful packages have earned, and its waste has not used up.
+    pub credit_ops: u64,
 }
 
 #[derive(Default)]
@@ -114,7 +114,7 @@ impl Meter {
         let account @ &Account { class, verifying_ops, served_at, .. } =
             self.accounts.get(&origin)?;
         let owed_ops = self.ledgers[class as usize].debt_ops(account) + verifying_ops;
-        Some(Standing { class, owed_ops, served_at, has_credit: account.credit_ops > 0 })
+        Some(Standing { class, owed_ops, served_at, credit_ops: account.credit_ops })
     }
 
     /// How much more it can waste before it is over its share.

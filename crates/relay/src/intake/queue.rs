@@ -20,12 +20,12 @@ use super::meter::{Class, Standing};
 use super::turns::Turns;
 
 /// The memory that one class can fill in one queue. Beyond it, the origin with the most queued and
-/// owed loses its worst package, so a flood pushes out only itself.
+/// owed, less its credit, loses its worst package, so a flood pushes out only itself.
 const CLASS_BYTES: usize = 24 << 20;
 /// The same for one origin. It holds the largest window of requests, and bounds the work of
 /// dropping what a closed link had queued.
 const LINE_BYTES: usize = 4 << 20;
-const ORDERS: usize = 2;
+const ORDERS: usize = 3;
 
 #[derive(Default)]
 pub(super) struct Queue {
@@ -43,8 +43,10 @@ pub(super) enum Ranking {
     Shortest,
     History,
     Cheapest,
+    Newest,
     #[default]
     Mixed,
+    MixedWithNewest,
 }
 
 /// Says whom to charge for the work on a package that was taken.
@@ -111,7 +113,7 @@ impl Queue {
     pub fn pop(&mut self) -> Option<(Candidate, Turn)> {
         let index = self.turns.next(|class| self.classes[class].has_turn())?;
         let class = &mut self.classes[index];
-        let order = class.turns.next(|_| true)?;
+        let order = class.turns.next(|order| !class.orders[order].is_empty())?;
         let &(_, origin) = class.orders[order].first()?;
         Some((class.take(origin, Line::pop)?, Turn { class: index, order }))
     }
@@ -145,7 +147,7 @@ impl Queue {
                 line.assert_invariants();
                 assert!((1..=LINE_BYTES).contains(&line.bytes()));
                 let claim = claim(*origin).expect("a closed link has nothing queued");
-                assert!(rank.orders.iter().all(|key| key.is_none() == claim.is_suspended));
+                assert!(rank.orders[..2].iter().all(|key| key.is_none() == claim.is_suspended));
             }
             let index = |key: &dyn Fn(&Rank) -> Option<u64>| -> BTreeSet<_> {
                 lines.iter().filter_map(|(origin, (_, rank))| Some((key(rank)?, *origin))).collect()
@@ -187,10 +189,12 @@ impl ClassQueue {
     fn rerank(&mut self, Claim { origin, standing, is_suspended }: Claim) {
         let Some((line, rank)) = self.lines.get_mut(&origin) else { return };
         let size_ops = line.peek().map_or(0, Candidate::size_ops);
-        let seniority = u64::from(!standing.has_credit) << 63 | standing.served_at.as_micros();
+        let seniority = u64::from(standing.credit_ops == 0) << 63 | standing.served_at.as_micros();
         let worst_first = |key: fn(&Candidate) -> u64| u64::MAX - line.peek().map_or(0, key);
+        let newest = worst_first(|it| it.token.unwrap_or(0));
         let orders = match self.ranking {
-            Ranking::Mixed => [standing.owed_ops + size_ops, seniority],
+            Ranking::Newest => [newest; 2],
+            Ranking::Mixed | Ranking::MixedWithNewest => [standing.owed_ops + size_ops, seniority],
             Ranking::RoundRobin => [standing.served_at.as_micros(); 2],
             Ranking::Feerate => [worst_first(|it| it.priority.into()); 2],
             Ranking::Coins => {
@@ -203,9 +207,17 @@ impl ClassQueue {
             Ranking::Cheapest => [standing.owed_ops + size_ops; 2],
         };
         // Only the order of magnitude counts, so that this key seldom moves.
-        let load = (standing.owed_ops + line.bytes() as u64).next_power_of_two();
-        let new =
-            Rank { orders: orders.map(|key| (!is_suspended).then_some(key)), load: Some(load) };
+        let load = (standing.owed_ops + line.bytes() as u64).saturating_sub(standing.credit_ops);
+        let load = load.next_power_of_two();
+        let new = Rank {
+            orders: [
+                Some(orders[0]),
+                Some(orders[1]),
+                matches!(self.ranking, Ranking::MixedWithNewest).then_some(newest),
+            ]
+            .map(|key| key.filter(|_| !is_suspended)),
+            load: Some(load),
+        };
         let old = std::mem::replace(rank, new);
         self.move_keys(origin, old, new);
     }

@@ -13,6 +13,8 @@ const BYTES_PER_S: u64 = 100_000_000;
 const DIALS_PER_S: u64 = 1_000;
 const READING: Duration = Duration::from_millis(2);
 const RESCUE_EVERY: Duration = Duration::from_millis(50);
+/// When a courier offers again what was not judged.
+const REPEAT_AFTER: Duration = Duration::from_millis(400);
 const CORES: usize = 2;
 /// The attacker names coins from here on. It need not own those that it forges for.
 const COINS: u32 = 1 << 31;
@@ -31,7 +33,8 @@ enum Attack {
     Loser,
     /// The same with 20 coins, which makes it rich.
     RichLoser,
-    /// Every link saves its `Small` forgery, and all send together.
+    /// Every link saves a forgery that is just under a rescue, with one good signature and one bad, and
+    /// all send together.
     Volley,
 }
 
@@ -52,7 +55,8 @@ impl Attack {
             vec![spend(COINS + 100..COINS + 100 + inputs).fee_sat(fee_sat).bad_signature().build()]
         };
         match self {
-            Self::Small | Self::Volley => forged(1),
+            Self::Small => forged(1),
+            Self::Volley => forged(2),
             Self::Medium => forged(20),
             Self::Heavy => forged(1_400),
             Self::Anchor => {
@@ -83,12 +87,13 @@ struct Siege {
     jobs_started: u64,
     /// The rescues that have no verdict yet, and the times of the others: for each kind of wallet.
     waiting: BTreeMap<u64, (Moment, usize)>,
+    repeats: VecDeque<(Moment, Verdict, (Moment, usize))>,
     times: [Vec<Duration>; 3],
     next_coin: u32,
 }
 
 impl Siege {
-    /// Returns the longest waits of two signatures on a new link, of 21 on a link that has delivered
+    /// Returns the p99 waits of two signatures on a new link, of 21 on a link that has delivered
     /// one payment, and of 21 on a link that is only older than the attack.
     fn run(
         attack: Attack,
@@ -123,6 +128,7 @@ impl Siege {
             jobs,
             waiting,
             times,
+            repeats: VecDeque::new(),
             dials: 0,
             sent_bytes: 0,
             volley_left: 0,
@@ -132,7 +138,7 @@ impl Siege {
         let start = siege.rig.now;
         let mut rescue_at = start;
         while siege.rig.now < start + span
-            || !siege.waiting.is_empty() && siege.rig.now < start + 2 * span
+            || siege.waiting.len() + siege.repeats.len() > 0 && siege.rig.now < start + 2 * span
         {
             siege.read_attackers(siege.rig.now - start);
             while rescue_at <= siege.rig.now
@@ -143,11 +149,14 @@ impl Siege {
             }
             siege.end_turn();
         }
-        for (sent, kind) in siege.waiting.into_values() {
+        for (sent, kind) in siege.waiting.into_values().chain(siege.repeats.iter().map(|it| it.2)) {
             siege.times[kind].push(siege.rig.now - sent);
         }
         siege.rig.intake.assert_invariants();
-        siege.times.map(|times| times.into_iter().max().unwrap_or_default())
+        siege.times.map(|mut times| {
+            times.sort_unstable();
+            times[times.len() * 99 / 100]
+        })
     }
 
     fn read_attackers(&mut self, elapsed: Duration) {
@@ -206,6 +215,10 @@ impl Siege {
     }
 
     fn end_turn(&mut self) {
+        while let Some((_, verdict, rescue)) = self.repeats.pop_front_if(|it| it.0 <= self.rig.now)
+        {
+            self.waiting.insert(self.rig.submit(verdict.origin, &verdict.txs, 50_000), rescue);
+        }
         while let Some(done) = self.jobs.first_entry().filter(|it| it.key().0 <= self.rig.now) {
             self.rig.intake.handle_verified(done.remove(), &mut self.rig.pool);
         }
@@ -246,9 +259,7 @@ impl Siege {
             intake.charge(verdict.origin, verdict.cost_ops, *now, outbox);
             match rescue {
                 Some(rescue) => {
-                    _ = self
-                        .waiting
-                        .insert(self.rig.submit(verdict.origin, &verdict.txs, 50_000), rescue)
+                    self.repeats.push_back((*now + REPEAT_AFTER, verdict.clone(), rescue))
                 }
                 None => self.ready.extend(
                     matches!(self.attack, Attack::Medium | Attack::Heavy).then_some(verdict.origin),
@@ -295,7 +306,17 @@ fn rankings() {
     };
     println!("| | {} |", Attack::ALL.map(|attack| format!("{attack:?}")).join(" | "));
     std::thread::scope(|scope| {
-        let rankings = [RoundRobin, Feerate, Coins, Shortest, History, Cheapest, Mixed];
+        let rankings = [
+            RoundRobin,
+            Feerate,
+            Coins,
+            Shortest,
+            History,
+            Cheapest,
+            Newest,
+            Mixed,
+            MixedWithNewest,
+        ];
         let rows = rankings.map(|ranking| scope.spawn(move || row(ranking)));
         rows.into_iter().for_each(|row| println!("{}", row.join().unwrap()));
     });
