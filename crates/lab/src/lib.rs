@@ -10,7 +10,6 @@
 //! - [`watchtower`] measures one node with 900,000 saved packages.
 
 pub mod attack;
-pub mod client;
 pub mod demo;
 pub mod load;
 pub mod measure;
@@ -22,3 +21,5 @@ pub mod workload;
 
 /// The address of the faucet's key, to which blocks that are made on request pay.
 pub const FAUCET_ADDRESS: &str = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080";
+
+pub use ferro_rpc::client;

@@ -3,9 +3,8 @@
 //!
 //! A request passes through these files in order:
 //!
-//! 1. `http` takes the connection, and `auth` checks the credentials. Until then it is one of the
-//!    `strangers`;
-//! 2. `envelope` splits the body into calls;
+//! 1. [`ferro_rpc`] takes the connection and checks the credentials, and `http` routes it;
+//! 2. [`envelope`] splits the body into calls;
 //! 3. `table` finds each call's method, which decodes its `args` into a `plan`;
 //! 4. `batch` carries the plans out, as `company` and `admission` let it. This is the only step on
 //!    the main loop, which copies a snapshot or makes a change, and nothing else;
@@ -18,12 +17,9 @@
 mod admission;
 mod amount;
 mod args;
-mod auth;
 mod batch;
 mod company;
 mod dashboard;
-mod envelope;
-mod error;
 mod events;
 mod health;
 mod http;
@@ -31,7 +27,6 @@ mod json;
 mod methods;
 mod metrics;
 mod plan;
-mod strangers;
 mod table;
 
 use std::io;
@@ -40,20 +35,20 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
+use ferro_rpc::requests::{MAX_REQUEST_BYTES, Requests};
+use ferro_rpc::{auth, envelope, error, server};
 use tokio::sync::Mutex;
 use tokio_util::sync::CancellationToken;
 
 pub(crate) use auth::Auth;
 pub(crate) use events::EventLog;
-pub(crate) use http::bind;
+pub(crate) use server::bind;
 pub use table::{method_names, parameters};
 
-use crate::NodeHandle;
+use crate::{NodeHandle, Stopped};
 
 /// Threads for long requests and replies. They start when needed, and end when idle.
 const MAX_WORKERS: usize = 4;
-/// Stops one request from exhausting memory. It is Core's limit, and fits any package.
-const MAX_REQUEST_BYTES: usize = 32 << 20;
 
 /// The thread that serves clients. Dropping it lets the replies under way leave, and waits for it.
 pub(crate) struct Server {
@@ -76,7 +71,7 @@ struct Shared {
     /// Held while `/health` is read. It needs no password, so a flood of them gets one place in the
     /// main loop's queue.
     health_reads: Mutex<()>,
-    max_request_bytes: usize,
+    requests: Requests,
     started: Instant,
     stopping: CancellationToken,
 }
@@ -103,7 +98,7 @@ impl Server {
             submissions: metrics::Submissions::new(),
             long_reads: Mutex::default(),
             health_reads: Mutex::default(),
-            max_request_bytes: MAX_REQUEST_BYTES.max(block_digits + (1 << 10)),
+            requests: Requests::new(MAX_REQUEST_BYTES.max(block_digits + (1 << 10))),
             started: Instant::now(),
             stopping: stopping.clone(),
         }));
@@ -118,7 +113,8 @@ impl Server {
             tokio::net::TcpListener::from_std(listener)?
         };
         let thread = thread::Builder::new().name("rpc".into()).spawn(move || {
-            runtime.block_on(http::serve(listener, gate, backend));
+            let (stopping, routes) = (backend.stopping.clone(), http::routes(backend));
+            runtime.block_on(server::serve::<company::Rhythm>(listener, gate, routes, stopping));
             runtime.shutdown_background();
         })?;
         Ok(Self { stopping, thread: Some(thread) })
@@ -129,6 +125,12 @@ impl Drop for Server {
     fn drop(&mut self) {
         self.stopping.cancel();
         self.thread.take().map(JoinHandle::join);
+    }
+}
+
+impl From<Stopped> for error::RpcError {
+    fn from(_: Stopped) -> Self {
+        Self::stopping()
     }
 }
 

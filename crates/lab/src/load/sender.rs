@@ -126,9 +126,9 @@ pub(super) async fn call(
         Err(CallError::Rpc(error)) => {
             (read_error(&error, is_retry), serde_json::value::to_raw_value(&error).ok())
         }
-        Err(error @ (CallError::Unreachable(_) | CallError::TimedOut)) => {
-            (Answer::None(error.to_string()), None)
-        }
+        Err(
+            error @ (CallError::NotConnected(_) | CallError::Unreachable(_) | CallError::TimedOut),
+        ) => (Answer::None(error.to_string()), None),
         Err(error) => (Answer::Nonsense(error.to_string()), None),
     }
 }

@@ -8,16 +8,13 @@ mod diagram;
 mod packages;
 mod peers;
 
-use axum::http::StatusCode;
+use axum::Router;
 use axum::http::header::{
     CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS,
 };
-use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use axum::{Json, Router};
 
 use super::Backend;
-use super::error::{Code, RpcError};
 
 /// The browser itself then refuses outside requests, and scripts that a builder hid in a refusal.
 const POLICY: &str =
@@ -66,15 +63,4 @@ pub(super) fn routes() -> Router<Backend> {
         ];
         routes.route(route, get(async move || (headers, text)))
     })
-}
-
-impl IntoResponse for RpcError {
-    fn into_response(self) -> Response {
-        let status = match self.code {
-            Code::NotReady => StatusCode::SERVICE_UNAVAILABLE,
-            Code::InvalidParameter => StatusCode::BAD_REQUEST,
-            _ => StatusCode::INTERNAL_SERVER_ERROR,
-        };
-        (status, Json(self)).into_response()
-    }
 }

@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 
-use ferro_chain::{
-    BlockHash, BlockReader, Chain, ChainView, HeaderId, InvalidateError, StoreError,
-};
+use ferro_chain::{BlockHash, BlockReader, Chain, ChainView, HeaderId, InvalidateError};
 use ferro_node::{BlockCall, Call, Node, Reply};
 use serde::Serialize;
 use serde_with::skip_serializing_none;
@@ -204,10 +202,4 @@ pub(super) fn body_of(chain: &Chain, id: HeaderId) -> Result<BlockReader, RpcErr
         0 => Code::Misc.because("Block not available (not fully downloaded)"),
         _ => Code::Misc.because("Block not available (pruned data)"),
     })
-}
-
-impl From<StoreError> for RpcError {
-    fn from(error: StoreError) -> Self {
-        Code::Database.because(format!("Cannot read the block: {error}"))
-    }
 }

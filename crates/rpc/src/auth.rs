@@ -7,7 +7,6 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use bitcoin::hex::DisplayHex;
 use subtle::ConstantTimeEq;
 
 /// What a client must know.
@@ -29,12 +28,13 @@ impl fmt::Debug for Auth {
 }
 
 /// Checks `Authorization` headers.
-pub(super) struct Gate {
+pub struct Gate {
     /// The credentials as a client encodes them, so that nothing is decoded for each request.
     token: String,
 }
 
 impl Gate {
+    /// Writes the cookie, if there is to be one.
     pub fn new(auth: &Auth) -> io::Result<Self> {
         let token = match auth {
             Auth::Password(credentials) => BASE64_STANDARD.encode(credentials),
@@ -56,7 +56,7 @@ impl Gate {
 fn write_cookie(path: &Path) -> io::Result<String> {
     let mut secret = [0; 32];
     getrandom::fill(&mut secret).map_err(io::Error::other)?;
-    let credentials = format!("__cookie__:{}", secret.as_hex());
+    let credentials = format!("__cookie__:{}", hex::encode(secret));
 
     let draft = path.with_added_extension("new");
     let mut file =

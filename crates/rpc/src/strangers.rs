@@ -13,7 +13,7 @@ use tokio_util::sync::CancellationToken;
 
 /// Stops connections without a password from taking the wallets' room. A newcomer always gets in,
 /// and displaces another.
-pub(super) const MAX_STRANGERS: usize = 1_024;
+pub(crate) const MAX_STRANGERS: usize = 1_024;
 /// How long a new connection may take to send a request's head.
 const HEAD_PATIENCE: Duration = Duration::from_secs(2);
 /// How much longer it may stay for the answer, if that head had no valid password.
@@ -21,7 +21,7 @@ const ANSWER_PATIENCE: Duration = Duration::from_secs(8);
 
 /// All such connections.
 #[derive(Clone, Default)]
-pub(super) struct Strangers(Arc<Mutex<Places>>);
+pub(crate) struct Strangers(Arc<Mutex<Places>>);
 
 #[derive(Default)]
 struct Places {
@@ -31,7 +31,7 @@ struct Places {
 }
 
 /// One connection, which is a stranger until it is [admitted](Self::admit).
-pub(super) struct Caller {
+pub(crate) struct Caller {
     strangers: Strangers,
     number: u64,
     eviction: CancellationToken,
@@ -41,7 +41,7 @@ pub(super) struct Caller {
 
 impl Strangers {
     /// Takes a new connection, and evicts another if there are too many.
-    pub(super) fn enter(&self, address: SocketAddr) -> Caller {
+    pub(crate) fn enter(&self, address: SocketAddr) -> Caller {
         let (mut places, eviction) = (self.places(), CancellationToken::new());
         places.arrivals += 1;
         let number = places.arrivals;
@@ -55,7 +55,7 @@ impl Strangers {
     }
 
     /// Evicts one, if there is any, and says whether there was.
-    pub(super) fn evict(&self) -> bool {
+    pub(crate) fn evict(&self) -> bool {
         self.places().evict()
     }
 
@@ -78,23 +78,23 @@ impl Places {
 
 impl Caller {
     /// It has shown the password, so it keeps its connection.
-    pub(super) fn admit(&self) {
+    pub(crate) fn admit(&self) {
         if !self.is_admitted.swap(true, Relaxed) {
             self.strangers.places().remove(self.number);
         }
     }
 
-    pub(super) fn is_admitted(&self) -> bool {
+    pub(crate) fn is_admitted(&self) -> bool {
         self.is_admitted.load(Relaxed)
     }
 
     /// It has sent a request's head.
-    pub(super) fn note_request(&self) {
+    pub(crate) fn note_request(&self) {
         self.has_asked.store(true, Relaxed);
     }
 
     /// Ends when the connection should be dropped, which is never once it is admitted.
-    pub(super) async fn overstayed(&self) {
+    pub(crate) async fn overstayed(&self) {
         let is_late = timeout(HEAD_PATIENCE, self.eviction.cancelled()).await.is_err();
         if is_late && self.has_asked.load(Relaxed) && !self.is_admitted() {
             timeout(ANSWER_PATIENCE, self.eviction.cancelled()).await.ok();

@@ -20,6 +20,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
+use crate::{CLOCK_HEADER, STAMP_HEADER};
+
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 /// Short, so that we close an idle connection before the node does and no call races the close.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -60,7 +62,8 @@ impl Client {
         params: impl Serialize,
     ) -> Result<T, CallError> {
         let body = serde_json::to_vec(&Call::new(0, method, params)?)?;
-        serde_json::from_slice::<Reply>(&self.post(body).await?)?.parse()
+        let response = self.send(Request::post(self.url.clone()), body).await?;
+        serde_json::from_slice::<Reply>(response.body())?.parse()
     }
 
     /// Sends `calls` as one request, and returns their replies in the same order.
@@ -68,19 +71,31 @@ impl Client {
         &self,
         calls: impl IntoIterator<Item = (&'a str, P)>,
     ) -> Result<Vec<Reply>, CallError> {
+        Ok(self.stamped_batch(None, calls).await?.replies)
+    }
+
+    /// As [`batch`](Self::batch), with the first call's stamp if the node is not to choose it.
+    pub async fn stamped_batch<'a, P: Serialize>(
+        &self,
+        stamp: Option<u64>,
+        calls: impl IntoIterator<Item = (&'a str, P)>,
+    ) -> Result<Replies, CallError> {
         let calls = calls.into_iter().enumerate();
         let calls = calls.map(|(id, (method, params))| Call::new(id, method, params));
         let calls = calls.collect::<Result<Vec<_>, _>>()?;
         if calls.is_empty() {
-            return Ok(Vec::new());
+            return Ok(Replies::default());
         }
-        let body = self.post(serde_json::to_vec(&calls)?).await?;
-        let mut replies: Vec<Reply> = serde_json::from_slice(&body)?;
+        let request = Request::post(self.url.clone());
+        let request = stamp.into_iter().fold(request, |it, stamp| it.header(STAMP_HEADER, stamp));
+        let response = self.send(request, serde_json::to_vec(&calls)?).await?;
+        let mut replies: Vec<Reply> = serde_json::from_slice(response.body())?;
         replies.sort_by_key(|reply| reply.id);
         if !replies.iter().map(|reply| reply.id).eq((0..calls.len()).map(Some)) {
             return Err(CallError::Malformed("the replies do not match the calls".to_owned()));
         }
-        Ok(replies)
+        let clock = response.headers().get(CLOCK_HEADER);
+        Ok(Replies { replies, clock_us: clock.and_then(|it| it.to_str().ok()?.parse().ok()) })
     }
 
     /// The node's metrics.
@@ -91,7 +106,7 @@ impl Client {
     /// The body that a `GET` of `path` gives.
     pub async fn page(&self, path: &str) -> Result<Bytes, CallError> {
         let url = format!("{}{}", self.url, path.trim_start_matches('/'));
-        self.send(Request::get(url), Vec::new()).await
+        Ok(self.send(Request::get(url), Vec::new()).await?.into_body())
     }
 
     /// Opens `/events`, from just after `last_id` or else from now.
@@ -106,10 +121,6 @@ impl Client {
         }
     }
 
-    async fn post(&self, body: Vec<u8>) -> Result<Bytes, CallError> {
-        self.send(Request::post(self.url.clone()), body).await
-    }
-
     async fn open(&self, request: Builder, body: Vec<u8>) -> Result<Response<Incoming>, CallError> {
         let request = request
             .header(AUTHORIZATION, self.authorization.clone())
@@ -118,21 +129,25 @@ impl Client {
             .expect("every part of the request was parsed before");
         self.http.request(request).await.map_err(|error| {
             let causes = std::iter::successors(error.source(), |cause| (*cause).source());
-            CallError::Unreachable(causes.last().unwrap_or(&error).to_string())
+            let cause = causes.last().unwrap_or(&error).to_string();
+            if error.is_connect() {
+                CallError::NotConnected(cause)
+            } else {
+                CallError::Unreachable(cause)
+            }
         })
     }
 
-    async fn send(&self, request: Builder, body: Vec<u8>) -> Result<Bytes, CallError> {
+    async fn send(&self, request: Builder, body: Vec<u8>) -> Result<Response<Bytes>, CallError> {
         let exchange = async {
-            let response = self.open(request, body).await?;
-            let status = response.status();
-            let body = response.into_body().collect().await;
+            let (head, body) = self.open(request, body).await?.into_parts();
+            let body = body.collect().await;
             let body = body.map_err(|error| CallError::Unreachable(error.to_string()))?.to_bytes();
             // An RPC error may come with any status, but always with a JSON body.
-            if status.is_success() || body.starts_with(b"{") {
-                Ok(body)
+            if head.status.is_success() || body.starts_with(b"{") {
+                Ok(Response::from_parts(head, body))
             } else {
-                Err(CallError::Http(status))
+                Err(CallError::Http(head.status))
             }
         };
         tokio::time::timeout(self.timeout, exchange).await.map_err(|_| CallError::TimedOut)?
@@ -196,8 +211,17 @@ impl<'a> Call<'a> {
     }
 }
 
+/// The answer to a batch.
+#[derive(Debug, Default)]
+pub struct Replies {
+    /// One for each call, in order.
+    pub replies: Vec<Reply>,
+    /// The node's clock, in microseconds since 1970.
+    pub clock_us: Option<u64>,
+}
+
 /// The reply to one call of a batch.
-#[derive(Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 pub struct Reply {
     id: Option<usize>,
     result: Option<Box<RawValue>>,
@@ -238,7 +262,10 @@ pub enum CallError {
     /// The node answered with an error.
     #[error(transparent)]
     Rpc(RpcError),
-    /// The connection could not be made, or broke. The call may or may not have taken effect.
+    /// The connection could not be made, so the call was not sent.
+    #[error("the node cannot be reached: {0}")]
+    NotConnected(String),
+    /// The connection broke. The call may or may not have taken effect.
     #[error("the node cannot be reached: {0}")]
     Unreachable(String),
     /// No answer came in time. The call may or may not have taken effect.
@@ -260,7 +287,9 @@ impl CallError {
     pub fn node_is_down(&self) -> bool {
         matches!(
             self,
-            Self::Unreachable(_) | Self::Rpc(RpcError { code: RpcError::WARMING_UP, .. })
+            Self::NotConnected(_)
+                | Self::Unreachable(_)
+                | Self::Rpc(RpcError { code: RpcError::WARMING_UP, .. })
         )
     }
 }

@@ -10,15 +10,17 @@ use axum::http::StatusCode;
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
-use super::error::{Code, RpcError};
+use crate::error::{Code, RpcError};
 
 /// Stops one request from queueing work, and holding replies, without end.
-pub(super) const MAX_BATCH_CALLS: usize = 100_000;
+pub const MAX_BATCH_CALLS: usize = 100_000;
 
 /// The calls in one HTTP request. They borrow from its body: nothing is copied until an argument
 /// is decoded.
-pub(super) struct Body<'a> {
+pub struct Body<'a> {
+    /// Whether the replies go in an array.
     pub is_batch: bool,
+    /// In the order in which they came.
     pub calls: Vec<(Envelope, Result<Request<'a>, RpcError>)>,
 }
 
@@ -52,13 +54,15 @@ impl<'a> Body<'a> {
 }
 
 /// A method's name and its arguments, which are still JSON text.
-pub(super) struct Request<'a> {
+pub struct Request<'a> {
+    /// The name.
     pub method: Cow<'a, str>,
+    /// An array or an object.
     pub params: Option<&'a RawValue>,
 }
 
 /// How to address the reply to one call.
-pub(super) struct Envelope {
+pub struct Envelope {
     dialect: Dialect,
     /// Echoed byte for byte. `None` when the request had no such member.
     id: Option<Box<RawValue>>,
@@ -174,7 +178,7 @@ impl<'a> Members<'a> {
 }
 
 /// The text of a JSON string, borrowed unless it has escapes.
-pub(super) fn string(value: &RawValue) -> Option<Cow<'_, str>> {
+pub fn string(value: &RawValue) -> Option<Cow<'_, str>> {
     let quoted = value.get().strip_prefix('"')?.strip_suffix('"')?;
     if quoted.contains('\\') {
         return serde_json::from_str(value.get()).ok().map(Cow::Owned);

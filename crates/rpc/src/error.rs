@@ -1,16 +1,21 @@
 //! The error object of a failed call, with Bitcoin Core's codes.
 
+use axum::Json;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use ferro_chain::StoreError;
 use serde::{Serialize, Serializer};
 use serde_json::value::RawValue;
-
-use crate::Stopped;
 
 /// Why a call failed. The message says what was wrong; the code is what clients branch on.
 #[derive(Debug, Clone, Serialize, thiserror::Error)]
 #[error("{message}")]
-pub(super) struct RpcError {
+pub struct RpcError {
+    /// The kind of failure.
     pub code: Code,
+    /// In words.
     pub message: String,
+    /// Something that a program can act on.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub data: Option<Box<RawValue>>,
 }
@@ -26,20 +31,41 @@ impl RpcError {
         Self { message: format!("{place}: {}", self.message), ..self }
     }
 
+    /// The node did nothing, because it has yet to catch up.
     pub fn not_ready() -> Self {
         Code::NotReady.because("Catching up with the chain; try again in a moment")
     }
-}
 
-impl From<Stopped> for RpcError {
-    fn from(_: Stopped) -> Self {
-        Code::NotReady.because("The node is stopping; the call may or may not have taken effect")
+    /// The node is stopping, and lost track of the call.
+    pub fn stopping() -> Self {
+        Code::NotReady
+            .because("The node is stopping; the call may or may not have taken effect")
+            .with_data(&serde_json::json!({"in_doubt": true}))
     }
 }
 
-/// JSON-RPC's own codes, then Core's.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Code {
+impl IntoResponse for RpcError {
+    fn into_response(self) -> Response {
+        let status = match self.code {
+            Code::NotReady => StatusCode::SERVICE_UNAVAILABLE,
+            Code::InvalidParameter => StatusCode::BAD_REQUEST,
+            _ => StatusCode::INTERNAL_SERVER_ERROR,
+        };
+        (status, Json(self)).into_response()
+    }
+}
+
+impl From<StoreError> for RpcError {
+    fn from(error: StoreError) -> Self {
+        Code::Database.because(format!("Cannot read the block: {error}"))
+    }
+}
+
+/// JSON-RPC's own codes, then Core's, then ours.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, strum::FromRepr)]
+#[repr(i32)]
+#[allow(missing_docs, reason = "docs/rpc.md lists them")]
+pub enum Code {
     Parse = -32700,
     InvalidRequest = -32600,
     MethodNotFound = -32601,
@@ -57,9 +83,12 @@ pub(super) enum Code {
     Rejected = -26,
     AlreadyConfirmed = -27,
     NotReady = -28,
+    /// A stamped call did nothing, because a record that it concerns has a later stamp.
+    LaterStamp = -40,
 }
 
 impl Code {
+    /// An error with this code.
     pub fn because(self, message: impl Into<String>) -> RpcError {
         RpcError { code: self, message: message.into(), data: None }
     }

@@ -1,0 +1,26 @@
+//! JSON-RPC in Bitcoin Core's dialect, and server-sent events, over HTTP. It knows no method.
+//!
+//! A node and a gateway serve their clients with the same parts: the [`server`] takes connections
+//! and checks credentials ([`auth`]), [`requests`] reads a body within bounds, the [`envelope`]
+//! splits it into calls and addresses each reply or [`error`], and [`events`] streams a log.
+//! The [`client`] is the other end.
+
+pub mod auth;
+pub mod client;
+pub mod envelope;
+pub mod error;
+pub mod events;
+pub mod requests;
+pub mod server;
+mod strangers;
+
+/// A request's header that gives the stamp of its first call, in microseconds since 1970. Each
+/// later call of a batch is stamped one higher.
+pub const STAMP_HEADER: &str = "ferro-stamp";
+/// A reply's header that gives the node's clock, in microseconds since 1970.
+pub const CLOCK_HEADER: &str = "ferro-clock";
+
+/// This machine's clock, in microseconds since 1970.
+pub fn unix_us() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as u64)
+}

@@ -1,0 +1,134 @@
+//! Taking connections, and turning away those without the password.
+
+use std::convert::Infallible;
+use std::io;
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::Request;
+use axum::http::header::{AUTHORIZATION, CONNECTION, WWW_AUTHENTICATE};
+use axum::http::{HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
+use futures_util::future::select;
+use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::server::graceful::GracefulShutdown;
+use hyper_util::service::TowerToHyperService;
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::sync::Semaphore;
+use tokio::task::yield_now;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::auth::Gate;
+use crate::strangers::{Caller, MAX_STRANGERS, Strangers};
+
+/// Stops clients from using up the file descriptors that peers and the disk need. Strangers come on
+/// top.
+const MAX_CONNECTIONS: usize = 4_096;
+/// Stops clients that are gone from holding those slots for ever.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+/// Stops a stranger from holding a large buffer. Browsers send the longest heads, with cookies.
+const MAX_HEAD_BYTES: usize = 32 << 10;
+/// Connections accepted before the others get a turn, so that each is read long before enough have
+/// followed to displace it.
+const ACCEPTS_PER_TURN: u64 = 16;
+/// Makes guessing a password slow.
+const WRONG_PASSWORD_DELAY: Duration = Duration::from_millis(250);
+/// How long replies that are under way get to leave, once the node stops.
+const SHUTDOWN_GRACE: Duration = Duration::from_secs(1);
+/// `accept` fails when the process is out of descriptors, and then fails again at once.
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+
+/// Listens with a long queue. The usual 128 would make a burst of clients wait a second to retry.
+pub fn bind(address: SocketAddr) -> io::Result<std::net::TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(MAX_CONNECTIONS as u32)?.into_std()
+}
+
+/// Serves `routes` until `stopping` is cancelled. Each connection gets a `C` of its own, and each of
+/// its requests a clone of that as an extension.
+pub async fn serve<C: Clone + Default + Send + Sync + 'static>(
+    listener: TcpListener,
+    gate: Gate,
+    routes: Router,
+    stopping: CancellationToken,
+) {
+    let (routes, gate) = (TowerToHyperService::new(routes), Arc::new(gate));
+    let respond = move |caller: &Caller, request: Request<_>| {
+        let response = is_allowed(&gate, caller, &request).then(|| routes.call(request));
+        let is_stranger = !caller.is_admitted();
+        async move {
+            let Ok(mut response) = match response {
+                Some(response) => response.await,
+                None => Ok(turn_away().await),
+            };
+            if is_stranger {
+                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
+            Ok::<_, Infallible>(response)
+        }
+    };
+
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).title_case_headers(true);
+    http.max_header_size(MAX_HEAD_BYTES);
+    let slots = Arc::new(Semaphore::new(MAX_CONNECTIONS + MAX_STRANGERS));
+    let (strangers, connections) = (Strangers::default(), GracefulShutdown::new());
+    let accept = async {
+        for attempt in 0_u64.. {
+            if attempt.is_multiple_of(ACCEPTS_PER_TURN) {
+                yield_now().await;
+            }
+            let Ok(slot) = slots.clone().acquire_owned().await else { return };
+            let Ok((stream, address)) = listener.accept().await else {
+                if !strangers.evict() {
+                    sleep(ACCEPT_RETRY).await;
+                }
+                yield_now().await;
+                continue;
+            };
+            // Only a connection that is already dead refuses this, and the first read will say so.
+            stream.set_nodelay(true).ok();
+            let caller = Arc::new(strangers.enter(address));
+            let (respond, context, asker) = (respond.clone(), C::default(), caller.clone());
+            let service = service_fn(move |mut request: Request<_>| {
+                request.extensions_mut().insert(context.clone());
+                respond(&asker, request)
+            });
+            let connection = http.serve_connection(TokioIo::new(stream), service);
+            let connection = connections.watch(connection);
+            // The connection is polled first, so a request that has arrived always counts.
+            tokio::spawn(async move {
+                select(pin!(connection), pin!(caller.overstayed())).await;
+                drop(slot);
+            });
+        }
+    };
+    stopping.run_until_cancelled(accept).await;
+    timeout(SHUTDOWN_GRACE, connections.shutdown()).await.ok();
+}
+
+/// Decided from the head alone, so that a stranger's body is never read. `/health` is open,
+/// because the probes that ask it rarely carry credentials, and it shows nothing private.
+fn is_allowed<B>(gate: &Gate, caller: &Caller, request: &Request<B>) -> bool {
+    caller.note_request();
+    let has_password =
+        request.headers().get(AUTHORIZATION).is_some_and(|value| gate.admits(value.as_bytes()));
+    if has_password {
+        caller.admit();
+    }
+    has_password || request.uri().path() == "/health"
+}
+
+async fn turn_away() -> Response {
+    sleep(WRONG_PASSWORD_DELAY).await;
+    let challenge = [(WWW_AUTHENTICATE, r#"Basic realm="jsonrpc""#)];
+    (StatusCode::UNAUTHORIZED, challenge, "Wrong or missing credentials\n").into_response()
+}
