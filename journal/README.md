@@ -29,6 +29,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Healing](healing.md) | After a partition the time went to our own sweeps, and to orphans. Ties at peak still have little margin. |
 | [Discovery](discovery.md) | Address messages of our own instead of Kademlia, and a graph without hubs. |
 | [Transport](transport.md) | libp2p's Noise without its swarm, and two lanes of our own instead of yamux. |
+| [Metering links](metering-links.md) | Each link's time is measured and shared out by class, and Noise's records are read by our own code. |
 | [Overload](overload.md) | Windows follow the delay, so that the queue forms where the best goes first. |
 | [Short of CPU](short-of-cpu.md) | A node whose own timer is late gives its peers more time, instead of downloading everything twice. |
 | [Hostile peers](hostile-peers.md) | The same attackers run on sockets and in the simulator. What they broke, and what is still open. |

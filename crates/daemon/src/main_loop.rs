@@ -20,6 +20,7 @@ use ferro_chain::StoreError;
 use ferro_node::{CallId, Input, Node, Output, Reply, Write};
 use ferro_relay::{Clock, LinkAction, Moment};
 use ferro_transport::{Event, Transport};
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::coop::unconstrained;
 use tokio::task::spawn_blocking;
@@ -49,6 +50,8 @@ pub(crate) struct MainLoop {
     /// What the timer is set for.
     alarm: Moment,
     pace: Pace,
+    /// Threads for urgent jobs, which must not wait behind blocks.
+    verifiers: Handle,
     turns: TurnTimes,
     /// The thread's CPU clock when the last turn ended. A turn includes the wake-up before it.
     cpu_clock: ThreadTime,
@@ -92,6 +95,7 @@ impl MainLoop {
         events: EventLog,
         (handle, requests): (NodeHandle, mpsc::UnboundedReceiver<Request>),
         pace: Pace,
+        verifiers: Handle,
     ) -> Self {
         Self {
             node,
@@ -105,6 +109,7 @@ impl MainLoop {
             writes: Vec::new(),
             alarm: Moment::START,
             pace,
+            verifiers,
             turns: TurnTimes::default(),
             cpu_clock: ThreadTime::now(),
             damage: None,
@@ -275,9 +280,12 @@ impl MainLoop {
                     }
                 }
                 Output::Job(job) => {
-                    let handle = self.handle.clone();
-                    spawn_blocking(move || {
-                        handle.request(Request::Input(Input::JobDone(job.run())))
+                    let (handle, is_urgent) = (self.handle.clone(), job.is_urgent());
+                    let run = move || handle.request(Request::Input(Input::JobDone(job.run())));
+                    drop(if is_urgent {
+                        self.verifiers.spawn_blocking(run)
+                    } else {
+                        spawn_blocking(run)
                     });
                 }
                 Output::Write(write) => self.writes.push(write),

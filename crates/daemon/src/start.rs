@@ -5,9 +5,11 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ferro_node::Node;
+use ferro_relay::intake::MAX_LIGHT_JOBS;
 use ferro_store::{LockError, SavedError};
 use ferro_transport::{Identity, Transport};
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
+use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 
@@ -65,10 +67,15 @@ pub fn run(config: Config) -> Result<(), StartError> {
         .thread_name("worker")
         .on_thread_start(move || give_way(niceness))
         .build()?;
-    runtime.block_on(serve(config))
+    // Only its threads are used. They never give way, because a rescue may be waiting.
+    let verifiers = tokio::runtime::Builder::new_current_thread()
+        .max_blocking_threads(MAX_LIGHT_JOBS)
+        .thread_name("verifier")
+        .build()?;
+    runtime.block_on(serve(config, verifiers.handle().clone()))
 }
 
-async fn serve(config: Config) -> Result<(), StartError> {
+async fn serve(config: Config, verifiers: Handle) -> Result<(), StartError> {
     let (handle, requests) = NodeHandle::new();
     handle_signals(&handle)?;
     let (storage, disk) = Storage::open(&config.node.datadir)?;
@@ -100,7 +107,8 @@ async fn serve(config: Config) -> Result<(), StartError> {
     // Couriers arrive at builders, and those must not wait.
     let gather_ms = if config.is_builder() { 0 } else { config.node.gather_ms };
     let pace = Pace::new(Duration::from_millis(gather_ms.into()), config.node.courier.enabled);
-    let mut main_loop = MainLoop::new(node, transport, storage, events, (handle, requests), pace);
+    let mut main_loop =
+        MainLoop::new(node, transport, storage, events, (handle, requests), pace, verifiers);
     main_loop.run().await;
     let outcome = main_loop.finish();
     drop(rpc);
