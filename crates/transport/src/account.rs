@@ -15,6 +15,11 @@ const NEWCOMER_AGE: Duration = Duration::from_secs(1);
 /// of fresh links would always go ahead of the busy ones that bring most of the traffic.
 const GOSSIP_ENTRY_TIME: Duration = Duration::from_millis(4);
 
+/// A stranger is brief until it has had this many turns, or sent this many bytes, since it last had
+/// nothing waiting. That is enough for a usual rescue.
+const BRIEF_TURNS: u32 = 4;
+const BRIEF_BYTES: u64 = 2_000;
+
 /// The time that a courier earns for each satoshi of fees that it brings, and the most that it can
 /// save up. A rescue buys a hundred times what it costs to read.
 const CREDIT_PER_SAT: Duration = Duration::from_micros(1);
@@ -30,12 +35,14 @@ pub(crate) struct Account {
     log_usage: f64,
     total: Duration,
     credit: Duration,
+    /// The turns and bytes since it last had nothing waiting.
+    burst: (u32, u64),
 }
 
 impl Account {
     pub(crate) fn new(class: Class, now: Moment) -> Self {
-        let (is_gossip, total, credit) = Default::default();
-        Self { class, opened: now, is_gossip, log_usage: f64::NEG_INFINITY, total, credit }
+        let (is_gossip, total, credit, burst) = Default::default();
+        Self { class, opened: now, is_gossip, log_usage: f64::NEG_INFINITY, total, credit, burst }
     }
 
     pub(crate) fn class(&self) -> Class {
@@ -59,13 +66,27 @@ impl Account {
             }
             _ => {}
         }
-        Position { class: self.class, rank: (self.log_usage * 1e6) as i64 }
+        let is_brief = self.class == Class::Strangers
+            && self.burst.0 < BRIEF_TURNS
+            && self.burst.1 < BRIEF_BYTES;
+        let class = if is_brief { Class::Brief } else { self.class };
+        Position { class, rank: (self.log_usage * 1e6) as i64 }
     }
 
     pub(crate) fn charge(&mut self, time: Duration, now: Moment) {
         self.total += time;
         self.credit = self.credit.saturating_sub(time);
         self.add_usage(time, now);
+    }
+
+    /// Notes a turn that read `bytes`, and may have left something waiting.
+    pub(crate) fn note_busy(&mut self, bytes: u64) {
+        self.burst = (self.burst.0.saturating_add(1), self.burst.1 + bytes);
+    }
+
+    /// Notes a turn that found nothing to do, and nothing half read or half written.
+    pub(crate) fn note_idle(&mut self) {
+        self.burst = (0, 0);
     }
 
     pub(crate) fn credit(&mut self, fee_sat: u64, now: Moment) {

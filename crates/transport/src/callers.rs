@@ -42,8 +42,7 @@ impl Callers {
         self.answered.remove(link);
     }
 
-    /// Handshakes that are half done are finished first. Of the rest the newest goes first, as the
-    /// schedule has it: a newcomer then does not wait for the callers that an attacker has lined up.
+    /// Handshakes that are half done are finished first, and crowded addresses wait for the others.
     pub(crate) fn position(&self, address: SocketAddr, is_answered: bool) -> Position {
         let is_in_crowd = self.unanswered.count_near(address) > CROWD;
         let rank = if is_answered { 0 } else { 1 + i64::from(is_in_crowd) };

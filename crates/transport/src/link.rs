@@ -133,7 +133,14 @@ impl Link {
             }
         }
         let waker = self.waker();
-        let step = ready!(self.poll_step(&mut Context::from_waker(&waker)))?;
+        let before = self.meter.read().received_bytes;
+        let step = self.poll_step(&mut Context::from_waker(&waker));
+        if step.is_pending() && self.timer.is_none() && self.allocated_bytes() == 0 {
+            self.account.note_idle();
+        } else {
+            self.account.note_busy(self.meter.read().received_bytes - before);
+        }
+        let step = ready!(step)?;
         // Only the first message counts, since the node holds a link to the purpose stated there.
         if let Step::Received(message) = &step
             && !std::mem::replace(&mut self.has_spoken, true)

@@ -5,7 +5,6 @@
 //! class leaves unused goes to the others. Within a class, the link that has lately taken the least
 //! time goes first. Time is measured, so it does not matter what makes a peer's bytes expensive.
 
-use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -22,6 +21,8 @@ pub(crate) enum Class {
     Gossip,
     /// Inbound links that have only just come up.
     Newcomers,
+    /// Strangers that had nothing waiting, and now say something short, as a wallet does.
+    Brief,
     /// All other inbound links.
     Strangers,
     /// Inbound handshakes.
@@ -38,7 +39,7 @@ impl Class {
         match self {
             Self::Chosen => 8,
             Self::Paying | Self::Gossip => 4,
-            Self::Newcomers | Self::Strangers | Self::Handshakes => 2,
+            Self::Newcomers | Self::Brief | Self::Strangers | Self::Handshakes => 2,
             Self::Listener => 1,
         }
     }
@@ -50,7 +51,8 @@ impl Class {
     }
 }
 
-/// Where a link waits. Lower ranks go first, and of equals the newest link.
+/// Where a link waits. Lower ranks go first. Of equals, the newest link and the oldest go by turns:
+/// a newcomer need not wait for all that an attacker has lined up, and nobody is buried.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Position {
     pub(crate) class: Class,
@@ -67,7 +69,8 @@ pub(crate) struct Schedule {
 
 #[derive(Default)]
 struct Queue {
-    links: BTreeSet<(i64, Reverse<LinkId>)>,
+    links: BTreeSet<(i64, LinkId)>,
+    is_oldests_turn: bool,
     /// Nanoseconds used, divided by the class's weight.
     used: u64,
 }
@@ -77,18 +80,24 @@ impl Schedule {
         let queue = &mut self.queues[position.class as usize];
         // A class cannot save up the time that it left unused.
         queue.used = queue.used.max(self.clock);
-        queue.links.insert((position.rank, Reverse(link)));
+        queue.links.insert((position.rank, link));
     }
 
     pub(crate) fn remove(&mut self, link: LinkId, position: Position) {
-        self.queues[position.class as usize].links.remove(&(position.rank, Reverse(link)));
+        self.queues[position.class as usize].links.remove(&(position.rank, link));
     }
 
     pub(crate) fn pop(&mut self) -> Option<LinkId> {
         let waiting = self.queues.iter_mut().filter(|queue| !queue.links.is_empty());
         let queue = waiting.min_by_key(|queue| queue.used)?;
         self.clock = queue.used;
-        queue.links.pop_first().map(|(_, Reverse(link))| link)
+        queue.is_oldests_turn = !queue.is_oldests_turn;
+        let mut next = *queue.links.first()?;
+        if !queue.is_oldests_turn {
+            next = *queue.links.range(..=(next.0, LinkId(u64::MAX))).next_back()?;
+        }
+        queue.links.remove(&next);
+        Some(next.1)
     }
 
     pub(crate) fn charge(&mut self, class: Class, time: Duration) {
@@ -102,6 +111,8 @@ impl Schedule {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::HashMap;
+
     use ferro_relay::Moment;
 
     use super::*;
@@ -115,13 +126,14 @@ mod tests {
     struct Flood {
         schedule: Schedule,
         accounts: Vec<Account>,
+        classes: HashMap<usize, Class>,
         now: Moment,
     }
 
     impl Flood {
         fn new() -> Self {
-            let (schedule, accounts) = Default::default();
-            let mut flood = Self { schedule, accounts, now: Moment::START };
+            let (schedule, accounts, classes) = Default::default();
+            let mut flood = Self { schedule, accounts, classes, now: Moment::START };
             for _ in 0..CROWD {
                 let link = flood.open(Class::Strangers);
                 flood.wake(link);
@@ -137,6 +149,7 @@ mod tests {
 
         fn wake(&mut self, link: usize) {
             let position = self.accounts[link].position(self.now);
+            self.classes.insert(link, position.class);
             self.schedule.insert(LinkId(link as u64), position);
         }
 
@@ -144,7 +157,8 @@ mod tests {
             let link = self.schedule.pop().unwrap().0 as usize;
             let time = if link < CROWD { DEAR } else { CHEAP };
             self.now += time;
-            self.schedule.charge(self.accounts[link].class(), time);
+            self.schedule.charge(self.classes[&link], time);
+            self.accounts[link].note_busy(if link < CROWD { 10_000 } else { 500 });
             self.accounts[link].charge(time, self.now);
             if link < CROWD {
                 self.wake(link);
@@ -213,10 +227,29 @@ mod tests {
     }
 
     #[test]
+    fn a_short_message_goes_ahead_of_backlogs_whatever_its_sender_used_before() {
+        let mut flood = Flood::new();
+        let link = flood.open(Class::Strangers);
+        flood.accounts[link].charge(100 * DEAR, flood.now);
+        flood.accounts[link].note_idle();
+        assert!(flood.time_to_say(link, 2) <= DEAR + 2 * CHEAP);
+    }
+
+    #[test]
+    fn of_equals_neither_the_newest_nor_the_oldest_waits_for_all_the_others() {
+        let mut schedule = Schedule::default();
+        (1..=100).for_each(|n| {
+            schedule.insert(LinkId(n), Position { class: Class::Handshakes, rank: 0 })
+        });
+        assert_eq!([(); 4].map(|()| schedule.pop().unwrap().0), [1, 100, 2, 99]);
+    }
+
+    #[test]
     fn a_stranger_that_has_used_more_than_the_flood_is_served_in_the_end() {
         let mut flood = Flood::new();
         let link = flood.open(Class::Strangers);
         flood.accounts[link].charge(Duration::from_millis(3), flood.now);
+        flood.accounts[link].note_busy(1_000_000);
         assert!(flood.time_to_say(link, 1) < Duration::from_secs(30));
     }
 }

@@ -226,7 +226,8 @@ impl Transport {
                 self.ready.notify(cx.waker());
                 return Poll::Pending;
             };
-            let class = self.links.get(&id).map_or(Class::Listener, |link| link.account.class());
+            let position = self.links.get_mut(&id).and_then(|link| link.position.take());
+            let class = position.map_or(Class::Listener, |position| position.class);
             let event = self.serve(id);
             quiet_time += self.charge(id, class);
             if let Some(event) = event {
@@ -338,11 +339,12 @@ impl Transport {
         });
     }
 
-    /// Charges the stopwatch's lap to a class and, if it has not ended or left that class, a link.
+    /// Charges the stopwatch's lap to a class and, if it is still there, a link. A handshake is not
+    /// held against the link that comes of it.
     fn charge(&mut self, id: LinkId, class: Class) -> Duration {
         let time = self.stopwatch.lap();
         self.schedule.charge(class, time);
-        if let Some(link) = self.links.get_mut(&id).filter(|link| link.account.class() == class) {
+        if let Some(link) = self.links.get_mut(&id).filter(|_| class != Class::Handshakes) {
             link.account.charge(time, self.stopwatch.last_reading());
         }
         time
@@ -353,7 +355,6 @@ impl Transport {
             return self.listener.as_mut()?.take_turn().map(Event::Incoming);
         }
         let link = self.links.get_mut(&id)?;
-        link.position = None;
         let event = match link.take_turn() {
             Poll::Pending if link.account.class() == Class::Handshakes && link.has_sent() => {
                 self.callers.note_answer(id, link.address).and_then(|it| self.remove(it));
