@@ -20,8 +20,10 @@ use ferro_chain::StoreError;
 use ferro_node::{CallId, Input, Node, Output, Reply, Write};
 use ferro_relay::{Clock, LinkAction, Moment};
 use ferro_transport::{Event, Transport};
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::coop::unconstrained;
+use tokio::task::spawn_blocking;
 use tokio::time::{Sleep, sleep};
 use tracing::debug;
 
@@ -30,7 +32,6 @@ use crate::handle::Request;
 use crate::pace::Pace;
 use crate::rpc::EventLog;
 use crate::storage::Storage;
-use crate::workers::Workers;
 
 /// A turn takes no new input after this long, so that replies leave and new arrivals are noticed.
 const TURN: Duration = Duration::from_millis(2);
@@ -39,7 +40,6 @@ pub(crate) struct MainLoop {
     node: Node,
     transport: Transport,
     storage: Storage,
-    workers: Workers,
     events: EventLog,
     handle: NodeHandle,
     requests: mpsc::UnboundedReceiver<Request>,
@@ -50,6 +50,8 @@ pub(crate) struct MainLoop {
     /// What the timer is set for.
     alarm: Moment,
     pace: Pace,
+    /// Threads for urgent jobs, which must not wait behind blocks.
+    verifiers: Handle,
     turns: TurnTimes,
     /// The thread's CPU clock when the last turn ended. A turn includes the wake-up before it.
     cpu_clock: ThreadTime,
@@ -90,16 +92,15 @@ impl MainLoop {
         node: Node,
         transport: Transport,
         storage: Storage,
-        workers: Workers,
         events: EventLog,
         (handle, requests): (NodeHandle, mpsc::UnboundedReceiver<Request>),
         pace: Pace,
+        verifiers: Handle,
     ) -> Self {
         Self {
             node,
             transport,
             storage,
-            workers,
             events,
             handle,
             requests,
@@ -108,6 +109,7 @@ impl MainLoop {
             writes: Vec::new(),
             alarm: Moment::START,
             pace,
+            verifiers,
             turns: TurnTimes::default(),
             cpu_clock: ThreadTime::now(),
             damage: None,
@@ -158,7 +160,7 @@ impl MainLoop {
         }
         self.start_writes();
         self.transport.flush();
-        self.handle.set_next_tick(self.transport.instant(self.node.gossip().poll_timeout()));
+        self.handle.set_next_tick(self.transport.instant(self.node.gossip().next_tick()));
         let cpu_before = std::mem::replace(&mut self.cpu_clock, ThreadTime::now());
         self.turns
             .record(self.transport.now() - started, self.cpu_clock.duration_since(cpu_before));
@@ -277,7 +279,15 @@ impl MainLoop {
                         drop(caller.send(reply));
                     }
                 }
-                Output::Job(job) => self.workers.start(job, self.handle.clone()),
+                Output::Job(job) => {
+                    let (handle, is_urgent) = (self.handle.clone(), job.is_urgent());
+                    let run = move || handle.request(Request::Input(Input::JobDone(job.run())));
+                    drop(if is_urgent {
+                        self.verifiers.spawn_blocking(run)
+                    } else {
+                        spawn_blocking(run)
+                    });
+                }
                 Output::Write(write) => self.writes.push(write),
                 Output::Event(event) => self.events.push(event),
                 Output::RememberContacts(contacts) => self.storage.remember(contacts),

@@ -63,6 +63,7 @@ struct ClassQueue {
     orders: [BTreeSet<(u64, Origin)>; ORDERS],
     by_load: BTreeSet<(u64, Origin)>,
     turns: Turns<ORDERS>,
+    lines_made: u64,
     bytes: usize,
 }
 
@@ -91,7 +92,9 @@ impl Queue {
     pub fn push(&mut self, candidate: Candidate, claim: Claim) -> Vec<Candidate> {
         let class = &mut self.classes[claim.standing.class as usize];
         class.bytes += candidate.allocated_bytes();
-        class.lines.entry(claim.origin).or_default().0.push(candidate);
+        class.lines_made += 1;
+        let new_line = || (Line::new(class.lines_made), Rank::default());
+        class.lines.entry(claim.origin).or_insert_with(new_line).0.push(candidate);
         class.rerank(claim);
         let mut dropped = Vec::new();
         while class.lines.get(&claim.origin).is_some_and(|(line, _)| line.bytes() > LINE_BYTES) {
@@ -191,7 +194,7 @@ impl ClassQueue {
         let size_ops = line.peek().map_or(0, Candidate::size_ops);
         let seniority = u64::from(standing.credit_ops == 0) << 63 | standing.served_at.as_micros();
         let worst_first = |key: fn(&Candidate) -> u64| u64::MAX - line.peek().map_or(0, key);
-        let newest = worst_first(|it| it.token.unwrap_or(0));
+        let newest = u64::MAX - line.serial();
         let orders = match self.ranking {
             Ranking::Newest => [newest; 2],
             Ranking::Mixed | Ranking::MixedWithNewest => [standing.owed_ops + size_ops, seniority],

@@ -36,10 +36,12 @@ enum Attack {
     /// Every link saves a forgery that is just under a rescue, with one good signature and one bad, and
     /// all send together.
     Volley,
+    /// The same, spread out to come half again as fast as they can be verified.
+    Paced,
 }
 
 impl Attack {
-    const ALL: [Self; 7] = [
+    const ALL: [Self; 8] = [
         Self::Small,
         Self::Anchor,
         Self::Medium,
@@ -47,6 +49,7 @@ impl Attack {
         Self::Loser,
         Self::RichLoser,
         Self::Volley,
+        Self::Paced,
     ];
 
     fn package(self, serial: u64, victim_coin: u32) -> Vec<Tx> {
@@ -56,7 +59,7 @@ impl Attack {
         };
         match self {
             Self::Small => forged(1),
-            Self::Volley => forged(2),
+            Self::Volley | Self::Paced => forged(2),
             Self::Medium => forged(20),
             Self::Heavy => forged(1_400),
             Self::Anchor => {
@@ -82,6 +85,7 @@ struct Siege {
     dials: u64,
     sent_bytes: u64,
     volley_left: usize,
+    paced_at: Moment,
     cores: [Moment; CORES],
     jobs: BTreeMap<(Moment, u64), SignatureOutcome>,
     jobs_started: u64,
@@ -132,6 +136,7 @@ impl Siege {
             dials: 0,
             sent_bytes: 0,
             volley_left: 0,
+            paced_at: Moment::START,
             jobs_started: 0,
             next_coin: 0,
         };
@@ -140,13 +145,13 @@ impl Siege {
         while siege.rig.now < start + span
             || siege.waiting.len() + siege.repeats.len() > 0 && siege.rig.now < start + 2 * span
         {
-            siege.read_attackers(siege.rig.now - start);
             while rescue_at <= siege.rig.now
                 && let Some(wallet) = wallets.pop()
             {
                 siege.send_rescues(wallet, rescue_at);
                 rescue_at += RESCUE_EVERY;
             }
+            siege.read_attackers(siege.rig.now - start);
             siege.end_turn();
         }
         for (sent, kind) in siege.waiting.into_values().chain(siege.repeats.iter().map(|it| it.2)) {
@@ -172,12 +177,14 @@ impl Siege {
             self.paused.remove(&(due, origin));
             self.ready.push_back(origin);
         }
-        if self.attack != Attack::Volley || self.volley_left == 0 && self.ready.len() >= self.links
+        if !matches!(self.attack, Attack::Volley | Attack::Paced)
+            || self.volley_left == 0 && self.ready.len() >= self.links
         {
             self.volley_left = self.links;
         }
         while self.rig.now < until
             && self.volley_left > 0
+            && self.paced_at <= self.rig.now
             && self.sent_bytes <= micros * BYTES_PER_S / 1_000_000
             && let Some(origin) = self.ready.pop_front()
         {
@@ -195,6 +202,12 @@ impl Siege {
         self.spend(TURN_OPS + receiving_ops(&txs));
         self.rig.submit(origin, &txs, u32::MAX);
         self.volley_left -= 1;
+        if self.attack == Attack::Paced {
+            let gap = Duration::from_nanos(2 * SIGNATURE_OPS * NANOS_PER_OP * 2 / 3 / CORES as u64);
+            let earliest =
+                Moment::from_micros(self.rig.now.as_micros() - 2 * READING.as_micros() as u64);
+            self.paced_at = self.paced_at.max(earliest) + gap;
+        }
         // A forger loses its link, so only one of its packages ever costs a signature.
         if matches!(self.attack, Attack::Loser | Attack::RichLoser) {
             self.ready.push_back(origin);
