@@ -1,5 +1,6 @@
 #![doc = include_str!("../README.md")]
 
+mod band;
 mod chunk;
 mod diagram;
 mod feerate;
@@ -10,6 +11,7 @@ mod set;
 pub mod shapes;
 mod walk;
 
+pub use band::{Band, Histogram};
 pub use chunk::{Chunk, chunk_order};
 pub use diagram::compare_diagrams;
 pub use feerate::FeeRate;

@@ -26,6 +26,7 @@ mod wallets;
 pub use api::{Call, CallId, Input, Job, JobOutcome, Output, Reply, StorageError, Write, WriteId};
 pub use building::{Assembly, BlockCall, BlockRefusal};
 pub use node::{Disk, DiskError, Node};
+pub use prices::{Confidence, estimate_feerate};
 pub use saved::{
     AbandonError, BadLadder, Builders, DamagedRecord, Ending, Event, EventKind, LadderPosition,
     LadderSubmission, LadderVerdict, Listed, Listing, PackageState, PackageStatus, SavedSettings,

@@ -43,13 +43,20 @@ impl Pool {
         }
     }
 
-    /// The least feerate that gets a small package into both this pool and its next block. This is
-    /// cheap.
+    /// The least feerate that gets a small package into this pool. This is cheap.
+    pub fn entry_price(&self) -> FeeRate {
+        self.price_within(self.limits.max_vbytes)
+    }
+
+    /// The least feerate that gets it into both this pool and its next block. This is cheap.
     pub fn next_block_price(&self) -> FeeRate {
-        let index = self.graph.index();
-        let room_vbytes = self.limits.block_vbytes.min(self.limits.max_vbytes);
-        let depth_vbytes = room_vbytes.saturating_sub(SMALL_PACKAGE_VBYTES);
-        let Some(rival) = index.first_beyond(depth_vbytes) else { return self.floor() };
+        self.price_within(self.limits.block_vbytes.min(self.limits.max_vbytes))
+    }
+
+    fn price_within(&self, room_vbytes: u64) -> FeeRate {
+        let rival =
+            self.graph.index().first_beyond(room_vbytes.saturating_sub(SMALL_PACKAGE_VBYTES));
+        let Some(rival) = rival else { return self.floor() };
         // A tie goes to the chunk that came first. Prices are quoted to the sat for 1,000 vbytes.
         let FeeRate { fee, size } = rival.feerate();
         let sat_per_kvb = i128::from(fee) * 1_000 / i128::from(size) + 1;

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use ferro_chain::{OutPoint, Tx, Txid, prefetch};
-use ferro_linearize::{FeeRate, TxSet};
+use ferro_linearize::{Band, FeeRate, TxSet};
 
 use crate::graph::{ChunkKey, Cluster, Slot};
 use crate::lookup::BATCH_TXS;
@@ -157,6 +157,12 @@ impl Pool {
     pub fn next_block_feerate(&self) -> FeeRate {
         let minimum = self.limits.min_relay_feerate();
         self.graph.index().first_left_out().map_or(minimum, |key| minimum.higher(key.feerate()))
+    }
+
+    /// Roughly the feerate that lies this many blocks deep in the pool. This is cheap.
+    pub fn band_at_depth(&self, blocks: usize) -> Band {
+        let depth_vbytes = self.limits.block_vbytes.saturating_mul(blocks as u64);
+        self.graph.index().histogram().at_depth(depth_vbytes).0
     }
 
     /// Takes chunks best first, skipping those that do not fit or that depend on one that did not

@@ -1,14 +1,10 @@
 //! What space in a block cost (`docs/spec.md` §3, rule 2).
 
-use ferro_linearize::FeeRate;
+use ferro_linearize::{Band, FeeRate, Histogram};
 
 /// The share of the size limit at which a block's price is read. A builder can put what it likes in
 /// the rest without moving the price.
 const PRICE_PERCENT: u64 = 95;
-/// Chunks are counted in bands of feerate, so that only one band has to be sorted. There are
-/// 2⁵ bands to each doubling, from 1 to 2²⁰ sat/vB.
-const BAND_BITS: u32 = 5;
-const BANDS: usize = 20 << BAND_BITS;
 
 /// The feerates that a block's chunks paid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,6 +12,8 @@ pub struct BlockPrices {
     /// The highest feerate such that the chunks paying at least that fill 95% of the size limit.
     /// It is zero if the block had more room than that. A pool raises it to its own minimum.
     pub price: FeeRate,
+    /// Roughly the same at 5%, 10% and so on to 95%, for fee estimates.
+    pub depths: [Band; Self::DEPTHS],
 }
 
 /// Collects the fees of a block's transactions, in the block's order and without the coinbase.
@@ -27,21 +25,26 @@ pub struct FeeTally {
 }
 
 impl BlockPrices {
+    /// How many depths are kept.
+    pub const DEPTHS: usize = PRICE_PERCENT as usize / 5;
     /// The length of the encoding.
-    pub const LEN: usize = 12;
-    const WITH_ROOM: Self = Self { price: FeeRate::new(0, 1) };
+    pub const LEN: usize = 12 + 2 * Self::DEPTHS;
 
     /// Its bytes on a disk.
     pub fn encode(&self) -> Vec<u8> {
-        [&self.price.fee.to_le_bytes()[..], &self.price.size.to_le_bytes()].concat()
+        let depths = self.depths.map(|band| band.number().to_le_bytes());
+        let FeeRate { fee, size } = self.price;
+        [&fee.to_le_bytes()[..], &size.to_le_bytes(), depths.as_flattened()].concat()
     }
 
     /// Reads what [`encode`](Self::encode) wrote. Bytes that are all zero give `None`.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let (fee, rest) = bytes.split_first_chunk()?;
-        let price =
-            FeeRate::new(i64::from_le_bytes(*fee), u32::from_le_bytes(*rest.first_chunk()?));
-        (price.size > 0).then_some(Self { price })
+        let (size, rest) = rest.split_first_chunk()?;
+        let price = FeeRate::new(i64::from_le_bytes(*fee), u32::from_le_bytes(*size));
+        let depths = rest.as_chunks().0.first_chunk()?;
+        let depths = depths.map(|bytes| Band::from_number(u16::from_le_bytes(bytes)));
+        (price.size > 0).then_some(Self { price, depths })
     }
 }
 
@@ -59,13 +62,21 @@ impl FeeTally {
 
     /// The prices of the block, in a network whose size limit is `block_vbytes`.
     pub fn prices(self, block_vbytes: u64) -> BlockPrices {
-        let wanted_vbytes = block_vbytes.saturating_mul(PRICE_PERCENT).div_ceil(100);
-        let vbytes: u64 = self.feerates.iter().map(|feerate| u64::from(feerate.size)).sum();
-        if vbytes < wanted_vbytes {
-            return BlockPrices::WITH_ROOM;
-        }
-        feerate_at_depth(self.into_chunks(), wanted_vbytes)
-            .map_or(BlockPrices::WITH_ROOM, |price| BlockPrices { price })
+        let depth_vbytes = |percent: u64| block_vbytes.saturating_mul(percent).div_ceil(100);
+        let (mut chunks, mut histogram) = (self.into_chunks(), Histogram::default());
+        chunks.iter().for_each(|&chunk| histogram.add(chunk));
+        let depths =
+            std::array::from_fn(|at| histogram.at_depth(depth_vbytes(5 + 5 * at as u64)).0);
+
+        // Only the band that holds the price has to be sorted.
+        let (band, mut vbytes) = histogram.at_depth(depth_vbytes(PRICE_PERCENT));
+        chunks.retain(|&chunk| Band::of(chunk) == band);
+        chunks.sort_unstable_by(|a, b| b.cmp_rate(*a));
+        let price = chunks.into_iter().find(|chunk| {
+            vbytes += u64::from(chunk.size);
+            vbytes >= depth_vbytes(PRICE_PERCENT)
+        });
+        BlockPrices { price: price.unwrap_or(FeeRate::new(0, 1)), depths }
     }
 
     /// Chunks each cluster in the order of the block.
@@ -96,31 +107,6 @@ impl FeeTally {
         }
         number
     }
-}
-
-/// The feerate of the chunk that brings the total to `depth_vbytes`, taking the best first.
-fn feerate_at_depth(mut chunks: Vec<FeeRate>, depth_vbytes: u64) -> Option<FeeRate> {
-    let mut band_vbytes = [0; BANDS];
-    chunks.iter().for_each(|&chunk| band_vbytes[band_of(chunk)] += u64::from(chunk.size));
-    let mut ahead_vbytes = 0;
-    let band = (0..BANDS).rev().find(|&band| {
-        let is_reached = ahead_vbytes + band_vbytes[band] >= depth_vbytes;
-        ahead_vbytes += if is_reached { 0 } else { band_vbytes[band] };
-        is_reached
-    })?;
-    chunks.retain(|&chunk| band_of(chunk) == band);
-    chunks.sort_unstable_by(|a, b| b.cmp_rate(*a));
-    chunks.into_iter().find(|chunk| {
-        ahead_vbytes += u64::from(chunk.size);
-        ahead_vbytes >= depth_vbytes
-    })
-}
-
-/// Division of floats is correctly rounded, so a higher feerate is never in a lower band.
-fn band_of(feerate: FeeRate) -> usize {
-    let sat_per_vbyte = (feerate.fee as f64 / f64::from(feerate.size)).max(1.0);
-    let above_one = sat_per_vbyte.to_bits() - 1_f64.to_bits();
-    ((above_one >> (f64::MANTISSA_DIGITS - 1 - BAND_BITS)) as usize).min(BANDS - 1)
 }
 
 #[cfg(test)]

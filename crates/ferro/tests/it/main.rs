@@ -4,6 +4,7 @@ mod attacks;
 mod clients;
 mod command_line;
 mod dashboard;
+mod estimates;
 mod faults;
 mod harness;
 mod hosts;

@@ -81,6 +81,10 @@ impl GoingPrice {
         self.reported = (!self.reports.is_empty()).then(|| Report {
             floor: self.lower_median(reports().map(|report| report.floor)),
             next_block: self.lower_median(reports().map(|report| report.next_block)),
+            backlog: std::array::from_fn(|depth| {
+                let mut bands: Vec<_> = reports().map(|report| report.backlog[depth]).collect();
+                *bands.select_nth_unstable((self.reports.len() - 1) / 2).1
+            }),
         });
     }
 
@@ -101,13 +105,13 @@ mod tests {
     }
 
     fn blocks(prices: &[i64]) -> impl Iterator<Item = BlockPrices> {
-        prices.iter().map(|&price| BlockPrices { price: rate(price) })
+        prices.iter().map(|&price| BlockPrices { price: rate(price), depths: Default::default() })
     }
 
     fn hear(going: &mut GoingPrice, builder: u8, price: i64) {
         going.handle_report(
             NodeId([builder; 32]),
-            Report { floor: rate(1), next_block: rate(price) },
+            Report { floor: rate(1), next_block: rate(price), backlog: Default::default() },
         );
     }
 

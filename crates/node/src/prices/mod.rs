@@ -2,12 +2,14 @@
 //!
 //! A relay's own pool is no evidence of that: it can be filled with junk that no builder takes.
 
+mod forecast;
 mod going;
 
 use ferro_chain::TipChange;
 use ferro_linearize::FeeRate;
 use ferro_relay::courier::Report;
 
+pub use forecast::{Confidence, estimate_feerate};
 pub(crate) use going::GoingPrice;
 
 use crate::Node;
@@ -16,6 +18,16 @@ impl Node {
     /// The least feerate that gets a package into the builders' pools and the next block.
     pub fn going_price(&self) -> FeeRate {
         if self.is_builder() { self.pool.next_block_price() } else { self.going.price() }
+    }
+
+    /// The feerate that should get a small package confirmed within `target_blocks`, from 1 up.
+    pub fn estimate_feerate(&self, target_blocks: usize, confidence: Confidence) -> FeeRate {
+        let report =
+            if self.is_builder() { Some(Report::of(&self.pool)) } else { self.going.reported() };
+        let estimate =
+            estimate_feerate(self.chain.recent_prices(), report, target_blocks, confidence);
+        // This node must accept what it recommends, by one way in or the other.
+        estimate.higher(self.pool.entry_price().lower(self.going_price()))
     }
 
     /// The median price of the last three blocks, and at least the minimum relay feerate.

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::ops::{Bound, Range};
 
-use ferro_linearize::FeeRate;
+use ferro_linearize::{FeeRate, Histogram};
 
 use super::{Slot, Sweep};
 
@@ -26,6 +26,7 @@ pub struct ChunkKey {
 pub struct ChunkIndex {
     keys: BTreeSet<ChunkKey>,
     vbytes: u64,
+    histogram: Histogram,
     /// No chunk is smaller, so a template with less room than this is finished.
     least_vbytes: u32,
     block_vbytes: u64,
@@ -87,6 +88,7 @@ impl ChunkIndex {
         Self {
             keys: BTreeSet::new(),
             vbytes: 0,
+            histogram: Histogram::default(),
             least_vbytes: u32::MAX,
             block_vbytes,
             mark: ChunkKey::LAST,
@@ -97,6 +99,7 @@ impl ChunkIndex {
     pub fn insert(&mut self, key: ChunkKey) {
         assert!(self.keys.insert(key), "a chunk is indexed once");
         self.vbytes += key.vbytes();
+        self.histogram.add(key.feerate());
         self.least_vbytes = self.least_vbytes.min(key.size);
         if key < self.mark {
             self.ahead_vbytes += key.vbytes();
@@ -123,6 +126,7 @@ impl ChunkIndex {
 
     fn uncount(&mut self, key: ChunkKey) {
         self.vbytes -= key.vbytes();
+        self.histogram.remove(key.feerate());
         if key < self.mark {
             self.ahead_vbytes -= key.vbytes();
         }
@@ -144,7 +148,7 @@ impl ChunkIndex {
     }
 
     /// The best chunk that does not fit in the first `depth_vbytes`. It is found by walking from the
-    /// end of the next block or of the pool, so `depth_vbytes` should be near whichever comes first.
+    /// end of the next block or of the pool, so `depth_vbytes` should be near one of them.
     pub fn first_beyond(&self, depth_vbytes: u64) -> Option<ChunkKey> {
         Some(self.end_of(depth_vbytes).0).filter(|&key| key != ChunkKey::LAST)
     }
@@ -160,14 +164,19 @@ impl ChunkIndex {
         if self.vbytes <= depth_vbytes {
             return (ChunkKey::LAST, self.vbytes);
         }
-        let mut ahead_vbytes = self.ahead_vbytes;
+        let is_mark_nearer = self.ahead_vbytes.abs_diff(depth_vbytes) < self.vbytes - depth_vbytes;
+        let (mark, mut ahead_vbytes) = if is_mark_nearer {
+            (self.mark, self.ahead_vbytes)
+        } else {
+            (ChunkKey::LAST, self.vbytes)
+        };
         let found = if ahead_vbytes > depth_vbytes {
-            self.keys.range(..self.mark).rfind(|key| {
+            self.keys.range(..mark).rfind(|key| {
                 ahead_vbytes -= key.vbytes();
                 ahead_vbytes <= depth_vbytes
             })
         } else {
-            self.keys.range(self.mark..).find(|key| {
+            self.keys.range(mark..).find(|key| {
                 let fits = ahead_vbytes + key.vbytes() <= depth_vbytes;
                 ahead_vbytes += if fits { key.vbytes() } else { 0 };
                 !fits
@@ -182,6 +191,10 @@ impl ChunkIndex {
 
     pub fn vbytes(&self) -> u64 {
         self.vbytes
+    }
+
+    pub fn histogram(&self) -> &Histogram {
+        &self.histogram
     }
 
     pub fn least_vbytes(&self) -> u64 {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bitcoin::hashes::Hash;
 use ferro_chain::{Tx, Txid};
-use ferro_linearize::FeeRate;
+use ferro_linearize::{Band, FeeRate};
 use ferro_pool::{Reason, Refusal};
 
 use super::{ParcelId, Priority, Report};
@@ -108,8 +108,7 @@ impl CourierMessage {
     pub(crate) fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
         let kind = reader.u8()?;
         if kind == 4 {
-            let floor = read_feerate(reader)?;
-            return Ok(Self::Prices(Report { floor, next_block: read_feerate(reader)? }));
+            return Ok(Self::Prices(read_report(reader)?));
         }
         let id = ParcelId { priority: Priority(reader.u32()?), serial: reader.varint()? };
         match kind {
@@ -134,9 +133,7 @@ impl CourierMessage {
             }
             Self::Receipt(id, answer) => answer.write(write_id(writer.u8(2), *id)),
             Self::Notice(id) => write_id(writer.u8(3), *id),
-            Self::Prices(Report { floor, next_block }) => {
-                write_feerate(write_feerate(writer.u8(4), *floor), *next_block)
-            }
+            Self::Prices(report) => write_report(writer.u8(4), report),
         };
     }
 }
@@ -145,8 +142,24 @@ fn write_id<W: Writer>(writer: &mut W, id: ParcelId) -> &mut W {
     writer.u32(id.priority.0).varint(id.serial)
 }
 
-fn write_feerate<W: Writer>(writer: &mut W, feerate: FeeRate) -> &mut W {
-    writer.varint(feerate.fee.cast_unsigned()).varint(feerate.size.into())
+fn write_report<'w, W: Writer>(writer: &'w mut W, report: &Report) -> &'w mut W {
+    for FeeRate { fee, size } in [report.floor, report.next_block] {
+        writer.varint(fee.cast_unsigned()).varint(size.into());
+    }
+    report.backlog.iter().fold(writer, |writer, band| writer.u16(band.number()))
+}
+
+fn read_report(reader: &mut Reader<'_>) -> Result<Report, WireError> {
+    let (floor, next_block) = (read_feerate(reader)?, read_feerate(reader)?);
+    let mut report = Report { floor, next_block, backlog: Default::default() };
+    for band in &mut report.backlog {
+        let number = reader.u16()?;
+        *band = Band::from_number(number);
+        if band.number() != number {
+            return Err(WireError::Invalid("band"));
+        }
+    }
+    Ok(report)
 }
 
 fn read_feerate(reader: &mut Reader<'_>) -> Result<FeeRate, WireError> {

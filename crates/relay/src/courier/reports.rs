@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Bound;
 use std::time::Duration;
 
-use ferro_linearize::FeeRate;
+use ferro_linearize::{Band, FeeRate};
 use ferro_pool::Pool;
 
 use super::CourierMessage;
@@ -26,6 +26,8 @@ pub struct Report {
     pub floor: FeeRate,
     /// The least feerate that gets into both its pool and its next block.
     pub next_block: FeeRate,
+    /// Roughly the feerate at each of the depths in [`Report::BACKLOG_BLOCKS`].
+    pub backlog: [Band; Self::BACKLOG_BLOCKS.len()],
 }
 
 /// Sends a builder's [`Report`] to each subscriber: at once, after each block, and when it changes.
@@ -43,8 +45,13 @@ pub struct Reporter {
 }
 
 impl Report {
-    fn of(pool: &Pool) -> Self {
-        Self { floor: pool.floor(), next_block: pool.next_block_price() }
+    /// The depths, in blocks, at which a builder reports its backlog.
+    pub const BACKLOG_BLOCKS: [usize; 10] = [2, 3, 4, 6, 12, 24, 48, 96, 144, 1_008];
+
+    /// What a builder with this pool reports.
+    pub fn of(pool: &Pool) -> Self {
+        let backlog = Self::BACKLOG_BLOCKS.map(|blocks| pool.band_at_depth(blocks));
+        Self { floor: pool.floor(), next_block: pool.next_block_price(), backlog }
     }
 
     fn is_near(self, other: Self) -> bool {
