@@ -39,7 +39,7 @@ fn a_force_close_confirms_under_a_high_floor() {
     for (coin, wallet) in [(0, &alice), (1, &bob)] {
         let script = wallet.onchain_payment().new_address().unwrap().script_pubkey();
         let payment = TxBuilder::new([Utxo::genesis(coin)]).fee_sat(1_000);
-        builder.send(&payment.pay(WALLET_SAT, Script::from(script.as_bytes())).build()).unwrap();
+        builder.send(&payment.pay(WALLET_SAT, Script::new(script.as_bytes())).build()).unwrap();
     }
     mine(1);
     let is_funded = |it: &Lightning| it.list_balances().spendable_onchain_balance_sats > 0;

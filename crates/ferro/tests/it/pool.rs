@@ -91,7 +91,7 @@ fn sendrawtransaction_fails_with_cores_codes_and_the_refusal() {
     let free = payment(0, 0);
     let error = send(&free);
     assert_eq!((error.code, &error.data.unwrap()["shortfall_sat"]), (-26, &json!(free.vsize())));
-    assert_eq!(send(&child_of(&free, 0, 500)).code, -25);
+    assert_eq!(send(&child_of(&payment(1, 0), 0, 500)).code, -25);
     for undecodable in ["00ff", "0", "zz", &format!("{}00", hex(&free))] {
         assert_eq!(network[0].error("sendrawtransaction", json!([undecodable])).code, -22);
     }

@@ -1,6 +1,6 @@
 //! Compares designs for `estimatesmartfee` in a simulated market.
 //!
-//!     cargo run --release -p ferro-node --example estimates [-- tuning] [-- detail]
+//!     cargo run --release -p ferro-node --example estimates [-- [tuning] [detail]]
 //!
 //! The node's margins were chosen on the `tuning` shapes. The default shapes were never used for that.
 
@@ -62,15 +62,37 @@ fn shapes(is_tuning: bool) -> Vec<Shape> {
     use Demand::{Jumps, Ramps, Steps, Walk, Wave};
     let (demands, bids, sizes): (&[_], &[_], &[_]) = if is_tuning {
         (
-            &[Wave(12), Wave(40), Steps(10, 10), Steps(6, 24), Walk(15)],
-            &[Bids::LogLogistic, Bids::Uniform],
-            &[(500, 10)],
+            &[
+                Wave(12),
+                Wave(20),
+                Wave(40),
+                Wave(90),
+                Steps(4, 4),
+                Steps(10, 10),
+                Steps(6, 24),
+                Steps(15, 45),
+                Ramps(25),
+                Walk(15),
+                Walk(30),
+                Jumps(8),
+            ],
+            &[Bids::LogLogistic, Bids::Uniform, Bids::LogUniform],
+            &[(200, 3), (500, 10)],
         )
     } else {
         (
-            &[Wave(20), Wave(90), Steps(4, 4), Steps(15, 45), Ramps(25), Walk(30), Jumps(8)],
-            &[Bids::LogLogistic, Bids::LogUniform, Bids::Round],
-            &[(200, 3), (1_000, 30)],
+            &[
+                Wave(16),
+                Wave(30),
+                Wave(60),
+                Steps(7, 5),
+                Steps(20, 20),
+                Ramps(40),
+                Walk(22),
+                Jumps(14),
+            ],
+            &[Bids::LogLogistic, Bids::Exponential, Bids::Round],
+            &[(300, 5), (1_000, 30)],
         )
     };
     let mut shapes = Vec::new();

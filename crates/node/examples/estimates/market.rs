@@ -37,6 +37,8 @@ pub enum Bids {
     Uniform,
     /// Evenly in their logarithm, between 1 and 200.
     LogUniform,
+    /// Most are low: 1 more than an exponential variable whose mean is 15.
+    Exponential,
     /// 2, 5, 10, 20 or 50, as people choose by hand.
     Round,
 }
@@ -112,6 +114,7 @@ impl Market {
             Bids::LogLogistic => 1.0 + 9.0 * (share / (1.0 - share)).sqrt(),
             Bids::Uniform => 1.0 + 49.0 * share,
             Bids::LogUniform => 200_f64.powf(share),
+            Bids::Exponential => 1.0 - 15.0 * (1.0 - share).ln(),
             Bids::Round => [2.0, 5.0, 10.0, 20.0, 50.0][(5.0 * share) as usize],
         };
         let rate = (1_000.0 * sat_per_vbyte) as i64;

@@ -14,6 +14,9 @@ use ferro_relay::courier::Report;
 const HISTORY_BLOCKS: usize = 288;
 /// Blocks at a lower price than this many bands under the present one are no precedent for it.
 const SIMILAR_BANDS: u16 = 8;
+/// Precedents count once there are this many more of them than the target has blocks, since those
+/// within one target of each other share their outcome.
+const MIN_PRECEDENTS: usize = 8;
 
 /// How sure an estimate should be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,7 +29,8 @@ pub enum Confidence {
 
 /// The margins that go with a [`Confidence`].
 struct Margins {
-    /// Of the moments in the history, one in this many may have proved the estimate wrong.
+    /// Of the moments in the history, one in this many may have proved the margin too small.
+    /// Precedents, which can only lower an estimate, are held to half as many misses.
     one_miss_in: usize,
     /// Estimates are read no deeper in a block than this index of [`BlockPrices::depths`], however
     /// calm the history was.
@@ -42,9 +46,9 @@ const SHALLOWEST: usize = 7;
 impl Confidence {
     fn margins(self) -> Margins {
         match self {
-            Self::Economical => Margins { one_miss_in: 9, deepest: 16, least_arrivals_percent: 0 },
+            Self::Economical => Margins { one_miss_in: 8, deepest: 16, least_arrivals_percent: 0 },
             Self::Conservative => {
-                Margins { one_miss_in: 40, deepest: 13, least_arrivals_percent: 50 }
+                Margins { one_miss_in: 20, deepest: 14, least_arrivals_percent: 50 }
             }
         }
     }
@@ -116,11 +120,11 @@ impl History {
             |market: &Depths| price_of(market).number() + SIMILAR_BANDS >= price_of(now).number();
         let precedents = self.outcomes(target).filter(|(market, _)| is_precedent(market));
         let mut needed: Vec<Band> = precedents.map(|(_, needed)| needed).collect();
-        if needed.len() < margins.one_miss_in / 2 + target {
+        if needed.len() < MIN_PRECEDENTS + target {
             return with_margin;
         }
         needed.sort_unstable_by(|a, b| b.cmp(a));
-        with_margin.min(needed[needed.len() / margins.one_miss_in])
+        with_margin.min(needed[needed.len() / (2 * margins.one_miss_in)])
     }
 
     /// The lowest reported feerate whose backlog clears in time, in the room that arrivals leave.
