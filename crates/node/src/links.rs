@@ -41,7 +41,7 @@ impl Node {
             }
             return;
         }
-        let Some(peer) = self.peers.handle_traffic(now, link) else {
+        let Some(peer) = self.peers.handle_traffic(link) else {
             return self
                 .outbox
                 .close(link, CloseReason::Misbehaved("it spoke before the greeting"));
@@ -76,6 +76,7 @@ impl Node {
                 self.peers.handle_dial(&mut self.outbox, self.clock.now, link, contact);
             }
             LinkAction::Pause { link, until } => self.peers.handle_pause(link, until),
+            LinkAction::Credit { link, .. } => self.peers.handle_credit(link),
             LinkAction::Close { link, reason } => self.handle_link_down(link, Some(reason)),
             LinkAction::Send { .. } => {}
         }
@@ -84,6 +85,7 @@ impl Node {
 
     /// A link has been greeted, and the parts that serve its purpose may use it.
     fn handle_peer_up(&mut self, peer: &Peer) {
+        self.intake.handle_peer_up(peer, self.clock.now);
         if peer.purpose == Purpose::Gossip {
             self.drive_blocks(|blocks, context| blocks.handle_peer_up(peer, context));
             self.drive_gossip(|gossip, context| gossip.handle_peer_up(peer, context));
@@ -94,6 +96,8 @@ impl Node {
 
     /// A link that was up is gone, or the courier's dial failed.
     fn handle_peer_down(&mut self, peer: &Peer) {
+        self.intake.handle_peer_down(peer.link);
+        self.pass_on_verdicts();
         if peer.purpose == Purpose::Gossip {
             self.drive_blocks(|blocks, context| blocks.handle_peer_down(peer.link, context));
             self.drive_gossip(|gossip, context| gossip.handle_peer_down(peer.link, context));

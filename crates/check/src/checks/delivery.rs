@@ -116,29 +116,41 @@ impl Trip<'_> {
             return report.judge(Check::Rescues, None, []);
         }
         timing.missed += 1;
-        let origin = |height| origins.get(branch.hash_at(height)?);
-        let obstacles = (*deadline.start()..=last_passed).filter_map(|height| {
-            let &Origin { at_us, node, .. } = origin(height)?;
-            outages.cut_off(holders, &[node], 1, at_us)
-        });
-        let obstacles: Vec<_> = obstacles.collect();
+        let heights = *deadline.start()..=last_passed;
+        let blocks = heights.filter_map(|height| origins.get(branch.hash_at(height)?));
+        let (mut obstacles, mut rushed, mut unfilled) = (Vec::new(), 0, 0);
+        for &Origin { at_us, node, is_ordered } in blocks {
+            let restarted_us = outages.last_down_us(node, at_us);
+            match outages.cut_off(holders, &[node], 1, at_us) {
+                Some(fault) => obstacles.push(fault),
+                None if is_ordered && package.arrived_us > Some(at_us) => rushed += 1,
+                None if restarted_us > package.sent_us && at_us - restarted_us < PROMISED_US => {
+                    unfilled += 1;
+                }
+                None => {}
+            }
+        }
         let unreachable = obstacles.len() as u32;
-        if let Some(fault) =
-            obstacles.last().filter(|_| last_passed - unreachable < *deadline.end())
-        {
+        let is_in_time_but_for = |blocks: u32| last_passed - blocks < *deadline.end();
+        if let Some(fault) = obstacles.last().filter(|_| is_in_time_but_for(unreachable)) {
             *timing.missed_while_cut_off.entry(fault.kind.clone()).or_default() += 1;
             return report.skip(Check::Rescues);
         }
-        // A fault can order blocks a fraction of a second apart. That fails too, under another name.
-        let is_outrun = origin(last_passed)
-            .is_some_and(|last| last.is_ordered && package.arrived_us > Some(last.at_us));
+        // All three fail. The first two are told apart so that they cannot hide the third.
+        let cause = if is_in_time_but_for(unreachable + rushed) {
+            "outrun"
+        } else if is_in_time_but_for(unreachable + rushed + unfilled) {
+            "restarted-builder"
+        } else {
+            "passed-over"
+        };
         let problem = format!(
-            "{child} was due by block {}; blocks {} to {last_passed} left it out, and it was cut \
-             off from {unreachable} of them",
+            "{child} was due by block {}; blocks {} to {last_passed} left it out. It was cut off \
+             from {unreachable} of them, {rushed} were ordered while it was on its way, and \
+             {unfilled} came from a builder that had just restarted",
             deadline.end(),
             deadline.start(),
         );
-        let cause = if is_outrun { "outrun" } else { "passed-over" };
         report.fail(Check::Rescues, cause, problem, package.lines());
     }
 }

@@ -153,6 +153,7 @@ fn chain_and_saved(page: &mut Page, node: &Node) {
 #[rustfmt::skip]
 fn courier(page: &mut Page, node: &Node) {
     let (courier, door) = (node.courier().stats(), node.door().stats());
+    let intake = node.intake().stats();
     page.add_by("ferro_courier_requests_total", "Requests sent to builders.", "kind", [
         ("offer", courier.offers),
         ("ask", courier.asks),
@@ -169,12 +170,21 @@ fn courier(page: &mut Page, node: &Node) {
         ("duplicate", door.duplicates),
         ("refused", door.refused),
     ]);
-    page.add("ferro_door_queued_total", "Parcels that waited for their turn.",
-        door.queued as f64);
     page.add("ferro_door_postponed_total", "Requests told to come back later.",
         door.postponed as f64);
     page.add("ferro_door_pauses_total", "Times a wasteful sender was not read.",
-        door.pauses as f64);
+        intake.pauses as f64);
+    page.add_by("ferro_intake_operations_total",
+        "Metered work on remote packages, in operations of about 15 ns.", "outcome", [
+        ("useful", intake.useful_ops),
+        ("wasted", intake.wasted_ops),
+    ]);
+    page.add("ferro_intake_signatures_total", "Real signatures verified for the pool.",
+        intake.signatures as f64);
+    page.add("ferro_intake_dropped_total", "Packages lost to a full queue or a closed link.",
+        intake.dropped as f64);
+    page.add("ferro_intake_queued_bytes", "Memory of the packages that wait to be judged.",
+        node.intake().queued_bytes() as f64);
 }
 
 #[rustfmt::skip]
@@ -212,10 +222,16 @@ fn peers(page: &mut Page, node: &Node, gauges: Gauges) {
 }
 
 #[rustfmt::skip]
-fn main_loop(page: &mut Page, Gauges { turns, .. }: Gauges) {
+fn main_loop(page: &mut Page, Gauges { turns, transport, .. }: Gauges) {
     page.add("ferro_main_loop_turns_total", "Turns of the main loop.", turns.count as f64);
     page.add("ferro_main_loop_busy_seconds_total", "Their length.", turns.total.as_secs_f64());
     page.add("ferro_main_loop_longest_turn_seconds", "The longest.", turns.longest.as_secs_f64());
+    page.add("ferro_main_loop_longest_turn_cpu_seconds", "The most CPU time that one took.",
+        turns.most_cpu.as_secs_f64());
+    page.add("ferro_main_loop_costly_turns_total", "Turns that took over 10 ms of CPU time.",
+        turns.over_10_ms_of_cpu as f64);
+    page.add("ferro_link_buffer_bytes", "Memory behind all links' buffers.",
+        transport.allocated_bytes() as f64);
     page.add_by("ferro_main_loop_stalls_total", "Turns that kept others waiting.", "over_seconds",
         [("0.01", turns.over_10_ms), ("0.1", turns.over_100_ms)]);
 }
