@@ -134,7 +134,7 @@ impl History {
             let room_percent = 100 - arrivals_percent.max(margins.least_arrivals_percent);
             100 * (blocks - 1) <= room_percent * (target - 1)
         };
-        let deepest = Report::BACKLOG_BLOCKS.into_iter().zip(report.backlog).filter(clears).last();
+        let deepest = Report::BACKLOG_BLOCKS.into_iter().zip(report.backlog).rfind(clears);
         let feerate = deepest.map_or(report.next_block, |(_, band)| band.ceiling());
         feerate.lower(report.next_block).higher(report.floor)
     }
