@@ -160,7 +160,7 @@ impl MainLoop {
         }
         self.start_writes();
         self.transport.flush();
-        self.handle.set_next_tick(self.transport.instant(self.node.gossip().poll_timeout()));
+        self.handle.set_next_tick(self.transport.instant(self.node.gossip().next_tick()));
         let cpu_before = std::mem::replace(&mut self.cpu_clock, ThreadTime::now());
         self.turns
             .record(self.transport.now() - started, self.cpu_clock.duration_since(cpu_before));

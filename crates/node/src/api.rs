@@ -9,7 +9,7 @@ use ferro_chain::{
 use ferro_linearize::FeeRate;
 use ferro_pool::{Accepted, Refusal};
 use ferro_relay::blocks::{BlockJob, BlockOutcome};
-use ferro_relay::gossip::{SignatureJob, SignatureOutcome, TieJob, TieOutcome};
+use ferro_relay::forks::{ForkJob, ForkOutcome};
 use ferro_relay::intake;
 use ferro_relay::wire::{Message, WireError};
 use ferro_relay::{Contact, LinkAction, LinkId, NodeId};
@@ -128,12 +128,10 @@ pub enum Job {
     Blocks(BlockJob),
     /// Hash and sign a new block.
     Assemble(Box<Assembly>),
-    /// Check costly signatures that peers have sent.
-    Signatures(SignatureJob),
     /// Verify costly signatures.
     Verify(intake::SignatureJob),
     /// Find what only a rival branch has confirmed.
-    Tie(TieJob),
+    Fork(ForkJob),
 }
 
 impl Job {
@@ -143,9 +141,8 @@ impl Job {
             Self::Chain(job) => job.tx_count(),
             Self::Blocks(job) => job.tx_count(),
             Self::Assemble(job) => job.tx_count(),
-            Self::Signatures(job) => job.package_count(),
             Self::Verify(job) => job.signatures() as u64,
-            Self::Tie(job) => job.tx_count(),
+            Self::Fork(job) => job.tx_count(),
         }
     }
 
@@ -161,9 +158,8 @@ impl Job {
             Self::Chain(job) => JobOutcome::Chain(job.run()),
             Self::Blocks(job) => JobOutcome::Blocks(job.run()),
             Self::Assemble(job) => JobOutcome::Assembled(job.run()),
-            Self::Signatures(job) => JobOutcome::Signatures(job.run()),
             Self::Verify(job) => JobOutcome::Verified(job.run()),
-            Self::Tie(job) => JobOutcome::Tie(job.run()),
+            Self::Fork(job) => JobOutcome::Fork(job.run()),
         }
     }
 }
@@ -177,12 +173,10 @@ pub enum JobOutcome {
     Blocks(BlockOutcome),
     /// Of a [`Job::Assemble`].
     Assembled(Result<Arc<Block>, BlockError>),
-    /// Of a [`Job::Signatures`].
-    Signatures(SignatureOutcome),
     /// Of a [`Job::Verify`].
     Verified(intake::SignatureOutcome),
-    /// Of a [`Job::Tie`].
-    Tie(TieOutcome),
+    /// Of a [`Job::Fork`].
+    Fork(ForkOutcome),
 }
 
 /// Ties an [`Input::Written`] to its [`Write`]. The node chooses it.

@@ -109,7 +109,7 @@ impl Node {
         if self.following.is_ready {
             self.with_blocks(Blocks::announce_caught_up);
             let tied = self.blocks.ties(&self.chain);
-            self.gossip.follow_ties(&tied, &self.chain, |block| self.blocks.arrived(block));
+            self.forks.follow(&tied, &self.chain, |block| self.blocks.arrived(block));
         }
         if self.blocks.needs_unpruned_peer(&self.chain, now) {
             self.peers.reach_a_builder();
@@ -147,6 +147,7 @@ impl Node {
         }
         let is_reorganization = !disconnected.is_empty();
         self.intake.handle_tip_change();
+        self.forks.handle_tip_change(is_reorganization);
         self.drive_gossip(|gossip, context| gossip.handle_tip_change(is_reorganization, context));
         let tip = self.chain.tip();
         let (height, hash) = (tip.height, tip.hash);

@@ -8,6 +8,7 @@ use ferro_chain::{Chain, ChainStore, StandInVerifier, StoreError};
 use ferro_pool::{Change, Limits, Pool};
 use ferro_relay::blocks::Blocks;
 use ferro_relay::courier::{Courier, Door, Reporter};
+use ferro_relay::forks::Forks;
 use ferro_relay::gossip::Gossip;
 use ferro_relay::intake::Intake;
 use ferro_relay::peers::Peers;
@@ -20,7 +21,7 @@ use crate::following::Following;
 use crate::pairing::Pairing;
 use crate::prices::GoingPrice;
 use crate::saved::{Request, Saved};
-use crate::{Call, CallId, DamagedRecord, Input, Job, JobOutcome, Output, Reply, Settings};
+use crate::{Call, CallId, DamagedRecord, Input, JobOutcome, Output, Reply, Settings};
 
 /// One node. See the [crate documentation](crate) for how to drive it.
 pub struct Node {
@@ -32,6 +33,7 @@ pub struct Node {
     /// What the last tip change took out of the pool, and the other parts have yet to hear of.
     pub(crate) confirmed: Vec<Change>,
     pub(crate) intake: Intake,
+    pub(crate) forks: Forks,
     pub(crate) gossip: Gossip,
     pub(crate) chain: Chain,
     pub(crate) blocks: Blocks,
@@ -109,6 +111,7 @@ impl Node {
             saved,
             courier: Courier::new(&settings.courier, builders, seeds.random(), clock.now),
             door: Door::new(seeds.random()),
+            forks: Forks::default(),
             intake: Intake::new(seeds.random(), clock.now),
             reporter: Reporter::default(),
             going,
@@ -137,14 +140,11 @@ impl Node {
                 self.drive_blocks(|blocks, context| blocks.finish(outcome, context))
             }
             Input::JobDone(JobOutcome::Assembled(block)) => self.handle_assembled(block),
-            Input::JobDone(JobOutcome::Signatures(outcome)) => {
-                self.drive_gossip(|gossip, context| gossip.handle_checked(outcome, context))
-            }
             Input::JobDone(JobOutcome::Verified(outcome)) => {
                 self.intake.handle_verified(outcome, &mut self.pool);
             }
-            Input::JobDone(JobOutcome::Tie(outcome)) => {
-                self.drive_gossip(|gossip, context| gossip.handle_read(outcome, context))
+            Input::JobDone(JobOutcome::Fork(outcome)) => {
+                self.forks.handle_read(outcome, &mut self.intake, &self.pool);
             }
             Input::Written(id, result) => {
                 self.drive_saved(|saved, cx| saved.handle_written(id, result, cx))
@@ -220,9 +220,6 @@ impl Node {
             self.handle_link_action(action);
         }
         self.start_signature_jobs();
-        while let Some(job) = self.gossip.poll_job() {
-            self.outputs.push_back(Output::Job(Job::Signatures(job)));
-        }
-        self.outputs.extend(self.gossip.poll_tie_job().map(|job| Output::Job(Job::Tie(job))));
+        self.follow_forks();
     }
 }

@@ -30,6 +30,8 @@ impl Node {
             is_ready: self.is_ready(),
             pool: &mut self.pool,
             view: &self.chain,
+            intake: &mut self.intake,
+            forks: &self.forks,
             outbox: &mut self.outbox,
         };
         input(&mut self.gossip, &mut context);

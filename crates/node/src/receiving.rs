@@ -1,5 +1,6 @@
 //! Remote packages: the intake judges them, and its verdicts go back to whoever received them.
 
+use ferro_relay::forks::Forks;
 use ferro_relay::intake::{Context, Intake, Origin};
 
 use crate::{Job, Node, Output};
@@ -10,6 +11,11 @@ impl Node {
         &self.intake
     }
 
+    /// The equal-work forks, for their totals.
+    pub fn forks(&self) -> &Forks {
+        &self.forks
+    }
+
     pub(crate) fn handle_intake_timeout(&mut self) {
         let (pool, view, outbox) = (&mut self.pool, &self.chain, &mut self.outbox);
         self.intake.handle_timeout(&mut Context { clock: self.clock, pool, view, outbox });
@@ -18,11 +24,23 @@ impl Node {
 
     /// This comes before the pool's changes are published, so that each part first learns who sent what.
     pub(crate) fn pass_on_verdicts(&mut self) {
-        for verdict in self.intake.take_verdicts() {
-            match verdict.origin {
-                Origin::Courier(_) => self.drive_door(|door, cx| door.handle_verdict(verdict, cx)),
-                Origin::Gossip(_) | Origin::Fork => {}
+        let mut verdicts = self.intake.take_verdicts();
+        for verdict in verdicts.extract_if(.., |it| !matches!(it.origin, Origin::Gossip(_))) {
+            if verdict.origin == Origin::Fork {
+                self.forks.handle_verdict(&verdict, &mut self.intake, &self.pool);
+            } else {
+                self.drive_door(|door, cx| door.handle_verdict(verdict, cx));
             }
+        }
+        if !verdicts.is_empty() {
+            self.drive_gossip(|gossip, context| gossip.handle_verdicts(verdicts, context));
+        }
+    }
+
+    pub(crate) fn follow_forks(&mut self) {
+        self.outputs.extend(self.forks.poll_job().map(|job| Output::Job(Job::Fork(job))));
+        if let Some(links) = self.forks.poll_adopted() {
+            self.gossip.handle_adopted(&links, self.clock.now);
         }
     }
 

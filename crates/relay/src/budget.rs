@@ -27,12 +27,6 @@ impl Budget {
         self.as_of = now;
     }
 
-    /// Refills at another rate from now on.
-    pub(crate) fn set_rate(&mut self, per_second: u64, now: Moment) {
-        self.spend(0, now);
-        self.per_second = per_second;
-    }
-
     /// Spends only if that leaves no debt.
     pub(crate) fn try_spend(&mut self, amount: u64, now: Moment) -> bool {
         self.spend(amount, now);

@@ -211,7 +211,7 @@ fn peers(page: &mut Page, node: &Node, gauges: Gauges) {
     page.add("ferro_gossip_duplicates_total", "Of those, the ones already pooled.",
         gossip.duplicate_bodies as f64);
     page.add("ferro_gossip_adopted_total", "Transactions taken from a rival branch of equal work.",
-        gossip.adopted as f64);
+        node.forks().adopted() as f64);
     page.add("ferro_gossip_timeouts_total", "Requests not answered in time.",
         gossip.timeouts as f64);
     page.add("ferro_gossip_pauses_total", "Times that a peer in debt was made to wait.",

@@ -40,6 +40,9 @@ impl Salt {
 pub struct Magnitude(pub u8);
 
 impl Magnitude {
+    /// The largest.
+    pub const MAX: Self = Self(u8::MAX);
+
     /// Rounds `value` down. Everything from 15 × 2³⁰ up becomes the largest magnitude.
     pub fn of(value: u64) -> Self {
         let shift = (value | 8).ilog2() - 3;

@@ -2,21 +2,18 @@
 
 use ferro_chain::{OutPoint, Tx};
 use ferro_pool::MAX_VACANCIES;
-use smallvec::SmallVec;
 
-use super::{Magnitude, Salt, ShortId};
+use super::id::{Magnitude, Salt, ShortId};
+pub use crate::intake::{Package, Scope};
 use crate::wire::{Reader, WireError, Writer};
 
 /// The most offers, ids or packages in one message. It bounds the work of one turn, so that one
 /// peer's flood cannot keep the others waiting.
 pub const MAX_ITEMS: usize = 2048;
 /// The most transactions in one package.
-pub(super) const MAX_PACKAGE_TXS: usize = 64;
+const MAX_PACKAGE_TXS: usize = 64;
 /// The most digests in [`GossipMessage::Complete`]: a package, and the cluster that it would join.
 pub(super) const MAX_HAVE: usize = 128;
-
-/// Transactions that travel and are judged together.
-pub type Package = SmallVec<[Tx; 2]>;
 
 /// A message of gossip.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -57,6 +54,8 @@ pub enum GossipMessage {
     Deliver(Vec<Package>),
     /// A package that was not asked for.
     Push(Package),
+    /// Offers on the express path, which the receiver passes on once it has them, as it would a push.
+    Express(Vec<Offer>),
     /// Asks for a page of offers from the pool, best chunks first.
     Sweep {
         /// Where the page starts.
@@ -68,7 +67,7 @@ pub enum GossipMessage {
         height: u32,
     },
     /// The sender has left a branch, and has its transactions back in the pool without announcing
-    /// them. Whoever was never on that branch may lack them, and should sweep.
+    /// them. Whoever was never on that branch may lack them, and should sync.
     Undone {
         /// The first eight bytes of the branch's tip.
         tip: u64,
@@ -103,16 +102,14 @@ pub struct Offer {
     pub id: ShortId,
 }
 
-/// Which relatives of a transaction are wanted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Scope {
-    /// Its ancestors: something that it spends is missing.
-    Ancestors,
-    /// Its whole cluster: it does not pay enough, but may with its relatives.
-    Cluster,
+impl Offer {
+    /// The most bytes that its size can stand for, since sizes are rounded down.
+    pub(super) fn most_bytes(&self) -> u64 {
+        self.size.value() * 9 / 8
+    }
 }
 
-/// Where a page of a sweep starts.
+/// Where a page of a pool sync starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PageStart {
     /// Where the last page that was not a `Peek` ended.
@@ -123,7 +120,7 @@ pub enum PageStart {
     Peek,
 }
 
-/// What follows a page of a sweep.
+/// What follows a page of a pool sync.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PageEnd {
     /// More pages.
@@ -167,6 +164,7 @@ impl GossipMessage {
             11 => Self::Vacant(reader.list(MAX_VACANCIES, |reader| {
                 Ok(OutPoint { txid: reader.txid()?, vout: reader.u32()? })
             })?),
+            12 => Self::Express(reader.list(MAX_ITEMS, read_offer)?),
             kind => return Err(WireError::UnknownKind(kind)),
         })
     }
@@ -187,6 +185,7 @@ impl GossipMessage {
             Self::Sweep { start, limit, height } => {
                 writer.u8(7).u8(*start as u8).u16(*limit).u32(*height)
             }
+            Self::Express(offers) => writer.u8(12).list(offers, write_offer),
             Self::Undone { tip } => writer.u8(10).u64(*tip),
             Self::Vacant(coins) => {
                 writer.u8(11).list(coins, |writer, coin| writer.txid(&coin.txid).u32(coin.vout))
@@ -203,7 +202,10 @@ pub(super) fn bytes_of(txs: &[Tx]) -> u64 {
 }
 
 fn one_of<T: Copy>(reader: &mut Reader<'_>, choices: [T; 3]) -> Result<T, WireError> {
-    choices.get(usize::from(reader.u8()?)).copied().ok_or(WireError::Invalid("place in a sweep"))
+    choices
+        .get(usize::from(reader.u8()?))
+        .copied()
+        .ok_or(WireError::Invalid("place in a pool sync"))
 }
 
 fn read_id(reader: &mut Reader<'_>) -> Result<ShortId, WireError> {

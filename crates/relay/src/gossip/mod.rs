@@ -1,304 +1,247 @@
 //! Spreads packages from pool to pool.
 //!
-//! The life of a package at one node:
+//! [`Gossip`] only routes events to five parts, each of which keeps its own state:
 //!
-//! 1. A neighbour offers it, in eight bytes. `fetching` asks one neighbour for it, and keeps the
-//!    others in reserve in case that one stalls (`asks`).
-//! 2. The neighbour sends it with the ancestors that we are not known to have (`serving`), so a
-//!    parent that cannot pay for itself never travels alone.
-//! 3. `judging` hands it to the pool, once a job has been `checking` any costly signatures. If
-//!    it may become acceptable, it waits in its sender's own quota (`parking`) while we ask for
-//!    what it lacks.
-//! 4. Once pooled it joins one backlog, which `offering` announces at the next tick, best
-//!    first. A version that is replaced before the tick is never mentioned.
+//! | Part | What it does |
+//! |---|---|
+//! | `announcer` | Offers what the pool accepted, in eight bytes each, once a tick and best first. |
+//! | `downloads` | Asks for what is offered, and hands it to the intake. Its request tracker (`requests`) chooses the peer, and bounds how long others can delay an offer. |
+//! | `serving` | Answers requests, in metered slices. A transaction goes with the ancestors that the peer lacks. |
+//! | `sync` | Pages through the neighbours' pools, to find whatever was missed. |
+//! | `express` | Takes a wallet's package along the `routes` to the builders, without waiting for ticks. |
 //!
-//! A wallet's own package does not wait for any of this: `express` pushes it to the builders.
+//! They have in common who the neighbours are, and an `inventory` of who has which transaction.
 //!
-//! What only a rival branch has confirmed is in nobody's pool, and is taken from its blocks (`ties`).
-//! What lost to a conflict is asked for again when that has gone (`vacancies`).
-//!
-//! Whatever is missed on the way, a `sweep` finds later. Every byte and microsecond that brings
-//! nothing is charged to the neighbour that caused it, and one in debt is not read until it has
-//! paid.
+//! A peer is charged only for what we did not ask for, and one in debt is not read until it has paid.
+//! An honest node stays within that allowance whatever it is given to forward.
 
-mod asks;
-mod checking;
+mod announcer;
+mod context;
+mod downloads;
 mod express;
-mod fetching;
 mod id;
 mod inventory;
-mod judging;
+mod listing;
 mod message;
 mod neighbour;
-mod offering;
-mod parking;
+mod packing;
 mod recent;
+mod refusals;
+mod requests;
+mod routes;
 mod serving;
+mod settings;
+mod slots;
 mod stats;
-mod sweep;
+mod sync;
 #[cfg(test)]
 mod tests;
-mod ties;
-mod undefended;
-mod vacancies;
+mod ticker;
 
-use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use ferro_chain::ChainView;
-use ferro_chain::hashing::KeyedHasher;
-use ferro_pool::{Pool, TxKey};
-use indexmap::IndexMap;
+use ferro_chain::Tx;
+use ferro_pool::{Change, Pool, TxKey};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
-use serde::{Deserialize, Serialize};
 
-use self::asks::Grace;
-use self::checking::Checking;
-pub use self::checking::{SignatureJob, SignatureOutcome};
-use self::express::Route;
-use self::fetching::{Flight, Source};
+use self::announcer::Announcer;
+use self::context::Common;
+pub use self::context::Context;
+use self::downloads::Downloads;
+use self::express::Express;
+use self::id::prefix_of;
 pub use self::id::{Magnitude, Salt, ShortId};
 use self::inventory::Inventory;
+use self::message::bytes_of;
 pub use self::message::{GossipMessage, MAX_ITEMS, Offer, Package, PageEnd, PageStart, Scope};
-pub use self::neighbour::MAX_NEIGHBOURS;
-use self::neighbour::{Neighbour, Neighbours, Slot, SlotSet};
-use self::offering::Unannounced;
-use self::parking::Parking;
+use self::neighbour::{MESSAGE_COST_BYTES, Neighbours, OFFER_COST_BYTES};
+pub use self::requests::MAX_WAIT;
+use self::requests::Source;
+use self::routes::{Route, Routes};
+use self::serving::{ListRequest, PackageRequest, Serving};
+pub use self::settings::Settings;
+pub use self::slots::MAX_NEIGHBOURS;
+use self::slots::Slot;
 pub use self::stats::{GossipStats, PeerStats};
-use self::ties::Ties;
-pub use self::ties::{TieJob, TieOutcome};
-use crate::budget::Budget;
-use crate::{Clock, CloseReason, LinkId, Moment, Outbox, Peer};
-
-/// What any message is charged, so that a flood of empty ones is paid for too.
-const MESSAGE_COST_BYTES: u64 = 64;
-/// With nothing in hand, gossip wakes once in this many ticks, for sweeps and expiry.
-const IDLE_TICKS: u32 = 10;
-
-/// Gossip's settings.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Settings {
-    /// The time between announcements. Shorter is quicker, and costs more wake-ups.
-    pub tick_ms: u64,
-    /// Whether local packages that the courier cannot carry are pushed toward the builders.
-    pub express: bool,
-    /// Whether a request moves on from a peer that does not answer. Off only to show the attack.
-    pub move_on: bool,
-    /// Whether each peer has its own limit on unanswered requests. Off, all share one, and offers
-    /// are ignored while it is reached: only to show the attacks.
-    pub limit_each_peer: bool,
-    /// Whether a refusal is held only against the exact bytes. Off, it is held against the txids:
-    /// only to show the attack.
-    pub refuse_by_witness: bool,
-}
-
-impl Default for Settings {
-    fn default() -> Self {
-        Self {
-            tick_ms: 100,
-            express: true,
-            move_on: true,
-            limit_each_peer: true,
-            refuse_by_witness: true,
-        }
-    }
-}
-
-/// The rest of the node, as gossip sees it for the length of one call.
-pub struct Context<'a> {
-    /// The time.
-    pub clock: Clock,
-    /// The pool, which gossip reads and submits to.
-    pub pool: &'a mut Pool,
-    /// The chain under the pool.
-    pub view: &'a dyn ChainView,
-    /// Whether the node has caught up with the chain. Until then it fetches nothing.
-    pub is_ready: bool,
-    /// Where messages go.
-    pub outbox: &'a mut Outbox,
-}
+use self::sync::PoolSync;
+use self::ticker::Ticker;
+use crate::intake::Verdict;
+use crate::{CloseReason, LinkId, Moment, Peer};
 
 /// One node's gossip.
 pub struct Gossip {
-    settings: Settings,
-    is_builder: bool,
+    common: Common,
+    announcer: Announcer,
+    downloads: Downloads,
+    serving: Serving,
+    sync: PoolSync,
+    express: Express,
+    routes: Routes,
+    ticker: Ticker,
     rng: ChaCha12Rng,
-    neighbours: Neighbours,
-    /// New guests that may start with full allowances.
-    welcomes: Budget,
-    inventory: Inventory,
-    /// What the pool has accepted since the last tick, and what waits for a floor to fall.
-    backlog: Vec<Unannounced>,
-    tip_changed: Moment,
-    /// The digests of our latest tips, newest first.
-    tips: VecDeque<u64>,
-    /// What is to be offered again on this tip. Each block starts the list afresh.
-    reminders: Vec<TxKey>,
-    /// The neighbours that lead to a builder, nearest first, and how far the first makes us.
-    next_hops: Vec<Slot>,
-    route: Route,
-    spare_pushes: Budget,
-    /// By prefix. The neighbours' windows bound it. Its entries lie together, for the cache's sake.
-    flights: IndexMap<u32, Flight, KeyedHasher>,
-    /// Flights that wait for a parent which is already on its way, and until when.
-    holds: VecDeque<(Moment, u32)>,
-    checking: Checking,
-    parking: Parking,
-    ties: Ties,
-    /// When to ask about the coins that have become cheaper to spend.
-    vacancies_due: Moment,
-    /// Empty, unless a defence is off.
-    refused_txids: BTreeSet<u32>,
-    /// The neighbours that have requests yet to be sent.
-    unflushed: SlotSet,
-    wants_seen: u64,
-    /// When the last tick was due. Ticks keep their rhythm whatever the traffic, so the time of an
-    /// announcement says nothing of where a payment began.
-    last_tick: Moment,
-    next_tick: Moment,
-    grace: Grace,
-    stats: GossipStats,
 }
 
 impl Gossip {
     /// Starts with no neighbours. `seed` must be secret.
     pub fn new(settings: Settings, is_builder: bool, seed: [u8; 32], now: Moment) -> Self {
         let mut rng = ChaCha12Rng::from_seed(seed);
-        let phase = Duration::from_millis(settings.tick_ms).mul_f64(rng.random());
+        let period = Duration::from_millis(settings.tick_ms.max(1));
         Self {
-            settings,
-            is_builder,
-            neighbours: Neighbours::default(),
-            welcomes: Budget::new(1, 16, now),
-            inventory: Inventory::new(rng.random(), now),
-            backlog: Vec::new(),
-            tip_changed: now,
-            tips: VecDeque::new(),
-            reminders: Vec::new(),
-            next_hops: Vec::new(),
-            route: Route::NONE,
-            spare_pushes: express::spare_allowance(now),
-            flights: IndexMap::with_hasher(KeyedHasher::new(rng.random())),
-            holds: VecDeque::new(),
-            checking: Checking::default(),
-            parking: Parking::default(),
-            ties: Ties::default(),
-            vacancies_due: Moment::NEVER,
-            refused_txids: BTreeSet::new(),
-            unflushed: SlotSet::default(),
-            wants_seen: 0,
-            last_tick: now + phase,
-            next_tick: now + phase,
-            grace: Grace::default(),
-            stats: GossipStats::default(),
+            ticker: Ticker::new(period, now + period.mul_f64(rng.random())),
+            common: Common {
+                neighbours: Neighbours::new(now),
+                inventory: Inventory::new(rng.random(), now),
+                stats: GossipStats::default(),
+            },
+            announcer: Announcer::default(),
+            downloads: Downloads::new(&settings, rng.random()),
+            serving: Serving::new(now),
+            sync: PoolSync::new(),
+            express: Express::new(settings.express, is_builder),
+            routes: Routes::new(is_builder),
             rng,
         }
     }
 
     /// A gossip link has been greeted.
     pub fn handle_peer_up(&mut self, peer: &Peer, cx: &mut Context<'_>) {
-        let salt = Salt(self.rng.random());
-        let mut neighbour = Neighbour::new(peer, salt, cx.clock.now);
-        if neighbour.is_guest() && !self.welcomes.try_spend(1, cx.clock.now) {
-            neighbour.start_thin(cx.clock.now);
-        }
-        let Some(slot) = self.neighbours.insert(neighbour) else {
+        let (salt, now) = (Salt(self.rng.random()), cx.clock.now);
+        let Some(slot) = self.common.neighbours.insert(peer, salt, now) else {
             return cx.outbox.close(peer.link, CloseReason::Unwanted("too many gossip links"));
         };
-        self.neighbours.share_allowances(cx.clock.now);
+        let neighbour = &self.common.neighbours[slot];
         cx.outbox.send(peer.link, GossipMessage::Open(salt));
-        self.announce_floor(slot, cx);
-        self.announce_route(slot, cx);
+        self.announcer.add_peer(slot, &self.common, cx);
+        self.downloads.add_peer(slot, peer.link, neighbour.is_stranger());
+        self.serving.add_peer(slot, neighbour.is_stranger(), now);
+        self.sync.add_peer(slot, now);
+        self.express.add_peer(slot, neighbour, now);
+        self.routes.add_peer(slot, &self.common, cx.outbox);
     }
 
     /// A link is gone, whether or not it was ours. What it owed is asked of others at once.
     pub fn handle_peer_down(&mut self, link: LinkId, cx: &mut Context<'_>) {
-        let Some((slot, mut neighbour)) = self.neighbours.remove(link) else { return };
-        self.neighbours.share_allowances(cx.clock.now);
-        self.unflushed.remove(slot);
-        self.choose_route(cx);
-        self.parking.remove_owner(slot);
-        self.drop_held(slot, cx);
-        while let Some(ask) = neighbour.asks.pop() {
-            self.note_failure(ask.want.offer.id.prefix, slot, cx);
-        }
-        self.flush(cx);
+        let Some(slot) = self.common.neighbours.slot_of(link) else { return };
+        self.common.neighbours.remove(slot);
+        self.announcer.remove_peer(slot);
+        self.downloads.remove_peer(slot);
+        self.serving.remove_peer(slot);
+        self.sync.remove_peer(slot);
+        self.express.remove_peer(slot);
+        self.routes.remove_peer(slot);
+        self.work(cx);
     }
 
     /// A message has arrived on a link.
     pub fn handle_message(&mut self, link: LinkId, message: GossipMessage, cx: &mut Context<'_>) {
-        let Some(slot) = self.neighbours.slot_of(link) else { return };
-        let now = cx.clock.now;
-        self.neighbours[slot].waste.spend(MESSAGE_COST_BYTES, now);
-        self.neighbours[slot].serving.spend(0, now);
+        let Some(slot) = self.common.neighbours.slot_of(link) else { return };
+        self.common.neighbours.charge(slot, unasked_bytes(&message), cx.clock.now);
         if let Err(offence) = self.dispatch(slot, message, cx) {
             cx.outbox.close(link, CloseReason::Misbehaved(offence));
         }
-        self.flush(cx);
-        self.pause_if_in_debt(slot, cx);
-        self.wake_at_next_tick(now);
+        self.work(cx);
+        let debt = self.common.neighbours.debt(slot, cx.clock.now);
+        let is_overfull =
+            self.serving.is_overfull(slot) || self.downloads.tracker.is_overfull(slot);
+        if !debt.is_zero() || is_overfull {
+            // A longer pause than the debt lets the peer's messages be read in batches.
+            cx.outbox.pause(link, cx.clock.now + debt + self.ticker.period);
+            self.common.stats.pauses += 1;
+        }
+    }
+
+    /// The intake has judged packages that came by gossip.
+    pub fn handle_verdicts(
+        &mut self,
+        verdicts: impl IntoIterator<Item = Verdict>,
+        cx: &mut Context<'_>,
+    ) {
+        for verdict in verdicts {
+            self.downloads.handle_verdict(verdict, &mut self.common, cx);
+        }
+        self.work(cx);
+    }
+
+    /// Warms the cache for following changes to these transactions.
+    pub fn prefetch_changes<'a>(&self, txs: impl Iterator<Item = &'a Tx>) {
+        self.common.inventory.prefetch_pooled(txs.map(|tx| prefix_of(tx.txid())));
+    }
+
+    /// Follows one change of the pool, whatever caused it.
+    pub fn handle_pool_change(&mut self, change: &Change, now: Moment) {
+        self.announcer.handle_pool_change(change, &mut self.common.inventory);
+        self.common.inventory.handle_pool_change(change);
+        self.ticker.wake(now);
     }
 
     /// The tip has moved, so what was refused may now be acceptable.
     pub fn handle_tip_change(&mut self, is_reorganization: bool, cx: &mut Context<'_>) {
-        self.note_tip(is_reorganization, cx);
-        self.end_ties(is_reorganization);
-        self.tip_changed = cx.clock.now;
-        self.reminders.clear();
-        self.inventory.confirmed = Default::default();
-        self.inventory.age_refusals();
-        self.parking.wake_all();
+        self.common.inventory.handle_tip_change(cx.clock.now);
+        self.announcer.handle_tip_change();
+        self.sync.handle_tip_change(is_reorganization, &self.common, cx);
+    }
+
+    /// The pool has taken in a rival branch's transactions. What the neighbours on that branch built
+    /// on those may have reached us too early, so their pools are synced.
+    pub fn handle_adopted(&mut self, links: &[LinkId], now: Moment) {
+        self.common.inventory.refusals.doubt_all();
+        for slot in links.iter().filter_map(|link| self.common.neighbours.slot_of(*link)) {
+            self.sync.note_missed(slot, now);
+        }
+        self.ticker.wake(now);
+    }
+
+    /// Sends a local package toward the builders, who will see roughly where it came from.
+    pub fn express(&mut self, package: &[Tx], cx: &mut Context<'_>) {
+        self.express.start(package, &mut self.common);
+        self.work(cx);
+    }
+
+    /// Offers a pooled transaction's chunk to every neighbour once more.
+    pub fn reoffer(&mut self, key: TxKey, pool: &Pool, now: Moment) {
+        self.announcer.reoffer(key, pool, &mut self.common.inventory);
+        self.ticker.wake(now);
+    }
+
+    /// As [`reoffer`](Self::reoffer), once the neighbours have had time to reach our new tip. Until
+    /// then they may have these in a block that we have undone, and would download them again.
+    pub fn remind(&mut self, keys: impl Iterator<Item = TxKey>) {
+        self.announcer.remind(keys);
     }
 
     /// When [`handle_timeout`](Self::handle_timeout) is next wanted.
     pub fn poll_timeout(&self) -> Moment {
-        let has_work = self.parking.has_woken() || !self.ties.strays.is_empty();
-        if has_work { Moment::START } else { self.next_tick }
+        let has_work = self.downloads.has_work() || self.express.has_work();
+        if has_work { Moment::START } else { self.ticker.next.min(self.serving.poll_timeout()) }
     }
 
-    /// Does what is due.
+    /// When the next announcements go out.
+    pub fn next_tick(&self) -> Moment {
+        self.ticker.next
+    }
+
+    /// Does a slice of what is due.
     pub fn handle_timeout(&mut self, cx: &mut Context<'_>) {
-        let now = cx.clock.now;
-        self.retry_woken(cx);
-        self.adopt_strays(cx);
-        if now >= self.next_tick {
-            self.grace.note_tick(now - self.next_tick);
-            // If this node was stalled, answers may be waiting unread, and nobody else is late.
-            if now - self.next_tick < self.tick() && self.settings.move_on {
-                self.expire_asks(cx);
-            }
-            self.announce(cx);
-            self.release_holds(cx);
-            self.ask_about_vacancies(cx);
-            self.choose_route(cx);
-            for slot in self.neighbours.present().iter() {
-                self.drain_queue_in_turn(slot, cx);
-                self.sweep_if_due(slot, cx);
-            }
-            self.inventory.recent.age(now);
-            self.parking.expire(now);
-            self.last_tick = self.tick_before(now);
-            let ticks = if self.is_busy() { 1 } else { IDLE_TICKS };
-            self.next_tick = self.last_tick + self.tick() * ticks;
+        if cx.clock.now >= self.ticker.next {
+            self.tick(cx);
         }
-        self.flush(cx);
+        self.serving.handle_timeout(&mut self.common, cx);
+        // By now the inventory has followed whatever the intake accepted.
+        for (id, from) in self.downloads.take_express() {
+            self.express.pass_on(id, from, &mut self.common, cx.pool);
+        }
+        self.work(cx);
     }
 
     /// Totals since the start.
     pub fn stats(&self) -> &GossipStats {
-        &self.stats
+        &self.common.stats
     }
 
     /// What the peer on a gossip link has brought, and cost.
     pub fn peer_stats(&self, link: LinkId) -> Option<PeerStats> {
-        self.neighbours.slot_of(link).map(|slot| self.neighbours[slot].stats)
-    }
-
-    /// The bytes of the packages that are parked.
-    pub fn parked_bytes(&self) -> u64 {
-        self.parking.bytes()
+        self.common.neighbours.slot_of(link).map(|slot| self.common.neighbours[slot].stats)
     }
 
     fn dispatch(
@@ -307,77 +250,138 @@ impl Gossip {
         message: GossipMessage,
         cx: &mut Context<'_>,
     ) -> Result<(), &'static str> {
-        let neighbour = &mut self.neighbours[slot];
-        match (neighbour.their_salt, message) {
+        let (common, now) = (&mut self.common, cx.clock.now);
+        match (common.neighbours[slot].their_salt, message) {
             (None, GossipMessage::Open(salt)) => {
-                neighbour.their_salt = Some(salt);
-                self.sweep_if_due(slot, cx);
+                common.neighbours[slot].their_salt = Some(salt);
+                self.sync.ask_if_due(slot, common, cx);
             }
             (None, _) | (Some(_), GossipMessage::Open(_)) => return Err("gossip must open once"),
-            (_, GossipMessage::Floor { sat_per_kvb }) => neighbour.floor_sat_per_kvb = sat_per_kvb,
-            (_, GossipMessage::Route { hops, millis }) => neighbour.route = Route { millis, hops },
-            (_, GossipMessage::Announce { again, offers }) => {
-                let source = if again { Source::Again } else { Source::Fresh };
-                self.handle_offers(slot, &offers, source, cx);
+            (_, GossipMessage::Floor { sat_per_kvb }) => {
+                common.neighbours[slot].floor_sat_per_kvb = sat_per_kvb;
             }
-            (_, GossipMessage::Fetch { whole_chunks, ids }) => {
-                self.serve_fetch(slot, &ids, whole_chunks, cx);
+            (_, GossipMessage::Route { hops, millis }) => {
+                self.routes.handle_claim(slot, Route { millis, hops });
+            }
+            (_, GossipMessage::Announce { again, offers }) => {
+                self.take_offers(
+                    slot,
+                    &offers,
+                    if again { Source::Again } else { Source::Fresh },
+                    cx,
+                );
+            }
+            (_, GossipMessage::Express(offers)) => {
+                self.take_offers(slot, &offers, Source::Express, cx)
+            }
+            (_, GossipMessage::Page { end, offers }) => {
+                self.sync.handle_page(
+                    slot,
+                    (end, offers.is_empty()),
+                    common,
+                    &mut self.rng,
+                    now,
+                )?;
+                self.take_offers(slot, &offers, Source::Sync, cx);
+            }
+            (_, GossipMessage::Deliver(packages)) => {
+                self.downloads.handle_deliveries(slot, packages, common, cx)?;
+            }
+            (_, GossipMessage::Push(package)) => match package.last().cloned() {
+                None => return Err("an empty push"),
+                Some(_) if !cx.is_ready => self.sync.note_missed(slot, now),
+                Some(target) => self.downloads.handle_push(slot, (&target, package), common, cx),
+            },
+            (_, GossipMessage::Fetch { whole_chunks: whole_chunk, ids }) => {
+                let requests = ids.into_iter().map(|id| PackageRequest::Fetch { id, whole_chunk });
+                self.serving.request_packages(slot, requests, common, cx);
             }
             (_, GossipMessage::Complete { id, scope, have }) => {
-                self.serve_complete(slot, id, scope, &have, cx);
+                let request = PackageRequest::Complete(Box::new((id, scope, have)));
+                self.serving.request_packages(slot, [request].into_iter(), common, cx);
             }
-            (_, GossipMessage::Deliver(packages)) => self.handle_deliveries(slot, packages, cx)?,
-            (_, GossipMessage::Push(package)) => self.handle_push(slot, package, cx)?,
             (_, GossipMessage::Sweep { start, limit, height }) => {
-                self.serve_sweep(slot, start, limit, height, cx);
+                self.serving.request_list(
+                    slot,
+                    ListRequest::Page { start, limit, height },
+                    common,
+                    cx,
+                );
             }
-            (_, GossipMessage::Vacant(coins)) => self.serve_vacant(slot, &coins, cx),
-            (_, GossipMessage::Undone { tip }) => self.handle_undone(slot, tip, cx),
-            (_, GossipMessage::Page { end, offers }) => self.handle_page(slot, end, &offers, cx)?,
+            (_, GossipMessage::Vacant(coins)) => {
+                self.serving.request_list(slot, ListRequest::Spenders(coins), common, cx);
+            }
+            (_, GossipMessage::Undone { tip }) => self.sync.handle_undone(slot, tip, now),
         }
+        self.ticker.wake(now);
         Ok(())
     }
 
-    fn pause_if_in_debt(&mut self, slot: Slot, cx: &mut Context<'_>) {
-        let debt = self.neighbours[slot].debt();
-        if !debt.is_zero() {
-            // A longer pause than the debt lets the peer's messages be read in batches.
-            cx.outbox.pause(self.neighbours[slot].link, cx.clock.now + debt + self.tick());
-            self.stats.pauses += 1;
+    fn take_offers(&mut self, slot: Slot, offers: &[Offer], source: Source, cx: &Context<'_>) {
+        self.common.stats.offers += offers.len() as u64;
+        if cx.is_ready {
+            self.downloads.handle_offers(slot, (offers, source), &mut self.common, cx);
+        } else {
+            self.sync.note_missed(slot, cx.clock.now);
         }
     }
 
-    fn flush(&mut self, cx: &mut Context<'_>) {
-        for slot in std::mem::take(&mut self.unflushed).iter() {
-            let neighbour = &mut self.neighbours[slot];
-            neighbour.asks.flush(neighbour.link, cx.outbox);
-            self.wake_at_next_tick(cx.clock.now);
+    /// Sends what the last event has made ready, or a slice of it.
+    fn work(&mut self, cx: &mut Context<'_>) {
+        self.downloads.work(&mut self.common, cx);
+        let credit = |slot, bytes| self.serving.credit(slot, bytes);
+        self.express.work(&self.routes, &mut self.common, cx, credit);
+        if self.downloads.tracker.has_flights() || self.express.is_busy() {
+            self.ticker.wake(cx.clock.now);
         }
     }
 
-    fn is_busy(&self) -> bool {
-        let is_busy = |slot| {
-            let neighbour = &self.neighbours[slot];
-            !neighbour.asks.is_empty() || !neighbour.queue.is_empty() || neighbour.sweeps.is_busy()
-        };
-        !self.backlog.is_empty()
-            || !self.holds.is_empty()
-            || self.vacancies_due < Moment::NEVER
-            || self.neighbours.present().iter().any(is_busy)
+    fn tick(&mut self, cx: &mut Context<'_>) {
+        let (common, now) = (&mut self.common, cx.clock.now);
+        self.downloads.recall_premature(common, cx.forks);
+        let tracker = &mut self.downloads.tracker;
+        let silent = tracker.tick(now, now - self.ticker.next, |slot, late| {
+            common.neighbours[slot].stats.timeouts += late;
+            common.stats.timeouts += late;
+        });
+        for link in silent.iter().map(|slot| common.neighbours[slot].link) {
+            cx.outbox.close(link, CloseReason::Unwanted("does not answer requests"));
+        }
+        let (overflowed, offers_shed) = tracker.take_shed();
+        common.stats.offers_shed += offers_shed;
+        overflowed.iter().for_each(|slot| self.sync.note_missed(slot, now));
+
+        self.express.tick(common, cx);
+        self.announcer.tick(common, cx, |slot, bytes| self.serving.credit(slot, bytes));
+        self.sync.ask_about_vacancies(common, cx);
+        for slot in common.neighbours.slots().iter().filter(|slot| !tracker.has_queue(*slot)) {
+            self.sync.ask_if_due(slot, common, cx);
+        }
+        let link = |slot| (self.sync.round_trip(slot), tracker.is_prompt(slot, now));
+        self.routes.choose(link, common, cx.outbox);
+        common.inventory.age(now);
+        self.ticker.rest(tracker.is_busy() || self.announcer.is_busy() || self.sync.is_busy(), now);
     }
 
-    fn wake_at_next_tick(&mut self, now: Moment) {
-        self.next_tick = self.next_tick.min(self.tick_before(now) + self.tick());
+    #[cfg(test)]
+    fn assert_invariants(&self, pool: &Pool) {
+        self.common.inventory.assert_invariants(pool);
+        self.downloads.assert_invariants();
+        self.serving.assert_invariants();
     }
+}
 
-    /// The last moment in the rhythm that is not after `now`.
-    fn tick_before(&self, now: Moment) -> Moment {
-        let tick_micros = self.tick().as_micros();
-        let micros = (now - self.last_tick).as_micros() / tick_micros * tick_micros;
-        self.last_tick + Duration::from_micros(micros as u64)
-    }
-
-    fn tick(&self) -> Duration {
-        Duration::from_millis(self.settings.tick_ms.max(1))
+/// What a message is charged. Answers are bounded by our own requests, and requests are metered by
+/// `serving`.
+fn unasked_bytes(message: &GossipMessage) -> u64 {
+    match message {
+        GossipMessage::Deliver(packages) if !packages.is_empty() => 0,
+        GossipMessage::Fetch { ids, .. } if !ids.is_empty() => 0,
+        GossipMessage::Complete { .. } | GossipMessage::Page { .. } => 0,
+        GossipMessage::Announce { offers, .. } | GossipMessage::Express(offers) => {
+            MESSAGE_COST_BYTES + OFFER_COST_BYTES * offers.len() as u64
+        }
+        GossipMessage::Push(package) => MESSAGE_COST_BYTES + bytes_of(package),
+        _ => MESSAGE_COST_BYTES,
     }
 }

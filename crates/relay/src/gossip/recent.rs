@@ -10,9 +10,8 @@ use std::time::Duration;
 use ferro_chain::hashing::KeyedHasher;
 use hashbrown::HashTable;
 
-use super::id::Fingerprint;
-use super::neighbour::SlotSet;
-use super::{Salt, ShortId};
+use super::id::{Fingerprint, Salt, ShortId};
+use super::slots::SlotSet;
 use crate::Moment;
 
 /// A transaction counts as recent for one to two of these spans, which is longer than it takes to
@@ -32,6 +31,10 @@ pub(super) struct Recent {
     pub(super) rides_with: u32,
     /// It has been here before, so neighbours may remember refusing it.
     pub(super) again: bool,
+    /// We have passed it on along the express path.
+    pub(super) is_expressed: bool,
+    /// It has been replaced or evicted.
+    pub(super) is_displaced: bool,
 }
 
 pub(super) struct Recents {
@@ -61,6 +64,12 @@ impl Recents {
     pub(super) fn find_offered(&mut self, id: ShortId, salt: Salt) -> Option<&mut Recent> {
         let (age, position) = self.locate(id.prefix, |other| salt.shorten(other) == id)?;
         Some(&mut self.generations[age].entries[position])
+    }
+
+    /// Whether something with this prefix has been named to some neighbour only through a descendant.
+    pub(super) fn has_rider(&self, prefix: u32) -> bool {
+        let found = self.locate(prefix, |other| other.prefix == prefix);
+        found.is_some_and(|(age, at)| !self.generations[age].entries[at].rides_to.is_empty())
     }
 
     /// Makes a transaction recent, if it is not.
@@ -109,7 +118,15 @@ impl Recents {
     fn insert(&mut self, fingerprint: Fingerprint) -> usize {
         let Generation { entries, positions } = &mut self.generations[0];
         let (position, known) = (entries.len(), SlotSet::default());
-        entries.push(Recent { fingerprint, known, rides_to: known, rides_with: 0, again: false });
+        entries.push(Recent {
+            fingerprint,
+            known,
+            rides_to: known,
+            rides_with: 0,
+            again: false,
+            is_expressed: false,
+            is_displaced: false,
+        });
         let hash_at = |at: &u32| self.hasher.hash(&entries[*at as usize].fingerprint.prefix);
         positions.insert_unique(hash_at(&(position as u32)), position as u32, hash_at);
         position

@@ -1,116 +1,388 @@
-//! Answering requests for transactions. The sender decides what makes a package.
+//! Serving: answering requests for packages, and for lists of what the pool holds.
+//!
+//! Requests queue for each peer and are answered in slices, packages before lists, so no request
+//! makes a long turn. All work is counted in bytes. What we have offered is free to fetch. The rest
+//! comes from the peer's allowance, and a peer that has used that up waits; nothing is refused.
 
-use ferro_pool::{Chunk, Pool, TxKey};
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
-use super::id::{Fingerprint, sat_per_kvb};
-use super::message::bytes_of;
-use super::neighbour::Slot;
-use super::{Context, Gossip, GossipMessage, Package, Scope, ShortId};
+use ferro_chain::OutPoint;
+use ferro_pool::{ChunkCursor, Pool, TxKey};
 
-/// A delivery is sent once it is this long, which leaves room in the message for the heaviest
-/// package, and lets the receiver start on the first packages while the rest are on their way.
-const DELIVERY_BYTES: u64 = 64 << 10;
-/// What finding one package is charged, even if there is none.
+use super::context::{Common, Context};
+use super::id::{Fingerprint, ShortId};
+use super::listing::{Listing, is_relayable};
+use super::message::{
+    GossipMessage, MAX_ITEMS, Offer, Package, PageEnd, PageStart, Scope, bytes_of,
+};
+use super::neighbour::Neighbour;
+use super::packing;
+use super::slots::{PerPeer, Slot};
+use crate::Moment;
+use crate::budget::Budget;
+
+/// What a peer may have us send beyond what we offered it, each second and at once. This stops a few
+/// bytes of requests from filling our uplink, and still refills a restarted peer's pool in seconds.
+const ALLOWANCE_BYTES: (u64, u64) = (4 << 20, 8 << 20);
+/// The same for all strangers together, who take turns when it runs short. Idle links take nothing
+/// from the others, and a new identity gets no more of it.
+const STRANGERS_BYTES: (u64, u64) = (24 << 20, 16 << 20);
+/// What a peer keeps of the offers that it has not fetched, when we make it new ones.
+const KEPT_CREDIT_BYTES: u64 = 2 << 20;
+/// One slice, which is also one message. It leaves room in that for the heaviest package.
+const SLICE_BYTES: u64 = 64 << 10;
+/// How soon to look again when all who wait have used up their allowances.
+const RECHECK: Duration = Duration::from_millis(5);
+/// The requests of one peer, counted in ids, above which its link is not read. An honest node has at
+/// most 4,096 open.
+const QUEUED_IDS: usize = 16_384;
+/// What looking at one transaction is charged.
 const LOOKUP_COST_BYTES: u64 = 32;
-/// What working out a package's missing relatives is charged.
-const COMPLETION_COST_BYTES: u64 = 2048;
+/// What listing one is charged, so that a peer cannot have us walk the pool for ever.
+const LISTING_COST_BYTES: u64 = 64;
+/// One list ends at this cost, which is about two milliseconds.
+const LIST_BYTES: u64 = 6 * MAX_ITEMS as u64 * LISTING_COST_BYTES;
+/// A pool sync goes no further while less than this is left of the peer's allowance, so that its
+/// requests for packages do not have to wait.
+const SYNC_RESERVE_BYTES: u64 = 1 << 20;
 
-impl Gossip {
-    pub(super) fn serve_fetch(
+/// A request that gets one package.
+pub(super) enum PackageRequest {
+    /// With the ancestors that the peer is not known to have, or with its whole chunk.
+    Fetch { id: ShortId, whole_chunk: bool },
+    /// With its relatives, but for those whose digests are given.
+    Complete(Box<(ShortId, Scope, Vec<u64>)>),
+}
+
+/// A request that gets offers.
+pub(super) enum ListRequest {
+    Page { start: PageStart, limit: u16, height: u32 },
+    Spenders(Vec<OutPoint>),
+}
+
+pub(super) struct Serving {
+    clients: PerPeer<Client>,
+    /// The peers with requests, the one that has waited longest first.
+    line: VecDeque<Slot>,
+    strangers: Budget,
+    due: Moment,
+}
+
+struct Client {
+    is_stranger: bool,
+    packages: VecDeque<PackageRequest>,
+    lists: VecDeque<ListRequest>,
+    /// The size of both queues, in ids.
+    queued_ids: usize,
+    /// What we have offered it, and it has not fetched.
+    credit_bytes: u64,
+    allowance: Budget,
+    /// Where in our pool its next page starts.
+    cursor: ChunkCursor,
+}
+
+impl Serving {
+    pub(super) fn new(now: Moment) -> Self {
+        Self {
+            clients: PerPeer::default(),
+            line: VecDeque::new(),
+            strangers: Budget::new(STRANGERS_BYTES.0, STRANGERS_BYTES.1, now),
+            due: Moment::NEVER,
+        }
+    }
+
+    pub(super) fn add_peer(&mut self, slot: Slot, is_stranger: bool, now: Moment) {
+        let client = Client {
+            is_stranger,
+            packages: VecDeque::new(),
+            lists: VecDeque::new(),
+            queued_ids: 0,
+            credit_bytes: 0,
+            allowance: Budget::new(ALLOWANCE_BYTES.0, ALLOWANCE_BYTES.1, now),
+            cursor: ChunkCursor::default(),
+        };
+        self.clients.insert(slot, client);
+    }
+
+    pub(super) fn remove_peer(&mut self, slot: Slot) {
+        self.clients.remove(slot);
+        self.line.retain(|other| *other != slot);
+    }
+
+    /// We have offered the peer this many bytes.
+    pub(super) fn credit(&mut self, slot: Slot, bytes: u64) {
+        if bytes > 0 {
+            let credit = &mut self.clients[slot].credit_bytes;
+            *credit = bytes + KEPT_CREDIT_BYTES.min(*credit);
+        }
+    }
+
+    pub(super) fn request_packages(
         &mut self,
         slot: Slot,
-        ids: &[ShortId],
-        whole_chunks: bool,
+        requests: impl Iterator<Item = PackageRequest>,
+        common: &mut Common,
         cx: &mut Context<'_>,
     ) {
-        let mut packages = Vec::with_capacity(ids.len());
-        let mut bytes = 0;
-        self.inventory.prefetch_pooled(ids.iter().map(|id| id.prefix));
-        for (index, &id) in ids.iter().enumerate() {
-            let package = match self.find_servable(slot, id, cx.pool) {
-                Some(key) if whole_chunks => {
-                    package_of(cx.pool.chunk_of(key).iter().flat_map(Chunk::keys), cx.pool)
+        let client = &mut self.clients[slot];
+        client.packages.extend(requests.inspect(|request| client.queued_ids += request.ids()));
+        self.serve_newcomer(slot, common, cx);
+    }
+
+    pub(super) fn request_list(
+        &mut self,
+        slot: Slot,
+        request: ListRequest,
+        common: &mut Common,
+        cx: &mut Context<'_>,
+    ) {
+        let client = &mut self.clients[slot];
+        client.queued_ids += request.ids();
+        client.lists.push_back(request);
+        self.serve_newcomer(slot, common, cx);
+    }
+
+    /// Whether the peer has asked for more than we will queue.
+    pub(super) fn is_overfull(&self, slot: Slot) -> bool {
+        self.clients[slot].queued_ids > QUEUED_IDS
+    }
+
+    pub(super) fn poll_timeout(&self) -> Moment {
+        self.due
+    }
+
+    /// Serves one slice, to the first in line who can pay.
+    pub(super) fn handle_timeout(&mut self, common: &mut Common, cx: &mut Context<'_>) {
+        let now = cx.clock.now;
+        if now < self.due {
+            return;
+        }
+        let can_pay = |slot: &Slot| self.clients[*slot].has_credit() || self.is_allowed(*slot, now);
+        let slot = self.line.iter().position(can_pay).and_then(|at| self.line.remove(at));
+        self.due = if self.line.is_empty() { Moment::NEVER } else { now + RECHECK };
+        if let Some(slot) = slot {
+            self.serve_slice(slot, common, cx);
+            self.due = if self.line.is_empty() { Moment::NEVER } else { Moment::START };
+        }
+    }
+
+    /// Serves new requests at once, unless that takes from strangers who have waited.
+    fn serve_newcomer(&mut self, slot: Slot, common: &mut Common, cx: &mut Context<'_>) {
+        let client = &self.clients[slot];
+        let is_next = !client.is_stranger || self.line.iter().all(|other| *other == slot);
+        if client.has_credit() || is_next && self.is_allowed(slot, cx.clock.now) {
+            self.line.retain(|other| *other != slot);
+            self.serve_slice(slot, common, cx);
+        } else if client.queued_ids > 0 && !self.line.contains(&slot) {
+            self.line.push_back(slot);
+        }
+        if !self.line.is_empty() {
+            self.due = Moment::START;
+        }
+    }
+
+    fn is_allowed(&self, slot: Slot, now: Moment) -> bool {
+        let client = &self.clients[slot];
+        client.allowance.left(now) > 0 && (!client.is_stranger || self.strangers.left(now) > 0)
+    }
+
+    /// Serves a peer that is not in the line, and puts it at the back if it has more to come.
+    fn serve_slice(&mut self, slot: Slot, common: &mut Common, cx: &mut Context<'_>) {
+        let (client, now) = (&mut self.clients[slot], cx.clock.now);
+        let mut cost = 0;
+        if !client.packages.is_empty() {
+            cost = client.deliver(slot, common, cx);
+            let free = cost.min(client.credit_bytes);
+            client.credit_bytes -= free;
+            cost -= free;
+        } else if let Some(request) = client.lists.pop_front() {
+            client.queued_ids -= request.ids();
+            let mut list = List::new(&common.neighbours[slot], cx.pool);
+            let answer = client.list(request, &mut list, cx.view.tip().height, now);
+            cost = list.cost_bytes;
+            answer.into_iter().for_each(|answer| common.send(slot, answer, cx.outbox));
+        }
+        client.allowance.spend(cost, now);
+        self.strangers.spend(if client.is_stranger { cost } else { 0 }, now);
+        if client.queued_ids > 0 {
+            self.line.push_back(slot);
+        }
+    }
+
+    #[cfg(test)]
+    pub(super) fn assert_invariants(&self) {
+        for slot in self.clients.slots().iter() {
+            let Client { packages, lists, queued_ids, .. } = &self.clients[slot];
+            let ids =
+                packages.iter().map(PackageRequest::ids).chain(lists.iter().map(ListRequest::ids));
+            assert_eq!(ids.sum::<usize>(), *queued_ids);
+            let places = self.line.iter().filter(|other| **other == slot).count();
+            assert_eq!(
+                places,
+                usize::from(*queued_ids > 0),
+                "one place in line for each who waits"
+            );
+        }
+        assert!(self.line.is_empty() || self.due < Moment::NEVER);
+    }
+}
+
+impl Client {
+    fn has_credit(&self) -> bool {
+        self.credit_bytes > 0 && !self.packages.is_empty()
+    }
+
+    /// Sends one message of packages, and returns its cost.
+    fn deliver(&mut self, slot: Slot, common: &mut Common, cx: &mut Context<'_>) -> u64 {
+        let Common { neighbours, inventory, .. } = common;
+        let (neighbour, pool) = (&neighbours[slot], &*cx.pool);
+        let most = self.packages.len().min(MAX_ITEMS);
+        inventory.prefetch_pooled(self.packages.iter().take(256).map(|it| it.id().prefix));
+        let (mut packages, mut cost) = (Vec::with_capacity(most), 0);
+        while cost < SLICE_BYTES && packages.len() < most {
+            let request = self.packages.pop_front().expect("there were that many");
+            self.queued_ids -= request.ids();
+            let may_relay =
+                |key: &TxKey| pool.chunk_feerate(*key).is_some_and(|it| is_relayable(it, pool));
+            let key =
+                inventory.find_pooled((request.id(), neighbour.our_salt), pool).filter(may_relay);
+            let package = key.map_or_else(Package::new, |key| match request {
+                PackageRequest::Fetch { whole_chunk: true, .. } => packing::whole_chunk(key, pool),
+                PackageRequest::Fetch { .. } => {
+                    cost += pool.ancestors(key).count() as u64 * LOOKUP_COST_BYTES;
+                    packing::with_unknown_ancestors(key, slot, &mut inventory.recent, pool)
                 }
-                Some(key) => self.with_unknown_ancestors(slot, key, cx.pool),
-                None => Package::new(),
-            };
-            let cost = bytes_of(&package).max(LOOKUP_COST_BYTES);
-            self.neighbours[slot].charge_for_serving(cost, cx.clock.now);
-            bytes += cost;
+                PackageRequest::Complete(request) => {
+                    let (_, scope, have) = *request;
+                    cost += pool.cluster_of(key).count() as u64 * LISTING_COST_BYTES;
+                    let mut package =
+                        packing::with_relatives(key, scope, neighbour.floor_sat_per_kvb, pool);
+                    package.retain(|tx| !have.contains(&Fingerprint::of(tx).digest));
+                    package
+                }
+            });
+            cost += bytes_of(&package).max(LOOKUP_COST_BYTES);
             packages.push(package);
-            if bytes >= DELIVERY_BYTES || index + 1 == ids.len() {
-                let delivery = GossipMessage::Deliver(std::mem::take(&mut packages));
-                cx.outbox.send(self.neighbours[slot].link, delivery);
-                bytes = 0;
+        }
+        common.send(slot, GossipMessage::Deliver(packages), cx.outbox);
+        cost
+    }
+
+    fn list(
+        &mut self,
+        request: ListRequest,
+        list: &mut List<'_>,
+        our_height: u32,
+        now: Moment,
+    ) -> Option<GossipMessage> {
+        let end = match request {
+            ListRequest::Spenders(coins) => {
+                list.add_spenders(&coins);
+                let offers = std::mem::take(&mut list.offers);
+                return (!offers.is_empty())
+                    .then_some(GossipMessage::Announce { again: true, offers });
+            }
+            ListRequest::Page { height, .. } if height != our_height => PageEnd::OtherTip,
+            ListRequest::Page { start: PageStart::Next, .. }
+                if self.allowance.left(now) < SYNC_RESERVE_BYTES =>
+            {
+                PageEnd::More
+            }
+            ListRequest::Page { start, limit, .. } => {
+                let from =
+                    if start == PageStart::Next { self.cursor } else { ChunkCursor::default() };
+                let next = list.add_page(from, usize::from(limit).min(MAX_ITEMS));
+                if start != PageStart::Peek {
+                    self.cursor = next.unwrap_or_default();
+                }
+                if next.is_some() { PageEnd::More } else { PageEnd::Last }
+            }
+        };
+        Some(GossipMessage::Page { end, offers: std::mem::take(&mut list.offers) })
+    }
+}
+
+impl PackageRequest {
+    fn id(&self) -> ShortId {
+        match self {
+            Self::Fetch { id, .. } => *id,
+            Self::Complete(request) => request.0,
+        }
+    }
+
+    /// The memory that it takes, counted in plain requests.
+    fn ids(&self) -> usize {
+        match self {
+            Self::Fetch { .. } => 1,
+            Self::Complete(request) => 2 + request.2.len() / 2,
+        }
+    }
+}
+
+impl ListRequest {
+    fn ids(&self) -> usize {
+        match self {
+            Self::Page { .. } => 2,
+            Self::Spenders(coins) => 2 + 2 * coins.len(),
+        }
+    }
+}
+
+/// Offers for one neighbour, and what it has cost to find them.
+struct List<'a> {
+    neighbour: &'a Neighbour,
+    pool: &'a Pool,
+    offers: Vec<Offer>,
+    cost_bytes: u64,
+}
+
+impl<'a> List<'a> {
+    fn new(neighbour: &'a Neighbour, pool: &'a Pool) -> Self {
+        Self { neighbour, pool, offers: Vec::new(), cost_bytes: LISTING_COST_BYTES }
+    }
+
+    /// Adds the best chunks after `cursor`. Returns where the next page starts, if there is one.
+    fn add_page(&mut self, mut cursor: ChunkCursor, limit: usize) -> Option<ChunkCursor> {
+        for chunk in self.pool.chunks_after(cursor) {
+            let before = self.offers.len();
+            self.add_chunk(chunk);
+            if self.offers.len() == before {
+                break;
+            }
+            if self.offers.len() > limit || self.cost_bytes > LIST_BYTES {
+                self.offers.truncate(before);
+                return Some(cursor);
+            }
+            cursor = chunk.cursor();
+        }
+        None
+    }
+
+    /// Adds the clusters that spend these coins, or that they come from.
+    fn add_spenders(&mut self, coins: &[OutPoint]) {
+        let (pool, mut seen) = (self.pool, BTreeSet::new());
+        for coin in coins {
+            self.cost_bytes += LISTING_COST_BYTES;
+            let member = pool.spender(coin).or_else(|| pool.key_of(&coin.txid));
+            for chunk in member.into_iter().flat_map(|member| pool.cluster_chunks(member)) {
+                if !seen.insert(chunk.cursor()) {
+                    break;
+                }
+                self.add_chunk(chunk);
+            }
+            if self.offers.len() >= MAX_ITEMS || self.cost_bytes > LIST_BYTES {
+                return self.offers.truncate(MAX_ITEMS);
             }
         }
     }
 
-    pub(super) fn serve_complete(
-        &mut self,
-        slot: Slot,
-        id: ShortId,
-        scope: Scope,
-        have: &[u64],
-        cx: &mut Context<'_>,
-    ) {
-        let pool = &*cx.pool;
-        let mut package = Package::new();
-        if let Some(key) = self.find_servable(slot, id, pool) {
-            let ancestors: Vec<TxKey> = pool.ancestors(key).collect();
-            let floor = self.neighbours[slot].floor_sat_per_kvb;
-            let may_help = |other| {
-                let pays = pool.chunk_feerate(other).is_some_and(|rate| sat_per_kvb(rate) >= floor);
-                scope == Scope::Cluster && pays && is_relayable(other, pool)
-            };
-            let cluster = pool.cluster_of(key);
-            let wanted = cluster.filter(|&k| k == key || ancestors.contains(&k) || may_help(k));
-            package = package_of(wanted, pool);
-            package.retain(|tx| !have.contains(&Fingerprint::of(tx).digest));
-        }
-        let neighbour = &mut self.neighbours[slot];
-        neighbour.serving.spend(COMPLETION_COST_BYTES + bytes_of(&package), cx.clock.now);
-        cx.outbox.send(neighbour.link, GossipMessage::Deliver(vec![package]));
+    fn add_chunk(&mut self, chunk: ferro_pool::Chunk<'_>) {
+        let listings = chunk.keys().filter_map(|key| Listing::of(key, self.pool));
+        let wanted = listings.filter(|it| it.sat_per_kvb >= self.neighbour.floor_sat_per_kvb);
+        self.offers.extend(wanted.map(|listing| listing.offer(self.neighbour.our_salt)));
+        // Each member of a chunk is compared with the others.
+        let count = chunk.tx_count() as u64;
+        self.cost_bytes += count * count.div_ceil(4) * LISTING_COST_BYTES;
     }
-
-    /// Finds what a peer asks for. A peer far past its budget gets nothing, because one message
-    /// can name the heaviest transaction two thousand times.
-    fn find_servable(&self, slot: Slot, id: ShortId, pool: &Pool) -> Option<TxKey> {
-        let neighbour = &self.neighbours[slot];
-        let key = self.inventory.find_pooled(id, neighbour.our_salt, pool)?;
-        (is_relayable(key, pool) && neighbour.serving.debt().as_secs() == 0).then_some(key)
-    }
-
-    /// A transaction with the ancestors that rode along with its offer, or that the peer has not
-    /// been told of. An ancestor that is no longer recent has had time to reach everyone.
-    pub(super) fn with_unknown_ancestors(
-        &mut self,
-        slot: Slot,
-        key: TxKey,
-        pool: &Pool,
-    ) -> Package {
-        let Some(tx) = pool.tx(key) else { return Package::new() };
-        let mut package = package_of(pool.ancestors(key), pool);
-        package.retain(|ancestor| {
-            self.inventory.recent.find(Fingerprint::of(ancestor)).is_some_and(|recent| {
-                let rides =
-                    recent.rides_with == Fingerprint::of(tx).prefix && recent.rides_to.remove(slot);
-                let is_unknown = !recent.known.contains(slot);
-                recent.known.insert(slot);
-                rides || is_unknown
-            })
-        });
-        package.push(tx.clone());
-        package
-    }
-}
-
-/// A chunk under the minimum feerate is a parent whose child has gone. It is never relayed.
-pub(super) fn is_relayable(key: TxKey, pool: &Pool) -> bool {
-    let minimum = pool.limits().min_relay_feerate();
-    pool.chunk_feerate(key).is_some_and(|feerate| feerate.cmp_rate(minimum).is_ge())
-}
-
-fn package_of(keys: impl IntoIterator<Item = TxKey>, pool: &Pool) -> Package {
-    keys.into_iter().filter_map(|key| pool.tx(key).cloned()).collect()
 }

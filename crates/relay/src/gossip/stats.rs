@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 /// Totals over all peers, since the start.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct GossipStats {
-    /// Offers received, in announcements and sweeps.
+    /// Offers received, in announcements and pages of a pool sync.
     pub offers: u64,
-    /// Offers dropped from a full queue, to be found again by a sweep.
+    /// Offers dropped from a full queue, to be found again by a pool sync.
     pub offers_shed: u64,
     /// Transactions received.
     pub bodies: u64,
@@ -15,11 +15,9 @@ pub struct GossipStats {
     pub duplicate_bodies: u64,
     /// Transactions from peers that the pool accepted.
     pub accepted: u64,
-    /// Transactions that the pool took from a rival branch.
-    pub adopted: u64,
     /// Packages from peers that the pool refused, by reason.
     pub refusals: BTreeMap<&'static str, u64>,
-    /// Packages pushed toward the builders, or from one builder to another.
+    /// Packages sent by express: toward the builders, or from one builder to another.
     pub pushes: u64,
     /// Requests for the relatives of a refused package.
     pub completions: u64,
@@ -36,7 +34,7 @@ pub struct GossipStats {
 pub struct PeerStats {
     /// Transactions that it was the first to bring.
     pub accepted: u64,
-    /// Bytes, and work counted as bytes, that brought nothing.
+    /// The bytes of its transactions that were refused, or already pooled.
     pub wasted_bytes: u64,
     /// Requests that it did not answer in time.
     pub timeouts: u64,

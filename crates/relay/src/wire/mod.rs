@@ -70,7 +70,8 @@ impl Message {
     pub fn is_express(&self) -> bool {
         matches!(
             self,
-            Self::Courier(CourierMessage::Offer(..)) | Self::Gossip(GossipMessage::Push(_))
+            Self::Courier(CourierMessage::Offer(..))
+                | Self::Gossip(GossipMessage::Push(_) | GossipMessage::Express(_))
         )
     }
 

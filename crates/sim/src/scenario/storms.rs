@@ -34,8 +34,10 @@ impl Script for Storms {
         }
         if stage.elapsed() >= self.next_weighing && !self.has_ended {
             self.next_weighing += WEIGH_EVERY;
-            let parked =
-                stage.network.world.survey(|_, host| Some(host.node()?.gossip().parked_bytes()));
+            let parked = stage
+                .network
+                .world
+                .survey(|_, host| Some(host.node()?.intake().orphan_bytes() as u64));
             self.most_parked_bytes =
                 parked.into_iter().flatten().fold(self.most_parked_bytes, u64::max);
         }

@@ -85,7 +85,7 @@ fn an_orphan_flood_stays_in_its_quota_and_is_paid_for() {
         mesh.say(2, 1, GossipMessage::Push(smallvec![junk.build()]));
     }
     let gossip = &mesh.members[1].gossip;
-    assert!(gossip.parked_bytes() < 513 << 10 && gossip.stats().pauses > 0);
+    assert!(mesh.members[1].intake.orphan_bytes() < 513 << 10 && gossip.stats().pauses > 0);
     mesh.submit(0, &[&parent]);
     mesh.run_ms(300);
     assert!(mesh.holds(1, &[&parent, &orphan]));

@@ -7,7 +7,9 @@ use std::time::Duration;
 use ferro_chain::{MemoryView, StandInVerifier, Tx};
 use ferro_pool::{Limits, Options, Pool};
 
-use crate::gossip::{Context, Gossip, GossipMessage, Settings, SignatureJob};
+use crate::forks::Forks;
+use crate::gossip::{Context, Gossip, GossipMessage, Settings};
+use crate::intake::{self, Intake, Origin, SignatureJob};
 use crate::wire::Message;
 use crate::{
     Clock, CloseReason, Direction, LinkAction, LinkId, Moment, NodeId, Outbox, Peer, Purpose,
@@ -18,8 +20,11 @@ const DELAY: Duration = Duration::from_millis(30);
 pub(super) struct Member {
     pub(super) pool: Pool,
     pub(super) gossip: Gossip,
-    /// Its signature jobs, which finish one each `job_ms`.
+    pub(super) intake: Intake,
+    pub(super) forks: Forks,
+    /// Its signature jobs, which get through 64 signatures each `job_ms`.
     jobs: VecDeque<SignatureJob>,
+    signatures_left: i64,
     pub(super) job_ms: u64,
     /// It gets round to its timer only once in this many milliseconds.
     pub(super) timer_ms: u64,
@@ -51,7 +56,10 @@ impl Mesh {
         let member = |index| Member {
             pool: Pool::new(Limits::default(), Arc::new(StandInVerifier::new(0)), index as u64),
             gossip: Gossip::new(Settings::default(), index < builders, [index; 32], Moment::START),
+            intake: Intake::new(index.into(), Moment::START),
+            forks: Forks::default(),
             jobs: VecDeque::new(),
+            signatures_left: 0,
             job_ms: 1,
             timer_ms: 1,
             view: MemoryView::new(),
@@ -97,6 +105,7 @@ impl Mesh {
                 is_builder: them < self.builders,
             };
             if us < self.members.len() {
+                self.members[us].intake.handle_peer_up(&peer, self.now);
                 self.drive(us, |gossip, cx| gossip.handle_peer_up(&peer, cx));
             }
         }
@@ -121,6 +130,7 @@ impl Mesh {
         self.members[index].view.connect(&[]);
         self.drive(index, |gossip, cx| {
             cx.pool.apply_tip_change(&[txs], &[&[]], cx.view, 0);
+            cx.intake.handle_tip_change();
             gossip.handle_tip_change(true, cx);
         });
     }
@@ -135,6 +145,7 @@ impl Mesh {
         self.members[index].view.connect(txs);
         self.drive(index, |gossip, cx| {
             cx.pool.apply_tip_change(&[], &[txs], cx.view, 0);
+            cx.intake.handle_tip_change();
             gossip.handle_tip_change(false, cx);
         });
     }
@@ -164,28 +175,44 @@ impl Mesh {
                 {
                     self.drive(index, Gossip::handle_timeout);
                 }
-                if let Some(job) = self.members[index].gossip.poll_tie_job() {
-                    self.drive(index, |gossip, cx| gossip.handle_read(job.run(), cx));
-                }
                 let member = &mut self.members[index];
-                let is_due = now_ms.is_multiple_of(member.job_ms);
-                if let Some(job) = member.jobs.pop_front_if(|_| is_due) {
-                    self.drive(index, |gossip, cx| gossip.handle_checked(job.run(), cx));
+                if let Some(job) = member.forks.poll_job() {
+                    member.forks.handle_read(job.run(), &mut member.intake, &member.pool);
+                }
+                if now_ms.is_multiple_of(member.job_ms) {
+                    member.signatures_left = member.signatures_left.min(0) + 64;
+                    while let Some(job) = member.jobs.pop_front_if(|_| member.signatures_left > 0) {
+                        member.signatures_left -= job.signatures() as i64;
+                        member.intake.handle_verified(job.run(), &mut member.pool);
+                    }
+                }
+                if member.intake.poll_timeout() <= self.now {
+                    self.drive(index, |_, _| {});
                 }
             }
         }
+        self.members.iter().for_each(|member| member.gossip.assert_invariants(&member.pool));
     }
 
-    /// Does what a node does around each call into gossip.
+    /// Does what a node does around each call into gossip, and gives the intake one slice.
     fn drive(&mut self, index: usize, call: impl FnOnce(&mut Gossip, &mut Context<'_>)) {
-        let Member { pool, gossip, view, outbox, jobs, .. } = &mut self.members[index];
+        let Member { pool, gossip, intake, forks, view, outbox, jobs, .. } =
+            &mut self.members[index];
         let clock = Clock { now: self.now, unix_ms: 0 };
-        call(gossip, &mut Context { clock, pool, view, is_ready: true, outbox });
+        call(gossip, &mut Context { clock, pool, view, intake, forks, is_ready: true, outbox });
+        intake.handle_timeout(&mut intake::Context { clock, pool, view, outbox });
+        let (of_forks, verdicts): (Vec<_>, Vec<_>) =
+            intake.take_verdicts().into_iter().partition(|verdict| verdict.origin == Origin::Fork);
+        of_forks.iter().for_each(|verdict| forks.handle_verdict(verdict, intake, pool));
+        let mut cx = Context { clock, pool, view, intake, forks, is_ready: true, outbox };
+        gossip.handle_verdicts(verdicts, &mut cx);
+        forks.poll_adopted().inspect(|links| gossip.handle_adopted(links, self.now));
         pool.restore(view, 0);
         for change in pool.drain_changes() {
             gossip.handle_pool_change(&change, self.now);
+            intake.handle_pool_change(&change);
         }
-        jobs.extend(std::iter::from_fn(|| gossip.poll_job()));
+        jobs.extend(std::iter::from_fn(|| intake.poll_job()));
         while let Some(action) = self.members[index].outbox.poll() {
             match action {
                 LinkAction::Send { link, message } => self.carry(index, link.0 as usize, &message),
@@ -198,6 +225,7 @@ impl Mesh {
     fn close(&mut self, index: usize, link: LinkId, reason: CloseReason) {
         self.closed.push((index, link.0 as usize, reason));
         self.links.remove(&(index, link.0 as usize));
+        self.members[index].intake.handle_peer_down(link);
         self.drive(index, |gossip, cx| gossip.handle_peer_down(link, cx));
     }
 

@@ -1,11 +1,11 @@
-//! Gossip between real pools. No test here runs long enough for a routine sweep to rescue it.
+//! Gossip between real pools. No test here runs long enough for a routine pool sync to rescue it.
 
+mod forks;
 mod honest;
 mod hostile;
 mod mesh;
 mod overload;
-mod sweeps;
-mod ties;
+mod sync;
 mod vacancies;
 
 use ferro_chain::Tx;

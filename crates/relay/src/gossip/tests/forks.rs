@@ -41,7 +41,7 @@ fn show_rival(
         chain.finish(job.run());
     }
     assert_eq!(chain.tip().height, 1);
-    mesh.members[member].gossip.follow_ties(&[(LinkId(neighbour), rival)], &chain, |_| &[]);
+    mesh.members[member].forks.follow(&[(LinkId(neighbour), rival)], &chain, |_| &[]);
 }
 
 #[test]

@@ -1,0 +1,225 @@
+//! The announcer: from the pool's changes to offers, once a tick and best first.
+//!
+//! There is one backlog for all neighbours. It holds references, so a version that is replaced
+//! before the tick is never mentioned.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use ferro_chain::{Tx, Txid};
+use ferro_pool::{AddCause, Change, Chunk, Pool, RemoveCause, TxKey};
+
+use super::context::{Common, Context};
+use super::id::{Fingerprint, prefix_of, sat_per_kvb};
+use super::inventory::{Inventory, TIP_SETTLES};
+use super::listing::Listing;
+use super::message::{GossipMessage, MAX_ITEMS, Offer};
+use super::slots::{PerPeer, Slot, SlotSet};
+
+/// The most offers in one tick. A longer backlog keeps its cheaper part for later.
+const OFFERS_PER_TICK: usize = 65_536;
+/// By this long after a block, nearly all neighbours have it too.
+const TIP_SPREADS: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct Announcer {
+    /// What the pool has accepted since the last tick.
+    backlog: Vec<TxKey>,
+    /// What was under some neighbours' floors just after a block, which is about to lower them, and
+    /// which neighbours.
+    under_floors: Vec<(Listing, SlotSet)>,
+    /// Parents that were offered only through a child, which has been displaced since.
+    stranded: Vec<Txid>,
+    /// What is to be offered again on this tip. Each block starts the list afresh.
+    reminders: Vec<TxKey>,
+    /// Our floor, as each neighbour was last told it.
+    told_floors: PerPeer<u64>,
+}
+
+/// A listing of this tick, and who is to hear of it.
+struct Announcement {
+    listing: Listing,
+    audience: SlotSet,
+    again: bool,
+}
+
+impl Announcer {
+    pub(super) fn add_peer(&mut self, slot: Slot, common: &Common, cx: &mut Context<'_>) {
+        self.told_floors.insert(slot, 0);
+        self.tell_floor(slot, common, cx);
+    }
+
+    pub(super) fn remove_peer(&mut self, slot: Slot) {
+        self.told_floors.remove(slot);
+    }
+
+    pub(super) fn is_busy(&self) -> bool {
+        !self.backlog.is_empty() || !self.under_floors.is_empty() || !self.stranded.is_empty()
+    }
+
+    pub(super) fn handle_pool_change(&mut self, change: &Change, inventory: &mut Inventory) {
+        match *change {
+            // Whoever saw the old branch has its transactions already.
+            Change::Added { cause: AddCause::Returned, .. }
+            | Change::Removed { cause: RemoveCause::Confirmed, .. } => {}
+            Change::Added { key, ref tx, cause } => {
+                let again =
+                    cause == AddCause::Restored || inventory.refusals.contains(Fingerprint::of(tx));
+                self.queue(key, tx, again, inventory);
+            }
+            Change::Removed { ref tx, .. } => {
+                let parents = tx.outpoints().map(|outpoint| outpoint.txid);
+                let has_rider = |txid: &Txid| inventory.recent.has_rider(prefix_of(*txid));
+                self.stranded.extend(parents.filter(has_rider));
+            }
+        }
+    }
+
+    pub(super) fn handle_tip_change(&mut self) {
+        self.reminders.clear();
+    }
+
+    /// Offers a pooled transaction's chunk to every neighbour once more.
+    pub(super) fn reoffer(&mut self, key: TxKey, pool: &Pool, inventory: &mut Inventory) {
+        for entry in pool.chunk_of(key).iter().flat_map(Chunk::entries) {
+            self.queue(entry.key, entry.tx, true, inventory);
+        }
+    }
+
+    /// As [`reoffer`](Self::reoffer), once the neighbours have had time to reach our new tip.
+    pub(super) fn remind(&mut self, keys: impl Iterator<Item = TxKey>) {
+        self.reminders.extend(keys);
+    }
+
+    /// Sends each neighbour the part of the backlog that it does not know of, and tells `offered`
+    /// how many bytes that comes to.
+    pub(super) fn tick(
+        &mut self,
+        common: &mut Common,
+        cx: &mut Context<'_>,
+        mut offered: impl FnMut(Slot, u64),
+    ) {
+        let tip_age = common.inventory.tip_age(cx.clock.now);
+        if tip_age >= TIP_SPREADS {
+            for key in std::mem::take(&mut self.reminders) {
+                self.reoffer(key, cx.pool, &mut common.inventory);
+            }
+        }
+        let everyone = self.told_floors.slots();
+        let listings = self.take_listings(&mut common.inventory, cx.pool);
+        let floor_of = |slot| (common.neighbours[slot].floor_sat_per_kvb, slot);
+        let mut floors: Vec<(u64, Slot)> = everyone.iter().map(floor_of).collect();
+        floors.sort_unstable();
+        let mut interested = everyone;
+        let mut announcements = Vec::with_capacity(listings.len());
+        for (listing, to) in listings {
+            while let Some((_, slot)) = floors.pop_if(|(floor, _)| *floor > listing.sat_per_kvb) {
+                interested.remove(slot);
+            }
+            if announcements.len() == OFFERS_PER_TICK {
+                self.backlog.push(listing.key);
+                continue;
+            }
+            let untold = (to & everyone).without(interested);
+            if !untold.is_empty() && tip_age < TIP_SETTLES {
+                self.under_floors.push((listing, untold));
+            }
+            let inventory = &mut common.inventory;
+            announcements.extend(choose_audience(listing, to & interested, inventory, cx.pool));
+        }
+        for slot in everyone.iter() {
+            self.tell_floor(slot, common, cx);
+            let bytes = [false, true].map(|again| send(slot, again, &announcements, common, cx));
+            offered(slot, bytes[0] + bytes[1]);
+        }
+    }
+
+    fn queue(&mut self, key: TxKey, tx: &Tx, again: bool, inventory: &mut Inventory) {
+        let recent = inventory.recent.touch(Fingerprint::of(tx));
+        recent.is_displaced = false;
+        if again {
+            (recent.again, recent.is_expressed, recent.known) = (true, false, SlotSet::default());
+        }
+        self.backlog.push(key);
+    }
+
+    /// All that is to be offered and to whom, best first.
+    fn take_listings(&mut self, inventory: &mut Inventory, pool: &Pool) -> Vec<(Listing, SlotSet)> {
+        let mut listings = std::mem::take(&mut self.under_floors);
+        pool.prefetch_entries(self.backlog.iter().copied());
+        let fresh = self.backlog.drain(..).filter_map(|key| Listing::of(key, pool));
+        listings.extend(fresh.map(|listing| (listing, self.told_floors.slots())));
+
+        // Otherwise anyone who can spend from a payment could hide it behind one child after another.
+        self.stranded.sort_unstable();
+        self.stranded.dedup();
+        for key in self.stranded.drain(..).filter_map(|txid| pool.key_of(&txid)) {
+            if let Some(listing) = Listing::without_descendants(key, pool)
+                && let Some(recent) = inventory.recent.find(listing.fingerprint)
+            {
+                let to = std::mem::take(&mut recent.rides_to);
+                recent.known = recent.known.without(to);
+                listings.push((listing, to));
+            }
+        }
+        listings.sort_by_key(|(listing, _)| Reverse(listing.sat_per_kvb));
+        listings
+    }
+
+    fn tell_floor(&mut self, slot: Slot, common: &Common, cx: &mut Context<'_>) {
+        let (told, sat_per_kvb) = (&mut self.told_floors[slot], sat_per_kvb(cx.pool.floor()));
+        // A full pool's floor creeps up with every eviction, which is not worth a message each.
+        if !(*told..=*told + *told / 64).contains(&sat_per_kvb) {
+            *told = sat_per_kvb;
+            common.send(slot, GossipMessage::Floor { sat_per_kvb }, cx.outbox);
+        }
+    }
+}
+
+/// Marks a listing as known to all who are `interested`, and with it any ancestor that has not been
+/// offered to them: that rides along when the listing is fetched.
+fn choose_audience(
+    listing: Listing,
+    interested: SlotSet,
+    inventory: &mut Inventory,
+    pool: &Pool,
+) -> Option<Announcement> {
+    if interested.is_empty() || pool.tx(listing.key).is_none() {
+        return None;
+    }
+    let recent = inventory.recent.touch(listing.fingerprint);
+    let (audience, again) = (interested.without(recent.known), recent.again);
+    recent.known |= interested;
+    let known = recent.known;
+    for tx in pool.ancestors(listing.key).filter_map(|key| pool.tx(key)) {
+        if let Some(ancestor) = inventory.recent.find(Fingerprint::of(tx)) {
+            let riding_to = audience.without(ancestor.known);
+            if !riding_to.is_empty() {
+                ancestor.rides_with = listing.fingerprint.prefix;
+                ancestor.rides_to |= riding_to;
+            }
+            ancestor.known |= known;
+        }
+    }
+    (!audience.is_empty()).then_some(Announcement { listing, audience, again })
+}
+
+/// Returns the bytes that it offered.
+fn send(
+    slot: Slot,
+    again: bool,
+    all: &[Announcement],
+    common: &Common,
+    cx: &mut Context<'_>,
+) -> u64 {
+    let salt = common.neighbours[slot].our_salt;
+    let its = all.iter().filter(|each| each.again == again && each.audience.contains(slot));
+    let mut offers = its.map(|each| each.listing.offer(salt)).peekable();
+    let mut bytes = 0;
+    while offers.peek().is_some() {
+        let offers: Vec<Offer> = offers.by_ref().take(MAX_ITEMS).collect();
+        bytes += offers.iter().map(Offer::most_bytes).sum::<u64>();
+        common.send(slot, GossipMessage::Announce { again, offers }, cx.outbox);
+    }
+    bytes
+}

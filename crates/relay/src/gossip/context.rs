@@ -1,0 +1,44 @@
+//! What every part of gossip can see.
+
+use ferro_chain::ChainView;
+use ferro_pool::Pool;
+
+use super::inventory::Inventory;
+use super::message::GossipMessage;
+use super::neighbour::Neighbours;
+use super::slots::Slot;
+use super::stats::GossipStats;
+use crate::forks::Forks;
+use crate::intake::Intake;
+use crate::{Clock, Outbox};
+
+/// The rest of the node, as gossip sees it for the length of one call.
+pub struct Context<'a> {
+    /// The time.
+    pub clock: Clock,
+    /// The pool, which gossip reads.
+    pub pool: &'a mut Pool,
+    /// The chain under the pool.
+    pub view: &'a dyn ChainView,
+    /// Where packages go to be judged.
+    pub intake: &'a mut Intake,
+    /// What is known of rival branches.
+    pub forks: &'a Forks,
+    /// Whether the node has caught up with the chain. Until then it fetches nothing.
+    pub is_ready: bool,
+    /// Where messages go.
+    pub outbox: &'a mut Outbox,
+}
+
+/// What the parts have in common: who the neighbours are, and who has which transaction.
+pub(super) struct Common {
+    pub(super) neighbours: Neighbours,
+    pub(super) inventory: Inventory,
+    pub(super) stats: GossipStats,
+}
+
+impl Common {
+    pub(super) fn send(&self, slot: Slot, message: GossipMessage, outbox: &mut Outbox) {
+        outbox.send(self.neighbours[slot].link, message);
+    }
+}

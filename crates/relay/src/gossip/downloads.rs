@@ -1,0 +1,444 @@
+//! From offers to the intake: what to ask each peer, and what follows from each verdict.
+//!
+//! Each peer's offer is settled with that peer alone, in at most three questions:
+//!
+//! 1. *Fetch* brings the transaction with the ancestors that the peer thinks we lack.
+//! 2. If the same transaction was refused in some package, *compare* asks whether the peer has any
+//!    relative or witness that was not in that package. Usually it has none, and that is the end.
+//! 3. *Whole* brings the transaction with all its relatives.
+//!
+//! What one peer sent is never judged together with what another sent, so a spoiled copy can cost an
+//! honest offer one more round trip, and nothing else.
+
+use std::time::Duration;
+
+use ferro_chain::Tx;
+use ferro_pool::{Accepted, Pool, Refusal, Standing};
+
+use super::context::{Common, Context};
+use super::id::{Fingerprint, Magnitude, ShortId, prefix_of};
+use super::message::{GossipMessage, MAX_ITEMS, Offer, Package, Scope, bytes_of};
+use super::neighbour::OFFER_COST_BYTES;
+use super::requests::{Answered, MAX_WAIT, Needs, Outcome, Question, Source, Tracker, Want};
+use super::settings::Settings;
+use super::slots::{PerPeer, Slot};
+use crate::forks::Forks;
+use crate::intake::{self, Arrival, Origin, Verdict};
+use crate::{LinkId, Moment};
+
+/// How long an orphan waits for a parent that has been asked for, before we ask for it again.
+const PARENT_WAIT: Duration = Duration::from_millis(200);
+/// What an accepted transaction earns back. It pays for 32 offers, so a peer that is first with a
+/// fair share of the traffic can offer all of it, at any rate.
+const ACCEPTED_CREDIT_BYTES: u64 = 32 * OFFER_COST_BYTES;
+/// The premature offers that are kept for one peer. This bounds what it gains by claiming a branch
+/// that it withholds.
+const PREMATURE_WANTS: usize = 4_096;
+
+pub(super) struct Downloads {
+    pub(super) tracker: Tracker,
+    /// What awaits its verdict, by token. The intake's queue bounds it.
+    pending: Vec<Option<Pending>>,
+    free_tokens: Vec<usize>,
+    /// Offers that spend from a rival branch which the peer is on, and which we do not have yet.
+    premature: PerPeer<Vec<Want>>,
+    /// Pooled transactions that came by express, and from whom.
+    to_pass_on: Vec<(ShortId, Slot)>,
+    /// The prefixes of all that was ever refused, if [`Settings::refuse_by_witness`] is off.
+    undefended_txids: Option<Vec<u32>>,
+}
+
+struct Pending {
+    slot: Slot,
+    request: Request,
+}
+
+enum Request {
+    Answered(Answered),
+    /// It was pushed, and this is the offer that would have brought it.
+    Pushed(Want),
+}
+
+/// Answers the tracker's questions from what the node holds.
+struct Lookup<'a> {
+    common: &'a mut Common,
+    pool: &'a Pool,
+    forks: &'a Forks,
+    to_pass_on: &'a mut Vec<(ShortId, Slot)>,
+    undefended_txids: &'a [u32],
+}
+
+impl Needs for Lookup<'_> {
+    fn floor(&self) -> Magnitude {
+        Magnitude::of_feerate(self.pool.floor())
+    }
+
+    fn prefetch(&self, prefixes: impl Iterator<Item = u32>) {
+        self.common.inventory.prefetch(prefixes);
+    }
+
+    fn question(&mut self, slot: Slot, want: &Want) -> Option<Question> {
+        let offered @ (id, salt) = (want.offer.id, self.common.neighbours[slot].salt());
+        let inventory = &mut self.common.inventory;
+        let is_recent = inventory.recent.find_offered(id, salt).is_some_and(|recent| {
+            recent.known.insert(slot);
+            !recent.is_displaced
+        });
+        if is_recent || inventory.find_pooled(offered, self.pool).is_some() {
+            self.to_pass_on.extend((want.source == Source::Express).then_some((id, slot)));
+            return None;
+        }
+        let has_tag = |digest| salt.shorten(Fingerprint { prefix: id.prefix, digest }) == id;
+        if want.source != Source::Fresh && inventory.has_just_confirmed(offered)
+            || self.forks.has_confirmed(id.prefix, has_tag)
+            || self.undefended_txids.contains(&id.prefix)
+        {
+            return None;
+        }
+        let refused = inventory.find_refused(offered).map(|refused| &refused.relatives);
+        match (want.question, refused) {
+            (Question::Whole(scope), _) | (Question::Compare(scope), None) => {
+                Some(Question::Whole(scope))
+            }
+            (Question::Fetch, None) => Some(Question::Fetch),
+            (Question::Fetch, Some(_)) if want.source == Source::Again => Some(Question::Fetch),
+            (_, Some(relatives)) => relatives.as_ref().map(|(scope, _)| Question::Compare(*scope)),
+        }
+    }
+}
+
+impl Downloads {
+    pub(super) fn new(settings: &Settings, seed: u64) -> Self {
+        Self {
+            tracker: Tracker::new(settings, seed),
+            pending: Vec::new(),
+            free_tokens: Vec::new(),
+            premature: PerPeer::default(),
+            to_pass_on: Vec::new(),
+            undefended_txids: (!settings.refuse_by_witness).then(Vec::new),
+        }
+    }
+
+    pub(super) fn add_peer(&mut self, slot: Slot, link: LinkId, is_stranger: bool) {
+        self.tracker.add_peer(slot, link, is_stranger);
+        self.premature.insert(slot, Vec::new());
+    }
+
+    pub(super) fn remove_peer(&mut self, slot: Slot) {
+        self.tracker.remove_peer(slot);
+        self.premature.remove(slot);
+        self.to_pass_on.retain(|(_, from)| *from != slot);
+    }
+
+    pub(super) fn handle_offers(
+        &mut self,
+        slot: Slot,
+        (offers, source): (&[Offer], Source),
+        common: &mut Common,
+        cx: &Context<'_>,
+    ) {
+        let (tracker, mut lookup) = self.split(common, cx);
+        tracker.offer(slot, offers, source, &mut lookup, cx.clock.now);
+    }
+
+    pub(super) fn handle_deliveries(
+        &mut self,
+        slot: Slot,
+        packages: Vec<Package>,
+        common: &mut Common,
+        cx: &mut Context<'_>,
+    ) -> Result<(), &'static str> {
+        let (now, salt) = (cx.clock.now, common.neighbours[slot].salt());
+        self.tracker.time_answers(slot, now);
+        for package in packages {
+            let answered = self.tracker.answer(slot, bytes_of(&package), now);
+            let answered = answered.ok_or("a delivery that was not asked for")?;
+            let Want { offer, question, .. } = answered.want;
+            common.stats.bodies += package.len() as u64;
+            let target = package.iter().find(|tx| salt.short_id(tx) == offer.id).cloned();
+            let result = match (question, target) {
+                (Question::Compare(_), _) if package.is_empty() => (Outcome::Neutral, None),
+                (Question::Compare(scope), _) => (Outcome::Neutral, Some(Question::Whole(scope))),
+                (_, Some(target)) => {
+                    common.neighbours.refund(slot, OFFER_COST_BYTES);
+                    self.submit(slot, Request::Answered(answered), (&target, package), common, cx);
+                    continue;
+                }
+                (_, None) => {
+                    common.stats.gone += 1;
+                    (Outcome::Useless, None)
+                }
+            };
+            let (tracker, mut lookup) = self.split(common, cx);
+            tracker.finish(slot, answered, result, &mut lookup, now);
+            if result.0 == Outcome::Useless && !package.is_empty() {
+                return Err("a delivery without the transaction asked for");
+            }
+        }
+        Ok(())
+    }
+
+    /// A push is judged beside the requests, and makes no offer wait.
+    pub(super) fn handle_push(
+        &mut self,
+        slot: Slot,
+        (target, package): (&Tx, Package),
+        common: &mut Common,
+        cx: &mut Context<'_>,
+    ) {
+        let (id, bytes) = (common.neighbours[slot].salt().short_id(target), bytes_of(&package));
+        let offer = Offer { id, feerate: Magnitude::MAX, size: Magnitude::of(bytes) };
+        let want = Want::new(offer, Source::Express);
+        common.stats.bodies += package.len() as u64;
+        if self.split(common, cx).1.question(slot, &want).is_some() {
+            return self.submit(slot, Request::Pushed(want), (target, package), common, cx);
+        }
+        common.stats.duplicate_bodies += package.len() as u64;
+        common.neighbours[slot].stats.wasted_bytes += bytes;
+    }
+
+    pub(super) fn handle_verdict(
+        &mut self,
+        verdict: Verdict,
+        common: &mut Common,
+        cx: &mut Context<'_>,
+    ) {
+        let (now, prefix) = (cx.clock.now, prefix_of(verdict.target.txid()));
+        let Origin::Gossip(link) = verdict.origin else { return };
+        let pending = verdict.token.map(|token| self.take_pending(token));
+        let Some(slot) = common.neighbours.slot_of(link) else {
+            if let Some(Pending { slot, request: Request::Answered(_) }) = pending {
+                self.tracker.hold(slot, prefix, Moment::START);
+            }
+            return;
+        };
+        let want = pending.as_ref().map(|pending| pending.request.want());
+        let result = match (&verdict.outcome, want) {
+            (intake::Outcome::Accepted(accepted), _) => {
+                self.note_accepted(slot, &verdict, accepted, want, common);
+                (Outcome::Pooled, None)
+            }
+            (intake::Outcome::Refused { refusal, lacks }, Some(want)) => {
+                let result =
+                    self.note_refused((slot, want), &verdict, (refusal, *lacks), common, cx);
+                if result.0 != Outcome::Neutral {
+                    *common.stats.refusals.entry(refusal.reason.as_str()).or_default() += 1;
+                    common.neighbours[slot].stats.wasted_bytes += bytes_of(&verdict.txs);
+                }
+                result
+            }
+            (intake::Outcome::Refused { refusal, .. }, None) if !refusal.missing.is_empty() => {
+                return;
+            }
+            (intake::Outcome::Invalid(refusal), _) => {
+                *common.stats.refusals.entry(refusal.reason.as_str()).or_default() += 1;
+                (Outcome::Useless, None)
+            }
+            (intake::Outcome::Dropped, Some(want)) => (Outcome::Useless, Some(want.question)),
+            _ => (Outcome::Useless, None),
+        };
+        let (tracker, mut lookup) = self.split(common, cx);
+        match (pending.map(|pending| pending.request), result) {
+            (Some(Request::Answered(answered)), _) => {
+                tracker.finish(slot, answered, result, &mut lookup, now);
+            }
+            (Some(Request::Pushed(want)), (_, Some(question))) => {
+                // What it pays is not known, and it must not get ahead of the peer's real offers.
+                let offer = Offer { feerate: lookup.floor(), ..want.offer };
+                tracker.pursue(
+                    slot,
+                    Want::new(offer, want.source).asking(question),
+                    &mut lookup,
+                    now,
+                );
+            }
+            (Some(Request::Pushed(_)), (Outcome::Pooled, _)) => {
+                common.neighbours.refund(slot, bytes_of(&verdict.txs));
+            }
+            (Some(Request::Pushed(_)), _) => {}
+            (None, _) => tracker.end_hold(prefix),
+        }
+    }
+
+    /// Asks again for the premature offers of each peer whose branch is no longer on its way.
+    pub(super) fn recall_premature(&mut self, common: &Common, forks: &Forks) {
+        for slot in self.premature.slots().iter() {
+            if !self.premature[slot].is_empty()
+                && !forks.awaits_branch_of(common.neighbours[slot].link)
+            {
+                self.tracker.reopen(slot);
+                for want in std::mem::take(&mut self.premature[slot]) {
+                    self.tracker.enqueue(slot, want.asking(Question::Whole(Scope::Ancestors)));
+                }
+            }
+        }
+    }
+
+    /// Does a slice of the tracker's work, and sends the requests that it has made.
+    pub(super) fn work(&mut self, common: &mut Common, cx: &mut Context<'_>) {
+        if self.tracker.has_work() {
+            let (tracker, mut lookup) = self.split(common, cx);
+            tracker.work(&mut lookup, cx.clock.now);
+        }
+        self.tracker.take_unsent(|slot, wants| {
+            let mut wants = wants.peekable();
+            while let Some(want) = wants.next() {
+                let (id, whole_chunks) = (want.offer.id, want.source == Source::Sync);
+                let message = match want.question {
+                    Question::Fetch => {
+                        let is_alike = |next: &&Want| {
+                            next.question == Question::Fetch
+                                && (next.source == Source::Sync) == whole_chunks
+                        };
+                        let alike = std::iter::from_fn(|| wants.next_if(is_alike));
+                        let ids = [want].into_iter().chain(alike).map(|want| want.offer.id);
+                        GossipMessage::Fetch { whole_chunks, ids: ids.take(MAX_ITEMS).collect() }
+                    }
+                    Question::Compare(scope) | Question::Whole(scope) => {
+                        common.stats.completions += 1;
+                        let refused =
+                            common.inventory.find_refused((id, common.neighbours[slot].salt()));
+                        let known = refused.and_then(|refused| refused.relatives.as_ref());
+                        let known = known.filter(|_| want.question == Question::Compare(scope));
+                        let have = known.map_or_else(Vec::new, |(_, digests)| digests.to_vec());
+                        GossipMessage::Complete { id, scope, have }
+                    }
+                };
+                common.send(slot, message, cx.outbox);
+            }
+        });
+    }
+
+    pub(super) fn has_work(&self) -> bool {
+        self.tracker.has_work() || !self.to_pass_on.is_empty()
+    }
+
+    /// Takes what came by express and is pooled, each with its sender.
+    pub(super) fn take_express(&mut self) -> impl Iterator<Item = (ShortId, Slot)> {
+        self.to_pass_on.drain(..)
+    }
+
+    fn submit(
+        &mut self,
+        slot: Slot,
+        request: Request,
+        (target, txs): (&Tx, Package),
+        common: &Common,
+        cx: &mut Context<'_>,
+    ) {
+        let (link, priority) =
+            (common.neighbours[slot].link, request.want().offer.feerate.0.into());
+        let token = self.free_tokens.pop().unwrap_or_else(|| {
+            self.pending.push(None);
+            self.pending.len() - 1
+        });
+        self.pending[token] = Some(Pending { slot, request });
+        let (origin, token, target) = (Origin::Gossip(link), token as u64, target.txid());
+        cx.intake.submit(Arrival { origin, token, txs, target, priority }, cx.pool);
+    }
+
+    fn take_pending(&mut self, token: u64) -> Pending {
+        self.free_tokens.push(token as usize);
+        self.pending[token as usize].take().expect("each token gets one verdict")
+    }
+
+    fn note_accepted(
+        &mut self,
+        slot: Slot,
+        verdict: &Verdict,
+        accepted: &Accepted,
+        want: Option<Want>,
+        common: &mut Common,
+    ) {
+        let source = want.map(|want| want.source);
+        for (tx, member) in verdict.txs.iter().zip(&accepted.members) {
+            if matches!(member.standing, Standing::Added | Standing::Swapped) {
+                common.stats.accepted += 1;
+                common.neighbours[slot].stats.accepted += 1;
+                common.neighbours.refund(slot, ACCEPTED_CREDIT_BYTES);
+            } else {
+                common.stats.duplicate_bodies += 1;
+                common.neighbours[slot].stats.wasted_bytes += u64::from(tx.size());
+            }
+            if member.chunk_feerate.is_some() && !matches!(member.standing, Standing::OtherWtxid(_))
+            {
+                let recent = common.inventory.recent.touch(Fingerprint::of(tx));
+                recent.known.insert(slot);
+                recent.again |= source == Some(Source::Again);
+                recent.is_displaced = false;
+            } else {
+                common.inventory.refusals.insert_loser(tx);
+            }
+        }
+        let express = want.filter(|want| want.source == Source::Express);
+        self.to_pass_on.extend(express.map(|want| (want.offer.id, slot)));
+    }
+
+    /// Remembers a refusal, and says what to ask the same peer next.
+    fn note_refused(
+        &mut self,
+        (slot, want): (Slot, Want),
+        verdict: &Verdict,
+        (refusal, lacks): (&Refusal, Option<Scope>),
+        common: &mut Common,
+        cx: &Context<'_>,
+    ) -> (Outcome, Option<Question>) {
+        if let Some(txids) = self.undefended_txids.as_mut().filter(|it| it.len() < MAX_ITEMS) {
+            txids.extend(verdict.txs.iter().map(|tx| prefix_of(tx.txid())));
+        }
+        let package = (&verdict.target, &verdict.txs[..]);
+        let is_remembered =
+            common.inventory.refusals.insert_judged(package, refusal, lacks, cx.pool);
+        let is_answered = |scope| matches!(want.question, Question::Whole(asked) if asked >= scope);
+        let scope = lacks.filter(|scope| !is_answered(*scope));
+        let compare = if is_remembered { Question::Compare } else { Question::Whole };
+        let Some(missing) = refusal.missing.first() else {
+            return (Outcome::Useless, scope.map(compare));
+        };
+        if cx.forks.awaits_branch_of(common.neighbours[slot].link) {
+            let wants = &mut self.premature[slot];
+            wants.extend((wants.len() < PREMATURE_WANTS).then_some(want));
+            return (Outcome::Premature, scope.map(compare));
+        }
+        // The intake tries an orphan again by itself when the parent is pooled.
+        if let Some(has_come) = self.tracker.has_come(prefix_of(missing.txid))
+            && want.source != Source::Express
+        {
+            let until = cx.clock.now + if has_come { MAX_WAIT } else { PARENT_WAIT };
+            self.tracker.hold(slot, want.offer.id.prefix, until);
+            return (Outcome::Neutral, scope.map(Question::Whole));
+        }
+        (Outcome::Useless, scope.map(Question::Whole))
+    }
+
+    fn split<'a>(
+        &'a mut self,
+        common: &'a mut Common,
+        cx: &'a Context<'_>,
+    ) -> (&'a mut Tracker, Lookup<'a>) {
+        let lookup = Lookup {
+            common,
+            pool: cx.pool,
+            forks: cx.forks,
+            to_pass_on: &mut self.to_pass_on,
+            undefended_txids: self.undefended_txids.as_deref().unwrap_or_default(),
+        };
+        (&mut self.tracker, lookup)
+    }
+
+    #[cfg(test)]
+    pub(super) fn assert_invariants(&self) {
+        let pending = || self.pending.iter().flatten();
+        assert_eq!(pending().count() + self.free_tokens.len(), self.pending.len());
+        self.tracker.assert_invariants(pending().map(|it| (it.slot, it.request.want())));
+    }
+}
+
+impl Request {
+    fn want(&self) -> Want {
+        match self {
+            Self::Answered(answered) => answered.want,
+            Self::Pushed(want) => *want,
+        }
+    }
+}

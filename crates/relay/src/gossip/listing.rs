@@ -1,0 +1,78 @@
+//! Which pooled transactions are offered, and at what feerate and size.
+
+use ferro_chain::Tx;
+use ferro_linearize::FeeRate;
+use ferro_pool::{Pool, TxKey};
+use smallvec::SmallVec;
+
+use super::id::{Fingerprint, Magnitude, Salt, sat_per_kvb};
+use super::message::Offer;
+
+/// An [`Offer`] before it is salted for a link.
+#[derive(Clone, Copy)]
+pub(super) struct Listing {
+    pub(super) key: TxKey,
+    pub(super) fingerprint: Fingerprint,
+    pub(super) sat_per_kvb: u64,
+    feerate: Magnitude,
+    size: Magnitude,
+}
+
+impl Listing {
+    /// Lists a pooled transaction, unless its chunk may not be relayed or it has a child in that
+    /// chunk. Whoever holds the child holds the parent too, so one offer does for both.
+    pub(super) fn of(key: TxKey, pool: &Pool) -> Option<Self> {
+        let (tx, chunk) = (pool.tx(key)?, pool.chunk_of(key)?);
+        let mut bytes = u64::from(tx.size());
+        if chunk.feerate().size != tx.vsize() {
+            let mates: SmallVec<[TxKey; 4]> = chunk.keys().collect();
+            if pool.descendants(key).any(|descendant| mates.contains(&descendant)) {
+                return None;
+            }
+            bytes = chunk.entries().map(|mate| u64::from(mate.tx.size())).sum();
+        }
+        Self::new(key, tx, (chunk.feerate(), bytes), pool)
+    }
+
+    /// Lists a transaction for what it pays with its ancestors, whatever its descendants add.
+    pub(super) fn without_descendants(key: TxKey, pool: &Pool) -> Option<Self> {
+        let (mut fee_sat, mut vbytes, mut bytes) = (0, 0, 0);
+        for entry in pool.ancestors(key).chain([key]).filter_map(|key| pool.entry(key)) {
+            fee_sat += entry.fee_sat;
+            vbytes += entry.tx.vsize();
+            bytes += u64::from(entry.tx.size());
+        }
+        let tx = pool.tx(key)?;
+        Self::new(key, tx, (FeeRate::new(fee_sat.try_into().ok()?, vbytes), bytes), pool)
+    }
+
+    /// Lists a transaction at its chunk's feerate, whatever else is in the chunk.
+    pub(super) fn with_bytes(key: TxKey, bytes: u64, pool: &Pool) -> Option<Self> {
+        Self::new(key, pool.tx(key)?, (pool.chunk_feerate(key)?, bytes), pool)
+    }
+
+    pub(super) fn offer(&self, salt: Salt) -> Offer {
+        Offer { id: salt.shorten(self.fingerprint), feerate: self.feerate, size: self.size }
+    }
+
+    /// The same listing, for the head of the receiver's queue.
+    pub(super) fn put_first(self) -> Self {
+        Self { feerate: Magnitude::MAX, ..self }
+    }
+
+    fn new(key: TxKey, tx: &Tx, (feerate, bytes): (FeeRate, u64), pool: &Pool) -> Option<Self> {
+        let sat_per_kvb = sat_per_kvb(feerate);
+        is_relayable(feerate, pool).then(|| Self {
+            key,
+            fingerprint: Fingerprint::of(tx),
+            sat_per_kvb,
+            feerate: Magnitude::of(sat_per_kvb),
+            size: Magnitude::of(bytes),
+        })
+    }
+}
+
+/// A chunk under the minimum feerate is a parent whose child has gone. It is never relayed.
+pub(super) fn is_relayable(chunk_feerate: FeeRate, pool: &Pool) -> bool {
+    chunk_feerate.cmp_rate(pool.limits().min_relay_feerate()).is_ge()
+}

@@ -1,0 +1,56 @@
+//! What goes into a package. The sender decides, so a parent that cannot pay for itself never
+//! travels alone.
+
+use ferro_pool::{Chunk, Pool, TxKey};
+
+use super::id::{Fingerprint, sat_per_kvb};
+use super::listing::is_relayable;
+use super::message::{Package, Scope};
+use super::recent::Recents;
+use super::slots::Slot;
+
+/// A transaction with the ancestors that rode along with its offer, or that the peer has not been
+/// told of. An ancestor that is no longer recent has had time to reach everyone.
+pub(super) fn with_unknown_ancestors(
+    key: TxKey,
+    slot: Slot,
+    recents: &mut Recents,
+    pool: &Pool,
+) -> Package {
+    let Some(tx) = pool.tx(key) else { return Package::new() };
+    let mut package = package_of(pool.ancestors(key), pool);
+    package.retain(|ancestor| {
+        recents.find(Fingerprint::of(ancestor)).is_some_and(|recent| {
+            let rides =
+                recent.rides_with == Fingerprint::of(tx).prefix && recent.rides_to.remove(slot);
+            let is_unknown = !recent.known.contains(slot);
+            recent.known.insert(slot);
+            rides || is_unknown
+        })
+    });
+    package.push(tx.clone());
+    package
+}
+
+pub(super) fn whole_chunk(key: TxKey, pool: &Pool) -> Package {
+    package_of(pool.chunk_of(key).iter().flat_map(Chunk::keys), pool)
+}
+
+/// A transaction with all its ancestors and, if the scope is its cluster, with every other relative
+/// that pays at least `floor_sat_per_kvb`.
+pub(super) fn with_relatives(
+    key: TxKey,
+    scope: Scope,
+    floor_sat_per_kvb: u64,
+    pool: &Pool,
+) -> Package {
+    let ancestors: Vec<TxKey> = pool.ancestors(key).collect();
+    let pays = |feerate| sat_per_kvb(feerate) >= floor_sat_per_kvb && is_relayable(feerate, pool);
+    let may_help = |other| scope == Scope::Cluster && pool.chunk_feerate(other).is_some_and(pays);
+    let is_wanted = |other: &TxKey| *other == key || ancestors.contains(other) || may_help(*other);
+    package_of(pool.cluster_of(key).filter(is_wanted), pool)
+}
+
+fn package_of(keys: impl IntoIterator<Item = TxKey>, pool: &Pool) -> Package {
+    keys.into_iter().filter_map(|key| pool.tx(key).cloned()).collect()
+}

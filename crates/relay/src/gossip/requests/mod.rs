@@ -1,0 +1,469 @@
+//! The request tracker: which peer is asked for which offer, and when.
+//!
+//! Half of a node's neighbours offer it each transaction, and it should download one copy. So an
+//! offer waits while another peer is being asked for the same prefix. That wait is the only way in
+//! which one peer can affect another's offers, and it is bounded:
+//!
+//! > **An offer waits for other peers for at most [`MAX_WAIT`] in all.** It is asked for at the next
+//! > tick after that, or as soon as its own peer's window has room for it.
+//!
+//! This holds for any number of identities, inbound or outbound, whatever they offer, deliver or
+//! withhold, because the deadline belongs to the offer and nothing moves it. Windows and queues are
+//! each peer's own, so lies about feerates or sizes and floods of bogus offers stay with the liar.
+//! Only a node that is itself short of CPU adds to the wait, by at most two seconds (see [`GRACE`]).
+//!
+//! The usual wait is much shorter. A late or useless answer passes the turn to the best of those who
+//! wait, and nobody waits for a peer with a worse record.
+
+#[cfg(test)]
+mod tests;
+mod want;
+mod window;
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use ferro_chain::hashing::KeyedHasher;
+use indexmap::IndexMap;
+use smallvec::SmallVec;
+
+use self::want::Queue;
+pub(super) use self::want::{Question, Source, Want};
+use self::window::Window;
+pub(super) use self::window::{Answered, Outcome};
+use super::id::{Magnitude, ShortId};
+use super::message::{MAX_ITEMS, Offer};
+use super::settings::Settings;
+use super::slots::{PerPeer, Slot, SlotSet};
+use crate::{LinkId, Moment};
+
+/// The longest that other peers can delay an offer. It leaves time for one slow peer to fail and
+/// for a second to answer, so that one withholder does not make us download from everyone.
+pub const MAX_WAIT: Duration = Duration::from_millis(800);
+/// Every wait is longer by this many times the lateness of our own tick, up to this much. A node
+/// that is behind cannot tell a late peer from its own backlog, and downloading everything twice
+/// would keep it behind.
+const GRACE: (u32, Duration) = (8, Duration::from_secs(2));
+/// The offers of one peer that can be queued, and of all together. Past this the cheaper half is
+/// dropped, so a flood costs bounded memory and never pushes out what pays better.
+const QUEUED_WANTS: (usize, usize) = (1 << 16, 1 << 21);
+/// The wants that one call takes from a queue or from ended waits, so that a flood of offers cannot
+/// make a long turn.
+const WANTS_PER_TURN: usize = MAX_ITEMS;
+/// Queued wants are looked up this many at a time, so that their cache misses overlap.
+const LOOKED_UP_AT_ONCE: usize = 64;
+/// The offers of one peer that wait under one prefix. More need ground ids, and do not wait.
+const WAITING_PER_PEER: usize = 2;
+/// A peer that owes an answer for this long will never be asked again, so its link is useless.
+const ABANDON: Duration = Duration::from_secs(30);
+/// The requests that all peers together may owe, if [`Settings::limit_each_peer`] is off.
+const UNDEFENDED_WINDOW: usize = 1024;
+
+/// What the node still lacks.
+pub(super) trait Needs {
+    /// The least feerate that is of any use.
+    fn floor(&self) -> Magnitude;
+    /// Warms the cache for [`question`](Self::question).
+    fn prefetch(&self, prefixes: impl Iterator<Item = u32>);
+    /// What to ask this peer about its offer, if that could bring anything.
+    fn question(&mut self, slot: Slot, want: &Want) -> Option<Question>;
+}
+
+pub(super) struct Tracker {
+    settings: Settings,
+    peers: PerPeer<Peer>,
+    /// By prefix. Its entries lie together, for the cache's sake. The windows bound their number.
+    flights: IndexMap<u32, Flight, KeyedHasher>,
+    /// When to look at each flight that has someone waiting. Stale entries are skipped.
+    timers: BinaryHeap<Reverse<(Moment, u32)>>,
+    /// Timers up to here are due. It is the time of the last tick, less the grace.
+    horizon: Moment,
+    grace: Duration,
+    offers_seen: u32,
+    /// The peers that have requests to be sent, and those whose queue can go on.
+    unsent: SlotSet,
+    draining: SlotSet,
+    /// The peers whose offers have been dropped, and how many offers.
+    shed: (SlotSet, u64),
+}
+
+struct Peer {
+    link: LinkId,
+    is_stranger: bool,
+    window: Window,
+    queue: Queue,
+}
+
+/// The request that offers with one prefix wait for.
+struct Flight {
+    /// Who was asked last, and for what. It is nobody while an orphan waits for its parent.
+    asked: Option<(Slot, ShortId)>,
+    /// When that has taken too long.
+    until: Moment,
+    /// The earliest of its entries in `timers`.
+    timer: Moment,
+    waiting: SmallVec<[Waiting; 3]>,
+}
+
+#[derive(Clone, Copy)]
+struct Waiting {
+    slot: Slot,
+    /// Tells the peer from a later one in the same slot.
+    link: LinkId,
+    want: Want,
+}
+
+impl Flight {
+    fn new() -> Self {
+        Self { asked: None, until: Moment::START, timer: Moment::NEVER, waiting: SmallVec::new() }
+    }
+
+    fn is_asking(&self, slot: Slot) -> bool {
+        self.asked.is_some_and(|(asked, _)| asked == slot)
+    }
+
+    fn end(&self) -> Moment {
+        self.waiting.iter().map(|it| it.want.deadline).fold(self.until, Moment::min)
+    }
+
+    /// Makes sure that the flight is looked at by `when`.
+    fn wake(&mut self, prefix: u32, when: Moment, timers: &mut BinaryHeap<Reverse<(Moment, u32)>>) {
+        if when < self.timer {
+            self.timer = when;
+            timers.push(Reverse((when, prefix)));
+        }
+    }
+}
+
+impl Tracker {
+    pub(super) fn new(settings: &Settings, seed: u64) -> Self {
+        Self {
+            settings: settings.clone(),
+            peers: PerPeer::default(),
+            flights: IndexMap::with_hasher(KeyedHasher::new(seed)),
+            timers: BinaryHeap::new(),
+            horizon: Moment::START,
+            grace: Duration::ZERO,
+            offers_seen: 0,
+            unsent: SlotSet::default(),
+            draining: SlotSet::default(),
+            shed: Default::default(),
+        }
+    }
+
+    pub(super) fn add_peer(&mut self, slot: Slot, link: LinkId, is_stranger: bool) {
+        let (window, queue) = (Window::new(is_stranger), Queue::default());
+        self.peers.insert(slot, Peer { link, is_stranger, window, queue });
+    }
+
+    /// Forgets a peer. Whoever waited for what it owed goes on.
+    pub(super) fn remove_peer(&mut self, slot: Slot) {
+        self.unsent.remove(slot);
+        self.draining.remove(slot);
+        self.shed.0.remove(slot);
+        for want in self.peers.remove(slot).window.owed() {
+            self.hold(slot, want.offer.id.prefix, Moment::START);
+        }
+    }
+
+    /// Takes a message's worth of offers.
+    pub(super) fn offer(
+        &mut self,
+        slot: Slot,
+        offers: &[Offer],
+        source: Source,
+        needs: &mut impl Needs,
+        now: Moment,
+    ) {
+        // Far past capacity, looking up what would be dropped takes the time that the best need.
+        let (floor, capacity) = (needs.floor(), self.queue_capacity());
+        let shed = self.peers[slot].queue.shedding(capacity);
+        if shed.is_some() {
+            self.shed.0.insert(slot);
+        }
+        let offers = offers.iter().filter(|it| it.feerate >= floor && Some(it.feerate) > shed);
+        needs.prefetch(offers.clone().map(|offer| offer.id.prefix));
+        for &offer in offers {
+            self.offers_seen = self.offers_seen.wrapping_add(1);
+            let want = Want { serial: self.offers_seen, ..Want::new(offer, source) };
+            self.pursue(slot, want, needs, now);
+        }
+    }
+
+    /// Drops a want, lets it wait, asks for it or queues it, whichever comes first.
+    pub(super) fn pursue(&mut self, slot: Slot, want: Want, needs: &mut impl Needs, now: Moment) {
+        let Some(want) = needs.question(slot, &want).map(|it| want.asking(it)) else { return };
+        let owed = || self.peers.values().map(|peer| peer.window.owed().len()).sum::<usize>();
+        if !self.settings.limit_each_peer && owed() >= UNDEFENDED_WINDOW {
+            return;
+        }
+        let (id, peer) = (want.offer.id, &self.peers[slot]);
+        let may_ask = peer.window.has_room() && !peer.queue.outranks(&want);
+        if let Some(flight) = self.flights.get_mut(&id.prefix) {
+            let record = |slot| self.peers.get(slot).map(|peer| peer.window.record(now));
+            let is_worth_waiting = self.horizon < flight.until.min(want.deadline)
+                && (!may_ask
+                    || flight.asked.is_none_or(|(asked, _)| record(asked) <= record(slot)))
+                && flight.waiting.iter().filter(|it| it.slot == slot).count() < WAITING_PER_PEER;
+            if flight.asked == Some((slot, id)) && want.source == Source::Sync {
+                return;
+            }
+            if is_worth_waiting || !self.settings.move_on {
+                let deadline = want.deadline.min(now + MAX_WAIT);
+                let want = Want { deadline, ..want };
+                flight.waiting.push(Waiting { slot, link: peer.link, want });
+                return flight.wake(id.prefix, flight.until.min(deadline), &mut self.timers);
+            }
+        }
+        if may_ask {
+            let flight = self.flights.entry(id.prefix).or_insert_with(Flight::new);
+            (flight.asked, flight.until) = (Some((slot, id)), now + peer.window.patience());
+            self.peers[slot].window.ask(want, now);
+            self.unsent.insert(slot);
+        } else {
+            self.enqueue(slot, want);
+        }
+    }
+
+    /// Queues a want without looking it up.
+    pub(super) fn enqueue(&mut self, slot: Slot, want: Want) {
+        let capacity = self.queue_capacity();
+        let shed = self.peers[slot].queue.push(want, capacity);
+        if shed > 0 {
+            self.shed.0.insert(slot);
+            self.shed.1 += shed as u64;
+        }
+        self.note_room(slot);
+    }
+
+    /// Stops waiting for one peer's answer. Offers of the prefix wait until `until` instead, unless
+    /// another peer is being asked.
+    pub(super) fn hold(&mut self, answered_by: Slot, prefix: u32, until: Moment) {
+        if let Some(flight) = self.flights.get_mut(&prefix).filter(|it| it.is_asking(answered_by)) {
+            (flight.asked, flight.until) = (None, until);
+            flight.wake(prefix, until, &mut self.timers);
+        }
+    }
+
+    /// Ends a [`hold`](Self::hold) early.
+    pub(super) fn end_hold(&mut self, prefix: u32) {
+        if let Some(flight) = self.flights.get_mut(&prefix).filter(|it| it.asked.is_none()) {
+            flight.until = Moment::START;
+            flight.wake(prefix, Moment::START, &mut self.timers);
+        }
+    }
+
+    /// A message of answers has come from a peer.
+    pub(super) fn time_answers(&mut self, slot: Slot, now: Moment) {
+        self.peers[slot].window.time_answers(now);
+    }
+
+    /// Takes the request that a peer's next answer is for. It must come back to
+    /// [`finish`](Self::finish). Until then others wait for its verdict, each until its own deadline.
+    pub(super) fn answer(&mut self, slot: Slot, bytes: u64, now: Moment) -> Option<Answered> {
+        let answered = self.peers[slot].window.answer(bytes, now)?;
+        let flight = self.flights.get_mut(&answered.want.offer.id.prefix);
+        if let Some(flight) = flight.filter(|it| it.is_asking(slot)) {
+            flight.until = Moment::NEVER;
+        }
+        self.note_room(slot);
+        Some(answered)
+    }
+
+    /// Frees an answer's room in the window. If the peer is to be asked a further question, that has
+    /// the first turn. Then those who waited go on.
+    pub(super) fn finish(
+        &mut self,
+        slot: Slot,
+        answered: Answered,
+        (outcome, further): (Outcome, Option<Question>),
+        needs: &mut impl Needs,
+        now: Moment,
+    ) {
+        self.peers[slot].window.finish(&answered, outcome, now);
+        let prefix = answered.want.offer.id.prefix;
+        let mut waiting = SmallVec::new();
+        if let indexmap::map::Entry::Occupied(flight) = self.flights.entry(prefix)
+            && (flight.get().is_asking(slot) || outcome == Outcome::Pooled)
+        {
+            waiting = flight.swap_remove().waiting;
+        }
+        if let Some(question) = further {
+            self.pursue(slot, answered.want.asking(question), needs, now);
+        }
+        self.release(waiting, outcome == Outcome::Pooled, needs, now);
+        self.note_room(slot);
+    }
+
+    /// The peer's packages are no longer [premature](Outcome::Premature).
+    pub(super) fn reopen(&mut self, slot: Slot) {
+        self.peers[slot].window.reopen();
+        self.note_room(slot);
+    }
+
+    /// Moves time on, at a tick that ran `late_by`. Reports each peer that has newly late requests,
+    /// and returns those that have stopped answering altogether.
+    pub(super) fn tick(
+        &mut self,
+        now: Moment,
+        late_by: Duration,
+        mut report_late: impl FnMut(Slot, u64),
+    ) -> SlotSet {
+        self.grace = late_by.saturating_mul(GRACE.0).min(GRACE.1).max(self.grace * 15 / 16);
+        let mut silent = SlotSet::default();
+        // After a long stall of our own, the answers may be waiting unread.
+        if late_by > GRACE.1 || !self.settings.move_on {
+            return silent;
+        }
+        self.horizon = self.horizon.max(Moment::START + (now - (Moment::START + self.grace)));
+        for slot in self.peers.slots().iter() {
+            let window = &mut self.peers[slot].window;
+            report_late(slot, window.expire(now, self.grace) as u64);
+            if window.longest_wait(now) > ABANDON {
+                silent.insert(slot);
+            }
+        }
+        silent
+    }
+
+    /// Whether [`work`](Self::work) has anything to do.
+    pub(super) fn has_work(&self) -> bool {
+        !self.draining.is_empty() || self.timers.peek().is_some_and(|it| it.0.0 <= self.horizon)
+    }
+
+    /// Does a slice of what is due: ends waits, and refills windows from the queues.
+    pub(super) fn work(&mut self, needs: &mut impl Needs, now: Moment) {
+        let mut done = 0;
+        while done < WANTS_PER_TURN
+            && let Some(&Reverse((when, prefix))) = self.timers.peek()
+            && when <= self.horizon
+        {
+            self.timers.pop();
+            done += 1;
+            let Some(flight) = self.flights.get_mut(&prefix).filter(|it| it.timer == when) else {
+                continue;
+            };
+            flight.timer = Moment::NEVER;
+            if flight.end() > self.horizon {
+                flight.wake(prefix, flight.end(), &mut self.timers);
+            } else if let Some(flight) = self.flights.swap_remove(&prefix) {
+                done += flight.waiting.len();
+                self.release(flight.waiting, false, needs, now);
+            }
+        }
+        let share = WANTS_PER_TURN / self.draining.len().max(1) as usize;
+        for slot in self.draining.iter() {
+            self.drain(slot, share, needs, now);
+        }
+    }
+
+    /// Hands over the requests that are yet to be sent, each peer's in order.
+    pub(super) fn take_unsent(
+        &mut self,
+        mut send: impl FnMut(Slot, &mut dyn Iterator<Item = &Want>),
+    ) {
+        for slot in std::mem::take(&mut self.unsent).iter() {
+            send(slot, &mut self.peers[slot].window.take_unsent());
+        }
+    }
+
+    /// The peers whose offers have been dropped since the last call, and how many offers.
+    pub(super) fn take_shed(&mut self) -> (SlotSet, u64) {
+        std::mem::take(&mut self.shed)
+    }
+
+    /// Whether something with this prefix is on its way, and if so, whether it has been delivered.
+    pub(super) fn has_come(&self, prefix: u32) -> Option<bool> {
+        self.flights.get(&prefix).map(|it| it.asked.is_none() || it.until == Moment::NEVER)
+    }
+
+    pub(super) fn has_flights(&self) -> bool {
+        !self.flights.is_empty()
+    }
+
+    /// Whether any request is open, so that ticks are needed.
+    pub(super) fn is_busy(&self) -> bool {
+        !self.flights.is_empty() || self.peers.values().any(|peer| peer.window.owed().len() > 0)
+    }
+
+    pub(super) fn has_queue(&self, slot: Slot) -> bool {
+        !self.peers[slot].queue.is_empty()
+    }
+
+    pub(super) fn is_prompt(&self, slot: Slot, now: Moment) -> bool {
+        self.peers[slot].window.is_prompt(now)
+    }
+
+    pub(super) fn is_overfull(&self, slot: Slot) -> bool {
+        self.peers[slot].window.is_overfull()
+    }
+
+    /// Lets the wants of an ended flight go on. The best peer is asked, and the others wait again if
+    /// their deadlines allow.
+    fn release(
+        &mut self,
+        mut waiting: SmallVec<[Waiting; 3]>,
+        is_pooled: bool,
+        needs: &mut impl Needs,
+        now: Moment,
+    ) {
+        waiting.retain(|it| self.peers.get(it.slot).is_some_and(|peer| peer.link == it.link));
+        if !is_pooled {
+            waiting.sort_by_key(|it| {
+                let Peer { window, is_stranger, link, .. } = &self.peers[it.slot];
+                // Of peers with no record, the older link is less likely to be part of a swarm.
+                (window.record(now), *is_stranger, window.patience(), *link)
+            });
+        }
+        waiting.into_iter().for_each(|it| self.pursue(it.slot, it.want, needs, now));
+    }
+
+    fn drain(&mut self, slot: Slot, most: usize, needs: &mut impl Needs, now: Moment) {
+        let floor = needs.floor();
+        for _ in 0..most.div_ceil(LOOKED_UP_AT_ONCE) {
+            let Peer { window, queue, .. } = &mut self.peers[slot];
+            if !window.has_room() || queue.is_empty() {
+                break;
+            }
+            let best = std::iter::from_fn(|| queue.pop()).take(LOOKED_UP_AT_ONCE);
+            let best: Vec<Want> = best.filter(|want| want.offer.feerate >= floor).collect();
+            needs.prefetch(best.iter().map(|want| want.offer.id.prefix));
+            best.into_iter().for_each(|want| self.pursue(slot, want, needs, now));
+        }
+        self.draining.remove(slot);
+        self.note_room(slot);
+    }
+
+    fn note_room(&mut self, slot: Slot) {
+        if self.peers[slot].window.has_room() && self.has_queue(slot) {
+            self.draining.insert(slot);
+        }
+    }
+
+    fn queue_capacity(&self) -> usize {
+        QUEUED_WANTS.0.min(QUEUED_WANTS.1 / self.peers.slots().len().next_power_of_two() as usize)
+    }
+
+    /// `answered` is what has been answered and not yet finished.
+    #[cfg(test)]
+    pub(super) fn assert_invariants(&self, answered: impl Iterator<Item = (Slot, Want)>) {
+        use std::collections::BTreeSet;
+        let mut open: BTreeSet<_> = answered.map(|(slot, want)| (slot, want.offer.id)).collect();
+        for slot in self.peers.slots().iter() {
+            let Peer { window, queue, .. } = &self.peers[slot];
+            window.assert_invariants();
+            open.extend(window.owed().map(|want| (slot, want.offer.id)));
+            let is_stuck = window.has_room() && !queue.is_empty() && !self.draining.contains(slot);
+            assert!(!is_stuck, "a queue is not drained though its window has room");
+        }
+        let timers: BTreeSet<_> = self.timers.iter().map(|it| it.0).collect();
+        for (prefix, flight) in &self.flights {
+            assert!(flight.asked.is_none_or(|asked| open.contains(&asked)), "a flight has leaked");
+            if flight.asked.is_none() || !flight.waiting.is_empty() {
+                assert!(timers.contains(&(flight.timer, *prefix)), "a wait has no timer");
+                assert!(flight.waiting.iter().all(|it| flight.timer <= it.want.deadline));
+            }
+        }
+    }
+}

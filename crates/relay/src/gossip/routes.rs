@@ -1,0 +1,108 @@
+//! Which neighbours lead to a builder, and how quickly. Express follows these routes.
+
+use std::time::Duration;
+
+use super::context::Common;
+use super::message::GossipMessage;
+use super::slots::{PerPeer, Slot};
+use crate::{Direction, Outbox};
+
+/// A longer route is no route. This ends the counting when a loop forms.
+const MAX_HOPS: u8 = 12;
+/// What a hop is taken to cost beside its delay, so that near ties go to the shorter route.
+const HOP_MILLIS: u16 = 5;
+/// A change in distance that is worth telling the neighbours.
+const NEWS_MILLIS: u16 = 15;
+
+/// The distance to the nearest builder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Route {
+    pub(super) millis: u16,
+    pub(super) hops: u8,
+}
+
+impl Route {
+    const NONE: Self = Self { millis: u16::MAX, hops: u8::MAX };
+    const HERE: Self = Self { millis: 0, hops: 0 };
+}
+
+pub(super) struct Routes {
+    is_builder: bool,
+    /// What each neighbour says of itself.
+    claimed: PerPeer<Route>,
+    /// The neighbours that lead to a builder, best first.
+    ranked: Vec<Slot>,
+    /// What we have said of ourselves.
+    ours: Route,
+}
+
+impl Routes {
+    pub(super) fn new(is_builder: bool) -> Self {
+        Self { is_builder, claimed: PerPeer::default(), ranked: Vec::new(), ours: Route::NONE }
+    }
+
+    pub(super) fn add_peer(&mut self, slot: Slot, common: &Common, outbox: &mut Outbox) {
+        self.claimed.insert(slot, Route::NONE);
+        self.tell(slot, common, outbox);
+    }
+
+    pub(super) fn remove_peer(&mut self, slot: Slot) {
+        self.claimed.remove(slot);
+        self.ranked.retain(|other| *other != slot);
+    }
+
+    pub(super) fn handle_claim(&mut self, slot: Slot, route: Route) {
+        self.claimed[slot] = route;
+    }
+
+    /// Where a package goes next. From a builder that is every other builder. From a relay it is the
+    /// best route, and up to `spares` others, since any relay can claim the best route and drop what
+    /// it is given. A builder has proved who it is, so no spare is needed after one.
+    pub(super) fn next_hops(&self, spares: usize, common: &Common) -> Vec<Slot> {
+        let is_builder = |slot: &Slot| common.neighbours[*slot].is_builder;
+        if self.is_builder {
+            return self.claimed.slots().iter().filter(is_builder).collect();
+        }
+        match self.ranked.iter().position(is_builder) {
+            Some(0) => vec![self.ranked[0]],
+            Some(rank) => vec![self.ranked[0], self.ranked[rank]],
+            None => self.ranked.iter().take(1 + spares).copied().collect(),
+        }
+    }
+
+    /// Ranks the neighbours by how near they are to a builder, and late ones last. `link` gives a
+    /// neighbour's round trip, and whether it answers promptly. Strangers are left out, or anyone
+    /// could draw the packages of a whole region.
+    pub(super) fn choose(
+        &mut self,
+        link: impl Fn(Slot) -> (Option<Duration>, bool),
+        common: &Common,
+        outbox: &mut Outbox,
+    ) {
+        let through = |slot: Slot| {
+            let neighbour = Some(&common.neighbours[slot]).filter(|it| !it.is_stranger())?;
+            let route = if neighbour.is_builder { Route::HERE } else { self.claimed[slot] };
+            let (round_trip, is_prompt) = link(slot);
+            let delay = u16::try_from(round_trip?.as_millis() / 2).ok()?;
+            let millis = route.millis.checked_add(delay)?.checked_add(HOP_MILLIS)?;
+            (route.hops < MAX_HOPS)
+                .then(|| (!is_prompt, Route { millis, hops: route.hops + 1 }, slot))
+        };
+        let usable = self.claimed.slots().iter().filter(|_| !self.is_builder);
+        let mut ranked: Vec<_> = usable.filter_map(through).collect();
+        ranked.sort_unstable();
+        self.ranked = ranked.iter().map(|(.., slot)| *slot).collect();
+        let route = ranked.first().map_or(Route::NONE, |(_, route, _)| *route);
+        if route.hops != self.ours.hops || route.millis.abs_diff(self.ours.millis) > NEWS_MILLIS {
+            self.ours = route;
+            self.claimed.slots().iter().for_each(|slot| self.tell(slot, common, outbox));
+        }
+    }
+
+    fn tell(&self, slot: Slot, common: &Common, outbox: &mut Outbox) {
+        let Route { hops, millis } = self.ours;
+        if common.neighbours[slot].direction == Direction::Inbound && !self.is_builder {
+            common.send(slot, GossipMessage::Route { hops, millis }, outbox);
+        }
+    }
+}
