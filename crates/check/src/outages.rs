@@ -1,9 +1,9 @@
 //! The one excuse for lateness: a package's clock stops while a recorded fault cuts it off.
 //!
-//! A package is cut off while no node that has it can reach 95% of the running builders, because
-//! that node is down or is on the wrong side of a split, or because no builder runs at all. Nothing
-//! else stops the clock, and nothing restarts it. So lost packets, a dead builder, a dead relay
-//! that the wallet has left, and the time that links take to come back are all charged to the node.
+//! A package is cut off while a split keeps every node that has it from 95% of the running builders,
+//! or while no builder runs at all. Nothing else stops the clock, and nothing restarts it. So lost
+//! packets, a dead builder and the time that links take to come back are all charged to the nodes.
+//! So is the death of the wallet's own node, unless that wallet cannot turn to another.
 
 use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
@@ -26,8 +26,8 @@ pub(crate) struct Holder {
     pub node: usize,
     /// When it counts.
     pub during_us: Range<u64>,
-    /// When we took away the disk on which it had saved the package, if we did.
-    pub disk_lost_us: Option<u64>,
+    /// Whether the wallet has no other node, so that the package is cut off while this one is down.
+    pub is_only_node: bool,
 }
 
 /// How a stretch of a package's life was spent.
@@ -77,9 +77,7 @@ impl<'a> Outages<'a> {
         if span_us.is_empty() {
             return clock;
         }
-        let own = holders.iter().flat_map(|it| {
-            [it.during_us.start, it.during_us.end].into_iter().chain(it.disk_lost_us)
-        });
+        let own = holders.iter().flat_map(|it| [it.during_us.start, it.during_us.end]);
         let mut moments: BTreeSet<_> = own.filter(|at_us| span_us.contains(at_us)).collect();
         moments.extend(self.changes_us.range(span_us.clone()));
         moments.extend([span_us.start, span_us.end]);
@@ -107,11 +105,9 @@ impl<'a> Outages<'a> {
         needed: usize,
         at_us: u64,
     ) -> Option<&'a Fault> {
+        let is_down = |holder: &Holder| self.is_down(holder.node, at_us);
         let obstacle = |holder: &Holder| {
-            if let Some(lost_us) = holder.disk_lost_us.filter(|lost_us| *lost_us <= at_us) {
-                return self.fault_on(holder.node, lost_us);
-            }
-            if self.is_down(holder.node, at_us) {
+            if holder.is_only_node && is_down(holder) {
                 return self.fault_on(holder.node, at_us);
             }
             self.in_force(at_us).find(|split| {
@@ -119,11 +115,12 @@ impl<'a> Outages<'a> {
                 targets.iter().filter(|it| side(it) == side(&holder.node)).count() < needed
             })
         };
-        // The fault that is named is the one in the way of the wallet's latest node.
-        let present = holders.iter().rev().filter(|it| it.during_us.contains(&at_us));
-        let mut obstacles = present.map(obstacle);
-        let latest = obstacles.next()??;
-        obstacles.all(|it| it.is_some()).then_some(latest)
+        let present = holders.iter().filter(|it| it.during_us.contains(&at_us));
+        // A node that is down passes nothing on, so it counts only while there is no other.
+        let any_runs = !present.clone().all(is_down);
+        let mut obstacles = present.filter(|it| !(any_runs && is_down(it))).map(obstacle);
+        let first = obstacles.next()??;
+        obstacles.all(|it| it.is_some()).then_some(first)
     }
 
     /// The fault that had filled a node's disk at some moment between these times, if one had.
@@ -134,6 +131,12 @@ impl<'a> Outages<'a> {
                 && it.from_us <= until_us
                 && from_us <= it.until_us
         })
+    }
+
+    /// The first moment, from `at_us` on, at which a node was down.
+    pub fn next_down_us(&self, node: usize, at_us: u64) -> u64 {
+        let unended = self.down_us.get(&node).into_iter().flatten().filter(|it| it.end > at_us);
+        unended.map(|down| down.start.max(at_us)).min().unwrap_or(u64::MAX)
     }
 
     /// The last moment, up to `at_us`, at which a node was down.
@@ -161,13 +164,5 @@ impl<'a> Outages<'a> {
 
     fn in_force(&self, at_us: u64) -> impl Iterator<Item = &'a Fault> {
         self.faults.iter().copied().filter(move |it| (it.from_us..it.until_us).contains(&at_us))
-    }
-}
-
-impl Holder {
-    /// A node that acknowledged a package which was sent at `sent_us`, from `at_us` on.
-    pub fn acknowledging(history: &History, node: usize, sent_us: u64, at_us: u64) -> Self {
-        let disk_lost_us = history.disk_lost_us(node, sent_us, at_us);
-        Self { node, during_us: at_us..u64::MAX, disk_lost_us }
     }
 }

@@ -22,7 +22,7 @@ pub(super) fn judge(history: &History, outages: &Outages<'_>, report: &mut Repor
     let mut timing = Timing::default();
     let (ending, origins) = (history.last_branch(), origins(history));
     for package in history.packages.iter().filter(|it| it.eligible || it.deadline.is_some()) {
-        let trip = Trip { package, holders: holders(history, package), outages };
+        let trip = Trip { package, holders: holders(history, outages, package), outages };
         if package.eligible {
             trip.judge_arrival(&mut timing, report);
         }
@@ -52,7 +52,7 @@ struct Trip<'a> {
 
 impl Trip<'_> {
     /// The clock starts when the package was scheduled. One that is refused or is never seen to
-    /// arrive has taken for ever, unless it was cut off for ever.
+    /// arrive has taken for ever.
     fn judge_arrival(&self, timing: &mut Timing, report: &mut Report) {
         let Self { package, holders, outages } = self;
         let arrived_us = package.arrived_us.unwrap_or(u64::MAX);
@@ -155,16 +155,20 @@ impl Trip<'_> {
     }
 }
 
-/// Each node that the wallet called, until it answered, and from then on if it acknowledged.
-fn holders(history: &History, package: &Package) -> Vec<Holder> {
-    let (mut holders, mut since_us) = (Vec::new(), 0);
+/// Each node that the wallet called, until it answered. One that acknowledged counts from then on,
+/// unless we take away its disk, and the wallet calls no other until it is down.
+fn holders(history: &History, outages: &Outages<'_>, package: &Package) -> Vec<Holder> {
+    let (mut holders, mut called_us) = (Vec::new(), 0);
     for answer in &package.answers {
-        let (node, at_us) = (answer.node, answer.at_us);
-        holders.push(Holder { node, during_us: since_us..at_us, disk_lost_us: None });
-        if answer.is_acknowledgement() {
-            holders.push(Holder::acknowledging(history, node, package.sent_us, at_us));
-        }
-        since_us = at_us;
+        let (node, at_us, since_us) = (answer.node, answer.at_us, called_us.min(answer.at_us));
+        let until_us = if answer.is_acknowledgement() {
+            called_us = outages.next_down_us(node, at_us);
+            history.disk_lost_us(node, package.sent_us, at_us).unwrap_or(u64::MAX)
+        } else {
+            called_us = at_us;
+            at_us
+        };
+        holders.push(Holder { node, during_us: since_us..until_us, is_only_node: false });
     }
     holders
 }
@@ -199,11 +203,11 @@ fn judge_retention(
     line: &Line,
     report: &mut Report,
 ) {
-    let Receipts { sent_us, saved_us, asked_us, at_us, node, txid, .. } = *look;
+    let Receipts { sent_us, asked_us, at_us, node, txid, .. } = *look;
     if asked_us <= sent_us + PROMISED_US {
         return;
     }
-    let holders = [Holder::acknowledging(history, node, sent_us, saved_us)];
+    let holders = [Holder { node, during_us: sent_us..u64::MAX, is_only_node: true }];
     let is_overdue = |builder: &&usize| {
         let since_us = sent_us.max(outages.last_down_us(**builder, at_us));
         outages.clock(&holders, since_us..asked_us).running_us > PROMISED_US

@@ -1,4 +1,4 @@
-//! Promise 3 and the deadlines. Nodes 0 and 1 are builders, and the wallet's node is 2 of 4.
+//! Promise 3 and the deadlines. Nodes 0 and 1 are builders, and the wallet's node is 2.
 
 use bitcoin::consensus::encode::serialize_hex;
 use bitcoin::{Transaction, Txid};
@@ -47,15 +47,11 @@ impl Run {
         self.fault("partition", &[], side, seconds)
     }
 
-    fn outage(&mut self, node: usize, seconds: [u64; 2]) -> &mut Self {
+    fn kill(&mut self, node: usize, seconds: [u64; 2]) -> &mut Self {
         for (s, running) in seconds.into_iter().zip([false, true]) {
             self.add(json!({"liveness": {"at_us": s * SECOND, "node": node, "running": running}}));
         }
-        self
-    }
-
-    fn kill(&mut self, node: usize, seconds: [u64; 2]) -> &mut Self {
-        self.fault("kill", &[node], &[], seconds).outage(node, seconds)
+        self.fault("kill", &[node], &[], seconds)
     }
 
     /// A block a second from `builder`, of which the last holds payment 0.
@@ -164,7 +160,7 @@ fn a_fault_that_does_not_cut_the_package_off_excuses_nothing() {
         |it| it.split(&[0], [0, 11]).kill(0, [0, 11]),
         |it| it.fault("packet-loss", &[], &[], [0, 11]),
         |it| it.fault("full-disk", &[HOME], &[], [0, 11]),
-        |it| it.outage(HOME, [0, 11]),
+        |it| it.kill(HOME, [0, 11]),
     ];
     for fault in faults {
         assert_eq!(fault(&mut arriving_at(11)).fails(LATE).timing.unwrap().never_cut_off, 1);
@@ -173,17 +169,22 @@ fn a_fault_that_does_not_cut_the_package_off_excuses_nothing() {
 }
 
 #[test]
-fn a_dead_node_cuts_a_package_off_only_until_its_wallet_turns_to_another() {
-    arriving_at(20).kill(HOME, [1, 19]).fails(&[]);
-    arriving_at(20).kill(HOME, [1, 19]).answer(0, 2 * SECOND, 3, json!(txid(0))).fails(LATE);
+fn a_wallet_that_turns_to_another_node_is_cut_off_only_where_that_node_is() {
+    let turning_to = |node| {
+        let mut run = arriving_at(20);
+        run.split(&[HOME, 4], [0, 20]).kill(HOME, [5, 19]);
+        run.answer(0, 6 * SECOND, node, json!(txid(0)));
+        run
+    };
+    turning_to(4).fails(&[]);
+    assert_eq!(turning_to(3).fails(LATE).timing.unwrap().slowest_ms, 15_000);
 }
 
 #[test]
-fn a_package_that_never_arrives_is_excused_only_if_its_last_copy_was_destroyed() {
+fn a_package_that_never_arrives_is_never_excused() {
     let never = &["delivery/never"];
     Run::default().save(0, 0).split(&[0], [0, 100]).fails(never);
-    Run::default().save(0, 0).kill(HOME, [1, 21]).fails(never);
-    Run::default().save(0, 0).kill(HOME, [1, 21]).add(disk_lost(HOME, 0)).fails(&[]);
+    Run::default().save(0, 0).kill(HOME, [1, 21]).add(disk_lost(HOME, 0)).fails(never);
 }
 
 #[test]

@@ -191,6 +191,17 @@ fn a_builder_has_ten_seconds_from_its_restart_to_get_a_package_again() {
 }
 
 #[test]
+fn the_time_that_its_only_node_was_killed_for_is_not_held_against_a_package() {
+    expect(&[], |it| {
+        it.set("receipts", "/receipts/holding", json!(0));
+        it.set("receipts", "/receipts/lacking", json!([0]));
+        it.set("receipts", "/receipts/sent_us", json!(11 * SECOND));
+        it.set("receipts", "/receipts/asked_us", json!(22 * SECOND));
+        it.set("receipts", "/receipts/at_us", json!(22 * SECOND));
+    });
+}
+
+#[test]
 fn only_a_full_pool_may_acknowledge_a_package_as_waiting() {
     let wait = |it: &mut Story| it.set("audit", "/statuses/statuses/0/1/state", json!("waiting"));
     expect(&[Check::Events], wait);

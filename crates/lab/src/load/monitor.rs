@@ -42,8 +42,12 @@ pub(super) async fn monitor(run: Arc<Run>, index: usize) {
     let (mut was_full, mut process) = (false, node.process);
     for round in 0_u64.. {
         ticks.tick().await;
-        if process.is_some_and(Process::is_gone) {
-            process = restarted_process(&run, index).or(process);
+        if process.is_none() && node.process.is_some() {
+            process = restarted_process(&run, index);
+        } else if process.is_some_and(Process::is_gone) {
+            // It has stopped, even if it was back too soon for any call to fail.
+            run.set_running(index, false);
+            process = restarted_process(&run, index);
         }
         if process.is_some_and(Process::is_paused) {
             run.set_running(index, false);

@@ -65,6 +65,8 @@ async fn see_through(run: Arc<Run>, submission: Submission) {
         run.watchlist().watch(&submission);
     }
     let mut node = running_node(&run, submission.entry_node);
+    // A restart can be over between two of the wallet's looks, so it asks what has changed.
+    let mut liveness = run.nodes[node].running.subscribe();
     let mut answer = submit(&run, node, &submission, false).await;
     let acknowledged = answer == Answer::Accepted && node == submission.entry_node;
     _ = run.feedback.send(Feedback::Answered { id, acknowledged });
@@ -79,8 +81,9 @@ async fn see_through(run: Arc<Run>, submission: Submission) {
         }
         sleep(WALLET_PATIENCE).await;
         let is_unsaved = matches!(answer, Answer::None(_) | Answer::Refused(_));
-        if is_unsaved || !run.nodes[node].is_running() {
+        if is_unsaved || liveness.has_changed().unwrap_or(true) {
             node = running_node(&run, node);
+            liveness = run.nodes[node].running.subscribe();
             answer = submit(&run, node, &submission, true).await;
         }
     }
