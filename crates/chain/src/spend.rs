@@ -21,6 +21,12 @@ pub trait Verifier: Send + Sync {
     /// has checked.
     fn verify(&self, tx: &Tx, spent: &[Coin]) -> Result<(), SpendError>;
 
+    /// The same, starting at input `first` and going round. A forger who does not know `first` cannot
+    /// have all his good signatures checked before the bad one.
+    fn verify_from(&self, tx: &Tx, spent: &[Coin], _first: usize) -> Result<(), SpendError> {
+        self.verify(tx, spent)
+    }
+
     /// How many signatures of `tx` take so long that they are better checked on another thread.
     /// It is a guess made without the coins, and decides only where the work is done.
     fn costly_signatures(&self, _tx: &Tx) -> usize {
@@ -133,12 +139,19 @@ impl Default for StandInVerifier {
 
 impl Verifier for StandInVerifier {
     fn verify(&self, tx: &Tx, spent: &[Coin]) -> Result<(), SpendError> {
+        self.verify_from(tx, spent, 0)
+    }
+
+    fn verify_from(&self, tx: &Tx, spent: &[Coin], first: usize) -> Result<(), SpendError> {
         assert_eq!(tx.input_count(), spent.len(), "one coin for each input");
         let mut spend = Spend { tx, input: 0, sighashes: None };
-        for (input, coin) in tx.inputs().zip(spent) {
+        let inputs = |range: std::ops::Range<usize>| {
+            (0..).zip(tx.inputs().zip(spent)).take(range.end).skip(range.start)
+        };
+        for (index, (input, coin)) in inputs(first..spent.len()).chain(inputs(0..first)) {
+            spend.input = index;
             self.verify_input(&mut spend, input, coin)
                 .map_err(|fault| SpendError { input: spend.input, fault })?;
-            spend.input += 1;
         }
         Ok(())
     }

@@ -66,8 +66,8 @@ mod survey;
 mod tip_change;
 
 pub use admission::{
-    Accepted, Bid, BidAccepted, Member, Options, Replacement, Sender, SignatureCheck, Signatures,
-    Standing, Verified,
+    Accepted, Bid, BidAccepted, Member, Options, Replacement, Sender, SignatureCheck, Standing,
+    Verified,
 };
 pub use change::{AddCause, Change, RemoveCause};
 pub use ferro_linearize::{FeeRate, TxSet};

@@ -106,7 +106,7 @@ impl Pool {
     /// An empty pool. `seed` keys its tables and its linearizer, and must be unknown to peers.
     pub fn new(limits: Limits, verifier: Arc<dyn Verifier>, seed: u64) -> Self {
         Self {
-            signatures: SignatureCache::new(verifier),
+            signatures: SignatureCache::new(verifier, seed),
             graph: TxGraph::new(limits.block_vbytes),
             lookup: Lookup::new(seed),
             solver: Box::new(Solver::new(seed)),

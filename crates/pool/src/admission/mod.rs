@@ -1,7 +1,6 @@
 //! Judging a package, and letting it in. The crate's tour lists the steps.
 
 mod accepted;
-mod deferred;
 mod fees;
 mod going_price;
 mod inputs;
@@ -16,7 +15,6 @@ use ferro_linearize::FeeRate;
 use smallvec::SmallVec;
 
 pub use accepted::{Accepted, Member, Replacement, Standing};
-pub use deferred::Signatures;
 use fees::{FeeJudge, new_fee_sat};
 pub use going_price::{Bid, BidAccepted};
 use inputs::{Resolved, Resolver, Twin};

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
+use ferro_chain::hashing::KeyedHasher;
 use ferro_chain::{ChainView, Coin, OutPoint, SpendError, Tx, Txid, Verifier, Wtxid};
 use ferro_linearize::TxSet;
 use smallvec::SmallVec;
@@ -25,7 +26,8 @@ type Answer = Result<(), SpendError>;
 
 /// The pool's only hold on the verifier. It has no way to verify a costly signature.
 pub(crate) struct SignatureCache {
-    pub(super) verifier: Arc<dyn Verifier>,
+    verifier: Arc<dyn Verifier>,
+    hasher: KeyedHasher,
     /// The newer, then the older.
     generations: [BTreeMap<Wtxid, Answer>; 2],
 }
@@ -34,6 +36,8 @@ pub(crate) struct SignatureCache {
 pub struct SignatureCheck {
     verifier: Arc<dyn Verifier>,
     spends: Vec<(Tx, SmallVec<[Coin; 2]>)>,
+    /// Secret, and decides where to start.
+    lot: u64,
 }
 
 /// What a [`SignatureCheck`] found.
@@ -44,8 +48,8 @@ pub struct Verified {
 }
 
 impl SignatureCache {
-    pub fn new(verifier: Arc<dyn Verifier>) -> Self {
-        Self { verifier, generations: Default::default() }
+    pub fn new(verifier: Arc<dyn Verifier>, seed: u64) -> Self {
+        Self { verifier, hasher: KeyedHasher::new(seed), generations: Default::default() }
     }
 
     fn get(&self, tx: &Tx) -> Option<Answer> {
@@ -66,15 +70,19 @@ impl SignatureCheck {
         self.spends.iter().map(|(tx, _)| self.verifier.costly_signatures(tx)).sum()
     }
 
-    /// Does the work, up to the first signature that is not valid.
-    pub fn run(self) -> Verified {
+    /// Does the work, up to the first signature that is not valid. It starts at a secret place, so a
+    /// forgery costs half of its signatures on average, wherever the bad one is.
+    pub fn run(mut self) -> Verified {
         let mut verified = Verified { answers: SmallVec::new(), signatures: 0 };
+        let first_tx = self.lot as u32 as usize % self.spends.len();
+        self.spends.rotate_left(first_tx);
         for (tx, spent) in &self.spends {
-            let (answer, all) =
-                (self.verifier.verify(tx, spent), self.verifier.costly_signatures(tx));
+            let (inputs, costly) = (spent.len(), self.verifier.costly_signatures(tx));
+            let first = (self.lot >> 32) as usize % inputs;
+            let answer = self.verifier.verify_from(tx, spent, first);
+            let reached = |error: SpendError| (error.input as usize + inputs - first) % inputs + 1;
             verified.answers.push((tx.wtxid(), answer));
-            verified.signatures +=
-                answer.map_or_else(|it| all.min(it.input as usize + 1), |()| all);
+            verified.signatures += costly.min(answer.map_or_else(reached, |()| inputs));
             if answer.is_err() {
                 break;
             }
@@ -179,7 +187,9 @@ impl Pool {
         };
         let spend = |tx: &Tx| Some((tx.clone(), tx.outpoints().map(coin).collect::<Option<_>>()?));
         let spends: Vec<_> = wanted.filter_map(spend).collect();
-        let verifier = self.signatures.verifier.clone();
-        (!spends.is_empty()).then_some(SignatureCheck { verifier, spends })
+        let wtxids: SmallVec<[Wtxid; 2]> = spends.iter().map(|(tx, _)| tx.wtxid()).collect();
+        let (verifier, lot) =
+            (self.signatures.verifier.clone(), self.signatures.hasher.hash(&wtxids[..]));
+        (!spends.is_empty()).then_some(SignatureCheck { verifier, spends, lot })
     }
 }

@@ -233,9 +233,9 @@ impl Intake {
     /// Tells the pool what a job has found. Returns the tokens of the node's own checks in it.
     pub fn handle_verified(&mut self, outcome: SignatureOutcome, pool: &mut Pool) -> Vec<u64> {
         let mut tokens = Vec::new();
+        self.stats.signatures += outcome.signatures() as u64;
         for (waiter, verified) in self.verifier.finish(outcome) {
             pool.note_verified(&verified);
-            self.stats.signatures += verified.signatures() as u64;
             match waiter {
                 Waiter::Local(token) => tokens.push(token),
                 Waiter::Remote(mut candidate, most_ops) => {

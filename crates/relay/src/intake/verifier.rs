@@ -91,6 +91,13 @@ impl SignatureJob {
     }
 }
 
+impl SignatureOutcome {
+    /// How many costly signatures were really verified.
+    pub fn signatures(&self) -> usize {
+        self.results.iter().map(|(_, verified)| verified.signatures()).sum()
+    }
+}
+
 impl Verifier {
     /// Whether one more check would start at once.
     pub fn has_room(&self, lane: Lane) -> bool {

@@ -15,8 +15,7 @@ use ferro_pool::{Limits, Pool};
 use super::*;
 use crate::{LinkAction, NodeId};
 
-/// Counts every signature as costly, and panics if one is verified outside a job. A forger's bad
-/// signature is always the last, so that all the others are verified first.
+/// Counts every signature as costly, and panics if one is verified outside a job.
 #[derive(Default)]
 struct JobsOnly {
     is_in_job: AtomicBool,
@@ -25,9 +24,13 @@ struct JobsOnly {
 
 impl Verifier for JobsOnly {
     fn verify(&self, tx: &Tx, spent: &[Coin]) -> Result<(), SpendError> {
-        assert!(self.costly_signatures(tx) == 0 || self.is_in_job.load(Ordering::Relaxed));
-        let input = tx.input_count() as u32 - 1;
-        self.verifier.verify(tx, spent).map_err(|error| SpendError { input, ..error })
+        assert_eq!(self.costly_signatures(tx), 0, "the pool verified a costly signature");
+        self.verifier.verify(tx, spent)
+    }
+
+    fn verify_from(&self, tx: &Tx, spent: &[Coin], first: usize) -> Result<(), SpendError> {
+        assert!(self.is_in_job.load(Ordering::Relaxed));
+        self.verifier.verify_from(tx, spent, first)
     }
 
     fn costly_signatures(&self, tx: &Tx) -> usize {

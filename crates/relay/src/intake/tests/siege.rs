@@ -27,7 +27,7 @@ enum Attack {
     Anchor,
     /// Nineteen good signatures and a bad one: just under a large wallet's rescue.
     Medium,
-    /// 1,400 signatures, the last of them bad.
+    /// 1,400 signatures, one of them bad.
     Heavy,
     /// Sound and well paid, but short of its conflict. It never costs its sender the link.
     Loser,
@@ -55,7 +55,11 @@ impl Attack {
     fn package(self, serial: u64, victim_coin: u32) -> Vec<Tx> {
         let fee_sat = 10_000_000 + serial;
         let forged = |inputs| {
-            vec![spend(COINS + 100..COINS + 100 + inputs).fee_sat(fee_sat).bad_signature().build()]
+            let coins = spend(COINS + 100..COINS + 100 + inputs).fee_sat(fee_sat);
+            let (mut tx, bad) =
+                (coins.build().to_bitcoin(), coins.bad_signature().build().to_bitcoin());
+            tx.input[inputs as usize - 1] = bad.input[inputs as usize - 1].clone();
+            vec![Tx::try_from(&tx).unwrap()]
         };
         match self {
             Self::Small => forged(1),
@@ -203,7 +207,7 @@ impl Siege {
         self.rig.submit(origin, &txs, u32::MAX);
         self.volley_left -= 1;
         if self.attack == Attack::Paced {
-            let gap = Duration::from_nanos(2 * SIGNATURE_OPS * NANOS_PER_OP * 2 / 3 / CORES as u64);
+            let gap = Duration::from_nanos(SIGNATURE_OPS * NANOS_PER_OP / CORES as u64);
             let earliest =
                 Moment::from_micros(self.rig.now.as_micros() - 2 * READING.as_micros() as u64);
             self.paced_at = self.paced_at.max(earliest) + gap;
@@ -244,15 +248,17 @@ impl Siege {
             self.take_verdict(&verdict);
         }
         while let Some(job) = self.rig.intake.poll_job() {
-            let took = Duration::from_nanos(job.signatures() as u64 * SIGNATURE_OPS * NANOS_PER_OP);
+            let (is_light, outcome) = (job.is_light(), self.rig.run(job));
+            let took =
+                Duration::from_nanos(outcome.signatures() as u64 * SIGNATURE_OPS * NANOS_PER_OP);
             // The one heavy job has a third core.
-            let core = self.cores.iter_mut().min().filter(|_| job.is_light());
+            let core = self.cores.iter_mut().min().filter(|_| is_light);
             let done = core.map_or(self.rig.now + took, |free_at| {
                 *free_at = self.rig.now.max(*free_at) + took;
                 *free_at
             });
             self.jobs_started += 1;
-            self.jobs.insert((done, self.jobs_started), self.rig.run(job));
+            self.jobs.insert((done, self.jobs_started), outcome);
         }
         for action in self.rig.actions() {
             match action {
