@@ -59,6 +59,11 @@ impl Histogram {
         self.0[usize::from(Band::of(feerate).0)] -= u64::from(feerate.size);
     }
 
+    /// The size in `band` and those above it.
+    pub fn at_least(&self, band: Band) -> u64 {
+        self.0[usize::from(band.0)..].iter().sum()
+    }
+
     /// Taking the best first: the band in which the total reaches `depth`, and the size of the
     /// bands above it. That is the lowest band if the total never does.
     pub fn at_depth(&self, depth: u64) -> (Band, u64) {

@@ -140,6 +140,7 @@ impl Node {
         self.publish_confirmed(usize::MAX);
         self.follow_prices(change);
         self.pool.apply_tip_change(&disconnected, &connected, &self.chain, unix_s);
+        self.drop_passed_over();
         let now = self.clock.now;
         match (&*change.disconnected, &*change.connected) {
             ([], [block]) => self.saved.handle_next_block(block.clone(), now),

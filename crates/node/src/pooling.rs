@@ -38,14 +38,17 @@ impl Node {
     }
 
     pub(crate) fn poll_pool_timeout(&self) -> Moment {
-        let has_work =
-            self.pool.wants_restore() || !self.pool.is_optimal() || !self.confirmed.is_empty();
+        let has_work = self.pool.wants_restore()
+            || self.pool.wants_to_drop()
+            || !self.pool.is_optimal()
+            || !self.confirmed.is_empty();
         if has_work { Moment::START } else { self.gossip.poll_timeout() }
     }
 
     pub(crate) fn handle_pool_timeout(&mut self) {
         self.publish_confirmed(CONFIRMED_PER_SLICE);
         self.pool.improve(IMPROVE_OPS);
+        self.drop_passed_over();
         self.drive_gossip(Gossip::handle_timeout);
     }
 

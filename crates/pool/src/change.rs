@@ -48,7 +48,7 @@ pub enum RemoveCause {
     Conflicted,
     /// A replacement displaced it.
     Replaced,
-    /// The pool was over its cap.
+    /// The pool was over its cap, or was full and blocks had passed this over.
     Evicted,
     /// A reorganization took away an ancestor, undid its finality or overfilled its cluster.
     Invalidated,

@@ -74,6 +74,8 @@ pub struct Defences {
     pub restoration: bool,
     /// The floor falls to each block's price, so that flushing the pool does not keep it high.
     pub falling_floor: bool,
+    /// A full relay drops well-paying chunks that the blocks of two builders have left out.
+    pub drop_passed_over: bool,
 }
 
 impl Limits {
@@ -131,6 +133,7 @@ impl Default for Defences {
             total_fee: true,
             restoration: true,
             falling_floor: true,
+            drop_passed_over: true,
         }
     }
 }

@@ -10,6 +10,7 @@ use crate::admission::SignatureCache;
 use crate::eviction::Floor;
 use crate::graph::{ClusterLimit, Slot, Solver, TxGraph};
 use crate::lookup::Lookup;
+use crate::passed_over::PassedOver;
 use crate::restoration::{Displaced, Vacated};
 use crate::{Change, Limits};
 
@@ -31,6 +32,7 @@ pub struct Pool {
     /// The work of verdicts that is not the solver's. Steps that only read the pool count too.
     pub(crate) checking_ops: Cell<u64>,
     pub(crate) floor: Floor,
+    pub(crate) passed_over: PassedOver,
     pub(crate) displaced: Displaced,
     pub(crate) vacated: Vacated,
     pub(crate) changes: Vec<Change>,
@@ -100,6 +102,8 @@ pub struct Stats {
     pub replacement_bytes: u64,
     /// Displaced packages that came back.
     pub restorations: u64,
+    /// Transactions that were dropped because blocks passed them over.
+    pub passed_over_txs: u64,
 }
 
 impl Pool {
@@ -112,6 +116,7 @@ impl Pool {
             solver: Box::new(Solver::new(seed)),
             checking_ops: Cell::new(0),
             floor: Floor::new(&limits),
+            passed_over: PassedOver::default(),
             displaced: Displaced::new(limits.displaced_bytes),
             vacated: Vacated::default(),
             changes: Vec::new(),

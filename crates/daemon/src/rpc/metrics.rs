@@ -111,6 +111,8 @@ fn pool(page: &mut Page, node: &Node) {
         stats.replacement_gain_sat as f64);
     page.add("ferro_replacement_bytes_total", "The serialized size of what they added.",
         stats.replacement_bytes as f64);
+    page.add("ferro_passed_over_transactions_total", "Dropped as junk that builders leave out.",
+        stats.passed_over_txs as f64);
     page.add("ferro_displaced_bytes", "Memory kept for displaced packages that may return.",
         totals.displaced_bytes as f64);
     page.add("ferro_restorations_total", "Displaced packages that the pool readmitted by itself.",

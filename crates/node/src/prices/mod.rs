@@ -5,8 +5,9 @@
 mod forecast;
 mod going;
 
-use ferro_chain::TipChange;
+use ferro_chain::{ChainView, TipChange};
 use ferro_linearize::FeeRate;
+use ferro_pool::Witness;
 use ferro_relay::courier::Report;
 
 pub use forecast::{Confidence, estimate_feerate};
@@ -45,9 +46,29 @@ impl Node {
         self.going.report_count()
     }
 
+    /// Does one slice of dropping what blocks have passed over.
+    pub(crate) fn drop_passed_over(&mut self) {
+        self.pool.drop_passed_over(|tx| self.saved.holds(&tx.txid()));
+    }
+
     /// Takes in the prices of new blocks. It comes before the pool's own change of tip, which evicts.
     pub(crate) fn follow_prices(&mut self, change: &TipChange) {
-        change.prices.iter().for_each(|block| self.pool.note_block_price(block.price));
+        let first_height = self.chain.tip().height + 1 - change.connected.len() as u32;
+        for ((block, &prices), height) in
+            change.connected.iter().zip(&change.prices).zip(first_height..)
+        {
+            // A builder will mine what it holds, whatever other builders do.
+            if !self.is_builder() {
+                let unix_s = block.header().header().time.min(self.clock.unix_s()).into();
+                self.pool.note_witness(Witness {
+                    builder: block.header().builder(),
+                    height,
+                    unix_s,
+                    prices,
+                });
+            }
+            self.pool.note_block_price(prices.price);
+        }
         self.going.handle_tip_change(change.connected.len(), self.chain.recent_prices());
         self.reporter.handle_block();
     }

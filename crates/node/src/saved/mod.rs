@@ -249,6 +249,11 @@ impl Saved {
         self.heed_builders(slot, receipts, builder_count);
     }
 
+    /// Whether a record has this transaction as a member.
+    pub(crate) fn holds(&self, txid: &ferro_chain::Txid) -> bool {
+        self.shelf.newest(txid).is_some()
+    }
+
     pub(crate) fn poll_output(&mut self) -> Option<Output> {
         self.outputs.pop_front()
     }

@@ -43,7 +43,9 @@ impl FeeJudge<'_> {
         if feerate.cmp_rate(self.limits.min_relay_feerate()).is_lt() {
             return underpaid(Reason::MinRelayFee);
         }
-        if feerate.cmp_rate(self.outlook.floor).is_lt() {
+        if feerate.cmp_rate(self.outlook.floor).is_lt()
+            || new_fee_sat(proposal) < proposal.price_of_return_sat
+        {
             return underpaid(Reason::MempoolMinFee);
         }
         if !proposal.is_replacement() {
@@ -145,6 +147,12 @@ impl FeeJudge<'_> {
             Reason::MempoolMinFee if underpaid.feerate.cmp_rate(self.outlook.floor).is_lt() => {
                 let what = if self.outlook.is_capped { "the floor" } else { "the going price" };
                 under(what, self.outlook.floor)
+            }
+            Reason::MempoolMinFee if new_fee_sat(proposal) < proposal.price_of_return_sat => {
+                format!(
+                    "blocks passed over a spender of its coins, so it must pay {} sat while the pool is crowded",
+                    proposal.price_of_return_sat
+                )
             }
             Reason::MempoolMinFee => {
                 format!("a chunk pays {fee} sat for {size} vbytes, and would be evicted at once")

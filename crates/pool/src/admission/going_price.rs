@@ -69,7 +69,8 @@ impl Pool {
         let package = Package::new(&txs, &self.limits)?;
         let lacks_fee = refusal.reason.is_fee();
         // Over the cap, any refusal may be due to a drain that the second way does not need.
-        let may_differ = self.vbytes() > self.limits.max_vbytes
+        let may_differ = refusal.reason == Reason::MempoolMinFee
+            || self.vbytes() > self.limits.max_vbytes
             || lacks_fee && self.vbytes() + package.vbytes() > self.limits.max_vbytes
             || lacks_fee && bid.going_price.cmp_rate(self.floor()).is_lt();
         if !may_differ {

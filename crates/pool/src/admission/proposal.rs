@@ -22,6 +22,8 @@ pub struct Proposal {
     pub bytes: u64,
     pub conflicts: usize,
     pub conflict_fee_sat: u64,
+    /// What it must pay in all if it spends the coins of something that was dropped as junk.
+    pub price_of_return_sat: u64,
     /// The size of the pool afterwards, before any eviction.
     pub pool_vbytes: u64,
 }
@@ -58,6 +60,11 @@ impl Proposal {
             conflict_fee_sat: (stage.removed().map(|slot| pool.fee_at(slot)))
                 .filter(|_| pool.limits.defences.total_fee)
                 .sum(),
+            price_of_return_sat: if outlook.is_capped {
+                pool.price_of_return_sat(resolved.newcomers.iter().map(|new| new.tx))
+            } else {
+                0
+            },
             pool_vbytes: outlook.vbytes + added_vbytes - freed_vbytes,
             stage,
         })

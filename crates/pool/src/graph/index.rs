@@ -44,6 +44,11 @@ impl ChunkKey {
         Self { fee: feerate.fee, size: feerate.size, slot, rank }
     }
 
+    /// Ahead of every real chunk of this feerate, and behind all that pay more.
+    pub fn first_of(feerate: FeeRate) -> Self {
+        Self::new(feerate, Slot::NONE, 0, 0..0)
+    }
+
     pub fn feerate(&self) -> FeeRate {
         FeeRate::new(self.fee, self.size)
     }
@@ -136,6 +141,11 @@ impl ChunkIndex {
     pub fn iter_after(&self, after: Option<ChunkKey>) -> impl Iterator<Item = ChunkKey> {
         let start = after.map_or(Bound::Unbounded, Bound::Excluded);
         self.keys.range((start, Bound::Unbounded)).copied()
+    }
+
+    /// The chunk just ahead of `key`.
+    pub fn ahead_of(&self, key: ChunkKey) -> Option<ChunkKey> {
+        self.keys.range(..key).next_back().copied()
     }
 
     pub fn worst_first(&self) -> impl Iterator<Item = ChunkKey> {

@@ -5,6 +5,7 @@ mod blocks;
 mod conflicts;
 mod full_pool;
 mod packages;
+mod passed_over;
 mod restoration;
 mod witnesses;
 

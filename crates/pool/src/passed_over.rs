@@ -1,0 +1,178 @@
+//! Dropping what blocks pass over (rule 6).
+//!
+//! An attacker can give the builders a transaction and the relays its rivals. Those pay well and are
+//! never mined, so no floor clears them out, and they would keep a relay full for ever. A chunk that
+//! outbid the blocks of two different builders and is in neither is taken to be such junk.
+//!
+//! An honest package can look the same, if it has yet to reach the builders. So nothing is dropped
+//! unless the pool is refusing what blocks take, and then only enough to make room for that.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use ferro_chain::{BlockPrices, OutPoint, Tx};
+use ferro_linearize::{Band, FeeRate};
+
+use crate::graph::{ChunkKey, Slot};
+use crate::{Pool, RemoveCause};
+
+/// A transaction counts against a block only if it was pooled this long before the block was made.
+const GRACE_S: u64 = 3;
+/// The chunks looked at, and the transactions dropped, in one call: about a millisecond.
+const STEPS_PER_CALL: usize = 1_024;
+/// How long a dropped transaction bars its coins. It bounds how long gossip can refuse an honest one.
+const BARRED_BLOCKS: u32 = 12;
+/// Bounds the memory of barred coins, against junk with very many inputs. The oldest go first.
+const MAX_BARRED_COINS: usize = 1 << 16;
+
+/// A block that has extended the chain, as evidence of what its builder did not want.
+#[derive(Clone, Copy, Debug)]
+pub struct Witness {
+    /// Its builder's number.
+    pub builder: u16,
+    /// Its height.
+    pub height: u32,
+    /// When it was made, or when it arrived if that is earlier.
+    pub unix_s: u64,
+    /// What space in it cost.
+    pub prices: BlockPrices,
+}
+
+#[derive(Default)]
+pub(crate) struct PassedOver {
+    /// The newest block, and the newest before it from another builder.
+    witnesses: [Option<Witness>; 2],
+    /// Present while chunks are being dropped: those ahead of this place are still to be looked at.
+    cursor: Option<ChunkKey>,
+    /// The coins that dropped transactions spent, with the fee of each and the height when it went.
+    barred: BTreeMap<OutPoint, (u64, u32)>,
+    barred_order: VecDeque<(OutPoint, u32)>,
+}
+
+impl Pool {
+    /// Takes a block as evidence, on a relay. Call it before
+    /// [`note_block_price`](Self::note_block_price), while the pool is as full as the block found it.
+    pub fn note_witness(&mut self, block: Witness) {
+        let state = &mut self.passed_over;
+        state.witnesses = match state.witnesses {
+            // Blocks that were undone prove nothing.
+            [Some(last), _] if last.height >= block.height => [Some(block), None],
+            [Some(last), other] if last.builder == block.builder => [Some(block), other],
+            [last, _] => [Some(block), last],
+        };
+        state.unbar_while(|height, _| height + BARRED_BLOCKS <= block.height);
+        let is_refusing = |price: &FeeRate| self.entry_price().cmp_rate(*price).is_gt();
+        let price = self.witnessed_price().filter(is_refusing);
+        let price = price.filter(|_| self.limits.defences.drop_passed_over);
+        self.passed_over.cursor = price.map(ChunkKey::first_of);
+    }
+
+    /// Whether [`drop_passed_over`](Self::drop_passed_over) has anything to look at.
+    pub fn wants_to_drop(&self) -> bool {
+        self.passed_over.cursor.is_some()
+    }
+
+    /// Drops chunks that blocks have passed over, cheapest first and without raising the floor. One
+    /// call does a bounded amount of work. It keeps whatever `is_saved`, with its ancestors.
+    pub fn drop_passed_over(&mut self, is_saved: impl Fn(&Tx) -> bool) {
+        let mut steps = 0;
+        while steps < STEPS_PER_CALL
+            && let Some(cursor) = self.passed_over.cursor
+        {
+            let next = self.graph.index().ahead_of(cursor).filter(|_| self.is_crowded(0));
+            self.passed_over.cursor = next;
+            let Some(chunk) = next else { return };
+            let doomed = self.passed_over_members(chunk);
+            steps += 1 + doomed.len();
+            if !doomed.is_empty() && !doomed.iter().any(|&slot| is_saved(self.tx_at(slot))) {
+                steps += self.bar_coins(&doomed);
+                self.stats.passed_over_txs += doomed.len() as u64;
+                self.remove_with_descendants(doomed, RemoveCause::Evicted, &mut { u64::MAX });
+            }
+        }
+    }
+
+    /// What new transactions must pay in all, because they spend coins that dropped ones spent: as
+    /// much as if those were still there to be replaced. It is nothing while there is room to spare.
+    pub(crate) fn price_of_return_sat<'a>(&self, txs: impl Iterator<Item = &'a Tx> + Clone) -> u64 {
+        let barred = &self.passed_over.barred;
+        if barred.is_empty() {
+            return 0;
+        }
+        let spent = txs.clone().flat_map(Tx::outpoints);
+        let Some(fee_sat) = spent.filter_map(|coin| Some(barred.get(&coin)?.0)).max() else {
+            return 0;
+        };
+        let total = |size: fn(&Tx) -> u32| txs.clone().map(size).map(u64::from).sum::<u64>();
+        let relay_sat = total(Tx::size) * u64::from(self.limits.incremental_sat_per_byte);
+        if self.is_crowded(total(Tx::vsize)) { fee_sat + relay_sat } else { 0 }
+    }
+
+    /// The higher of the two witnesses' prices.
+    fn witnessed_price(&self) -> Option<FeeRate> {
+        let [Some(last), Some(other)] = &self.passed_over.witnesses else { return None };
+        Some(self.limits.min_relay_feerate().higher(last.prices.price).higher(other.prices.price))
+    }
+
+    /// Whether what outbids blocks, with `more_vbytes`, leaves too little room for new arrivals.
+    fn is_crowded(&self, more_vbytes: u64) -> bool {
+        let cap = self.limits.max_vbytes;
+        let reserve = self.limits.block_vbytes.saturating_mul(2).clamp(cap / 10, cap / 2);
+        self.witnessed_price().is_some_and(|price| {
+            self.graph.index().histogram().at_least(Band::of(price)) + more_vbytes > cap - reserve
+        })
+    }
+
+    /// The members of `chunk` that both witnesses passed over, with their descendants, or nothing.
+    ///
+    /// Only members that were there in time are counted, so a new child does not renew old junk.
+    fn passed_over_members(&self, chunk: ChunkKey) -> Vec<Slot> {
+        let [Some(last), Some(first)] = &self.passed_over.witnesses else { return Vec::new() };
+        let was_in_time = |&slot: &Slot| {
+            let stored = self.graph.payload(slot);
+            stored.height < first.height && u64::from(stored.unix_s) + GRACE_S <= first.unix_s
+        };
+        let old: Vec<Slot> = self.graph.chunk_members(chunk).filter(was_in_time).collect();
+        let feerate: FeeRate = old.iter().map(|&slot| self.graph.feerate(slot)).sum();
+        // A large chunk may only have been skipped, unless it outbid enough of the block to fit.
+        let twentieths = (20 * u64::from(feerate.size)).div_ceil(self.limits.block_vbytes.max(1));
+        let depth = BlockPrices::DEPTHS.saturating_sub(twentieths.max(1) as usize);
+        let outbid = |block: &Witness| Band::of(feerate) > block.prices.depths[depth];
+        if old.is_empty() || !outbid(first) || !outbid(last) {
+            return Vec::new();
+        }
+        let descendants = |&slot: &Slot| self.graph.relatives(slot, |it, at| it.descendants(at));
+        let mut doomed: Vec<Slot> = old.iter().flat_map(descendants).collect();
+        doomed.sort_unstable();
+        doomed.dedup();
+        doomed
+    }
+
+    /// Bars the coins that `doomed` spends from outside itself, and returns how many inputs it has.
+    fn bar_coins(&mut self, doomed: &[Slot]) -> usize {
+        let height = self.passed_over.witnesses[0].map_or(0, |block| block.height);
+        let fee_sat = doomed.iter().map(|&slot| self.fee_at(slot)).sum();
+        let mut coins: Vec<_> = doomed.iter().flat_map(|&it| self.tx_at(it).outpoints()).collect();
+        let inputs = coins.len();
+        coins.retain(|coin| self.slot_of(&coin.txid).is_none_or(|slot| !doomed.contains(&slot)));
+        for coin in coins {
+            self.passed_over.barred.insert(coin, (fee_sat, height));
+            self.passed_over.barred_order.push_back((coin, height));
+        }
+        self.passed_over.unbar_while(|_, count| count > MAX_BARRED_COINS);
+        inputs
+    }
+}
+
+impl PassedOver {
+    /// Frees the oldest coins for as long as `is_due` holds of their height and of the count.
+    fn unbar_while(&mut self, is_due: impl Fn(u32, usize) -> bool) {
+        while let Some(&(coin, height)) = self.barred_order.front()
+            && is_due(height, self.barred_order.len())
+        {
+            self.barred_order.pop_front();
+            if self.barred.get(&coin).is_some_and(|&(_, latest)| latest == height) {
+                self.barred.remove(&coin);
+            }
+        }
+    }
+}
