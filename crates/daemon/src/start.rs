@@ -8,6 +8,7 @@ use ferro_node::Node;
 use ferro_relay::intake::MAX_LIGHT_JOBS;
 use ferro_store::{LockError, SavedError};
 use ferro_transport::{Identity, Transport};
+use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
@@ -161,6 +162,12 @@ fn couriers_that_fit(wanted: usize, is_builder: bool) -> usize {
     let fit = usize::try_from(room).map_or(wanted, |room| room.min(wanted));
     if is_builder && fit < wanted {
         warn!(files, couriers = fit, "the open-file limit caps courier links: raise `ulimit -n`");
+    }
+    if is_builder {
+        // Linux stops a thread for tens of milliseconds whenever its table of descriptors grows.
+        // Asking for a high one grows the table now, and not while couriers arrive.
+        let highest = (fit as u64 + RESERVED_FILES).min(files - 1);
+        drop(fcntl_dupfd_cloexec(io::stderr(), highest.try_into().unwrap_or(0)));
     }
     fit
 }

@@ -222,3 +222,23 @@ fn serving_the_start_of_a_block_on_link_after_link_does_not_hold_a_node_back() {
         assert_eq!(net.height(VICTIM), 1);
     }
 }
+
+#[test]
+fn a_backlog_of_requests_is_answered_over_several_turns() {
+    let mut net = Net::new(2);
+    let block = net.mine(&[VICTIM, ATTACKER], payments(0..200)).hash();
+    net.link(ATTACKER, VICTIM);
+    net.run_for(seconds(1));
+    net.drive(VICTIM, |blocks, context| {
+        for _ in 0..24 {
+            let request = BlockRequest::Transactions { block, positions: (0..128).collect() };
+            assert!(blocks.handle_request(crate::LinkId(0), request).is_ok());
+        }
+        let mut turns = Vec::new();
+        while turns.is_empty() || blocks.poll_timeout() <= context.now {
+            blocks.advance(context);
+            turns.push(std::iter::from_fn(|| context.outbox.poll()).count());
+        }
+        assert!(turns.len() > 1 && turns.iter().sum::<usize>() == 24, "{turns:?}");
+    });
+}
