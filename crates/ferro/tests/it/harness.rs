@@ -102,10 +102,10 @@ impl Network {
         Self::start("--nodes 1 --builders 1")
     }
 
-    /// `flags` go to `ferro net up`.
+    /// `flags` go to `ferro net up`. `FERRO_PROGRAM` names another build to run, for comparisons.
     pub fn start(flags: &str) -> Self {
         let dir = TempDir::new().unwrap();
-        let launcher = Command::new(FERRO)
+        let launcher = Command::new(std::env::var("FERRO_PROGRAM").unwrap_or(FERRO.into()))
             .args(["net", "up", "--block-interval", "0", "--dir"])
             .arg(dir.path())
             .args(flags.split_whitespace())

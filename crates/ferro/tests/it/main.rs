@@ -6,6 +6,7 @@ mod command_line;
 mod dashboard;
 mod estimates;
 mod faults;
+mod free_relay;
 mod harness;
 mod hosts;
 mod http;

@@ -14,7 +14,9 @@ use super::id::{Fingerprint, prefix_of, sat_per_kvb};
 use super::inventory::{Inventory, TIP_SETTLES};
 use super::listing::Listing;
 use super::message::{GossipMessage, MAX_ITEMS, Offer};
+use super::pacer::Pacer;
 use super::slots::{PerPeer, Slot, SlotSet};
+use crate::Moment;
 
 /// The most offers in one tick. A longer backlog keeps its cheaper part for later.
 const OFFERS_PER_TICK: usize = 65_536;
@@ -25,6 +27,7 @@ const TIP_SPREADS: Duration = Duration::from_secs(2);
 pub(super) struct Announcer {
     /// What the pool has accepted since the last tick.
     backlog: Vec<TxKey>,
+    pacer: Pacer,
     /// What was under some neighbours' floors just after a block, which is about to lower them, and
     /// which neighbours.
     under_floors: Vec<(Listing, SlotSet)>,
@@ -54,7 +57,10 @@ impl Announcer {
     }
 
     pub(super) fn is_busy(&self) -> bool {
-        !self.backlog.is_empty() || !self.under_floors.is_empty() || !self.stranded.is_empty()
+        !self.backlog.is_empty()
+            || self.pacer.is_busy()
+            || !self.under_floors.is_empty()
+            || !self.stranded.is_empty()
     }
 
     pub(super) fn handle_pool_change(&mut self, change: &Change, inventory: &mut Inventory) {
@@ -106,7 +112,7 @@ impl Announcer {
             }
         }
         let everyone = self.told_floors.slots();
-        let listings = self.take_listings(&mut common.inventory, cx.pool);
+        let listings = self.take_listings(&mut common.inventory, cx.pool, cx.clock.now);
         let floor_of = |slot| (common.neighbours[slot].floor_sat_per_kvb, slot);
         let mut floors: Vec<(u64, Slot)> = everyone.iter().map(floor_of).collect();
         floors.sort_unstable();
@@ -144,11 +150,18 @@ impl Announcer {
     }
 
     /// All that is to be offered and to whom, best first.
-    fn take_listings(&mut self, inventory: &mut Inventory, pool: &Pool) -> Vec<(Listing, SlotSet)> {
+    fn take_listings(
+        &mut self,
+        inventory: &mut Inventory,
+        pool: &Pool,
+        now: Moment,
+    ) -> Vec<(Listing, SlotSet)> {
         let mut listings = std::mem::take(&mut self.under_floors);
         pool.prefetch_entries(self.backlog.iter().copied());
         let fresh = self.backlog.drain(..).filter_map(|key| Listing::of(key, pool));
-        listings.extend(fresh.map(|listing| (listing, self.told_floors.slots())));
+        let mut due: Vec<_> = fresh.filter_map(|it| self.pacer.admit(it, pool, now)).collect();
+        self.pacer.release(pool, now, &mut due);
+        listings.extend(due.into_iter().map(|listing| (listing, self.told_floors.slots())));
 
         // Otherwise anyone who can spend from a payment could hide it behind one child after another.
         self.stranded.sort_unstable();

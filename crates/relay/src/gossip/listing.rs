@@ -14,6 +14,7 @@ pub(super) struct Listing {
     pub(super) key: TxKey,
     pub(super) fingerprint: Fingerprint,
     pub(super) sat_per_kvb: u64,
+    pub(super) bytes: u64,
     feerate: Magnitude,
     size: Magnitude,
 }
@@ -66,6 +67,7 @@ impl Listing {
             key,
             fingerprint: Fingerprint::of(tx),
             sat_per_kvb,
+            bytes,
             feerate: Magnitude::of(sat_per_kvb),
             size: Magnitude::of(bytes),
         })

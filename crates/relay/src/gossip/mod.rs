@@ -5,6 +5,7 @@
 //! | Part | What it does |
 //! |---|---|
 //! | `announcer` | Offers what the pool accepted, in eight bytes each, once a tick and best first. |
+//! | `pacer` | Holds those offers to a rate, so that junk cannot cross every link at any speed. |
 //! | `downloads` | Asks for what is offered, and hands it to the intake. Its request tracker (`requests`) chooses the peer, and bounds how long others can delay an offer. |
 //! | `serving` | Answers requests, in metered slices. A transaction goes with the ancestors that the peer lacks. |
 //! | `sync` | Pages through the neighbours' pools, to find whatever was missed. |
@@ -24,6 +25,7 @@ mod inventory;
 mod listing;
 mod message;
 mod neighbour;
+mod pacer;
 mod packing;
 mod recent;
 mod refusals;

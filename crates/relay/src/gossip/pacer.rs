@@ -1,0 +1,135 @@
+//! Bounds how many bytes a node offers each second, which bounds free relay.
+//!
+//! Junk whose fee will never be paid looks like any other traffic, and can name any feerate. So it
+//! cannot be priced away, and feerate must not decide who waits. Each lane here carries far more than
+//! blocks could ever confirm. Beyond that rate, the packages that wait share it equally by bytes, so a
+//! light one overtakes heavy ones, and a version that is replaced meanwhile is never sent.
+
+use std::collections::BTreeMap;
+
+use ferro_pool::{Pool, TxKey};
+
+use super::listing::Listing;
+use crate::Moment;
+use crate::budget::Budget;
+
+/// Payments and nearly all rescues are at most this large, and never wait behind anything larger.
+const LIGHT_BYTES: u64 = 2 << 10;
+/// What each lane offers in a second, and at once. The light one is as fast as a core can admit
+/// payments. The heavy one is twice what ample blocks could confirm if they held only witnesses.
+const LIGHT_RATE: (u64, u64) = (20 << 20, 32 << 20);
+const HEAVY_RATE: (u64, u64) = (4 << 20, 16 << 20);
+
+pub(super) struct Pacer {
+    /// The light lane, and the heavy one.
+    lanes: [Lane; 2],
+    /// The bytes of each package that waits.
+    held: BTreeMap<TxKey, u64>,
+}
+
+struct Lane {
+    budget: Budget,
+    /// What waits, by the value of `served` at which it will have had its share.
+    queue: BTreeMap<(u64, TxKey), u64>,
+    /// The bytes that a package which had always been waiting would have been given by now.
+    served: u64,
+}
+
+impl Pacer {
+    /// Returns a new listing if it may be offered now, and otherwise keeps it.
+    pub(super) fn admit(&mut self, listing: Listing, pool: &Pool, now: Moment) -> Option<Listing> {
+        let mut bytes = listing.bytes;
+        if !self.held.is_empty() {
+            if self.held.contains_key(&listing.key) {
+                return None;
+            }
+            // Whoever fetches a child gets its ancestors too.
+            bytes += pool.ancestors(listing.key).filter_map(|key| self.held.get(&key)).sum::<u64>();
+        }
+        let lane = &mut self.lanes[usize::from(bytes > LIGHT_BYTES)];
+        if lane.queue.is_empty() && lane.budget.try_spend(bytes, now) {
+            return Some(listing);
+        }
+        lane.queue.insert((lane.served + bytes, listing.key), listing.bytes);
+        self.held.insert(listing.key, listing.bytes);
+        None
+    }
+
+    /// Appends the listings whose turn has come.
+    pub(super) fn release(&mut self, pool: &Pool, now: Moment, due: &mut Vec<Listing>) {
+        // The pool bounds what waits, once those that have left it are cleared out.
+        if self.held.len() > 2 * pool.len() {
+            self.held.retain(|key, _| pool.tx(*key).is_some());
+            for lane in &mut self.lanes {
+                lane.queue.retain(|(_, key), _| self.held.contains_key(key));
+            }
+        }
+        for lane in &mut self.lanes {
+            while lane.budget.solvent_at() <= now
+                && let Some(((turn, key), bytes)) = lane.queue.pop_first()
+            {
+                self.held.remove(&key);
+                let Some(listing) = Listing::of(key, pool) else { continue };
+                lane.served = turn;
+                lane.budget.spend(bytes, now);
+                due.push(listing);
+            }
+        }
+    }
+
+    pub(super) fn is_busy(&self) -> bool {
+        !self.held.is_empty()
+    }
+}
+
+impl Default for Pacer {
+    fn default() -> Self {
+        let lane = |(per_second, burst)| Lane {
+            budget: Budget::new(per_second, burst, Moment::START),
+            queue: BTreeMap::new(),
+            served: 0,
+        };
+        Self { lanes: [LIGHT_RATE, HEAVY_RATE].map(lane), held: BTreeMap::new() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use ferro_chain::wallet::{TxBuilder, Utxo};
+    use ferro_chain::{AcceptAllVerifier, MemoryView};
+    use ferro_pool::{Limits, Options};
+
+    use super::*;
+
+    #[test]
+    fn heavy_junk_is_held_to_its_rate_and_delays_nothing_lighter() {
+        let mut pool = Pool::new(Limits::default(), Arc::new(AcceptAllVerifier), 1);
+        let mut pacer = Pacer::default();
+        let mut offer = |pool: &mut Pool, shape: TxBuilder| {
+            let tx = [shape.build()];
+            pool.submit(&tx, &MemoryView::new(), Options::default()).unwrap();
+            let listing = Listing::of(pool.key_of(&tx[0].txid()).unwrap(), pool).unwrap();
+            (pacer.admit(listing, pool, Moment::START).is_some(), listing.key, tx[0].clone())
+        };
+        let coin = |coin| TxBuilder::new([Utxo::genesis(coin)]);
+        let heavy = |at| coin(at).witness_pad(390_000).fee_sat(9_000_000);
+        let junk: Vec<_> = (0..200).map(|at| offer(&mut pool, heavy(at))).collect();
+        assert_eq!(junk.iter().filter(|it| it.0).count() as u64, HEAVY_RATE.1 / 390_200);
+
+        assert!(offer(&mut pool, coin(500).fee_sat(200)).0, "a payment does not wait");
+        let child = TxBuilder::new([Utxo::of(&junk[199].2, 0)]).fee_sat(200);
+        assert!(!offer(&mut pool, child).0, "nor does it carry junk past the others");
+        let (_, commitment, _) = offer(&mut pool, coin(501).pad(10_000).fee_sat(20_000));
+
+        let mut due = Vec::new();
+        for tick in 1..=50 {
+            pacer.release(&pool, Moment::START + tick * Duration::from_millis(100), &mut due);
+            assert_eq!(due[0].key, commitment);
+        }
+        let bytes: u64 = due.iter().map(|listing| listing.bytes).sum();
+        assert!(bytes.abs_diff(5 * HEAVY_RATE.0) < 800_000, "{bytes}");
+    }
+}
