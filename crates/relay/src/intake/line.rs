@@ -14,22 +14,12 @@ pub(super) struct Line {
     by_arrival: BTreeMap<u64, Candidate>,
     /// Highest first, and then oldest, which keeps parents before their children.
     by_priority: BTreeSet<(Reverse<u32>, u64)>,
-    serial: u64,
     arrivals: u64,
     turns: u64,
     bytes: usize,
 }
 
 impl Line {
-    /// An origin gets a new line whenever it had nothing waiting. A later one has a higher `serial`.
-    pub fn new(serial: u64) -> Self {
-        Self { serial, ..Self::default() }
-    }
-
-    pub fn serial(&self) -> u64 {
-        self.serial
-    }
-
     pub fn push(&mut self, candidate: Candidate) {
         self.arrivals += 1;
         self.bytes += candidate.allocated_bytes();

@@ -25,28 +25,12 @@ const CLASS_BYTES: usize = 24 << 20;
 /// The same for one origin. It holds the largest window of requests, and bounds the work of
 /// dropping what a closed link had queued.
 const LINE_BYTES: usize = 4 << 20;
-const ORDERS: usize = 3;
+const ORDERS: usize = 2;
 
 #[derive(Default)]
 pub(super) struct Queue {
     classes: [ClassQueue; Class::COUNT],
     turns: Turns<{ Class::COUNT }>,
-}
-
-/// The rankings that are being compared.
-#[derive(Clone, Copy, Debug, Default)]
-#[cfg_attr(not(test), expect(dead_code))]
-pub(super) enum Ranking {
-    RoundRobin,
-    Feerate,
-    Coins,
-    Shortest,
-    History,
-    Cheapest,
-    Newest,
-    #[default]
-    Mixed,
-    MixedWithNewest,
 }
 
 /// Says whom to charge for the work on a package that was taken.
@@ -58,12 +42,10 @@ pub(super) struct Turn {
 
 #[derive(Default)]
 struct ClassQueue {
-    ranking: Ranking,
     lines: BTreeMap<Origin, (Line, Rank)>,
     orders: [BTreeSet<(u64, Origin)>; ORDERS],
     by_load: BTreeSet<(u64, Origin)>,
     turns: Turns<ORDERS>,
-    lines_made: u64,
     bytes: usize,
 }
 
@@ -83,18 +65,11 @@ pub(super) struct Claim {
 }
 
 impl Queue {
-    #[cfg(test)]
-    pub fn set_ranking(&mut self, ranking: Ranking) {
-        self.classes.iter_mut().for_each(|class| class.ranking = ranking);
-    }
-
     /// Queues a package, and returns those that had to go to make room.
     pub fn push(&mut self, candidate: Candidate, claim: Claim) -> Vec<Candidate> {
         let class = &mut self.classes[claim.standing.class as usize];
         class.bytes += candidate.allocated_bytes();
-        class.lines_made += 1;
-        let new_line = || (Line::new(class.lines_made), Rank::default());
-        class.lines.entry(claim.origin).or_insert_with(new_line).0.push(candidate);
+        class.lines.entry(claim.origin).or_default().0.push(candidate);
         class.rerank(claim);
         let mut dropped = Vec::new();
         while class.lines.get(&claim.origin).is_some_and(|(line, _)| line.bytes() > LINE_BYTES) {
@@ -116,7 +91,7 @@ impl Queue {
     pub fn pop(&mut self) -> Option<(Candidate, Turn)> {
         let index = self.turns.next(|class| self.classes[class].has_turn())?;
         let class = &mut self.classes[index];
-        let order = class.turns.next(|order| !class.orders[order].is_empty())?;
+        let order = class.turns.next(|_| true)?;
         let &(_, origin) = class.orders[order].first()?;
         Some((class.take(origin, Line::pop)?, Turn { class: index, order }))
     }
@@ -150,7 +125,7 @@ impl Queue {
                 line.assert_invariants();
                 assert!((1..=LINE_BYTES).contains(&line.bytes()));
                 let claim = claim(*origin).expect("a closed link has nothing queued");
-                assert!(rank.orders[..2].iter().all(|key| key.is_none() == claim.is_suspended));
+                assert!(rank.orders.iter().all(|key| key.is_none() == claim.is_suspended));
             }
             let index = |key: &dyn Fn(&Rank) -> Option<u64>| -> BTreeSet<_> {
                 lines.iter().filter_map(|(origin, (_, rank))| Some((key(rank)?, *origin))).collect()
@@ -193,34 +168,12 @@ impl ClassQueue {
         let Some((line, rank)) = self.lines.get_mut(&origin) else { return };
         let size_ops = line.peek().map_or(0, Candidate::size_ops);
         let seniority = u64::from(standing.credit_ops == 0) << 63 | standing.served_at.as_micros();
-        let worst_first = |key: fn(&Candidate) -> u64| u64::MAX - line.peek().map_or(0, key);
-        let newest = u64::MAX - line.serial();
-        let orders = match self.ranking {
-            Ranking::Newest => [newest; 2],
-            Ranking::Mixed | Ranking::MixedWithNewest => [standing.owed_ops + size_ops, seniority],
-            Ranking::RoundRobin => [standing.served_at.as_micros(); 2],
-            Ranking::Feerate => [worst_first(|it| it.priority.into()); 2],
-            Ranking::Coins => {
-                [worst_first(|it| {
-                    it.txs.iter().flat_map(|tx| tx.outputs()).map(|it| it.value_sat).sum()
-                }); 2]
-            }
-            Ranking::Shortest => [size_ops; 2],
-            Ranking::History => [standing.owed_ops; 2],
-            Ranking::Cheapest => [standing.owed_ops + size_ops; 2],
-        };
+        let orders = [standing.owed_ops + size_ops, seniority];
         // Only the order of magnitude counts, so that this key seldom moves.
         let load = (standing.owed_ops + line.bytes() as u64).saturating_sub(standing.credit_ops);
         let load = load.next_power_of_two();
-        let new = Rank {
-            orders: [
-                Some(orders[0]),
-                Some(orders[1]),
-                matches!(self.ranking, Ranking::MixedWithNewest).then_some(newest),
-            ]
-            .map(|key| key.filter(|_| !is_suspended)),
-            load: Some(load),
-        };
+        let orders = orders.map(|key| (!is_suspended).then_some(key));
+        let new = Rank { orders, load: Some(load) };
         let old = std::mem::replace(rank, new);
         self.move_keys(origin, old, new);
     }

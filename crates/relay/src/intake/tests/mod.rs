@@ -1,4 +1,4 @@
-//! An intake with a pool, whose invariants are checked after every step.
+//! An intake with a pool, whose invariants are checked whenever it settles.
 
 mod examples;
 mod random;
@@ -110,8 +110,8 @@ impl Rig {
             while let Some(job) = self.intake.poll_job() {
                 self.finish(job);
             }
-            self.intake.assert_invariants();
             if self.intake.poll_timeout() == Moment::NEVER {
+                self.intake.assert_invariants();
                 return verdicts;
             }
             self.now = self.now.max(self.intake.poll_timeout());

@@ -33,6 +33,8 @@ enum Attack {
     Loser,
     /// The same with 20 coins, which makes it rich.
     RichLoser,
+    /// `Loser`, on links that have each bought credit with one payment.
+    PaidLoser,
     /// Every link saves a forgery that is just under a rescue, with one good signature and one bad, and
     /// all send together.
     Volley,
@@ -41,13 +43,14 @@ enum Attack {
 }
 
 impl Attack {
-    const ALL: [Self; 8] = [
+    const ALL: [Self; 9] = [
         Self::Small,
         Self::Anchor,
         Self::Medium,
         Self::Heavy,
         Self::Loser,
         Self::RichLoser,
+        Self::PaidLoser,
         Self::Volley,
         Self::Paced,
     ];
@@ -71,7 +74,7 @@ impl Attack {
                 let child = anchor_child(&parent, victim_coin + 1).fee_sat(fee_sat).bad_signature();
                 vec![parent, child.build()]
             }
-            Self::Loser => vec![spend([COINS]).fee_sat(fee_sat).build()],
+            Self::Loser | Self::PaidLoser => vec![spend([COINS]).fee_sat(fee_sat).build()],
             Self::RichLoser => vec![spend(COINS..COINS + 20).fee_sat(fee_sat).build()],
         }
     }
@@ -103,17 +106,14 @@ struct Siege {
 impl Siege {
     /// Returns the p99 waits of two signatures on a new link, of 21 on a link that has delivered
     /// one payment, and of 21 on a link that is only older than the attack.
-    fn run(
-        attack: Attack,
-        links: usize,
-        span: Duration,
-        setup: impl Fn(&mut Intake),
-    ) -> [Duration; 3] {
+    fn run(attack: Attack, links: usize, span: Duration) -> [Duration; 3] {
         let mut rig = Rig::new();
-        setup(&mut rig.intake);
         rig.plant(&[spend([COINS]).fee_sat(50_000_000).build()]);
         // The attacker's first links are older than any wallet's.
         let ready: VecDeque<_> = (0..links).map(|_| rig.open(Purpose::Courier)).collect();
+        for (&link, coin) in ready.iter().zip(COINS / 4..).filter(|_| attack == Attack::PaidLoser) {
+            rig.submit(link, &[spend([coin]).fee_sat(200).build()], 0);
+        }
         rig.now += Duration::from_secs(60);
         let rescues = span.as_millis() / RESCUE_EVERY.as_millis();
         let mut wallets = Vec::new();
@@ -213,7 +213,7 @@ impl Siege {
             self.paced_at = self.paced_at.max(earliest) + gap;
         }
         // A forger loses its link, so only one of its packages ever costs a signature.
-        if matches!(self.attack, Attack::Loser | Attack::RichLoser) {
+        if matches!(self.attack, Attack::Loser | Attack::RichLoser | Attack::PaidLoser) {
             self.ready.push_back(origin);
         }
     }
@@ -300,43 +300,11 @@ fn rescues_get_through_a_siege() {
     let is_full = std::env::var_os("FERRO_SIEGE").is_some();
     let (links, span_s) = if is_full { (15_000, 20) } else { (2_000, 1) };
     for attack in Attack::ALL {
-        let [new, paying, unknown] = Siege::run(attack, links, Duration::from_secs(span_s), |_| {});
+        let [new, paying, unknown] = Siege::run(attack, links, Duration::from_secs(span_s));
         println!("{attack:?}: {new:.0?} / {paying:.0?} / {unknown:.0?}");
         assert!(is_full || new.max(paying) < Duration::from_millis(500), "{attack:?}");
         // Nothing tells such a link from the attacker's older ones, until each of those has failed once.
         let each = Duration::from_nanos(32 * SIGNATURE_OPS * NANOS_PER_OP);
         assert!(unknown < each * links as u32 / CORES as u32, "{attack:?}");
     }
-}
-
-#[test]
-#[ignore = "it only prints a table"]
-fn rankings() {
-    use crate::intake::queue::Ranking::*;
-    let row = |ranking| {
-        let cell = |attack| {
-            let set = |intake: &mut Intake| {
-                intake.queues.iter_mut().for_each(|it| it.set_ranking(ranking))
-            };
-            let waits = Siege::run(attack, 15_000, Duration::from_secs(20), set);
-            waits.map(|wait| format!("{:.2}", wait.as_secs_f64())).join(" / ")
-        };
-        format!("| {ranking:?} | {} |", Attack::ALL.map(cell).join(" | "))
-    };
-    println!("| | {} |", Attack::ALL.map(|attack| format!("{attack:?}")).join(" | "));
-    std::thread::scope(|scope| {
-        let rankings = [
-            RoundRobin,
-            Feerate,
-            Coins,
-            Shortest,
-            History,
-            Cheapest,
-            Newest,
-            Mixed,
-            MixedWithNewest,
-        ];
-        let rows = rankings.map(|ranking| scope.spawn(move || row(ranking)));
-        rows.into_iter().for_each(|row| println!("{}", row.join().unwrap()));
-    });
 }
