@@ -13,7 +13,7 @@ peers for its own backlog: 62,552 timeouts, and 29,297 transactions fetched twic
   of junk that the pool refuses for nothing.
 - *One job for each delivery, judged in order.* Simple, but a rescue then waits behind the whole
   window of its link.
-- *A dry run, a job, then the real thing* ([`checking.rs`](../crates/relay/src/gossip/checking.rs)).
+- *A dry run, a job, then the real thing* (`gossip/checking.rs`, since replaced by [the intake](intake.md)).
   The pool says what is left to check if a package passes all else. A job carries that, and the package
   is then submitted without signatures. Nothing is shared, and junk still costs least.
 

@@ -1,7 +1,7 @@
 //! Each origin's account of the work that it has caused in vain.
 //!
 //! Work is counted in operations of about 15 ns. Work that adds to the pool is paid for by fees, and
-//! earns credit. The rest is *debt*. Identities are free, so debt is not forgiven link by link: each
+//! repays some debt. The rest is *debt*. Identities are free, so debt is not forgiven link by link: each
 //! class of origin has one rate of forgiveness, which its debtors share equally. However many links
 //! an attacker opens, together they get that rate, and a link that wastes less than its share of it
 //! never runs up a debt.
@@ -43,12 +43,15 @@ pub(super) enum Class {
     Chosen,
     /// Gossip peers that anyone could be.
     Inbound,
+    /// Couriers that have added to the pool, until they have wasted what that earned.
+    Paying,
+    /// All other couriers.
     Courier,
     Fork,
 }
 
 impl Class {
-    pub const COUNT: usize = 4;
+    pub const COUNT: usize = 5;
 }
 
 /// What an origin is ranked by.
@@ -59,8 +62,6 @@ pub(super) struct Standing {
     pub owed_ops: u64,
     /// When it last had a turn, or else when it connected.
     pub served_at: Moment,
-    /// What its useful packages have earned, and its waste has not used up.
-    pub credit_ops: u64,
 }
 
 #[derive(Default)]
@@ -73,8 +74,7 @@ struct Account {
     class: Class,
     /// Its debt is what its ledger's `forgiven` lacks of this.
     paid_at: u128,
-    /// Credit puts off a suspension, and does not count against what it owes. Otherwise many links
-    /// could each buy a little, and spend it together ahead of a new wallet.
+    /// What its useful packages have earned, and its waste has not used up.
     credit_ops: u64,
     verifying_ops: u64,
     served_at: Moment,
@@ -99,9 +99,9 @@ impl Meter {
     /// Closes an account. What stays of its debt is no more than a link may owe without a pause.
     pub fn close(&mut self, origin: Origin) {
         let Some(mut account) = self.accounts.remove(&origin) else { return };
-        let ledger = &mut self.ledgers[account.class as usize];
+        let ledger = &self.ledgers[account.class as usize];
         let kept_ops = if ledger.debtors.len() < MAX_DEBTORS { ledger.tolerated_ops() } else { 0 };
-        ledger.set_debt(origin, &mut account, |debt_ops| debt_ops.min(kept_ops));
+        account.rebook(origin, &mut self.ledgers, |debt_ops| debt_ops.min(kept_ops));
     }
 
     /// Forgives what is due by `now`.
@@ -114,14 +114,14 @@ impl Meter {
         let account @ &Account { class, verifying_ops, served_at, .. } =
             self.accounts.get(&origin)?;
         let owed_ops = self.ledgers[class as usize].debt_ops(account) + verifying_ops;
-        Some(Standing { class, owed_ops, served_at, credit_ops: account.credit_ops })
+        Some(Standing { class, owed_ops, served_at })
     }
 
     /// How much more it can waste before it is over its share.
     pub fn left_ops(&self, origin: Origin) -> u64 {
         let Some(account) = self.accounts.get(&origin) else { return 0 };
         let ledger = &self.ledgers[account.class as usize];
-        (ledger.tolerated_ops() + account.credit_ops).saturating_sub(ledger.debt_ops(account))
+        ledger.tolerated_ops().saturating_sub(ledger.debt_ops(account))
     }
 
     /// Notes a turn, and the most that the check which it started can cost.
@@ -143,24 +143,18 @@ impl Meter {
     /// will take to be within it again.
     pub fn charge(&mut self, origin: Origin, ops: u64) -> Option<Duration> {
         let account = self.accounts.get_mut(&origin)?;
-        let ledger = &mut self.ledgers[account.class as usize];
-        let over_ops = (ledger.debt_ops(account) + ops).saturating_sub(ledger.tolerated_ops());
-        let covered_ops = over_ops.min(account.credit_ops);
-        account.credit_ops -= covered_ops;
-        ledger.set_debt(origin, account, |debt_ops| debt_ops + ops - covered_ops);
-        let micros = (over_ops - covered_ops).saturating_mul(1_000_000) / ledger.share_ops_per_s();
+        account.credit_ops = account.credit_ops.saturating_sub(ops);
+        let ledger = account.rebook(origin, &mut self.ledgers, |debt_ops| debt_ops + ops);
+        let over_ops = ledger.debt_ops(account).saturating_sub(ledger.tolerated_ops());
+        let micros = over_ops.saturating_mul(1_000_000) / ledger.share_ops_per_s();
         (micros > 0).then(|| Duration::from_micros(micros))
     }
 
     /// Credits a package that added to the pool.
     pub fn reward(&mut self, origin: Origin) {
         let Some(account) = self.accounts.get_mut(&origin) else { return };
-        let ledger = &mut self.ledgers[account.class as usize];
-        let repaid_ops = ledger.debt_ops(account).min(CREDIT_OPS.0);
-        account.credit_ops = (account.credit_ops + CREDIT_OPS.0 - repaid_ops).min(CREDIT_OPS.1);
-        if repaid_ops > 0 {
-            ledger.set_debt(origin, account, |debt_ops| debt_ops - repaid_ops);
-        }
+        account.credit_ops = (account.credit_ops + CREDIT_OPS.0).min(CREDIT_OPS.1);
+        account.rebook(origin, &mut self.ledgers, |debt_ops| debt_ops.saturating_sub(CREDIT_OPS.0));
     }
 
     /// Panics unless the ledgers agree with the accounts, and `verifying_ops` with their checks.
@@ -178,6 +172,31 @@ impl Meter {
     }
 }
 
+impl Account {
+    /// Changes its debt, and books that with the class that its credit now puts it in.
+    fn rebook<'a>(
+        &mut self,
+        origin: Origin,
+        ledgers: &'a mut [Ledger; Class::COUNT],
+        change: impl FnOnce(u64) -> u64,
+    ) -> &'a Ledger {
+        let old = &mut ledgers[self.class as usize];
+        let debt_ops = old.debt_ops(self);
+        if debt_ops > 0 {
+            old.debtors.remove(&(self.paid_at, origin));
+        }
+        if let Origin::Courier(_) = origin {
+            self.class = if self.credit_ops > 0 { Class::Paying } else { Class::Courier };
+        }
+        let (new, debt_ops) = (&mut ledgers[self.class as usize], change(debt_ops));
+        self.paid_at = new.forgiven + u128::from(debt_ops) * MICRO;
+        if debt_ops > 0 {
+            new.debtors.insert((self.paid_at, origin));
+        }
+        new
+    }
+}
+
 impl Ledger {
     fn advance(&mut self, now: Moment) {
         self.forgiven += (now - self.as_of).as_micros() * u128::from(self.share_ops_per_s());
@@ -191,14 +210,6 @@ impl Ledger {
         match account.paid_at.saturating_sub(self.forgiven) {
             0 => 0,
             debt => debt.div_ceil(MICRO) as u64,
-        }
-    }
-
-    fn set_debt(&mut self, origin: Origin, account: &mut Account, change: impl FnOnce(u64) -> u64) {
-        self.debtors.remove(&(account.paid_at, origin));
-        account.paid_at = self.forgiven + u128::from(change(self.debt_ops(account))) * MICRO;
-        if account.paid_at > self.forgiven {
-            self.debtors.insert((account.paid_at, origin));
         }
     }
 

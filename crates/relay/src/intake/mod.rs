@@ -195,6 +195,7 @@ impl Intake {
     pub fn poll_timeout(&self) -> Moment {
         let has_work = Lane::ALL.into_iter().any(|lane| self.has_turn(lane))
             || !self.verified.is_empty()
+            || !self.verdicts.is_empty()
             || self.orphanage.has_woken();
         let resumption = self.resumptions.first().map_or(Moment::NEVER, |(at, _)| *at);
         self.rests_until.max(if has_work { Moment::START } else { resumption })
@@ -367,9 +368,9 @@ impl Intake {
     }
 
     fn rerank(&mut self, origin: Origin) {
-        if let Some(claim) = self.claim(origin) {
-            self.queues.iter_mut().for_each(|queue| queue.rerank(claim));
-        }
+        let (Some(claim), mut dropped) = (self.claim(origin), Vec::new()) else { return };
+        self.queues.iter_mut().for_each(|queue| queue.rerank(claim, &mut dropped));
+        dropped.into_iter().for_each(|candidate| self.drop_candidate(candidate));
     }
 
     fn claim(&self, origin: Origin) -> Option<Claim> {

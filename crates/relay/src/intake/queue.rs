@@ -7,9 +7,8 @@
 //! - **Cheapest first**: what an origin owes, plus the size of its next package. A small package
 //!   from a link with no debt, such as a new wallet's first rescue, waits only for others like it,
 //!   and each of those that fails puts its sender behind.
-//! - **Longest unserved first**, counting from when the link opened, and links with credit before the
-//!   others. So a large package is not kept waiting by a stream of new identities, nor by any free
-//!   ones if its sender has ever paid a fee here.
+//! - **Longest unserved first**, counting from when the link opened. Nothing starves, and a large
+//!   package on an old link is not kept waiting by a stream of new identities.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,7 +19,7 @@ use super::meter::{Class, Standing};
 use super::turns::Turns;
 
 /// The memory that one class can fill in one queue. Beyond it, the origin with the most queued and
-/// owed, less its credit, loses its worst package, so a flood pushes out only itself.
+/// owed loses its worst package, so a flood pushes out only itself.
 const CLASS_BYTES: usize = 24 << 20;
 /// The same for one origin. It holds the largest window of requests, and bounds the work of
 /// dropping what a closed link had queued.
@@ -75,11 +74,7 @@ impl Queue {
         while class.lines.get(&claim.origin).is_some_and(|(line, _)| line.bytes() > LINE_BYTES) {
             dropped.extend(class.take(claim.origin, Line::pop_worst));
         }
-        while class.bytes > CLASS_BYTES
-            && let Some(&(_, origin)) = class.by_load.last()
-        {
-            dropped.extend(class.take(origin, Line::pop_worst));
-        }
+        class.trim(&mut dropped);
         dropped
     }
 
@@ -101,8 +96,22 @@ impl Queue {
         self.classes[turn.class].turns.spend(turn.order, ops);
     }
 
-    pub fn rerank(&mut self, claim: Claim) {
-        self.classes[claim.standing.class as usize].rerank(claim);
+    /// Follows a change in an origin's standing. If it has moved to a class that has no room for its
+    /// packages, some have to go.
+    pub fn rerank(&mut self, claim: Claim, dropped: &mut Vec<Candidate>) {
+        let former = match claim.standing.class {
+            Class::Paying => Some(Class::Courier),
+            Class::Courier => Some(Class::Paying),
+            _ => None,
+        };
+        let moved = former.map(|former| self.classes[former as usize].remove(claim.origin));
+        let class = &mut self.classes[claim.standing.class as usize];
+        if let Some(line) = moved.filter(|line| line.bytes() > 0) {
+            class.bytes += line.bytes();
+            class.lines.insert(claim.origin, (line, Rank::default()));
+        }
+        class.rerank(claim);
+        class.trim(dropped);
     }
 
     /// Takes all that an origin has waiting.
@@ -120,11 +129,14 @@ impl Queue {
 
     /// Panics unless the indexes agree with the lines, and with each origin's `claim`.
     pub fn assert_invariants(&self, claim: impl Fn(Origin) -> Option<Claim>) {
-        for ClassQueue { lines, orders, by_load, bytes, .. } in &self.classes {
+        for (class, ClassQueue { lines, orders, by_load, bytes, .. }) in
+            self.classes.iter().enumerate()
+        {
             for (origin, (line, rank)) in lines {
                 line.assert_invariants();
                 assert!((1..=LINE_BYTES).contains(&line.bytes()));
                 let claim = claim(*origin).expect("a closed link has nothing queued");
+                assert_eq!(claim.standing.class as usize, class);
                 assert!(rank.orders.iter().all(|key| key.is_none() == claim.is_suspended));
             }
             let index = |key: &dyn Fn(&Rank) -> Option<u64>| -> BTreeSet<_> {
@@ -157,6 +169,14 @@ impl ClassQueue {
         Some(candidate)
     }
 
+    fn trim(&mut self, dropped: &mut Vec<Candidate>) {
+        while self.bytes > CLASS_BYTES
+            && let Some(&(_, origin)) = self.by_load.last()
+        {
+            dropped.extend(self.take(origin, Line::pop_worst));
+        }
+    }
+
     fn remove(&mut self, origin: Origin) -> Line {
         let (line, rank) = self.lines.remove(&origin).unwrap_or_default();
         self.bytes -= line.bytes();
@@ -167,11 +187,9 @@ impl ClassQueue {
     fn rerank(&mut self, Claim { origin, standing, is_suspended }: Claim) {
         let Some((line, rank)) = self.lines.get_mut(&origin) else { return };
         let size_ops = line.peek().map_or(0, Candidate::size_ops);
-        let seniority = u64::from(standing.credit_ops == 0) << 63 | standing.served_at.as_micros();
-        let orders = [standing.owed_ops + size_ops, seniority];
+        let orders = [standing.owed_ops + size_ops, standing.served_at.as_micros()];
         // Only the order of magnitude counts, so that this key seldom moves.
-        let load = (standing.owed_ops + line.bytes() as u64).saturating_sub(standing.credit_ops);
-        let load = load.next_power_of_two();
+        let load = (standing.owed_ops + line.bytes() as u64).next_power_of_two();
         let orders = orders.map(|key| (!is_suspended).then_some(key));
         let new = Rank { orders, load: Some(load) };
         let old = std::mem::replace(rank, new);

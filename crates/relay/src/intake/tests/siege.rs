@@ -301,8 +301,8 @@ fn rescues_get_through_a_siege() {
     let (links, span_s) = if is_full { (15_000, 20) } else { (2_000, 1) };
     for attack in Attack::ALL {
         let [new, paying, unknown] = Siege::run(attack, links, Duration::from_secs(span_s));
-        println!("{attack:?}: {new:.0?} / {paying:.0?} / {unknown:.0?}");
-        assert!(is_full || new.max(paying) < Duration::from_millis(500), "{attack:?}");
+        println!("{attack:?}: {new:.2?} / {paying:.2?} / {unknown:.2?}");
+        assert!(new.max(paying) < Duration::from_millis(500) || is_full, "{attack:?}");
         // Nothing tells such a link from the attacker's older ones, until each of those has failed once.
         let each = Duration::from_nanos(32 * SIGNATURE_OPS * NANOS_PER_OP);
         assert!(unknown < each * links as u32 / CORES as u32, "{attack:?}");
