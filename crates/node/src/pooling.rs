@@ -28,6 +28,7 @@ impl Node {
         let mut context = Context {
             clock: self.clock,
             is_ready: self.is_ready(),
+            block_price: self.recent_block_price(),
             pool: &mut self.pool,
             view: &self.chain,
             intake: &mut self.intake,

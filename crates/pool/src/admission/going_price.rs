@@ -54,6 +54,18 @@ impl Pool {
         self.judge_bid(bid, chain, options, Self::test)
     }
 
+    /// Whether a package would be accepted if this pool had no cap, and `price` for its floor.
+    pub fn test_at_price(
+        &mut self,
+        txs: &[Tx],
+        price: FeeRate,
+        chain: &dyn ChainView,
+        options: Options,
+    ) -> Result<(), Refusal> {
+        let package = Package::new(txs, &self.limits)?;
+        self.judge(&package, chain, options, Outlook::uncapped(self.vbytes(), price)).map(drop)
+    }
+
     fn judge_bid(
         &mut self,
         bid: Bid<'_>,

@@ -2,6 +2,11 @@
 //!
 //! There is one backlog for all neighbours. It holds references, so a version that is replaced
 //! before the tick is never mentioned.
+//!
+//! An attacker can feed a node junk that seems to pay well, that its neighbours refuse, and that is
+//! more than a link can carry. A neighbour cannot tell the junk from a rescue until it has downloaded
+//! it. So during a flood this node's own transactions are put first, though only for peers that it
+//! chose and for builders, since that shows which they are.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -14,14 +19,19 @@ use super::id::{Fingerprint, prefix_of, sat_per_kvb};
 use super::inventory::{Inventory, TIP_SETTLES};
 use super::listing::Listing;
 use super::message::{GossipMessage, MAX_ITEMS, Offer};
+use super::requests::REQUEST_BYTES;
 use super::slots::{PerPeer, Slot, SlotSet};
+use crate::Moment;
+use crate::budget::Budget;
 
 /// The most offers in one tick. A longer backlog keeps its cheaper part for later.
 const OFFERS_PER_TICK: usize = 65_536;
 /// By this long after a block, nearly all neighbours have it too.
 const TIP_SPREADS: Duration = Duration::from_secs(2);
+/// What peers must bring to count as a flood, each second and at once. It is what the longest link
+/// can carry, and more than the bursts of peak traffic.
+const FLOOD_BYTES: (u64, u64) = (5 << 20, 2 << 20);
 
-#[derive(Default)]
 pub(super) struct Announcer {
     /// What the pool has accepted since the last tick.
     backlog: Vec<TxKey>,
@@ -34,6 +44,8 @@ pub(super) struct Announcer {
     reminders: Vec<TxKey>,
     /// Our floor, as each neighbour was last told it.
     told_floors: PerPeer<u64>,
+    /// In debt during a flood, and until the neighbours have had time to work through it.
+    calm: Budget,
 }
 
 /// A listing of this tick, and who is to hear of it.
@@ -41,9 +53,22 @@ struct Announcement {
     listing: Listing,
     audience: SlotSet,
     again: bool,
+    /// No peer has brought or offered it.
+    is_own: bool,
 }
 
 impl Announcer {
+    pub(super) fn new(now: Moment) -> Self {
+        Self {
+            backlog: Vec::new(),
+            under_floors: Vec::new(),
+            stranded: Vec::new(),
+            reminders: Vec::new(),
+            told_floors: PerPeer::default(),
+            calm: Budget::new(FLOOD_BYTES.0, FLOOD_BYTES.1, now),
+        }
+    }
+
     pub(super) fn add_peer(&mut self, slot: Slot, common: &Common, cx: &mut Context<'_>) {
         self.told_floors.insert(slot, 0);
         self.tell_floor(slot, common, cx);
@@ -106,17 +131,18 @@ impl Announcer {
             }
         }
         let everyone = self.told_floors.slots();
-        let listings = self.take_listings(&mut common.inventory, cx.pool);
+        let listings = self.take_listings(cx.pool);
         let floor_of = |slot| (common.neighbours[slot].floor_sat_per_kvb, slot);
         let mut floors: Vec<(u64, Slot)> = everyone.iter().map(floor_of).collect();
         floors.sort_unstable();
         let mut interested = everyone;
-        let mut announcements = Vec::with_capacity(listings.len());
+        let mut announcements = self.take_stranded(common, cx.pool);
+        announcements.reserve(listings.len());
         for (listing, to) in listings {
             while let Some((_, slot)) = floors.pop_if(|(floor, _)| *floor > listing.sat_per_kvb) {
                 interested.remove(slot);
             }
-            if announcements.len() == OFFERS_PER_TICK {
+            if announcements.len() >= OFFERS_PER_TICK {
                 self.backlog.push(listing.key);
                 continue;
             }
@@ -127,9 +153,15 @@ impl Announcer {
             let inventory = &mut common.inventory;
             announcements.extend(choose_audience(listing, to & interested, inventory, cx.pool));
         }
+        let brought = announcements.iter().filter(|it| !it.is_own);
+        self.calm
+            .spend(brought.map(|it| it.listing.bytes().max(REQUEST_BYTES)).sum(), cx.clock.now);
+        let is_flood = !self.calm.debt().is_zero();
         for slot in everyone.iter() {
             self.tell_floor(slot, common, cx);
-            let bytes = [false, true].map(|again| send(slot, again, &announcements, common, cx));
+            let own_first = is_flood && !common.neighbours[slot].is_stranger();
+            let send = |again| send(slot, (again, own_first), &announcements, common, cx);
+            let bytes = [false, true].map(send);
             offered(slot, bytes[0] + bytes[1]);
         }
     }
@@ -144,26 +176,32 @@ impl Announcer {
     }
 
     /// All that is to be offered and to whom, best first.
-    fn take_listings(&mut self, inventory: &mut Inventory, pool: &Pool) -> Vec<(Listing, SlotSet)> {
+    fn take_listings(&mut self, pool: &Pool) -> Vec<(Listing, SlotSet)> {
         let mut listings = std::mem::take(&mut self.under_floors);
         pool.prefetch_entries(self.backlog.iter().copied());
         let fresh = self.backlog.drain(..).filter_map(|key| Listing::of(key, pool));
         listings.extend(fresh.map(|listing| (listing, self.told_floors.slots())));
-
-        // Otherwise anyone who can spend from a payment could hide it behind one child after another.
-        self.stranded.sort_unstable();
-        self.stranded.dedup();
-        for key in self.stranded.drain(..).filter_map(|txid| pool.key_of(&txid)) {
-            if let Some(listing) = Listing::without_descendants(key, pool)
-                && let Some(recent) = inventory.recent.find(listing.fingerprint)
-            {
-                let to = std::mem::take(&mut recent.rides_to);
-                recent.known = recent.known.without(to);
-                listings.push((listing, to));
-            }
-        }
         listings.sort_by_key(|(listing, _)| Reverse(listing.sat_per_kvb));
         listings
+    }
+
+    /// Offers each stranded parent by itself, if it pays its way. Otherwise anyone who can spend from
+    /// a payment could hide it behind one child after another.
+    fn take_stranded(&mut self, common: &mut Common, pool: &Pool) -> Vec<Announcement> {
+        self.stranded.sort_unstable();
+        self.stranded.dedup();
+        let announce = |txid: Txid| {
+            let listing = Listing::without_descendants(pool.key_of(&txid)?, pool)?;
+            let recent = common.inventory.recent.find(listing.fingerprint)?;
+            let mut audience = std::mem::take(&mut recent.rides_to) & common.neighbours.slots();
+            for slot in audience.iter() {
+                if common.neighbours[slot].floor_sat_per_kvb > listing.sat_per_kvb {
+                    audience.remove(slot);
+                }
+            }
+            Some(Announcement { listing, audience, again: recent.again, is_own: false })
+        };
+        self.stranded.drain(..).filter_map(announce).collect()
     }
 
     fn tell_floor(&mut self, slot: Slot, common: &Common, cx: &mut Context<'_>) {
@@ -189,6 +227,7 @@ fn choose_audience(
     }
     let recent = inventory.recent.touch(listing.fingerprint);
     let (audience, again) = (interested.without(recent.known), recent.again);
+    let is_own = recent.known.is_empty() && !again;
     recent.known |= interested;
     let known = recent.known;
     for tx in pool.ancestors(listing.key).filter_map(|key| pool.tx(key)) {
@@ -201,20 +240,23 @@ fn choose_audience(
             ancestor.known |= known;
         }
     }
-    (!audience.is_empty()).then_some(Announcement { listing, audience, again })
+    (!audience.is_empty()).then_some(Announcement { listing, audience, again, is_own })
 }
 
 /// Returns the bytes that it offered.
 fn send(
     slot: Slot,
-    again: bool,
+    (again, own_first): (bool, bool),
     all: &[Announcement],
     common: &Common,
     cx: &mut Context<'_>,
 ) -> u64 {
     let salt = common.neighbours[slot].our_salt;
     let its = all.iter().filter(|each| each.again == again && each.audience.contains(slot));
-    let mut offers = its.map(|each| each.listing.offer(salt)).peekable();
+    let mut offers = its
+        .map(|each| if own_first && each.is_own { each.listing.put_first() } else { each.listing })
+        .map(|listing| listing.offer(salt))
+        .peekable();
     let mut bytes = 0;
     while offers.peek().is_some() {
         let offers: Vec<Offer> = offers.by_ref().take(MAX_ITEMS).collect();

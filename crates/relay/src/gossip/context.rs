@@ -1,6 +1,7 @@
 //! What every part of gossip can see.
 
 use ferro_chain::ChainView;
+use ferro_linearize::FeeRate;
 use ferro_pool::Pool;
 
 use super::inventory::Inventory;
@@ -26,6 +27,8 @@ pub struct Context<'a> {
     pub forks: &'a Forks,
     /// Whether the node has caught up with the chain. Until then it fetches nothing.
     pub is_ready: bool,
+    /// What recent blocks have cost. Express carries what beats this, whatever the floors on its way.
+    pub block_price: FeeRate,
     /// Where messages go.
     pub outbox: &'a mut Outbox,
 }

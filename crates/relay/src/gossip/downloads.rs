@@ -68,6 +68,21 @@ struct Lookup<'a> {
     undefended_txids: &'a [u32],
 }
 
+impl Lookup<'_> {
+    /// Whether we have what is offered. If so, notes that the peer has it too.
+    fn is_held(&mut self, slot: Slot, want: &Want) -> bool {
+        let offered @ (id, salt) = (want.offer.id, self.common.neighbours[slot].salt());
+        let inventory = &mut self.common.inventory;
+        let is_recent = inventory.recent.find_offered(id, salt).is_some_and(|recent| {
+            recent.known.insert(slot);
+            !recent.is_displaced
+        });
+        let is_held = is_recent || inventory.find_pooled(offered, self.pool).is_some();
+        self.to_pass_on.extend((is_held && want.source == Source::Express).then_some((id, slot)));
+        is_held
+    }
+}
+
 impl Needs for Lookup<'_> {
     fn floor(&self) -> Magnitude {
         Magnitude::of_feerate(self.pool.floor())
@@ -79,15 +94,10 @@ impl Needs for Lookup<'_> {
 
     fn question(&mut self, slot: Slot, want: &Want) -> Option<Question> {
         let offered @ (id, salt) = (want.offer.id, self.common.neighbours[slot].salt());
-        let inventory = &mut self.common.inventory;
-        let is_recent = inventory.recent.find_offered(id, salt).is_some_and(|recent| {
-            recent.known.insert(slot);
-            !recent.is_displaced
-        });
-        if is_recent || inventory.find_pooled(offered, self.pool).is_some() {
-            self.to_pass_on.extend((want.source == Source::Express).then_some((id, slot)));
+        if self.is_held(slot, want) {
             return None;
         }
+        let inventory = &mut self.common.inventory;
         let has_tag = |digest| salt.shorten(Fingerprint { prefix: id.prefix, digest }) == id;
         if want.source != Source::Fresh && inventory.has_just_confirmed(offered)
             || self.forks.has_confirmed(id.prefix, has_tag)
@@ -190,7 +200,8 @@ impl Downloads {
         let offer = Offer { id, feerate: Magnitude::MAX, size: Magnitude::of(bytes) };
         let want = Want::new(offer, Source::Express);
         common.stats.bodies += package.len() as u64;
-        if self.split(common, cx).1.question(slot, &want).is_some() {
+        // A refusal that we remember does not end it, because it may have to be carried on.
+        if !self.split(common, cx).1.is_held(slot, &want) {
             return self.submit(slot, Request::Pushed(want), (target, package), common, cx);
         }
         common.stats.duplicate_bodies += package.len() as u64;
@@ -242,7 +253,7 @@ impl Downloads {
             (Some(Request::Answered(answered)), _) => {
                 tracker.finish(slot, answered, result, &mut lookup, now);
             }
-            (Some(Request::Pushed(want)), (_, Some(question))) => {
+            (Some(Request::Pushed(want)), (_, Some(question))) if !verdict.beats_price => {
                 // What it pays is not known, and it must not get ahead of the peer's real offers.
                 let offer = Offer { feerate: lookup.floor(), ..want.offer };
                 tracker.pursue(
@@ -332,9 +343,15 @@ impl Downloads {
             self.pending.push(None);
             self.pending.len() - 1
         });
+        let is_express = request.want().source == Source::Express;
         self.pending[token] = Some(Pending { slot, request });
         let (origin, token, target) = (Origin::Gossip(link), token as u64, target.txid());
-        cx.intake.submit(Arrival { origin, token, txs, target, priority }, cx.pool);
+        let arrival = Arrival { origin, token, txs, target, priority };
+        if is_express {
+            cx.intake.submit_bid(arrival, cx.block_price, cx.pool);
+        } else {
+            cx.intake.submit(arrival, cx.pool);
+        }
     }
 
     fn take_pending(&mut self, token: u64) -> Pending {

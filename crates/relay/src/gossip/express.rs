@@ -9,21 +9,28 @@
 //! receiver reads without charge. Beyond that a package is offered at once instead, which costs one
 //! round trip and puts it in the receiver's queue, where the best goes first. Part of each link's
 //! allowance is kept for this node's own packages.
+//!
+//! Relays' pools can be full of junk that no builder will take. So a package that beats the price of
+//! recent blocks is pushed through floors that refuse it, and a relay that only its own floor keeps
+//! from pooling one carries it on all the same. Such a package cannot be offered, so it goes no further
+//! where the allowance is used up, and its wallet's node sends it again after the next block.
 
 use std::collections::{BTreeSet, VecDeque};
 
-use ferro_chain::{OutPoint, Tx, Txid};
+use ferro_chain::{OutPoint, Tx, Txid, Wtxid};
 use ferro_pool::Pool;
 
 use super::context::{Common, Context};
-use super::id::{Fingerprint, ShortId};
+use super::id::{Fingerprint, ShortId, sat_per_kvb};
 use super::listing::Listing;
-use super::message::{GossipMessage, MAX_ITEMS, Offer, bytes_of};
+use super::message::{GossipMessage, MAX_ITEMS, MAX_PACKAGE_TXS, Offer, Package, Scope, bytes_of};
 use super::neighbour::{MESSAGE_COST_BYTES, Neighbour, OFFER_COST_BYTES};
 use super::packing;
 use super::routes::Routes;
 use super::slots::{PerPeer, Slot};
 use crate::budget::Budget;
+use crate::intake::Verdict;
+use crate::parts::{childless, connected_parts};
 use crate::{Direction, Moment};
 
 /// What we push on one link, each second and at once, if the receiver takes us for a stranger. With
@@ -31,7 +38,7 @@ use crate::{Direction, Moment};
 const AS_STRANGER_BYTES: (u64, u64) = (32 << 10, 192 << 10);
 /// The same if the receiver chose us, or we are a builder.
 const AS_FRIEND_BYTES: (u64, u64) = (256 << 10, 1 << 20);
-/// The heaviest package that is pushed.
+/// The heaviest package that is pushed if it could be offered.
 const MOST_PUSHED_BYTES: u64 = 24 << 10;
 /// What others' pushes leave of a link's allowance, and what their offers leave.
 const KEPT_BYTES: (u64, u64) = (64 << 10, 32 << 10);
@@ -41,17 +48,21 @@ const SPARES: (usize, usize) = (7, 1);
 const SENT_PER_TURN: usize = 512;
 /// The coins that are watched for a bump loop in one tick.
 const WATCHED_COINS: usize = 16_384;
+/// The unpooled packages that are remembered as carried. Forgetting costs one more push of each.
+const CARRIED_PACKAGES: usize = 16_384;
 
 pub(super) struct Express {
     is_enabled: bool,
     is_builder: bool,
     links: PerPeer<Link>,
-    /// What is to be passed on. Each pooled transaction joins once, so the pool bounds it.
+    /// What is to be passed on. A slice of the intake adds less than a turn here sends.
     queue: VecDeque<Parcel>,
     /// Others' packages that replace one of this tick. They go at the next tick if they are still
     /// there, so a bump loop reaches the builders ten times a second and not version by version.
     bumps: Vec<Parcel>,
     coins_of_tick: BTreeSet<OutPoint>,
+    /// What has been carried on without being pooled, since the last block.
+    carried: BTreeSet<Wtxid>,
 }
 
 struct Link {
@@ -60,11 +71,16 @@ struct Link {
     offers: Vec<Offer>,
 }
 
-#[derive(Clone, Copy)]
 struct Parcel {
-    txid: Txid,
+    cargo: Cargo,
     /// The neighbour that it came from, unless it is our own.
     from: Option<Slot>,
+}
+
+enum Cargo {
+    Pooled(Txid),
+    /// With the transaction that it is about at the end.
+    Unpooled(Package),
 }
 
 impl Express {
@@ -76,6 +92,7 @@ impl Express {
             queue: VecDeque::new(),
             bumps: Vec::new(),
             coins_of_tick: BTreeSet::new(),
+            carried: BTreeSet::new(),
         }
     }
 
@@ -91,28 +108,34 @@ impl Express {
     }
 
     /// Queues a package of this node's own, ahead of all others.
-    pub(super) fn start(&mut self, package: &[Tx], common: &mut Common) {
-        let spent = || package.iter().flat_map(Tx::outpoints);
-        let is_childless = |tx: &&Tx| spent().all(|outpoint| outpoint.txid != tx.txid());
-        for tx in package.iter().rev().filter(is_childless).filter(|_| self.is_enabled) {
-            common.inventory.recent.touch(Fingerprint::of(tx)).is_expressed = true;
-            self.queue.push_front(Parcel { txid: tx.txid(), from: None });
+    pub(super) fn start(&mut self, package: &[Tx], common: &mut Common, pool: &Pool) {
+        for part in connected_parts(package).iter().filter(|_| self.is_enabled) {
+            let leaves = childless(part);
+            for tx in part.iter().filter(|tx| leaves.contains(&tx.txid())) {
+                if !pool.contains(&tx.txid()) {
+                    let cargo = Cargo::Unpooled(ending_with(tx, part));
+                    self.queue.push_front(Parcel { cargo, from: None });
+                    break;
+                }
+                common.inventory.recent.touch(Fingerprint::of(tx)).is_expressed = true;
+                self.queue.push_front(Parcel { cargo: Cargo::Pooled(tx.txid()), from: None });
+            }
         }
     }
 
     /// Queues what a neighbour sent by express, or the twin of it that we hold, unless we have passed
-    /// that on before. What one builder sends to another, it has sent to them all.
+    /// that on before.
     pub(super) fn pass_on(&mut self, id: ShortId, from: Slot, common: &mut Common, pool: &Pool) {
         let key = common.inventory.find_pooled((id, common.neighbours[from].salt()), pool);
         let key = key.or_else(|| common.inventory.find_prefix(id.prefix));
-        let Some(tx) = key.and_then(|key| pool.tx(key)) else { return };
-        let has_arrived = self.is_builder && common.neighbours[from].is_builder;
+        let tx = key.and_then(|key| pool.tx(key)).filter(|_| self.goes_on(from, common));
+        let Some(tx) = tx else { return };
         // What is no longer recent has reached the builders by gossip.
         let Some(recent) = common.inventory.recent.find(Fingerprint::of(tx)) else { return };
-        if !self.is_enabled || has_arrived || std::mem::replace(&mut recent.is_expressed, true) {
+        if std::mem::replace(&mut recent.is_expressed, true) {
             return;
         }
-        let parcel = Parcel { txid: tx.txid(), from: Some(from) };
+        let parcel = Parcel { cargo: Cargo::Pooled(tx.txid()), from: Some(from) };
         if tx.outpoints().any(|coin| self.coins_of_tick.contains(&coin)) {
             self.bumps.push(parcel);
         } else {
@@ -121,6 +144,25 @@ impl Express {
         if self.coins_of_tick.len() < WATCHED_COINS {
             self.coins_of_tick.extend(tx.outpoints());
         }
+    }
+
+    /// Queues what a neighbour sent by express, if only our floor or cap kept it out of the pool.
+    pub(super) fn carry(&mut self, verdict: &Verdict, common: &Common) {
+        let link = verdict.origin.link().filter(|_| verdict.beats_price);
+        let from = link.and_then(|link| common.neighbours.slot_of(link));
+        if from.is_some_and(|from| self.goes_on(from, common)) {
+            if self.carried.len() == CARRIED_PACKAGES {
+                self.carried.clear();
+            }
+            if self.carried.insert(verdict.target.wtxid()) {
+                let cargo = Cargo::Unpooled(ending_with(&verdict.target, &verdict.txs));
+                self.queue.push_back(Parcel { cargo, from });
+            }
+        }
+    }
+
+    pub(super) fn handle_tip_change(&mut self) {
+        self.carried.clear();
     }
 
     pub(super) fn has_work(&self) -> bool {
@@ -147,59 +189,109 @@ impl Express {
         cx: &mut Context<'_>,
         mut offered: impl FnMut(Slot, u64),
     ) {
-        let (mut sent, now) = (0, cx.clock.now);
+        let mut sent = 0;
         while sent < SENT_PER_TURN
-            && let Some(Parcel { txid, from }) = self.queue.pop_front()
+            && let Some(Parcel { cargo, from }) = self.queue.pop_front()
         {
-            sent += 1;
-            let Some(key) = cx.pool.key_of(&txid) else { continue };
-            let members = cx.pool.ancestors(key).chain([key]).filter_map(|key| cx.pool.tx(key));
-            let bytes = members.map(|tx| u64::from(tx.size())).sum();
-            let Some(listing) = Listing::with_bytes(key, bytes, cx.pool) else { continue };
-            let spares = if from.is_none() { SPARES.0 } else { SPARES.1 };
-            for slot in routes.next_hops(spares, common) {
-                let (neighbour, link) = (&common.neighbours[slot], &mut self.links[slot]);
-                if Some(slot) == from || listing.sat_per_kvb < neighbour.floor_sat_per_kvb {
-                    continue;
+            let is_own = from.is_none();
+            let mut hops = routes.next_hops(if is_own { SPARES.0 } else { SPARES.1 }, common);
+            hops.retain(|slot| Some(*slot) != from);
+            sent += 1 + hops.len();
+            let (package, listing) = match cargo {
+                Cargo::Unpooled(package) => (package, None),
+                Cargo::Pooled(txid) => {
+                    let Some(key) = cx.pool.key_of(&txid) else { continue };
+                    let package = packing::with_relatives(key, Scope::Ancestors, 0, cx.pool);
+                    let listing = Listing::with_bytes(key, bytes_of(&package), cx.pool);
+                    let Some(listing) = listing else { continue };
+                    (package, Some(listing))
                 }
-                sent += 1;
-                let recents = &mut common.inventory.recent;
-                let known = &mut recents.touch(listing.fingerprint).known;
-                // The heavier a package of others, the more it must leave, so a light one still fits.
-                let needed = if from.is_none() { bytes } else { KEPT_BYTES.0 + 4 * bytes };
-                if !known.contains(slot)
-                    && bytes <= MOST_PUSHED_BYTES
-                    && needed <= link.allowance.left(now)
-                {
-                    known.insert(slot);
-                    let package = packing::with_unknown_ancestors(key, slot, recents, cx.pool);
-                    link.allowance.spend(MESSAGE_COST_BYTES + bytes_of(&package), now);
-                    common.send(slot, GossipMessage::Push(package), cx.outbox);
-                } else {
-                    let listing = if from.is_none() { listing.put_first() } else { listing };
-                    link.offers.push(listing.offer(neighbour.our_salt));
-                    offered(slot, bytes);
-                    if from.is_none() {
-                        link.send_offers(slot, common, cx);
+            };
+            for slot in hops {
+                let (link, floor) =
+                    (&mut self.links[slot], common.neighbours[slot].floor_sat_per_kvb);
+                match listing {
+                    Some(listing) if listing.sat_per_kvb >= floor => {
+                        let bytes = bytes_of(&package);
+                        offered(slot, link.send_pooled(slot, (listing, bytes), is_own, common, cx));
                     }
+                    Some(listing) if listing.sat_per_kvb < sat_per_kvb(cx.block_price) => {}
+                    _ if link.can_push(bytes_of(&package), is_own, cx.clock.now) => {
+                        link.push(slot, package.clone(), common, cx);
+                    }
+                    _ => {}
                 }
-                common.stats.pushes += 1;
             }
         }
         for slot in self.links.slots().iter().filter(|_| sent > 0) {
-            if self.links[slot].allowance.left(now) > KEPT_BYTES.1 {
+            if self.links[slot].allowance.left(cx.clock.now) > KEPT_BYTES.1 {
                 self.links[slot].send_offers(slot, common, cx);
             }
         }
     }
+
+    /// What one builder sends to another, it has sent to them all.
+    fn goes_on(&self, from: Slot, common: &Common) -> bool {
+        self.is_enabled && !(self.is_builder && common.neighbours[from].is_builder)
+    }
 }
 
 impl Link {
+    /// The heavier a package of others, the more it must leave, so that a light one still fits.
+    fn can_push(&self, bytes: u64, is_own: bool, now: Moment) -> bool {
+        let left = if is_own { 0 } else { KEPT_BYTES.0 + bytes.min(MOST_PUSHED_BYTES) };
+        bytes + left <= self.allowance.left(now)
+    }
+
+    /// Pushes or offers a transaction that weighs `bytes` with its ancestors. Returns the bytes that
+    /// it offered.
+    fn send_pooled(
+        &mut self,
+        slot: Slot,
+        (listing, bytes): (Listing, u64),
+        is_own: bool,
+        common: &mut Common,
+        cx: &mut Context<'_>,
+    ) -> u64 {
+        let recents = &mut common.inventory.recent;
+        let known = &mut recents.touch(listing.fingerprint).known;
+        if !known.contains(slot)
+            && bytes <= MOST_PUSHED_BYTES
+            && self.can_push(bytes, is_own, cx.clock.now)
+        {
+            known.insert(slot);
+            let package = packing::with_unknown_ancestors(listing.key, slot, recents, cx.pool);
+            self.push(slot, package, common, cx);
+            return 0;
+        }
+        let listing = if is_own { listing.put_first() } else { listing };
+        self.offers.push(listing.offer(common.neighbours[slot].our_salt));
+        common.stats.pushes += 1;
+        if is_own {
+            self.send_offers(slot, common, cx);
+        }
+        bytes
+    }
+
+    fn push(&mut self, slot: Slot, package: Package, common: &mut Common, cx: &mut Context<'_>) {
+        self.allowance.spend(MESSAGE_COST_BYTES + bytes_of(&package), cx.clock.now);
+        common.stats.pushes += 1;
+        common.send(slot, GossipMessage::Push(package), cx.outbox);
+    }
+
     fn send_offers(&mut self, slot: Slot, common: &Common, cx: &mut Context<'_>) {
-        for offers in std::mem::take(&mut self.offers).chunks(MAX_ITEMS) {
+        for offers in std::mem::take(&mut self.offers).chunks(MAX_ITEMS - 1) {
             let cost = MESSAGE_COST_BYTES + OFFER_COST_BYTES * offers.len() as u64;
             self.allowance.spend(cost, cx.clock.now);
             common.send(slot, GossipMessage::Express(offers.to_vec()), cx.outbox);
         }
     }
+}
+
+/// At most a package's worth of `txs`, with `target` at the end.
+fn ending_with(target: &Tx, txs: &[Tx]) -> Package {
+    let others = txs.iter().filter(|tx| *tx != target).rev().take(MAX_PACKAGE_TXS - 1);
+    let mut package: Package = [target].into_iter().chain(others).cloned().collect();
+    package.reverse();
+    package
 }

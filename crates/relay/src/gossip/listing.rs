@@ -55,9 +55,13 @@ impl Listing {
         Offer { id: salt.shorten(self.fingerprint), feerate: self.feerate, size: self.size }
     }
 
-    /// The same listing, for the head of the receiver's queue.
+    /// The same listing at 65,536 times its feerate, for the head of the receiver's queue.
     pub(super) fn put_first(self) -> Self {
-        Self { feerate: Magnitude::MAX, ..self }
+        Self { feerate: Magnitude(self.feerate.0.saturating_add(128)), ..self }
+    }
+
+    pub(super) fn bytes(&self) -> u64 {
+        self.size.value()
     }
 
     fn new(key: TxKey, tx: &Tx, (feerate, bytes): (FeeRate, u64), pool: &Pool) -> Option<Self> {

@@ -11,9 +11,13 @@ use crate::wire::{Reader, WireError, Writer};
 /// peer's flood cannot keep the others waiting.
 pub const MAX_ITEMS: usize = 2048;
 /// The most transactions in one package.
-const MAX_PACKAGE_TXS: usize = 64;
+pub(super) const MAX_PACKAGE_TXS: usize = 64;
 /// The most digests in [`GossipMessage::Complete`]: a package, and the cluster that it would join.
 pub(super) const MAX_HAVE: usize = 128;
+
+/// Starts an announcement that is a [`GossipMessage::Express`].
+const EXPRESS_MARK: Offer =
+    Offer { id: ShortId { prefix: 0, tag: 0 }, feerate: Magnitude(0), size: Magnitude(0) };
 
 /// A message of gossip.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -55,6 +59,9 @@ pub enum GossipMessage {
     /// A package that was not asked for.
     Push(Package),
     /// Offers on the express path, which the receiver passes on once it has them, as it would a push.
+    ///
+    /// A node ends a link over a kind of message that it does not know. So this is written as an
+    /// announcement whose first offer is all zeros, which an earlier version takes for a plain one.
     Express(Vec<Offer>),
     /// Asks for a page of offers from the pool, best chunks first.
     Sweep {
@@ -136,9 +143,11 @@ impl GossipMessage {
         Ok(match reader.u8()? {
             0 => Self::Open(Salt(reader.u64()?)),
             1 => Self::Floor { sat_per_kvb: reader.varint()? },
-            2 => Self::Announce {
-                again: reader.flag()?,
-                offers: reader.list(MAX_ITEMS, read_offer)?,
+            2 => match (reader.flag()?, reader.list(MAX_ITEMS, read_offer)?) {
+                (false, offers) if offers.first() == Some(&EXPRESS_MARK) => {
+                    Self::Express(offers[1..].to_vec())
+                }
+                (again, offers) => Self::Announce { again, offers },
             },
             3 => {
                 Self::Fetch { whole_chunks: reader.flag()?, ids: reader.list(MAX_ITEMS, read_id)? }
@@ -164,7 +173,6 @@ impl GossipMessage {
             11 => Self::Vacant(reader.list(MAX_VACANCIES, |reader| {
                 Ok(OutPoint { txid: reader.txid()?, vout: reader.u32()? })
             })?),
-            12 => Self::Express(reader.list(MAX_ITEMS, read_offer)?),
             kind => return Err(WireError::UnknownKind(kind)),
         })
     }
@@ -185,7 +193,9 @@ impl GossipMessage {
             Self::Sweep { start, limit, height } => {
                 writer.u8(7).u8(*start as u8).u16(*limit).u32(*height)
             }
-            Self::Express(offers) => writer.u8(12).list(offers, write_offer),
+            Self::Express(offers) => {
+                writer.u8(2).flag(false).list(&[&[EXPRESS_MARK], &offers[..]].concat(), write_offer)
+            }
             Self::Undone { tip } => writer.u8(10).u64(*tip),
             Self::Vacant(coins) => {
                 writer.u8(11).list(coins, |writer, coin| writer.txid(&coin.txid).u32(coin.vout))

@@ -94,7 +94,7 @@ impl Gossip {
                 inventory: Inventory::new(rng.random(), now),
                 stats: GossipStats::default(),
             },
-            announcer: Announcer::default(),
+            announcer: Announcer::new(now),
             downloads: Downloads::new(&settings, rng.random()),
             serving: Serving::new(now),
             sync: PoolSync::new(),
@@ -158,6 +158,7 @@ impl Gossip {
         cx: &mut Context<'_>,
     ) {
         for verdict in verdicts {
+            self.express.carry(&verdict, &self.common);
             self.downloads.handle_verdict(verdict, &mut self.common, cx);
         }
         self.work(cx);
@@ -179,6 +180,7 @@ impl Gossip {
     pub fn handle_tip_change(&mut self, is_reorganization: bool, cx: &mut Context<'_>) {
         self.common.inventory.handle_tip_change(cx.clock.now);
         self.announcer.handle_tip_change();
+        self.express.handle_tip_change();
         self.sync.handle_tip_change(is_reorganization, &self.common, cx);
     }
 
@@ -192,9 +194,10 @@ impl Gossip {
         self.ticker.wake(now);
     }
 
-    /// Sends a local package toward the builders, who will see roughly where it came from.
+    /// Sends a local package toward the builders, who will see roughly where it came from. It comes
+    /// with its unconfirmed ancestors, and need not be in the pool.
     pub fn express(&mut self, package: &[Tx], cx: &mut Context<'_>) {
-        self.express.start(package, &mut self.common);
+        self.express.start(package, &mut self.common, cx.pool);
         self.work(cx);
     }
 

@@ -1,6 +1,7 @@
 //! A package on its way through the intake.
 
 use ferro_chain::{Tx, Txid};
+use ferro_linearize::FeeRate;
 use ferro_pool::{Pool, Reason, Refusal};
 
 use super::meter::{BYTES_PER_OP, DECODE_TX_OPS, SIGNATURE_OPS};
@@ -28,6 +29,9 @@ pub(super) struct Candidate {
     pub retry_ops: u64,
     /// Whether it is what was left of a refused package, and not something that anyone sent.
     pub is_remainder: bool,
+    /// What it is tested at if only the pool's floor or cap keeps it out, and whether it passed.
+    pub price: Option<FeeRate>,
+    pub beats_price: bool,
 }
 
 impl Candidate {
@@ -44,6 +48,8 @@ impl Candidate {
             spent_ops: receiving_ops(&txs),
             retry_ops: 0,
             is_remainder: false,
+            price: None,
+            beats_price: false,
             txs,
         }
     }
@@ -84,8 +90,8 @@ impl Candidate {
     }
 
     pub fn into_verdict(self, outcome: Outcome) -> Verdict {
-        let Self { origin, token, txs, target, spent_ops: cost_ops, .. } = self;
-        Verdict { origin, token, txs, target, outcome, cost_ops }
+        let Self { origin, token, txs, target, spent_ops: cost_ops, beats_price, .. } = self;
+        Verdict { origin, token, txs, target, outcome, cost_ops, beats_price }
     }
 }
 

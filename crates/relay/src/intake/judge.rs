@@ -31,6 +31,11 @@ pub(super) fn judge(
         if may_grow && add_relatives(candidate, &refusal, unpaid, cx.pool) {
             continue;
         }
+        if let (Reason::MempoolMinFee, Some(price)) = (refusal.reason, candidate.price) {
+            let answer = cx.pool.test_at_price(&candidate.txs, price, cx.view, options);
+            candidate.beats_price = answer.is_ok();
+            return Err(answer.err().filter(|other| !other.reason.is_fee()).unwrap_or(refusal));
+        }
         // Relatives that a peer sent to help may be the trouble.
         let may_shrink = matches!(candidate.origin, Origin::Gossip(_))
             && refusal.reason != Reason::Unverified

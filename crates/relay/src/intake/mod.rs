@@ -29,6 +29,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use ferro_chain::ChainView;
+use ferro_linearize::FeeRate;
 use ferro_pool::{Change, Pool, Reason, RemoveCause, SignatureCheck};
 
 pub(crate) use self::candidate::receiving_ops;
@@ -140,6 +141,12 @@ impl Intake {
     /// Queues a package. It gets exactly one [`Verdict`] with its token.
     pub fn submit(&mut self, arrival: Arrival, pool: &Pool) {
         self.enqueue(Candidate::new(arrival, pool));
+    }
+
+    /// As [`submit`](Self::submit), and the verdict also says whether it [beats](Verdict::beats_price)
+    /// `price`.
+    pub fn submit_bid(&mut self, arrival: Arrival, price: FeeRate, pool: &Pool) {
+        self.enqueue(Candidate { price: Some(price), ..Candidate::new(arrival, pool) });
     }
 
     /// Has the node's own signatures verified, ahead of everyone else's. The token comes back from

@@ -87,7 +87,14 @@ impl Intake {
         if retry_ops >= RETRY_OPS || refused.is_remainder {
             return;
         }
-        let retry = |candidate| Candidate { token: None, spent_ops: 0, retry_ops, ..candidate };
+        let retry = |candidate| Candidate {
+            token: None,
+            price: None,
+            beats_price: false,
+            spent_ops: 0,
+            retry_ops,
+            ..candidate
+        };
         let mut blockers = Blockers::default();
         blockers.add_refusal(&refused.txs, refusal, cx.pool);
         self.orphanage.insert(&retry(refused.clone()), &blockers, cx.clock.now);

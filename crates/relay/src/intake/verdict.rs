@@ -61,6 +61,9 @@ pub struct Verdict {
     pub outcome: Outcome,
     /// All the work that it took, signatures included, in operations of about 15 ns.
     pub cost_ops: u64,
+    /// It is valid and beats the price that came with it, and only this pool's floor or cap keeps it
+    /// out. See [`Intake::submit_bid`](super::Intake::submit_bid).
+    pub beats_price: bool,
 }
 
 /// The kinds of [`Verdict`].

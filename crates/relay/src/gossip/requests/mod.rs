@@ -31,7 +31,7 @@ use smallvec::SmallVec;
 use self::want::Queue;
 pub(super) use self::want::{Question, Source, Want};
 use self::window::Window;
-pub(super) use self::window::{Answered, Outcome};
+pub(super) use self::window::{Answered, Outcome, REQUEST_BYTES};
 use super::id::{Magnitude, ShortId};
 use super::message::{MAX_ITEMS, Offer};
 use super::settings::Settings;

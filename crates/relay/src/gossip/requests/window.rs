@@ -14,13 +14,13 @@ use super::want::Want;
 use crate::Moment;
 
 /// The window of a new link, in bytes. Delay alone never narrows it further.
-const FIRST_BYTES: u64 = 64 << 10;
-/// The widest window. It bounds what a peer can make us hold.
-const MOST_BYTES: u64 = 512 << 10;
+const FIRST_BYTES: u64 = 128 << 10;
+/// The widest window. It carries 5 MiB a second over the world's longest round trip.
+const MOST_BYTES: u64 = 2 << 20;
 /// The narrowest, for a peer whose packages we cannot use yet.
-const LEAST_BYTES: u64 = 1 << 10;
+const LEAST_BYTES: u64 = 3 << 10;
 /// The least that a request counts for, so that lying about sizes wins at most 4,096 of them.
-const REQUEST_BYTES: u64 = 128;
+pub(in crate::gossip) const REQUEST_BYTES: u64 = 512;
 /// An answer that takes this much longer than the peer's quickest has stood in a queue.
 const QUEUEING: Duration = Duration::from_millis(80);
 /// So has a delivery that waits this long for its verdict.
@@ -109,7 +109,7 @@ impl Window {
 
     /// Whether it has delivered far more than it offered, and that still awaits its verdict.
     pub(super) fn is_overfull(&self) -> bool {
-        self.used_bytes > 4 * MOST_BYTES
+        self.used_bytes > 2 * MOST_BYTES
     }
 
     pub(super) fn owed(&self) -> impl ExactSizeIterator<Item = &Want> {

@@ -8,7 +8,7 @@ use crate::gossip::{GossipMessage, Magnitude, Offer, PageEnd, Salt, ShortId};
 pub(super) const SALT: Salt = Salt(0x1234_5678_9abc_def1);
 
 /// Two honest members, and puppets from 2 up that have dialled member 1.
-fn with_puppets(count: usize) -> Mesh {
+pub(super) fn with_puppets(count: usize) -> Mesh {
     let mut mesh = Mesh::line(2);
     for puppet in 2..2 + count {
         mesh.link(puppet, 1);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_chain::{MemoryView, StandInVerifier, Tx};
+use ferro_linearize::FeeRate;
 use ferro_pool::{Limits, Options, Pool};
 
 use crate::forks::Forks;
@@ -37,11 +38,14 @@ pub(super) struct Member {
 pub(super) struct Mesh {
     pub(super) members: Vec<Member>,
     builders: usize,
+    pub(super) block_price: FeeRate,
     now: Moment,
     in_flight: BTreeMap<(Moment, u64), (usize, usize, GossipMessage)>,
     sent: u64,
     links: BTreeSet<(usize, usize)>,
     pub(super) to_puppets: Vec<(usize, GossipMessage)>,
+    /// Who paused the link to whom. The mesh goes on delivering all the same.
+    pub(super) paused: BTreeSet<(usize, usize)>,
     /// Who closed the link to whom, and why.
     pub(super) closed: Vec<(usize, usize, CloseReason)>,
 }
@@ -68,11 +72,13 @@ impl Mesh {
         Self {
             members: (0..count).map(member).collect(),
             builders: builders.into(),
+            block_price: FeeRate::new(1, 1),
             now: Moment::START,
             in_flight: BTreeMap::new(),
             sent: 0,
             links: BTreeSet::new(),
             to_puppets: Vec::new(),
+            paused: BTreeSet::new(),
             closed: Vec::new(),
         }
     }
@@ -83,6 +89,14 @@ impl Mesh {
         (1..usize::from(count)).for_each(|index| mesh.link(index - 1, index));
         mesh.run_ms(300);
         mesh
+    }
+
+    /// Starts every member's gossip anew.
+    pub(super) fn set(&mut self, settings: &Settings) {
+        for (index, member) in self.members.iter_mut().enumerate() {
+            let (is_builder, seed) = (index < self.builders, [index as u8; 32]);
+            member.gossip = Gossip::new(settings.clone(), is_builder, seed, self.now);
+        }
     }
 
     /// Gives a member an empty pool, in which simulated signatures count as costly.
@@ -116,6 +130,11 @@ impl Mesh {
         self.drive(index, |_, cx| {
             cx.pool.submit(&txs, cx.view, Options::default()).expect("the pool accepts");
         });
+    }
+
+    pub(super) fn submit_verified(&mut self, index: usize, tx: &Tx) {
+        let options = Options { skip_signatures: true, ..Options::default() };
+        self.drive(index, |_, cx| drop(cx.pool.submit(std::slice::from_ref(tx), cx.view, options)));
     }
 
     pub(super) fn express(&mut self, index: usize, txs: &[&Tx]) {
@@ -198,13 +217,17 @@ impl Mesh {
     fn drive(&mut self, index: usize, call: impl FnOnce(&mut Gossip, &mut Context<'_>)) {
         let Member { pool, gossip, intake, forks, view, outbox, jobs, .. } =
             &mut self.members[index];
-        let clock = Clock { now: self.now, unix_ms: 0 };
-        call(gossip, &mut Context { clock, pool, view, intake, forks, is_ready: true, outbox });
+        let (clock, block_price) = (Clock { now: self.now, unix_ms: 0 }, self.block_price);
+        call(
+            gossip,
+            &mut Context { clock, pool, view, intake, forks, is_ready: true, block_price, outbox },
+        );
         intake.handle_timeout(&mut intake::Context { clock, pool, view, outbox });
         let (of_forks, verdicts): (Vec<_>, Vec<_>) =
             intake.take_verdicts().into_iter().partition(|verdict| verdict.origin == Origin::Fork);
         of_forks.iter().for_each(|verdict| forks.handle_verdict(verdict, intake, pool));
-        let mut cx = Context { clock, pool, view, intake, forks, is_ready: true, outbox };
+        let mut cx =
+            Context { clock, pool, view, intake, forks, is_ready: true, block_price, outbox };
         gossip.handle_verdicts(verdicts, &mut cx);
         forks.poll_adopted().inspect(|links| gossip.handle_adopted(links, self.now));
         pool.restore(view, 0);
@@ -216,8 +239,9 @@ impl Mesh {
         while let Some(action) = self.members[index].outbox.poll() {
             match action {
                 LinkAction::Send { link, message } => self.carry(index, link.0 as usize, &message),
+                LinkAction::Pause { link, .. } => _ = self.paused.insert((index, link.0 as usize)),
                 LinkAction::Close { link, reason } => self.close(index, link, reason),
-                LinkAction::Dial { .. } | LinkAction::Pause { .. } | LinkAction::Credit { .. } => {}
+                LinkAction::Dial { .. } | LinkAction::Credit { .. } => {}
             }
         }
     }

@@ -1,0 +1,119 @@
+//! Ways to make a node ignore, or not make, an honest offer.
+
+use smallvec::smallvec;
+
+use super::hostile::{SALT, announce, with_puppets};
+use super::mesh::Mesh;
+use super::*;
+use crate::gossip::{GossipMessage, MAX_ITEMS, MAX_WAIT, Package, ShortId};
+
+#[test]
+fn spoiled_copies_from_peers_that_take_turns_delay_an_inbound_peer_by_no_more_than_the_bound() {
+    let mut mesh = with_puppets(4);
+    let parent = payment(0, 0);
+    let paying = || TxBuilder::new([Utxo::of(&parent, 0)]).fee_sat(2_000);
+    let package = [&parent, &paying().build()];
+    // One tick, the offer, the wait, one tick, and a round trip for each of two questions.
+    let bound_ms = 100 + 30 + MAX_WAIT.as_millis() as u64 + 100 + 2 * 60;
+    for step in 0..(500 + bound_ms) / 10 {
+        if step == 50 {
+            mesh.submit(0, &package);
+        }
+        let (puppet, spoiled) =
+            (2 + step as usize % 4, paying().witness_pad(step as usize).build());
+        let is_request = |sent: &GossipMessage| {
+            matches!(sent, GossipMessage::Fetch { .. } | GossipMessage::Complete { .. })
+        };
+        let owed = mesh.to_puppets.extract_if(.., |(to, sent)| *to == puppet && is_request(sent));
+        let count =
+            |(_, sent)| if let GossipMessage::Fetch { ids, .. } = sent { ids.len() } else { 1 };
+        let gone = vec![Package::new(); owed.map(count).sum()];
+        mesh.say(puppet, 1, announce(SALT.short_id(package[1])));
+        mesh.say(puppet, 1, GossipMessage::Push(smallvec![spoiled]));
+        mesh.say(puppet, 1, GossipMessage::Deliver(gone));
+        mesh.run_ms(10);
+    }
+    assert!(mesh.holds(1, &package));
+}
+
+#[test]
+fn a_refusal_does_not_outlive_its_reason() {
+    let mut mesh = with_puppets(1);
+    let (victim, pin) = (payment(0, 5_000), TxBuilder::new([0, 1].map(Utxo::genesis)));
+    mesh.submit(1, &[&pin.fee_sat(5_100).build()]);
+    mesh.say(2, 1, GossipMessage::Push(smallvec![victim.clone()]));
+    // The attacker leaves, which takes its orphan away, and then withdraws the pin.
+    mesh.say(2, 1, GossipMessage::Open(SALT));
+    mesh.submit(1, &[&payment(1, 9_000)]);
+    mesh.run_ms(1_500);
+    mesh.submit(0, &[&victim]);
+    mesh.run_ms(300);
+    assert!(mesh.holds(1, &[&victim]));
+}
+
+#[test]
+fn a_payment_cannot_be_hidden_behind_children_that_are_replaced_before_they_are_fetched() {
+    let mut mesh = Mesh::line(2);
+    let victim = payment(0, 1_000);
+    mesh.submit(0, &[&victim]);
+    for step in 1..50 {
+        mesh.submit(0, &[&child(&victim, 0, step * 5_000)]);
+        mesh.run_ms(10);
+    }
+    assert!(mesh.holds(1, &[&victim]));
+}
+
+#[test]
+fn a_payment_cannot_be_hidden_behind_a_child_that_the_next_node_refuses() {
+    let mut mesh = Mesh::line(2);
+    let victim = payment(0, 1_000);
+    let cover = TxBuilder::new([Utxo::of(&victim, 0), Utxo::genesis(1)]).fee_sat(9_000).build();
+    mesh.submit(1, &[&TxBuilder::new([Utxo::genesis(1)]).pad(5_000).fee_sat(20_000).build()]);
+    mesh.submit(0, &[&victim, &cover]);
+    mesh.run_ms(300);
+    assert!(mesh.holds(1, &[&victim]));
+}
+
+#[test]
+fn a_node_s_own_payment_overtakes_a_flood_of_richer_junk_that_its_neighbour_refuses() {
+    let mut mesh = with_puppets(0);
+    let coins = 1..=1_000;
+    let pin = TxBuilder::new(coins.clone().map(Utxo::genesis)).fee_sat(5_000_000).build();
+    mesh.submit(1, &[&pin]);
+    mesh.link(2, 0);
+    mesh.say(2, 0, GossipMessage::Open(SALT));
+    for coin in coins {
+        let junk = TxBuilder::new([Utxo::genesis(coin)]).witness_pad(50_000).fee_sat(900_000);
+        mesh.say(2, 0, GossipMessage::Push(smallvec![junk.build()]));
+    }
+    let own = payment(0, 1_000);
+    mesh.submit(0, &[&own]);
+    mesh.run_ms(300);
+    assert!(mesh.holds(1, &[&own]));
+    mesh.run_ms(2_000);
+    assert!(mesh.paused.iter().all(|(_, whom)| *whom == 2));
+}
+
+#[test]
+fn a_request_for_megabytes_is_answered_in_slices_and_does_not_hold_up_another_peer() {
+    let mut mesh = with_puppets(100);
+    let heavy = TxBuilder::new([Utxo::genesis(0)]).pad(90_000).fee_sat(100_000).build();
+    mesh.submit(1, &[&heavy]);
+    mesh.run_ms(300);
+    let salts = mesh.to_puppets.drain(..).filter_map(|(puppet, sent)| match sent {
+        GossipMessage::Open(salt) => Some((puppet, salt.short_id(&heavy))),
+        _ => None,
+    });
+    for (puppet, id) in salts.collect::<Vec<(usize, ShortId)>>() {
+        mesh.say(puppet, 1, GossipMessage::Fetch { whole_chunks: false, ids: vec![id; MAX_ITEMS] });
+        assert!(mesh.to_puppets.drain(..).count() <= 1);
+    }
+    mesh.run_ms(1_000);
+    mesh.to_puppets.clear();
+    let rescue = payment(1, 5_000);
+    mesh.submit(1, &[&rescue]);
+    mesh.run_ms(200);
+    assert!(mesh.holds(0, &[&rescue]));
+    let served = mesh.to_puppets.iter().filter(|(_, it)| matches!(it, GossipMessage::Deliver(_)));
+    assert!((20..70).contains(&served.count()), "24 MiB a second between them");
+}
