@@ -29,7 +29,7 @@ const ALLOWANCE_BYTES: (u64, u64) = (4 << 20, 8 << 20);
 /// from the others, and a new identity gets no more of it.
 const STRANGERS_BYTES: (u64, u64) = (24 << 20, 16 << 20);
 /// What a peer keeps of the offers that it has not fetched, when we make it new ones.
-const KEPT_CREDIT_BYTES: u64 = 2 << 20;
+const KEPT_CREDIT_BYTES: i64 = 2 << 20;
 /// One slice, which is also one message. It leaves room in that for the heaviest package.
 const SLICE_BYTES: u64 = 64 << 10;
 /// How soon to look again when all who wait have used up their allowances.
@@ -75,8 +75,9 @@ struct Client {
     lists: VecDeque<ListRequest>,
     /// The size of both queues, in ids.
     queued_ids: usize,
-    /// What we have offered it, and it has not fetched.
-    credit_bytes: u64,
+    /// What we have offered it, less what it has fetched. It is negative while the peer has taken
+    /// more than that, and its allowance has not yet covered the rest.
+    credit_bytes: i64,
     allowance: Budget,
     /// Where in our pool its next page starts.
     cursor: ChunkCursor,
@@ -114,7 +115,7 @@ impl Serving {
     pub(super) fn credit(&mut self, slot: Slot, bytes: u64) {
         if bytes > 0 {
             let credit = &mut self.clients[slot].credit_bytes;
-            *credit = bytes + KEPT_CREDIT_BYTES.min(*credit);
+            *credit = bytes.cast_signed() + KEPT_CREDIT_BYTES.min(*credit);
         }
     }
 
@@ -189,13 +190,14 @@ impl Serving {
 
     /// Serves a peer that is not in the line, and puts it at the back if it has more to come.
     fn serve_slice(&mut self, slot: Slot, common: &mut Common, cx: &mut Context<'_>) {
+        let is_allowed = self.is_allowed(slot, cx.clock.now);
         let (client, now) = (&mut self.clients[slot], cx.clock.now);
         let mut cost = 0;
         if !client.packages.is_empty() {
-            cost = client.deliver(slot, common, cx);
-            let free = cost.min(client.credit_bytes);
-            client.credit_bytes -= free;
-            cost -= free;
+            client.credit_bytes -= client.deliver(slot, common, cx).cast_signed();
+            if is_allowed && client.credit_bytes < 0 {
+                cost = std::mem::take(&mut client.credit_bytes).unsigned_abs();
+            }
         } else if let Some(request) = client.lists.pop_front() {
             client.queued_ids -= request.ids();
             let mut list = List::new(&common.neighbours[slot], cx.pool);

@@ -108,12 +108,17 @@ fn a_request_for_megabytes_is_answered_in_slices_and_does_not_hold_up_another_pe
         mesh.say(puppet, 1, GossipMessage::Fetch { whole_chunks: false, ids: vec![id; MAX_ITEMS] });
         assert!(mesh.to_puppets.drain(..).count() <= 1);
     }
-    mesh.run_ms(1_000);
+    // Each new offer is credit, which must not buy a whole slice every time.
+    for coin in 2..12 {
+        mesh.submit(1, &[&payment(coin, 5_000)]);
+        mesh.run_ms(100);
+    }
     mesh.to_puppets.clear();
     let rescue = payment(1, 5_000);
     mesh.submit(1, &[&rescue]);
     mesh.run_ms(200);
     assert!(mesh.holds(0, &[&rescue]));
     let served = mesh.to_puppets.iter().filter(|(_, it)| matches!(it, GossipMessage::Deliver(_)));
-    assert!((20..70).contains(&served.count()), "24 MiB a second between them");
+    let served = served.count();
+    assert!((20..70).contains(&served), "{served}, and they have 24 MiB a second between them");
 }
