@@ -4,6 +4,8 @@
 that a transaction may cost, most of it wake-ups and system calls. A cold courier link is also on a
 rescue's path, so every round trip before the first message is rescue time: up to 338 ms each.
 
+Noise's records were later taken over from the library: see [metering links](metering-links.md).
+
 ## No swarm, no negotiation
 
 libp2p's `Swarm` runs a task for each connection and passes every message through a channel to the
