@@ -42,7 +42,8 @@ it is not worth a third index. **We kept least debt plus size, by turns with lon
 **What we got wrong.**
 
 - The order was not the weakest part. In the first runs large rescues never got in under any ranking,
-  because a full queue dropped the largest line, and the drop was charged to the wallet.
+  because a full queue dropped the largest line, and each drop was charged to the wallet (which in
+  that version of the test also repeated itself at once).
 - We then let credit, which a link earns by adding to the pool, improve its place and protect its line.
   That is what the table measured. One payment of 200 sat on each hostile link turned it round, and a
   new wallet waited 21 s. Now couriers with credit are a class of their own, with their own turns, memory
