@@ -187,3 +187,7 @@ node ended the record at block 65, and then a reorganization of 37 blocks undid 
 meanwhile spent its fee coin elsewhere, so nothing stood in the rescue's way, and it never confirmed. The node did what
 §4 says, so the judge now gives the end of a run the same excuse as a lookup, and passes that record. We count the run as
 failed all the same: it is the one time that we saw a package that could still confirm go missing from a good disk.
+
+The 91 runs of that check had 1,490 faults and 16.1 million acknowledged submissions, and no other failed.
+`git show e160449:docs/reliability.md` has their seeds and counts. That excuse was later taken back out, and the rule for the ten
+seconds was [replaced](one-excuse.md).
