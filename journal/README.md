@@ -23,6 +23,8 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Which relay](relay-design.md) | Announce to every link every 100 ms and push only a wallet's own packages, after building the alternatives. |
 | [Gossip](gossip.md) | Offer the child under a six-byte name, let the sender attach its parents, and repair by sweeps. |
 | [Vacancies](vacancies.md) | A pool remembers who won, not who lost, and asks for the loser when the winner leaves. |
+| [One way in](intake.md) | One intake judges every remote package, counts its work, and leaves signatures to jobs. |
+| [Ranking strangers](ranking-strangers.md) | Least debt plus size, by turns with longest unserved. Fees and coins are free to claim. |
 | [Courier](courier.md) | A wallet's package also goes straight to the builders, whose receipts drive its ladder. |
 | [Blocks](block-relay.md) | A block is pulled in pages that its header proves, so any peer can take over at any point. |
 | [Ties](ties.md) | A rival branch of equal work is fetched, and what only it has confirmed goes into the pool. |
@@ -75,6 +77,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Workload](workload.md) | Arithmetic decides which packages are covered by the promise, so a node cannot excuse itself. |
 | [Rescue time](rescue-time-from-outside.md) | It is observed from outside, with one call to a builder for everything on its way. |
 | [Judging the promises](judging-from-outside.md) | Record what clients saw first, and judge the record afterwards. |
+| [One excuse](one-excuse.md) | A package's clock stops while a fault cuts it off, and nothing else excuses lateness or a missed deadline. |
 | [Pins](pins.md) | Each attack runs against full blocks, and again with its defence off, where the rescue must fail. |
 | [Simulator](simulator.md) | The real node code runs in windows of time, with the same result on any number of threads. |
 | [Many machines](many-machines.md) | Each host judges its own traffic, and the timed packages follow from the seed, so a large run needs no centre. |

@@ -29,6 +29,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use ferro_chain::ChainView;
+use ferro_linearize::FeeRate;
 use ferro_pool::{Change, Pool, Reason, RemoveCause, SignatureCheck};
 
 pub(crate) use self::candidate::receiving_ops;
@@ -142,6 +143,12 @@ impl Intake {
         self.enqueue(Candidate::new(arrival, pool));
     }
 
+    /// As [`submit`](Self::submit), and the verdict also says whether it [beats](Verdict::beats_price)
+    /// `price`.
+    pub fn submit_bid(&mut self, arrival: Arrival, price: FeeRate, pool: &Pool) {
+        self.enqueue(Candidate { price: Some(price), ..Candidate::new(arrival, pool) });
+    }
+
     /// Has the node's own signatures verified, ahead of everyone else's. The token comes back from
     /// [`handle_verified`](Self::handle_verified).
     pub fn verify(&mut self, token: u64, check: SignatureCheck) {
@@ -195,6 +202,7 @@ impl Intake {
     pub fn poll_timeout(&self) -> Moment {
         let has_work = Lane::ALL.into_iter().any(|lane| self.has_turn(lane))
             || !self.verified.is_empty()
+            || !self.verdicts.is_empty()
             || self.orphanage.has_woken();
         let resumption = self.resumptions.first().map_or(Moment::NEVER, |(at, _)| *at);
         self.rests_until.max(if has_work { Moment::START } else { resumption })
@@ -367,9 +375,9 @@ impl Intake {
     }
 
     fn rerank(&mut self, origin: Origin) {
-        if let Some(claim) = self.claim(origin) {
-            self.queues.iter_mut().for_each(|queue| queue.rerank(claim));
-        }
+        let (Some(claim), mut dropped) = (self.claim(origin), Vec::new()) else { return };
+        self.queues.iter_mut().for_each(|queue| queue.rerank(claim, &mut dropped));
+        dropped.into_iter().for_each(|candidate| self.drop_candidate(candidate));
     }
 
     fn claim(&self, origin: Origin) -> Option<Claim> {

@@ -7,9 +7,8 @@
 //! - **Cheapest first**: what an origin owes, plus the size of its next package. A small package
 //!   from a link with no debt, such as a new wallet's first rescue, waits only for others like it,
 //!   and each of those that fails puts its sender behind.
-//! - **Longest unserved first**, counting from when the link opened, and links with credit before the
-//!   others. So a large package is not kept waiting by a stream of new identities, nor by any free
-//!   ones if its sender has ever paid a fee here.
+//! - **Longest unserved first**, counting from when the link opened. Nothing starves, and a large
+//!   package on an old link is not kept waiting by a stream of new identities.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,33 +19,17 @@ use super::meter::{Class, Standing};
 use super::turns::Turns;
 
 /// The memory that one class can fill in one queue. Beyond it, the origin with the most queued and
-/// owed, less its credit, loses its worst package, so a flood pushes out only itself.
+/// owed loses its worst package, so a flood pushes out only itself.
 const CLASS_BYTES: usize = 24 << 20;
 /// The same for one origin. It holds the largest window of requests, and bounds the work of
 /// dropping what a closed link had queued.
 const LINE_BYTES: usize = 4 << 20;
-const ORDERS: usize = 3;
+const ORDERS: usize = 2;
 
 #[derive(Default)]
 pub(super) struct Queue {
     classes: [ClassQueue; Class::COUNT],
     turns: Turns<{ Class::COUNT }>,
-}
-
-/// The rankings that are being compared.
-#[derive(Clone, Copy, Debug, Default)]
-#[cfg_attr(not(test), expect(dead_code))]
-pub(super) enum Ranking {
-    RoundRobin,
-    Feerate,
-    Coins,
-    Shortest,
-    History,
-    Cheapest,
-    Newest,
-    #[default]
-    Mixed,
-    MixedWithNewest,
 }
 
 /// Says whom to charge for the work on a package that was taken.
@@ -58,12 +41,10 @@ pub(super) struct Turn {
 
 #[derive(Default)]
 struct ClassQueue {
-    ranking: Ranking,
     lines: BTreeMap<Origin, (Line, Rank)>,
     orders: [BTreeSet<(u64, Origin)>; ORDERS],
     by_load: BTreeSet<(u64, Origin)>,
     turns: Turns<ORDERS>,
-    lines_made: u64,
     bytes: usize,
 }
 
@@ -83,28 +64,17 @@ pub(super) struct Claim {
 }
 
 impl Queue {
-    #[cfg(test)]
-    pub fn set_ranking(&mut self, ranking: Ranking) {
-        self.classes.iter_mut().for_each(|class| class.ranking = ranking);
-    }
-
     /// Queues a package, and returns those that had to go to make room.
     pub fn push(&mut self, candidate: Candidate, claim: Claim) -> Vec<Candidate> {
         let class = &mut self.classes[claim.standing.class as usize];
         class.bytes += candidate.allocated_bytes();
-        class.lines_made += 1;
-        let new_line = || (Line::new(class.lines_made), Rank::default());
-        class.lines.entry(claim.origin).or_insert_with(new_line).0.push(candidate);
+        class.lines.entry(claim.origin).or_default().0.push(candidate);
         class.rerank(claim);
         let mut dropped = Vec::new();
         while class.lines.get(&claim.origin).is_some_and(|(line, _)| line.bytes() > LINE_BYTES) {
             dropped.extend(class.take(claim.origin, Line::pop_worst));
         }
-        while class.bytes > CLASS_BYTES
-            && let Some(&(_, origin)) = class.by_load.last()
-        {
-            dropped.extend(class.take(origin, Line::pop_worst));
-        }
+        class.trim(&mut dropped);
         dropped
     }
 
@@ -116,7 +86,7 @@ impl Queue {
     pub fn pop(&mut self) -> Option<(Candidate, Turn)> {
         let index = self.turns.next(|class| self.classes[class].has_turn())?;
         let class = &mut self.classes[index];
-        let order = class.turns.next(|order| !class.orders[order].is_empty())?;
+        let order = class.turns.next(|_| true)?;
         let &(_, origin) = class.orders[order].first()?;
         Some((class.take(origin, Line::pop)?, Turn { class: index, order }))
     }
@@ -126,8 +96,22 @@ impl Queue {
         self.classes[turn.class].turns.spend(turn.order, ops);
     }
 
-    pub fn rerank(&mut self, claim: Claim) {
-        self.classes[claim.standing.class as usize].rerank(claim);
+    /// Follows a change in an origin's standing. If it has moved to a class that has no room for its
+    /// packages, some have to go.
+    pub fn rerank(&mut self, claim: Claim, dropped: &mut Vec<Candidate>) {
+        let former = match claim.standing.class {
+            Class::Paying => Some(Class::Courier),
+            Class::Courier => Some(Class::Paying),
+            _ => None,
+        };
+        let moved = former.map(|former| self.classes[former as usize].remove(claim.origin));
+        let class = &mut self.classes[claim.standing.class as usize];
+        if let Some(line) = moved.filter(|line| line.bytes() > 0) {
+            class.bytes += line.bytes();
+            class.lines.insert(claim.origin, (line, Rank::default()));
+        }
+        class.rerank(claim);
+        class.trim(dropped);
     }
 
     /// Takes all that an origin has waiting.
@@ -145,12 +129,15 @@ impl Queue {
 
     /// Panics unless the indexes agree with the lines, and with each origin's `claim`.
     pub fn assert_invariants(&self, claim: impl Fn(Origin) -> Option<Claim>) {
-        for ClassQueue { lines, orders, by_load, bytes, .. } in &self.classes {
+        for (class, ClassQueue { lines, orders, by_load, bytes, .. }) in
+            self.classes.iter().enumerate()
+        {
             for (origin, (line, rank)) in lines {
                 line.assert_invariants();
                 assert!((1..=LINE_BYTES).contains(&line.bytes()));
                 let claim = claim(*origin).expect("a closed link has nothing queued");
-                assert!(rank.orders[..2].iter().all(|key| key.is_none() == claim.is_suspended));
+                assert_eq!(claim.standing.class as usize, class);
+                assert!(rank.orders.iter().all(|key| key.is_none() == claim.is_suspended));
             }
             let index = |key: &dyn Fn(&Rank) -> Option<u64>| -> BTreeSet<_> {
                 lines.iter().filter_map(|(origin, (_, rank))| Some((key(rank)?, *origin))).collect()
@@ -182,6 +169,14 @@ impl ClassQueue {
         Some(candidate)
     }
 
+    fn trim(&mut self, dropped: &mut Vec<Candidate>) {
+        while self.bytes > CLASS_BYTES
+            && let Some(&(_, origin)) = self.by_load.last()
+        {
+            dropped.extend(self.take(origin, Line::pop_worst));
+        }
+    }
+
     fn remove(&mut self, origin: Origin) -> Line {
         let (line, rank) = self.lines.remove(&origin).unwrap_or_default();
         self.bytes -= line.bytes();
@@ -192,35 +187,11 @@ impl ClassQueue {
     fn rerank(&mut self, Claim { origin, standing, is_suspended }: Claim) {
         let Some((line, rank)) = self.lines.get_mut(&origin) else { return };
         let size_ops = line.peek().map_or(0, Candidate::size_ops);
-        let seniority = u64::from(standing.credit_ops == 0) << 63 | standing.served_at.as_micros();
-        let worst_first = |key: fn(&Candidate) -> u64| u64::MAX - line.peek().map_or(0, key);
-        let newest = u64::MAX - line.serial();
-        let orders = match self.ranking {
-            Ranking::Newest => [newest; 2],
-            Ranking::Mixed | Ranking::MixedWithNewest => [standing.owed_ops + size_ops, seniority],
-            Ranking::RoundRobin => [standing.served_at.as_micros(); 2],
-            Ranking::Feerate => [worst_first(|it| it.priority.into()); 2],
-            Ranking::Coins => {
-                [worst_first(|it| {
-                    it.txs.iter().flat_map(|tx| tx.outputs()).map(|it| it.value_sat).sum()
-                }); 2]
-            }
-            Ranking::Shortest => [size_ops; 2],
-            Ranking::History => [standing.owed_ops; 2],
-            Ranking::Cheapest => [standing.owed_ops + size_ops; 2],
-        };
+        let orders = [standing.owed_ops + size_ops, standing.served_at.as_micros()];
         // Only the order of magnitude counts, so that this key seldom moves.
-        let load = (standing.owed_ops + line.bytes() as u64).saturating_sub(standing.credit_ops);
-        let load = load.next_power_of_two();
-        let new = Rank {
-            orders: [
-                Some(orders[0]),
-                Some(orders[1]),
-                matches!(self.ranking, Ranking::MixedWithNewest).then_some(newest),
-            ]
-            .map(|key| key.filter(|_| !is_suspended)),
-            load: Some(load),
-        };
+        let load = (standing.owed_ops + line.bytes() as u64).next_power_of_two();
+        let orders = orders.map(|key| (!is_suspended).then_some(key));
+        let new = Rank { orders, load: Some(load) };
         let old = std::mem::replace(rank, new);
         self.move_keys(origin, old, new);
     }
