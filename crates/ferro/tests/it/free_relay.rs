@@ -53,7 +53,7 @@ fn payments_get_through_a_flood_of_unpaid_junk() {
             // The coins' value limits how often each can be bumped.
             let versions = (0..200 * COINS).take_while(|_| !is_over.load(Relaxed));
             let send = |tx| attacker.call("sendrawtransaction", json!([hex(&tx), 0]));
-            versions.map(junk).map(send).count()
+            versions.map(junk).map(send).collect::<Vec<_>>().len()
         });
         let is_on = |_: &()| start.elapsed() < Duration::from_secs(seconds);
         let times: Vec<_> = std::iter::repeat(()).take_while(is_on).map(|()| pay()).collect();

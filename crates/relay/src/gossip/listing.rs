@@ -15,7 +15,7 @@ pub(super) struct Listing {
     pub(super) fingerprint: Fingerprint,
     pub(super) sat_per_kvb: u64,
     feerate: Magnitude,
-    size: Magnitude,
+    bytes: u64,
 }
 
 impl Listing {
@@ -52,7 +52,11 @@ impl Listing {
     }
 
     pub(super) fn offer(&self, salt: Salt) -> Offer {
-        Offer { id: salt.shorten(self.fingerprint), feerate: self.feerate, size: self.size }
+        Offer {
+            id: salt.shorten(self.fingerprint),
+            feerate: self.feerate,
+            size: Magnitude::of(self.bytes),
+        }
     }
 
     /// The same listing at 65,536 times its feerate, for the head of the receiver's queue.
@@ -61,7 +65,7 @@ impl Listing {
     }
 
     pub(super) fn bytes(&self) -> u64 {
-        self.size.value()
+        self.bytes
     }
 
     fn new(key: TxKey, tx: &Tx, (feerate, bytes): (FeeRate, u64), pool: &Pool) -> Option<Self> {
@@ -71,7 +75,7 @@ impl Listing {
             fingerprint: Fingerprint::of(tx),
             sat_per_kvb,
             feerate: Magnitude::of(sat_per_kvb),
-            size: Magnitude::of(bytes),
+            bytes,
         })
     }
 }
