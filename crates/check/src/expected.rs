@@ -18,8 +18,7 @@ impl Expected {
         let lines = text.lines().filter(|line| !line.trim().is_empty() && !line.starts_with('#'));
         let names = lines.map(|line| {
             let (name, _reason) = line.trim().split_once(' ').ok_or(line)?;
-            let is_named = |check: Check| name.split('/').next() == Some(&check.name());
-            let is_known = Check::ALL.iter().any(|(check, ..)| is_named(*check));
+            let is_known = Check::ALL.iter().any(|(check, ..)| belongs(name, *check));
             is_known.then(|| name.to_owned()).ok_or(line)
         });
         names.collect::<Result<_, _>>().map(Self)
@@ -30,8 +29,16 @@ impl Expected {
         report.failures().filter(|name| !self.0.contains(*name)).collect()
     }
 
-    /// Each name on the list, and whether the report has that failure.
+    /// Each name on the list whose check was run, and whether the report has that failure.
     pub fn outcomes(&self, report: &Report) -> impl Iterator<Item = (&str, bool)> {
-        self.0.iter().map(|name| (name.as_str(), report.failures().any(|it| it == name)))
+        let was_run = |name: &&String| report.findings.keys().any(|check| belongs(name, *check));
+        self.0
+            .iter()
+            .filter(was_run)
+            .map(|name| (name.as_str(), report.failures().any(|it| it == name)))
     }
+}
+
+fn belongs(name: &str, check: Check) -> bool {
+    name.split('/').next() == Some(&check.name())
 }

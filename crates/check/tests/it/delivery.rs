@@ -253,10 +253,11 @@ fn whatever_the_measurement_counts_must_be_accounted_for() {
 
 #[test]
 fn expecting_one_failure_hides_no_other_and_shows_when_it_stops() {
-    let expected = Expected::parse("# Known.\n\ndelivery/late  slow\ngates  slow\n").unwrap();
+    let expected =
+        Expected::parse("# Known.\n\ndelivery/late  slow\ngates  slow\nreplies  slow\n").unwrap();
     let report = arriving_at(11).save(1, 0).judge();
     assert_eq!(expected.unexpected(&report), ["delivery/never"]);
-    assert!(expected.outcomes(&report).eq([("delivery/late", true), ("gates", false)]));
+    assert!(expected.outcomes(&report).eq([("delivery/late", true), ("replies", false)]));
     assert!(Expected::parse("delivery/late").is_err() && Expected::parse("speed slow").is_err());
 }
 
