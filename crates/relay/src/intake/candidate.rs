@@ -23,6 +23,8 @@ pub(super) struct Candidate {
     pub sent: usize,
     /// The most that verifying it can cost. It is 0 if no signature is costly.
     pub verifying_ops: u64,
+    /// Its size as a job, for ranking. What it is charged is metered later.
+    pub size_ops: u64,
     /// The work that it has taken since it was last queued.
     pub spent_ops: u64,
     /// The work that its retries as an orphan have counted as.
@@ -38,25 +40,23 @@ impl Candidate {
     pub fn new(arrival: Arrival, pool: &Pool) -> Self {
         let Arrival { origin, token, txs, target, priority } = arrival;
         let target = txs.iter().find(|tx| tx.txid() == target).or(txs.last());
+        let (spent_ops, verifying_ops) =
+            (receiving_ops(&txs), verifying_ops(pool.costly_signatures(&txs), &txs));
         Self {
             origin,
             token: Some(token),
             target: target.expect("a package is not empty").clone(),
             priority,
             sent: txs.len(),
-            verifying_ops: verifying_ops(pool.costly_signatures(&txs), &txs),
-            spent_ops: receiving_ops(&txs),
+            verifying_ops,
+            size_ops: spent_ops + verifying_ops,
+            spent_ops,
             retry_ops: 0,
             is_remainder: false,
             price: None,
             beats_price: false,
             txs,
         }
-    }
-
-    /// Its size as a job, for ranking. What it is charged is metered later.
-    pub fn size_ops(&self) -> u64 {
-        receiving_ops(&self.txs) + self.verifying_ops
     }
 
     pub fn allocated_bytes(&self) -> usize {

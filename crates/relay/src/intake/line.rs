@@ -11,7 +11,8 @@ const OLDEST_EVERY: u64 = 4;
 
 #[derive(Default)]
 pub(super) struct Line {
-    by_arrival: BTreeMap<u64, Candidate>,
+    /// Boxed, because taking the first entry of a node moves all the others.
+    by_arrival: BTreeMap<u64, Box<Candidate>>,
     /// Highest first, and then oldest, which keeps parents before their children.
     by_priority: BTreeSet<(Reverse<u32>, u64)>,
     arrivals: u64,
@@ -24,12 +25,12 @@ impl Line {
         self.arrivals += 1;
         self.bytes += candidate.allocated_bytes();
         self.by_priority.insert((Reverse(candidate.priority), self.arrivals));
-        self.by_arrival.insert(self.arrivals, candidate);
+        self.by_arrival.insert(self.arrivals, Box::new(candidate));
     }
 
     /// What [`pop`](Self::pop) would take.
     pub fn peek(&self) -> Option<&Candidate> {
-        self.by_arrival.get(&self.next()?)
+        self.by_arrival.get(&self.next()?).map(Box::as_ref)
     }
 
     pub fn pop(&mut self) -> Option<Candidate> {
@@ -47,14 +48,14 @@ impl Line {
     }
 
     pub fn into_candidates(self) -> impl Iterator<Item = Candidate> {
-        self.by_arrival.into_values()
+        self.by_arrival.into_values().map(|it| *it)
     }
 
     pub fn assert_invariants(&self) {
         let listed = self.by_arrival.iter().map(|(arrival, it)| (Reverse(it.priority), *arrival));
         assert_eq!(listed.collect::<BTreeSet<_>>(), self.by_priority);
         assert_eq!(
-            self.by_arrival.values().map(Candidate::allocated_bytes).sum::<usize>(),
+            self.by_arrival.values().map(|it| it.allocated_bytes()).sum::<usize>(),
             self.bytes
         );
     }
@@ -71,6 +72,6 @@ impl Line {
         let candidate = self.by_arrival.remove(&arrival)?;
         self.by_priority.remove(&(Reverse(candidate.priority), arrival));
         self.bytes -= candidate.allocated_bytes();
-        Some(candidate)
+        Some(*candidate)
     }
 }

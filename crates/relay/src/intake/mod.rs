@@ -258,7 +258,10 @@ impl Intake {
 
     /// Takes the verdicts that have been reached, oldest first.
     pub fn take_verdicts(&mut self) -> Vec<Verdict> {
-        std::mem::take(&mut self.verdicts)
+        match self.verdicts.len() {
+            0 => Vec::new(),
+            len => std::mem::replace(&mut self.verdicts, Vec::with_capacity(len)),
+        }
     }
 
     /// Totals since the start.
@@ -376,7 +379,8 @@ impl Intake {
 
     fn rerank(&mut self, origin: Origin) {
         let (Some(claim), mut dropped) = (self.claim(origin), Vec::new()) else { return };
-        self.queues.iter_mut().for_each(|queue| queue.rerank(claim, &mut dropped));
+        let queues = self.queues.iter_mut().filter(|queue| queue.bytes() > 0);
+        queues.for_each(|queue| queue.rerank(claim, &mut dropped));
         dropped.into_iter().for_each(|candidate| self.drop_candidate(candidate));
     }
 

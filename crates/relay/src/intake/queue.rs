@@ -186,7 +186,7 @@ impl ClassQueue {
 
     fn rerank(&mut self, Claim { origin, standing, is_suspended }: Claim) {
         let Some((line, rank)) = self.lines.get_mut(&origin) else { return };
-        let size_ops = line.peek().map_or(0, Candidate::size_ops);
+        let size_ops = line.peek().map_or(0, |next| next.size_ops);
         let orders = [standing.owed_ops + size_ops, standing.served_at.as_micros()];
         // Only the order of magnitude counts, so that this key seldom moves.
         let load = (standing.owed_ops + line.bytes() as u64).next_power_of_two();
