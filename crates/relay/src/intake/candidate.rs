@@ -40,8 +40,16 @@ impl Candidate {
     pub fn new(arrival: Arrival, pool: &Pool) -> Self {
         let Arrival { origin, token, txs, target, priority } = arrival;
         let target = txs.iter().find(|tx| tx.txid() == target).or(txs.last());
-        let (spent_ops, verifying_ops) =
-            (receiving_ops(&txs), verifying_ops(pool.costly_signatures(&txs), &txs));
+        let (spent_ops, mut verifying_ops) = (receiving_ops(&txs), 0);
+        for tx in txs.iter().map(std::slice::from_ref) {
+            let signatures = pool.costly_signatures(tx);
+            // A rescue is no heavier for the pooled ancestors that come with it.
+            let is_pooled =
+                || pool.key_of(&tx[0].txid()).and_then(|key| pool.tx(key)) == Some(&tx[0]);
+            if signatures > 0 && (txs.len() == 1 || !is_pooled()) {
+                verifying_ops += checking_ops(signatures, tx);
+            }
+        }
         Self {
             origin,
             token: Some(token),
@@ -101,6 +109,6 @@ pub(crate) fn receiving_ops(txs: &[Tx]) -> u64 {
 }
 
 /// What verifying that many costly signatures of `txs` takes. The first one hashes the transaction.
-pub(super) fn verifying_ops(signatures: usize, txs: &[Tx]) -> u64 {
+pub(super) fn checking_ops(signatures: usize, txs: &[Tx]) -> u64 {
     if signatures == 0 { 0 } else { SIGNATURE_OPS * signatures as u64 + receiving_ops(txs) }
 }

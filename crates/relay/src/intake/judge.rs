@@ -9,7 +9,7 @@ use super::{Context, Origin, Package, Scope};
 
 /// The most transactions in one package.
 pub(super) const MAX_PACKAGE_TXS: usize = 64;
-/// Once a package has taken this much work, about 2 ms, it is not tried with fewer members too.
+/// Once a package has taken this much work, about 2 ms, it is not tried in any other way.
 /// Otherwise one more member would double the longest turn that a stranger can cause.
 const SECOND_TRY_OPS: u64 = 130_000;
 
@@ -28,6 +28,9 @@ pub(super) fn judge(
             Err(refusal) => refusal,
             accepted => return accepted,
         };
+        if cx.pool.metered_ops() - start_ops >= SECOND_TRY_OPS {
+            return Err(refusal);
+        }
         if may_grow && add_relatives(candidate, &refusal, unpaid, cx.pool) {
             continue;
         }
@@ -40,8 +43,7 @@ pub(super) fn judge(
         let may_shrink = matches!(candidate.origin, Origin::Gossip(_))
             && refusal.reason != Reason::Unverified
             && invalid_member(&refusal).is_none_or(|culprit| !candidate.was_sent(culprit))
-            && (2..=MAX_PACKAGE_TXS).contains(&candidate.txs.len())
-            && cx.pool.metered_ops() - start_ops < SECOND_TRY_OPS;
+            && (2..=MAX_PACKAGE_TXS).contains(&candidate.txs.len());
         if !(may_shrink && candidate.keep_only_ancestors()) {
             return Err(refusal);
         }

@@ -33,7 +33,7 @@ use ferro_linearize::FeeRate;
 use ferro_pool::{Change, Pool, Reason, RemoveCause, SignatureCheck};
 
 pub(crate) use self::candidate::receiving_ops;
-use self::candidate::{Candidate, verifying_ops};
+use self::candidate::{Candidate, checking_ops};
 use self::meter::{Class, Meter, NANOS_PER_OP, SIGNATURE_OPS};
 use self::orphanage::{Event, Orphanage};
 use self::queue::{Claim, Queue};
@@ -248,7 +248,7 @@ impl Intake {
                 Waiter::Local(token) => tokens.push(token),
                 Waiter::Remote(mut candidate, most_ops) => {
                     self.meter.note_verified(candidate.origin, most_ops);
-                    candidate.spent_ops += verifying_ops(verified.signatures(), &candidate.txs);
+                    candidate.spent_ops += checking_ops(verified.signatures(), &candidate.txs);
                     self.verified.push_back(candidate);
                 }
             }
@@ -292,19 +292,25 @@ impl Intake {
     /// Judges the next package, and returns the work that this took on the main loop.
     fn take_turn(&mut self, cx: &mut Context<'_>) -> Option<u64> {
         if let Some(candidate) = self.verified.pop_front() {
-            return Some(self.judge(candidate, cx).0);
+            return Some(self.judge(candidate, false, cx).0);
         }
         let has_turn = Lane::ALL.map(|lane| self.has_turn(lane));
         let lane = self.lane_turns.next(|lane| has_turn[lane])?;
         let (candidate, turn) = self.queues[lane].pop()?;
-        let (judging_ops, verifying_ops) = self.judge(candidate, cx);
+        let (judging_ops, verifying_ops) = self.judge(candidate, true, cx);
         self.lane_turns.spend(lane, judging_ops);
         self.queues[lane].spend(turn, judging_ops + verifying_ops);
         Some(judging_ops)
     }
 
-    /// Returns the work that was done, and the most that the check which it started can cost.
-    fn judge(&mut self, mut candidate: Candidate, cx: &mut Context<'_>) -> (u64, u64) {
+    /// Returns the work that was done, and the most that the check which it started can cost. Only a
+    /// turn from the queue `may_verify`, or a package could go round the jobs once for each member.
+    fn judge(
+        &mut self,
+        mut candidate: Candidate,
+        may_verify: bool,
+        cx: &mut Context<'_>,
+    ) -> (u64, u64) {
         let (origin, start_ops) = (candidate.origin, cx.pool.metered_ops());
         if !self.is_open(origin) {
             self.drop_candidate(candidate);
@@ -316,15 +322,21 @@ impl Intake {
         };
         let answer = judge::judge(&mut candidate, &self.unpaid, quote_ops, cx);
         let unverified = answer.as_ref().err().filter(|it| it.reason == Reason::Unverified);
-        let check = unverified.map(|it| cx.pool.signature_check_for(it, &candidate.txs, cx.view));
+        let check = unverified.filter(|_| may_verify).map(|refusal| {
+            let check = cx.pool.signature_check_for(refusal, &candidate.txs, cx.view);
+            check.expect("the pool has just found the coins")
+        });
         let mut ops = TURN_OPS + cx.pool.metered_ops() - start_ops;
         candidate.spent_ops += ops;
         let mut most_ops = 0;
         if let Some(check) = check {
-            let check = check.expect("the pool has just found the coins");
-            most_ops = verifying_ops(check.signatures(), &candidate.txs);
-            let lane = Lane::of(most_ops);
-            self.verifier.push(lane, check, most_ops + ops, Waiter::Remote(candidate, most_ops));
+            // It stays in the lane that had room for it, even if less turned out to need verifying.
+            most_ops = candidate.verifying_ops.max(SIGNATURE_OPS * check.signatures() as u64);
+            let waiter = Waiter::Remote(candidate, most_ops);
+            self.verifier.push(Lane::of(most_ops), check, most_ops + ops, waiter);
+        } else if unverified.is_some() {
+            self.charge(origin, std::mem::take(&mut candidate.spent_ops), cx.clock.now, cx.outbox);
+            self.enqueue(candidate);
         } else {
             ops += self.settle(candidate, answer, cx);
         }

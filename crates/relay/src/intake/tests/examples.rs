@@ -207,3 +207,28 @@ fn a_package_that_touches_thousands_of_clusters_is_refused_before_they_are_copie
     assert!(rig.settle().iter().all(|it| matches!(it.outcome, Outcome::Refused { .. })));
     assert_eq!(rig.pool.spent_ops(), staged_ops);
 }
+
+#[test]
+fn pooled_ancestors_do_not_make_a_rescue_heavy() {
+    let mut rig = Rig::new();
+    let parent = spend(0..100).fee_sat(20_000).build();
+    rig.plant(std::slice::from_ref(&parent));
+    let wallet = rig.open(Purpose::Courier);
+    rig.submit(wallet, &[parent.clone(), child(&parent, 1_000)], 0);
+    rig.slice();
+    assert!(rig.intake.poll_job().unwrap().is_light());
+}
+
+#[test]
+fn a_package_of_forged_twins_queues_again_for_each_check() {
+    let mut rig = Rig::new();
+    let parents = || (0..10).map(|coin| spend([coin]).fee_sat(2_000));
+    parents().for_each(|parent| rig.plant(&[parent.witness_pad(100).build()]));
+    let mut txs: Vec<Tx> = parents().map(|parent| parent.bad_signature().build()).collect();
+    txs.push(TxBuilder::new(txs.iter().map(|tx| Utxo::of(tx, 0))).fee_sat(90_000).build());
+    let (forger, before) = (rig.open(Purpose::Gossip), rig.intake.stats().wasted_ops);
+    rig.submit(forger, &txs, 0);
+    rig.settle();
+    assert!(rig.holds(&txs), "it is judged with the pool's witnesses");
+    assert!(rig.intake.stats().wasted_ops - before > 9 * SIGNATURE_OPS);
+}
