@@ -1,9 +1,10 @@
 //! The data directory, as the main loop uses it.
 
+use std::ops::ControlFlow;
 use std::path::Path;
 use std::sync::Arc;
 
-use ferro_node::{Disk, Input, StorageError, Write};
+use ferro_node::{Disk, Input, SavedReader, StorageError, Write};
 use ferro_relay::Contact;
 use ferro_store::{DataDir, DiskChainStore, SavedError, SavedStore};
 
@@ -23,7 +24,7 @@ impl Storage {
     pub(crate) fn open(path: &Path) -> Result<(Self, Disk), StartError> {
         let dir = DataDir::lock(path)?;
         let saved = SavedStore::open(&path.join("saved"))?;
-        let records = saved.reader().records()?;
+        let records = Arc::new(Records(saved.reader()));
         let chain = Arc::new(DiskChainStore::open(&path.join("chain"))?);
         let contacts = dir.recall(CONTACTS_FILE).unwrap_or_default();
         let contacts = String::from_utf8_lossy(&contacts);
@@ -34,11 +35,7 @@ impl Storage {
     /// Starts a write, and tells the node when it is synced or has failed.
     pub(crate) fn write(&self, write: Write, node: NodeHandle) {
         self.saved.write(write.changes, move |result| {
-            let result = result.map_err(|error| match error {
-                SavedError::InDoubt { .. } => StorageError::InDoubt(error.to_string()),
-                _ => StorageError::Failed(error.to_string()),
-            });
-            node.request(Request::Input(Input::Written(write.id, result)));
+            node.request(Request::Input(Input::Written(write.id, result.map_err(storage_error))));
         });
     }
 
@@ -50,5 +47,30 @@ impl Storage {
                 tracing::warn!(%error, "cannot remember peers for the next start");
             }
         });
+    }
+}
+
+/// The saved store, as the node reads it.
+#[derive(Debug)]
+struct Records(ferro_store::SavedReader);
+
+impl SavedReader for Records {
+    fn get(&self, key: u64) -> Result<Option<Vec<u8>>, StorageError> {
+        self.0.get(key).map_err(storage_error)
+    }
+
+    fn scan(&self, visit: &mut dyn FnMut(u64, &[u8])) -> Result<(), StorageError> {
+        let visit_all = |key, bytes: &[u8]| {
+            visit(key, bytes);
+            ControlFlow::Continue(())
+        };
+        self.0.scan(0, visit_all).map_err(storage_error)
+    }
+}
+
+fn storage_error(error: SavedError) -> StorageError {
+    match error {
+        SavedError::InDoubt { .. } => StorageError::InDoubt(error.to_string()),
+        _ => StorageError::Failed(error.to_string()),
     }
 }

@@ -15,8 +15,8 @@ use ferro_relay::wire::{Message, WireError};
 use ferro_relay::{Contact, LinkAction, LinkId, NodeId};
 
 use crate::{
-    AbandonError, Assembly, BadLadder, BlockCall, BlockRefusal, Event, LadderSubmission,
-    LadderVerdict, PackageStatus, Submission,
+    AbandonError, Assembly, BadLadder, BlockCall, BlockRefusal, Event, Import, ImportOutcome,
+    LadderSubmission, LadderVerdict, PackageStatus, Stamp, Submission,
 };
 
 /// Something that happened.
@@ -85,10 +85,14 @@ pub enum Call {
         /// Refuse it if a new transaction by itself pays more than this.
         max_feerate: Option<FeeRate>,
     },
-    /// Describe the newest saved package that holds this txid.
+    /// Describe the latest saved package that holds this txid.
     PackageStatus(Txid),
-    /// Stop saving that package. Pools keep it.
+    /// Stop saving every package that holds this txid. Pools keep them.
     Abandon(Txid),
+    /// A `Submit`, `Ladder` or `Abandon` with the caller's stamp, in place of the node's own clock.
+    Stamped(Stamp, Box<Call>),
+    /// Save a record that some node has listed, whether or not the pool takes it now.
+    Import(Box<Import>),
     /// Make, add or rule out a block.
     Block(BlockCall),
     /// Turn gossip and the courier on or off, until the next restart.
@@ -105,14 +109,20 @@ pub enum Reply {
     /// The call has had no effect, but the disk holds a write of it that it will not give back. If
     /// the node is restarted before the disk recovers, the call may turn out to have succeeded.
     InDoubt(StorageError),
+    /// A stamped call has met a record with this stamp, which is not earlier. It had no effect.
+    LaterStamp(Stamp),
+    /// A record could not be read, or an import could not be saved. The call had no effect.
+    StorageFailed(StorageError),
     /// The verdict on a package. One that was submitted and accepted is on disk.
     Judged(Result<Accepted, Refusal>),
     /// The verdict on the rung that a ladder starts on.
     Ladder(Result<LadderVerdict, BadLadder>),
     /// The package's status, if one is saved.
-    PackageStatus(Option<PackageStatus>),
-    /// Whether the package is off the disk.
+    PackageStatus(Option<Box<PackageStatus>>),
+    /// Whether the abandonment is on disk.
     Abandoned(Result<(), AbandonError>),
+    /// What became of an import.
+    Imported(ImportOutcome),
     /// The block that was made or added, or why not.
     Block(Result<Arc<Block>, BlockRefusal>),
     /// Whether the block is ruled out.
@@ -192,7 +202,7 @@ pub struct Write {
     pub changes: Vec<(u64, Option<Vec<u8>>)>,
 }
 
-/// Why a [`Write`] failed, in words for the operator.
+/// Why a [`Write`] or a read of saved records failed, in words for the operator.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StorageError {
     /// It left no trace.

@@ -42,7 +42,7 @@ impl Node {
         if let Some(news) = news {
             let receipts = self.courier.receipts(news.id);
             let builder_count = self.peers.membership().network.builders.len();
-            self.saved.handle_news(news, &receipts, builder_count);
+            self.drive_saved(|saved, cx| saved.handle_news(news, &receipts, builder_count, cx));
         }
     }
 

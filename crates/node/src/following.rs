@@ -121,6 +121,8 @@ impl Node {
     }
 
     fn start_chain_jobs(&mut self) {
+        // A pruned node must still be able to follow a reorganization that would revive a record.
+        self.chain.hold_bodies_from(self.saved.lowest_revivable_height(self.chain.tip().height));
         let pooled = || self.pool.all_txs();
         while let Some(job) = self.blocks.poll_job(&self.chain, pooled) {
             self.outputs.push_back(Output::Job(Job::Blocks(job)));
@@ -141,11 +143,10 @@ impl Node {
         self.follow_prices(change);
         self.pool.apply_tip_change(&disconnected, &connected, &self.chain, unix_s);
         self.drop_passed_over();
-        let now = self.clock.now;
-        match (&*change.disconnected, &*change.connected) {
-            ([], [block]) => self.saved.handle_next_block(block.clone(), now),
-            _ => self.saved.handle_tip_change(&disconnected, &connected, &self.chain, now),
-        }
+        let shared = |blocks: &[Arc<Block>]| blocks.iter().map(|it| it.clone() as _).collect();
+        self.drive_saved(|saved, cx| {
+            saved.handle_tip_change(shared(&change.disconnected), shared(&change.connected), cx);
+        });
         let is_reorganization = !disconnected.is_empty();
         self.intake.handle_tip_change();
         self.forks.handle_tip_change(is_reorganization);

@@ -29,8 +29,9 @@ pub use building::{Assembly, BlockCall, BlockRefusal};
 pub use node::{Disk, DiskError, Node};
 pub use prices::{Confidence, estimate_feerate};
 pub use saved::{
-    AbandonError, BadLadder, Builders, DamagedRecord, Ending, Event, EventKind, LadderPosition,
-    LadderSubmission, LadderVerdict, Listed, Listing, PackageState, PackageStatus, SavedSettings,
-    SavedStats, Submission,
+    AbandonError, BadLadder, Builders, Digests, Ending, Event, EventKind, Export, Import,
+    ImportOutcome, LadderPosition, LadderSubmission, LadderVerdict, Listed, Listing, LoadError,
+    MemorySaved, PackageId, PackageState, PackageStatus, Query, RecordKind, SavedReader,
+    SavedSettings, SavedStats, Stamp, Submission,
 };
 pub use settings::{ChainSettings, Settings};

@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use ferro_chain::{Chain, ChainStore, StandInVerifier, StoreError};
+use ferro_chain::{Chain, ChainStore, ChainView, StandInVerifier, StoreError};
 use ferro_pool::{Change, Limits, Pool};
 use ferro_relay::blocks::Blocks;
 use ferro_relay::courier::{Courier, Door, Reporter};
@@ -21,7 +21,9 @@ use crate::following::Following;
 use crate::pairing::Pairing;
 use crate::prices::GoingPrice;
 use crate::saved::{Request, Saved};
-use crate::{Call, CallId, DamagedRecord, Input, JobOutcome, Output, Reply, Settings};
+use crate::{
+    Call, CallId, Input, JobOutcome, LoadError, Output, Reply, SavedReader, Settings, Stamp,
+};
 
 /// One node. See the [crate documentation](crate) for how to drive it.
 pub struct Node {
@@ -55,15 +57,15 @@ pub enum DiskError {
     Chain(#[from] StoreError),
     /// A saved package cannot be read.
     #[error(transparent)]
-    Saved(#[from] DamagedRecord),
+    Saved(#[from] LoadError),
 }
 
 /// What a node finds on its disk when it starts.
 pub struct Disk {
     /// The blocks and coins.
     pub chain: Arc<dyn ChainStore>,
-    /// The records of saved packages, in the order of their keys.
-    pub saved: Vec<(u64, Vec<u8>)>,
+    /// The records of saved packages. The node goes on reading them while it runs.
+    pub saved: Arc<dyn SavedReader>,
     /// The contacts that it last asked to have remembered.
     pub contacts: Vec<Contact>,
 }
@@ -91,7 +93,7 @@ impl Node {
         // Builders never prune, so that every block can be had from somewhere.
         let keep_blocks = settings.chain.keep_blocks.filter(|_| !orders.can_sign());
         let chain = Chain::open(settings.params, disk.chain, verifier, keep_blocks)?;
-        let saved = Saved::load(settings.saved, disk.saved, &chain, seeds.random())?;
+        let saved = Saved::load(&settings.saved, disk.saved, &chain, seeds.random())?;
         let going = GoingPrice::new(pool.limits().min_relay_feerate(), chain.recent_prices());
         let me = peers.membership();
         let builders = me.network.published.iter().copied().filter(|it| it.id != me.id).collect();
@@ -131,10 +133,7 @@ impl Node {
             Input::Malformed(link, _) => {
                 self.outbox.close(link, CloseReason::Misbehaved("malformed message"));
             }
-            Input::Call(id, mut call) => {
-                self.pairing.handle_call(id, &mut call, &self.chain, clock.now);
-                self.handle_call(id, call);
-            }
+            Input::Call(id, call) => self.handle_call(id, call, None),
             Input::JobDone(JobOutcome::Chain(outcome)) => self.handle_chain_outcome(outcome),
             Input::JobDone(JobOutcome::Blocks(outcome)) => {
                 self.drive_blocks(|blocks, context| blocks.finish(outcome, context))
@@ -170,7 +169,7 @@ impl Node {
             .min(self.poll_chain_timeout())
             .min(self.intake.poll_timeout())
             .min(self.poll_pool_timeout())
-            .min(self.saved.poll_timeout(self.is_ready()))
+            .min(self.saved.poll_timeout(self.is_ready(), self.chain.tip().height))
             .min(self.poll_courier_timeout())
     }
 
@@ -189,8 +188,10 @@ impl Node {
         self.handle_courier_timeout();
     }
 
-    fn handle_call(&mut self, id: CallId, call: Call) {
+    fn handle_call(&mut self, id: CallId, mut call: Call, stamp: Option<Stamp>) {
+        self.pairing.handle_call(id, &mut call, &self.chain, self.clock.now);
         match call {
+            Call::Stamped(stamp, call) => self.handle_call(id, *call, Some(stamp)),
             Call::Block(call) => self.handle_block_call(id, call),
             Call::SetNetworkActive(is_active) => {
                 self.peers.set_active(&mut self.outbox, is_active);
@@ -198,11 +199,12 @@ impl Node {
                 self.reply(id, Reply::Done);
             }
             _ if !self.is_ready() => self.reply(id, Reply::NotReady),
-            Call::Submit(submission) => self.handle_request(id, Request::Submit(submission)),
-            Call::Ladder(ladder) => self.handle_request(id, Request::Ladder(ladder)),
-            Call::Abandon(txid) => self.handle_request(id, Request::Abandon(txid)),
-            Call::Test { txs, max_feerate } => self.handle_test(id, &txs, max_feerate),
-            Call::PackageStatus(txid) => self.handle_status(id, &txid),
+            Call::Submit(it) => self.handle_request(id, Request::Submit(it), stamp),
+            Call::Ladder(it) => self.handle_request(id, Request::Ladder(it), stamp),
+            Call::Abandon(txid) => self.handle_request(id, Request::Abandon(txid), stamp),
+            Call::Import(it) => self.handle_request(id, Request::Import(it), None),
+            Call::Test { txs, max_feerate } => self.handle_test(id, txs, max_feerate),
+            Call::PackageStatus(txid) => self.handle_status(id, txid),
         }
     }
 

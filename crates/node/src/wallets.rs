@@ -6,7 +6,8 @@ use ferro_relay::courier::{ParcelId, Receipts};
 
 use crate::saved::{Context, Effect, Request, Saved};
 use crate::{
-    Builders, CallId, Listed, Listing, Node, PackageState, PackageStatus, Reply, SavedStats,
+    Builders, CallId, Digests, Listing, Node, PackageState, PackageStatus, Reply, SavedStats,
+    Stamp, StorageError,
 };
 
 impl Node {
@@ -26,13 +27,18 @@ impl Node {
     }
 
     /// Does one slice of `listing`. Returns whether it is complete.
-    pub fn list_saved(&self, listing: &mut Listing) -> bool {
-        self.saved.list(listing)
+    pub fn list_saved(&self, listing: &mut Listing) -> Result<bool, StorageError> {
+        self.saved.list(listing, &self.chain)
     }
 
-    /// The saved package that [`Call::PackageStatus`](crate::Call::PackageStatus) would describe.
-    pub fn find_saved(&self, txid: &Txid) -> Option<Listed> {
-        self.saved.look_up(txid, &self.chain)
+    /// Does one slice of `digests`. Returns whether they are complete.
+    pub fn digest_saved(&self, digests: &mut Digests) -> bool {
+        self.saved.digest(digests)
+    }
+
+    /// A saved transaction that only this pool's floor or cap keeps out of it.
+    pub fn saved_tx_kept_out(&self, txid: Txid) -> Result<Option<Tx>, StorageError> {
+        self.saved.tx_kept_out(txid, &self.pool, &self.chain)
     }
 
     /// Gives the saved packages an input.
@@ -40,37 +46,44 @@ impl Node {
         &mut self,
         input: impl FnOnce(&mut Saved, &mut Context<'_>) -> T,
     ) -> T {
-        let is_ready = self.is_ready();
-        let mut cx =
-            Context { pool: &mut self.pool, chain: &self.chain, clock: self.clock, is_ready };
+        let mut cx = Context {
+            is_ready: self.is_ready(),
+            is_builder: self.is_builder(),
+            going_price: self.going_price(),
+            pool: &mut self.pool,
+            chain: &self.chain,
+            clock: self.clock,
+        };
         input(&mut self.saved, &mut cx)
     }
 
-    pub(crate) fn handle_request(&mut self, id: CallId, request: Request) {
+    pub(crate) fn handle_request(&mut self, id: CallId, request: Request, stamp: Option<Stamp>) {
         self.courier.keep_warm(self.clock.now);
-        self.drive_saved(|saved, cx| saved.handle_request(id, request, cx));
+        self.drive_saved(|saved, cx| saved.handle_request(id, request, stamp, cx));
     }
 
-    pub(crate) fn handle_test(&mut self, id: CallId, txs: &[Tx], max_feerate: Option<FeeRate>) {
+    pub(crate) fn handle_test(&mut self, id: CallId, txs: Vec<Tx>, max_feerate: Option<FeeRate>) {
         self.courier.keep_warm(self.clock.now);
-        let verdict =
-            self.drive_saved(|_, cx| cx.pool.test(txs, cx.chain, cx.client_options(max_feerate)));
+        let verdict = self.drive_saved(|saved, cx| saved.test(txs, max_feerate, cx));
         self.reply(id, Reply::Judged(verdict));
     }
 
-    pub(crate) fn handle_status(&mut self, id: CallId, txid: &Txid) {
+    pub(crate) fn handle_status(&mut self, id: CallId, txid: Txid) {
         self.courier.keep_warm(self.clock.now);
-        let status = self.drive_saved(|saved, cx| saved.status(txid, cx));
-        let status = status.map(|(status, parcel)| PackageStatus {
-            builders: self.builders(&status, parcel),
-            ..status
-        });
-        self.reply(id, Reply::PackageStatus(status));
+        let reply = match self.drive_saved(|saved, cx| saved.status(txid, cx)) {
+            Ok(status) => Reply::PackageStatus(status.map(|(status, parcel)| {
+                Box::new(PackageStatus { builders: self.builders(&status, parcel), ..status })
+            })),
+            Err(error) => Reply::StorageFailed(error),
+        };
+        // Listeners hear of a change no later than a client is shown it.
+        self.saved.drain_outputs(&mut self.outputs);
+        self.reply(id, reply);
     }
 
     /// Does what the saved packages asked for. Gossip must have seen the pool's changes.
     pub(crate) fn apply_saved_effects(&mut self) {
-        self.outputs.extend(std::iter::from_fn(|| self.saved.poll_output()));
+        self.saved.drain_outputs(&mut self.outputs);
         while let Some(effect) = self.saved.poll_effect() {
             match effect {
                 Effect::Send(id, txs) => {
@@ -79,6 +92,9 @@ impl Node {
                         self.drive_gossip(|gossip, context| gossip.express(&txs, context));
                     }
                     self.courier.send(id, txs, &mut self.outbox, self.clock.now);
+                }
+                Effect::Push(txs) => {
+                    self.drive_gossip(|gossip, context| gossip.express(&txs, context));
                 }
                 Effect::Resume(id, txs) => self.courier.resume(id, txs),
                 Effect::Retry(id) => self.courier.retry(id),
@@ -99,14 +115,16 @@ impl Node {
     /// A builder's own node counts itself.
     fn builders(&self, status: &PackageStatus, parcel: Option<ParcelId>) -> Builders {
         let me = self.peers.membership();
-        let mut builders = Builders { total: me.network.builders.len(), ..Builders::default() };
-        if let Some(id) = parcel {
-            let Receipts { holding, refusing } = self.courier.receipts(id);
-            // A confirmed package is not asked after. Whoever is up has the block, or soon will.
-            let is_confirmed = status.state == PackageState::Confirmed;
-            builders.holding = if is_confirmed { self.courier.links() } else { holding };
-            builders.refusing = refusing;
+        let total = me.network.builders.len();
+        let can_ask = self.courier.builder_count() > 0 || total == usize::from(self.is_builder());
+        let asked = status.builders.asked && can_ask;
+        let Receipts { mut holding, refusing } =
+            parcel.map(|id| self.courier.receipts(id)).unwrap_or_default();
+        // A confirmed package is not asked after. Whoever is up has the block, or soon will.
+        if asked && status.state == PackageState::Confirmed {
+            holding = self.courier.links();
         }
+        let mut builders = Builders { asked, total, holding, refusing };
         if me.network.is_builder(me.id) {
             let is_held = matches!(status.state, PackageState::Pooled | PackageState::Confirmed);
             builders.holding += usize::from(is_held);

@@ -57,6 +57,7 @@ mod graph;
 mod invariants;
 mod limits;
 mod lookup;
+mod next_block;
 mod passed_over;
 mod policy;
 mod pool;

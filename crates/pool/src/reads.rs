@@ -261,7 +261,7 @@ impl<'a> Chunk<'a> {
 
 /// What a template has passed over. It records what was taken since, which is far less.
 #[derive(Default)]
-struct Skips {
+pub(crate) struct Skips {
     /// Everything ahead of this chunk was taken.
     first: Option<ChunkKey>,
     /// The members taken after that, by cluster.
@@ -269,8 +269,12 @@ struct Skips {
 }
 
 impl Skips {
+    pub(crate) fn after(first: ChunkKey) -> Self {
+        Self { first: Some(first), ..Self::default() }
+    }
+
     /// Whether the ancestors of this chunk are all in the template. If so, it now counts as taken.
-    fn may_take(&mut self, cluster: &Cluster, key: ChunkKey) -> bool {
+    pub(crate) fn may_take(&mut self, cluster: &Cluster, key: ChunkKey) -> bool {
         let chunk = cluster.chunk_at(key.positions().start);
         let later = self.taken_later.entry(cluster.arrival).or_default();
         let taken = (cluster.chunks())

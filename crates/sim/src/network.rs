@@ -114,12 +114,15 @@ impl Network {
         let (settings, seed) = (self.settings(index), self.rng.random());
         let host = self.world.host_mut(index);
         host.storage.lies = self.plan.plant == Some(Planted::LyingDisk);
+        if host.storage.lies {
+            host.storage.saved = Default::default();
+        }
         if self.plan.scenario == Scenario::OneHonestPeer {
             host.besiege(self.builders);
         }
         let disk = Disk {
             chain: self.stores[index].clone(),
-            saved: host.storage.saved.clone().into_iter().collect(),
+            saved: host.storage.saved.clone(),
             contacts: host.storage.contacts.clone(),
         };
         let node = Node::new(settings, disk, seed, host.clock()).expect("the disk is undamaged");

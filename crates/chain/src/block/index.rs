@@ -58,9 +58,10 @@ impl BlockIndex {
         self.positions.find(self.hasher.hash(txid), is_match).copied()
     }
 
-    pub(super) fn spends(&self, txs: &[Tx], outpoint: &OutPoint) -> bool {
+    /// The position of the transaction that spends `outpoint`.
+    pub(super) fn spender(&self, txs: &[Tx], outpoint: &OutPoint) -> Option<u32> {
         let hash = self.hasher.hash(outpoint);
-        self.spends.find(hash, |spend| spend.is_of(txs, hash, outpoint)).is_some()
+        self.spends.find(hash, |spend| spend.is_of(txs, hash, outpoint)).map(|spend| spend.position)
     }
 }
 

@@ -134,7 +134,12 @@ impl Block {
 
     /// Whether the block spends `outpoint`.
     pub fn spends(&self, outpoint: &OutPoint) -> bool {
-        self.index().spends(&self.txs, outpoint)
+        self.spender(outpoint).is_some()
+    }
+
+    /// The transaction of the block that spends `outpoint`.
+    pub fn spender(&self, outpoint: &OutPoint) -> Option<&Tx> {
+        self.txs.get(self.index().spender(&self.txs, outpoint)? as usize)
     }
 
     /// The coin that output `vout` of the transaction at `position` becomes at `height`.

@@ -30,6 +30,8 @@ pub(super) struct Saving {
     to_delete: Vec<BlockHash>,
     has_failed: bool,
     keep_blocks: Option<u32>,
+    /// No body at this height or above is pruned.
+    held_height: Option<u32>,
     pruned_height: u32,
 }
 
@@ -43,6 +45,7 @@ impl Saving {
             to_delete: Vec::new(),
             has_failed: false,
             keep_blocks: keep_blocks.map(|keep| keep.max(MIN_KEEP_BLOCKS)),
+            held_height: None,
             pruned_height,
         }
     }
@@ -74,6 +77,11 @@ impl Chain {
     /// Whether old bodies are deleted.
     pub fn is_pruning(&self) -> bool {
         self.saving.keep_blocks.is_some()
+    }
+
+    /// Keeps the bodies from this height up, however old, so that a reorganization can undo them.
+    pub fn hold_bodies_from(&mut self, height: Option<u32>) {
+        self.saving.held_height = height;
     }
 
     /// The height of the last block whose body was deleted, or 0.
@@ -152,7 +160,9 @@ impl Chain {
         if self.is_reorganizing || !self.tree.leads_to(tip, self.best) {
             return;
         }
-        while self.saving.pruned_height + keep_blocks < self.height_of(tip) {
+        let oldest_kept = (self.height_of(tip) + 1).saturating_sub(keep_blocks);
+        let oldest_kept = self.saving.held_height.map_or(oldest_kept, |held| held.min(oldest_kept));
+        while self.saving.pruned_height + 1 < oldest_kept {
             let below = self.active[self.saving.pruned_height as usize];
             self.saving.pruned_height += 1;
             let oldest = self.active[self.saving.pruned_height as usize];

@@ -22,6 +22,9 @@ impl Lane {
     pub(super) fn of(call: &Call) -> Self {
         match call {
             Call::Submit(submission) if !submission.by_courier => Self::Payments,
+            // A refill must not take the places of rescues.
+            Call::Import(_) => Self::Payments,
+            Call::Stamped(_, call) => Self::of(call),
             _ => Self::Packages,
         }
     }

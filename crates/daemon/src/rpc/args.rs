@@ -7,6 +7,7 @@ use bitcoin::address::NetworkUnchecked;
 use bitcoin::hashes::Hash;
 use bitcoin::{Address, Network};
 use ferro_chain::{BlockHash, OutPoint, Script, Tx, Txid};
+use ferro_node::{Call, Stamp};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
@@ -19,11 +20,13 @@ use super::table::Method;
 pub(super) struct Args<'a> {
     method: &'static Method,
     values: Vec<Option<&'a RawValue>>,
+    /// From the request's header, if it has one.
+    pub stamp: Option<Stamp>,
 }
 
 impl<'a> Args<'a> {
     pub fn new(method: &'static Method, params: Option<&'a RawValue>) -> Result<Self, RpcError> {
-        let mut args = Self { method, values: Vec::new() };
+        let mut args = Self { method, values: Vec::new(), stamp: None };
         match params {
             Some(params) if params.get().starts_with('[') => args.set_positional(params)?,
             Some(params) => args.set_named(params)?,
@@ -40,6 +43,14 @@ impl<'a> Args<'a> {
         let position = self.method.position_of(name).expect("handlers ask only for their own");
         let value = self.values.get(position).copied().flatten();
         value.map(T::from_arg).transpose().map_err(|error| error.within(name))
+    }
+
+    /// Gives a call that saves something the caller's stamp, if there is one.
+    pub fn stamped(&self, call: Call) -> Call {
+        match self.stamp {
+            Some(stamp) => Call::Stamped(stamp, Box::new(call)),
+            None => call,
+        }
     }
 
     fn set_positional(&mut self, list: &'a RawValue) -> Result<(), RpcError> {

@@ -10,6 +10,7 @@ use std::vec;
 
 use axum::body::Bytes;
 use axum::http::StatusCode;
+use ferro_node::Stamp;
 use tokio::task::spawn_blocking;
 
 use super::admission::Lane;
@@ -27,10 +28,16 @@ const CALLS_PER_TRIP: usize = 256;
 const MAX_REPLY_BYTES: usize = 512 << 20;
 
 /// Returns the HTTP status and body. If `may_wait`, a lone payment waits a moment for others.
-pub(super) async fn run(backend: &Backend, body: Bytes, may_wait: bool) -> (StatusCode, Vec<u8>) {
+/// The first call has `stamp`, and each of the others one more than the call before it.
+pub(super) async fn run(
+    backend: &Backend,
+    body: Bytes,
+    stamp: Option<Stamp>,
+    may_wait: bool,
+) -> (StatusCode, Vec<u8>) {
     let (mut replies, plans) = match body.len() {
-        ..=INLINE_BODY_BYTES => decode(&body),
-        _ => on_worker(move || decode(&body)).await,
+        ..=INLINE_BODY_BYTES => decode(&body, stamp),
+        _ => on_worker(move || decode(&body, stamp)).await,
     };
     let is_lone_payment =
         matches!(&plans[..], [Plan::Submit(call, _)] if Lane::of(call) == Lane::Payments);
@@ -63,23 +70,28 @@ pub(super) async fn run(backend: &Backend, body: Bytes, may_wait: bool) -> (Stat
     replies.finish()
 }
 
-fn decode(body: &[u8]) -> (Replies, Vec<Plan>) {
+fn decode(body: &[u8], stamp: Option<Stamp>) -> (Replies, Vec<Plan>) {
     let Body { is_batch, calls } = Body::parse(body);
     let (envelopes, plans): (Vec<_>, _) = calls
         .into_iter()
-        .map(|(envelope, request)| {
-            (envelope, request.and_then(plan).unwrap_or_else(|error| Plan::settled(Err(error))))
+        .zip(0..)
+        .map(|((envelope, request), position)| {
+            let stamp = stamp.map(|Stamp(first)| Stamp(first + position));
+            let plan = request.and_then(|request| plan(request, stamp));
+            (envelope, plan.unwrap_or_else(|error| Plan::settled(Err(error))))
         })
         .unzip();
     let json = Vec::with_capacity(1 << 10);
     (Replies { is_batch, envelopes: envelopes.into_iter(), json, status: StatusCode::OK }, plans)
 }
 
-fn plan(request: Request) -> Result<Plan, RpcError> {
+fn plan(request: Request, stamp: Option<Stamp>) -> Result<Plan, RpcError> {
     let method = table::find(&request.method).ok_or_else(|| {
         Code::MethodNotFound.because(format!("Method not found: {:.80}", request.method))
     })?;
-    (method.plan)(&Args::new(method, request.params)?)
+    let mut args = Args::new(method, request.params)?;
+    args.stamp = stamp;
+    (method.plan)(&args)
 }
 
 type Plans = Peekable<vec::IntoIter<Plan>>;

@@ -3,12 +3,13 @@
 use axum::extract::{Query, State};
 use axum::http::HeaderMap;
 use axum::response::Response;
-use ferro_chain::Txid;
+use ferro_chain::{Tx, Txid};
 use ferro_node::{Event, EventKind};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::Backend;
+use super::json::Hex;
 use super::json::refusal::Refusal;
 
 /// The node's latest events. The main loop appends to it.
@@ -36,11 +37,10 @@ fn describe(event: &Event) -> Value {
         EventKind::Saved | EventKind::Restored | EventKind::Revived | EventKind::Delivered => {
             json!({})
         }
-        EventKind::Displaced(txid) => json!({"txid": txid}),
+        EventKind::Displaced { txid, by } => json!({"txid": txid, "by": raw(by)}),
         EventKind::Waiting(refusal) => json!({"refusal": Refusal::from(&**refusal)}),
-        EventKind::Confirmed { height } | EventKind::Conflicted { height } => {
-            json!({"height": height})
-        }
+        EventKind::Confirmed { height } => json!({"height": height}),
+        EventKind::Conflicted { height, by } => json!({"height": height, "by": raw(by)}),
         EventKind::Climbed { rung } => json!({"rung": rung}),
         EventKind::BuilderRefused(builder, refusal) => {
             json!({"builder": builder.to_string(), "refusal": Refusal::from(&**refusal)})
@@ -50,4 +50,8 @@ fn describe(event: &Event) -> Value {
     data["event"] = json!(event.kind.as_str());
     data["txids"] = json!(*event.txids);
     data
+}
+
+fn raw(txs: &[Tx]) -> Vec<Hex<&[u8]>> {
+    txs.iter().map(|tx| Hex(tx.bytes())).collect()
 }

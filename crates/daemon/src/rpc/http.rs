@@ -6,8 +6,11 @@ use axum::Router;
 use axum::body::Bytes;
 use axum::extract::{Extension, Request, State};
 use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
+use ferro_node::Stamp;
+use ferro_rpc::{CLOCK_HEADER, STAMP_HEADER, unix_us};
 use tokio::runtime::Handle;
 
 use super::company::Rhythm;
@@ -30,13 +33,24 @@ async fn call(
     Extension(rhythm): Extension<Rhythm>,
     request: Request,
 ) -> Response {
+    // The upper bound leaves room to count on from any stamp.
+    let parse = |value: &HeaderValue| u64::try_from(value.to_str().ok()?.parse::<i64>().ok()?).ok();
+    let stamp = match request.headers().get(STAMP_HEADER).map(parse) {
+        Some(None) => {
+            let complaint = "Ferro-Stamp must be microseconds since 1970\n";
+            return (StatusCode::BAD_REQUEST, complaint).into_response();
+        }
+        stamp => stamp.flatten().map(Stamp),
+    };
     let (body, _room) = match backend.requests.read(request).await {
         Ok(read) => read,
         Err(rejection) => return rejection.into_response(),
     };
-    let (status, json) = batch::run(&backend, body, rhythm.note_call()).await;
+    let (status, json) = batch::run(&backend, body, stamp, rhythm.note_call()).await;
     rhythm.note_reply();
-    (status, [(CONTENT_TYPE, "application/json")], Bytes::from_owner(Sent(json))).into_response()
+    let clock = [(CLOCK_HEADER, HeaderValue::from(unix_us()))];
+    (status, [(CONTENT_TYPE, "application/json")], clock, Bytes::from_owner(Sent(json)))
+        .into_response()
 }
 
 /// A reply's bytes. Handing a large buffer back to the system takes long enough to hold up every

@@ -142,10 +142,14 @@ fn chain_and_saved(page: &mut Page, node: &Node) {
         ("unjudged", saved.unjudged),
         ("pooled", saved.pooled),
         ("waiting", saved.waiting),
-        ("spare", saved.spare),
         ("confirmed", saved.confirmed),
         ("conflicted", saved.conflicted),
+        ("abandoned", saved.abandoned),
     ]);
+    page.add("ferro_saved_open_bytes", "The disk that open records take, of saved.quota_bytes.",
+        saved.open_bytes as f64);
+    page.add("ferro_saved_missed_wakeups_total",
+        "Saved packages that only the background pass brought back.", saved.missed_wakeups as f64);
     let blocks_left = |deadline| f64::from(deadline) - f64::from(tip.height());
     page.add("ferro_saved_nearest_deadline_blocks",
         "Blocks left until the nearest deadline of an unconfirmed ladder; +Inf if there is none.",

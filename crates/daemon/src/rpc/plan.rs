@@ -6,7 +6,7 @@
 
 use std::ops::ControlFlow;
 
-use ferro_node::{Call, Node, Reply};
+use ferro_node::{Call, Node, Reply, Stamp, StorageError};
 use ferro_pool::{Entry, Pool, Survey};
 use futures_util::future::BoxFuture;
 use serde::Serialize;
@@ -115,8 +115,16 @@ pub(super) fn if_ready(reply: Reply) -> Result<Reply, RpcError> {
         Reply::InDoubt(error) => Err(Code::Database.because(format!(
             "The call may or may not have taken effect, which a restart will show: {error}"
         ))),
+        Reply::StorageFailed(error) => Err(storage_failed(&error)),
+        Reply::LaterStamp(Stamp(stamp)) => Err(Code::LaterStamp
+            .because("This node holds a later stamp, so the call saved nothing")
+            .with_data(&serde_json::json!({"later_stamp": stamp}))),
         reply => Ok(reply),
     }
+}
+
+pub(super) fn storage_failed(error: &StorageError) -> RpcError {
+    Code::Database.because(format!("storage-failed: {error}"))
 }
 
 /// The error for a reply that belongs to another kind of call, which would be a bug in the node.

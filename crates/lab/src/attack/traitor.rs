@@ -1,9 +1,10 @@
 //! A real relay that withholds. Honest nodes learn its address and dial it like any other's.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
-use ferro_node::{Disk, Input, Node, Output};
+use ferro_node::{Disk, Input, MemorySaved, Node, Output};
 use ferro_relay::blocks::BlockMessage;
 use ferro_relay::gossip::{GossipMessage, Magnitude, Offer, Package, ShortId};
 use ferro_relay::peers::{MAX_CONTACTS, PeerMessage};
@@ -60,7 +61,11 @@ impl Traitor {
         settings.peers.bootstrap = brief.targets;
         settings.courier.enabled = false;
         settings.gossip.tick_ms = TICK_MS;
-        let disk = Disk { chain: brief.store, saved: Vec::new(), contacts: Vec::new() };
+        let disk = Disk {
+            chain: brief.store,
+            saved: Arc::new(MemorySaved::default()),
+            contacts: Vec::new(),
+        };
         Self {
             node: Node::new(settings, disk, rng.random(), clock).expect("its store is undamaged"),
             betrayal,

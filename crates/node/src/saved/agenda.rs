@@ -1,198 +1,146 @@
-//! Which record to offer next, and what each of the others is waiting for.
+//! Which record to look at next, and what each of the others waits for.
+//!
+//! Nothing here decides anything about a record. A needless look only costs time.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound;
 use std::time::Duration;
 
-use ferro_chain::Txid;
+use ferro_pool::blockers::{Blockers, WaitList};
+use ferro_pool::{Change, Pool};
 use ferro_relay::Moment;
-use ferro_relay::courier::Priority;
 
-use super::index::{Index, Tag};
-use super::shelf::{Slot, Slots};
+use super::catalog::{Catalog, Rank, Slot};
 
 /// How long a deferred record rests. A rival that is bumped 500 times a second then costs ten
 /// refusals a second, and its withdrawal is still noticed within this time.
 const REST: Duration = Duration::from_millis(100);
 /// The gap between deferred records, for the rival that blocks thousands of them at once.
 const PACE: Duration = Duration::from_micros(250);
-/// A visit to the records under the floor ends after this many are refused: the pool is full. It
-/// is more than one because a small package may fit where a large and better one did not.
-const REFUSALS_PER_VISIT: u32 = 32;
+/// How many records of the backlog are put in order in one turn: about half a millisecond.
+const BACKLOG_PER_SLICE: usize = if cfg!(test) { 2 } else { 2_048 };
 
-/// The records that are not in the pool and should be.
+/// The records that need a look, now or when something changes.
 #[derive(Debug)]
 pub(super) struct Agenda {
     due: BTreeSet<Rank>,
-    parked: BTreeMap<Slot, Parking>,
-    // Each parked record is in those of the next four that its `Parking` names.
-    watchers: Index,
-    under_floor: BTreeSet<Rank>,
-    next_block: BTreeSet<Slot>,
+    /// Records that fell due all at once, and have yet to take their places in `due`.
+    backlog: Vec<Slot>,
     deferred: BTreeSet<(Moment, Slot)>,
-    /// The walk down `under_floor`, if one is under way.
-    visit: Option<Visit>,
-    /// Whether the pool may have made room since the last visit began.
-    wants_visit: bool,
-    next_visit_at: Moment,
-}
-
-/// Orders records best first.
-pub(super) type Rank = (Reverse<Priority>, Slot);
-
-/// Everything that could make a refused package acceptable.
-#[derive(Debug, Default)]
-pub(super) struct Obstacle {
-    /// One of these enters or leaves the pool, gains a child, or confirms.
-    pub(super) txids: Vec<Txid>,
-    /// The pool has room for a chunk of this feerate.
-    pub(super) floor: Option<Priority>,
-    /// A block arrives.
-    pub(super) next_block: bool,
-}
-
-#[derive(Debug, Default)]
-struct Parking {
-    tags: Box<[Tag]>,
-    floor: Option<Priority>,
-    is_deferred_until: Option<Moment>,
-}
-
-#[derive(Debug)]
-struct Visit {
-    last: Option<Rank>,
-    refusals_left: u32,
+    deferred_until: BTreeMap<Slot, Moment>,
+    waits: WaitList<Slot>,
+    /// The earliest start of the next round through the records that wait for room.
+    next_round_at: Moment,
+    /// That round and the due records take turns, so that neither can hold up the other.
+    is_rounds_turn: bool,
 }
 
 impl Agenda {
     pub(super) fn new(seed: u64) -> Self {
         Self {
             due: BTreeSet::new(),
-            parked: BTreeMap::new(),
-            watchers: Index::new(seed),
-            under_floor: BTreeSet::new(),
-            next_block: BTreeSet::new(),
+            backlog: Vec::new(),
             deferred: BTreeSet::new(),
-            visit: None,
-            wants_visit: false,
-            next_visit_at: Moment::START,
+            deferred_until: BTreeMap::new(),
+            waits: WaitList::new(seed),
+            next_round_at: Moment::START,
+            is_rounds_turn: false,
         }
     }
 
-    pub(super) fn add_due(&mut self, rank: Rank) {
+    pub(super) fn make_due(&mut self, rank: Rank) {
         self.due.insert(rank);
     }
 
-    pub(super) fn remove_due(&mut self, rank: Rank) {
+    /// Makes any number of records due, a slice at a time.
+    pub(super) fn make_all_due(&mut self, slots: impl IntoIterator<Item = Slot>) {
+        self.backlog.extend(slots);
+    }
+
+    /// Gives a record a look a little later, and stops watching for it until then.
+    pub(super) fn defer(&mut self, slot: Slot, now: Moment) {
+        if !self.deferred_until.contains_key(&slot) {
+            let last = self.deferred.last().map_or(now, |(until, _)| *until + PACE);
+            let until = last.max(now + REST);
+            self.deferred.insert((until, slot));
+            self.deferred_until.insert(slot, until);
+            self.waits.remove(slot);
+        }
+    }
+
+    /// Watches what `blockers` lists, for a record that has just had its look.
+    pub(super) fn wait(&mut self, slot: Slot, blockers: &Blockers, now: Moment) {
+        if blockers.is_incomplete {
+            self.defer(slot, now);
+        } else {
+            self.waits.insert(slot, blockers);
+        }
+    }
+
+    /// Takes a record off every list, because it is having its look or has ended.
+    pub(super) fn remove(&mut self, rank: Rank) {
+        let slot = rank.1;
         self.due.remove(&rank);
-    }
-
-    pub(super) fn park(&mut self, slot: Slot, obstacle: &Obstacle) {
-        let mut tags: Vec<Tag> = obstacle.txids.iter().map(|id| self.watchers.tag(id)).collect();
-        tags.sort_unstable();
-        tags.dedup();
-        for tag in &tags {
-            self.watchers.insert(*tag, slot);
-        }
-        if let Some(priority) = obstacle.floor {
-            self.under_floor.insert((Reverse(priority), slot));
-            if let Some(visit) = &mut self.visit
-                && visit.last.is_some_and(|(_, last)| last == slot)
-            {
-                visit.refusals_left = visit.refusals_left.saturating_sub(1);
-            }
-        }
-        if obstacle.next_block {
-            self.next_block.insert(slot);
-        }
-        let parking = Parking { tags: tags.into(), floor: obstacle.floor, ..Parking::default() };
-        self.parked.insert(slot, parking);
-    }
-
-    pub(super) fn unpark(&mut self, slot: Slot) {
-        let Some(parking) = self.parked.remove(&slot) else { return };
-        for tag in parking.tags {
-            self.watchers.remove(tag, slot);
-        }
-        if let Some(priority) = parking.floor {
-            self.under_floor.remove(&(Reverse(priority), slot));
-        }
-        if let Some(until) = parking.is_deferred_until {
+        self.waits.remove(slot);
+        if let Some(until) = self.deferred_until.remove(&slot) {
             self.deferred.remove(&(until, slot));
         }
-        self.next_block.remove(&slot);
     }
 
-    /// Stops watching for a parked record, and gives it a turn a little later instead.
-    pub(super) fn defer(&mut self, slot: Slot, now: Moment) {
-        if self.parked.get(&slot).is_some_and(|parking| parking.is_deferred_until.is_some()) {
-            return;
+    /// Shows `wake` the records that watch something that `change` concerns.
+    pub(super) fn handle_change(&mut self, change: &Change, pool: &Pool, wake: impl FnMut(Slot)) {
+        self.waits.handle_change(change, pool, wake);
+    }
+
+    pub(super) fn handle_block(&mut self) {
+        self.backlog.extend(self.waits.handle_block());
+        self.next_round_at = Moment::START;
+    }
+
+    /// Prepares one turn's calls of [`next`](Self::next).
+    pub(super) fn begin_slice(&mut self, catalog: &Catalog, now: Moment) {
+        let slots = self.backlog.drain(self.backlog.len().saturating_sub(BACKLOG_PER_SLICE)..);
+        self.due.extend(slots.filter(|it| catalog.get(*it).is_some()).map(|it| catalog.rank(it)));
+        if self.backlog.is_empty() {
+            self.backlog = Vec::new();
         }
-        self.unpark(slot);
-        let last = self.deferred.last().map_or(now, |(until, _)| *until + PACE);
-        let until = last.max(now + REST);
-        self.deferred.insert((until, slot));
-        self.parked.insert(slot, Parking { is_deferred_until: Some(until), ..Parking::default() });
+        if self.waits.wants_round() && self.next_round_at <= now {
+            self.waits.start_round();
+            self.next_round_at = now + REST;
+        }
     }
 
-    pub(super) fn has_watchers(&self) -> bool {
-        !self.watchers.is_empty()
-    }
-
-    /// The records whose obstacle names `txid`, and now and then another.
-    pub(super) fn watchers(&self, txid: &Txid) -> Slots {
-        self.watchers.find(txid).collect()
-    }
-
-    /// Returns the records that wait for a block.
-    pub(super) fn handle_block(&mut self) -> BTreeSet<Slot> {
-        self.visit = None;
-        self.next_visit_at = Moment::START;
-        self.handle_room();
-        std::mem::take(&mut self.next_block)
-    }
-
-    /// The floor may have fallen, or the pool shrunk.
-    pub(super) fn handle_room(&mut self) {
-        self.wants_visit = !self.under_floor.is_empty();
-    }
-
-    /// The record to offer now. The caller changes its state, which takes it off the agenda.
-    pub(super) fn next(&mut self, now: Moment, floor: Priority) -> Option<Slot> {
+    /// The record to look at now. The caller must [`remove`](Self::remove) it.
+    pub(super) fn next(&mut self, pool: &Pool, now: Moment) -> Option<Slot> {
         if let Some((_, slot)) = self.deferred.first().filter(|(until, _)| *until <= now) {
             return Some(*slot);
         }
-        let due = self.due.first().copied();
-        let Some(candidate) = self.next_under_floor(now, floor) else { return Some(due?.1) };
-        if let Some((_, slot)) = due.filter(|due| *due < candidate) {
-            return Some(slot);
+        let due = self.due.first().map(|(_, slot)| *slot);
+        self.is_rounds_turn = !self.is_rounds_turn;
+        if self.is_rounds_turn || due.is_none() {
+            self.waits.next_with_room(pool).or(due)
+        } else {
+            due
         }
-        self.visit.as_mut()?.last = Some(candidate);
-        Some(candidate.1)
+    }
+
+    /// Whether any record is to be looked at as soon as possible.
+    pub(super) fn has_due(&self) -> bool {
+        !self.due.is_empty() || !self.backlog.is_empty()
+    }
+
+    /// Whether this record might have a look soon even if nothing more changed.
+    pub(super) fn may_come_to(&self, slot: Slot) -> bool {
+        self.has_due()
+            || self.waits.wants_round()
+            || self.waits.is_in_round()
+            || self.deferred_until.contains_key(&slot)
     }
 
     pub(super) fn poll_timeout(&self) -> Moment {
-        if !self.due.is_empty() || self.visit.is_some() {
+        if self.has_due() || self.waits.is_in_round() {
             return Moment::START;
         }
         let deferred = self.deferred.first().map_or(Moment::NEVER, |(until, _)| *until);
-        if self.wants_visit { deferred.min(self.next_visit_at) } else { deferred }
-    }
-
-    fn next_under_floor(&mut self, now: Moment, floor: Priority) -> Option<Rank> {
-        if self.visit.is_none() && self.wants_visit && self.next_visit_at <= now {
-            self.visit = Some(Visit { last: None, refusals_left: REFUSALS_PER_VISIT });
-            self.wants_visit = false;
-            self.next_visit_at = now + REST;
-        }
-        let visit = self.visit.as_ref()?;
-        let start = visit.last.map_or(Bound::Unbounded, Bound::Excluded);
-        let next = self.under_floor.range((start, Bound::Unbounded)).next().copied();
-        let next = next.filter(|(priority, _)| priority.0 >= floor && visit.refusals_left > 0);
-        if next.is_none() {
-            self.visit = None;
-        }
-        next
+        if self.waits.wants_round() { deferred.min(self.next_round_at) } else { deferred }
     }
 }

@@ -1,15 +1,18 @@
 //! What a client can hear about its saved packages.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ferro_chain::Txid;
+use ferro_chain::{Tx, Txid};
 use ferro_pool::Refusal;
 use ferro_relay::NodeId;
+
+use super::catalog::Slot;
 
 /// Something happened to a saved package.
 ///
 /// Events are for noticing things early. One may come twice, for example after a restart, and
-/// [`PackageStatus`](super::PackageStatus) always has the last word.
+/// [`PackageStatus`](crate::PackageStatus) always has the last word.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Event {
     /// The package, as it was submitted.
@@ -21,10 +24,16 @@ pub struct Event {
 /// The things that happen to a saved package.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum EventKind {
-    /// It is on disk and was admitted.
+    /// It is on disk. Unless `Waiting` follows, it is in the pool.
     Saved,
-    /// The pool dropped this transaction of it.
-    Displaced(Txid),
+    /// The pool dropped some of it.
+    Displaced {
+        /// The first of its transactions to go.
+        txid: Txid,
+        /// What took its place, if that spends one of its inputs or outputs. A rival's witness can
+        /// reveal a secret that the wallet needs.
+        by: Vec<Tx>,
+    },
     /// It was offered to the pool again, and refused.
     Waiting(Box<Refusal>),
     /// It is in the pool again.
@@ -38,6 +47,8 @@ pub enum EventKind {
     Conflicted {
         /// The block that holds the conflict, or a later one if this node did not see it arrive.
         height: u32,
+        /// The conflicts, if this node saw them arrive.
+        by: Vec<Tx>,
     },
     /// A reorganization took back the block that confirmed it or its conflict.
     Revived,
@@ -59,7 +70,7 @@ impl EventKind {
     pub fn as_str(&self) -> &'static str {
         match self {
             Self::Saved => "saved",
-            Self::Displaced(_) => "displaced",
+            Self::Displaced { .. } => "displaced",
             Self::Waiting(_) => "waiting",
             Self::Restored => "restored",
             Self::Confirmed { .. } => "confirmed",
@@ -76,7 +87,7 @@ impl EventKind {
 /// Why a record ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ending {
-    /// It was confirmed or conflicted 24 blocks ago.
+    /// It has been confirmed or conflicted for as many blocks as records are kept.
     Buried,
     /// The client abandoned it.
     Abandoned,
@@ -92,5 +103,35 @@ impl Ending {
             Self::Abandoned => "abandoned",
             Self::Superseded => "superseded",
         }
+    }
+}
+
+/// The events that the node has yet to pass on.
+#[derive(Debug, Default)]
+pub(super) struct Events {
+    events: Vec<Event>,
+    /// Where among them each displaced record is. The pool logs a rival after its victims.
+    displacements: BTreeMap<Slot, usize>,
+}
+
+impl Events {
+    pub(super) fn push(&mut self, slot: Slot, event: Event) {
+        if matches!(event.kind, EventKind::Displaced { .. }) {
+            self.displacements.insert(slot, self.events.len());
+        }
+        self.events.push(event);
+    }
+
+    /// The rivals of a record that has just been displaced, to add to.
+    pub(super) fn rivals_mut(&mut self, slot: Slot) -> Option<&mut Vec<Tx>> {
+        match &mut self.events[*self.displacements.get(&slot)?].kind {
+            EventKind::Displaced { by, .. } => Some(by),
+            _ => None,
+        }
+    }
+
+    pub(super) fn drain(&mut self) -> impl Iterator<Item = Event> {
+        self.displacements.clear();
+        self.events.drain(..)
     }
 }

@@ -1,47 +1,86 @@
-//! A page of the saved packages, newest first, for an operator to look through.
+//! Pages of records, and digests by which to compare two nodes.
 //!
-//! No index orders the records by age, and one would cost every submission something for the sake
-//! of a rare reader. So a page is a walk over every record, in slices, that keeps the newest.
+//! No index orders all the records, and one would cost every submission something for the sake of a
+//! rare reader. So each of these is a walk over the catalog, in slices. A record that changes
+//! meanwhile may be counted or not.
 
-use std::cmp::Reverse;
-use std::ops::Range;
+use std::collections::{BTreeSet, BinaryHeap};
+use std::sync::Arc;
 
 use ferro_chain::{ChainView, Txid};
 use ferro_relay::courier::Priority;
 
-use super::archive::Place;
-use super::record::{Record, State};
-use super::{PackageState, Saved};
+use super::catalog::{Catalog, Entry, Slot};
+use super::disk::SavedReader;
+use super::disk::format::{Body, Note};
+use super::keeper::Keeper;
+use super::record::{PackageId, RecordKind, Stamp};
+use super::status::PackageState;
+use super::transfer::Export;
+use crate::StorageError;
 
-/// About a tenth of a millisecond.
-const PLACES_PER_SLICE: usize = if cfg!(test) { 3 } else { 8_192 };
+/// Under half a millisecond.
+const SLOTS_PER_SLICE: usize = if cfg!(test) { 3 } else { 8_192 };
 
-/// A page that is being gathered. A package that changes meanwhile may be on it or not.
+/// Which records to list, and in which order. The default is all of them, best first.
+#[derive(Clone, Debug, Default)]
+pub struct Query {
+    /// In the order of their writes, instead of best first.
+    pub newest_first: bool,
+    /// Only those behind this [`Listed::cursor`].
+    pub after: Option<u128>,
+    /// Only those in one of these [`Listed::state`]s.
+    pub states: Option<Vec<Option<PackageState>>>,
+    /// Only those with a lower stamp.
+    pub before_stamp: Option<Stamp>,
+    /// Only these.
+    pub ids: Option<BTreeSet<PackageId>>,
+    /// Only those whose bucket is true. There are as many buckets as this is long.
+    pub buckets: Option<Vec<bool>>,
+    /// Only those that this txid names.
+    pub txid: Option<Txid>,
+}
+
+/// A page that is being gathered.
 #[derive(Debug)]
 pub struct Listing {
-    state: Option<PackageState>,
-    before_serial: u64,
+    query: Query,
     count: usize,
-    /// The places that have yet to be seen, from the first slice on.
-    places_left: Option<usize>,
-    /// Where the archive's rows that have yet to be seen end, until there are none.
-    rows_left: Option<Place>,
+    position: usize,
+    total: u64,
+    /// The best so far, with the worst on top.
+    best: BinaryHeap<(u128, Slot)>,
+    /// Those that have been described, once the walk is over. The worst comes first.
     page: Vec<Listed>,
 }
 
-/// What a package's status does not tell.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// One record of a page.
+#[derive(Clone, Debug)]
 pub struct Listed {
-    /// Counts up with each package that is saved.
-    pub serial: u64,
-    /// A member by which to ask for its status.
-    pub txid: Txid,
-    /// The feerate of its worst chunk when it was saved.
+    /// Its place in the order that was asked for.
+    pub cursor: u128,
+    /// Its name on every node.
+    pub id: PackageId,
+    /// When it was last submitted.
+    pub stamp: Stamp,
+    /// Which call made it.
+    pub kind: RecordKind,
+    /// Its state at its last look, or `None` if it is abandoned or is an abandonment. One that has
+    /// not had a look since a restart counts as waiting.
+    pub state: Option<PackageState>,
+    /// The feerate of its worst chunk when it was saved. For a ladder, that of its dearest rung.
     pub priority: Priority,
-    /// Whether the courier carries it. If not, there are no receipts.
-    pub by_courier: bool,
-    /// Present if it is the rung that a ladder shows.
+    /// Present if it is a ladder.
     pub ladder: Option<LadderPosition>,
+    key: u64,
+    note: Note,
+    source: Source,
+}
+
+#[derive(Clone, Debug)]
+enum Source {
+    Disk(Arc<dyn SavedReader>),
+    Unwritten(Arc<[u8]>),
 }
 
 /// How far a ladder has climbed.
@@ -55,95 +94,167 @@ pub struct LadderPosition {
     pub deadline_height: u32,
 }
 
+/// A summary of the records in each bucket, while it is being gathered. Two nodes that have the same
+/// records in a bucket, with the same stamps and abandonments, have the same digest for it.
+#[derive(Debug)]
+pub struct Digests {
+    before_stamp: Stamp,
+    position: usize,
+    /// One for each bucket.
+    pub digests: Vec<u64>,
+    /// The number of records in all of them.
+    pub count: u64,
+}
+
 impl Listing {
-    /// Asks for the newest `count` packages below a serial, in one state or in any. Those that have
-    /// not been judged since a restart count as waiting.
-    pub fn new(state: Option<PackageState>, before_serial: u64, count: usize) -> Self {
-        Self {
-            state,
-            before_serial,
-            count,
-            places_left: None,
-            rows_left: Some((u32::MAX, 0)),
-            page: Vec::new(),
-        }
+    /// Asks for the first `count` records that `query` picks.
+    pub fn new(query: Query, count: usize) -> Self {
+        Self { query, count, position: 0, total: 0, best: BinaryHeap::new(), page: Vec::new() }
     }
 
-    /// What was found, newest first.
-    pub fn into_page(self) -> Vec<Listed> {
+    /// How many records the query picked, on this page and behind it.
+    pub fn total(&self) -> u64 {
+        self.total
+    }
+
+    /// What was found, in order.
+    pub fn into_page(mut self) -> Vec<Listed> {
+        self.page.reverse();
         self.page
     }
 
-    fn wants(&self, state: State) -> bool {
-        let state = match state {
-            State::Spare => return false,
-            State::Unjudged { .. } | State::Due | State::Waiting => PackageState::Waiting,
-            State::Pooled => PackageState::Pooled,
-            State::Confirmed { .. } => PackageState::Confirmed,
-            State::Conflicted { .. } => PackageState::Conflicted,
-        };
-        self.state.is_none_or(|wanted| wanted == state)
+    /// Does one slice. Returns whether that was the last.
+    pub(super) fn advance(
+        &mut self,
+        keeper: &Keeper,
+        chain: &dyn ChainView,
+    ) -> Result<bool, StorageError> {
+        let catalog = &keeper.records.catalog;
+        if let Some(txid) = self.query.txid.take() {
+            for found in keeper.records.named(txid, |_| true) {
+                let (slot, _) = found?;
+                self.consider(slot, &catalog[slot]);
+            }
+            self.position = usize::MAX;
+        }
+        if self.position < catalog.slot_count() {
+            let end = self.position + SLOTS_PER_SLICE;
+            catalog.range(self.position..end).for_each(|(slot, entry)| self.consider(slot, entry));
+            self.position = if end < catalog.slot_count() { end } else { usize::MAX };
+            return Ok(false);
+        }
+        self.position = usize::MAX;
+        for (cursor, slot) in std::iter::from_fn(|| self.best.pop()).take(SLOTS_PER_SLICE / 2) {
+            // The slot may hold another record by now, or none.
+            if catalog.get(slot).is_some_and(|entry| self.query.picks(entry)) {
+                self.page.push(Listed::new(cursor, slot, keeper, chain));
+            }
+        }
+        Ok(self.best.is_empty())
+    }
+
+    fn consider(&mut self, slot: Slot, entry: &Entry) {
+        let cursor = self.query.cursor_of(entry);
+        if self.query.after.is_some_and(|after| cursor <= after) || !self.query.picks(entry) {
+            return;
+        }
+        self.total += 1;
+        if self.best.len() < self.count {
+            self.best.push((cursor, slot));
+        } else if let Some(mut worst) = self.best.peek_mut().filter(|worst| cursor < worst.0) {
+            *worst = (cursor, slot);
+        }
     }
 }
 
-impl Saved {
-    pub(crate) fn list(&self, listing: &mut Listing) -> bool {
-        let is_full = listing.page.len() == listing.count;
-        let least = listing.page.last().filter(|_| is_full).map_or(0, |oldest| oldest.serial);
-        let serials = least..listing.before_serial;
-        // Records move to the archive, so it comes second.
-        let (found, is_done) = match listing.places_left {
-            Some(0) => self.list_archive(listing, serials),
-            _ => (self.list_shelf(listing, serials), false),
-        };
-        listing.page.extend(found);
-        listing.page.sort_unstable_by_key(|it| Reverse(it.serial));
-        listing.page.dedup_by_key(|it| it.serial);
-        listing.page.truncate(listing.count);
-        is_done
+impl Query {
+    fn picks(&self, entry: &Entry) -> bool {
+        let is_in_bucket =
+            |wanted: &Vec<bool>| wanted.get(bucket_of(entry.id, wanted.len())) == Some(&true);
+        self.before_stamp.is_none_or(|before| entry.stamp < before)
+            && self.buckets.as_ref().is_none_or(is_in_bucket)
+            && self.ids.as_ref().is_none_or(|ids| ids.contains(&entry.id))
+            && self.states.as_ref().is_none_or(|states| states.contains(&state_of(entry)))
     }
 
-    pub(crate) fn look_up(&self, txid: &Txid, chain: &dyn ChainView) -> Option<Listed> {
-        self.newest(txid, chain).map(|(record, _)| self.listed(&record))
-    }
-
-    fn list_shelf(&self, listing: &mut Listing, serials: Range<u64>) -> Vec<Listed> {
-        let end = listing.places_left.unwrap_or(self.shelf.places());
-        let start = end.saturating_sub(PLACES_PER_SLICE);
-        listing.places_left = Some(start);
-        let mut found: Vec<&Record> = (self.shelf.backwards(start..end))
-            .filter(|it| serials.contains(&it.id.0) && listing.wants(it.state))
-            .collect();
-        found.sort_unstable_by_key(|it| Reverse(it.id));
-        found.iter().take(listing.count).map(|record| self.listed(record)).collect()
-    }
-
-    /// Also returns whether that was the last slice.
-    fn list_archive(&self, listing: &mut Listing, serials: Range<u64>) -> (Vec<Listed>, bool) {
-        let mut found = Vec::new();
-        let end = listing.rows_left.filter(|_| listing.wants(State::Confirmed { height: 0 }));
-        listing.rows_left = end.and_then(|end| {
-            self.archive.walk_back(end, PLACES_PER_SLICE, |id, place| {
-                found.extend(serials.contains(&id.0).then_some((Reverse(id), place)));
-            })
-        });
-        found.sort_unstable();
-        let newest = found.iter().take(listing.count).map(|(_, place)| self.archive.record(*place));
-        (newest.map(|record| self.listed(&record)).collect(), listing.rows_left.is_none())
-    }
-
-    fn listed(&self, record: &Record) -> Listed {
-        // A txid names the newest record that holds it, so prefer one that no later record shares.
-        let is_own = |txid: &&Txid| {
-            let shelved = self.shelf.newest(txid).map(|slot| self.shelf[slot].id);
-            self.archive.holders(txid).map(|it| it.id).chain(shelved).max() == Some(record.id)
-        };
-        Listed {
-            serial: record.id.0,
-            txid: *record.members.iter().rfind(is_own).unwrap_or(&record.members[0]),
-            priority: record.priority,
-            by_courier: record.by_courier,
-            ladder: self.ladder_position(record),
+    /// Abandonments come first, so that a node which is being refilled offers nothing that has ended.
+    fn cursor_of(&self, entry: &Entry) -> u128 {
+        if self.newest_first {
+            return u128::from(!entry.serial.0);
         }
+        let class: u128 = match entry.kind {
+            RecordKind::Abandonment => 0,
+            _ if entry.is_open() => 1,
+            _ => 2,
+        };
+        class << 96 | u128::from(!entry.priority.0) << 64 | u128::from(entry.id.0)
     }
+}
+
+impl Listed {
+    fn new(cursor: u128, slot: Slot, keeper: &Keeper, chain: &dyn ChainView) -> Self {
+        let (entry, store) = (&keeper.records.catalog[slot], &keeper.records.store);
+        let key = entry.serial.body_key();
+        let ladder = keeper.ladders.get(slot).map(|climb| LadderPosition {
+            rung: climb.shown(),
+            rungs: climb.rung_count(),
+            deadline_height: climb.deadline_height,
+        });
+        let source = match store.unwritten(key) {
+            Some(bytes) => Source::Unwritten(bytes.clone()),
+            None => Source::Disk(store.reader().clone()),
+        };
+        let Entry { id, stamp, kind, priority, .. } = *entry;
+        let (state, note) = (state_of(entry), keeper.note(slot, chain));
+        Self { cursor, id, stamp, kind, state, priority, ladder, key, note, source }
+    }
+
+    /// Reads the whole record from the disk, on any thread. `None` if it has ended since it was listed.
+    pub fn export(&self) -> Result<Option<Export>, StorageError> {
+        let bytes = match &self.source {
+            Source::Disk(reader) => reader.get(self.key)?,
+            Source::Unwritten(bytes) => Some(bytes.to_vec()),
+        };
+        let body = bytes.map(|bytes| Body::decode(&bytes)).transpose();
+        let body =
+            body.map_err(|why| StorageError::Failed(format!("a record is damaged: {why}")))?;
+        Ok(body.map(|body| Export::new(body, self.note)))
+    }
+}
+
+impl Digests {
+    /// Asks for this many buckets, of the records whose stamps are under `before_stamp`.
+    pub fn new(buckets: usize, before_stamp: Stamp) -> Self {
+        Self { before_stamp, position: 0, digests: vec![0; buckets.max(1)], count: 0 }
+    }
+
+    /// Does one slice. Returns whether that was the last.
+    pub(super) fn advance(&mut self, catalog: &Catalog) -> bool {
+        let end = self.position + SLOTS_PER_SLICE;
+        for (_, entry) in catalog.range(self.position..end) {
+            if entry.stamp < self.before_stamp {
+                let bucket = bucket_of(entry.id, self.digests.len());
+                let version = entry.stamp.0 << 1 | u64::from(entry.is_abandoned);
+                self.digests[bucket] ^= mix(entry.id.0 ^ mix(version));
+                self.count += 1;
+            }
+        }
+        self.position = end;
+        end >= catalog.slot_count()
+    }
+}
+
+fn state_of(entry: &Entry) -> Option<PackageState> {
+    entry.is_wanted().then(|| PackageState::of(entry.state))
+}
+
+fn bucket_of(id: PackageId, bucket_count: usize) -> usize {
+    id.0.checked_rem(bucket_count as u64).unwrap_or_default() as usize
+}
+
+/// The last step of SplitMix64. It is written out because all nodes, of any version, must agree on it.
+fn mix(mut word: u64) -> u64 {
+    word = (word ^ word >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    word = (word ^ word >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    word ^ word >> 31
 }

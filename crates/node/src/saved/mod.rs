@@ -1,372 +1,367 @@
 //! Saved packages: what a local client was told would not be lost.
 //!
-//! A submission is judged without changing the pool, written to disk with its unconfirmed
-//! ancestors, and only then admitted and answered ([`submit`]). From there on it is a [`Record`]
-//! on the [`Shelf`], and three things move it:
+//! The rule is one sentence: **every open record that the pool would accept is in it, and every ladder
+//! is on the rung that the specification names.** The [`keeper`] makes that true of one record, from
+//! scratch, each time it looks at it. All the rest is about looking soon enough and seldom enough.
 //!
-//! - **Blocks** confirm it or a conflict of it, and reorganizations undo that ([`following`]).
-//! - **The pool** drops it. It is offered again, and if refused it is parked on the [`Agenda`] under
-//!   whatever stands in its way, until that moves ([`restore`]).
-//! - **It ends**: 24 blocks after the chain settled it, when abandoned, or when the client replaces
-//!   it for good ([`supersede`]).
+//! Each part uses only those listed before it.
 //!
-//! Once confirmed, it waits for its end in the [`archive`].
-//! A [`ladder`] is several records, of which one at a time takes part in all this.
+//! | Part | What it owns or does |
+//! |---|---|
+//! | [`record`], [`fate`], [`supersede`], [`ancestors`], [`offer`] | What a record is, and the rules. No state. |
+//! | [`disk`] | The format, and the writes that nobody waits for. |
+//! | [`catalog`], [`cache`] | A small entry for every record; the transactions of the pooled and the best. |
+//! | [`records`] | Those three, in step. |
+//! | [`ladder`] | Where each ladder stands, and which rung it should show. |
+//! | [`agenda`], [`follower`], [`patrol`] | Who is due for a look: by blockers, by blocks, and in turn. |
+//! | [`keeper`] | One look at one record. |
+//! | [`wakeups`], [`loader`], [`status`], [`listing`] | News from the rest of the node, a start, and reads. |
+//! | [`calls`] | Submitting, abandoning and importing. |
 //!
-//! None of this walks over all the records, because a watchtower has a million of them. Only an
-//! operator's [`listing`] does, a slice at a time.
+//! Only a start and a listing walk over all the records, because a watchtower has a million of them.
 
 mod agenda;
-mod archive;
-mod chores;
-mod draft;
+mod ancestors;
+mod cache;
+mod calls;
+mod catalog;
+mod context;
+mod disk;
 mod event;
-mod following;
-mod format;
-mod index;
+mod fate;
+mod follower;
+mod keeper;
 mod ladder;
-mod line;
-mod lineage;
 mod listing;
+mod loader;
+mod offer;
+mod patrol;
 mod record;
-mod restore;
-mod shelf;
+mod records;
+mod settings;
 mod status;
-mod submit;
 mod supersede;
 #[cfg(test)]
 mod tests;
+mod transfer;
+mod wakeups;
 
-use std::cmp::Reverse;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
-use ferro_chain::{ChainView, Tx};
+use ferro_chain::{ChainView, Tx, Txid};
 use ferro_linearize::FeeRate;
-use ferro_pool::{Options, Pool};
+use ferro_pool::blockers::Subject;
+use ferro_pool::{Accepted, Change, Pool, Refusal};
+use ferro_relay::Moment;
 use ferro_relay::courier::{News, ParcelId, Receipts};
-use ferro_relay::{Clock, Moment};
 
-use crate::{CallId, Output, Write, WriteId};
-use agenda::{Agenda, Rank};
-use archive::Archive;
-use chores::Chores;
+use crate::{CallId, Output, StorageError, WriteId};
+use agenda::Agenda;
+pub(crate) use cache::Effect;
+use calls::Calls;
+pub(crate) use calls::request::Request;
+pub use calls::request::{
+    AbandonError, ImportOutcome, LadderSubmission, LadderVerdict, Submission,
+};
+pub use catalog::SavedStats;
+use catalog::{Slot, State};
+pub(crate) use context::Context;
+pub use disk::{MemorySaved, SavedReader};
 pub use event::{Ending, Event, EventKind};
-use following::Reading;
-pub use format::DamagedRecord;
-use format::Stored;
-use ladder::Ladders;
-pub use ladder::{BadLadder, LadderSubmission, LadderVerdict};
-use line::Line;
-pub use listing::{LadderPosition, Listed, Listing};
-use record::{Record, RecordId, State};
-use shelf::{Shelf, Slot};
-pub use status::{Builders, PackageState, PackageStatus, SavedStats};
-use submit::Pending;
-pub(crate) use submit::Request;
-pub use submit::{AbandonError, Submission};
+use follower::BlockContents;
+use keeper::Keeper;
+use ladder::choice::safe_price;
+pub use ladder::vetting::BadLadder;
+pub use listing::{Digests, LadderPosition, Listed, Listing, Query};
+pub use loader::LoadError;
+use patrol::Patrol;
+pub use record::{PackageId, RecordKind, Stamp};
+use records::Records;
+pub use settings::SavedSettings;
+pub use status::{Builders, PackageState, PackageStatus};
+pub use transfer::{Export, Import};
 
-/// A record ends this many blocks after the one that confirmed it or its conflict.
-const BLOCKS_TO_END: u32 = 24;
-/// How many records are offered, or ended, before other inputs get a turn: about a millisecond.
-const OFFERS_PER_SLICE: usize = 64;
-const ENDINGS_PER_SLICE: usize = 512;
-
-/// Choices about saved packages.
-#[derive(Clone, Debug, serde::Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct SavedSettings {
-    /// Whether a package that the pool drops is offered again. Turn it off only to see what that
-    /// defence is worth: without it, a displaced package waits for the next restart.
-    pub restore: bool,
-}
-
-impl Default for SavedSettings {
-    fn default() -> Self {
-        Self { restore: true }
-    }
-}
+/// The work of one turn, after which other inputs get theirs: under a millisecond, and at most 64
+/// reads of the disk. The unit is a look that only asks the chain.
+const WORK_PER_SLICE: usize = 256;
+const READ_WORK: usize = 3;
+const OFFER_WORK: usize = 3;
 
 /// Every saved package of one node.
 pub(crate) struct Saved {
-    settings: SavedSettings,
-    shelf: Shelf,
-    archive: Archive,
-    /// Records on their way from the one to the other.
-    newly_confirmed: VecDeque<(Slot, RecordId)>,
-    agenda: Agenda,
-    /// The pooled records, best first.
-    pooled: BTreeSet<Rank>,
-    /// The confirmed and conflicted records on the shelf, by the height that settled them.
-    settled: BTreeSet<(u32, Slot)>,
-    ladders: Ladders,
-    /// The open ladders' shown rungs, by deadline.
-    deadlines: BTreeSet<(u32, Slot)>,
-    line: Line<(CallId, Request)>,
-    /// What to do when each unfinished write is done, oldest first.
-    pending: VecDeque<(WriteId, Pending)>,
-    chores: Chores,
-    outputs: VecDeque<Output>,
-    effects: VecDeque<Effect>,
-    stats: SavedStats,
-    /// When the last write failed, if it did.
-    failed_unix_s: Option<u32>,
-    tip_height: u32,
-    reading: Option<Reading>,
-    next_record: RecordId,
-    next_write: WriteId,
-}
-
-/// The parts of the node that saved packages work on.
-pub(crate) struct Context<'a> {
-    pub(crate) pool: &'a mut Pool,
-    pub(crate) chain: &'a dyn ChainView,
-    pub(crate) clock: Clock,
-    /// Whether the node has caught up with the chain.
-    pub(crate) is_ready: bool,
-}
-
-impl Context<'_> {
-    /// How to judge a package for a client, who is owed a quote.
-    pub(crate) fn client_options(&self, max_feerate: Option<FeeRate>) -> Options {
-        let unix_s = self.clock.unix_s().into();
-        Options { unix_s, max_feerate, quote: true, ..Options::default() }
-    }
-}
-
-/// What the other parts of the node must do for its saved packages.
-#[derive(Debug)]
-pub(crate) enum Effect {
-    /// Announce these pooled transactions again.
-    Reoffer(Arc<[Tx]>),
-    /// The same, once the new tip has had time to spread.
-    Remind(Arc<[Tx]>),
-    /// Send this package to the builders now, and keep it there.
-    Send(ParcelId, Arc<[Tx]>),
-    /// Keep this package at the builders, who may have it already.
-    Resume(ParcelId, Arc<[Tx]>),
-    /// Our pool has taken this package back, so the builders that refuse it may too.
-    Retry(ParcelId),
-    /// Stop looking after this package.
-    Forget(ParcelId),
-    /// A block has come, so ask the builders about the packages that it left.
-    Audit,
+    keeper: Keeper,
+    calls: Calls,
+    patrol: Patrol,
+    missed_wakeups: u64,
+    /// Whether the last read of a record in the background failed.
+    is_read_failing: bool,
 }
 
 impl Saved {
-    /// Takes the records that the disk holds, in the order of their keys. None is judged yet, so
-    /// this costs no more than decoding them.
+    /// Takes the records that the disk holds.
     pub(crate) fn load(
-        settings: SavedSettings,
-        stored: Vec<(u64, Vec<u8>)>,
+        settings: &SavedSettings,
+        reader: Arc<dyn SavedReader>,
         chain: &dyn ChainView,
         seed: u64,
-    ) -> Result<Self, DamagedRecord> {
-        let mut saved = Self {
-            settings,
-            shelf: Shelf::new(seed),
-            archive: Archive::new(seed),
-            newly_confirmed: VecDeque::new(),
+    ) -> Result<Self, LoadError> {
+        let mut keeper = Keeper {
+            records: Records::new(reader, settings.keep_blocks, seed),
+            ladders: Default::default(),
             agenda: Agenda::new(seed),
-            pooled: BTreeSet::new(),
-            settled: BTreeSet::new(),
-            ladders: Ladders::default(),
-            deadlines: BTreeSet::new(),
-            line: Line::new(seed),
-            pending: VecDeque::new(),
-            chores: Chores::default(),
-            outputs: VecDeque::new(),
-            effects: VecDeque::new(),
-            stats: SavedStats::default(),
-            failed_unix_s: None,
-            tip_height: chain.tip().height,
-            reading: None,
-            next_record: RecordId(stored.last().map_or(0, |(key, _)| key / 2 + 1)),
-            next_write: WriteId(0),
+            follower: Default::default(),
+            events: Default::default(),
+            restores: settings.restore,
         };
-        let (mut last, mut rungs) = (None, Vec::new());
-        for (key, bytes) in stored {
-            match format::decode(key, &bytes, chain)? {
-                Stored::Package(record) => {
-                    let is_rung = record.rung.is_some();
-                    last = Some(saved.insert(record));
-                    rungs.extend(last.filter(|_| is_rung));
-                }
-                Stored::Note(id, note) => match last.filter(|slot| saved.shelf[*slot].id == id) {
-                    Some(slot) => note.apply(&mut saved.shelf, slot),
-                    None => saved.chores.delete([key]),
-                },
-            }
-        }
-        rungs.into_iter().for_each(|slot| saved.attach_rung(slot));
-        Ok(saved)
+        let calls = Calls::new(loader::load(&mut keeper, chain)?, settings.quota_bytes, seed);
+        let patrol = Patrol::new(if settings.restore { settings.rechecks_per_s } else { 0 });
+        Ok(Self { keeper, calls, patrol, missed_wakeups: 0, is_read_failing: false })
     }
 
-    /// Does one slice of the work that is due. A node that is behind the chain only writes: it
-    /// would broadcast what has confirmed, and end records on the word of a stale tip.
-    pub(crate) fn handle_timeout(&mut self, cx: &mut Context<'_>) {
-        self.start_chores(cx.chain, cx.clock.now);
-        self.read_slice(cx.clock.now);
-        if !cx.is_ready || self.reading.is_some() {
-            return;
-        }
-        for _ in 0..ENDINGS_PER_SLICE {
-            let Some(slot) = self.next_ending() else { break };
-            let keys = self.end(slot, Ending::Buried);
-            self.chores.delete(keys);
-        }
-        self.tend_archive();
-        self.review_outbid_ladders(cx.pool, cx.clock.now);
-        for _ in 0..OFFERS_PER_SLICE {
-            let floor = cx.pool.floor().into();
-            let Some(slot) = self.agenda.next(cx.clock.now, floor) else { break };
-            self.offer(slot, cx);
+    /// Takes a call. Without a `stamp` it is later than all before it.
+    pub(crate) fn handle_request(
+        &mut self,
+        id: CallId,
+        request: Request,
+        stamp: Option<Stamp>,
+        cx: &mut Context<'_>,
+    ) {
+        self.calls.handle_request(id, request, stamp, &mut self.keeper, cx);
+    }
+
+    pub(crate) fn handle_written(
+        &mut self,
+        id: WriteId,
+        result: Result<(), StorageError>,
+        cx: &mut Context<'_>,
+    ) {
+        if self.keeper.records.store.handle_written(id, &result, cx.clock) {
+            self.calls.handle_written(id, result, &mut self.keeper, cx);
         }
     }
 
-    pub(crate) fn poll_timeout(&self, is_ready: bool) -> Moment {
-        match (is_ready, self.next_ending()) {
-            _ if self.reading.is_some() => Moment::START,
-            (false, _) => self.chores.poll_timeout(),
-            (true, Some(_)) => Moment::START,
-            (true, None) if self.is_archive_due() => Moment::START,
-            (true, None) => self
-                .agenda
-                .poll_timeout()
-                .min(self.chores.poll_timeout())
-                .min(self.ladders.poll_timeout()),
+    pub(crate) fn handle_pool_change(&mut self, change: &Change, pool: &Pool, now: Moment) {
+        if !self.keeper.records.catalog.is_empty() {
+            wakeups::pool_changed(&mut self.keeper, change, pool, now);
+        }
+    }
+
+    /// Follows the chain to the tip of `cx`. Both lists are lowest block first.
+    pub(crate) fn handle_tip_change(
+        &mut self,
+        undone: Vec<Arc<dyn BlockContents>>,
+        connected: Vec<Arc<dyn BlockContents>>,
+        cx: &Context<'_>,
+    ) {
+        if !self.keeper.records.catalog.is_empty() {
+            wakeups::tip_changed(&mut self.keeper, undone, connected, cx);
         }
     }
 
     /// Takes the courier's news of a package, with all that the builders now say about it.
-    pub(crate) fn handle_news(&mut self, news: News, receipts: &Receipts, builder_count: usize) {
-        let is_it = |slot: &Slot| self.shelf[*slot].parcel() == Some(news.id);
-        let Some(slot) = self.shelf.holders(&news.txid).into_iter().find(is_it) else { return };
-        let Some((builder, refusal)) = news.refusal else {
-            return self.emit(slot, EventKind::Delivered);
-        };
-        self.emit(slot, EventKind::BuilderRefused(builder, Box::new(refusal)));
-        self.heed_builders(slot, receipts, builder_count);
+    pub(crate) fn handle_news(
+        &mut self,
+        news: News,
+        receipts: &Receipts,
+        builder_count: usize,
+        cx: &Context<'_>,
+    ) {
+        wakeups::builders_answered(&mut self.keeper, news, receipts, builder_count, cx);
     }
 
-    /// Whether a record has this transaction as a member.
-    pub(crate) fn holds(&self, txid: &ferro_chain::Txid) -> bool {
-        self.shelf.newest(txid).is_some()
+    /// Does one slice of the work that is due. A node that is behind the chain offers and ends nothing:
+    /// it would broadcast what has confirmed, and act on the word of a stale tip.
+    pub(crate) fn handle_timeout(&mut self, cx: &mut Context<'_>) {
+        let now = cx.clock.now;
+        self.calls.handle_timeout(&mut self.keeper, now);
+        self.keeper.records.store.start_chores(now);
+        self.read_blocks(cx);
+        if !cx.is_ready {
+            return;
+        }
+        let keeper = &mut self.keeper;
+        if keeper.ladders.poll_timeout() <= now {
+            keeper.agenda.make_all_due(keeper.ladders.check_market(safe_price(cx).into(), now));
+        }
+        keeper.agenda.begin_slice(&keeper.records.catalog, now);
+        let mut work = 0;
+        while work < WORK_PER_SLICE
+            && let Some(slot) = self.keeper.agenda.next(cx.pool, now)
+        {
+            work += self.look(slot, cx);
+        }
+        let keeper = &mut self.keeper;
+        if !keeper.follower.is_reading() && !keeper.agenda.has_due() {
+            if !std::mem::take(&mut keeper.follower).is_idle() {
+                wakeups::tip_followed(keeper, cx);
+            }
+            work += self.bury(WORK_PER_SLICE.saturating_sub(work), cx);
+        }
+        if work == 0 {
+            self.patrol(cx);
+        }
     }
 
-    pub(crate) fn poll_output(&mut self) -> Option<Output> {
-        self.outputs.pop_front()
+    pub(crate) fn poll_timeout(&self, is_ready: bool, tip_height: u32) -> Moment {
+        let Keeper { records, ladders, agenda, follower, .. } = &self.keeper;
+        let writes_at = self.calls.poll_timeout().min(records.store.poll_timeout());
+        if follower.is_reading() {
+            Moment::START
+        } else if !is_ready {
+            writes_at
+        } else if !follower.is_idle() || records.catalog.has_buried(tip_height) {
+            Moment::START
+        } else {
+            let may_miss = records.catalog.stats().waiting > 0 || self.nearest_deadline().is_some();
+            let looks_at = agenda.poll_timeout().min(ladders.poll_timeout());
+            writes_at.min(looks_at).min(self.patrol.poll_timeout(may_miss))
+        }
+    }
+
+    /// Adds its writes, events and replies to `outputs`. Call it once the pool's changes are told.
+    pub(crate) fn drain_outputs(&mut self, outputs: &mut VecDeque<Output>) {
+        let store = &mut self.keeper.records.store;
+        outputs.extend(std::iter::from_fn(|| store.poll_write()).map(Output::Write));
+        outputs.extend(self.keeper.events.drain().map(Output::Event));
+        let replies = std::iter::from_fn(|| self.calls.poll_reply());
+        outputs.extend(replies.map(|(id, reply)| Output::Reply(id, reply)));
     }
 
     pub(crate) fn poll_effect(&mut self) -> Option<Effect> {
-        self.effects.pop_front()
+        self.keeper.records.cache.poll_effect()
     }
 
-    fn insert(&mut self, record: Record) -> Slot {
-        let slot = self.shelf.insert(record);
-        self.enter_state(slot);
-        slot
+    /// Judges a package as a submission would be, and changes nothing.
+    pub(crate) fn test(
+        &self,
+        txs: Vec<Tx>,
+        max_feerate: Option<FeeRate>,
+        cx: &mut Context<'_>,
+    ) -> Result<Accepted, Refusal> {
+        calls::test(txs, max_feerate, &self.keeper, cx)
     }
 
-    /// Moves a record to another state, and to the lists that go with it.
-    fn set_state(&mut self, slot: Slot, state: State) {
-        let old = self.shelf[slot].state;
-        if old == state {
-            return;
-        }
-        self.leave_state(slot);
-        self.shelf[slot].state = state;
-        self.enter_state(slot);
-        if old.conflict_height() != state.conflict_height() {
-            self.chores.write_note(slot);
-        }
-        match state {
-            State::Confirmed { height } => {
-                self.newly_confirmed.push_back((slot, self.shelf[slot].id));
-                self.emit(slot, EventKind::Confirmed { height });
+    /// The status of the latest package that holds `txid`, and its name in the courier's hands.
+    pub(crate) fn status(
+        &mut self,
+        txid: Txid,
+        cx: &mut Context<'_>,
+    ) -> Result<Option<(PackageStatus, Option<ParcelId>)>, StorageError> {
+        status::status(&mut self.keeper, txid, cx)
+    }
+
+    /// Whether an open record may have this transaction, as a member or an ancestor.
+    pub(crate) fn holds(&self, txid: &Txid) -> bool {
+        self.keeper.records.catalog.find(Subject::Tx(*txid)).any(|(_, entry)| entry.is_open())
+    }
+
+    /// A saved transaction that only the floor or the cap keeps out of the pool.
+    pub(crate) fn tx_kept_out(
+        &self,
+        txid: Txid,
+        pool: &Pool,
+        chain: &dyn ChainView,
+    ) -> Result<Option<Tx>, StorageError> {
+        Ok(status::kept_out(&self.keeper, txid, pool, chain)?.into_iter().next())
+    }
+
+    pub(crate) fn list(
+        &self,
+        listing: &mut Listing,
+        chain: &dyn ChainView,
+    ) -> Result<bool, StorageError> {
+        listing.advance(&self.keeper, chain)
+    }
+
+    pub(crate) fn digest(&self, digests: &mut Digests) -> bool {
+        digests.advance(&self.keeper.records.catalog)
+    }
+
+    pub(crate) fn stats(&self) -> SavedStats {
+        SavedStats { missed_wakeups: self.missed_wakeups, ..self.keeper.records.catalog.stats() }
+    }
+
+    pub(crate) fn failed_unix_s(&self) -> Option<u32> {
+        self.keeper.records.store.failed_unix_s()
+    }
+
+    pub(crate) fn nearest_deadline(&self) -> Option<u32> {
+        self.keeper.ladders.nearest_deadline()
+    }
+
+    /// The lowest block whose undoing could revive a record, leaving confirmed payments aside.
+    pub(crate) fn lowest_revivable_height(&self, tip_height: u32) -> Option<u32> {
+        self.keeper.records.catalog.lowest_revivable_height(tip_height)
+    }
+
+    fn read_blocks(&mut self, cx: &Context<'_>) {
+        let (keeper, mut woken) = (&mut self.keeper, Vec::new());
+        keeper.follower.read_slice(&keeper.records.catalog, |slot| woken.push(slot));
+        woken.dedup();
+        for slot in woken {
+            keeper.agenda.make_due(keeper.records.catalog.rank(slot));
+            // Its look is far off, and by then the height of a conflict would be forgotten.
+            if !cx.is_ready {
+                _ = keeper.records.get(slot).and_then(|record| keeper.judge(slot, record, cx));
             }
-            State::Conflicted { height } => self.emit(slot, EventKind::Conflicted { height }),
-            State::Spare => {}
-            _ => return,
         }
-        self.effects.extend(self.shelf[slot].parcel().map(Effect::Forget));
     }
 
-    fn enter_state(&mut self, slot: Slot) {
-        let Record { state, priority, .. } = self.shelf[slot];
-        *self.stats.count_mut(state) += 1;
-        self.deadlines.extend(self.shelf[slot].open_deadline().map(|height| (height, slot)));
-        match state {
-            State::Unjudged { .. } | State::Due => self.agenda.add_due((Reverse(priority), slot)),
-            State::Waiting | State::Spare => {}
-            State::Pooled => _ = self.pooled.insert((Reverse(priority), slot)),
-            State::Confirmed { height } | State::Conflicted { height } => {
-                self.settled.insert((height, slot));
+    /// Gives a record a look, and returns the work that took.
+    fn look(&mut self, slot: Slot, cx: &mut Context<'_>) -> usize {
+        let keeper = &mut self.keeper;
+        let read_work = if keeper.records.cache.get(slot).is_some() { 0 } else { READ_WORK };
+        let record = keeper.records.get(slot);
+        let was_failing = std::mem::replace(&mut self.is_read_failing, record.is_err());
+        match record {
+            Ok(record) => keeper.look(slot, record, false, cx),
+            Err(error) => {
+                if !was_failing {
+                    tracing::error!(%error, "a saved package cannot be read; will try again");
+                }
+                keeper.agenda.remove(keeper.records.catalog.rank(slot));
+                keeper.agenda.defer(slot, cx.clock.now);
             }
         }
+        let was_offered = keeper.records.catalog.get(slot).is_some_and(|entry| entry.is_open());
+        let rungs = keeper.ladders.get(slot).map_or(1, |climb| climb.rung_count());
+        read_work + rungs * (1 + if was_offered { OFFER_WORK } else { 0 })
     }
 
-    fn leave_state(&mut self, slot: Slot) {
-        let Record { state, priority, .. } = self.shelf[slot];
-        *self.stats.count_mut(state) -= 1;
-        if let Some(height) = self.shelf[slot].open_deadline() {
-            self.deadlines.remove(&(height, slot));
-        }
-        match state {
-            State::Unjudged { .. } | State::Due => {
-                self.agenda.remove_due((Reverse(priority), slot))
-            }
-            State::Waiting => self.agenda.unpark(slot),
-            State::Spare => {}
-            State::Pooled => _ = self.pooled.remove(&(Reverse(priority), slot)),
-            State::Confirmed { height } | State::Conflicted { height } => {
-                self.settled.remove(&(height, slot));
+    /// Ends records that have been settled for long enough, and returns the work that took. Every
+    /// record must have had its look since the last block, so the chain need not be asked again.
+    fn bury(&mut self, max_work: usize, cx: &Context<'_>) -> usize {
+        let (keeper, mut work) = (&mut self.keeper, 0);
+        while work < max_work
+            && let Some(slot) = keeper.records.catalog.next_buried(cx.tip_height())
+        {
+            work += 1 + READ_WORK;
+            if keeper.records.catalog.is_buried(slot, cx.tip_height()) {
+                keeper.end(slot, keeper.records.get(slot).ok().as_deref(), Ending::Buried);
             }
         }
+        work
     }
 
-    fn next_ending(&self) -> Option<Slot> {
-        let (height, slot) = self.settled.first()?;
-        self.is_buried(*height).then_some(*slot)
-    }
-
-    fn is_buried(&self, settled_height: u32) -> bool {
-        settled_height + BLOCKS_TO_END <= self.tip_height
-    }
-
-    /// Forgets a record, or its whole ladder, and returns the keys that are still on the disk.
-    fn end(&mut self, slot: Slot, ending: Ending) -> Vec<u64> {
-        self.emit(self.shown(slot), EventKind::Ended(ending));
-        let family = self.family(slot);
-        self.detach_ladder(slot);
-        let mut keys = Vec::new();
-        for slot in family {
-            self.leave_state(slot);
-            self.chores.cancel_note(slot);
-            let record = self.shelf.remove(slot);
-            self.effects.extend(record.parcel().map(Effect::Forget));
-            keys.extend(record.keys());
+    /// Looks at records that nothing has woken, until one of them changes the pool.
+    fn patrol(&mut self, cx: &mut Context<'_>) {
+        let mut work = 0;
+        while work < WORK_PER_SLICE
+            && let Some(slot) = self.patrol.next(&self.keeper.records.catalog, cx.clock.now)
+        {
+            let Some(entry) = self.keeper.records.catalog.get(slot) else { continue };
+            let is_forgotten =
+                entry.state == State::Waiting && !self.keeper.agenda.may_come_to(slot);
+            let changes = cx.pool.totals().stats.changes;
+            work += self.look(slot, cx);
+            if self.keeper.records.catalog.get(slot).is_some() {
+                self.keeper.records.catalog.update(slot, |entry| entry.vain_wakings = 0);
+            }
+            if cx.pool.totals().stats.changes != changes {
+                self.missed_wakeups += u64::from(is_forgotten);
+                break;
+            }
         }
-        keys
-    }
-
-    /// Hands a record to the courier, in one of the two ways, if it may go there.
-    fn hand_over(&mut self, slot: Slot, how: fn(ParcelId, Arc<[Tx]>) -> Effect) {
-        let record = &self.shelf[slot];
-        let is_open = matches!(record.state, State::Due | State::Waiting | State::Pooled);
-        let id = record.parcel().filter(|_| is_open);
-        self.effects.extend(id.map(|id| how(id, record.txs.clone())));
-    }
-
-    fn write(&mut self, changes: Vec<(u64, Option<Vec<u8>>)>, then: Pending) {
-        let id = self.next_write;
-        self.next_write.0 += 1;
-        self.pending.push_back((id, then));
-        self.outputs.push_back(Output::Write(Write { id, changes }));
-    }
-
-    fn emit(&mut self, slot: Slot, kind: EventKind) {
-        let event = Event { txids: self.shelf[slot].members.clone(), kind };
-        self.outputs.push_back(Output::Event(event));
     }
 }

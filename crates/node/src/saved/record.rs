@@ -1,209 +1,198 @@
-//! One saved package, and what the chain says about it.
+//! One saved package, ladder or abandonment.
 
 use std::sync::Arc;
 
-use ferro_chain::{ChainView, GENESIS_TXID, OutPoint, Tx, Txid};
-use ferro_pool::Pool;
-use ferro_relay::courier::{ParcelId, Priority};
+use ferro_chain::hashing::sha256;
+use ferro_chain::{ChainView, OutPoint, Tx, Txid};
+use ferro_pool::blockers::Subject;
+use ferro_relay::courier::Priority;
 
-use super::ladder::Rung;
+/// Every review may try every rung. Sixty-four that each pay half as much again span all the coins.
+pub(super) const MAX_RUNGS: usize = 64;
 
-/// A saved package in memory.
+/// When a call was made, in microseconds since 1970. Of two calls, the one with the higher stamp is
+/// the later, in whatever order they arrive.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Stamp(pub u64);
+
+/// Names a package, a ladder or an abandonment in the same way on every node. A repeat has the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PackageId(pub u64);
+
+/// Which call made a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RecordKind {
+    /// A submission that travels by gossip alone.
+    Payment,
+    /// A submission that the courier also takes to the builders.
+    Package,
+    /// Alternative children, which the courier carries too.
+    Ladder,
+    /// The end of every earlier record that has a certain member.
+    Abandonment,
+}
+
+/// What a call saved. Where it stands now is not part of it: that is worked out from the chain and
+/// the pool, so it cannot be stale.
 ///
-/// Only unconfirmed transactions are kept. The disk has the others, and a reorganization that
-/// undoes one hands it back, so a confirmed record is little more than its txids.
+/// Most code treats every record as a ladder. One that is not has a single rung, numbered 0.
 #[derive(Clone, Debug)]
 pub(super) struct Record {
-    /// Counts up, so the newest record has the highest.
-    pub(super) id: RecordId,
-    /// What was submitted, in the order given.
-    pub(super) members: Arc<[Txid]>,
-    /// The members and their ancestors that are not known to be confirmed, in any order.
-    pub(super) txs: Arc<[Tx]>,
-    /// The feerate of its worst chunk when it was saved.
+    pub(super) stamp: Stamp,
+    pub(super) terms: Terms,
+    /// What was submitted, in the order given, apart from a ladder's children.
+    pub(super) members: Box<[Tx]>,
+    /// Every ancestor that has been seen unconfirmed, in any order.
+    pub(super) ancestors: Box<[Tx]>,
+    /// The feerate of its worst chunk when it was saved. For a ladder, that of its dearest rung.
     pub(super) priority: Priority,
-    /// Whether it may go to the builders by courier.
-    pub(super) by_courier: bool,
-    /// Whether the disk may hold a note beside it.
-    pub(super) has_note: bool,
-    /// Whether it has been displaced or refused since it was last pooled.
-    pub(super) is_out: bool,
-    /// Offers refused in a row.
-    pub(super) refusals: u8,
-    pub(super) state: State,
-    /// Present if it is one of a ladder's alternatives.
-    pub(super) rung: Option<Box<Rung>>,
+    /// Whether this node has checked every witness in it, or taken it from a block.
+    pub(super) is_verified: bool,
+}
+
+/// What is particular to each [`RecordKind`].
+#[derive(Clone, Debug)]
+pub(super) enum Terms {
+    Payment,
+    Package,
+    Ladder {
+        /// Cheapest first.
+        rungs: Box<[Rung]>,
+        deadline_height: u32,
+    },
+    /// It has no members. If the abandoned transaction was known, that is among its ancestors, so
+    /// that a conflict in the chain can end this record too.
+    Abandonment {
+        txid: Box<Txid>,
+        /// The tip when it was made. It is kept as if it had been settled no earlier than this.
+        height: u32,
+    },
+}
+
+/// One of a ladder's alternatives.
+#[derive(Clone, Debug)]
+pub(super) struct Rung {
+    pub(super) child: Tx,
+    /// The feerate of the child with its unconfirmed ancestors, when it was saved.
+    pub(super) priority: Priority,
+}
+
+impl RecordKind {
+    /// A stable name.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Payment => "payment",
+            Self::Package => "package",
+            Self::Ladder => "ladder",
+            Self::Abandonment => "abandonment",
+        }
+    }
+
+    /// Whether the courier carries it.
+    pub fn is_by_courier(self) -> bool {
+        matches!(self, Self::Package | Self::Ladder)
+    }
 }
 
 impl Record {
-    /// A record of `txs`: first its members, then their unconfirmed ancestors.
-    pub(super) fn new(
-        id: RecordId,
-        txs: Vec<Tx>,
-        member_count: usize,
-        priority: Priority,
-        by_courier: bool,
-    ) -> Self {
-        let members = txs[..member_count].iter().map(Tx::txid).collect();
-        Self {
-            txs: txs.into(),
-            state: State::Unjudged { conflict_height: None },
-            ..Self::confirmed(id, members, 0, priority, by_courier)
+    pub(super) fn kind(&self) -> RecordKind {
+        match self.terms {
+            Terms::Payment => RecordKind::Payment,
+            Terms::Package => RecordKind::Package,
+            Terms::Ladder { .. } => RecordKind::Ladder,
+            Terms::Abandonment { .. } => RecordKind::Abandonment,
         }
     }
 
-    /// A record whose last member confirmed at `height`.
-    pub(super) fn confirmed(
-        id: RecordId,
-        members: Arc<[Txid]>,
-        height: u32,
-        priority: Priority,
-        by_courier: bool,
-    ) -> Self {
-        Self {
-            id,
-            members,
-            txs: Arc::default(),
-            priority,
-            by_courier,
-            has_note: false,
-            is_out: false,
-            refusals: 0,
-            state: State::Confirmed { height },
-            rung: None,
+    pub(super) fn id(&self) -> PackageId {
+        let hash = sha256(&[&self.identity()]);
+        PackageId(u64::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes")))
+    }
+
+    /// Whether one of the two calls repeats the other.
+    pub(super) fn is_same(&self, other: &Self) -> bool {
+        self.identity() == other.identity()
+    }
+
+    /// A ladder's rungs, or nothing.
+    pub(super) fn rungs(&self) -> &[Rung] {
+        match &self.terms {
+            Terms::Ladder { rungs, .. } => rungs,
+            _ => &[],
         }
     }
 
-    /// Its name in the courier's hands, if it may go there.
-    pub(super) fn parcel(&self) -> Option<ParcelId> {
-        self.by_courier.then_some(ParcelId { priority: self.priority, serial: self.id.0 })
+    pub(super) fn rung_count(&self) -> usize {
+        self.rungs().len().max(1)
     }
 
-    /// Its ladder's deadline, if it is the rung that is shown and has yet to be settled.
-    pub(super) fn open_deadline(&self) -> Option<u32> {
-        self.rung.as_ref().filter(|_| self.is_open()).map(|rung| rung.deadline_height)
-    }
-
-    /// Whether it belongs in the pool, as far as is known.
-    pub(super) fn is_open(&self) -> bool {
-        self.state != State::Spare && self.state.settled_height().is_none()
-    }
-
-    pub(super) fn is_member(&self, txid: &Txid) -> bool {
-        self.members.contains(txid)
-    }
-
-    /// Whether it is the package of these txids, in any order.
-    pub(super) fn has_members(&self, txids: &[Txid]) -> bool {
-        self.members.len() == txids.len() && self.members.iter().all(|txid| txids.contains(txid))
-    }
-
-    /// Whether `txid` is among its unconfirmed transactions.
-    pub(super) fn holds(&self, txid: &Txid) -> bool {
-        self.txs.iter().any(|tx| tx.txid() == *txid)
-    }
-
-    /// The unconfirmed transaction of this record that spends `outpoint`.
-    pub(super) fn spender(&self, outpoint: &OutPoint) -> Option<&Tx> {
-        self.txs.iter().find(|tx| tx.outpoints().any(|spent| spent == *outpoint))
-    }
-
-    pub(super) fn is_pooled(&self, pool: &Pool) -> bool {
-        self.txs.iter().all(|tx| pool.contains(&tx.txid()))
-    }
-
-    /// What the chain has made of it.
-    pub(super) fn verdict(&self, chain: &dyn ChainView) -> Verdict {
-        let fate = match self.state {
-            State::Confirmed { height } => Fate::Confirmed { height },
-            State::Conflicted { height } => Fate::Conflicted { height },
-            _ => return self.judge(chain),
-        };
-        Verdict { unconfirmed: self.txs.to_vec(), fate }
-    }
-
-    /// Asks the chain about every transaction and coin. Blocks are followed without this: it is
-    /// for the first look after a restart or a reorganization, and for clients' questions, which
-    /// may come while the last block is still being read.
-    fn judge(&self, chain: &dyn ChainView) -> Verdict {
-        let heights: Option<Vec<u32>> =
-            self.members.iter().map(|txid| chain.confirmed_height(txid)).collect();
-        if let Some(height) = heights.and_then(|heights| heights.into_iter().max()) {
-            return Verdict { unconfirmed: Vec::new(), fate: Fate::Confirmed { height } };
-        }
-        let is_unconfirmed = |tx: &&Tx| chain.confirmed_height(&tx.txid()).is_none();
-        let unconfirmed: Vec<Tx> = self.txs.iter().filter(is_unconfirmed).cloned().collect();
-        // A coin that the chain never had is not a conflict: this chain may be behind the record.
-        let is_spent = |coin: OutPoint| {
-            !unconfirmed.iter().any(|tx| tx.txid() == coin.txid)
-                && chain.coin(&coin).is_none()
-                && (coin.txid == *GENESIS_TXID || chain.confirmed_height(&coin.txid).is_some())
-        };
-        let fate = if unconfirmed.iter().flat_map(Tx::outpoints).any(is_spent) {
-            // If we did not see the block, the tip is the latest that it can have been.
-            let tip_height = chain.tip().height;
-            let seen = self.state.conflict_height().filter(|height| *height <= tip_height);
-            Fate::Conflicted { height: seen.unwrap_or(tip_height) }
-        } else {
-            Fate::Open
-        };
-        Verdict { unconfirmed, fate }
-    }
-}
-
-/// Names a record for good, on disk too.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct RecordId(pub(super) u64);
-
-/// Where a record stands.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum State {
-    /// Just loaded, or touched by a reorganization: on the agenda, to be judged and offered.
-    Unjudged { conflict_height: Option<u32> },
-    /// On the agenda, to be offered to the pool.
-    Due,
-    /// Refused, and parked until its obstacle moves.
-    Waiting,
-    /// All that is unconfirmed of it is in the pool.
-    Pooled,
-    /// A rung that its ladder does not show. The chain is asked about it when that matters.
-    Spare,
-    /// Its last member confirmed at this height.
-    Confirmed { height: u32 },
-    /// Its first conflict confirmed at this height.
-    Conflicted { height: u32 },
-}
-
-impl State {
-    /// The height of a conflict that was seen in a block.
-    pub(super) fn conflict_height(self) -> Option<u32> {
-        match self {
-            Self::Unjudged { conflict_height } => conflict_height,
-            Self::Conflicted { height } => Some(height),
+    pub(super) fn deadline_height(&self) -> Option<u32> {
+        match self.terms {
+            Terms::Ladder { deadline_height, .. } => Some(deadline_height),
             _ => None,
         }
     }
 
-    /// The height of the block that decided the record's fate.
-    pub(super) fn settled_height(self) -> Option<u32> {
-        match self {
-            Self::Confirmed { height } | Self::Conflicted { height } => Some(height),
+    pub(super) fn priority_of(&self, rung: usize) -> Priority {
+        self.rungs().get(rung).map_or(self.priority, |rung| rung.priority)
+    }
+
+    /// The submitted transactions of one rung.
+    pub(super) fn package(&self, rung: usize) -> impl Iterator<Item = &Tx> + Clone {
+        self.members.iter().chain(self.rungs().get(rung).map(|rung| &rung.child))
+    }
+
+    /// Their txids. For an abandonment, the txid that it names.
+    pub(super) fn txids(&self, rung: usize) -> Arc<[Txid]> {
+        self.package(rung).map(Tx::txid).chain(self.abandoned_txid()).collect()
+    }
+
+    /// The txids by which a client can name it: those of every rung.
+    pub(super) fn names(&self) -> impl Iterator<Item = Txid> {
+        self.submitted_txs().map(Tx::txid).chain(self.abandoned_txid())
+    }
+
+    pub(super) fn submitted_txs(&self) -> impl Iterator<Item = &Tx> {
+        self.members.iter().chain(self.rungs().iter().map(|rung| &rung.child))
+    }
+
+    pub(super) fn all_txs(&self) -> impl Iterator<Item = &Tx> {
+        self.submitted_txs().chain(&self.ancestors)
+    }
+
+    pub(super) fn find(&self, txid: &Txid) -> Option<&Tx> {
+        self.all_txs().find(|tx| tx.txid() == *txid)
+    }
+
+    /// What it is indexed under: every txid in it, and every coin that it spends.
+    pub(super) fn subjects(&self) -> impl Iterator<Item = Subject> {
+        let txids = self.all_txs().map(Tx::txid).chain(self.abandoned_txid());
+        txids.map(Subject::Tx).chain(self.all_txs().flat_map(Tx::outpoints).map(Subject::Coin))
+    }
+
+    /// The fee of one of its transactions, unless a coin of that is spent in the chain or unknown.
+    pub(super) fn fee_sat(&self, tx: &Tx, chain: &dyn ChainView) -> Option<u64> {
+        let value_sat = |coin: OutPoint| match self.find(&coin.txid) {
+            Some(parent) => Some(parent.output(coin.vout)?.value_sat),
+            None => Some(chain.coin(&coin)?.value_sat),
+        };
+        let inputs_sat = tx.outpoints().try_fold(0, |sum, it| value_sat(it)?.checked_add(sum))?;
+        tx.outputs().try_fold(inputs_sat, |left: u64, output| left.checked_sub(output.value_sat))
+    }
+
+    fn abandoned_txid(&self) -> Option<Txid> {
+        match &self.terms {
+            Terms::Abandonment { txid, .. } => Some(**txid),
             _ => None,
         }
     }
-}
 
-/// What [`Record::verdict`] found.
-#[derive(Debug)]
-pub(super) struct Verdict {
-    pub(super) unconfirmed: Vec<Tx>,
-    pub(super) fate: Fate,
-}
-
-/// What the chain has made of a package.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Fate {
-    Open,
-    Confirmed { height: u32 },
-    Conflicted { height: u32 },
+    /// What a repeat has in common with it: not the order of members, witnesses or the deadline.
+    fn identity(&self) -> Vec<u8> {
+        let mut txids: Vec<Txid> = self.names().collect();
+        txids[..self.members.len()].sort_unstable();
+        let mut bytes = vec![self.rungs().len() as u8, self.members.len() as u8];
+        txids.iter().for_each(|txid| bytes.extend_from_slice(txid.as_ref()));
+        bytes
+    }
 }

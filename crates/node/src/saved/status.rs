@@ -1,17 +1,19 @@
 //! What a client can ask about its saved packages.
 
-use std::borrow::Cow;
-use std::cmp::Reverse;
 use std::sync::Arc;
 
-use ferro_chain::{ChainView, Txid};
-use ferro_pool::Refusal;
+use ferro_chain::{ChainView, Tx, Txid};
+use ferro_pool::blockers::Subject;
+use ferro_pool::{Pool, Refusal};
 use ferro_relay::NodeId;
 use ferro_relay::courier::{ParcelId, connected_parts};
 
-use super::record::{Fate, Record, RecordId, State, Verdict};
-use super::shelf::Slot;
-use super::{Context, EventKind, Saved};
+use super::catalog::{Entry, State};
+use super::context::Context;
+use super::fate::RungOutlook;
+use super::keeper::{Judged, Keeper};
+use super::record::{RecordKind, Stamp};
+use crate::StorageError;
 
 /// Where a saved package stands, at one moment of the pool and the chain.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -20,6 +22,8 @@ pub struct PackageStatus {
     pub state: PackageState,
     /// The package, as it was submitted.
     pub txids: Arc<[Txid]>,
+    /// When it was last submitted.
+    pub stamp: Stamp,
     /// Those of its last member to confirm, or 0 unless all have.
     pub confirmations: u32,
     /// While it is waiting: what this node's pool says to it now, with the quote.
@@ -32,6 +36,8 @@ pub struct PackageStatus {
 /// answered yet, or cannot be reached.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Builders {
+    /// Whether they are asked at all. If not, it went by gossip alone, and `holding` says nothing.
+    pub asked: bool,
     /// How many the network has.
     pub total: usize,
     /// How many hold the whole package.
@@ -54,6 +60,9 @@ pub enum PackageState {
 }
 
 impl PackageState {
+    /// Every state.
+    pub const ALL: [Self; 4] = [Self::Pooled, Self::Waiting, Self::Confirmed, Self::Conflicted];
+
     /// Its name in the specification.
     pub fn as_str(self) -> &'static str {
         match self {
@@ -63,128 +72,98 @@ impl PackageState {
             Self::Conflicted => "conflicted",
         }
     }
-}
 
-/// How many records are in each state.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct SavedStats {
-    /// Not looked at since a restart or a reorganization.
-    pub unjudged: u64,
-    /// In the pool.
-    pub pooled: u64,
-    /// Out of the pool.
-    pub waiting: u64,
-    /// Rungs that their ladders do not show.
-    pub spare: u64,
-    /// Confirmed, less than 24 blocks ago.
-    pub confirmed: u64,
-    /// Conflicted, less than 24 blocks ago.
-    pub conflicted: u64,
-}
-
-impl SavedStats {
-    pub(super) fn count_mut(&mut self, state: State) -> &mut u64 {
+    pub(super) fn of(state: State) -> Self {
         match state {
-            State::Unjudged { .. } => &mut self.unjudged,
-            State::Due | State::Waiting => &mut self.waiting,
-            State::Spare => &mut self.spare,
-            State::Pooled => &mut self.pooled,
-            State::Confirmed { .. } => &mut self.confirmed,
-            State::Conflicted { .. } => &mut self.conflicted,
+            State::Unjudged | State::Waiting => Self::Waiting,
+            State::Pooled => Self::Pooled,
+            State::Confirmed { .. } => Self::Confirmed,
+            State::Conflicted { .. } => Self::Conflicted,
         }
     }
 }
 
-impl Saved {
-    pub(crate) fn stats(&self) -> SavedStats {
-        SavedStats { confirmed: self.stats.confirmed + self.archive.len(), ..self.stats }
+/// The status of the latest package that holds `txid`, without the builders' answers, and its name in
+/// the courier's hands. It does not depend on how far the background work has got.
+pub(super) fn status(
+    keeper: &mut Keeper,
+    txid: Txid,
+    cx: &mut Context<'_>,
+) -> Result<Option<(PackageStatus, Option<ParcelId>)>, StorageError> {
+    let Some(judged) = latest(keeper, txid, cx)? else { return Ok(None) };
+    let (slot, record) = (judged.slot, judged.record.clone());
+    let mut refusal = None;
+    let mut state = keeper.records.catalog[slot].state;
+    if state.settled_height().is_none() {
+        let rungs: Vec<_> = judged.outlook.rungs.iter().map(|it| it.unconfirmed.clone()).collect();
+        // A ladder must not be found on a rung that the tip rules out. Any other record that is out
+        // keeps its turn, or asking would put it ahead of better ones.
+        if record.kind() == RecordKind::Ladder || state != State::Pooled && cx.is_pooled(&rungs[0])
+        {
+            keeper.place(judged, false, cx);
+        }
+        let txs = &rungs[keeper.ladders.shown(slot)];
+        state = if cx.is_pooled(txs) { State::Pooled } else { State::Waiting };
+        refusal = (state == State::Waiting).then(|| why_out(txs, cx)).flatten();
+        // A block may overtake the record's turn, so listeners hear now what this client is shown.
+        refusal.iter().for_each(|it| keeper.tell_of_refusal(slot, &record, it.clone()));
     }
+    let status = PackageStatus {
+        state: PackageState::of(state),
+        txids: record.txids(keeper.ladders.shown(slot)),
+        stamp: record.stamp,
+        confirmations: match state {
+            State::Confirmed { height } => cx.tip_height() - height + 1,
+            _ => 0,
+        },
+        refusal,
+        builders: Builders { asked: record.kind().is_by_courier(), ..Builders::default() },
+    };
+    Ok(Some((status, keeper.records.cache.parcel(slot))))
+}
 
-    pub(crate) fn failed_unix_s(&self) -> Option<u32> {
-        self.failed_unix_s
-    }
-
-    pub(crate) fn nearest_deadline(&self) -> Option<u32> {
-        self.deadlines.first().map(|(height, _)| *height)
-    }
-
-    /// The status of the newest package that holds `txid`, without the builders' answers, and
-    /// its name in the courier's hands. It does not depend on how far the background work has got.
-    pub(crate) fn status(
-        &mut self,
-        txid: &Txid,
-        cx: &mut Context<'_>,
-    ) -> Option<(PackageStatus, Option<ParcelId>)> {
-        self.hurry_ladder(txid, cx);
-        let (record, Verdict { unconfirmed, fate }) = self.newest(txid, cx.chain)?;
-        let (state, confirmations) = match fate {
-            Fate::Confirmed { height } => (PackageState::Confirmed, self.tip_height - height + 1),
-            Fate::Conflicted { .. } => (PackageState::Conflicted, 0),
-            Fate::Open if unconfirmed.iter().all(|tx| cx.pool.contains(&tx.txid())) => {
-                (PackageState::Pooled, 0)
-            }
-            Fate::Open => (PackageState::Waiting, 0),
-        };
-        let options = cx.client_options(None);
-        let refusal = (state == PackageState::Waiting).then(|| {
-            let parts = connected_parts(&unconfirmed);
-            parts.iter().find_map(|part| cx.pool.test(part, cx.chain, options).err())
-        });
-        let status = PackageStatus {
-            state,
-            txids: record.members.clone(),
-            confirmations,
-            refusal: refusal.flatten(),
-            builders: Builders::default(),
-        };
-        let (id, parcel) = (record.id, record.parcel());
-        self.catch_up_events(id, &status);
-        Some((status, parcel))
-    }
-
-    /// A status can be ahead of the record's turn on the agenda, and a block may then overtake that
-    /// turn. So whatever a client has been shown is told to the listeners now.
-    fn catch_up_events(&mut self, id: RecordId, status: &PackageStatus) {
-        let Some(slot) = self.shelf.slot_of(&status.txids[0], id) else { return };
-        let record = &mut self.shelf[slot];
-        match (status.state, &status.refusal) {
-            (PackageState::Pooled, _) => self.tell_of_return(slot, false),
-            (_, Some(refusal)) if !record.is_out => {
-                record.is_out = true;
-                self.emit(slot, EventKind::Waiting(Box::new(refusal.clone())));
-            }
-            _ => {}
+/// The latest record that has `txid` as a member, and has neither ended nor been abandoned.
+pub(super) fn latest(
+    keeper: &mut Keeper,
+    txid: Txid,
+    cx: &Context<'_>,
+) -> Result<Option<Judged>, StorageError> {
+    loop {
+        let found = keeper.records.named(txid, Entry::is_wanted).next();
+        let Some((slot, record)) = found.transpose()? else { return Ok(None) };
+        if let Some(judged) = keeper.judge(slot, record, cx)? {
+            return Ok(Some(judged));
         }
     }
+}
 
-    /// The newest record that has `txid` as a member and is not due to end.
-    pub(super) fn newest(
-        &self,
-        txid: &Txid,
-        chain: &dyn ChainView,
-    ) -> Option<(Cow<'_, Record>, Verdict)> {
-        let shelved =
-            self.find(txid, chain).map(|(slot, it)| (Cow::Borrowed(&self.shelf[slot]), it));
-        let archived = self.archive.holders(txid).filter_map(|record| {
-            let verdict = record.verdict(chain);
-            let is_ending = self.is_buried(record.state.settled_height()?);
-            (!is_ending).then_some((Cow::Owned(record), verdict))
-        });
-        archived.chain(shelved).max_by_key(|(record, _)| record.id)
+/// A saved transaction that only the floor or the cap keeps out of the pool, followed by its
+/// unconfirmed ancestors. Empty if there is none with this txid.
+pub(super) fn kept_out(
+    keeper: &Keeper,
+    txid: Txid,
+    pool: &Pool,
+    chain: &dyn ChainView,
+) -> Result<Vec<Tx>, StorageError> {
+    for (slot, entry) in keeper.records.catalog.find(Subject::Tx(txid)) {
+        // One that has yet to have its look may be such a one too.
+        let may_be = entry.is_under_floor || entry.state == State::Unjudged;
+        if entry.is_open() && may_be && !pool.contains(&txid) {
+            let record = keeper.records.get(slot)?;
+            let shown = record.txids(keeper.ladders.shown(slot));
+            let is_shown =
+                shown.contains(&txid) || record.ancestors.iter().any(|it| it.txid() == txid);
+            let outlook = RungOutlook::of(&[txid], &record, pool, chain);
+            if is_shown && outlook.is_open() {
+                return Ok(outlook.unconfirmed);
+            }
+        }
     }
+    Ok(Vec::new())
+}
 
-    /// The same, among those on the shelf.
-    pub(super) fn find(&self, txid: &Txid, chain: &dyn ChainView) -> Option<(Slot, Verdict)> {
-        let mut slots = self.shelf.holders(txid);
-        slots.retain(|slot| self.shelf[*slot].is_member(txid));
-        slots.sort_unstable_by_key(|slot| Reverse(self.shelf[*slot].id));
-        let mut verdicts = slots
-            .into_iter()
-            .map(|slot| self.viable(slot, chain))
-            .map(|slot| (slot, self.shelf[slot].verdict(chain)));
-        verdicts.find(|(_, verdict)| match verdict.fate {
-            Fate::Confirmed { height } | Fate::Conflicted { height } => !self.is_buried(height),
-            Fate::Open => true,
-        })
-    }
+fn why_out(txs: &[Tx], cx: &mut Context<'_>) -> Option<Refusal> {
+    connected_parts(txs)
+        .iter()
+        .find_map(|part| cx.dry_run(part, true).map_or_else(Some, |it| it.kept_out))
 }

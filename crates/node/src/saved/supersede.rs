@@ -1,54 +1,62 @@
-//! When a newly saved package ends an older record.
+//! When a later record ends an earlier one (`docs/spec.md` §4).
 //!
-//! Replacing is not enough. If the newcomer spends a coin that the old package does not, it can be
-//! cycled out through that coin, and then the old package must still be there to come back.
+//! The rule looks at the two records and the chain, never at the pool, so every node that has both
+//! comes to the same answer. Evicting is not enough, and nor is a double spend. If the later one
+//! spends a coin that the earlier does not, it can be cycled out through that coin, and then the
+//! earlier must still be there to come back.
 
 use ferro_chain::{ChainView, OutPoint, Tx};
 
-use super::record::{Fate, Record, State};
-use super::shelf::{Shelf, Slot, Slots};
+use super::fate::{Fate, Outlook};
+use super::record::Record;
 
-/// The records that the one in `slot` ends, given the transactions that its admission `replaced`.
-pub(super) fn superseded(
-    shelf: &Shelf,
-    slot: Slot,
-    replaced: &[Tx],
-    chain: &dyn ChainView,
-) -> Slots {
-    let new = &shelf[slot];
-    let mut ended = shelf.holders(&new.members[0]);
-    // A plain package must not end the ladder that it is a rung of.
-    let may_end = |old: &Record| old.rung.is_none() || new.rung.is_some();
-    ended.retain(|old| shelf[*old].has_members(&new.members) && may_end(&shelf[*old]));
-    // Whoever is superseded spends every outside coin, so one coin finds them all. In a bump loop
-    // with fresh coins, the contested one would find every earlier bump.
-    let coins = || members(new).flat_map(|tx| outside_coins(new, tx));
-    let rare = coins().find(|coin| !shelf.is_spent_by(coin, 8)).or_else(|| coins().next());
-    for old in rare.map(|coin| shelf.spenders(&coin)).unwrap_or_default() {
-        if !ended.contains(&old) && supersedes(new, &shelf[old], replaced, chain) {
-            ended.push(old);
-        }
+/// A record, with what the chain says about it.
+#[derive(Clone, Copy)]
+pub(super) struct Party<'a> {
+    pub(super) record: &'a Record,
+    pub(super) outlook: &'a Outlook,
+}
+
+/// Whether `later` ends `earlier`, if its stamp is the higher. A later ladder counts at its dearest
+/// rung, and an earlier one at its cheapest.
+pub(super) fn supersedes(later: Party<'_>, earlier: Party<'_>, chain: &dyn ChainView) -> bool {
+    if later.outlook.fate() != Fate::Open || earlier.outlook.fate() != Fate::Open {
+        return false;
     }
-    ended.retain(|old| *old != slot && shelf[*old].state != State::Spare);
-    ended
+    let is_new = |tx: &&Tx| earlier.record.find(&tx.txid()).is_none();
+    let new: Vec<&Tx> = later.dearest_members().filter(is_new).collect();
+    let coins: Vec<OutPoint> = new.iter().flat_map(|tx| tx.outpoints()).collect();
+    let is_double_spent = |tx: &&Tx| tx.outpoints().any(|coin| coins.contains(&coin));
+    let rungs = &earlier.outlook.rungs;
+    if !rungs.iter().all(|rung| rung.unconfirmed.iter().any(|tx| is_double_spent(&tx))) {
+        return false;
+    }
+    let is_covered = |coin: &OutPoint| {
+        !later.is_outside(coin)
+            || earlier.record.package(0).flat_map(Tx::outpoints).any(|it| it == *coin)
+    };
+    let old = rungs[0].unconfirmed.iter().filter(is_double_spent);
+    let fees_sat = later.fees_sat(new.iter().copied(), chain).zip(earlier.fees_sat(old, chain));
+    coins.iter().all(is_covered) && fees_sat.is_some_and(|(new_sat, old_sat)| new_sat > old_sat)
 }
 
-fn supersedes(new: &Record, old: &Record, replaced: &[Tx], chain: &dyn ChainView) -> bool {
-    let fresh = || members(new).filter(|tx| !old.holds(&tx.txid()));
-    // The old package may have been out of the pool already, so a shared input counts too.
-    let replaces = replaced.iter().any(|tx| old.holds(&tx.txid()))
-        || fresh().flat_map(Tx::outpoints).any(|coin| old.spender(&coin).is_some());
-    let is_spent_by_old = |coin| old.spender(&coin).is_some_and(|tx| old.is_member(&tx.txid()));
-    replaces
-        && fresh().flat_map(|tx| outside_coins(new, tx)).all(is_spent_by_old)
-        && old.verdict(chain).fate == Fate::Open
-}
+impl<'a> Party<'a> {
+    /// The unconfirmed members of its dearest rung.
+    pub(super) fn dearest_members(self) -> impl Iterator<Item = &'a Tx> {
+        let unconfirmed = &self.outlook.rungs[self.dearest()].unconfirmed;
+        self.record.package(self.dearest()).filter(|tx| unconfirmed.contains(tx))
+    }
 
-fn members(record: &Record) -> impl Iterator<Item = &Tx> {
-    record.txs.iter().filter(|tx| record.is_member(&tx.txid()))
-}
+    /// Whether no member of its dearest rung creates `coin`.
+    pub(super) fn is_outside(self, coin: &OutPoint) -> bool {
+        self.record.package(self.dearest()).all(|tx| tx.txid() != coin.txid)
+    }
 
-/// The coins that `tx` spends and that no member of its package creates.
-fn outside_coins(record: &Record, tx: &Tx) -> impl Iterator<Item = OutPoint> {
-    tx.outpoints().filter(|coin| !record.is_member(&coin.txid))
+    fn dearest(self) -> usize {
+        self.record.rung_count() - 1
+    }
+
+    fn fees_sat(self, mut txs: impl Iterator<Item = &'a Tx>, chain: &dyn ChainView) -> Option<u64> {
+        txs.try_fold(0, |sum, tx| self.record.fee_sat(tx, chain)?.checked_add(sum))
+    }
 }

@@ -44,6 +44,11 @@ impl ChunkKey {
         Self { fee: feerate.fee, size: feerate.size, slot, rank }
     }
 
+    /// Where a chunk would go that is not pooled yet: behind all that pay as much.
+    pub fn of_newcomer(feerate: FeeRate) -> Self {
+        Self { fee: feerate.fee, size: feerate.size, slot: Slot::NONE, rank: u64::MAX }
+    }
+
     /// Ahead of every real chunk of this feerate, and behind all that pay more.
     pub fn first_of(feerate: FeeRate) -> Self {
         Self::new(feerate, Slot::NONE, 0, 0..0)
@@ -143,6 +148,11 @@ impl ChunkIndex {
         self.keys.range((start, Bound::Unbounded)).copied()
     }
 
+    /// The chunks ahead of `before`, worst first.
+    pub fn iter_before(&self, before: ChunkKey) -> impl Iterator<Item = ChunkKey> {
+        self.keys.range(..before).rev().copied()
+    }
+
     /// The chunk just ahead of `key`.
     pub fn ahead_of(&self, key: ChunkKey) -> Option<ChunkKey> {
         self.keys.range(..key).next_back().copied()
@@ -170,7 +180,8 @@ impl ChunkIndex {
         }
     }
 
-    fn end_of(&self, depth_vbytes: u64) -> (ChunkKey, u64) {
+    /// That chunk, or [`ChunkKey::LAST`], with the size of all that is ahead of it.
+    pub fn end_of(&self, depth_vbytes: u64) -> (ChunkKey, u64) {
         if self.vbytes <= depth_vbytes {
             return (ChunkKey::LAST, self.vbytes);
         }

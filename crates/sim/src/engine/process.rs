@@ -1,10 +1,10 @@
 //! What runs on a host, and what outlives it.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_lab::attack::{Attacker, Move};
-use ferro_node::{Input, Node, StorageError, Write};
+use ferro_node::{Input, MemorySaved, Node, StorageError, Write};
 use ferro_relay::{Clock, Contact, LinkId, Moment};
 
 use super::Costs;
@@ -75,12 +75,12 @@ fn work_done(node: &Node, costs: &Costs) -> Duration {
 #[derive(Clone, Debug, Default)]
 pub struct Storage {
     /// The records of saved packages.
-    pub saved: BTreeMap<u64, Vec<u8>>,
+    pub saved: Arc<MemorySaved>,
     /// The contacts that the node asked to have remembered.
     pub contacts: Vec<Contact>,
     /// Whether writes fail.
     pub is_full: bool,
-    /// A planted fault: writes are acknowledged and not kept.
+    /// A planted fault: writes are acknowledged, and gone at the next start.
     pub lies: bool,
     /// How much longer than usual a sync takes.
     pub slowness: Duration,
@@ -91,12 +91,7 @@ impl Storage {
         if self.is_full {
             return Input::Written(write.id, Err(StorageError::Failed("the disk is full".into())));
         }
-        for (key, record) in write.changes.into_iter().filter(|_| !self.lies) {
-            match record {
-                Some(record) => self.saved.insert(key, record),
-                None => self.saved.remove(&key),
-            };
-        }
+        self.saved.apply(write.changes);
         Input::Written(write.id, Ok(()))
     }
 }

@@ -5,7 +5,8 @@ use std::sync::{Arc, LazyLock};
 
 use ferro_chain::{BuilderKey, ChainParams, MemoryStore, Txid};
 use ferro_node::{
-    CallId, ChainSettings, Disk, Event, EventKind, Input, Job, Node, Settings, StorageError, Write,
+    CallId, ChainSettings, Disk, Event, EventKind, Input, Job, MemorySaved, Node, Settings,
+    StorageError, Write,
 };
 use ferro_pool::Limits;
 use ferro_relay::peers::{self, Membership, Network};
@@ -25,14 +26,15 @@ pub(super) struct Host {
     pub calls: BTreeMap<CallId, Vec<Txid>>,
     /// What was acknowledged, and has not been said to have ended.
     pub promised: Vec<Txid>,
-    records: BTreeMap<u64, Vec<u8>>,
+    records: Arc<MemorySaved>,
     settings: Settings,
 }
 
 impl Host {
     pub fn new(index: usize, variant: u8, clock: Clock) -> Self {
         let (settings, store) = (settings(index, variant), Arc::new(MemoryStore::default()));
-        let disk = Disk { chain: store.clone(), saved: Vec::new(), contacts: Vec::new() };
+        let records = Arc::new(MemorySaved::default());
+        let disk = Disk { chain: store.clone(), saved: records.clone(), contacts: Vec::new() };
         Self {
             node: Node::new(settings.clone(), disk, [index as u8; 32], clock).unwrap(),
             store,
@@ -41,7 +43,7 @@ impl Host {
             writes: VecDeque::new(),
             calls: BTreeMap::new(),
             promised: Vec::new(),
-            records: BTreeMap::new(),
+            records,
             settings,
         }
     }
@@ -55,7 +57,7 @@ impl Host {
         if loses_chain {
             self.store = Arc::default();
         }
-        let (saved, contacts) = (self.records.clone().into_iter().collect(), self.contacts.clone());
+        let (saved, contacts) = (self.records.clone(), self.contacts.clone());
         let disk = Disk { chain: self.store.clone(), saved, contacts };
         let seed = [clock.now.as_micros() as u8; 32];
         self.node = Node::new(self.settings.clone(), disk, seed, clock).unwrap();
@@ -67,10 +69,7 @@ impl Host {
         if !succeeds {
             return Some(Input::Written(id, Err(StorageError::Failed("the disk is full".into()))));
         }
-        for (key, bytes) in changes {
-            self.records.remove(&key);
-            self.records.extend(bytes.map(|bytes| (key, bytes)));
-        }
+        self.records.apply(changes);
         Some(Input::Written(id, Ok(())))
     }
 

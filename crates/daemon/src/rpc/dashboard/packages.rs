@@ -1,16 +1,17 @@
 //! A page of saved packages, each with its status.
 
 use axum::Json;
-use axum::extract::{Query, State};
+use axum::extract::{self, State};
 use ferro_chain::Txid;
-use ferro_node::{Call, Listed, Listing, PackageState, Reply};
+use ferro_node::{Call, Listed, Listing, PackageState, Query, Reply};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::rpc::Backend;
-use crate::rpc::error::{Code, RpcError};
+use crate::rpc::error::RpcError;
+use crate::rpc::methods::copies::{Ladder, package_state};
 use crate::rpc::methods::saved::Status;
-use crate::rpc::plan::long_read;
+use crate::rpc::plan::{long_read, storage_failed};
 
 /// Each waiting one costs a dry run, for its quote.
 const PAGE_PACKAGES: usize = 8;
@@ -32,23 +33,22 @@ pub(super) struct Page {
 
 pub(super) async fn show(
     State(backend): State<Backend>,
-    Query(wanted): Query<Wanted>,
+    extract::Query(wanted): extract::Query<Wanted>,
 ) -> Result<Json<Page>, RpcError> {
-    let mut listed = match wanted.txid {
-        Some(txid) => {
-            Vec::from_iter(long_read(&backend, move |it| Ok(it.find_saved(&txid))).await?)
-        }
-        None => list(&backend, &wanted).await?,
-    };
-    let next = (listed.len() > PAGE_PACKAGES).then(|| listed[PAGE_PACKAGES - 1].serial);
+    let mut listed = list(&backend, &wanted).await?;
+    // Newest first, a cursor is a serial with its bits turned over.
+    let next = (listed.len() > PAGE_PACKAGES).then(|| !(listed[PAGE_PACKAGES - 1].cursor as u64));
     listed.truncate(PAGE_PACKAGES);
     let mut packages = Vec::new();
     for package in listed {
+        let export = package.export().map_err(|error| storage_failed(&error))?;
+        let Some(&txid) = export.as_ref().and_then(|it| it.txids.last()) else { continue };
         // One at a time, so that a submission waits for at most one quote.
         let _turn = backend.long_reads.lock().await;
-        let reply = backend.node.call(Call::PackageStatus(package.txid)).await?;
-        if let Reply::PackageStatus(Some(status)) = reply {
-            packages.push(describe(&package, &Status::from(&status)));
+        if let Reply::PackageStatus(Some(status)) =
+            backend.node.call(Call::PackageStatus(txid)).await?
+        {
+            packages.push(describe(txid, &package, &Status::from(&*status)));
         }
     }
     Ok(Json(Page { packages, next }))
@@ -56,31 +56,35 @@ pub(super) async fn show(
 
 /// Finds one more than a page, which tells whether there is another.
 async fn list(backend: &Backend, wanted: &Wanted) -> Result<Vec<Listed>, RpcError> {
-    use PackageState::{Confirmed, Conflicted, Pooled, Waiting};
-    let state = wanted.state.as_deref().map(|name| {
-        let state =
-            [Pooled, Waiting, Confirmed, Conflicted].into_iter().find(|it| it.as_str() == name);
-        state.ok_or_else(|| Code::InvalidParameter.because("No such state"))
-    });
-    let before = wanted.before.unwrap_or(u64::MAX);
-    let mut listing = Listing::new(state.transpose()?, before, PAGE_PACKAGES + 1);
+    let states = match wanted.state.as_deref().filter(|_| wanted.txid.is_none()) {
+        Some(name) => vec![Some(package_state(name)?)],
+        None => PackageState::ALL.map(Some).into(),
+    };
+    let query = Query {
+        newest_first: true,
+        after: wanted.before.map(|serial| u128::from(!serial)),
+        states: Some(states),
+        txid: wanted.txid,
+        ..Query::default()
+    };
+    let mut listing =
+        Listing::new(query, if wanted.txid.is_some() { 1 } else { PAGE_PACKAGES + 1 });
     let mut is_done = false;
     while !is_done {
-        (is_done, listing) =
-            long_read(backend, move |node| Ok((node.list_saved(&mut listing), listing))).await?;
+        (is_done, listing) = long_read(backend, move |node| {
+            Ok((node.list_saved(&mut listing).map_err(|error| storage_failed(&error))?, listing))
+        })
+        .await?;
     }
     Ok(listing.into_page())
 }
 
-fn describe(package: &Listed, status: &Status) -> Value {
-    let ladder = package.ladder.map(
-        |it| json!({"rung": it.rung, "rungs": it.rungs, "deadline_height": it.deadline_height}),
-    );
+fn describe(txid: Txid, package: &Listed, status: &Status) -> Value {
     json!({
-        "txid": package.txid,
+        "txid": txid,
         "feerate": f64::from(package.priority.0) / 1_000.,
-        "by_courier": package.by_courier,
-        "ladder": ladder,
+        "by_courier": package.kind.is_by_courier(),
+        "ladder": Ladder::of(package),
         "status": status,
     })
 }

@@ -12,7 +12,7 @@ use crate::rpc::args::{self, Args, FromArg, Verbosity};
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::transaction::{ScriptPubKey, Transaction};
 use crate::rpc::json::{Hex, Id, Lazy};
-use crate::rpc::plan::{Answer, Outcome, Plan};
+use crate::rpc::plan::{Answer, Outcome, Plan, storage_failed};
 use crate::rpc::table::{Kind, Method, Param};
 
 pub(super) const METHODS: &[Method] = &[
@@ -78,7 +78,11 @@ fn getrawtransaction(args: &Args) -> Result<Plan, RpcError> {
         if let Some(hash) = block {
             return confirmed(chain, find_block(chain, &hash)?, Search::Txid(txid), verbosity);
         }
-        if let Some(tx) = pool.key_of(&txid).and_then(|key| pool.tx(key)).cloned() {
+        let unconfirmed = match pool.key_of(&txid).and_then(|key| pool.tx(key)) {
+            Some(tx) => Some(tx.clone()),
+            None => node.saved_tx_kept_out(txid).map_err(|error| storage_failed(&error))?,
+        };
+        if let Some(tx) = unconfirmed {
             return Answer::later(tx.input_count() + tx.output_count(), move || {
                 Ok(if verbosity == 0 {
                     Found::hex(&tx)

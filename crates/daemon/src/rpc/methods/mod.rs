@@ -3,6 +3,7 @@
 mod building;
 mod chain;
 mod control;
+pub(super) mod copies;
 mod fees;
 mod lookup;
 mod network;
@@ -15,6 +16,7 @@ use super::table::Group;
 pub(super) const GROUPS: &[Group] = &[
     Group { title: "Submitting", methods: submit::METHODS },
     Group { title: "Saved packages", methods: saved::METHODS },
+    Group { title: "Backups and copies", methods: copies::METHODS },
     Group { title: "The pool", methods: pool::METHODS },
     Group { title: "Fees", methods: fees::METHODS },
     Group { title: "Transactions and coins", methods: lookup::METHODS },

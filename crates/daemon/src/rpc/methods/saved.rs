@@ -16,19 +16,21 @@ const TXID: Param = Param::required("txid", Kind::Text, "any transaction of the 
 pub(super) const METHODS: &[Method] = &[
     Method {
         name: "getpackagestatus",
-        about: "Tells where the newest saved package that holds a transaction stands, here and at \
+        about: "Tells where the latest saved package that holds a transaction stands, here and at \
                 the builders. Error -5 if there is none.",
         params: &[TXID],
-        result: "`{state, txids, confirmations, refusal?, builders: {total, holding, refusing: \
-                 [{builder, refusal}]}}`. `state` is `pooled`, `waiting`, `confirmed` or \
-                 `conflicted`. A waiting package has this node's `refusal`, with a fresh quote.",
+        result: "`{state, txids, stamp, confirmations, refusal?, builders: {asked, total, holding, \
+                 refusing: [{builder, refusal}]}}`. `state` is `pooled`, `waiting`, `confirmed` or \
+                 `conflicted`. A waiting package has this node's `refusal`, with a fresh quote. \
+                 `asked` is false if it went by gossip alone, and `holding` then says nothing.",
         plan: getpackagestatus,
     },
     Method {
         name: "abandonpackage",
-        about: "Ends the record of a saved package, so that this node no longer brings it back. \
-                Pools that hold it keep it, and it may still confirm: to cancel a payment, confirm \
-                a conflict with it. Error -5 if there is no record, and -20 if the disk fails.",
+        about: "Ends every earlier record that has this transaction as a member or a rung, so that \
+                this node no longer brings it back. Pools that hold it keep it, and it may still \
+                confirm: to cancel a payment, confirm a conflict with it. Error -5 if there is no \
+                record and the call has no stamp, and -20 if the disk fails.",
         params: &[TXID],
         result: "null.",
         plan: abandonpackage,
@@ -37,7 +39,7 @@ pub(super) const METHODS: &[Method] = &[
 
 fn getpackagestatus(args: &Args) -> Result<Plan, RpcError> {
     Ok(Plan::call(Call::PackageStatus(args.required("txid")?), |reply| match reply {
-        Reply::PackageStatus(Some(status)) => Answer::of(Status::from(&status)),
+        Reply::PackageStatus(Some(status)) => Answer::of(Status::from(&*status)),
         Reply::PackageStatus(None) => {
             Err(Code::NotFound.because(AbandonError::Unknown.to_string()))
         }
@@ -46,7 +48,7 @@ fn getpackagestatus(args: &Args) -> Result<Plan, RpcError> {
 }
 
 fn abandonpackage(args: &Args) -> Result<Plan, RpcError> {
-    Ok(Plan::call(Call::Abandon(args.required("txid")?), |reply| match reply {
+    Ok(Plan::call(args.stamped(Call::Abandon(args.required("txid")?)), |reply| match reply {
         Reply::Abandoned(Ok(())) => Answer::of(()),
         Reply::Abandoned(Err(error)) => Err(match error {
             AbandonError::Unknown => Code::NotFound.because(error.to_string()),
@@ -61,6 +63,7 @@ fn abandonpackage(args: &Args) -> Result<Plan, RpcError> {
 pub(in crate::rpc) struct Status {
     state: &'static str,
     txids: Vec<Id>,
+    stamp: u64,
     confirmations: u32,
     refusal: Option<Refusal>,
     builders: Builders,
@@ -68,6 +71,7 @@ pub(in crate::rpc) struct Status {
 
 #[derive(Serialize)]
 struct Builders {
+    asked: bool,
     total: usize,
     holding: usize,
     refusing: Vec<Refusing>,
@@ -88,9 +92,11 @@ impl From<&PackageStatus> for Status {
         Self {
             state: status.state.as_str(),
             txids: status.txids.iter().map(|&txid| txid.into()).collect(),
+            stamp: status.stamp.0,
             confirmations: status.confirmations,
             refusal: status.refusal.as_ref().map(Refusal::from),
             builders: Builders {
+                asked: status.builders.asked,
                 total: status.builders.total,
                 holding: status.builders.holding,
                 refusing: refusing.collect(),

@@ -52,10 +52,11 @@ pub(super) const METHODS: &[Method] = &[
     Method {
         name: "submitladder",
         about: "Saves alternative children of the same parents, and shows the network only the \
-                cheapest that this node accepts and that would make the next block (the dearest, if \
-                none would). The ladder climbs when outbid, when over 5% of the builders refuse it \
-                for fee, and by a rung for each block that passes it over. It is on its top rung two \
-                blocks before the deadline. Error -8 unless each child can replace those before it.",
+                cheapest that is acceptable and would make the next block (the dearest acceptable, \
+                if none would). The ladder climbs when outbid, when over 5% of the builders refuse \
+                it for fee, and by a rung for each block that passes it over. It is on its dearest \
+                acceptable rung two blocks before the deadline. Error -8 unless each child \
+                double-spends, and can replace, those before it.",
         params: &[
             Param::required("parents", Kind::Array, "in hex; those already known may be left out"),
             Param::required("children", Kind::Array, "1 to 64, in hex, cheapest first"),
@@ -107,7 +108,7 @@ fn submitladder(args: &Args) -> Result<Plan, RpcError> {
         children: children.clone(),
         deadline_height: args.required("deadline_height")?,
     };
-    Ok(Plan::submit(Call::Ladder(ladder), move |reply| match reply {
+    Ok(Plan::submit(args.stamped(Call::Ladder(ladder)), move |reply| match reply {
         Reply::Ladder(Ok(LadderVerdict { rung, verdict })) => {
             txs.push(children[rung].clone());
             Answer::later(txs.len(), move || Ok(verdict::Package::new(&txs, &verdict)))
@@ -162,7 +163,7 @@ fn submission(args: &Args, txs: Vec<Tx>, by_courier: bool) -> Result<Call, RpcEr
         let message = "Unspendable output exceeds maximum configured by user (maxburnamount)";
         return Err(Code::Verify.because(message));
     }
-    Ok(Call::Submit(Submission { txs, max_feerate, by_courier }))
+    Ok(args.stamped(Call::Submit(Submission { txs, max_feerate, by_courier })))
 }
 
 fn fee_cap(args: &Args) -> Result<Option<FeeRate>, RpcError> {

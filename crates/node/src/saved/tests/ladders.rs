@@ -2,7 +2,7 @@
 
 use ferro_pool::Reason;
 use ferro_relay::NodeId;
-use ferro_relay::courier::Receipts;
+use ferro_relay::courier::{News, Receipts};
 
 use super::*;
 use crate::saved::PackageState::{Confirmed, Conflicted, Pooled, Waiting};
@@ -33,9 +33,16 @@ impl Rig {
         let refusal = Refusal::new(Reason::InsufficientFee, "");
         let quote =
             |sat: &u64| (NodeId([0; 32]), Refusal { shortfall_sat: Some(*sat), ..refusal.clone() });
-        let receipts = Receipts { holding: 0, refusing: quotes_sat.iter().map(quote).collect() };
-        let slot = self.saved.shown(self.saved.shelf.newest(&rung(0).txid()).unwrap());
-        self.saved.heed_builders(slot, &receipts, builder_count);
+        self.hear(quotes_sat.iter().map(quote).collect(), builder_count);
+    }
+
+    fn hear(&mut self, refusing: Vec<(NodeId, Refusal)>, builder_count: usize) {
+        let records = &self.saved.keeper.records;
+        let id =
+            records.catalog.range(0..9).find_map(|(slot, _)| records.cache.parcel(slot)).unwrap();
+        let news = News { id, txid: rung(0).txid(), refusal: refusing.first().cloned() };
+        let receipts = Receipts { holding: 0, refusing };
+        self.with(|saved, cx| saved.handle_news(news, &receipts, builder_count, cx));
     }
 }
 
@@ -189,8 +196,8 @@ fn any_rung_that_confirms_settles_it_until_a_reorganization() {
     assert_eq!(rig.rung(), (0, Pooled));
     rig.mine(&[&spend(&[coin(1)], 0).build()]);
     assert_eq!(rig.rung().1, Conflicted);
-    (0..24).for_each(|_| rig.mine(&[]));
-    assert!(rig.state(&parent).is_none() && rig.disk.is_empty());
+    (0..144).for_each(|_| rig.mine(&[]));
+    assert!(rig.state(&parent).is_none() && rig.is_disk_empty());
 }
 
 #[test]
@@ -208,11 +215,13 @@ fn it_ends_as_a_whole() {
     rig.mine(&[]);
     rig.call(Request::Abandon(rung(3).txid()));
     rig.settle();
-    assert!(rig.state(&rung(0)).is_none() && rig.disk.is_empty());
+    rig.restart();
+    rig.settle();
+    assert!(rig.state(&rung(0)).is_none() && rig.pool.is_empty());
 
     let mut rig = with_ladder(Limits::default(), 50);
     rig.submit(&[&rescue(3_000, 1).1]).unwrap();
-    assert!(rig.state(&rung(4)).is_none() && rig.disk.len() == 1);
+    assert!(rig.state(&rung(4)).is_none() && rig.disk.records().len() == 1);
 }
 
 #[test]
@@ -226,10 +235,64 @@ fn children_that_cannot_replace_each_other_are_no_ladder() {
         assert!(rig.try_ladder(&[rung(0), second.build()], 50).is_err());
     }
     assert_eq!(rig.try_ladder(&[], 50).unwrap_err(), BadLadder::Length);
-    assert!(rig.disk.is_empty() && rig.pool.is_empty());
+    assert!(rig.is_disk_empty() && rig.pool.is_empty());
 
     let sibling = spend(&[Utxo::of(&parent, 0)], 9_000).version(3).build();
-    let answer =
-        rig.try_ladder(&[child(100).build(), rung(0), child(just_enough).build(), sibling], 50);
+    assert!(rig.try_ladder(&[rung(0), sibling], 50).is_err(), "both could confirm");
+    let answer = rig.try_ladder(&[child(100).build(), rung(0), child(just_enough).build()], 50);
     assert_eq!(answer.unwrap().rung, 1, "the first is under the floor");
+}
+
+#[test]
+fn a_copys_rung_is_no_rival_in_the_pool_or_in_a_refusal() {
+    let mut rig = with_ladder(Limits::default(), 50);
+    assert!(rig.relay(&[&rung(1)]));
+    assert_eq!(rig.rung(), (1, Pooled));
+    let refusal = Refusal {
+        conflicts: vec![rung(2).txid()],
+        shortfall_sat: Some(FEES_SAT[2]),
+        ..Refusal::new(Reason::InsufficientFee, "")
+    };
+    rig.hear(vec![(NodeId([0; 32]), refusal)], 1);
+    assert_eq!(rig.rung(), (2, Pooled));
+}
+
+#[test]
+fn a_block_that_made_a_copy_climb_does_not_count_again_here() {
+    let mut rig = with_ladder(Limits::default(), 50);
+    assert!(rig.relay(&[&rung(1)]));
+    rig.settle();
+    rig.mine(&[]);
+    assert_eq!(rig.rung(), (1, Pooled));
+    rig.mine(&[]);
+    assert_eq!(rig.rung(), (2, Pooled));
+
+    assert!(rig.relay(&[&rung(3)]));
+    rig.run_for(Duration::from_secs(30));
+    rig.mine(&[]);
+    assert_eq!(rig.rung(), (4, Pooled), "this block came long after the rung");
+}
+
+#[test]
+fn a_relay_goes_by_the_builders_price_and_not_by_its_own_pool() {
+    let mut rig = with_ladder(Limits { block_vbytes: 1_000, ..Limits::default() }, 50);
+    rig.going_price = Some(FeeRate::new(1, 1));
+    for index in 10..30 {
+        assert!(rig.relay(&[&spend(&[coin(index)], 500_000).build()]));
+    }
+    assert_eq!(rig.rung(), (0, Pooled));
+    rig.going_price = Some(FeeRate::new(50, 1));
+    rig.settle();
+    assert!(rig.pool.contains(&rung(2).txid()));
+}
+
+#[test]
+fn a_lower_rung_is_shown_until_the_top_one_is_acceptable() {
+    let mut rig = Rig::new(Limits::default());
+    let children = [rescue(2_000, 1).1, rescue(8_000, 2).1];
+    assert!(rig.relay(&[&spend(&[coin(2), coin(3)], 50_000).build()]));
+    assert_eq!(rig.try_ladder(&children, 2).unwrap().rung, 0);
+    assert!(rig.relay(&[&spend(&[coin(3)], 60_000).build()]));
+    rig.settle();
+    assert!(rig.pool.contains(&children[1].txid()));
 }

@@ -1,7 +1,10 @@
 //! Saved packages between a real pool, a chain in memory and a disk that can fail.
+//!
+//! These are stories. The naive model that judges random histories is in `tests/it`.
 
+mod copies;
 mod ladders;
-mod model;
+mod old_format;
 mod scenarios;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -9,11 +12,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
-use ferro_chain::{ChainView, MemoryView, StandInVerifier, Tx, Txid};
-use ferro_pool::{Accepted, Limits, Options, Pool, Refusal};
+use ferro_chain::{ChainView, MemoryView, OutPoint, StandInVerifier, Tx, Txid};
+use ferro_pool::{Accepted, FeeRate, Limits, Options, Pool, Refusal};
 use ferro_relay::{Clock, Moment};
 
-use super::{Context, Event, PackageState, PackageStatus, Request, Saved, Submission};
+use super::{
+    BlockContents, Context, Event, MemorySaved, PackageState, PackageStatus, Request, Saved,
+    SavedSettings, Stamp, Submission,
+};
 use crate::{CallId, Output, Reply, StorageError, Write};
 
 /// Plays the part of the node and its driver.
@@ -22,30 +28,34 @@ struct Rig {
     pool: Pool,
     chain: MemoryView,
     now: Moment,
-    disk: BTreeMap<u64, Vec<u8>>,
+    settings: SavedSettings,
+    /// Present if it plays a relay, which goes by this price and not by its own template.
+    going_price: Option<FeeRate>,
+    disk: Arc<MemorySaved>,
     is_disk_full: bool,
     writes: VecDeque<Write>,
     replies: BTreeMap<CallId, Reply>,
-    /// How many events came before each reply.
-    events_before: BTreeMap<CallId, usize>,
     calls: u64,
     events: Vec<Event>,
 }
 
 impl Rig {
-    /// The pool's own restoration is off, so whatever comes back was brought back from here.
+    /// The pool's own restoration and the background pass are off, so whatever comes back was woken.
     fn new(mut limits: Limits) -> Self {
         limits.defences.restoration = false;
+        let settings = SavedSettings { rechecks_per_s: 0, ..SavedSettings::default() };
+        let disk = Arc::new(MemorySaved::default());
         Self {
-            saved: Saved::load(Default::default(), Vec::new(), &MemoryView::new(), 1).unwrap(),
+            saved: Saved::load(&settings, disk.clone(), &MemoryView::new(), 1).unwrap(),
             pool: Pool::new(limits, Arc::new(StandInVerifier::new(0)), 1),
             chain: MemoryView::new(),
             now: Moment::START,
-            disk: BTreeMap::new(),
+            settings,
+            going_price: None,
+            disk,
             is_disk_full: false,
             writes: VecDeque::new(),
             replies: BTreeMap::new(),
-            events_before: BTreeMap::new(),
             calls: 0,
             events: Vec::new(),
         }
@@ -53,26 +63,31 @@ impl Rig {
 
     /// Loses all but the disk and the chain, and does no work yet.
     fn restart(&mut self) {
-        let stored = self.disk.clone().into_iter().collect();
-        self.saved = Saved::load(Default::default(), stored, &self.chain, 2).unwrap();
+        self.saved = Saved::load(&self.settings, self.disk.clone(), &self.chain, 2).unwrap();
         self.pool = Self::new(self.pool.limits().clone()).pool;
         self.writes.clear();
     }
 
     fn with<T>(&mut self, act: impl FnOnce(&mut Saved, &mut Context<'_>) -> T) -> T {
         let clock = Clock { now: self.now, unix_ms: 0 };
-        let mut cx = Context { pool: &mut self.pool, chain: &self.chain, clock, is_ready: true };
+        let mut cx = Context {
+            is_builder: self.going_price.is_none(),
+            going_price: self.going_price.unwrap_or(self.pool.next_block_price()),
+            pool: &mut self.pool,
+            chain: &self.chain,
+            clock,
+            is_ready: true,
+        };
         let result = act(&mut self.saved, &mut cx);
         for change in self.pool.drain_changes() {
             self.saved.handle_pool_change(&change, &self.pool, self.now);
         }
-        while let Some(output) = self.saved.poll_output() {
+        let mut outputs = VecDeque::new();
+        self.saved.drain_outputs(&mut outputs);
+        for output in outputs {
             match output {
                 Output::Write(write) => self.writes.push_back(write),
-                Output::Reply(id, reply) => {
-                    self.replies.insert(id, reply);
-                    self.events_before.insert(id, self.events.len());
-                }
+                Output::Reply(id, reply) => _ = self.replies.insert(id, reply),
                 Output::Event(event) => self.events.push(event),
                 _ => {}
             }
@@ -81,9 +96,13 @@ impl Rig {
     }
 
     fn call(&mut self, request: Request) -> CallId {
+        self.call_stamped(request, None)
+    }
+
+    fn call_stamped(&mut self, request: Request, stamp: Option<Stamp>) -> CallId {
         self.calls += 1;
         let id = CallId(self.calls);
-        self.with(|saved, cx| saved.handle_request(id, request, cx));
+        self.with(|saved, cx| saved.handle_request(id, request, stamp, cx));
         id
     }
 
@@ -116,16 +135,14 @@ impl Rig {
         let mut undone: Vec<Vec<Tx>> = (0..depth).filter_map(|_| self.chain.disconnect()).collect();
         undone.reverse();
         blocks.iter().for_each(|block| self.chain.connect(block));
-        let undone: Vec<&[Tx]> = undone.iter().map(Vec::as_slice).collect();
-        let next_block = (undone.is_empty() && blocks.len() == 1).then(|| blocks[0].clone());
-        let blocks: Vec<&[Tx]> = blocks.iter().map(Vec::as_slice).collect();
+        let shared =
+            |blocks: &[Vec<Tx>]| blocks.iter().map(|it| Arc::new(it.clone()) as _).collect();
+        let [old, new] =
+            [&undone[..], blocks].map(|it| Vec::from_iter(it.iter().map(Vec::as_slice)));
         self.with(|saved, cx| {
             cx.pool.note_block_price(cx.pool.limits().min_relay_feerate());
-            cx.pool.apply_tip_change(&undone, &blocks, cx.chain, 0);
-            match next_block {
-                Some(block) => saved.handle_next_block(Arc::new(block), cx.clock.now),
-                None => saved.handle_tip_change(&undone, &blocks, cx.chain, cx.clock.now),
-            }
+            cx.pool.apply_tip_change(&old, &new, cx.chain, 0);
+            saved.handle_tip_change(shared(&undone), shared(blocks), cx);
         });
     }
 
@@ -139,12 +156,7 @@ impl Rig {
         while let Some(Write { id, changes }) = self.writes.pop_front() {
             let result =
                 if self.is_disk_full { Err(StorageError::Failed("full".into())) } else { Ok(()) };
-            for (key, value) in changes.into_iter().filter(|_| result.is_ok()) {
-                _ = match value {
-                    Some(bytes) => self.disk.insert(key, bytes),
-                    None => self.disk.remove(&key),
-                };
-            }
+            self.disk.apply(changes.into_iter().filter(|_| result.is_ok()));
             self.with(|saved, cx| saved.handle_written(id, result, cx));
         }
     }
@@ -153,12 +165,24 @@ impl Rig {
     fn run_for(&mut self, span: Duration) {
         let end = self.now + span;
         self.sync();
-        while self.saved.poll_timeout(true) <= end {
-            self.now = self.now.max(self.saved.poll_timeout(true));
+        while self.timeout() <= end {
+            self.now = self.now.max(self.timeout());
             self.with(Saved::handle_timeout);
             self.sync();
         }
         self.now = end;
+    }
+
+    fn timeout(&self) -> Moment {
+        self.saved.poll_timeout(true, self.chain.tip().height)
+    }
+
+    fn is_disk_empty(&self) -> bool {
+        self.disk.records().is_empty()
+    }
+
+    fn story(&self) -> Vec<&'static str> {
+        self.events.iter().map(|event| event.kind.as_str()).collect()
     }
 
     fn settle(&mut self) {
@@ -166,11 +190,25 @@ impl Rig {
     }
 
     fn status(&mut self, txid: Txid) -> Option<PackageStatus> {
-        self.with(|saved, cx| saved.status(&txid, cx)).map(|(status, _)| status)
+        self.with(|saved, cx| saved.status(txid, cx)).unwrap().map(|(status, _)| status)
     }
 
     fn state(&mut self, tx: &Tx) -> Option<PackageState> {
         self.status(tx.txid()).map(|status| status.state)
+    }
+}
+
+impl BlockContents for Vec<Tx> {
+    fn txs(&self) -> &[Tx] {
+        self
+    }
+
+    fn find(&self, txid: &Txid) -> Option<&Tx> {
+        self.iter().find(|tx| tx.txid() == *txid)
+    }
+
+    fn spender(&self, coin: &OutPoint) -> Option<&Tx> {
+        self.iter().find(|tx| tx.outpoints().any(|spent| spent == *coin))
     }
 }
 

@@ -24,8 +24,8 @@ fn a_cycled_rescue_comes_back_and_says_so() {
     assert!(rig.relay(&[&spend(&[coin(2)], 12_000).build()]));
     rig.run_for(Duration::ZERO);
     assert_eq!(rig.state(&child), Some(Pooled));
-    let story: Vec<_> = rig.events.iter().map(|event| event.kind.as_str()).collect();
-    assert_eq!(story, ["saved", "displaced", "waiting", "restored"]);
+    assert_eq!(rig.story(), ["saved", "displaced", "waiting", "restored"]);
+    assert_eq!(rig.events[1].kind, EventKind::Displaced { txid: child.txid(), by: vec![rival] });
 }
 
 #[test]
@@ -36,8 +36,7 @@ fn a_return_that_a_status_has_shown_is_told_although_a_block_comes_first() {
     assert!(rig.relay(&[&parent, &child]));
     assert_eq!(rig.state(&child), Some(Pooled));
     rig.mine(&[&parent, &child]);
-    let story: Vec<_> = rig.events.iter().map(|event| event.kind.as_str()).collect();
-    assert_eq!(story, ["saved", "displaced", "restored", "confirmed"]);
+    assert_eq!(rig.story(), ["saved", "displaced", "restored", "confirmed"]);
 }
 
 #[test]
@@ -48,8 +47,8 @@ fn a_bump_loop_costs_few_offers_and_its_end_is_noticed() {
         assert!(rig.relay(&[&rescue(10_000 + 300 * bump, 2).1]));
         rig.run_for(Duration::from_millis(2));
     }
-    let slot = rig.saved.shelf.newest(&child.txid()).unwrap();
-    assert!(rig.saved.shelf[slot].refusals <= 15);
+    let (_, entry) = rig.saved.keeper.records.catalog.range(0..1).next().unwrap();
+    assert!(entry.vain_wakings <= 15);
     assert!(rig.relay(&[&spend(&[coin(2)], 500_000).build()]));
     rig.run_for(Duration::from_millis(100));
     assert_eq!(rig.state(&child), Some(Pooled));
@@ -66,7 +65,9 @@ fn a_failed_write_changes_nothing() {
     rig.sync();
     assert!(matches!(rig.replies[&abandon], Reply::Abandoned(Err(AbandonError::Storage(_)))));
     assert_eq!((rig.state(&child), rig.state(&bump)), (Some(Pooled), None));
-    assert!(rig.submit(&[&child, &parent]).is_ok(), "what is saved already needs no write");
+    let repeat = rig.submit(&[&child, &parent]).unwrap_err();
+    assert_eq!(repeat.reason, Reason::StorageFailed, "even a repeat saves its stamp");
+    assert_eq!(rig.state(&child), Some(Pooled));
 }
 
 #[test]
@@ -75,7 +76,7 @@ fn a_package_that_loses_during_its_write_leaves_the_disk_before_the_reply() {
     let call = rig.send(&[&parent, &child]);
     assert!(rig.pool.is_empty() && rig.relay(&[&parent, &rescue(50_000, 2).1]));
     assert_eq!(rig.verdict(call).unwrap_err().reason, Reason::InsufficientFee);
-    assert!(rig.disk.is_empty());
+    assert!(rig.is_disk_empty());
 }
 
 #[test]
@@ -91,16 +92,16 @@ fn a_package_that_is_still_on_the_disk_is_not_said_to_be_refused() {
 
     let call = rig.send(&[&parent, &child]);
     assert!(rig.relay(&[&parent, &rescue(50_000, 2).1]));
-    rig.disk.extend(rig.writes[0].changes.iter().map(|(key, it)| (*key, it.clone().unwrap())));
+    rig.disk.apply(rig.writes[0].changes.clone());
     finish_write(&mut rig, Ok(()));
     rig.is_disk_full = true;
     rig.settle();
-    assert!(!rig.replies.contains_key(&call) && !rig.disk.is_empty());
+    assert!(!rig.replies.contains_key(&call) && !rig.is_disk_empty());
     assert_eq!(rig.submit(&[&rescue(90_000, 3).1]).unwrap_err().reason, Reason::StorageFailed);
     rig.is_disk_full = false;
     rig.settle();
     assert_eq!(rig.verdict(call).unwrap_err().reason, Reason::InsufficientFee);
-    assert!(rig.disk.is_empty());
+    assert!(rig.is_disk_empty());
 }
 
 #[test]
@@ -139,20 +140,20 @@ fn a_package_from_a_peer_is_saved_with_its_ancestors_and_a_good_witness() {
 }
 
 #[test]
-fn a_record_ends_24_blocks_after_its_conflict_even_across_restarts() {
+fn a_record_ends_144_blocks_after_its_conflict_even_across_restarts() {
     let (mut rig, (parent, child)) = (rig(), rescue(10_000, 1));
     rig.submit(&[&parent, &child]).unwrap();
     rig.mine(&[&spend(&[coin(0)], 0).build()]);
-    for _ in 0..24 {
+    for _ in 0..144 {
         assert_eq!(rig.state(&child), Some(Conflicted));
         rig.restart();
         rig.mine(&[]);
     }
-    assert!(rig.state(&child).is_none() && rig.disk.is_empty());
+    assert!(rig.state(&child).is_none() && rig.is_disk_empty());
 }
 
 #[test]
-fn the_24_blocks_do_not_count_from_a_conflict_that_was_undone_just_before_a_restart() {
+fn the_144_blocks_do_not_count_from_a_conflict_that_was_undone_just_before_a_restart() {
     let (mut rig, (parent, child)) = (rig(), rescue(10_000, 1));
     rig.submit(&[&parent, &child]).unwrap();
     let rival = spend(&[coin(0)], 0).build();
@@ -160,26 +161,28 @@ fn the_24_blocks_do_not_count_from_a_conflict_that_was_undone_just_before_a_rest
     rig.reorganize(1, &[vec![], vec![]]);
     rig.restart();
     rig.reorganize(0, &[vec![], vec![rival]]);
-    for _ in 0..24 {
+    for _ in 0..144 {
         assert_eq!(rig.state(&child), Some(Conflicted));
         rig.mine(&[]);
     }
-    assert!(rig.state(&child).is_none() && rig.disk.is_empty());
+    assert!(rig.state(&child).is_none() && rig.is_disk_empty());
 }
 
 #[test]
-fn a_confirmed_record_leaves_the_shelf_even_while_it_is_being_abandoned() {
+fn a_record_can_confirm_while_it_is_being_abandoned() {
     let (mut rig, (parent, child)) = (rig(), rescue(10_000, 1));
     rig.submit(&[&parent, &child]).unwrap();
     let abandon = rig.call(Request::Abandon(child.txid()));
     rig.reorganize(0, &[vec![parent.clone(), child.clone()]]);
-    while rig.saved.poll_timeout(true) <= rig.now {
+    while rig.timeout() <= rig.now {
         rig.with(Saved::handle_timeout);
     }
-    assert!(rig.saved.shelf.is_empty() && rig.state(&parent) == Some(Confirmed));
+    assert_eq!(rig.state(&parent), Some(Confirmed));
     rig.sync();
     assert!(matches!(rig.replies[&abandon], Reply::Abandoned(Ok(()))));
-    assert!(rig.state(&parent).is_none() && rig.disk.is_empty());
+    assert!(rig.state(&parent).is_none());
+    (0..144).for_each(|_| rig.mine(&[]));
+    assert!(rig.is_disk_empty());
 }
 
 #[test]
@@ -294,18 +297,113 @@ fn after_a_restart_the_best_go_first_and_the_rest_follow_as_blocks_make_room() {
         assert!(best.iter().all(|tx| rig.pool.contains(&tx.txid())));
         rig.mine(&best.iter().collect::<Vec<_>>());
     }
-    assert!(!rig.events.iter().any(|event| matches!(event.kind, EventKind::Displaced(_))));
+    assert!(!rig.events.iter().any(|event| matches!(event.kind, EventKind::Displaced { .. })));
 }
 
 #[test]
 fn a_damaged_record_stops_the_start() {
     let (mut rig, (parent, child)) = (rig(), rescue(10_000, 1));
     rig.submit(&[&parent, &child]).unwrap();
-    let bytes = &rig.disk[&0];
+    let bytes = &rig.disk.records()[&0];
     for len in 0..bytes.len() {
-        assert!(
-            Saved::load(Default::default(), vec![(0, bytes[..len].to_vec())], &rig.chain, 1)
-                .is_err()
-        );
+        let disk = Arc::new(MemorySaved::from_iter([(0, bytes[..len].to_vec())]));
+        assert!(Saved::load(&rig.settings, disk, &rig.chain, 1).is_err());
     }
+}
+
+#[test]
+fn a_confirmed_payment_is_kept_for_24_blocks_and_a_package_for_144() {
+    let (mut rig, (parent, child)) = (rig(), rescue(10_000, 1));
+    let payment = spend(&[coin(5)], 500).build();
+    rig.submit(&[&payment]).unwrap();
+    let txs = vec![parent.clone(), child.clone()];
+    rig.call(Request::Submit(Submission { txs, max_feerate: None, by_courier: true }));
+    rig.sync();
+    rig.mine(&[&parent, &child, &payment]);
+    for blocks in 0..=144 {
+        assert_eq!(rig.state(&payment).is_some(), blocks < 24);
+        assert_eq!(rig.state(&child).is_some(), blocks < 144);
+        rig.mine(&[]);
+    }
+    assert!(rig.is_disk_empty());
+}
+
+#[test]
+fn a_revived_record_that_is_still_refused_says_so() {
+    let (mut rig, (parent, child)) = (rig(), rescue(10_000, 1));
+    rig.submit(&[&parent, &child]).unwrap();
+    let rival = spend(&[coin(0)], 50_000).build();
+    rig.mine(&[&rival]);
+    assert_eq!(rig.events[2].kind, EventKind::Conflicted { height: 1, by: vec![rival] });
+    rig.reorganize(1, &[vec![], vec![]]);
+    rig.settle();
+    assert_eq!(rig.story(), ["saved", "displaced", "conflicted", "revived", "waiting"]);
+}
+
+#[test]
+fn a_bump_takes_one_write_and_a_crash_cannot_undo_half_of_it() {
+    let (mut rig, (parent, child)) = (rig(), rescue(10_000, 1));
+    rig.submit(&[&parent, &child]).unwrap();
+    let bump = rescue(20_000, 1).1;
+    let call = rig.send(&[&bump]);
+    rig.verdict(call).unwrap();
+    assert_eq!(rig.disk.records().len(), 2, "the old one has yet to be deleted");
+    rig.restart();
+    assert_eq!((rig.state(&child), rig.state(&bump).is_some()), (None, true));
+    rig.settle();
+    assert_eq!(rig.disk.records().len(), 1);
+}
+
+#[test]
+fn the_last_quarter_of_the_quota_is_for_packages_and_a_bump_always_fits() {
+    let mut rig = rig();
+    let payment = |index, fee_sat| spend(&[coin(index)], fee_sat).build();
+    rig.submit(&[&payment(0, 500)]).unwrap();
+    rig.settings.quota_bytes = 4 * rig.saved.stats().open_bytes;
+    rig.restart();
+    rig.settle();
+    let mut is_saved = |tx, by_courier| {
+        let txs = vec![tx];
+        let call = rig.call(Request::Submit(Submission { txs, max_feerate: None, by_courier }));
+        let refusal = rig.verdict(call).err();
+        refusal.inspect(|it| assert_eq!(it.reason, Reason::StorageFailed)).is_none()
+    };
+    assert_eq!([1, 2, 3].map(|index| is_saved(payment(index, 500), false)), [true, true, false]);
+    assert_eq!([4, 5].map(|index| is_saved(payment(index, 500), true)), [true, false]);
+    assert!(is_saved(payment(0, 5_000), false));
+}
+
+#[test]
+fn what_beats_the_going_price_is_saved_and_can_be_spent_although_the_pool_is_full_of_junk() {
+    let mut rig = Rig::new(Limits { max_vbytes: 1_000, ..Limits::default() });
+    let junk = spend(&[coin(9)], 900_000).pad(850).build();
+    assert!(rig.relay(&[&junk]));
+    rig.going_price = Some(FeeRate::new(10, 1));
+    assert_eq!(
+        rig.submit(&[&spend(&[coin(0)], 500).build()]).unwrap_err().shortfall_sat,
+        Some(600)
+    );
+    let parent = spend(&[coin(0)], 2_000).build();
+    let child = spend(&[Utxo::of(&parent, 0)], 2_000).build();
+    rig.submit(&[&parent]).unwrap();
+    rig.submit(&[&child]).unwrap();
+    assert_eq!(rig.status(child.txid()).unwrap().refusal.unwrap().reason, Reason::MempoolMinFee);
+    assert_eq!(rig.saved.tx_kept_out(child.txid(), &rig.pool, &rig.chain), Ok(Some(child.clone())));
+    rig.mine(&[&junk]);
+    assert!(rig.pool.contains(&child.txid()));
+}
+
+#[test]
+fn the_background_pass_brings_back_what_nothing_woke() {
+    let (mut rig, (parent, child)) = (rig(), rescue(10_000, 1));
+    rig.settings.rechecks_per_s = 1;
+    rig.restart();
+    rig.submit(&[&parent, &child]).unwrap();
+    assert!(rig.relay(&[&rescue(11_000, 2).1]));
+    rig.settle();
+    rig.pool.submit(&[spend(&[coin(2)], 12_000).build()], &rig.chain, Options::default()).unwrap();
+    rig.pool.drain_changes();
+    rig.settle();
+    assert!(rig.pool.contains(&child.txid()));
+    assert_eq!(rig.saved.stats().missed_wakeups, 1);
 }

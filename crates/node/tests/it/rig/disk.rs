@@ -1,9 +1,10 @@
 //! The disk that holds a node's saved packages. It can be slow, fail, and lose power.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
-use ferro_node::{Input, StorageError, Write};
+use ferro_node::{Input, MemorySaved, StorageError, Write};
 use ferro_relay::Moment;
 
 /// What the disk does with a write.
@@ -24,7 +25,7 @@ pub struct SavedDisk {
     pub spared_writes: u32,
     /// How long a write takes.
     pub delay: Duration,
-    records: BTreeMap<u64, Vec<u8>>,
+    records: Arc<MemorySaved>,
     queue: VecDeque<(Moment, Write)>,
     /// A write that failed and could not be undone. The next sound write undoes it.
     in_doubt: Option<Write>,
@@ -76,16 +77,11 @@ impl SavedDisk {
     }
 
     /// What a starting node is given.
-    pub fn contents(&self) -> Vec<(u64, Vec<u8>)> {
-        self.records.clone().into_iter().collect()
+    pub fn contents(&self) -> Arc<MemorySaved> {
+        self.records.clone()
     }
 
     fn apply(&mut self, write: Write) {
-        for (key, value) in write.changes {
-            match value {
-                Some(bytes) => self.records.insert(key, bytes),
-                None => self.records.remove(&key),
-            };
-        }
+        self.records.apply(write.changes);
     }
 }

@@ -50,8 +50,14 @@ impl<T> Line<T> {
         }
     }
 
-    pub(super) fn footprint<'a>(&self, txs: impl IntoIterator<Item = &'a Tx>) -> Footprint {
+    /// The footprint of a call with these transactions, that also names `txid`.
+    pub(super) fn footprint<'a>(
+        &self,
+        txs: impl IntoIterator<Item = &'a Tx>,
+        txid: Option<Txid>,
+    ) -> Footprint {
         let mut footprint = Footprint::default();
+        footprint.claims.extend(txid.map(|txid| self.hasher.hash(&txid)));
         for tx in txs {
             footprint.claims.push(self.hasher.hash(&tx.txid()));
             for outpoint in tx.outpoints() {
@@ -60,10 +66,6 @@ impl<T> Line<T> {
             }
         }
         footprint
-    }
-
-    pub(super) fn footprint_of_txid(&self, txid: &Txid) -> Footprint {
-        Footprint { claims: SmallVec::from_elem(self.hasher.hash(txid), 1), ..Footprint::default() }
     }
 
     /// Takes a place, and hands the call back if it may start at once.
@@ -118,7 +120,7 @@ mod tests {
         let other = spend(&[Utxo::genesis(1)], 500);
         let child = spend(&[Utxo::of(&parent, 0), Utxo::genesis(1)], 500);
         let mut line = Line::new(1);
-        let mut enter = |tx: &Tx, name| line.enter(line.footprint([tx]), name);
+        let mut enter = |tx: &Tx, name| line.enter(line.footprint([tx], None), name);
 
         let (first, _) = enter(&parent, "parent").unwrap();
         let (second, _) = enter(&other, "other").unwrap();

@@ -1,0 +1,68 @@
+//! Finding the ancestors that are saved with a record.
+//!
+//! A record keeps its unconfirmed ancestors, so that it can be offered to an empty pool. It also keeps
+//! those that had only just confirmed. A node that sees a reorganization undo these finds them in the
+//! old blocks, but one whose chain data was lost meanwhile never sees those blocks. It could not
+//! broadcast the ancestors again, nor tell whether the new chain conflicts with them.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use ferro_chain::{ChainView, GENESIS_TXID, Tx, Txid};
+use ferro_pool::Pool;
+
+use super::record::Record;
+
+/// A record takes on no ancestors beyond this many transactions. Without a limit, a reorganization
+/// could hang whole blocks on one payment.
+const MAX_TXS_PER_RECORD: usize = 512;
+/// Ancestors with more confirmations than this are taken to be there for good.
+const MAX_CONFIRMATIONS: u32 = 6;
+/// These stop a payment from a wide or heavy family from costing much more than itself.
+const MAX_CONFIRMED_LOOKUPS: usize = 16;
+const MAX_CONFIRMED_BYTES: u32 = 32 << 10;
+
+/// The ancestors of `record` that it lacks and that `source` has, nearest first.
+pub(super) fn missing_from(
+    record: &Record,
+    mut source: impl FnMut(&Txid) -> Option<Tx>,
+) -> Vec<Tx> {
+    let room = MAX_TXS_PER_RECORD.saturating_sub(record.all_txs().count());
+    let mut wanted: VecDeque<Txid> = record.all_txs().flat_map(parents).collect();
+    let (mut found, mut asked) = (Vec::new(), BTreeSet::new());
+    while let Some(txid) = wanted.pop_front().filter(|_| found.len() < room) {
+        // A coinbase goes with its block, and no pool would take it.
+        if record.find(&txid).is_none()
+            && asked.insert(txid)
+            && let Some(tx) = source(&txid).filter(|tx| !tx.is_coinbase())
+        {
+            wanted.extend(parents(&tx));
+            found.push(tx);
+        }
+    }
+    found
+}
+
+/// The ancestors of `record` that confirmed in the last few blocks.
+pub(super) fn recently_confirmed(record: &Record, chain: &dyn ChainView) -> Vec<Tx> {
+    let min_height = (chain.tip().height + 1).saturating_sub(MAX_CONFIRMATIONS);
+    let (mut lookups_left, mut bytes_left) = (MAX_CONFIRMED_LOOKUPS, MAX_CONFIRMED_BYTES);
+    missing_from(record, |txid| {
+        lookups_left = lookups_left.checked_sub(1)?;
+        let tx = chain.confirmed_tx(txid, min_height)?;
+        bytes_left = bytes_left.checked_sub(tx.size())?;
+        Some(tx)
+    })
+}
+
+pub(super) fn pooled_tx(pool: &Pool, txid: &Txid) -> Option<Tx> {
+    pool.tx(pool.key_of(txid)?).cloned()
+}
+
+pub(super) fn find_tx(txs: &[Tx], txid: &Txid) -> Option<Tx> {
+    txs.iter().find(|tx| tx.txid() == *txid).cloned()
+}
+
+/// The txids that `tx` spends from, apart from the genesis coins'.
+pub(super) fn parents(tx: &Tx) -> impl Iterator<Item = Txid> {
+    tx.outpoints().map(|coin| coin.txid).filter(|txid| *txid != *GENESIS_TXID)
+}

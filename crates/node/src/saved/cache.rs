@@ -1,0 +1,184 @@
+//! The records whose transactions stay in memory, which are also those that the courier carries.
+//!
+//! A pooled record shares its transactions with the pool, so it is always here. Of the waiting ones
+//! only the best are. All others are read from the disk when their turn comes.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use ferro_chain::Tx;
+use ferro_chain::table::ShardedMap;
+use ferro_relay::courier::ParcelId;
+
+use super::catalog::{Rank, Slot};
+use super::record::Record;
+
+/// The memory for waiting records: about 15,000 commitments with their children. In tests it is so
+/// little that nearly all are read from the disk.
+const WAITING_BYTES: usize = if cfg!(test) { 2_000 } else { 16 << 20 };
+/// What a record takes beside its transactions.
+const RECORD_OVERHEAD_BYTES: usize = 400;
+
+/// What the other parts of the node must do for its saved packages.
+#[derive(Debug)]
+pub(crate) enum Effect {
+    /// Announce these pooled transactions again.
+    Reoffer(Arc<[Tx]>),
+    /// The same, once the new tip has had time to spread.
+    Remind(Arc<[Tx]>),
+    /// Push toward the builders this package, which beats the going price but is not pooled here.
+    Push(Arc<[Tx]>),
+    /// Send this package to the builders now, and keep it there.
+    Send(ParcelId, Arc<[Tx]>),
+    /// Keep this package at the builders, who may have it already.
+    Resume(ParcelId, Arc<[Tx]>),
+    /// Our pool has taken this package back, so the builders that refuse it may too.
+    Retry(ParcelId),
+    /// Stop looking after this package.
+    Forget(ParcelId),
+    /// A block has come, so ask the builders about the packages that it left.
+    Audit,
+}
+
+/// The open records that are in memory.
+#[derive(Debug)]
+pub(super) struct Cache {
+    held: ShardedMap<Slot, Held>,
+    pooled: BTreeSet<Rank>,
+    waiting: BTreeSet<Rank>,
+    waiting_bytes: usize,
+    parcels_made: u64,
+    effects: VecDeque<Effect>,
+}
+
+#[derive(Debug)]
+struct Held {
+    shown: Shown,
+    parcel: Option<ParcelId>,
+}
+
+/// A record, and what the network is shown of it.
+#[derive(Clone, Debug)]
+pub(super) struct Shown {
+    pub(super) record: Arc<Record>,
+    pub(super) rung: usize,
+    /// The unconfirmed transactions of that rung, with their ancestors.
+    pub(super) txs: Arc<[Tx]>,
+}
+
+impl Cache {
+    pub(super) fn new(seed: u64) -> Self {
+        Self {
+            held: ShardedMap::new(seed),
+            pooled: BTreeSet::new(),
+            waiting: BTreeSet::new(),
+            waiting_bytes: 0,
+            parcels_made: 0,
+            effects: VecDeque::new(),
+        }
+    }
+
+    pub(super) fn get(&self, slot: Slot) -> Option<&Shown> {
+        self.held.get(&slot).map(|held| &held.shown)
+    }
+
+    /// Its name in the courier's hands, if it is there.
+    pub(super) fn parcel(&self, slot: Slot) -> Option<ParcelId> {
+        self.held.get(&slot)?.parcel
+    }
+
+    /// Keeps an open record if it is pooled or among the best, and brings the courier up to date.
+    /// If it `is_news`, the builders are sent it without being asked first.
+    pub(super) fn hold(&mut self, rank: Rank, shown: Shown, is_pooled: bool, is_news: bool) {
+        let old = self.take(rank);
+        let bytes = size_bytes(&shown.record);
+        let is_outranked = self.waiting_bytes + bytes > WAITING_BYTES
+            && self.waiting.last().is_some_and(|worst| *worst < rank);
+        if old.is_none() && !is_pooled && !is_news && is_outranked {
+            return;
+        }
+        let parcel = self.hand_over(old, &shown, is_news);
+        self.held.insert(rank.1, Held { shown, parcel });
+        if is_pooled {
+            self.pooled.insert(rank);
+            return;
+        }
+        self.waiting.insert(rank);
+        self.waiting_bytes += bytes;
+        // The best stays, however large it is.
+        while self.waiting_bytes > WAITING_BYTES
+            && let Some(&worst) = self.waiting.last().filter(|_| self.waiting.len() > 1)
+        {
+            self.release(worst);
+        }
+    }
+
+    /// Lets go of a record, if it is here.
+    pub(super) fn release(&mut self, rank: Rank) {
+        let parcel = self.take(rank).and_then(|held| held.parcel);
+        self.effects.extend(parcel.map(Effect::Forget));
+    }
+
+    /// Takes the new contents of a record, if it is here.
+    pub(super) fn replace(&mut self, rank: Rank, record: &Arc<Record>) {
+        let Some(held) = self.held.get_mut(&rank.1) else { return };
+        let old = std::mem::replace(&mut held.shown.record, record.clone());
+        if self.waiting.contains(&rank) {
+            self.waiting_bytes = self.waiting_bytes + size_bytes(record) - size_bytes(&old);
+        }
+    }
+
+    pub(super) fn best_pooled(&self) -> impl Iterator<Item = &Shown> {
+        self.pooled.iter().filter_map(|(_, slot)| self.get(*slot))
+    }
+
+    pub(super) fn best_waiting(&self) -> impl Iterator<Item = (Slot, &Shown)> {
+        self.waiting.iter().filter_map(|(_, slot)| Some((*slot, self.get(*slot)?)))
+    }
+
+    /// Adds to the effects, which must reach the node in order.
+    pub(super) fn ask_for(&mut self, effects: impl IntoIterator<Item = Effect>) {
+        self.effects.extend(effects);
+    }
+
+    pub(super) fn poll_effect(&mut self) -> Option<Effect> {
+        self.effects.pop_front()
+    }
+
+    fn take(&mut self, rank: Rank) -> Option<Held> {
+        let held = self.held.remove(&rank.1)?;
+        if !self.pooled.remove(&rank) && self.waiting.remove(&rank) {
+            self.waiting_bytes -= size_bytes(&held.shown.record);
+        }
+        Some(held)
+    }
+
+    fn hand_over(&mut self, old: Option<Held>, new: &Shown, is_news: bool) -> Option<ParcelId> {
+        let mut carried = old.and_then(|held| Some((held.parcel?, held.shown)));
+        let is_wanted = new.record.kind().is_by_courier();
+        if let Some((id, _)) = carried.take_if(|(_, old)| old.rung != new.rung || !is_wanted) {
+            self.effects.push_back(Effect::Forget(id));
+        }
+        if !is_wanted {
+            return None;
+        }
+        let (id, is_up_to_date) = match carried {
+            Some((id, old)) => (id, new.txs.iter().all(|tx| old.txs.contains(tx))),
+            None => {
+                self.parcels_made += 1;
+                let priority = new.record.priority_of(new.rung);
+                (ParcelId { priority, serial: self.parcels_made }, false)
+            }
+        };
+        if is_news {
+            self.effects.push_back(Effect::Send(id, new.txs.clone()));
+        } else if !is_up_to_date {
+            self.effects.push_back(Effect::Resume(id, new.txs.clone()));
+        }
+        Some(id)
+    }
+}
+
+fn size_bytes(record: &Record) -> usize {
+    RECORD_OVERHEAD_BYTES + record.all_txs().map(Tx::allocated_bytes).sum::<usize>()
+}

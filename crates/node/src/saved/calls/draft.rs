@@ -1,0 +1,371 @@
+//! The first step of a call: its dry run, and the record that it would save. Nothing changes here.
+
+use ferro_chain::{Tx, Txid};
+use ferro_pool::{Reason, Refusal, Standing};
+use ferro_relay::courier::Priority;
+
+use super::relations::Relations;
+use super::request::{
+    AbandonError, ImportOutcome, LadderSubmission, LadderVerdict, Request, Submission,
+};
+use crate::saved::ancestors::{find_tx, missing_from, parents, pooled_tx, recently_confirmed};
+use crate::saved::catalog::Slot;
+use crate::saved::context::{Context, Tender, worst_chunk};
+use crate::saved::disk::format::{Body, EncodedTxs, Note};
+use crate::saved::fate::{Fate, Outlook, RungOutlook};
+use crate::saved::keeper::Keeper;
+use crate::saved::ladder::choice::choose;
+use crate::saved::ladder::climb::Climb;
+use crate::saved::ladder::vetting::{BadLadder, vet};
+use crate::saved::record::{MAX_RUNGS, Record, RecordKind, Rung, Stamp, Terms};
+use crate::saved::status::{kept_out, latest};
+use crate::saved::transfer::Import;
+use crate::{Reply, StorageError};
+
+/// A record to write, and what to do when it is on disk.
+#[derive(Debug)]
+pub(super) struct Draft {
+    pub body: Body,
+    pub note: Note,
+    pub relations: Relations,
+    pub then: Then,
+}
+
+/// The rest of a call.
+#[derive(Debug)]
+pub(super) enum Then {
+    Admit(Tender),
+    /// Admit the rung to start on, with these ancestors that the pool lacks.
+    Climb(LadderSubmission, Vec<Tx>),
+    Abandon,
+    Import,
+}
+
+/// Where a call's stamp came from.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Stamping {
+    /// From the caller, who is told if something here is later.
+    Given(Stamp),
+    /// From this node's clock. It is raised above anything later, so the call always takes effect.
+    Own(Stamp),
+}
+
+/// Why a call needs no write.
+#[derive(Debug)]
+pub(super) enum Stop {
+    Reply(Box<Reply>),
+    Storage(StorageError),
+}
+
+impl From<Reply> for Stop {
+    fn from(reply: Reply) -> Self {
+        Self::Reply(Box::new(reply))
+    }
+}
+
+impl From<StorageError> for Stop {
+    fn from(error: StorageError) -> Self {
+        Self::Storage(error)
+    }
+}
+
+impl Draft {
+    pub fn of(
+        request: Request,
+        stamping: Stamping,
+        keeper: &mut Keeper,
+        cx: &mut Context<'_>,
+    ) -> Result<Self, Stop> {
+        match request {
+            Request::Submit(submission) => Self::package(submission, stamping, keeper, cx),
+            Request::Ladder(ladder) => Self::ladder(ladder, stamping, keeper, cx),
+            Request::Abandon(txid) => Self::abandonment(txid, stamping, keeper, cx),
+            Request::Import(import) => Self::import(*import, keeper, cx),
+        }
+    }
+
+    /// The wanted record that this one repeats, if it has not ended.
+    pub fn repeated(&self, keeper: &Keeper) -> Option<Slot> {
+        repeated(&self.relations, keeper)
+    }
+
+    fn package(
+        Submission { txs, max_feerate, by_courier }: Submission,
+        stamping: Stamping,
+        keeper: &Keeper,
+        cx: &mut Context<'_>,
+    ) -> Result<Self, Stop> {
+        let ancestors = ancestors_kept_out(&txs, keeper, cx)?;
+        let mut tender = Tender { txs, ancestors, max_feerate, is_verified: false };
+        let accepted = cx.test_tender(&tender).map_err(|it| Reply::Judged(Err(it)))?.accepted;
+        let mut is_verified = true;
+        let members = tender.txs.iter().zip(&accepted.members).map(|(tx, member)| {
+            good_witness(tx, member.standing == Standing::Confirmed, &mut is_verified, cx)
+        });
+        let members = members.collect();
+        let terms = if by_courier { Terms::Package } else { Terms::Payment };
+        let mut record = new_record(stamping, terms, members, &tender.ancestors, cx);
+        record.priority = worst_chunk(&accepted).map(Priority::from).unwrap_or_default();
+        record.is_verified = is_verified;
+        tender.is_verified = has_verified(&record, &tender.txs);
+
+        let relations = relate(&mut record, stamping, keeper, cx)?;
+        let old = repeated(&relations, keeper);
+        // A repeat never takes a package out of the courier's hands.
+        if old.is_some_and(|old| keeper.records.catalog[old].kind == RecordKind::Package) {
+            record.terms = Terms::Package;
+        }
+        let note = old.map(|old| keeper.note(old, cx.chain)).unwrap_or_default();
+        Ok(Self { body: body_of(record, cx), note, relations, then: Then::Admit(tender) })
+    }
+
+    fn ladder(
+        ladder: LadderSubmission,
+        stamping: Stamping,
+        keeper: &Keeper,
+        cx: &mut Context<'_>,
+    ) -> Result<Self, Stop> {
+        if !(1..=MAX_RUNGS).contains(&ladder.children.len()) {
+            return Err(Reply::Ladder(Err(BadLadder::Length)).into());
+        }
+        let refused = |rung, it| Reply::Ladder(Ok(LadderVerdict { rung, verdict: Err(it) }));
+        if ladder.parents.len() >= cx.pool.limits().package_txs {
+            let detail = format!("it has {} parents", ladder.parents.len());
+            return Err(refused(0, Refusal::new(Reason::PackageTooManyTransactions, detail)).into());
+        }
+        let all: Vec<Tx> = ladder.parents.iter().chain(&ladder.children).cloned().collect();
+        let ancestors = ancestors_kept_out(&all, keeper, cx)?;
+        let mut record = ladder_record(&ladder, stamping, &ancestors, cx);
+        let relations = relate(&mut record, stamping, keeper, cx)?;
+        let old = repeated(&relations, keeper);
+        match old {
+            // Some of its rungs may have lost their coins since, so they are not vetted again.
+            Some(old) => {
+                record =
+                    Record { stamp: record.stamp, ..Record::clone(&*keeper.records.get(old)?) };
+                if let Terms::Ladder { deadline_height, .. } = &mut record.terms {
+                    *deadline_height = ladder.deadline_height;
+                }
+            }
+            None => vet_rungs(&mut record, &ladder, &ancestors, cx)?,
+        }
+        let mut note = old.map(|old| keeper.note(old, cx.chain)).unwrap_or_default();
+        let (rung, tender) = first_rung(&record, &mut note, &ladder, &ancestors, cx);
+        cx.test_tender(&tender).map_err(|refusal| refused(rung, refusal))?;
+        Ok(Self {
+            body: body_of(record, cx),
+            note,
+            relations,
+            then: Then::Climb(ladder, ancestors),
+        })
+    }
+
+    fn abandonment(
+        txid: Txid,
+        stamping: Stamping,
+        keeper: &mut Keeper,
+        cx: &mut Context<'_>,
+    ) -> Result<Self, Stop> {
+        // A gateway's abandonment is kept even then: the package may be on its way here.
+        if latest(keeper, txid, cx)?.is_none() && matches!(stamping, Stamping::Own(_)) {
+            return Err(Reply::Abandoned(Err(AbandonError::Unknown)).into());
+        }
+        let terms = Terms::Abandonment { txid: Box::new(txid), height: cx.tip_height() };
+        let mut record = new_record(stamping, terms, Box::default(), &[], cx);
+        let mut holders = keeper.records.named(txid, |_| true);
+        if let Some((_, holder)) = holders.next().transpose()? {
+            record.ancestors =
+                RungOutlook::of(&[txid], &holder, cx.pool, cx.chain).unconfirmed.into();
+        }
+        let relations = relate(&mut record, stamping, keeper, cx)?;
+        let body = Body::new(record, EncodedTxs::default());
+        Ok(Self { body, note: Note::default(), relations, then: Then::Abandon })
+    }
+
+    fn import(import: Import, keeper: &Keeper, cx: &Context<'_>) -> Result<Self, Stop> {
+        let Import { body, mut note } = import;
+        let relations = Relations::of(&body.record, &keeper.records, cx)?;
+        note.is_abandoned |= relations.is_abandoned;
+        let catalog = &keeper.records.catalog;
+        if let Some(old) = relations.repeats.and_then(|old| old.slot(catalog))
+            && (catalog[old].stamp, catalog[old].is_abandoned)
+                >= (body.record.stamp, note.is_abandoned)
+        {
+            return Err(Reply::Imported(ImportOutcome::Known).into());
+        }
+        if relations.is_superseded {
+            return Err(Reply::Imported(ImportOutcome::Superseded).into());
+        }
+        if let Some(climb) = repeated(&relations, keeper).and_then(|old| keeper.ladders.get(old))
+            && climb.progress.least >= note.progress.least
+        {
+            note.progress = climb.progress;
+        }
+        Ok(Self { body, note, relations, then: Then::Import })
+    }
+}
+
+/// The saved ancestors of `txs` that only the floor or the cap keeps out of the pool.
+pub(super) fn ancestors_kept_out(
+    txs: &[Tx],
+    keeper: &Keeper,
+    cx: &Context<'_>,
+) -> Result<Vec<Tx>, StorageError> {
+    let mut found: Vec<Tx> = Vec::new();
+    let is_among = |txs: &[Tx], txid: Txid| txs.iter().any(|tx| tx.txid() == txid);
+    // The pool refuses a longer list at once, and looking through it would be slow.
+    for parent in txs.iter().take(2 * MAX_RUNGS).flat_map(parents) {
+        let family = kept_out(keeper, parent, cx.pool, cx.chain)?;
+        for tx in family {
+            if !is_among(txs, tx.txid()) && !is_among(&found, tx.txid()) {
+                found.push(tx);
+            }
+        }
+    }
+    Ok(found)
+}
+
+/// The rung that a ladder starts on, or its dearest if none is acceptable. Moves `note` there.
+pub(super) fn first_rung(
+    record: &Record,
+    note: &mut Note,
+    ladder: &LadderSubmission,
+    ancestors: &[Tx],
+    cx: &mut Context<'_>,
+) -> (usize, Tender) {
+    let mut climb = Climb::new(record, note.progress).expect("it is a ladder");
+    let outlook = Outlook::of(record, cx.pool, cx.chain);
+    let mut rung = record.rung_count() - 1;
+    match outlook.fate() {
+        Fate::Confirmed { rung: confirmed, .. } => rung = confirmed,
+        Fate::Conflicted => {}
+        Fate::Open => {
+            climb.catch_up(record, cx.pool, cx.tip_height(), cx.clock.now);
+            let choice = choose(&outlook, climb.least(), cx);
+            if choice.is_acceptable {
+                rung = choice.rung;
+                climb.show(rung);
+                note.progress = climb.progress;
+            }
+        }
+    }
+    let tender = rung_tender(ladder, rung, ancestors);
+    (rung, Tender { is_verified: has_verified(record, &tender.txs), ..tender })
+}
+
+fn repeated(relations: &Relations, keeper: &Keeper) -> Option<Slot> {
+    let catalog = &keeper.records.catalog;
+    relations.repeats?.slot(catalog).filter(|slot| catalog[*slot].is_wanted())
+}
+
+/// Finds a record's relations, and settles its stamp.
+fn relate(
+    record: &mut Record,
+    stamping: Stamping,
+    keeper: &Keeper,
+    cx: &Context<'_>,
+) -> Result<Relations, Stop> {
+    loop {
+        let relations = Relations::of(record, &keeper.records, cx)?;
+        match (relations.later_stamp, stamping) {
+            (None, _) => return Ok(relations),
+            (Some(Stamp(later)), Stamping::Own(_)) if later < u64::MAX => {
+                record.stamp = Stamp(later + 1)
+            }
+            (Some(later), _) => return Err(Reply::LaterStamp(later).into()),
+        }
+    }
+}
+
+/// A record with the ancestors that are pooled or among `kept_out`, and as yet no priority.
+fn new_record(
+    (Stamping::Given(stamp) | Stamping::Own(stamp)): Stamping,
+    terms: Terms,
+    members: Box<[Tx]>,
+    kept_out: &[Tx],
+    cx: &Context<'_>,
+) -> Record {
+    let (ancestors, priority) = (Box::default(), Priority::default());
+    let mut record = Record { stamp, terms, members, ancestors, priority, is_verified: true };
+    let source = |txid: &Txid| pooled_tx(cx.pool, txid).or_else(|| find_tx(kept_out, txid));
+    record.ancestors = missing_from(&record, source).into();
+    record
+}
+
+fn ladder_record(
+    ladder: &LadderSubmission,
+    stamping: Stamping,
+    kept_out: &[Tx],
+    cx: &Context<'_>,
+) -> Record {
+    let mut is_verified = true;
+    let mut good = |tx: &Tx| {
+        good_witness(tx, cx.chain.confirmed_height(&tx.txid()).is_some(), &mut is_verified, cx)
+    };
+    let members = ladder.parents.iter().map(&mut good).collect();
+    let rung = |child: &Tx| Rung { child: good(child), priority: Priority::default() };
+    let rungs = ladder.children.iter().map(rung).collect();
+    let terms = Terms::Ladder { rungs, deadline_height: ladder.deadline_height };
+    Record { is_verified, ..new_record(stamping, terms, members, kept_out, cx) }
+}
+
+/// Checks that the pool would take each rung if it paid enough, and that they make a ladder.
+fn vet_rungs(
+    record: &mut Record,
+    ladder: &LadderSubmission,
+    ancestors: &[Tx],
+    cx: &mut Context<'_>,
+) -> Result<(), Stop> {
+    for rung in 0..ladder.children.len() {
+        let answer = match cx.test_tender(&rung_tender(ladder, rung, ancestors)) {
+            Err(refusal) if refusal.reason.is_fee() => continue,
+            Ok(_) => continue,
+            Err(refusal) if rung == 0 => Ok(LadderVerdict { rung, verdict: Err(refusal) }),
+            Err(refusal) => Err(BadLadder::Invalid(rung, Box::new(refusal))),
+        };
+        return Err(Reply::Ladder(answer).into());
+    }
+    let outlook = Outlook::of(record, cx.pool, cx.chain);
+    let priorities = vet(record, &outlook, cx.pool.limits(), cx.chain);
+    let priorities = priorities.map_err(|bad| Reply::Ladder(Err(bad)))?;
+    if let Terms::Ladder { rungs, .. } = &mut record.terms {
+        rungs.iter_mut().zip(&priorities).for_each(|(rung, priority)| rung.priority = *priority);
+    }
+    record.priority = priorities.into_iter().max().unwrap_or_default();
+    Ok(())
+}
+
+/// One rung, with those of `ancestors` that it descends from.
+fn rung_tender(ladder: &LadderSubmission, rung: usize, ancestors: &[Tx]) -> Tender {
+    let mut txs = ladder.package(rung);
+    let (own, mut next) = (txs.len(), 0);
+    while let Some(tx) = txs.get(next).cloned() {
+        for parent in parents(&tx).filter_map(|txid| find_tx(ancestors, &txid)) {
+            txs.extend((!txs.contains(&parent)).then_some(parent));
+        }
+        next += 1;
+    }
+    let ancestors = txs.split_off(own);
+    Tender { txs, ancestors, max_feerate: None, is_verified: false }
+}
+
+/// The version of a member to save. The pool skips one that is confirmed or pooled without looking at
+/// its witness, so the submitted one may be invalid.
+fn good_witness(tx: &Tx, is_confirmed: bool, is_verified: &mut bool, cx: &Context<'_>) -> Tx {
+    if is_confirmed {
+        let confirmed = cx.chain.confirmed_tx(&tx.txid(), 0);
+        *is_verified &= confirmed.is_some();
+        return confirmed.unwrap_or_else(|| tx.clone());
+    }
+    let twin = pooled_tx(cx.pool, &tx.txid());
+    twin.filter(|_| !cx.pool.has_heavier_twin(tx, cx.chain)).unwrap_or_else(|| tx.clone())
+}
+
+fn has_verified(record: &Record, txs: &[Tx]) -> bool {
+    record.is_verified && txs.iter().all(|tx| record.find(&tx.txid()) == Some(tx))
+}
+
+fn body_of(record: Record, cx: &Context<'_>) -> Body {
+    let confirmed_ancestors = EncodedTxs::new(&recently_confirmed(&record, cx.chain));
+    Body::new(record, confirmed_ancestors)
+}

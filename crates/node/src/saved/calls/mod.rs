@@ -1,0 +1,313 @@
+//! The calls that change what is saved: dry run, write, admit, reply.
+//!
+//! Neither the pool nor any record is touched until the disk has synced. So a failed write changes
+//! nothing, and no peer hears of a package that a crash could lose. Many calls are between those steps
+//! at once, and the [`line`] keeps related ones in order.
+
+mod draft;
+mod line;
+mod relations;
+pub(super) mod request;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ferro_chain::Tx;
+use ferro_linearize::FeeRate;
+use ferro_pool::{Accepted, Reason, Refusal};
+use ferro_relay::Moment;
+
+use super::catalog::Entry;
+use super::context::{Context, Tender};
+use super::disk::format::{Note, Serial};
+use super::event::{Ending, EventKind};
+use super::keeper::Keeper;
+use super::record::{RecordKind, Stamp};
+use crate::{CallId, Reply, StorageError, WriteId};
+use draft::{Draft, Stamping, Stop, Then, ancestors_kept_out, first_rung};
+use line::{Line, Ticket};
+use request::{AbandonError, ImportOutcome, LadderVerdict, Request};
+
+/// How long to leave a failing disk alone.
+const RETRY: Duration = Duration::from_secs(1);
+
+/// The calls that have arrived and have not been answered.
+pub(super) struct Calls {
+    line: Line<Waiting>,
+    /// What to do when each unfinished write is done, oldest first.
+    pending: VecDeque<(WriteId, Pending)>,
+    /// Refusals whose records could not be deleted, and when to try again. Only a call that was in
+    /// mid-write when the disk failed can get here.
+    stuck: (Vec<Undoing>, Moment),
+    replies: VecDeque<(CallId, Reply)>,
+    next_serial: Serial,
+    last_own_stamp: Stamp,
+    quota_bytes: u64,
+    /// The size of the records that are being written.
+    writing_bytes: u64,
+}
+
+struct Waiting {
+    id: CallId,
+    request: Request,
+    stamp: Option<Stamp>,
+}
+
+enum Pending {
+    Save(Box<Saving>),
+    Undo(Box<Undoing>),
+}
+
+struct Saving {
+    id: CallId,
+    ticket: Ticket,
+    failure: Failure,
+    entry: Entry,
+    draft: Draft,
+}
+
+/// A package that the pool refused after its write. The refusal promises that nothing is saved, so it
+/// waits until these keys are deleted.
+struct Undoing {
+    id: CallId,
+    reply: Reply,
+    keys: Vec<u64>,
+}
+
+/// Makes the reply by which one kind of call says that the disk failed it.
+type Failure = fn(StorageError) -> Reply;
+
+impl Calls {
+    pub(super) fn new(next_serial: Serial, quota_bytes: u64, seed: u64) -> Self {
+        Self {
+            line: Line::new(seed),
+            pending: VecDeque::new(),
+            stuck: (Vec::new(), Moment::NEVER),
+            replies: VecDeque::new(),
+            next_serial,
+            last_own_stamp: Stamp::default(),
+            quota_bytes,
+            writing_bytes: 0,
+        }
+    }
+
+    pub(super) fn handle_request(
+        &mut self,
+        id: CallId,
+        request: Request,
+        stamp: Option<Stamp>,
+        keeper: &mut Keeper,
+        cx: &mut Context<'_>,
+    ) {
+        let footprint = match &request {
+            Request::Submit(submission) => self.line.footprint(&submission.txs, None),
+            Request::Ladder(it) => self.line.footprint(it.parents.iter().chain(&it.children), None),
+            Request::Abandon(txid) => self.line.footprint([], Some(*txid)),
+            Request::Import(import) => {
+                let record = &import.body.record;
+                self.line.footprint(record.submitted_txs(), record.names().next())
+            }
+        };
+        let ready = self.line.enter(footprint, Waiting { id, request, stamp });
+        self.start_all(ready.into_iter().collect(), keeper, cx);
+    }
+
+    pub(super) fn handle_written(
+        &mut self,
+        id: WriteId,
+        result: Result<(), StorageError>,
+        keeper: &mut Keeper,
+        cx: &mut Context<'_>,
+    ) {
+        let (oldest, pending) = self.pending.pop_front().expect("a write was asked for");
+        assert_eq!(id, oldest, "writes finish in order");
+        let Saving { id, ticket, failure, entry, draft } = match (pending, &result) {
+            (Pending::Save(saving), _) => *saving,
+            (Pending::Undo(it), Ok(())) => return self.replies.push_back((it.id, it.reply)),
+            (Pending::Undo(undoing), Err(_)) => {
+                self.stuck.0.push(*undoing);
+                self.stuck.1 = cx.clock.now + RETRY;
+                return;
+            }
+        };
+        self.writing_bytes -= u64::from(entry.disk_bytes);
+        match result.map(|()| commit(entry, draft, keeper, cx)) {
+            Ok(Ok(reply)) => self.replies.push_back((id, reply)),
+            Ok(Err(reply)) => {
+                self.undo(Undoing { id, reply: *reply, keys: entry.keys().collect() }, keeper)
+            }
+            Err(error @ StorageError::InDoubt(_)) => {
+                self.replies.push_back((id, Reply::InDoubt(error)))
+            }
+            Err(error) => self.replies.push_back((id, failure(error))),
+        }
+        let ready = self.line.leave(ticket);
+        self.start_all(ready.into(), keeper, cx);
+    }
+
+    pub(super) fn handle_timeout(&mut self, keeper: &mut Keeper, now: Moment) {
+        if self.poll_timeout() <= now {
+            let (stuck, _) = std::mem::replace(&mut self.stuck, (Vec::new(), Moment::NEVER));
+            stuck.into_iter().for_each(|undoing| self.undo(undoing, keeper));
+        }
+    }
+
+    pub(super) fn poll_timeout(&self) -> Moment {
+        self.stuck.1
+    }
+
+    pub(super) fn poll_reply(&mut self) -> Option<(CallId, Reply)> {
+        self.replies.pop_front()
+    }
+
+    /// Starts these calls, and those that waited for any that needs no write.
+    fn start_all(
+        &mut self,
+        mut ready: VecDeque<(Ticket, Waiting)>,
+        keeper: &mut Keeper,
+        cx: &mut Context<'_>,
+    ) {
+        while let Some((ticket, Waiting { id, request, stamp })) = ready.pop_front() {
+            let failure = failure_of(&request);
+            let stamping = stamp.map_or_else(|| Stamping::Own(self.own_stamp(cx)), Stamping::Given);
+            let draft = Draft::of(request, stamping, keeper, cx);
+            let reply = match draft.and_then(|draft| self.write(draft, keeper)) {
+                Ok((write, entry, draft)) => {
+                    let saving = Saving { id, ticket, failure, entry, draft };
+                    self.pending.push_back((write, Pending::Save(Box::new(saving))));
+                    continue;
+                }
+                Err(Stop::Reply(reply)) => *reply,
+                Err(Stop::Storage(error)) => failure(error),
+            };
+            self.replies.push_back((id, reply));
+            ready.extend(self.line.leave(ticket));
+        }
+    }
+
+    fn own_stamp(&mut self, cx: &Context<'_>) -> Stamp {
+        self.last_own_stamp = Stamp((self.last_own_stamp.0 + 1).max(cx.clock.unix_ms * 1_000));
+        self.last_own_stamp
+    }
+
+    fn write(
+        &mut self,
+        mut draft: Draft,
+        keeper: &mut Keeper,
+    ) -> Result<(WriteId, Entry, Draft), Stop> {
+        let relations = &draft.relations;
+        let ended = relations.repeats.iter().chain(&relations.supersedes);
+        draft.body.ends = ended.clone().map(|old| old.serial).collect();
+        draft.body.abandons = relations.abandons.iter().map(|old| old.serial).collect();
+        let (serial, bytes) = (self.next_serial, draft.body.encode());
+        let has_note = draft.note != Note::default();
+        let entry = Entry { has_note, ..Entry::new(serial, &draft.body.record, bytes.len()) };
+
+        let catalog = &keeper.records.catalog;
+        let makes_room = ended.filter_map(|old| old.slot(catalog)).any(|it| catalog[it].is_open());
+        if entry.is_wanted() && !draft.note.is_abandoned && !makes_room {
+            self.check_quota(&entry, catalog.stats().open_bytes)?;
+        }
+        self.next_serial.0 += 1;
+        self.writing_bytes += u64::from(entry.disk_bytes);
+        let mut changes = vec![(serial.body_key(), Some(bytes))];
+        changes.extend(has_note.then(|| (serial.note_key(), Some(draft.note.encode()))));
+        Ok((keeper.records.store.write(changes), entry, draft))
+    }
+
+    fn check_quota(&self, entry: &Entry, open_bytes: u64) -> Result<(), StorageError> {
+        let (quota_bytes, whose) = match entry.kind {
+            RecordKind::Payment => (self.quota_bytes / 4 * 3, "payments may use"),
+            _ => (self.quota_bytes, "saved.quota_bytes allows"),
+        };
+        if open_bytes + self.writing_bytes + u64::from(entry.disk_bytes) <= quota_bytes {
+            return Ok(());
+        }
+        Err(StorageError::Failed(format!("open records fill the {quota_bytes} bytes that {whose}")))
+    }
+
+    fn undo(&mut self, undoing: Undoing, keeper: &mut Keeper) {
+        let write =
+            keeper.records.store.write(undoing.keys.iter().map(|key| (*key, None)).collect());
+        self.pending.push_back((write, Pending::Undo(Box::new(undoing))));
+    }
+}
+
+/// Judges a package as a submission would be, and changes nothing.
+pub(super) fn test(
+    txs: Vec<Tx>,
+    max_feerate: Option<FeeRate>,
+    keeper: &Keeper,
+    cx: &mut Context<'_>,
+) -> Result<Accepted, Refusal> {
+    let ancestors = ancestors_kept_out(&txs, keeper, cx).map_err(storage_refusal)?;
+    Ok(cx.test_tender(&Tender { txs, ancestors, max_feerate, is_verified: false })?.accepted)
+}
+
+/// Lets a record that is on disk take effect. Fails, with the reply, if the pool has changed its mind.
+fn commit(
+    entry: Entry,
+    draft: Draft,
+    keeper: &mut Keeper,
+    cx: &mut Context<'_>,
+) -> Result<Reply, Box<Reply>> {
+    let wanted_before = draft.repeated(keeper);
+    let Draft { body, note: written, relations, then } = draft;
+    let (record, mut note) = (Arc::new(body.record), written);
+    let is_submission = matches!(then, Then::Admit(_) | Then::Climb(..));
+    let reply = match then {
+        Then::Admit(tender) => {
+            let verdict = cx.submit_tender(&tender).map(|it| it.accepted);
+            Reply::Judged(Ok(verdict.map_err(|refusal| Reply::Judged(Err(refusal)))?))
+        }
+        Then::Climb(ladder, ancestors) => {
+            // The pool and the tip may have moved during the write. A new ladder was not shown yet,
+            // so no block has passed it over.
+            let climb = wanted_before.and_then(|old| keeper.ladders.get(old));
+            note.progress = climb.map(|climb| climb.progress).unwrap_or_default();
+            let (rung, tender) = first_rung(&record, &mut note, &ladder, &ancestors, cx);
+            let reply = |verdict| Reply::Ladder(Ok(LadderVerdict { rung, verdict }));
+            reply(Ok(cx.submit_tender(&tender).map_err(|refusal| reply(Err(refusal)))?.accepted))
+        }
+        Then::Abandon => Reply::Abandoned(Ok(())),
+        Then::Import => Reply::Imported(ImportOutcome::Saved),
+    };
+    if let Some(old) = wanted_before.filter(|_| note.is_abandoned) {
+        keeper.abandon(old, cx.chain);
+    }
+    let repeats = relations.repeats.and_then(|old| old.slot(&keeper.records.catalog));
+    let slot = keeper.add(entry, &record, note, repeats);
+    if note != written {
+        keeper.records.write_note(slot, note);
+    }
+    keeper.emit(slot, &record, EventKind::Saved);
+    for old in relations.supersedes {
+        if let Some(old) = old.slot(&keeper.records.catalog) {
+            keeper.end(old, keeper.records.get(old).ok().as_deref(), Ending::Superseded);
+        }
+    }
+    for old in relations.abandons {
+        old.slot(&keeper.records.catalog).inspect(|old| keeper.abandon(*old, cx.chain));
+    }
+    // An import waits for its turn, so that the best of many go first.
+    if is_submission {
+        keeper.look(slot, record, true, cx);
+    }
+    Ok(reply)
+}
+
+fn failure_of(request: &Request) -> Failure {
+    match request {
+        Request::Submit(_) => |error| Reply::Judged(Err(storage_refusal(error))),
+        Request::Ladder(_) => |error| {
+            Reply::Ladder(Ok(LadderVerdict { rung: 0, verdict: Err(storage_refusal(error)) }))
+        },
+        Request::Abandon(_) => |error| Reply::Abandoned(Err(AbandonError::Storage(error))),
+        Request::Import(_) => Reply::StorageFailed,
+    }
+}
+
+fn storage_refusal(error: StorageError) -> Refusal {
+    Refusal::new(Reason::StorageFailed, error.to_string())
+}

@@ -1,0 +1,156 @@
+//! How a new record stands to those that are saved: which it repeats, ends or abandons, and which
+//! have later stamps.
+
+use std::collections::BTreeSet;
+
+use ferro_chain::{OutPoint, Tx};
+use ferro_pool::blockers::Subject;
+
+use crate::StorageError;
+use crate::saved::catalog::{Catalog, Entry, Slot};
+use crate::saved::context::Context;
+use crate::saved::disk::format::Serial;
+use crate::saved::fate::Outlook;
+use crate::saved::record::{Record, RecordKind, Stamp};
+use crate::saved::records::Records;
+use crate::saved::supersede::{Party, supersedes};
+
+/// A coin that this many records spend is not worth counting further.
+const CROWD: usize = 8;
+
+/// A record that may end while a write is under way.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Handle {
+    slot: Slot,
+    pub serial: Serial,
+}
+
+/// What saving a record would mean for the others.
+#[derive(Debug, Default)]
+pub(super) struct Relations {
+    /// The record with the same members, whatever its stamp.
+    pub repeats: Option<Handle>,
+    pub supersedes: Vec<Handle>,
+    pub abandons: Vec<Handle>,
+    /// Whether a later record supersedes it.
+    pub is_superseded: bool,
+    /// Whether a later abandonment names one of its members.
+    pub is_abandoned: bool,
+    /// The highest stamp that it would have to pass to have its full effect, unless it does.
+    pub later_stamp: Option<Stamp>,
+}
+
+impl Handle {
+    /// Where the record is, if it has not ended.
+    pub fn slot(self, catalog: &Catalog) -> Option<Slot> {
+        catalog.get(self.slot).filter(|entry| entry.serial == self.serial).map(|_| self.slot)
+    }
+}
+
+impl Relations {
+    pub fn of(record: &Record, records: &Records, cx: &Context<'_>) -> Result<Self, StorageError> {
+        let mut relations = Self::default();
+        relations.find_repeat(record, records)?;
+        if record.kind() == RecordKind::Abandonment {
+            relations.find_holders(record, records)?;
+        } else {
+            relations.find_abandonments(record, records)?;
+            relations.find_rivals(record, records, cx)?;
+        }
+        Ok(relations)
+    }
+
+    fn find_repeat(&mut self, record: &Record, records: &Records) -> Result<(), StorageError> {
+        let id = record.id();
+        let txid = record.names().last().expect("every record has a name");
+        for found in records.named(txid, |entry| entry.id == id) {
+            let (slot, other) = found?;
+            if other.is_same(record) {
+                self.repeats = Some(handle(slot, records));
+                // The same stamp again is the same call again.
+                self.meet(Some(other.stamp).filter(|stamp| *stamp > record.stamp));
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn find_holders(&mut self, record: &Record, records: &Records) -> Result<(), StorageError> {
+        for found in record.names().flat_map(|txid| records.named(txid, Entry::is_wanted)) {
+            let (slot, holder) = found?;
+            if holder.stamp > record.stamp {
+                self.meet(Some(holder.stamp));
+            } else {
+                self.abandons.push(handle(slot, records));
+            }
+        }
+        Ok(())
+    }
+
+    fn find_abandonments(
+        &mut self,
+        record: &Record,
+        records: &Records,
+    ) -> Result<(), StorageError> {
+        let is_later = |it: &Entry| it.kind == RecordKind::Abandonment && it.stamp >= record.stamp;
+        for found in record.names().flat_map(|txid| records.named(txid, is_later)) {
+            self.is_abandoned = true;
+            self.meet(Some(found?.1.stamp));
+        }
+        Ok(())
+    }
+
+    fn find_rivals(
+        &mut self,
+        record: &Record,
+        records: &Records,
+        cx: &Context<'_>,
+    ) -> Result<(), StorageError> {
+        let catalog = &records.catalog;
+        let spenders = |coin: OutPoint| {
+            let is_rival = |it: &Entry| {
+                it.kind != RecordKind::Abandonment && it.state.settled_height().is_none()
+            };
+            catalog.find(Subject::Coin(coin)).filter(move |(_, entry)| is_rival(entry))
+        };
+        let coins = || record.all_txs().flat_map(Tx::outpoints);
+        // Nearly always nobody else spends the coins of its members, and the chain need not be asked.
+        if record.submitted_txs().flat_map(Tx::outpoints).all(|it| spenders(it).next().is_none())
+            && coins().flat_map(spenders).all(|(_, entry)| entry.stamp <= record.stamp)
+        {
+            return Ok(());
+        }
+        let outlook = Outlook::of(record, cx.pool, cx.chain);
+        let new = Party { record, outlook: &outlook };
+        // Whatever it supersedes spends all of its outside coins, so the rarest of them finds those.
+        // In a bump loop with fresh coins, the contested one would find every earlier bump.
+        let inputs = || new.dearest_members().flat_map(Tx::outpoints);
+        let outside = inputs().filter(|coin| new.is_outside(coin));
+        let rarest = outside.min_by_key(|coin| spenders(*coin).take(CROWD).count());
+        let earlier =
+            inputs().filter(|coin| rarest.is_none_or(|it| it == *coin)).flat_map(spenders);
+        let later = coins().flat_map(spenders).filter(|(_, entry)| entry.stamp > record.stamp);
+        for slot in earlier.chain(later).map(|(slot, _)| slot).collect::<BTreeSet<Slot>>() {
+            let other = records.get(slot)?;
+            let old = Party { record: &other, outlook: &Outlook::of(&other, cx.pool, cx.chain) };
+            if other.stamp > record.stamp && supersedes(old, new, cx.chain) {
+                self.is_superseded = true;
+                self.meet(Some(other.stamp));
+            } else if supersedes(new, old, cx.chain) {
+                match other.stamp < record.stamp {
+                    true => self.supersedes.push(handle(slot, records)),
+                    false => self.meet(Some(other.stamp)),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn meet(&mut self, stamp: Option<Stamp>) {
+        self.later_stamp = self.later_stamp.max(stamp);
+    }
+}
+
+fn handle(slot: Slot, records: &Records) -> Handle {
+    Handle { slot, serial: records.catalog[slot].serial }
+}

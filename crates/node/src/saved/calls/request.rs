@@ -1,0 +1,88 @@
+//! The calls that change what is saved, and their answers.
+
+use ferro_chain::{Tx, Txid};
+use ferro_linearize::FeeRate;
+use ferro_pool::{Accepted, Refusal};
+
+use crate::StorageError;
+use crate::saved::transfer::Import;
+
+/// A call that needs the disk.
+#[derive(Debug)]
+pub(crate) enum Request {
+    Submit(Submission),
+    Ladder(LadderSubmission),
+    Abandon(Txid),
+    Import(Box<Import>),
+}
+
+/// A package to save and broadcast.
+#[derive(Clone, Debug)]
+pub struct Submission {
+    /// Its transactions, in any order.
+    pub txs: Vec<Tx>,
+    /// Refuse it if a new transaction by itself pays more than this.
+    pub max_feerate: Option<FeeRate>,
+    /// Whether it also goes straight to the builders, who then see where it came from.
+    pub by_courier: bool,
+}
+
+/// A ladder to save and climb.
+#[derive(Clone, Debug)]
+pub struct LadderSubmission {
+    /// What every rung spends from. They may be left out if they are pooled or confirmed.
+    pub parents: Vec<Tx>,
+    /// The alternative children, cheapest first.
+    pub children: Vec<Tx>,
+    /// The height by which one of them must be in the chain.
+    pub deadline_height: u32,
+}
+
+/// The answer for the rung that a ladder starts on.
+#[derive(Clone, Debug)]
+pub struct LadderVerdict {
+    /// Which child it is. If all are refused, this is the dearest.
+    pub rung: usize,
+    /// The verdict on the parents followed by that child.
+    pub verdict: Result<Accepted, Refusal>,
+}
+
+/// Why a package was not abandoned.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AbandonError {
+    /// No saved package holds the txid.
+    #[error("no saved package holds this transaction")]
+    Unknown,
+    /// The disk failed, and the package is still saved.
+    #[error("storage-failed: {0}")]
+    Storage(StorageError),
+}
+
+/// What became of an imported record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ImportOutcome {
+    /// It is on disk.
+    Saved,
+    /// The node has it already, with this stamp or a later one.
+    Known,
+    /// The node has a later package that ends it.
+    Superseded,
+}
+
+impl ImportOutcome {
+    /// A stable name.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Saved => "saved",
+            Self::Known => "known",
+            Self::Superseded => "superseded",
+        }
+    }
+}
+
+impl LadderSubmission {
+    /// The parents, followed by one child.
+    pub(super) fn package(&self, rung: usize) -> Vec<Tx> {
+        self.parents.iter().chain(self.children.get(rung)).cloned().collect()
+    }
+}

@@ -1,0 +1,310 @@
+//! The little that memory holds of every record, and the index that finds one by txid or by coin.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::{Index, Range};
+
+use ferro_pool::blockers::{Subject, TagIndex};
+use ferro_relay::courier::Priority;
+
+use super::disk::format::Serial;
+use super::record::{PackageId, Record, RecordKind, Stamp};
+
+/// A confirmed payment is kept for no more blocks than this: nobody's deadline hangs on it.
+const PAYMENT_KEEP_BLOCKS: u32 = 24;
+
+/// Every record's [`Entry`].
+#[derive(Debug)]
+pub(super) struct Catalog {
+    entries: Vec<Option<Entry>>,
+    free: Vec<Slot>,
+    /// Each record is filed under its [`subjects`](Record::subjects) for as long as it lasts.
+    index: TagIndex<Slot>,
+    /// Settled records, by how long they are kept and by the height that settled them. One that a
+    /// reorganization has moved stays listed, and is skipped when its turn comes.
+    settled: BTreeMap<(u32, u32), Vec<Slot>>,
+    keep_blocks: u32,
+    stats: SavedStats,
+}
+
+/// A record's place in the catalog. It is used again after the record ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct Slot(u32);
+
+/// Orders records best first.
+pub(super) type Rank = (Reverse<Priority>, Slot);
+
+/// One record, in 48 bytes.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Entry {
+    pub(super) serial: Serial,
+    pub(super) id: PackageId,
+    pub(super) stamp: Stamp,
+    pub(super) priority: Priority,
+    pub(super) disk_bytes: u32,
+    pub(super) kind: RecordKind,
+    pub(super) state: State,
+    /// It follows the chain until blocks end it, and is never offered or shown.
+    pub(super) is_abandoned: bool,
+    pub(super) has_note: bool,
+    pub(super) told: Told,
+    /// Whether only the pool's floor or cap refused it the last time.
+    pub(super) is_under_floor: bool,
+    /// How often in a row it was woken to no effect.
+    pub(super) vain_wakings: u8,
+}
+
+/// Where a record stood when it was last looked at.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum State {
+    /// It has not been offered since it was loaded, imported or revived.
+    Unjudged,
+    /// All that is unconfirmed of it is in the pool.
+    Pooled,
+    /// The pool has dropped or refused some of it.
+    Waiting,
+    /// Its last member confirmed at this height.
+    Confirmed { height: u32 },
+    /// A conflict confirmed at this height, or unseen before it.
+    Conflicted { height: u32 },
+}
+
+/// What clients have heard of a record's being out of the pool.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Told {
+    Nothing,
+    Displaced,
+    Waiting,
+}
+
+/// How many records are in each state. A ladder counts once.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SavedStats {
+    /// Not looked at since a restart, an import or a reorganization.
+    pub unjudged: u64,
+    /// In the pool.
+    pub pooled: u64,
+    /// Out of the pool.
+    pub waiting: u64,
+    /// Confirmed, and kept in case of a reorganization.
+    pub confirmed: u64,
+    /// Conflicted, and kept in case of a reorganization.
+    pub conflicted: u64,
+    /// Abandoned records, and the abandonments themselves.
+    pub abandoned: u64,
+    /// The size on disk of the pooled and waiting records, which is what the quota limits.
+    pub open_bytes: u64,
+    /// How often the background pass has moved a record that nothing had woken.
+    pub missed_wakeups: u64,
+}
+
+impl Entry {
+    pub(super) fn new(serial: Serial, record: &Record, disk_bytes: usize) -> Self {
+        Self {
+            serial,
+            id: record.id(),
+            stamp: record.stamp,
+            priority: record.priority,
+            disk_bytes: u32::try_from(disk_bytes).unwrap_or(u32::MAX),
+            kind: record.kind(),
+            state: State::Unjudged,
+            is_abandoned: false,
+            has_note: false,
+            told: Told::Nothing,
+            is_under_floor: false,
+            vain_wakings: 0,
+        }
+    }
+
+    /// Whether it is a package or ladder that a client still wants.
+    pub(super) fn is_wanted(&self) -> bool {
+        !self.is_abandoned && self.kind != RecordKind::Abandonment
+    }
+
+    /// Whether it belongs in the pool, as far as is known.
+    pub(super) fn is_open(&self) -> bool {
+        self.is_wanted() && self.state.settled_height().is_none()
+    }
+
+    /// The keys that the disk may hold it under.
+    pub(super) fn keys(&self) -> impl Iterator<Item = u64> + use<> {
+        [self.serial.body_key()].into_iter().chain(self.has_note.then_some(self.serial.note_key()))
+    }
+}
+
+impl State {
+    /// The height of the block that decided the record's fate.
+    pub(super) fn settled_height(self) -> Option<u32> {
+        match self {
+            Self::Confirmed { height } | Self::Conflicted { height } => Some(height),
+            _ => None,
+        }
+    }
+}
+
+impl Catalog {
+    pub(super) fn new(keep_blocks: u32, seed: u64) -> Self {
+        Self {
+            entries: Vec::new(),
+            free: Vec::new(),
+            index: TagIndex::new(seed),
+            settled: BTreeMap::new(),
+            keep_blocks,
+            stats: SavedStats::default(),
+        }
+    }
+
+    pub(super) fn insert(&mut self, entry: Entry, record: &Record) -> Slot {
+        let slot = self.free.pop().unwrap_or_else(|| {
+            self.entries.push(None);
+            Slot(u32::try_from(self.entries.len() - 1).expect("memory runs out before the slots"))
+        });
+        self.index.insert(&self.index.tags(record.subjects()), slot);
+        self.count(&entry, 1);
+        self.entries[slot.0 as usize] = Some(entry);
+        slot
+    }
+
+    /// If the record could not be read, its tags stay in the index as strangers.
+    pub(super) fn remove(&mut self, slot: Slot, record: Option<&Record>) -> Entry {
+        let entry = self.entries[slot.0 as usize].take().expect("the slot is in use");
+        self.index.remove(&self.index.tags(record.into_iter().flat_map(Record::subjects)), slot);
+        self.count(&entry, -1);
+        self.free.push(slot);
+        entry
+    }
+
+    /// Files a record under the subjects of its new contents, in place of the old.
+    pub(super) fn reindex(&mut self, slot: Slot, old: Option<&Record>, new: &Record) {
+        self.index.remove(&self.index.tags(old.into_iter().flat_map(Record::subjects)), slot);
+        self.index.insert(&self.index.tags(new.subjects()), slot);
+    }
+
+    /// Changes an entry, in anything but its priority.
+    pub(super) fn update(&mut self, slot: Slot, change: impl FnOnce(&mut Entry)) {
+        let old = self[slot];
+        let mut new = old;
+        change(&mut new);
+        debug_assert_eq!(new.priority, old.priority, "other parts find it by its rank");
+        self.count(&old, -1);
+        self.count(&new, 1);
+        if let Some(term) = self.term(&new).filter(|term| Some(*term) != self.term(&old)) {
+            self.settled.entry(term).or_default().push(slot);
+        }
+        self.entries[slot.0 as usize] = Some(new);
+    }
+
+    pub(super) fn get(&self, slot: Slot) -> Option<&Entry> {
+        self.entries[slot.0 as usize].as_ref()
+    }
+
+    pub(super) fn rank(&self, slot: Slot) -> Rank {
+        (Reverse(self[slot].priority), slot)
+    }
+
+    /// The records that are filed under `subject`, and now and then another.
+    pub(super) fn find(&self, subject: Subject) -> impl Iterator<Item = (Slot, &Entry)> {
+        self.index.find(subject).filter_map(|slot| Some((slot, self.get(slot)?)))
+    }
+
+    /// How many slots there are, in use or not.
+    pub(super) fn slot_count(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// The records in these slots.
+    pub(super) fn range(&self, slots: Range<usize>) -> impl Iterator<Item = (Slot, &Entry)> {
+        let entries = self.entries.iter().enumerate().take(slots.end).skip(slots.start);
+        entries.filter_map(|(at, entry)| Some((Slot(at as u32), entry.as_ref()?)))
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.free.len() == self.entries.len()
+    }
+
+    pub(super) fn stats(&self) -> SavedStats {
+        self.stats
+    }
+
+    /// Whether a record has been settled for so long that it ends.
+    pub(super) fn is_buried(&self, slot: Slot, tip_height: u32) -> bool {
+        self.get(slot).and_then(|it| self.term(it)).is_some_and(|term| has_ended(term, tip_height))
+    }
+
+    /// Whether [`next_buried`](Self::next_buried) has anything to look at.
+    pub(super) fn has_buried(&self, tip_height: u32) -> bool {
+        self.first_ended_term(tip_height).is_some()
+    }
+
+    /// Takes a record that may be buried off the list of settled ones.
+    pub(super) fn next_buried(&mut self, tip_height: u32) -> Option<Slot> {
+        let term = self.first_ended_term(tip_height)?;
+        let slots = self.settled.get_mut(&term)?;
+        let slot = slots.pop();
+        if slots.is_empty() {
+            self.settled.remove(&term);
+        }
+        slot
+    }
+
+    /// The lowest block whose undoing could revive a record, leaving confirmed payments aside.
+    pub(super) fn lowest_revivable_height(&self, tip_height: u32) -> Option<u32> {
+        if self.stats.unjudged > 0 {
+            return Some(tip_height.saturating_sub(self.keep_blocks));
+        }
+        self.first_term(self.keep_blocks).map(|(_, height)| height)
+    }
+
+    /// For how many blocks a settled record is kept, and from which height.
+    fn term(&self, entry: &Entry) -> Option<(u32, u32)> {
+        match (entry.kind, entry.state) {
+            (RecordKind::Payment, State::Confirmed { height }) => {
+                Some((self.payment_keep(), height))
+            }
+            (_, state) => Some((self.keep_blocks, state.settled_height()?)),
+        }
+    }
+
+    fn payment_keep(&self) -> u32 {
+        self.keep_blocks.min(PAYMENT_KEEP_BLOCKS)
+    }
+
+    fn first_term(&self, keep_blocks: u32) -> Option<(u32, u32)> {
+        self.settled.range((keep_blocks, 0)..=(keep_blocks, u32::MAX)).next().map(|(term, _)| *term)
+    }
+
+    fn first_ended_term(&self, tip_height: u32) -> Option<(u32, u32)> {
+        let firsts = [self.payment_keep(), self.keep_blocks].map(|keep| self.first_term(keep));
+        firsts.into_iter().flatten().find(|term| has_ended(*term, tip_height))
+    }
+
+    fn count(&mut self, entry: &Entry, sign: i64) {
+        let stats = &mut self.stats;
+        let count = match entry.state {
+            _ if !entry.is_wanted() => &mut stats.abandoned,
+            State::Unjudged => &mut stats.unjudged,
+            State::Pooled => &mut stats.pooled,
+            State::Waiting => &mut stats.waiting,
+            State::Confirmed { .. } => &mut stats.confirmed,
+            State::Conflicted { .. } => &mut stats.conflicted,
+        };
+        *count = count.strict_add_signed(sign);
+        // Most unjudged records turn out to be settled, and must not use up the quota meanwhile.
+        if entry.is_open() && entry.state != State::Unjudged {
+            stats.open_bytes =
+                stats.open_bytes.strict_add_signed(sign * i64::from(entry.disk_bytes));
+        }
+    }
+}
+
+impl Index<Slot> for Catalog {
+    type Output = Entry;
+
+    fn index(&self, slot: Slot) -> &Entry {
+        self.get(slot).expect("the slot is in use")
+    }
+}
+
+fn has_ended((keep_blocks, settled_height): (u32, u32), tip_height: u32) -> bool {
+    settled_height.saturating_add(keep_blocks) <= tip_height
+}

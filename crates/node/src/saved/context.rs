@@ -1,0 +1,83 @@
+//! What saved packages see of the rest of the node. Every verdict of the pool comes through here.
+
+use ferro_chain::{ChainView, Tx};
+use ferro_linearize::FeeRate;
+use ferro_pool::{Accepted, Bid, BidAccepted, Options, Pool, Refusal};
+use ferro_relay::Clock;
+
+/// The parts of the node that saved packages work on.
+pub(crate) struct Context<'a> {
+    pub(crate) pool: &'a mut Pool,
+    pub(crate) chain: &'a dyn ChainView,
+    pub(crate) clock: Clock,
+    /// Whether the node has caught up with the chain.
+    pub(crate) is_ready: bool,
+    /// Whether this pool's template is a builder's. A relay's says nothing about the next block.
+    pub(crate) is_builder: bool,
+    /// The least feerate that the builders take.
+    pub(crate) going_price: FeeRate,
+}
+
+/// A client's package, as the pool is to judge it.
+#[derive(Clone, Debug)]
+pub(super) struct Tender {
+    pub(super) txs: Vec<Tx>,
+    /// Its ancestors that are saved here, and that the floor keeps out of the pool.
+    pub(super) ancestors: Vec<Tx>,
+    pub(super) max_feerate: Option<FeeRate>,
+    /// Whether these very witnesses have been checked.
+    pub(super) is_verified: bool,
+}
+
+impl Context<'_> {
+    /// Judges a client's package, with a quote if it is refused, and changes nothing.
+    pub(super) fn test_tender(&mut self, tender: &Tender) -> Result<BidAccepted, Refusal> {
+        let (bid, options) = self.terms_of(tender);
+        self.pool.test_bid(bid, self.chain, options)
+    }
+
+    /// The same, and admits it if the pool has room.
+    pub(super) fn submit_tender(&mut self, tender: &Tender) -> Result<BidAccepted, Refusal> {
+        let (bid, options) = self.terms_of(tender);
+        self.pool.submit_bid(bid, self.chain, options)
+    }
+
+    /// Whether the pool or the builders would take saved transactions. It changes nothing.
+    pub(super) fn dry_run(&mut self, txs: &[Tx], quote: bool) -> Result<BidAccepted, Refusal> {
+        let bid = Bid { txs, ancestors: &[], going_price: self.going_price };
+        let options = Options { quote, skip_signatures: true, ..Options::default() };
+        self.pool.test_bid(bid, self.chain, options)
+    }
+
+    /// Offers saved transactions to the pool.
+    pub(super) fn admit(&mut self, txs: &[Tx], is_verified: bool) -> Result<Accepted, Refusal> {
+        let unix_s = self.clock.unix_s().into();
+        let options = Options { unix_s, skip_signatures: is_verified, ..Options::default() };
+        self.pool.submit(txs, self.chain, options)
+    }
+
+    pub(super) fn is_pooled(&self, txs: &[Tx]) -> bool {
+        txs.iter().all(|tx| self.pool.contains(&tx.txid()))
+    }
+
+    pub(super) fn tip_height(&self) -> u32 {
+        self.chain.tip().height
+    }
+
+    fn terms_of<'t>(&self, tender: &'t Tender) -> (Bid<'t>, Options) {
+        let Tender { txs, ancestors, max_feerate, is_verified } = tender;
+        let options = Options {
+            unix_s: self.clock.unix_s().into(),
+            max_feerate: *max_feerate,
+            quote: true,
+            skip_signatures: *is_verified,
+            ..Options::default()
+        };
+        (Bid { txs, ancestors, going_price: self.going_price }, options)
+    }
+}
+
+/// The lowest chunk feerate among the members that are unconfirmed.
+pub(super) fn worst_chunk(accepted: &Accepted) -> Option<FeeRate> {
+    accepted.members.iter().filter_map(|member| member.chunk_feerate).min_by(|a, b| a.cmp_rate(*b))
+}

@@ -1,0 +1,200 @@
+//! Records as the disk holds them.
+//!
+//! Every call that saves something takes the next [`Serial`], and its [`Body`] goes under the key
+//! `2 × serial`. That is rewritten only to add ancestors. What changes more often, and cannot be
+//! learned again from the chain, is in a small [`Note`] under the next key.
+
+use ferro_chain::{BlockHash, ChainView, Tx};
+use ferro_relay::courier::Priority;
+use ferro_relay::wire::{Reader, WireError, Writer};
+
+use crate::saved::record::{MAX_RUNGS, Record, Rung, Stamp, Terms};
+
+/// The first byte of every value.
+const VERSION: u8 = 5;
+/// More members than a package may have, and few enough to count in a byte.
+const MAX_MEMBERS: usize = 255;
+
+/// Numbers the records of one node, in the order of their writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::saved) struct Serial(pub u64);
+
+/// A record, with what only the disk keeps of it.
+#[derive(Debug)]
+pub(in crate::saved) struct Body {
+    pub record: Record,
+    /// Left encoded, so that a reader that has no use for them need not hash them.
+    pub confirmed_ancestors: EncodedTxs,
+    /// The records that this one repeats or supersedes. They are deleted in the background, and a
+    /// start that still finds one deletes it. So a bump takes one sync, and is never half done.
+    pub ends: Vec<Serial>,
+    /// In the same way, the records that this one marks as abandoned.
+    pub abandons: Vec<Serial>,
+}
+
+/// Transactions, one after another.
+#[derive(Clone, Debug, Default)]
+pub(in crate::saved) struct EncodedTxs(pub Vec<u8>);
+
+/// What has happened to a record since it was saved. A record with the default needs none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(in crate::saved) struct Note {
+    pub is_abandoned: bool,
+    /// The block that holds its conflict. The chain knows that a coin is spent, but not since when.
+    pub conflict: Option<(u32, BlockHash)>,
+    pub progress: Progress,
+}
+
+/// How far a ladder has climbed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(in crate::saved) struct Progress {
+    /// The rung that the network is shown.
+    pub shown: u8,
+    /// The lowest rung that will do. One below it is shown only while no other is acceptable.
+    pub least: u8,
+    /// The tip up to which the blocks that passed it over are counted, while that matters.
+    pub counted_height: Option<u32>,
+}
+
+impl Serial {
+    pub fn of_key(key: u64) -> Self {
+        Self(key / 2)
+    }
+
+    pub fn body_key(self) -> u64 {
+        self.0 * 2
+    }
+
+    pub fn note_key(self) -> u64 {
+        self.0 * 2 + 1
+    }
+}
+
+impl Body {
+    /// The body of a record that changes no other.
+    pub fn new(record: Record, confirmed_ancestors: EncodedTxs) -> Self {
+        Self { record, confirmed_ancestors, ends: Vec::new(), abandons: Vec::new() }
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let Self { record, confirmed_ancestors: EncodedTxs(confirmed), ends, abandons } = self;
+        let tx_bytes: usize = record.all_txs().map(|tx| tx.bytes().len() + 4).sum();
+        let mut bytes = Vec::with_capacity(64 + tx_bytes + confirmed.len());
+        bytes.u8(VERSION).u64(record.stamp.0).u32(record.priority.0).flag(record.is_verified);
+        match &record.terms {
+            Terms::Payment => bytes.u8(0),
+            Terms::Package => bytes.u8(1),
+            Terms::Ladder { rungs, deadline_height } => (bytes.u8(2).u32(*deadline_height))
+                .list(rungs, |bytes, rung| bytes.u32(rung.priority.0).tx(&rung.child)),
+            Terms::Abandonment { txid, height } => bytes.u8(3).txid(txid).u32(*height),
+        };
+        bytes.list(&record.members, Writer::tx).list(&record.ancestors, Writer::tx);
+        bytes.varint(confirmed.len() as u64).bytes(confirmed);
+        for serials in [ends, abandons] {
+            bytes.list(serials, |bytes, serial| bytes.varint(serial.0));
+        }
+        bytes
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, WireError> {
+        let mut reader = versioned(bytes)?;
+        let (stamp, priority) = (Stamp(reader.u64()?), Priority(reader.u32()?));
+        let is_verified = reader.flag()?;
+        let terms = read_terms(&mut reader)?;
+        let members: Box<[Tx]> = reader.list(MAX_MEMBERS, Reader::tx)?.into();
+        let is_well_formed = match &terms {
+            Terms::Payment | Terms::Package => !members.is_empty(),
+            Terms::Ladder { rungs, .. } => !rungs.is_empty(),
+            Terms::Abandonment { .. } => members.is_empty(),
+        };
+        if !is_well_formed {
+            return Err(WireError::Invalid("number of members"));
+        }
+        let ancestors = reader.list(usize::MAX, Reader::tx)?.into();
+        let confirmed_ancestors = EncodedTxs::read(&mut reader)?;
+        let mut serials = || reader.list(usize::MAX, |reader| reader.varint().map(Serial));
+        let (ends, abandons) = (serials()?, serials()?);
+        let record = Record { stamp, terms, members, ancestors, priority, is_verified };
+        reader.finish().map(|()| Self { record, confirmed_ancestors, ends, abandons })
+    }
+}
+
+impl EncodedTxs {
+    pub fn new(txs: &[Tx]) -> Self {
+        Self(txs.iter().map(Tx::bytes).collect::<Vec<_>>().concat())
+    }
+
+    /// Reads them from behind their length.
+    pub fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
+        let len = reader.varint()? as usize;
+        Ok(Self(reader.bytes(len)?.to_vec()))
+    }
+
+    /// As many as can be decoded.
+    pub fn decode(&self) -> Vec<Tx> {
+        let mut reader = Reader::new(&self.0);
+        std::iter::from_fn(|| reader.tx().ok()).collect()
+    }
+}
+
+impl Note {
+    /// The height of its conflict, if the block that was there still is.
+    pub fn conflict_height(&self, chain: &dyn ChainView) -> Option<u32> {
+        let (height, hash) = self.conflict?;
+        (chain.hash_at(height) == Some(hash)).then_some(height)
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let Progress { shown, least, counted_height } = self.progress;
+        let mut bytes = Vec::new();
+        bytes.u8(VERSION).flag(self.is_abandoned).flag(self.conflict.is_some());
+        if let Some((height, hash)) = self.conflict {
+            bytes.u32(height).bytes(hash.as_ref());
+        }
+        bytes.u8(shown).u8(least).flag(counted_height.is_some());
+        counted_height.map(|height| bytes.u32(height));
+        bytes
+    }
+
+    /// Decodes the note of a record that has this many rungs.
+    pub fn decode(bytes: &[u8], rung_count: usize) -> Result<Self, WireError> {
+        let mut reader = versioned(bytes)?;
+        let (is_abandoned, conflict) = (reader.flag()?, read_conflict(&mut reader)?);
+        let (shown, least) = (reader.u8()?, reader.u8()?);
+        if usize::from(shown.max(least)) >= rung_count {
+            return Err(WireError::Invalid("rung"));
+        }
+        let counted_height = reader.flag()?.then(|| reader.u32()).transpose()?;
+        let progress = Progress { shown, least, counted_height };
+        reader.finish().map(|()| Self { is_abandoned, conflict, progress })
+    }
+}
+
+pub(super) fn read_conflict(
+    reader: &mut Reader<'_>,
+) -> Result<Option<(u32, BlockHash)>, WireError> {
+    if !reader.flag()? {
+        return Ok(None);
+    }
+    // Both kinds of hash are 32 bytes in wire order.
+    Ok(Some((reader.u32()?, BlockHash::from_raw_hash(reader.txid()?.to_raw_hash()))))
+}
+
+fn versioned(bytes: &[u8]) -> Result<Reader<'_>, WireError> {
+    let mut reader = Reader::new(bytes);
+    if reader.u8()? == VERSION { Ok(reader) } else { Err(WireError::Invalid("version")) }
+}
+
+fn read_terms(reader: &mut Reader<'_>) -> Result<Terms, WireError> {
+    let rung = |it: &mut Reader<'_>| Ok(Rung { priority: Priority(it.u32()?), child: it.tx()? });
+    Ok(match reader.u8()? {
+        0 => Terms::Payment,
+        1 => Terms::Package,
+        2 => Terms::Ladder {
+            deadline_height: reader.u32()?,
+            rungs: reader.list(MAX_RUNGS, rung)?.into(),
+        },
+        3 => Terms::Abandonment { txid: Box::new(reader.txid()?), height: reader.u32()? },
+        _ => return Err(WireError::Invalid("kind of record")),
+    })
+}

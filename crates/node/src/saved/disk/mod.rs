@@ -1,0 +1,9 @@
+//! The records on disk: how they are encoded, read and written.
+
+pub(super) mod format;
+pub(super) mod legacy;
+mod reader;
+mod store;
+
+pub use reader::{MemorySaved, SavedReader};
+pub(super) use store::Store;

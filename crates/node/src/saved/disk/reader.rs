@@ -1,0 +1,62 @@
+//! How a node reads its saved records.
+
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+use std::sync::{Mutex, MutexGuard};
+
+use crate::StorageError;
+
+/// Reads what the node's [`Write`](crate::Write)s have stored.
+///
+/// It must see every write that was reported done, and must not wait for one that is under way: the
+/// node calls it between inputs.
+pub trait SavedReader: Debug + Send + Sync {
+    /// The value under `key`.
+    fn get(&self, key: u64) -> Result<Option<Vec<u8>>, StorageError>;
+
+    /// Shows `visit` every key and value, in the order of the keys.
+    fn scan(&self, visit: &mut dyn FnMut(u64, &[u8])) -> Result<(), StorageError>;
+}
+
+/// Saved records in memory, for tests and the simulator.
+#[derive(Debug, Default)]
+pub struct MemorySaved(Mutex<BTreeMap<u64, Vec<u8>>>);
+
+impl MemorySaved {
+    /// Makes the changes of a [`Write`](crate::Write).
+    pub fn apply(&self, changes: impl IntoIterator<Item = (u64, Option<Vec<u8>>)>) {
+        let mut records = self.lock();
+        for (key, value) in changes {
+            match value {
+                Some(bytes) => records.insert(key, bytes),
+                None => records.remove(&key),
+            };
+        }
+    }
+
+    /// A copy of every key and value.
+    pub fn records(&self) -> BTreeMap<u64, Vec<u8>> {
+        self.lock().clone()
+    }
+
+    fn lock(&self) -> MutexGuard<'_, BTreeMap<u64, Vec<u8>>> {
+        self.0.lock().expect("nothing panics while it holds the lock")
+    }
+}
+
+impl FromIterator<(u64, Vec<u8>)> for MemorySaved {
+    fn from_iter<T: IntoIterator<Item = (u64, Vec<u8>)>>(records: T) -> Self {
+        Self(Mutex::new(records.into_iter().collect()))
+    }
+}
+
+impl SavedReader for MemorySaved {
+    fn get(&self, key: u64) -> Result<Option<Vec<u8>>, StorageError> {
+        Ok(self.lock().get(&key).cloned())
+    }
+
+    fn scan(&self, visit: &mut dyn FnMut(u64, &[u8])) -> Result<(), StorageError> {
+        self.lock().iter().for_each(|(key, bytes)| visit(*key, bytes));
+        Ok(())
+    }
+}

@@ -1,0 +1,150 @@
+//! Keys and bytes on their way to the disk.
+//!
+//! A write that a client waits for goes out at once. The others are chores: notes, added ancestors,
+//! and deleting what has ended. They go out in the background, and are tried again until they succeed.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use ferro_relay::{Clock, Moment};
+
+use super::SavedReader;
+use crate::{StorageError, Write, WriteId};
+
+/// Submissions share the disk with chores, so a block that ends 100,000 records is written in
+/// pieces, one at a time.
+const CHANGES_PER_WRITE: usize = 512;
+/// How long to leave a failing disk alone.
+const RETRY: Duration = Duration::from_secs(1);
+
+/// The disk, seen through the chores that have yet to reach it.
+#[derive(Debug)]
+pub(in crate::saved) struct Store {
+    reader: Arc<dyn SavedReader>,
+    /// The chores. Each stays until it is synced. They are done in order of key, so a record is
+    /// deleted before any later one that lists it as ended.
+    puts: BTreeMap<u64, Arc<[u8]>>,
+    deletions: BTreeSet<u64>,
+    writing: Option<Chores>,
+    not_before: Moment,
+    writes: VecDeque<Write>,
+    next_write: WriteId,
+    /// When the last write failed, if it did.
+    failed_unix_s: Option<u32>,
+}
+
+/// The chores of one write.
+#[derive(Debug)]
+struct Chores {
+    id: WriteId,
+    puts: Vec<(u64, Arc<[u8]>)>,
+    deletions: Vec<u64>,
+}
+
+impl Store {
+    pub fn new(reader: Arc<dyn SavedReader>) -> Self {
+        Self {
+            reader,
+            puts: BTreeMap::new(),
+            deletions: BTreeSet::new(),
+            writing: None,
+            not_before: Moment::START,
+            writes: VecDeque::new(),
+            next_write: WriteId(0),
+            failed_unix_s: None,
+        }
+    }
+
+    pub fn reader(&self) -> &Arc<dyn SavedReader> {
+        &self.reader
+    }
+
+    /// The value under `key`, if a chore has yet to write it.
+    pub fn unwritten(&self, key: u64) -> Option<&Arc<[u8]>> {
+        self.puts.get(&key)
+    }
+
+    pub fn get(&self, key: u64) -> Result<Option<Vec<u8>>, StorageError> {
+        match self.unwritten(key) {
+            Some(bytes) => Ok(Some(bytes.to_vec())),
+            None => self.reader.get(key),
+        }
+    }
+
+    /// Starts a write that a client waits for.
+    pub fn write(&mut self, changes: Vec<(u64, Option<Vec<u8>>)>) -> WriteId {
+        let id = self.next_write;
+        self.next_write.0 += 1;
+        self.writes.push_back(Write { id, changes });
+        id
+    }
+
+    pub fn put_later(&mut self, key: u64, bytes: Vec<u8>) {
+        self.deletions.remove(&key);
+        self.puts.insert(key, bytes.into());
+    }
+
+    /// A key is deleted only after every put that was asked for before this.
+    pub fn delete_later(&mut self, key: u64) {
+        self.puts.remove(&key);
+        self.deletions.insert(key);
+    }
+
+    pub fn start_chores(&mut self, now: Moment) {
+        if self.poll_timeout() > now {
+            return;
+        }
+        // A note has the odd key after its record's, and the two are never parted.
+        let is_taken = |(at, (key, _)): &(usize, (&u64, _))| {
+            *at < CHANGES_PER_WRITE || *at == CHANGES_PER_WRITE && *key % 2 == 1
+        };
+        let puts = self.puts.iter().enumerate().take_while(is_taken);
+        let puts: Vec<_> = puts.map(|(_, (key, bytes))| (*key, bytes.clone())).collect();
+        let room = CHANGES_PER_WRITE.saturating_sub(puts.len());
+        let deletions: Vec<u64> = self.deletions.iter().copied().take(room).collect();
+        let changes = puts.iter().map(|(key, bytes)| (*key, Some(bytes.to_vec())));
+        let id = self.write(changes.chain(deletions.iter().map(|key| (*key, None))).collect());
+        self.writing = Some(Chores { id, puts, deletions });
+    }
+
+    /// Takes the outcome of any write. Returns whether a client waits for that one.
+    pub fn handle_written(
+        &mut self,
+        id: WriteId,
+        result: &Result<(), StorageError>,
+        clock: Clock,
+    ) -> bool {
+        let failed_unix_s = result.is_err().then(|| clock.unix_s());
+        match (std::mem::replace(&mut self.failed_unix_s, failed_unix_s), result) {
+            (None, Err(error)) => tracing::error!(%error, "packages cannot be saved"),
+            (Some(_), Ok(())) => tracing::info!("packages are being saved again"),
+            _ => {}
+        }
+        let Some(chores) = self.writing.take_if(|chores| chores.id == id) else { return true };
+        if result.is_err() {
+            self.not_before = clock.now + RETRY;
+            return false;
+        }
+        for (key, bytes) in chores.puts {
+            if self.puts.get(&key).is_some_and(|wanted| Arc::ptr_eq(wanted, &bytes)) {
+                self.puts.remove(&key);
+            }
+        }
+        chores.deletions.iter().for_each(|key| _ = self.deletions.remove(key));
+        false
+    }
+
+    pub fn poll_write(&mut self) -> Option<Write> {
+        self.writes.pop_front()
+    }
+
+    pub fn poll_timeout(&self) -> Moment {
+        let is_done = self.puts.is_empty() && self.deletions.is_empty();
+        if is_done || self.writing.is_some() { Moment::NEVER } else { self.not_before }
+    }
+
+    pub fn failed_unix_s(&self) -> Option<u32> {
+        self.failed_unix_s
+    }
+}

@@ -1,0 +1,110 @@
+//! What the chain has made of a record. It is always worked out afresh, from the record alone.
+
+use ferro_chain::{ChainView, GENESIS_TXID, OutPoint, Tx, Txid};
+use ferro_pool::Pool;
+use smallvec::SmallVec;
+
+use super::record::Record;
+
+/// What the chain has made of a whole record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Fate {
+    /// Some rung can still confirm.
+    Open,
+    /// The last member of this rung confirmed at this height.
+    Confirmed { rung: usize, height: u32 },
+    /// Every rung, or an ancestor of it, has a conflict in the chain.
+    Conflicted,
+}
+
+/// How each rung of a record stands to the chain.
+#[derive(Debug)]
+pub(super) struct Outlook {
+    pub(super) rungs: SmallVec<[RungOutlook; 1]>,
+}
+
+/// How one rung stands to the chain.
+#[derive(Debug, Default)]
+pub(super) struct RungOutlook {
+    /// Its unconfirmed members, and then the unconfirmed ancestors that the record has.
+    pub(super) unconfirmed: Vec<Tx>,
+    /// The coins of those that the chain has spent otherwise.
+    pub(super) lost_coins: Vec<OutPoint>,
+    /// The parents of those that are neither confirmed nor in the record.
+    pub(super) unknown_parents: Vec<Txid>,
+    /// The height of its last member, if all are confirmed.
+    confirmed_height: Option<u32>,
+}
+
+impl Outlook {
+    pub(super) fn of(record: &Record, pool: &Pool, chain: &dyn ChainView) -> Self {
+        let rung = |rung| RungOutlook::of(&record.txids(rung), record, pool, chain);
+        Self { rungs: (0..record.rung_count()).map(rung).collect() }
+    }
+
+    pub(super) fn fate(&self) -> Fate {
+        let confirmed = |(rung, it): (usize, &RungOutlook)| {
+            Some(Fate::Confirmed { rung, height: it.confirmed_height? })
+        };
+        let is_open = self.rungs.iter().any(RungOutlook::is_open);
+        let otherwise = if is_open { Fate::Open } else { Fate::Conflicted };
+        self.rungs.iter().enumerate().find_map(confirmed).unwrap_or(otherwise)
+    }
+
+    pub(super) fn unknown_parents(&self) -> impl Iterator<Item = Txid> {
+        self.rungs.iter().flat_map(|rung| &rung.unknown_parents).copied()
+    }
+}
+
+impl RungOutlook {
+    /// The outlook of the transactions of `record` that have these txids.
+    pub(super) fn of(txids: &[Txid], record: &Record, pool: &Pool, chain: &dyn ChainView) -> Self {
+        let mut outlook = Self::default();
+        let mut family = SmallVec::<[Txid; 4]>::from_slice(txids);
+        let (mut next, mut last_height, mut is_confirmed) = (0, 0, true);
+        while let Some(txid) = family.get(next).copied() {
+            next += 1;
+            // The pool is in step with the chain, and is the cheaper one to ask.
+            let height = (!pool.contains(&txid)).then(|| chain.confirmed_height(&txid)).flatten();
+            if let Some(height) = height {
+                last_height = last_height.max(height);
+                continue;
+            }
+            is_confirmed = false;
+            let Some(tx) = record.find(&txid) else { continue };
+            outlook.unconfirmed.push(tx.clone());
+            for parent in tx.outpoints().map(|coin| coin.txid) {
+                if !family.contains(&parent) && record.find(&parent).is_some() {
+                    family.push(parent);
+                }
+            }
+        }
+        outlook.confirmed_height = is_confirmed.then_some(last_height);
+        outlook.check_coins(pool, chain);
+        outlook
+    }
+
+    pub(super) fn is_open(&self) -> bool {
+        self.confirmed_height.is_none() && self.lost_coins.is_empty()
+    }
+
+    fn check_coins(&mut self, pool: &Pool, chain: &dyn ChainView) {
+        let is_inside = |coin: &OutPoint| self.unconfirmed.iter().any(|tx| tx.txid() == coin.txid);
+        for tx in &self.unconfirmed {
+            let is_pooled = pool.contains(&tx.txid());
+            for coin in tx.outpoints().filter(|coin| !is_inside(coin)) {
+                if pool.contains(&coin.txid) {
+                    self.unknown_parents.push(coin.txid);
+                } else if is_pooled || chain.coin(&coin).is_some() {
+                    continue;
+                } else if coin.txid == *GENESIS_TXID || chain.confirmed_height(&coin.txid).is_some()
+                {
+                    self.lost_coins.push(coin);
+                } else {
+                    // A coin that the chain never had is no conflict: the chain may be behind.
+                    self.unknown_parents.push(coin.txid);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,374 @@
+//! One look at one record: works out what should be, and makes it so.
+//!
+//! A look needs no reason. It asks the chain for the record's fate, a ladder for its rung, and the pool
+//! to take it, so it comes out right whatever has happened since the last. Everything else only decides
+//! when a record gets one.
+
+use std::sync::Arc;
+
+use ferro_chain::{ChainView, Tx};
+use ferro_pool::blockers::Blockers;
+use ferro_pool::{Reason, Refusal};
+use ferro_relay::courier::Priority;
+
+use super::agenda::Agenda;
+use super::ancestors::{find_tx, missing_from, pooled_tx};
+use super::cache::{Effect, Shown};
+use super::catalog::{Entry, Slot, State, Told};
+use super::context::Context;
+use super::disk::format::Note;
+use super::event::{Ending, Event, EventKind, Events};
+use super::fate::{Fate, Outlook, RungOutlook};
+use super::follower::Follower;
+use super::ladder::Ladders;
+use super::ladder::choice::choose;
+use super::ladder::climb::Climb;
+use super::offer::offer;
+use super::record::{Record, RecordKind, Terms};
+use super::records::Records;
+use crate::StorageError;
+
+/// The records, with all that follows from having them.
+pub(super) struct Keeper {
+    pub(super) records: Records,
+    pub(super) ladders: Ladders,
+    pub(super) agenda: Agenda,
+    pub(super) follower: Follower,
+    pub(super) events: Events,
+    /// See [`SavedSettings::restore`](crate::SavedSettings::restore).
+    pub(super) restores: bool,
+}
+
+/// A record, and how it stands to the chain at this moment.
+pub(super) struct Judged {
+    pub(super) slot: Slot,
+    pub(super) record: Arc<Record>,
+    pub(super) outlook: Outlook,
+}
+
+/// What a look has made of an open record.
+struct Placement {
+    shown: Shown,
+    is_pooled: bool,
+    refusal: Option<Refusal>,
+    /// Whether the builders have yet to be sent this rung.
+    is_news: bool,
+    /// Whether this look put it back in the pool, where it had been before.
+    was_readmitted: bool,
+}
+
+impl Keeper {
+    /// Takes a record that is on disk with `note`, in the place of the one that it repeats, if any.
+    pub(super) fn add(
+        &mut self,
+        entry: Entry,
+        record: &Arc<Record>,
+        note: Note,
+        repeats: Option<Slot>,
+    ) -> Slot {
+        let entry = Entry { is_abandoned: note.is_abandoned, ..entry };
+        let slot = repeats.unwrap_or_else(|| self.records.catalog.insert(entry, record));
+        if repeats.is_some() {
+            self.records.renew(slot, entry, record);
+        }
+        if let Some(climb) = Climb::new(record, note.progress) {
+            self.ladders.set(slot, climb, self.records.catalog[slot].is_open(), None);
+        }
+        if note.is_abandoned {
+            self.withdraw(slot);
+        }
+        self.agenda.make_due(self.records.catalog.rank(slot));
+        slot
+    }
+
+    /// Gives a record a whole look. If it `is_new`, a client has just submitted it.
+    pub(super) fn look(&mut self, slot: Slot, record: Arc<Record>, is_new: bool, cx: &mut Context) {
+        self.agenda.remove(self.records.catalog.rank(slot));
+        match self.judge(slot, record, cx) {
+            Ok(Some(judged)) if self.records.catalog[slot].is_open() => {
+                self.place(judged, is_new, cx)
+            }
+            Ok(_) => {}
+            Err(_) => self.agenda.defer(slot, cx.clock.now),
+        }
+    }
+
+    /// The first half of a look: what the chain says. Returns `None` if that has ended the record.
+    pub(super) fn judge(
+        &mut self,
+        slot: Slot,
+        record: Arc<Record>,
+        cx: &Context<'_>,
+    ) -> Result<Option<Judged>, StorageError> {
+        let judged = self.with_ancestors(slot, record, cx)?;
+        match judged.outlook.fate() {
+            Fate::Open => self.revive(&judged),
+            Fate::Confirmed { rung, height } => {
+                let state = State::Confirmed { height: at_least_made(height, &judged.record) };
+                self.settle(&judged, state, Some(rung), EventKind::Confirmed { height }, cx.chain);
+            }
+            Fate::Conflicted => {
+                let (height, by) = self.conflict(&judged, cx.chain);
+                let state = State::Conflicted { height: at_least_made(height, &judged.record) };
+                self.settle(&judged, state, None, EventKind::Conflicted { height, by }, cx.chain);
+            }
+        }
+        // A node that is behind the chain may be on a branch that has lost.
+        if cx.is_ready && self.records.catalog.is_buried(slot, cx.tip_height()) {
+            self.end(slot, Some(&judged.record), Ending::Buried);
+            return Ok(None);
+        }
+        Ok(Some(judged))
+    }
+
+    /// The second half, for an open record: leaves it in the pool, or waiting for what keeps it out.
+    pub(super) fn place(&mut self, judged: Judged, is_new: bool, cx: &mut Context<'_>) {
+        let Judged { slot, record, mut outlook } = judged;
+        self.agenda.remove(self.records.catalog.rank(slot));
+        let old_rung = self.ladders.shown(slot);
+        let mut blockers = self.review_ladder(slot, &record, &outlook, cx);
+        let rung = self.ladders.shown(slot);
+        let has_climbed = rung != old_rung;
+        let txs: Arc<[Tx]> = outlook.rungs.swap_remove(rung).unconfirmed.into();
+        let was_pooled = cx.is_pooled(&txs);
+        let refusal = match was_pooled {
+            true => None,
+            false => offer(&txs, record.is_verified, &mut blockers, cx),
+        };
+        if !self.restores {
+            blockers = Blockers::default();
+        }
+        if self.ladders.get(slot).is_some_and(|climb| !climb.is_on_top()) {
+            // What its relatives pay is part of its feerate.
+            blockers.add_clusters_around(&txs, cx.pool);
+            blockers.next_block = true;
+        }
+        self.agenda.wait(slot, &blockers, cx.clock.now);
+        if has_climbed {
+            self.emit(slot, &record, EventKind::Climbed { rung });
+            self.records.catalog.update(slot, |entry| entry.told = Told::Nothing);
+        }
+        // It can be out with no refusal, if its admission evicted an older member. The pool's log
+        // then wakes it again.
+        let (is_pooled, is_news) = (was_pooled || cx.is_pooled(&txs), is_new || has_climbed);
+        let was_readmitted = is_pooled && !was_pooled && !is_news;
+        let shown = Shown { record, rung, txs };
+        self.publish(slot, Placement { shown, is_pooled, refusal, is_news, was_readmitted });
+    }
+
+    /// Tells clients that a record is refused, unless they know.
+    pub(super) fn tell_of_refusal(&mut self, slot: Slot, record: &Record, refusal: Refusal) {
+        if self.records.catalog[slot].told != Told::Waiting {
+            self.records.catalog.update(slot, |entry| entry.told = Told::Waiting);
+            self.emit(slot, record, EventKind::Waiting(Box::new(refusal)));
+        }
+    }
+
+    /// Stops offering and showing a record. It stays until blocks end it.
+    pub(super) fn abandon(&mut self, slot: Slot, chain: &dyn ChainView) {
+        if let Ok(record) = self.records.get(slot) {
+            self.emit(slot, &record, EventKind::Ended(Ending::Abandoned));
+        }
+        self.records.catalog.update(slot, |entry| entry.is_abandoned = true);
+        self.withdraw(slot);
+        self.records.write_note(slot, self.note(slot, chain));
+    }
+
+    /// Forgets a record for good. `record` is its contents, if they can be read.
+    pub(super) fn end(&mut self, slot: Slot, record: Option<&Record>, ending: Ending) {
+        if let Some(record) = record {
+            self.emit(slot, record, EventKind::Ended(ending));
+        }
+        self.agenda.remove(self.records.catalog.rank(slot));
+        self.ladders.remove(slot);
+        self.records.remove(slot, record);
+    }
+
+    /// What the note of a record should say now.
+    pub(super) fn note(&self, slot: Slot, chain: &dyn ChainView) -> Note {
+        let entry = &self.records.catalog[slot];
+        let conflict = match entry.state {
+            State::Conflicted { height } => chain.hash_at(height).map(|hash| (height, hash)),
+            _ => None,
+        };
+        let progress = self.ladders.get(slot).map(|climb| climb.progress).unwrap_or_default();
+        Note { is_abandoned: entry.is_abandoned, conflict, progress }
+    }
+
+    /// Notes where a ladder stands, on disk too if that has changed.
+    pub(super) fn set_climb(
+        &mut self,
+        slot: Slot,
+        climb: Climb,
+        feerate: Option<Priority>,
+        chain: &dyn ChainView,
+    ) {
+        let has_moved = self.ladders.get(slot).is_none_or(|old| old.progress != climb.progress);
+        self.ladders.set(slot, climb, self.records.catalog[slot].is_open(), feerate);
+        if has_moved {
+            self.records.write_note(slot, self.note(slot, chain));
+        }
+    }
+
+    pub(super) fn emit(&mut self, slot: Slot, record: &Record, kind: EventKind) {
+        if self.records.catalog[slot].is_wanted() {
+            self.events.push(slot, Event { txids: record.txids(self.ladders.shown(slot)), kind });
+        }
+    }
+
+    /// Judges a record, after saving with it any ancestors that have become unconfirmed.
+    fn with_ancestors(
+        &mut self,
+        slot: Slot,
+        mut record: Arc<Record>,
+        cx: &Context<'_>,
+    ) -> Result<Judged, StorageError> {
+        let mut outlook = Outlook::of(&record, cx.pool, cx.chain);
+        if outlook.unknown_parents().next().is_some() {
+            let once_confirmed = self.records.read(slot)?.confirmed_ancestors.decode();
+            let found = missing_from(&record, |txid| {
+                pooled_tx(cx.pool, txid).or_else(|| {
+                    let tx =
+                        self.follower.undone_tx(txid).or_else(|| find_tx(&once_confirmed, txid));
+                    tx.filter(|_| cx.chain.confirmed_height(txid).is_none())
+                })
+            });
+            if !found.is_empty() {
+                record = self.records.add_ancestors(slot, found)?;
+                outlook = Outlook::of(&record, cx.pool, cx.chain);
+            }
+        }
+        Ok(Judged { slot, record, outlook })
+    }
+
+    /// The height of the block that left a record no rung, and the conflicts that were seen. If that
+    /// block is unknown, the tip is the latest that it can have been.
+    fn conflict(&self, judged: &Judged, chain: &dyn ChainView) -> (u32, Vec<Tx>) {
+        let known = match self.records.catalog[judged.slot].state {
+            State::Conflicted { height } => {
+                Some(height).filter(|it| !self.follower.is_in_doubt(*it))
+            }
+            _ => (self.records.read_note(judged.slot, &judged.record))
+                .and_then(|note| note.conflict_height(chain)),
+        };
+        let mut by = Vec::new();
+        let mut first_conflict = |rung: &RungOutlook| {
+            let spenders = rung.lost_coins.iter().filter_map(|coin| self.follower.spender(coin));
+            let heights = spenders.map(|(height, tx)| {
+                by.extend((!by.contains(tx)).then(|| tx.clone()));
+                height
+            });
+            heights.min()
+        };
+        let seen = judged.outlook.rungs.iter().filter_map(&mut first_conflict).max();
+        let height = known.into_iter().chain(seen).fold(chain.tip().height, u32::min);
+        (height, by)
+    }
+
+    fn settle(
+        &mut self,
+        judged: &Judged,
+        state: State,
+        confirmed_rung: Option<usize>,
+        event: EventKind,
+        chain: &dyn ChainView,
+    ) {
+        let slot = judged.slot;
+        let is_same_rung = confirmed_rung.is_none_or(|rung| rung == self.ladders.shown(slot));
+        if self.records.catalog[slot].state == state && is_same_rung {
+            return;
+        }
+        self.revive(judged);
+        self.records.catalog.update(slot, |entry| entry.state = state);
+        let rank = self.records.catalog.rank(slot);
+        self.agenda.remove(rank);
+        self.records.cache.release(rank);
+        if let Some(mut climb) = self.ladders.get(slot) {
+            climb.settle(confirmed_rung);
+            self.set_climb(slot, climb, None, chain);
+        }
+        if confirmed_rung.is_none() {
+            let note = self.note(slot, chain);
+            if self.records.read_note(slot, &judged.record) != Some(note) {
+                self.records.write_note(slot, note);
+            }
+        }
+        self.emit(slot, &judged.record, event);
+    }
+
+    /// Forgets what the chain had made of a record, if anything.
+    fn revive(&mut self, Judged { slot, record, .. }: &Judged) {
+        if self.records.catalog[*slot].state.settled_height().is_some() {
+            let forget = |it: &mut Entry| (it.state, it.told) = (State::Unjudged, Told::Nothing);
+            self.records.catalog.update(*slot, forget);
+            self.agenda.make_due(self.records.catalog.rank(*slot));
+            self.emit(*slot, record, EventKind::Revived);
+        }
+    }
+
+    /// Takes an abandoned record out of the courier's hands, and stops its ladder.
+    fn withdraw(&mut self, slot: Slot) {
+        self.records.cache.release(self.records.catalog.rank(slot));
+        self.records.catalog.update(slot, |entry| {
+            entry.told = Told::Nothing;
+            if entry.state.settled_height().is_none() {
+                entry.state = State::Unjudged;
+            }
+        });
+        if let Some(climb) = self.ladders.get(slot) {
+            self.ladders.set(slot, climb, false, None);
+        }
+    }
+
+    /// Moves a ladder to the rung that it should show. Returns what keeps out any better one.
+    fn review_ladder(
+        &mut self,
+        slot: Slot,
+        record: &Record,
+        outlook: &Outlook,
+        cx: &mut Context<'_>,
+    ) -> Blockers {
+        let Some(mut climb) = self.ladders.get(slot) else { return Blockers::default() };
+        climb.catch_up(record, cx.pool, cx.tip_height(), cx.clock.now);
+        let choice = choose(outlook, climb.least(), cx);
+        climb.show(choice.rung);
+        let feerate = choice.winning_feerate.filter(|_| !climb.is_on_top());
+        self.set_climb(slot, climb, feerate.map(Priority::from), cx.chain);
+        choice.blockers
+    }
+
+    /// Tells the catalog, the courier, gossip and clients where a look has left a record.
+    fn publish(&mut self, slot: Slot, placement: Placement) {
+        let Placement { shown, is_pooled, refusal, is_news, was_readmitted } = placement;
+        let Records { catalog, cache, .. } = &mut self.records;
+        let (old, state) = (catalog[slot], if is_pooled { State::Pooled } else { State::Waiting });
+        let is_under_floor = refusal.as_ref().is_some_and(|it| it.reason == Reason::MempoolMinFee);
+        catalog.update(slot, |entry| {
+            let is_vain = entry.state == state && !is_news;
+            entry.vain_wakings = if is_vain { entry.vain_wakings.saturating_add(1) } else { 0 };
+            (entry.state, entry.is_under_floor) = (state, is_under_floor);
+            entry.told = if is_pooled { Told::Nothing } else { entry.told };
+        });
+        cache.hold(catalog.rank(slot), shown.clone(), is_pooled, is_news);
+        let is_back = is_pooled && old.told != Told::Nothing;
+        cache.ask_for(cache.parcel(slot).filter(|_| is_back).map(Effect::Retry));
+        // Our peers have heard of it before. They may have dropped it, even while we were down.
+        cache.ask_for(was_readmitted.then(|| Effect::Reoffer(shown.txs.clone())));
+        let is_stranded = is_news && is_under_floor && old.kind == RecordKind::Payment;
+        cache.ask_for(is_stranded.then(|| Effect::Push(shown.txs.clone())));
+        if is_back || was_readmitted {
+            self.emit(slot, &shown.record, EventKind::Restored);
+        }
+        if let Some(refusal) = refusal.filter(|_| !is_pooled) {
+            self.tell_of_refusal(slot, &shown.record, refusal);
+        }
+    }
+}
+
+/// An abandonment must outlast the late calls that it is there to stop, however old its txid is.
+fn at_least_made(settled_height: u32, record: &Record) -> u32 {
+    match record.terms {
+        Terms::Abandonment { height, .. } => height.max(settled_height),
+        _ => settled_height,
+    }
+}

@@ -1,0 +1,79 @@
+//! Which rung to show.
+
+use ferro_chain::Tx;
+use ferro_linearize::FeeRate;
+use ferro_pool::blockers::Blockers;
+use ferro_relay::courier::connected_parts;
+
+use crate::saved::context::{Context, worst_chunk};
+use crate::saved::fate::Outlook;
+
+/// The rung to show, and why.
+#[derive(Debug)]
+pub(in crate::saved) struct Choice {
+    pub rung: usize,
+    pub is_acceptable: bool,
+    /// The feerate of its worst chunk, if that makes the next block.
+    pub winning_feerate: Option<FeeRate>,
+    /// What keeps out the rungs that would be chosen instead.
+    pub blockers: Blockers,
+}
+
+/// Of an open ladder's rungs from `least` up, the cheapest acceptable one that makes the next block.
+/// Failing that, the dearest acceptable one, even below `least`. Failing that too, the one that would
+/// be tried first: the builders' pools may take what this one does not.
+pub(in crate::saved) fn choose(outlook: &Outlook, least: usize, cx: &mut Context<'_>) -> Choice {
+    let open = (0..outlook.rungs.len()).filter(|rung| outlook.rungs[*rung].is_open());
+    let (below, above): (Vec<usize>, Vec<usize>) = open.partition(|rung| *rung < least);
+    let txs = |rung: usize| &outlook.rungs[rung].unconfirmed;
+    let (mut blockers, mut acceptable) = (Blockers::default(), None);
+    for &rung in &above {
+        let Some(feerate) = feerate_if_accepted(txs(rung), &mut blockers, cx) else { continue };
+        if makes_next_block(txs(rung), feerate, cx) {
+            let (winning_feerate, blockers) = (Some(feerate), Blockers::default());
+            return Choice { rung, is_acceptable: true, winning_feerate, blockers };
+        }
+        acceptable = Some(rung);
+    }
+    let mut is_acceptable =
+        |rung: &usize| feerate_if_accepted(txs(*rung), &mut blockers, cx).is_some();
+    let acceptable = acceptable.or_else(|| below.iter().copied().rfind(&mut is_acceptable));
+    let rung = acceptable.or(above.first().or(below.last()).copied()).expect("some rung is open");
+    Choice { rung, is_acceptable: acceptable.is_some(), winning_feerate: None, blockers }
+}
+
+/// A rung that pays more than this makes the next block.
+pub(in crate::saved) fn safe_price(cx: &Context<'_>) -> FeeRate {
+    if cx.is_builder { cx.pool.next_block_feerate() } else { cx.going_price }
+}
+
+/// A builder goes by its own template. A relay's pool may be full of what no builder will take, so it
+/// goes by their price.
+fn makes_next_block(txs: &[Tx], feerate: FeeRate, cx: &Context<'_>) -> bool {
+    if !cx.is_builder {
+        return feerate.cmp_rate(cx.going_price).is_ge();
+    }
+    match txs.iter().map(|tx| cx.pool.key_of(&tx.txid())).collect::<Option<Vec<_>>>() {
+        Some(keys) => keys.into_iter().all(|key| cx.pool.is_in_next_block(key)),
+        None => cx.pool.would_make_next_block(feerate),
+    }
+}
+
+/// The worst chunk that a rung would have, if this pool or the builders would take it.
+fn feerate_if_accepted(
+    txs: &[Tx],
+    blockers: &mut Blockers,
+    cx: &mut Context<'_>,
+) -> Option<FeeRate> {
+    let mut feerates = Vec::new();
+    for part in connected_parts(txs) {
+        match cx.dry_run(&part, false) {
+            Ok(verdict) => feerates.extend(worst_chunk(&verdict.accepted)),
+            Err(refusal) => {
+                blockers.add_refusal(&part, &refusal, cx.pool);
+                return None;
+            }
+        }
+    }
+    feerates.into_iter().min_by(|a, b| a.cmp_rate(*b))
+}

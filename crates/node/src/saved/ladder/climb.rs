@@ -1,0 +1,152 @@
+//! The lowest rung that will do, and all that raises it.
+
+use std::time::Duration;
+
+use ferro_chain::ChainView;
+use ferro_pool::{Pool, Refusal};
+use ferro_relay::Moment;
+use ferro_relay::courier::Receipts;
+
+use crate::saved::disk::format::Progress;
+use crate::saved::record::Record;
+
+/// Only the top rung will do from this many blocks before the deadline.
+const BLOCKS_ON_TOP: u32 = 2;
+/// A rung can overtake the block that made another node climb to it. So a block that comes this soon
+/// after a copy's rung has not passed that rung over.
+const COPY_GRACE: Duration = Duration::from_secs(10);
+
+/// One ladder's place.
+#[derive(Clone, Copy, Debug)]
+pub(in crate::saved) struct Climb {
+    pub progress: Progress,
+    pub deadline_height: u32,
+    top: u8,
+    /// While it follows a copy: where it would be by itself, and until when blocks count from there.
+    own_rung: Option<(u8, Moment)>,
+    /// The highest rung that one builder's word can call for, and the tip for which that holds.
+    lone_reach: Option<(u8, u32)>,
+}
+
+impl Climb {
+    /// `None` if the record is not a ladder.
+    pub fn new(record: &Record, progress: Progress) -> Option<Self> {
+        let (deadline_height, top) = (record.deadline_height()?, record.rung_count() as u8 - 1);
+        Some(Self { progress, deadline_height, top, own_rung: None, lone_reach: None })
+    }
+
+    pub fn shown(&self) -> usize {
+        self.progress.shown.into()
+    }
+
+    pub fn least(&self) -> usize {
+        self.progress.least.into()
+    }
+
+    pub fn rung_count(&self) -> usize {
+        usize::from(self.top) + 1
+    }
+
+    pub fn is_on_top(&self) -> bool {
+        self.progress.shown == self.top
+    }
+
+    /// Takes account of the blocks since the last look, the deadline, and its own rungs in the pool.
+    pub fn catch_up(&mut self, record: &Record, pool: &Pool, tip_height: u32, now: Moment) {
+        let counted_height = self.progress.counted_height.replace(tip_height);
+        let passed = counted_height.map_or(0, |height| tip_height.saturating_sub(height));
+        let passed = u8::try_from(passed).unwrap_or(u8::MAX);
+        self.own_rung.take_if(|(_, until)| *until <= now);
+        let reached = match &mut self.own_rung {
+            Some((own, _)) => {
+                *own = own.saturating_add(passed);
+                *own
+            }
+            None => self.progress.shown.saturating_add(passed),
+        };
+        self.raise(reached);
+        if tip_height.saturating_add(BLOCKS_ON_TOP) >= self.deadline_height {
+            self.raise(self.top);
+        }
+        if let Some(rung) = record.rungs().iter().position(|it| pool.contains(&it.child.txid())) {
+            self.follow_copy(rung as u8, now);
+        }
+    }
+
+    /// Shows this rung from now on.
+    pub fn show(&mut self, rung: usize) {
+        self.progress.shown = rung as u8;
+        if rung > self.least() {
+            (self.progress.least, self.own_rung) = (rung as u8, None);
+        }
+        // On top there is nothing to count, and so no note to write for each block.
+        if self.is_on_top() {
+            self.progress.counted_height = None;
+        }
+    }
+
+    /// The chain has settled the ladder, so blocks no longer pass it over.
+    pub fn settle(&mut self, confirmed_rung: Option<usize>) {
+        if let Some(rung) = confirmed_rung {
+            (self.progress.shown, self.progress.least) = (rung as u8, rung as u8);
+        }
+        (self.progress.counted_height, self.own_rung) = (None, None);
+    }
+
+    /// Climbs when so many builders ask for more that 95% of them cannot hold the rung, and only as
+    /// far as it takes for that many to. The rest can lie as they like.
+    ///
+    /// Among fewer than 20, one builder is that many, and its lie looks just like a pin that only it
+    /// holds. So what no other builder confirms is paid only halfway to the top for each block.
+    pub fn heed_builders(
+        &mut self,
+        record: &Record,
+        receipts: &Receipts,
+        builder_count: usize,
+        chain: &dyn ChainView,
+        now: Moment,
+    ) {
+        let rungs = record.rungs();
+        let fees_sat: Vec<_> =
+            rungs.iter().map(|rung| record.fee_sat(&rung.child, chain)).collect();
+        let (shown, mut asked) = (self.shown(), Vec::new());
+        // A price that no rung meets is ignored. Climbing would only cost more once the pin is gone.
+        let rung_to_pay = |refusal: &Refusal| {
+            let needed_sat = fees_sat[shown]?.saturating_add(refusal.shortfall_sat.unwrap_or(1));
+            fees_sat.iter().position(|fee_sat| fee_sat.is_some_and(|it| it >= needed_sat))
+        };
+        for (_, refusal) in receipts.refusing.iter().filter(|(_, it)| it.reason.is_fee()) {
+            // One builder's word will do here: it cannot name a rung that nobody has shown.
+            match rungs.iter().rposition(|rung| refusal.conflicts.contains(&rung.child.txid())) {
+                Some(own) if own > shown => self.follow_copy(own as u8, now),
+                _ => asked.extend(rung_to_pay(refusal).map(|rung| rung as u8)),
+            }
+        }
+        asked.sort_unstable_by(|a, b| b.cmp(a));
+        let is_rash = (2..20).contains(&builder_count)
+            && asked.first().is_some_and(|most| *most > self.lone_reach(chain.tip().height));
+        let ignored = builder_count / 20 + usize::from(is_rash);
+        if let Some(&rung) = asked.get(ignored).filter(|rung| **rung > self.progress.least) {
+            (self.progress.least, self.own_rung) = (rung, None);
+        }
+    }
+
+    /// The network already has this rung, from another node or by hand. It is no rival.
+    fn follow_copy(&mut self, rung: u8, now: Moment) {
+        if rung > self.progress.least {
+            let own = self.own_rung.filter(|(_, until)| now < *until).map(|(own, _)| own);
+            self.own_rung = Some((own.unwrap_or(self.progress.least), now + COPY_GRACE));
+            self.progress.least = rung;
+        }
+    }
+
+    fn raise(&mut self, rung: u8) {
+        self.progress.least = self.progress.least.max(rung.min(self.top));
+    }
+
+    /// Halfway to the top, from where it stood when it was first asked at this tip.
+    fn lone_reach(&mut self, tip_height: u32) -> u8 {
+        self.lone_reach.take_if(|(_, height)| *height != tip_height);
+        self.lone_reach.get_or_insert(((self.progress.shown + self.top).div_ceil(2), tip_height)).0
+    }
+}

@@ -1,0 +1,152 @@
+//! Fills the catalog from the disk, at a start. No record is judged yet, so this costs no more than
+//! decoding them.
+
+use std::sync::Arc;
+
+use ferro_chain::ChainView;
+use ferro_relay::wire::WireError;
+
+use super::catalog::{Entry, Slot};
+use super::disk::format::{Body, Note, Serial};
+use super::disk::legacy::{self, OldRecord};
+use super::event::Ending;
+use super::keeper::Keeper;
+use crate::StorageError;
+
+/// Saved records that cannot be read. The node refuses to start rather than skip one.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LoadError {
+    /// The store failed.
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    /// The store gave bytes that are not a record.
+    #[error(
+        "the saved package under key {key} is damaged, or was written by another version: {cause}"
+    )]
+    Damaged {
+        /// Its key in the store.
+        key: u64,
+        /// What is wrong with it.
+        cause: WireError,
+    },
+}
+
+struct Loader<'a> {
+    keeper: &'a mut Keeper,
+    /// The last record, until it is known whether a note follows it.
+    last: Option<Unfinished>,
+    /// Every record so far, in order.
+    slots: Vec<(Serial, Slot)>,
+    ended: Vec<Slot>,
+    abandoned: Vec<Slot>,
+}
+
+enum Unfinished {
+    Current(Entry, Box<Body>, Note),
+    /// A package, or the rungs of a ladder so far.
+    Old(Vec<OldRecord>),
+}
+
+/// Returns the first serial that is free.
+pub(super) fn load(keeper: &mut Keeper, chain: &dyn ChainView) -> Result<Serial, LoadError> {
+    let reader = keeper.records.store.reader().clone();
+    let mut loader =
+        Loader { keeper, last: None, slots: Vec::new(), ended: Vec::new(), abandoned: Vec::new() };
+    let (mut result, mut next_serial) = (Ok(()), Serial(0));
+    reader.scan(&mut |key, bytes| {
+        next_serial = Serial(Serial::of_key(key).0 + 1);
+        if result.is_ok() {
+            result = loader.take(key, bytes).map_err(|cause| LoadError::Damaged { key, cause });
+        }
+    })?;
+    loader.finish_last();
+    loader.finish_chores(chain);
+    result.map(|()| next_serial)
+}
+
+impl Loader<'_> {
+    fn take(&mut self, key: u64, bytes: &[u8]) -> Result<(), WireError> {
+        let (serial, is_old) = (Serial::of_key(key), legacy::is_old(bytes));
+        if key == serial.body_key() && is_old {
+            self.take_old(OldRecord::decode(serial, bytes)?);
+            return Ok(());
+        }
+        if key == serial.body_key() {
+            self.finish_last();
+            let body = Body::decode(bytes)?;
+            let entry = Entry::new(serial, &body.record, bytes.len());
+            self.last = Some(Unfinished::Current(entry, Box::new(body), Note::default()));
+            return Ok(());
+        }
+        match &mut self.last {
+            Some(Unfinished::Current(entry, body, note)) if entry.serial == serial && !is_old => {
+                (*note, entry.has_note) = (Note::decode(bytes, body.record.rung_count())?, true);
+                return Ok(());
+            }
+            Some(Unfinished::Old(rungs)) if is_old => {
+                if let Some(rung) = rungs.last_mut().filter(|rung| rung.serial == serial) {
+                    rung.apply_note(bytes)?;
+                }
+            }
+            _ => {}
+        }
+        self.keeper.records.store.delete_later(key);
+        Ok(())
+    }
+
+    fn take_old(&mut self, old: OldRecord) {
+        if old.new_serial() == old.serial {
+            self.finish_last();
+            self.last = Some(Unfinished::Old(vec![old]));
+            return;
+        }
+        // A higher rung. If its ladder is not being read, an earlier start has converted that.
+        self.keeper.records.store.delete_later(old.serial.body_key());
+        if let Some(Unfinished::Old(rungs)) = &mut self.last
+            && rungs[0].serial == old.new_serial()
+        {
+            rungs.push(old);
+        }
+    }
+
+    fn finish_last(&mut self) {
+        let (entry, body, note) = match self.last.take() {
+            None => return,
+            Some(Unfinished::Current(entry, body, note)) => (entry, *body, note),
+            Some(Unfinished::Old(rungs)) => {
+                let (serial, (body, note)) = (rungs[0].serial, legacy::convert(&rungs));
+                let (store, bytes) = (&mut self.keeper.records.store, body.encode());
+                let has_note = note != Note::default();
+                let entry = Entry { has_note, ..Entry::new(serial, &body.record, bytes.len()) };
+                store.put_later(serial.body_key(), bytes);
+                if has_note {
+                    store.put_later(serial.note_key(), note.encode());
+                }
+                (entry, body, note)
+            }
+        };
+        let slot_of = |serial: &Serial| {
+            Some(self.slots[self.slots.binary_search_by_key(serial, |it| it.0).ok()?].1)
+        };
+        self.ended.extend(body.ends.iter().filter_map(slot_of));
+        self.abandoned.extend(body.abandons.iter().filter_map(slot_of));
+        self.slots.push((entry.serial, self.keeper.add(entry, &Arc::new(body.record), note, None)));
+    }
+
+    /// Does what a later record says was done to an earlier, if the last run did not get to it.
+    fn finish_chores(self, chain: &dyn ChainView) {
+        for slot in self.abandoned {
+            if !self.keeper.records.catalog[slot].is_abandoned {
+                self.keeper.abandon(slot, chain);
+            }
+        }
+        for slot in self.ended {
+            if self.keeper.records.catalog.get(slot).is_some() {
+                let record = self.keeper.records.get(slot).ok();
+                self.keeper.end(slot, record.as_deref(), Ending::Superseded);
+            }
+        }
+        // That is old news, and wrong for a record that was only repeated.
+        self.keeper.events.drain().for_each(drop);
+    }
+}

@@ -1,0 +1,73 @@
+//! Gets as much of a record into the pool as the pool's rules allow.
+
+use std::collections::BTreeSet;
+
+use ferro_chain::{Tx, Txid};
+use ferro_pool::Refusal;
+use ferro_pool::blockers::Blockers;
+use ferro_relay::courier::connected_parts;
+
+use super::ancestors::parents;
+use super::context::Context;
+
+/// Offers the unconfirmed transactions of a record. Returns the first refusal, and adds to `blockers`
+/// whatever keeps any of them out.
+pub(super) fn offer(
+    txs: &[Tx],
+    is_verified: bool,
+    blockers: &mut Blockers,
+    cx: &mut Context<'_>,
+) -> Option<Refusal> {
+    let mut first_refusal = None;
+    // Parts that no unconfirmed transaction joins do not wait for each other.
+    for part in connected_parts(txs) {
+        if cx.is_pooled(&part) {
+            continue;
+        }
+        let Err(refusal) = cx.admit(&part, is_verified) else { continue };
+        blockers.add_refusal(&part, &refusal, cx.pool);
+        if !refusal.reason.is_fee() && part.len() > 1 {
+            offer_in_pieces(&part, is_verified, blockers, cx);
+        }
+        first_refusal.get_or_insert(refusal);
+    }
+    first_refusal
+}
+
+/// Offers each transaction with only its own ancestors, parents first.
+///
+/// Some records fit no pool as a whole. One member may have evicted another, or a reorganization may
+/// have undone ancestors that are too many, of another version, or held apart by a relative lock time.
+/// These have to confirm in turns, and if nobody else has the first of them, the rest would wait for
+/// ever.
+fn offer_in_pieces(txs: &[Tx], is_verified: bool, blockers: &mut Blockers, cx: &mut Context<'_>) {
+    let mut untried: BTreeSet<Txid> = txs.iter().map(Tx::txid).collect();
+    // Those that lack only fee, which a child may pay. The descendants of any other are never tried.
+    let mut underpaid: Vec<Tx> = Vec::new();
+    let mut barred: BTreeSet<Txid> = BTreeSet::new();
+    while let Some(tx) = txs.iter().find(|tx| {
+        untried.contains(&tx.txid()) && parents(tx).all(|parent| !untried.contains(&parent))
+    }) {
+        untried.remove(&tx.txid());
+        if cx.pool.contains(&tx.txid()) {
+            continue;
+        }
+        if parents(tx).any(|parent| barred.contains(&parent)) {
+            barred.insert(tx.txid());
+            continue;
+        }
+        let mut piece = vec![tx.clone()];
+        for ancestor in underpaid.iter().rev().filter(|it| !cx.pool.contains(&it.txid())) {
+            if piece.iter().flat_map(parents).any(|parent| parent == ancestor.txid()) {
+                piece.push(ancestor.clone());
+            }
+        }
+        let Err(refusal) = cx.admit(&piece, is_verified) else { continue };
+        blockers.add_refusal(&piece, &refusal, cx.pool);
+        if refusal.reason.is_fee() {
+            underpaid.push(tx.clone());
+        } else {
+            barred.insert(tx.txid());
+        }
+    }
+}

@@ -1,0 +1,22 @@
+//! Choices about saved packages.
+
+/// Choices about saved packages.
+#[derive(Clone, Debug, serde::Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SavedSettings {
+    /// Whether a package that the pool drops is offered again. Turn it off only to see what that
+    /// defence is worth: without it, a displaced package waits for the next restart.
+    pub restore: bool,
+    /// A record ends this many blocks after it is confirmed or conflicted.
+    pub keep_blocks: u32,
+    /// The most disk that open records may take. The last quarter is for packages and ladders.
+    pub quota_bytes: u64,
+    /// How many waiting records and ladders are tried each second although nothing has woken them.
+    pub rechecks_per_s: u32,
+}
+
+impl Default for SavedSettings {
+    fn default() -> Self {
+        Self { restore: true, keep_blocks: 144, quota_bytes: 8 << 30, rechecks_per_s: 256 }
+    }
+}

@@ -1,0 +1,155 @@
+//! Stamps, and records that go from one node to another.
+
+use rand::SeedableRng;
+use rand::seq::SliceRandom;
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+use crate::saved::PackageState::{Conflicted, Pooled, Waiting};
+use crate::{Digests, Import, ImportOutcome, LadderSubmission, Listed, Listing, Query, RecordKind};
+
+impl Rig {
+    fn stamped(&mut self, stamp: u64, request: Request) -> Reply {
+        let call = self.call_stamped(request, Some(Stamp(stamp)));
+        self.settle();
+        self.replies.remove(&call).unwrap()
+    }
+
+    fn list(&self, query: Query, count: usize) -> Vec<Listed> {
+        let mut listing = Listing::new(query, count);
+        while !self.saved.list(&mut listing, &self.chain).unwrap() {}
+        listing.into_page()
+    }
+
+    fn exports(&self) -> Vec<Vec<u8>> {
+        let export = |listed: &Listed| listed.export().unwrap().unwrap().bytes;
+        self.list(Query::default(), 100).iter().map(export).collect()
+    }
+
+    fn import(&mut self, bytes: &[u8]) -> ImportOutcome {
+        let call = self.call(Request::Import(Box::new(Import::decode(bytes).unwrap())));
+        self.settle();
+        let Some(Reply::Imported(outcome)) = self.replies.remove(&call) else {
+            panic!("no outcome")
+        };
+        outcome
+    }
+
+    fn digests(&self) -> Vec<u64> {
+        let mut digests = Digests::new(4, Stamp(u64::MAX));
+        while !self.saved.digest(&mut digests) {}
+        digests.digests
+    }
+}
+
+fn rig() -> Rig {
+    Rig::new(Limits::default())
+}
+
+fn package(fee_sat: u64) -> Request {
+    let txs = <[Tx; 2]>::from(rescue(fee_sat, 1)).into();
+    Request::Submit(Submission { txs, max_feerate: None, by_courier: true })
+}
+
+#[test]
+fn an_abandonment_stops_a_package_that_arrives_late_and_not_one_that_is_later() {
+    let (mut rig, child) = (rig(), rescue(10_000, 1).1);
+    assert!(matches!(rig.stamped(20, Request::Abandon(child.txid())), Reply::Abandoned(Ok(()))));
+    rig.restart();
+    assert!(matches!(rig.stamped(10, package(10_000)), Reply::LaterStamp(Stamp(20))));
+    assert!(rig.pool.is_empty() && rig.state(&child).is_none());
+    assert!(matches!(rig.stamped(30, package(10_000)), Reply::Judged(Ok(_))));
+    assert!(matches!(
+        rig.stamped(25, Request::Abandon(child.txid())),
+        Reply::LaterStamp(Stamp(30))
+    ));
+    assert_eq!(rig.state(&child), Some(Pooled));
+}
+
+#[test]
+fn a_call_without_a_stamp_is_the_latest_whatever_the_clock_says() {
+    let (mut rig, (parent, child)) = (rig(), rescue(10_000, 1));
+    rig.stamped(1 << 60, package(10_000));
+    rig.submit(&[&parent, &rescue(20_000, 1).1]).unwrap();
+    assert!(rig.state(&child).is_none());
+    assert_eq!(rig.status(parent.txid()).unwrap().stamp, Stamp((1 << 60) + 1));
+}
+
+#[test]
+fn nodes_that_import_the_same_records_in_any_order_end_up_alike() {
+    let [first, bump, other] =
+        [(10_000, 1), (20_000, 1), (5_000, 2)].map(|(fee, it)| rescue(fee, it).1);
+    let ladder = LadderSubmission {
+        parents: vec![rescue(0, 1).0],
+        children: vec![other.clone(), rescue(9_000, 2).1],
+        deadline_height: 50,
+    };
+    let calls = [
+        Request::Ladder(ladder),
+        package(10_000),
+        package(10_000),
+        package(20_000),
+        Request::Abandon(bump.txid()),
+    ];
+    let (mut home, mut exports) = (rig(), Vec::new());
+    for (stamp, request) in (1..).zip(calls) {
+        home.stamped(stamp, request);
+        exports.extend(home.exports());
+    }
+    for seed in 0..30 {
+        let mut away = rig();
+        exports.shuffle(&mut ChaCha8Rng::seed_from_u64(seed));
+        exports.iter().for_each(|bytes| _ = away.import(bytes));
+        away.restart();
+        away.settle();
+        assert_eq!(away.digests(), home.digests(), "seed {seed}");
+        assert_eq!([&first, &bump, &other].map(|tx| away.state(tx)), [None, None, Some(Pooled)]);
+        assert!(exports.iter().all(|bytes| away.import(bytes) != ImportOutcome::Saved));
+    }
+}
+
+#[test]
+fn an_import_is_saved_although_the_pool_refuses_it() {
+    let (mut home, mut away) = (rig(), rig());
+    home.stamped(1, package(10_000));
+    assert!(away.relay(&[&spend(&[coin(0)], 90_000).build()]));
+    assert_eq!(away.import(&home.exports()[0]), ImportOutcome::Saved);
+    assert_eq!(away.state(&rescue(10_000, 1).1), Some(Waiting));
+}
+
+#[test]
+fn an_imported_record_ends_with_the_same_block_as_its_original() {
+    let (mut home, mut away, child) = (rig(), rig(), rescue(10_000, 1).1);
+    home.stamped(1, package(10_000));
+    let rival = spend(&[coin(0)], 0).build();
+    for rig in [&mut home, &mut away] {
+        rig.mine(&[&rival]);
+        (0..143).for_each(|_| rig.mine(&[]));
+    }
+    let export = home.exports().remove(0);
+    away.import(&export);
+    assert_eq!(away.state(&child), Some(Conflicted));
+    away.mine(&[]);
+    assert!(away.is_disk_empty());
+    away.import(&export);
+    assert!(away.is_disk_empty());
+}
+
+#[test]
+fn pages_have_abandonments_first_and_then_the_best() {
+    let mut rig = rig();
+    let txs =
+        Vec::from_iter((0..9).map(|it| spend(&[coin(it)], 500 + 100 * u64::from(it)).build()));
+    txs.iter().for_each(|tx| _ = rig.submit(&[tx]).unwrap());
+    rig.call(Request::Abandon(txs[8].txid()));
+    rig.settle();
+    let mut all: Vec<Listed> = Vec::new();
+    for _ in 0..4 {
+        all.extend(
+            rig.list(Query { after: all.last().map(|it| it.cursor), ..Query::default() }, 3),
+        );
+    }
+    let txids = all.iter().map(|listed| listed.export().unwrap().unwrap().txids[0]);
+    assert!(txids.eq([8, 7, 6, 5, 4, 3, 2, 1, 0, 8].map(|index| txs[index].txid())));
+    assert_eq!((all[0].kind, all[9].state), (RecordKind::Abandonment, None));
+}

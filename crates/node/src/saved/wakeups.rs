@@ -1,0 +1,144 @@
+//! What makes a record due for a look: changes in the pool, blocks, and the builders' answers.
+
+use std::sync::Arc;
+
+use ferro_chain::{Tx, Txid};
+use ferro_pool::blockers::Subject;
+use ferro_pool::{Change, Pool, RemoveCause};
+use ferro_relay::Moment;
+use ferro_relay::courier::{News, Priority, Receipts};
+use smallvec::SmallVec;
+
+use super::cache::Effect;
+use super::catalog::{Slot, State, Told};
+use super::context::Context;
+use super::event::EventKind;
+use super::follower::BlockContents;
+use super::keeper::Keeper;
+
+/// After this many looks in a row that changed nothing, a record no longer answers each change at once.
+const PROMPT_WAKINGS: u8 = 4;
+/// How many records are announced again after a block. A node with more has paid too little for the
+/// rest, and announcing them all every minute would be a flood.
+const REOFFERS_PER_BLOCK: usize = 64;
+
+type Slots = SmallVec<[Slot; 4]>;
+
+pub(super) fn pool_changed(keeper: &mut Keeper, change: &Change, pool: &Pool, now: Moment) {
+    let mut woken = Slots::new();
+    keeper.agenda.handle_change(change, pool, |slot| woken.push(slot));
+    match change {
+        Change::Added { tx, .. } => {
+            // What waits for its own txids and coins is in the catalog already, and is not filed twice.
+            let catalog = &keeper.records.catalog;
+            if catalog.stats().waiting > 0 || keeper.ladders.nearest_deadline().is_some() {
+                let mut found = Slots::new();
+                pool.subjects_of(change, |it| found.extend(catalog.find(it).map(|it| it.0)));
+                found.iter().for_each(|slot| note_rival(keeper, *slot, tx));
+                woken.extend(found);
+            }
+        }
+        // The block tells of the one, and the other half of the swap follows the other.
+        Change::Removed { cause: RemoveCause::Confirmed | RemoveCause::WitnessSwapped, .. } => {}
+        Change::Removed { tx, .. } => {
+            let holders = keeper.records.catalog.find(Subject::Tx(tx.txid())).map(|it| it.0);
+            for slot in holders.collect::<Slots>() {
+                note_departure(keeper, slot, tx.txid());
+                woken.push(slot);
+            }
+        }
+    }
+    woken.into_iter().for_each(|slot| wake(keeper, slot, now));
+}
+
+/// Follows the chain to the tip of `cx`. Both lists are lowest block first.
+pub(super) fn tip_changed(
+    keeper: &mut Keeper,
+    undone: Vec<Arc<dyn BlockContents>>,
+    connected: Vec<Arc<dyn BlockContents>>,
+    cx: &Context<'_>,
+) {
+    keeper.follower.handle_tip_change(undone, connected, cx.tip_height());
+    keeper.agenda.handle_block();
+}
+
+/// The records have caught up with a new tip. If it passed over our best, they may never have arrived.
+pub(super) fn tip_followed(keeper: &mut Keeper, cx: &Context<'_>) {
+    let (catalog, cache) = (&keeper.records.catalog, &keeper.records.cache);
+    let pooled = cache.best_pooled().take(REOFFERS_PER_BLOCK);
+    let mut effects: Vec<Effect> = pooled.map(|it| Effect::Remind(it.txs.clone())).collect();
+    for (slot, shown) in cache.best_waiting().take(REOFFERS_PER_BLOCK) {
+        let beats_price = shown.record.priority_of(shown.rung) >= Priority::from(cx.going_price);
+        if catalog[slot].is_under_floor && beats_price {
+            effects.push(Effect::Push(shown.txs.clone()));
+        }
+    }
+    keeper.records.cache.ask_for(effects.into_iter().chain([Effect::Audit]));
+}
+
+/// Takes the courier's news of a package, with all that the builders now say about it.
+pub(super) fn builders_answered(
+    keeper: &mut Keeper,
+    news: News,
+    receipts: &Receipts,
+    builder_count: usize,
+    cx: &Context<'_>,
+) {
+    let (catalog, cache) = (&keeper.records.catalog, &keeper.records.cache);
+    let mut holders = catalog.find(Subject::Tx(news.txid)).map(|(slot, _)| slot);
+    let Some(slot) = holders.find(|slot| cache.parcel(*slot) == Some(news.id)) else { return };
+    let Some(record) = cache.get(slot).map(|shown| shown.record.clone()) else { return };
+    drop(holders);
+    let Some((builder, refusal)) = news.refusal else {
+        return keeper.emit(slot, &record, EventKind::Delivered);
+    };
+    keeper.emit(slot, &record, EventKind::BuilderRefused(builder, Box::new(refusal)));
+    if let Some(mut climb) = keeper.ladders.get(slot) {
+        let least = climb.least();
+        climb.heed_builders(&record, receipts, builder_count, cx.chain, cx.clock.now);
+        keeper.set_climb(slot, climb, None, cx.chain);
+        // The look also puts it back among those that a higher price wakes.
+        if climb.least() > least {
+            keeper.agenda.make_due(keeper.records.catalog.rank(slot));
+        } else {
+            keeper.agenda.defer(slot, cx.clock.now);
+        }
+    }
+}
+
+/// Gives a record a look, if a change in the pool can matter to it.
+fn wake(keeper: &mut Keeper, slot: Slot, now: Moment) {
+    let entry = &keeper.records.catalog[slot];
+    let can_climb = || keeper.ladders.get(slot).is_some_and(|climb| !climb.is_on_top());
+    if !keeper.restores || !entry.is_open() || entry.state != State::Waiting && !can_climb() {
+        return;
+    }
+    if entry.vain_wakings < PROMPT_WAKINGS {
+        keeper.agenda.make_due(keeper.records.catalog.rank(slot));
+    } else {
+        keeper.agenda.defer(slot, now);
+    }
+}
+
+/// A transaction that this record may be showing has left the pool.
+fn note_departure(keeper: &mut Keeper, slot: Slot, txid: Txid) {
+    let shown = keeper.records.cache.get(slot);
+    let Some(shown) = shown.filter(|it| it.txs.iter().any(|tx| tx.txid() == txid)) else { return };
+    let record = shown.record.clone();
+    if keeper.records.catalog[slot].state == State::Pooled {
+        keeper.records.catalog.update(slot, |entry| {
+            (entry.state, entry.told, entry.vain_wakings) = (State::Waiting, Told::Displaced, 0);
+        });
+        keeper.emit(slot, &record, EventKind::Displaced { txid, by: Vec::new() });
+    }
+}
+
+/// `tx` has entered the pool. If it has just displaced this record, the event is to say so.
+fn note_rival(keeper: &mut Keeper, slot: Slot, tx: &Tx) {
+    let Some(rivals) = keeper.events.rivals_mut(slot) else { return };
+    let Some(shown) = keeper.records.cache.get(slot) else { return };
+    let is_own = shown.txs.iter().any(|own| own.txid() == tx.txid());
+    if !is_own && !rivals.contains(tx) {
+        rivals.push(tx.clone());
+    }
+}
