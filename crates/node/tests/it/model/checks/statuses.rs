@@ -24,7 +24,7 @@ impl History {
             };
             let record = &self.records.all[at];
             let status = status.filter(|it| record.rungs.iter().any(|r| r.is_named(&it.txids)));
-            self.records.all[at].presence = self.check_status(record, status)?;
+            self.records.all[at].presence = self.check_status(record, status.map(|it| *it))?;
         }
         Ok(())
     }
