@@ -19,6 +19,7 @@ use super::id::{Fingerprint, prefix_of, sat_per_kvb};
 use super::inventory::{Inventory, TIP_SETTLES};
 use super::listing::Listing;
 use super::message::{GossipMessage, MAX_ITEMS, Offer};
+use super::pacer::Pacer;
 use super::requests::REQUEST_BYTES;
 use super::slots::{PerPeer, Slot, SlotSet};
 use crate::Moment;
@@ -35,6 +36,7 @@ const FLOOD_BYTES: (u64, u64) = (5 << 20, 2 << 20);
 pub(super) struct Announcer {
     /// What the pool has accepted since the last tick.
     backlog: Vec<TxKey>,
+    pacer: Pacer,
     /// What was under some neighbours' floors just after a block, which is about to lower them, and
     /// which neighbours.
     under_floors: Vec<(Listing, SlotSet)>,
@@ -61,6 +63,7 @@ impl Announcer {
     pub(super) fn new(now: Moment) -> Self {
         Self {
             backlog: Vec::new(),
+            pacer: Pacer::new(now),
             under_floors: Vec::new(),
             stranded: Vec::new(),
             reminders: Vec::new(),
@@ -79,7 +82,10 @@ impl Announcer {
     }
 
     pub(super) fn is_busy(&self) -> bool {
-        !self.backlog.is_empty() || !self.under_floors.is_empty() || !self.stranded.is_empty()
+        !self.backlog.is_empty()
+            || self.pacer.is_busy()
+            || !self.under_floors.is_empty()
+            || !self.stranded.is_empty()
     }
 
     pub(super) fn handle_pool_change(&mut self, change: &Change, inventory: &mut Inventory) {
@@ -131,7 +137,7 @@ impl Announcer {
             }
         }
         let everyone = self.told_floors.slots();
-        let listings = self.take_listings(cx.pool);
+        let listings = self.take_listings(cx.pool, cx.clock.now);
         let floor_of = |slot| (common.neighbours[slot].floor_sat_per_kvb, slot);
         let mut floors: Vec<(u64, Slot)> = everyone.iter().map(floor_of).collect();
         floors.sort_unstable();
@@ -176,11 +182,13 @@ impl Announcer {
     }
 
     /// All that is to be offered and to whom, best first.
-    fn take_listings(&mut self, pool: &Pool) -> Vec<(Listing, SlotSet)> {
+    fn take_listings(&mut self, pool: &Pool, now: Moment) -> Vec<(Listing, SlotSet)> {
         let mut listings = std::mem::take(&mut self.under_floors);
         pool.prefetch_entries(self.backlog.iter().copied());
         let fresh = self.backlog.drain(..).filter_map(|key| Listing::of(key, pool));
-        listings.extend(fresh.map(|listing| (listing, self.told_floors.slots())));
+        let mut due: Vec<_> = fresh.filter_map(|it| self.pacer.admit(it, pool, now)).collect();
+        self.pacer.release(pool, now, &mut due);
+        listings.extend(due.into_iter().map(|listing| (listing, self.told_floors.slots())));
         listings.sort_by_key(|(listing, _)| Reverse(listing.sat_per_kvb));
         listings
     }
