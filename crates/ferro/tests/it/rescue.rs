@@ -11,7 +11,7 @@ fn every_builder_gives_a_receipt() {
     let package = rescue(0, 1, 10_000);
     network[5].accept(&package);
 
-    let all_holding = json!({"total": 3, "holding": 3, "refusing": []});
+    let all_holding = json!({"asked": true, "total": 3, "holding": 3, "refusing": []});
     until("three receipts", || network[5].status(&package[1])["builders"] == all_holding);
     assert!(network[..3].iter().all(|builder| builder.holds(&package)));
 }

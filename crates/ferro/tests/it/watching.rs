@@ -68,7 +68,7 @@ fn events_tell_a_packages_story_across_dropped_connections() {
     node.start();
     let mut events = Events::open(node, &ours, Some(&events.last_id));
     assert_eq!(events.next("missed")["reason"], "restarted");
-    node.mine(24);
+    node.mine(144);
     assert_eq!(events.next("ended")["reason"], "buried");
 
     // An open stream does not keep a node from stopping.
