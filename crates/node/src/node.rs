@@ -139,9 +139,7 @@ impl Node {
                 self.drive_blocks(|blocks, context| blocks.finish(outcome, context))
             }
             Input::JobDone(JobOutcome::Assembled(block)) => self.handle_assembled(block),
-            Input::JobDone(JobOutcome::Verified(outcome)) => {
-                self.intake.handle_verified(outcome, &mut self.pool);
-            }
+            Input::JobDone(JobOutcome::Verified(outcome)) => self.handle_verified(outcome),
             Input::JobDone(JobOutcome::Fork(outcome)) => {
                 self.forks.handle_read(outcome, &mut self.intake, &self.pool);
             }

@@ -1,7 +1,7 @@
 //! Remote packages: the intake judges them, and its verdicts go back to whoever received them.
 
 use ferro_relay::forks::Forks;
-use ferro_relay::intake::{Context, Intake, Origin};
+use ferro_relay::intake::{Context, Intake, Origin, SignatureOutcome};
 
 use crate::{Job, Node, Output};
 
@@ -44,7 +44,16 @@ impl Node {
         }
     }
 
+    pub(crate) fn handle_verified(&mut self, outcome: SignatureOutcome) {
+        for token in self.intake.handle_verified(outcome, &mut self.pool) {
+            self.drive_saved(|saved, cx| saved.handle_verified(token, cx));
+        }
+    }
+
     pub(crate) fn start_signature_jobs(&mut self) {
+        while let Some((token, check)) = self.saved.poll_check() {
+            self.intake.verify(token, check);
+        }
         while let Some(job) = self.intake.poll_job() {
             self.outputs.push_back(Output::Job(Job::Verify(job)));
         }

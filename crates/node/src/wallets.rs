@@ -64,8 +64,7 @@ impl Node {
 
     pub(crate) fn handle_test(&mut self, id: CallId, txs: Vec<Tx>, max_feerate: Option<FeeRate>) {
         self.courier.keep_warm(self.clock.now);
-        let verdict = self.drive_saved(|saved, cx| saved.test(txs, max_feerate, cx));
-        self.reply(id, Reply::Judged(verdict));
+        self.drive_saved(|saved, cx| saved.handle_test(id, txs, max_feerate, cx));
     }
 
     pub(crate) fn handle_status(&mut self, id: CallId, txid: Txid) {

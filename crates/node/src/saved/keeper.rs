@@ -15,6 +15,7 @@ use super::agenda::Agenda;
 use super::ancestors::{find_tx, missing_from, pooled_tx};
 use super::cache::{Effect, Shown};
 use super::catalog::{Entry, Slot, State, Told};
+use super::checks::Checks;
 use super::context::Context;
 use super::disk::format::Note;
 use super::event::{Ending, Event, EventKind, Events};
@@ -28,6 +29,10 @@ use super::record::{Record, RecordKind, Terms};
 use super::records::Records;
 use crate::StorageError;
 
+/// The records whose signatures are being verified at once. A million imports must not queue ahead of
+/// every call and every peer.
+const MAX_CHECKS: usize = 32;
+
 /// The records, with all that follows from having them.
 pub(super) struct Keeper {
     pub(super) records: Records,
@@ -35,6 +40,7 @@ pub(super) struct Keeper {
     pub(super) agenda: Agenda,
     pub(super) follower: Follower,
     pub(super) events: Events,
+    pub(super) checks: Checks<Slot>,
     /// See [`SavedSettings::restore`](crate::SavedSettings::restore).
     pub(super) restores: bool,
 }
@@ -125,6 +131,10 @@ impl Keeper {
     pub(super) fn place(&mut self, judged: Judged, is_new: bool, cx: &mut Context<'_>) {
         let Judged { slot, record, mut outlook } = judged;
         self.agenda.remove(self.records.catalog.rank(slot));
+        // A client's call has just had its signatures verified.
+        if !record.is_verified && !is_new && self.awaits_check(slot, &outlook, cx) {
+            return;
+        }
         let old_rung = self.ladders.shown(slot);
         let mut blockers = self.review_ladder(slot, &record, &outlook, cx);
         let rung = self.ladders.shown(slot);
@@ -214,6 +224,17 @@ impl Keeper {
         if self.records.catalog[slot].is_wanted() {
             self.events.push(slot, Event { txids: record.txids(self.ladders.shown(slot)), kind });
         }
+    }
+
+    /// Has any signatures verified that the pool would ask for. The record then gets another look.
+    fn awaits_check(&mut self, slot: Slot, outlook: &Outlook, cx: &Context<'_>) -> bool {
+        let txs: Vec<Tx> = outlook.rungs.iter().flat_map(|rung| rung.unconfirmed.clone()).collect();
+        match cx.pool.signature_check(&txs, cx.chain) {
+            None => return false,
+            Some(check) if self.checks.len() < MAX_CHECKS => self.checks.push(check, slot),
+            Some(_) => self.agenda.defer(slot, cx.clock.now),
+        }
+        true
     }
 
     /// Judges a record, after saving with it any ancestors that have become unconfirmed.

@@ -14,6 +14,7 @@
 //! | [`records`] | Those three, in step. |
 //! | [`ladder`] | Where each ladder stands, and which rung it should show. |
 //! | [`agenda`], [`follower`], [`patrol`] | Who is due for a look: by blockers, by blocks, and in turn. |
+//! | [`checks`] | Who waits for signatures to be verified. |
 //! | [`keeper`] | One look at one record. |
 //! | [`wakeups`], [`loader`], [`status`], [`listing`] | News from the rest of the node, a start, and reads. |
 //! | [`calls`] | Submitting, abandoning and importing. |
@@ -25,6 +26,7 @@ mod ancestors;
 mod cache;
 mod calls;
 mod catalog;
+mod checks;
 mod context;
 mod disk;
 mod event;
@@ -52,7 +54,7 @@ use std::sync::Arc;
 use ferro_chain::{ChainView, Tx, Txid};
 use ferro_linearize::FeeRate;
 use ferro_pool::blockers::Subject;
-use ferro_pool::{Accepted, Change, Pool, Refusal};
+use ferro_pool::{Change, Pool, SignatureCheck};
 use ferro_relay::Moment;
 use ferro_relay::courier::{News, ParcelId, Receipts};
 
@@ -66,6 +68,7 @@ pub use calls::request::{
 };
 pub use catalog::SavedStats;
 use catalog::{Slot, State};
+use checks::{Checks, Owner};
 pub(crate) use context::Context;
 pub use disk::{MemorySaved, SavedReader};
 pub use event::{Ending, Event, EventKind};
@@ -112,6 +115,7 @@ impl Saved {
             agenda: Agenda::new(seed),
             follower: Default::default(),
             events: Default::default(),
+            checks: Checks::new(Owner::Keeper),
             restores: settings.restore,
         };
         let calls = Calls::new(loader::load(&mut keeper, chain)?, settings.quota_bytes, seed);
@@ -232,14 +236,29 @@ impl Saved {
         self.keeper.records.cache.poll_effect()
     }
 
-    /// Judges a package as a submission would be, and changes nothing.
-    pub(crate) fn test(
-        &self,
+    /// The next signatures to verify. The token must come back to [`handle_verified`](Self::handle_verified).
+    pub(crate) fn poll_check(&mut self) -> Option<(u64, SignatureCheck)> {
+        self.calls.poll_check().or_else(|| self.keeper.checks.poll())
+    }
+
+    /// The pool has been told what a check found.
+    pub(crate) fn handle_verified(&mut self, token: u64, cx: &mut Context<'_>) {
+        self.calls.handle_verified(token, &mut self.keeper, cx);
+        let slot = self.keeper.checks.finish(token);
+        if let Some(slot) = slot.filter(|slot| self.keeper.records.catalog.get(*slot).is_some()) {
+            self.look(slot, cx);
+        }
+    }
+
+    /// Judges a package as a submission would be, changes nothing, and replies.
+    pub(crate) fn handle_test(
+        &mut self,
+        id: CallId,
         txs: Vec<Tx>,
         max_feerate: Option<FeeRate>,
         cx: &mut Context<'_>,
-    ) -> Result<Accepted, Refusal> {
-        calls::test(txs, max_feerate, &self.keeper, cx)
+    ) {
+        self.calls.handle_test(id, txs, max_feerate, &self.keeper, cx);
     }
 
     /// The status of the latest package that holds `txid`, and its name in the courier's hands.

@@ -135,27 +135,6 @@ impl Pool {
         options: Options,
         outlook: Outlook,
     ) -> Result<Plan<'a>, Refusal> {
-        loop {
-            match self.judge_once(package, chain, options, outlook) {
-                // Local senders do not hand their checks to jobs yet.
-                Err(refusal)
-                    if !refusal.unverified.is_empty() && options.sender == Sender::Local =>
-                {
-                    let check = self.signature_check_for(&refusal, package.txs, chain);
-                    self.note_verified(&check.expect("its coins were just found").run());
-                }
-                verdict => return verdict,
-            }
-        }
-    }
-
-    fn judge_once<'a>(
-        &mut self,
-        package: &Package<'a>,
-        chain: &dyn ChainView,
-        options: Options,
-        outlook: Outlook,
-    ) -> Result<Plan<'a>, Refusal> {
         let mut resolved = self.resolve(package, chain, outlook)?;
         let needs_drain = outlook.horizon.is_some();
         if resolved.newcomers.is_empty() {

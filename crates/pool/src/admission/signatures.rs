@@ -5,7 +5,7 @@
 //! submits again. An outpoint's value and script never change, so an answer holds for a wtxid
 //! whatever happens to the pool or the chain meanwhile.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
@@ -113,10 +113,9 @@ impl Pool {
     /// All that a verdict on any of `txs` could need verified, unless that is nothing. They need not
     /// be a package. One whose coins are not among them, in the pool or in the chain is left out.
     pub fn signature_check(&self, txs: &[Tx], chain: &dyn ChainView) -> Option<SignatureCheck> {
-        let may_enter = |tx: &&Tx| {
-            self.slot_of(&tx.txid()).is_none_or(|twin| tx.weight() < self.tx_at(twin).weight())
-        };
-        self.check_of(txs.iter().filter(|tx| self.is_unverified(tx)).filter(may_enter), txs, chain)
+        let mut seen = BTreeSet::new();
+        let wanted = txs.iter().filter(|tx| self.is_unverified(tx) && seen.insert(tx.wtxid()));
+        self.check_of(wanted, txs, chain)
     }
 
     /// Only what `refusal`, the answer to `txs`, has just found [unverified](Reason::Unverified).
@@ -137,7 +136,7 @@ impl Pool {
     /// Whether the witnesses of `tx` are valid, unless that needs a [`SignatureCheck`] first.
     pub(super) fn witness_answer(&self, tx: &Tx, spent: &[Coin]) -> Option<Answer> {
         if self.signatures.verifier.costly_signatures(tx) > 0 {
-            return self.signatures.get(tx);
+            return self.known_answer(tx);
         }
         let hashing_ops = u64::from(tx.size()) / BYTES_PER_HASH_OP;
         self.meter(CHEAP_WITNESS_OPS * spent.len() as u64 + hashing_ops);
@@ -164,7 +163,13 @@ impl Pool {
     }
 
     fn is_unverified(&self, tx: &Tx) -> bool {
-        self.signatures.verifier.costly_signatures(tx) > 0 && self.signatures.get(tx).is_none()
+        self.signatures.verifier.costly_signatures(tx) > 0 && self.known_answer(tx).is_none()
+    }
+
+    /// A pooled transaction is valid, and can be new to a verdict that looks past a drain.
+    fn known_answer(&self, tx: &Tx) -> Option<Answer> {
+        let is_pooled = || self.slot_of(&tx.txid()).is_some_and(|slot| self.tx_at(slot) == tx);
+        self.signatures.get(tx).or_else(|| is_pooled().then_some(Ok(())))
     }
 
     fn check_of<'a>(

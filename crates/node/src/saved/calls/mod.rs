@@ -1,4 +1,4 @@
-//! The calls that change what is saved: dry run, write, admit, reply.
+//! The calls that change what is saved: verify, dry run, write, admit, reply.
 //!
 //! Neither the pool nor any record is touched until the disk has synced. So a failed write changes
 //! nothing, and no peer hears of a package that a crash could lose. Many calls are between those steps
@@ -15,10 +15,11 @@ use std::time::Duration;
 
 use ferro_chain::Tx;
 use ferro_linearize::FeeRate;
-use ferro_pool::{Accepted, Reason, Refusal};
+use ferro_pool::{Reason, Refusal, SignatureCheck};
 use ferro_relay::Moment;
 
 use super::catalog::Entry;
+use super::checks::{Checks, Owner};
 use super::context::{Context, Tender};
 use super::disk::format::{Note, Serial};
 use super::event::{Ending, EventKind};
@@ -35,6 +36,8 @@ const RETRY: Duration = Duration::from_secs(1);
 /// The calls that have arrived and have not been answered.
 pub(super) struct Calls {
     line: Line<Waiting>,
+    /// The RPC server bounds these.
+    checks: Checks<Step>,
     /// What to do when each unfinished write is done, oldest first.
     pending: VecDeque<(WriteId, Pending)>,
     /// Refusals whose records could not be deleted, and when to try again. Only a call that was in
@@ -52,6 +55,14 @@ struct Waiting {
     id: CallId,
     request: Request,
     stamp: Option<Stamp>,
+}
+
+/// What a call does once its signatures are verified. It keeps its place in the line meanwhile.
+enum Step {
+    Start(Ticket, Waiting),
+    /// The answers of its first check were lost during the write, or it has come to need more.
+    Commit(Box<Saving>),
+    Test(CallId, Vec<Tx>, Option<FeeRate>),
 }
 
 enum Pending {
@@ -82,6 +93,7 @@ impl Calls {
     pub(super) fn new(next_serial: Serial, quota_bytes: u64, seed: u64) -> Self {
         Self {
             line: Line::new(seed),
+            checks: Checks::new(Owner::Calls),
             pending: VecDeque::new(),
             stuck: (Vec::new(), Moment::NEVER),
             replies: VecDeque::new(),
@@ -122,15 +134,65 @@ impl Calls {
     ) {
         let (oldest, pending) = self.pending.pop_front().expect("a write was asked for");
         assert_eq!(id, oldest, "writes finish in order");
-        let Saving { id, ticket, failure, entry, draft } = match (pending, &result) {
-            (Pending::Save(saving), _) => *saving,
-            (Pending::Undo(it), Ok(())) => return self.replies.push_back((it.id, it.reply)),
+        match (pending, &result) {
+            (Pending::Save(saving), _) => self.finish(saving, result, keeper, cx),
+            (Pending::Undo(it), Ok(())) => self.replies.push_back((it.id, it.reply)),
             (Pending::Undo(undoing), Err(_)) => {
                 self.stuck.0.push(*undoing);
                 self.stuck.1 = cx.clock.now + RETRY;
-                return;
             }
+        }
+    }
+
+    /// Judges a package as a submission would be, and changes nothing.
+    pub(super) fn handle_test(
+        &mut self,
+        id: CallId,
+        txs: Vec<Tx>,
+        max_feerate: Option<FeeRate>,
+        keeper: &Keeper,
+        cx: &mut Context<'_>,
+    ) {
+        if let Some(check) = signature_check(&txs, keeper, cx) {
+            return self.checks.push(check, Step::Test(id, txs, max_feerate));
+        }
+        let verdict = ancestors_kept_out(&txs, keeper, cx).map_err(storage_refusal).and_then(|ancestors| {
+            cx.test_tender(&Tender { txs, ancestors, max_feerate, is_verified: false })
+        });
+        self.replies.push_back((id, Reply::Judged(verdict.map(|it| it.accepted))));
+    }
+
+    pub(super) fn poll_check(&mut self) -> Option<(u64, SignatureCheck)> {
+        self.checks.poll()
+    }
+
+    pub(super) fn handle_verified(&mut self, token: u64, keeper: &mut Keeper, cx: &mut Context<'_>) {
+        match self.checks.finish(token) {
+            Some(Step::Start(ticket, call)) => self.start_all([(ticket, call)].into(), keeper, cx),
+            Some(Step::Commit(saving)) => self.finish(saving, Ok(()), keeper, cx),
+            Some(Step::Test(id, txs, max_feerate)) => self.handle_test(id, txs, max_feerate, keeper, cx),
+            None => {}
+        }
+    }
+
+    /// Ends a call whose write is over.
+    fn finish(
+        &mut self,
+        saving: Box<Saving>,
+        result: Result<(), StorageError>,
+        keeper: &mut Keeper,
+        cx: &mut Context<'_>,
+    ) {
+        let unverified = match &saving.draft.then {
+            _ if result.is_err() => Vec::new(),
+            Then::Admit(tender) if !tender.is_verified => [&*tender.txs, &tender.ancestors].concat(),
+            Then::Climb(it, ancestors) => [&*it.parents, &it.children, ancestors].concat(),
+            _ => Vec::new(),
         };
+        if let Some(check) = cx.pool.signature_check(&unverified, cx.chain) {
+            return self.checks.push(check, Step::Commit(saving));
+        }
+        let Saving { id, ticket, failure, entry, draft } = *saving;
         self.writing_bytes -= u64::from(entry.disk_bytes);
         match result.map(|()| commit(entry, draft, keeper, cx)) {
             Ok(Ok(reply)) => self.replies.push_back((id, reply)),
@@ -169,6 +231,15 @@ impl Calls {
         cx: &mut Context<'_>,
     ) {
         while let Some((ticket, Waiting { id, request, stamp })) = ready.pop_front() {
+            let check = match &request {
+                Request::Submit(submission) => signature_check(&submission.txs, keeper, cx),
+                Request::Ladder(it) => signature_check(&[&*it.parents, &it.children].concat(), keeper, cx),
+                Request::Abandon(_) | Request::Import(_) => None,
+            };
+            if let Some(check) = check {
+                self.checks.push(check, Step::Start(ticket, Waiting { id, request, stamp }));
+                continue;
+            }
             let failure = failure_of(&request);
             let stamping = stamp.map_or_else(|| Stamping::Own(self.own_stamp(cx)), Stamping::Given);
             let draft = Draft::of(request, stamping, keeper, cx);
@@ -234,15 +305,12 @@ impl Calls {
     }
 }
 
-/// Judges a package as a submission would be, and changes nothing.
-pub(super) fn test(
-    txs: Vec<Tx>,
-    max_feerate: Option<FeeRate>,
-    keeper: &Keeper,
-    cx: &mut Context<'_>,
-) -> Result<Accepted, Refusal> {
-    let ancestors = ancestors_kept_out(&txs, keeper, cx).map_err(storage_refusal)?;
-    Ok(cx.test_tender(&Tender { txs, ancestors, max_feerate, is_verified: false })?.accepted)
+/// What must be verified before the pool can judge `txs` with their saved ancestors.
+fn signature_check(txs: &[Tx], keeper: &Keeper, cx: &Context<'_>) -> Option<SignatureCheck> {
+    match ancestors_kept_out(txs, keeper, cx).unwrap_or_default() {
+        ancestors if ancestors.is_empty() => cx.pool.signature_check(txs, cx.chain),
+        ancestors => cx.pool.signature_check(&[txs, &ancestors].concat(), cx.chain),
+    }
 }
 
 /// Lets a record that is on disk take effect. Fails, with the reply, if the pool has changed its mind.
