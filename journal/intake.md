@@ -18,6 +18,11 @@ passes every other rule gets `Reason::Unverified`, which names the members that 
 verifies those, the answers go into the cache by wtxid, and the package is judged again. A lighter twin
 is assumed valid until the fees show that it would be swapped in, and is only verified then.
 
+A wallet's call keeps its place among related calls while its check runs, ahead of every remote one. A
+saved record is trusted from then on, unless it was imported. That made one thing slower that had been
+instant: a parent's refusal for its fee, which a child sent right behind it needs in order to be paired.
+So such a child waits for the parent's verdict, and later calls wait behind it.
+
 Options that were dropped on paper:
 
 - *A flag in the shared transaction.* It needs no memory and is never evicted. But simulated nodes share

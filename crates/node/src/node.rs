@@ -42,6 +42,8 @@ pub struct Node {
     pub(crate) following: Following,
     pub(crate) orders: Orders,
     pairing: Pairing,
+    /// A call that waits for its parent's verdict, and all that came after it. The RPC server bounds them.
+    held_calls: VecDeque<(CallId, Call)>,
     pub(crate) saved: Saved,
     pub(crate) courier: Courier,
     pub(crate) door: Door,
@@ -110,6 +112,7 @@ impl Node {
             following: Following::NEW,
             orders,
             pairing: Pairing::new(settings.courier.every_transaction),
+            held_calls: VecDeque::new(),
             saved,
             courier: Courier::new(&settings.courier, builders, seeds.random(), clock.now),
             door: Door::new(seeds.random()),
@@ -133,7 +136,7 @@ impl Node {
             Input::Malformed(link, _) => {
                 self.outbox.close(link, CloseReason::Misbehaved("malformed message"));
             }
-            Input::Call(id, call) => self.handle_call(id, call, None),
+            Input::Call(id, call) => self.receive_call(id, call),
             Input::JobDone(JobOutcome::Chain(outcome)) => self.handle_chain_outcome(outcome),
             Input::JobDone(JobOutcome::Blocks(outcome)) => {
                 self.drive_blocks(|blocks, context| blocks.finish(outcome, context))
@@ -184,6 +187,40 @@ impl Node {
         self.handle_pool_timeout();
         self.drive_saved(Saved::handle_timeout);
         self.handle_courier_timeout();
+    }
+
+    fn receive_call(&mut self, id: CallId, call: Call) {
+        if self.held_calls.is_empty() && !self.awaits_parent(&call) {
+            self.handle_call(id, call, None);
+        } else {
+            self.held_calls.push_back((id, call));
+        }
+    }
+
+    /// A parent that is still being verified may yet be refused for its fee, and paired with this call.
+    fn awaits_parent(&self, call: &Call) -> bool {
+        match call {
+            Call::Stamped(_, call) => self.awaits_parent(call),
+            Call::Submit(submission) => self.saved.is_verifying_parent_of(&submission.txs),
+            Call::Test { txs, .. } => self.saved.is_verifying_parent_of(txs),
+            Call::Ladder(ladder) => self.saved.is_verifying_parent_of(&ladder.children),
+            _ => false,
+        }
+    }
+
+    pub(crate) fn release_held_calls(&mut self) {
+        let mut seen = 0;
+        while self.held_calls.front().is_some_and(|(_, call)| !self.awaits_parent(call)) {
+            self.settle();
+            for output in self.outputs.range_mut(seen..) {
+                if let Output::Reply(id, reply) = output {
+                    self.pairing.handle_reply(*id, reply, self.clock.now);
+                }
+            }
+            seen = self.outputs.len();
+            let (id, call) = self.held_calls.pop_front().expect("it has a front");
+            self.handle_call(id, call, None);
+        }
     }
 
     fn handle_call(&mut self, id: CallId, mut call: Call, stamp: Option<Stamp>) {

@@ -241,6 +241,11 @@ impl Saved {
         self.calls.poll_check().or_else(|| self.keeper.checks.poll())
     }
 
+    /// Whether `txs` spend from a lone transaction that is still being verified.
+    pub(crate) fn is_verifying_parent_of(&self, txs: &[Tx]) -> bool {
+        self.calls.is_verifying_parent_of(txs)
+    }
+
     /// The pool has been told what a check found.
     pub(crate) fn handle_verified(&mut self, token: u64, cx: &mut Context<'_>) {
         self.calls.handle_verified(token, &mut self.keeper, cx);

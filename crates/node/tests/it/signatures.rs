@@ -30,7 +30,7 @@ fn run(rig: &mut Rig) {
 }
 
 fn started() -> Rig {
-    let mut rig = Rig::new(NETWORK, 1);
+    let mut rig = Rig::new(network(1, 0, 1_000_000, false), 1);
     run(&mut rig);
     rig
 }
@@ -68,16 +68,39 @@ fn calls_wait_for_their_checks_and_keep_their_order() {
 fn a_ladder_and_its_import_are_verified_before_they_are_pooled() {
     let mut rig = started();
     let parent = signed([Utxo::genesis(0)], 0).version(3).anchor().build();
-    let rung = |fee_sat| signed([Utxo::anchor_of(&parent), Utxo::genesis(1)], fee_sat).version(3).build();
+    let rung =
+        |fee_sat| signed([Utxo::anchor_of(&parent), Utxo::genesis(1)], fee_sat).version(3).build();
     let (parents, children) = (vec![parent.clone()], vec![rung(5_000), rung(9_000)]);
     rig.call(0, Call::Ladder(LadderSubmission { parents, children, deadline_height: 100 }));
     run(&mut rig);
     assert!(holds(&rig, &parent));
     assert_eq!(rig.node(0).intake().stats().signatures, 3);
 
+    let mut listing = Listing::new(Query::default(), 1);
+    while !rig.node(0).list_saved(&mut listing).unwrap() {}
+    let export = listing.into_page()[0].export().unwrap().unwrap();
     let mut other = started();
-    other.call(0, Call::Import(Box::new(EXPORT)));
+    other.call(0, Call::Import(Box::new(Import::decode(&export.bytes).unwrap())));
     run(&mut other);
     assert!(holds(&other, &parent));
     assert_eq!(other.node(0).intake().stats().signatures, 3);
+}
+
+#[test]
+fn a_child_that_does_not_wait_for_its_parents_refusal_is_paired_with_it() {
+    let mut rig = started();
+    let parent = signed([Utxo::genesis(0)], 0).build();
+    let child = signed([Utxo::of(&parent, 0)], 5_000).build();
+    for tx in [&parent, &child] {
+        rig.call(
+            0,
+            Call::Submit(Submission {
+                txs: vec![tx.clone()],
+                max_feerate: None,
+                by_courier: false,
+            }),
+        );
+    }
+    run(&mut rig);
+    assert!(holds(&rig, &child));
 }

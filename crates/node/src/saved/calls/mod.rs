@@ -156,21 +156,39 @@ impl Calls {
         if let Some(check) = signature_check(&txs, keeper, cx) {
             return self.checks.push(check, Step::Test(id, txs, max_feerate));
         }
-        let verdict = ancestors_kept_out(&txs, keeper, cx).map_err(storage_refusal).and_then(|ancestors| {
-            cx.test_tender(&Tender { txs, ancestors, max_feerate, is_verified: false })
-        });
+        let verdict =
+            ancestors_kept_out(&txs, keeper, cx).map_err(storage_refusal).and_then(|ancestors| {
+                cx.test_tender(&Tender { txs, ancestors, max_feerate, is_verified: false })
+            });
         self.replies.push_back((id, Reply::Judged(verdict.map(|it| it.accepted))));
+    }
+
+    /// Whether `txs` spend from a lone transaction whose call waits for its first verdict.
+    pub(super) fn is_verifying_parent_of(&self, txs: &[Tx]) -> bool {
+        self.checks.waiters().any(|step| match step {
+            Step::Start(_, Waiting { request: Request::Submit(it), .. }) if it.txs.len() == 1 => {
+                txs.iter().flat_map(Tx::outpoints).any(|spent| spent.txid == it.txs[0].txid())
+            }
+            _ => false,
+        })
     }
 
     pub(super) fn poll_check(&mut self) -> Option<(u64, SignatureCheck)> {
         self.checks.poll()
     }
 
-    pub(super) fn handle_verified(&mut self, token: u64, keeper: &mut Keeper, cx: &mut Context<'_>) {
+    pub(super) fn handle_verified(
+        &mut self,
+        token: u64,
+        keeper: &mut Keeper,
+        cx: &mut Context<'_>,
+    ) {
         match self.checks.finish(token) {
             Some(Step::Start(ticket, call)) => self.start_all([(ticket, call)].into(), keeper, cx),
             Some(Step::Commit(saving)) => self.finish(saving, Ok(()), keeper, cx),
-            Some(Step::Test(id, txs, max_feerate)) => self.handle_test(id, txs, max_feerate, keeper, cx),
+            Some(Step::Test(id, txs, max_feerate)) => {
+                self.handle_test(id, txs, max_feerate, keeper, cx)
+            }
             None => {}
         }
     }
@@ -185,7 +203,9 @@ impl Calls {
     ) {
         let unverified = match &saving.draft.then {
             _ if result.is_err() => Vec::new(),
-            Then::Admit(tender) if !tender.is_verified => [&*tender.txs, &tender.ancestors].concat(),
+            Then::Admit(tender) if !tender.is_verified => {
+                [&*tender.txs, &tender.ancestors].concat()
+            }
             Then::Climb(it, ancestors) => [&*it.parents, &it.children, ancestors].concat(),
             _ => Vec::new(),
         };
@@ -233,7 +253,9 @@ impl Calls {
         while let Some((ticket, Waiting { id, request, stamp })) = ready.pop_front() {
             let check = match &request {
                 Request::Submit(submission) => signature_check(&submission.txs, keeper, cx),
-                Request::Ladder(it) => signature_check(&[&*it.parents, &it.children].concat(), keeper, cx),
+                Request::Ladder(it) => {
+                    signature_check(&[&*it.parents, &it.children].concat(), keeper, cx)
+                }
                 Request::Abandon(_) | Request::Import(_) => None,
             };
             if let Some(check) = check {
