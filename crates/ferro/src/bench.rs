@@ -10,6 +10,7 @@ use ferro_lab::network::{self, NodeEntry, Override, ScratchNetwork};
 use ferro_transport::Latency;
 use tokio::time::{sleep, timeout};
 
+use crate::hostile::Hostile;
 use crate::interrupt::until_interrupted;
 use crate::load::{Output, Traffic};
 use crate::storms::Storms;
@@ -48,6 +49,8 @@ pub struct Args {
     output: Output,
     #[command(flatten)]
     storms: Storms,
+    #[command(flatten)]
+    hostile: Hostile,
     /// Record what was sent and what came back
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
@@ -69,6 +72,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     };
     let shape = network_shape(&args, options.profile.tx_per_s as u64);
     let program = args.program.map_or_else(std::env::current_exe, Ok)?;
+    if args.hostile.is_chosen() {
+        return args.hostile.run(program, shape, options, &args.output);
+    }
     until_interrupted(async {
         eprintln!(
             "{} nodes, {} builders, world latency, courier {}, blocks of {} vbytes every {} s",

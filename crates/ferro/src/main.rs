@@ -6,6 +6,7 @@ mod check;
 mod completions;
 mod demo;
 mod faults;
+mod hostile;
 mod interrupt;
 mod load;
 mod net;

@@ -11,6 +11,7 @@
 
 pub mod attack;
 pub mod client;
+pub mod cores;
 pub mod demo;
 pub mod load;
 pub mod measure;

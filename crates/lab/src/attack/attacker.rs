@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use ferro_chain::Tx;
 use ferro_node::{Input, Output};
 use ferro_relay::{Clock, LinkId, Moment};
 
-/// One hostile identity. It is driven exactly as a [`Node`](ferro_node::Node) is, so it may wrap
+/// One hostile identity, or a crowd that has one for each link. It is driven exactly as a [`Node`](ferro_node::Node) is, so it may wrap
 /// a real node and bend only some of what that says.
 pub trait Attacker: Send {
     /// Takes one input.
@@ -20,6 +21,9 @@ pub trait Attacker: Send {
     /// Names a link for an inbound connection.
     fn new_link(&mut self) -> LinkId;
 
+    /// Tells it of a rescue's child before the wallet sends it, as a channel partner might know.
+    fn tip_off(&mut self, _child: Tx) {}
+
     /// What it has sent, and what the nodes did about it, by name.
     fn tally(&self) -> &Tally;
 }
@@ -33,7 +37,7 @@ pub enum Move {
     Raw(LinkId, Vec<u8>),
 }
 
-/// Counts, by name. Those that start with `longest_` are maxima, and the rest are sums.
+/// Counts, by name. Those that start with `longest_` or `most_` are maxima, and the rest are sums.
 #[derive(Clone, Debug, Default, serde::Serialize)]
 pub struct Tally(BTreeMap<&'static str, u64>);
 
@@ -50,6 +54,7 @@ impl Tally {
 
     pub(super) fn note(&mut self, name: &'static str, count: u64) {
         let total = self.0.entry(name).or_default();
-        *total = if name.starts_with("longest_") { count.max(*total) } else { *total + count };
+        let is_maximum = name.starts_with("longest_") || name.starts_with("most_");
+        *total = if is_maximum { count.max(*total) } else { *total + count };
     }
 }

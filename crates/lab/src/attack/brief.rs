@@ -11,11 +11,17 @@ use serde::Serialize;
 
 use super::Attacker;
 use super::bumps::{Bumps, Price};
+use super::clog::PushClog;
+use super::doors::{DoorQuotes, DoorSignatures};
 use super::floods::{Clusters, Conflicts, Orphans};
 use super::forgeries::{ForgedBlocks, Garbage, Signatures};
-use super::intruder::{Intruder, Tactic};
-use super::nuisances::{Chatter, Collisions, Slots, SlowReader};
+use super::intruder::{Intruder, Tactic, Use};
+use super::jam::FlightJam;
+use super::nuisances::{Chatter, Collisions, Identities, Slots, SlowReader};
+use super::splits::{Goal, Split};
 use super::traitor::{Betrayal, Traitor};
+use super::twins::TwinSignatures;
+use crate::measure::quorum;
 use crate::workload::FIRST_ATTACKER_COIN;
 
 /// Where an attacker says that somebody listens, when nobody does.
@@ -63,12 +69,117 @@ pub enum Kind {
     Parentless,
     /// A relay that hands out dead addresses, and live ones under false names
     Addresses,
+    /// Couriers that all offer 2,800 signatures at once, and no fee
+    DoorSignatures,
+    /// Couriers that ask for over a hundred quotes at a time, each against 100 full clusters
+    DoorQuotes,
+    /// Pushes the lighter twin of a transaction with 1,400 signatures, and has it judged repeatedly
+    TwinSignatures,
+    /// Pushes spoiled copies of a rescue's child, so that honest offers of it are never taken up
+    FlightJam,
+    /// Has the last target forward heavy junk that the other targets refuse
+    PushClog,
+    /// Sends junk across every relay, for the price of one small rival at the builders
+    SplitRelay,
+    /// Fills the relays' pools with dear junk, which a rival at the builders cancels in each block
+    SplitFlush,
+    /// The same for full blocks, with a rival that is too cheap to be mined
+    SplitPin,
+    /// Dials for gossip under thousands of identities, which put each other out
+    Identities,
+    /// Writes heavy transactions that pay nothing, at --rate megabytes a second for each target
+    Bytes,
+    /// Streams encrypted records with nothing in them, --rate million on each link
+    EmptyRecords,
+    /// Holds thousands of courier links, each in the middle of a record of the largest size
+    CourierMemory,
+    /// Opens thousands of connections to the RPC port, and finishes no request
+    RpcSlots,
+}
+
+/// Whom an attack is aimed at, unless the nodes are named.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Aim {
+    /// Some relays.
+    Relays,
+    /// Just enough builders to keep a package from 95% of them.
+    Builders,
+    /// A node that wallets use.
+    Wallet,
+    /// Those builders and that node.
+    BuildersAndWallet,
+    /// A node that wallets use, which comes last, and the nodes that it pushes to.
+    Route,
+    /// Every node.
+    Everyone,
+}
+
+impl Aim {
+    /// The targets in a network whose `builders` come first, by their places. Wallets are taken to
+    /// use the last node, and `relays` says how many nodes are "some".
+    pub fn choose(self, nodes: usize, builders: usize, relays: usize) -> Vec<usize> {
+        let enough = builders + 1 - quorum(builders);
+        let is_target = |index: &usize| match self {
+            Self::Relays => index + relays >= nodes,
+            Self::Builders => *index < enough,
+            Self::Wallet => index + 1 == nodes,
+            Self::BuildersAndWallet => *index < enough || index + 1 == nodes,
+            Self::Route => *index < relays || index + 1 == nodes,
+            Self::Everyone => true,
+        };
+        (0..nodes).filter(is_target).collect()
+    }
 }
 
 impl Kind {
     /// Whether it runs a whole node, which follows the chain and takes connections.
     pub fn is_relay(self) -> bool {
         self.betrayal().is_some()
+    }
+
+    /// Whether it is one attacker with a new identity for each link, and not one for all its links.
+    pub fn is_crowd(self) -> bool {
+        self.aim() != Aim::Relays
+    }
+
+    /// Whether it works below the level of messages, where the simulator has nothing.
+    pub fn needs_sockets(self) -> bool {
+        matches!(self, Self::Bytes | Self::EmptyRecords | Self::CourierMemory | Self::RpcSlots)
+    }
+
+    /// Whom it attacks.
+    pub fn aim(self) -> Aim {
+        match self {
+            Self::DoorSignatures | Self::DoorQuotes | Self::FlightJam | Self::CourierMemory => {
+                Aim::Builders
+            }
+            Self::Identities | Self::RpcSlots => Aim::Wallet,
+            Self::TwinSignatures | Self::Bytes | Self::EmptyRecords => Aim::BuildersAndWallet,
+            Self::PushClog => Aim::Route,
+            Self::SplitRelay | Self::SplitFlush | Self::SplitPin => Aim::Everyone,
+            _ => Aim::Relays,
+        }
+    }
+
+    /// The count in its tally that is zero unless it really struck.
+    pub fn evidence(self) -> &'static str {
+        match self {
+            Self::DoorSignatures => "signatures_offered",
+            Self::DoorQuotes => "quotes_asked_for",
+            Self::TwinSignatures => "twins_pushed",
+            Self::FlightJam => "copies_spoiled",
+            Self::PushClog | Self::SplitRelay | Self::SplitFlush | Self::SplitPin => "junk_bytes",
+            Self::Bytes => "flood_bytes",
+            Self::EmptyRecords => "empty_records",
+            Self::CourierMemory | Self::RpcSlots => "links_held",
+            _ => "links_opened",
+        }
+    }
+
+    /// Its name on the command line.
+    pub fn name(self) -> String {
+        let value = clap::ValueEnum::to_possible_value(&self).expect("no kind is hidden");
+        value.get_name().to_owned()
     }
 
     fn betrayal(self) -> Option<Betrayal> {
@@ -84,7 +195,7 @@ impl Kind {
     }
 
     /// Its strength, unless told otherwise.
-    pub(super) fn strength(self) -> Strength {
+    pub fn strength(self) -> Strength {
         let (identities, per_second, sat_per_vbyte) = match self {
             Self::Bumps | Self::BumpsUnderpaying | Self::BumpsSplit => (1, 500, 200),
             Self::Orphans => (4, 250, 2),
@@ -93,15 +204,28 @@ impl Kind {
             Self::Chatter => (1, 500, 2),
             Self::Signatures | Self::Garbage | Self::Blocks | Self::SlowReader => (8, 20, 2),
             Self::Slots => (128, 1, 2),
+            Self::DoorSignatures => (220, 10, 2),
+            Self::DoorQuotes => (24, 10, 4),
+            Self::TwinSignatures => (70, 10, 4),
+            Self::FlightJam => (2, 7, 2),
+            Self::PushClog => (90, 100, 4),
+            Self::SplitRelay | Self::SplitFlush | Self::SplitPin => (1, 10, 1),
+            Self::Identities | Self::CourierMemory => (15_000, 1, 2),
+            Self::Bytes => (32, 100, 2),
+            Self::EmptyRecords => (1, 12, 2),
+            Self::RpcSlots => (4_096, 1, 2),
             _ => (3, 1, 2),
         };
         Strength { identities, per_second, sat_per_vbyte }
     }
 }
 
-pub(super) struct Strength {
-    pub(super) identities: u32,
-    pub(super) per_second: u32,
+/// How hard an attack is.
+pub struct Strength {
+    /// How many attackers there are. For a crowd, that is its links to each target.
+    pub identities: u32,
+    /// Each one's strikes a second.
+    pub per_second: u32,
     sat_per_vbyte: u64,
 }
 
@@ -114,7 +238,8 @@ pub struct Brief {
     pub settings: Settings,
     /// The nodes that it dials. A relay only starts from these, and finds others as any node does.
     pub targets: Vec<Contact>,
-    /// Further nodes that a bump loop only listens to, to count the versions that get that far.
+    /// Nodes that it does not attack, builders first. A bump loop listens there, to count the
+    /// versions that get that far, and baits are planted there too.
     pub witnesses: Vec<Contact>,
     /// The genesis coins that are its alone. It goes round them if it runs out.
     pub coins: Range<u32>,
@@ -122,6 +247,14 @@ pub struct Brief {
     pub sat_per_vbyte: u64,
     /// Strikes a second. Each is aimed at every target.
     pub per_second: u32,
+    /// How many links a crowd holds to each target.
+    pub links_each: usize,
+    /// Whether it signs with real ECDSA, wherever a witness needs no filler.
+    pub signs_with_ecdsa: bool,
+    /// The size of a relay's pool.
+    pub pool_vbytes: u64,
+    /// Whether its [`funding`](super::funding) is confirmed already. If not, it waits for a block.
+    pub is_funded: bool,
     /// How long it strikes. After that it only answers.
     pub span: Duration,
     /// Where a relay keeps its chain.
@@ -135,6 +268,7 @@ impl Brief {
     /// different coins.
     pub fn new(kind: Kind, settings: Settings, targets: Vec<Contact>, seed: u64) -> Self {
         let first = FIRST_ATTACKER_COIN + ((seed % 2048) << 20) as u32;
+        let pool_vbytes = settings.pool.max_vbytes;
         Self {
             kind,
             settings,
@@ -143,14 +277,29 @@ impl Brief {
             coins: first..first.saturating_add(1 << 20),
             sat_per_vbyte: kind.strength().sat_per_vbyte,
             per_second: kind.strength().per_second,
+            links_each: kind.strength().identities as usize,
+            signs_with_ecdsa: false,
+            pool_vbytes,
+            is_funded: false,
             span: Duration::MAX,
             store: Arc::new(MemoryStore::default()),
             seed,
         }
     }
+
+    /// Whether a node is a builder that takes couriers.
+    pub(super) fn is_builder(&self, node: Contact) -> bool {
+        self.settings.membership.network.published.iter().any(|builder| builder.id == node.id)
+    }
+
+    /// A crowd's links to these nodes.
+    pub(super) fn crowd_at(&self, nodes: &[Contact], used_for: Use) -> Vec<(Contact, Use)> {
+        let one_each = nodes.iter().map(|node| (*node, used_for));
+        one_each.cycle().take(self.links_each * nodes.len()).collect()
+    }
 }
 
-/// Starts an attacker.
+/// Starts an attacker, of a kind that does not [need sockets](Kind::needs_sockets).
 pub fn recruit(brief: Brief, clock: Clock) -> Box<dyn Attacker> {
     if let Some(betrayal) = brief.kind.betrayal() {
         return Box::new(Traitor::new(betrayal, brief, clock));
@@ -169,7 +318,16 @@ pub fn recruit(brief: Brief, clock: Clock) -> Box<dyn Attacker> {
         Kind::Chatter => Box::new(Chatter::default()),
         Kind::SlowReader => Box::new(SlowReader::default()),
         Kind::Slots => Box::new(Slots),
-        kind => unreachable!("{kind:?} is a relay"),
+        Kind::DoorSignatures => Box::new(DoorSignatures::default()),
+        Kind::DoorQuotes => Box::new(DoorQuotes::default()),
+        Kind::TwinSignatures => Box::new(TwinSignatures::default()),
+        Kind::FlightJam => Box::new(FlightJam::default()),
+        Kind::PushClog => Box::new(PushClog::default()),
+        Kind::SplitRelay => Box::new(Split::new(Goal::FreeRelay)),
+        Kind::SplitFlush => Box::new(Split::new(Goal::Flush)),
+        Kind::SplitPin => Box::new(Split::new(Goal::PinnedFlush)),
+        Kind::Identities => Box::new(Identities),
+        kind => unreachable!("{kind:?} is a relay, or needs sockets"),
     };
     Box::new(Intruder::new(tactic, brief, clock.now))
 }

@@ -1,10 +1,10 @@
 //! Replacement loops: one coin, spent again and again.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::mem::replace;
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
-use ferro_chain::{BlockHash, COIN_SAT, Tx};
-use ferro_relay::blocks::BlockMessage;
+use ferro_chain::{COIN_SAT, Tx};
 use ferro_relay::gossip::{GossipMessage, Salt, ShortId};
 use ferro_relay::wire::Message;
 use ferro_relay::{Contact, LinkId, Moment};
@@ -30,8 +30,8 @@ pub(super) struct Bumps {
     price: Price,
     /// The coin of this loop, and what its next version pays.
     current: Option<(Utxo, u64)>,
-    /// The latest tips. A new one may have confirmed the loop, so another begins.
-    tips: VecDeque<BlockHash>,
+    /// A new block may have confirmed the loop, so another begins.
+    blocks_seen: u64,
     /// Recent versions by prefix, with when each was made; and the same, oldest first.
     made: BTreeMap<u32, (Tx, Moment)>,
     order: VecDeque<(Moment, u32)>,
@@ -50,7 +50,7 @@ impl Bumps {
         Self {
             price,
             current: None,
-            tips: VecDeque::new(),
+            blocks_seen: 0,
             made: BTreeMap::new(),
             order: VecDeque::new(),
             witnesses: BTreeMap::new(),
@@ -91,13 +91,16 @@ impl Tactic for Bumps {
     }
 
     fn strike(&mut self, hands: &mut Hands) {
-        let current = self.current.take().filter(|(_, fee_sat)| *fee_sat < COIN_SAT / 2);
+        let is_same_tip = replace(&mut self.blocks_seen, hands.blocks_seen) == hands.blocks_seen;
+        let current = self.current.take().filter(|(_, fee)| is_same_tip && *fee < COIN_SAT / 2);
         let (coin, fee_sat) = current.unwrap_or_else(|| {
             hands.tally.note("loops", 1);
             let coin = hands.coin();
-            (coin.clone(), hands.fee_sat(&TxBuilder::new([coin])))
+            let fee_sat = hands.fee_sat(&TxBuilder::new([coin.clone()]));
+            hands.tally.note("staked_sat", fee_sat);
+            (coin, fee_sat)
         });
-        let payment = TxBuilder::new([coin.clone()]).fee_sat(fee_sat);
+        let payment = hands.spend([coin.clone()]).fee_sat(fee_sat);
         let mut version = payment.build();
         self.remember(&version, hands);
         for (nth, link) in (0..).zip(hands.links(Use::Attack)) {
@@ -107,19 +110,15 @@ impl Tactic for Bumps {
             }
             hands.push(link, std::slice::from_ref(&version));
         }
-        let step_sat = if self.price == Price::TooLittle { 1 } else { version.size().into() };
+        // The next real signature may be a byte longer than this one.
+        let bytes = version.size() + u32::from(hands.brief.signs_with_ecdsa);
+        let step_sat = if self.price == Price::TooLittle { 1 } else { bytes.into() };
+        hands.tally.note("staked_sat", step_sat);
         self.current = Some((coin, fee_sat + step_sat));
     }
 
     fn intercept(&mut self, link: LinkId, message: Message, hands: &mut Hands) -> Option<Message> {
         match &message {
-            Message::Block(BlockMessage::Tip { header, .. })
-                if !self.tips.contains(&header.hash()) =>
-            {
-                self.tips.truncate(15);
-                self.tips.push_front(header.hash());
-                self.current = None;
-            }
             Message::Gossip(GossipMessage::Open(salt)) => {
                 let listening = hands.links(Use::Listen);
                 self.witnesses.retain(|link, _| listening.contains(link));

@@ -16,7 +16,8 @@ impl Tactic for Orphans {
     fn strike(&mut self, hands: &mut Hands) {
         let outpoint = OutPoint::new(Txid::from_byte_array(hands.rng.random()), 0);
         let pad_vbytes = if hands.rng.random_ratio(1, 250) { 90_000 } else { 0 };
-        let orphan = TxBuilder::new([Utxo { outpoint, ..hands.coin() }]).pad(pad_vbytes);
+        let coin = Utxo { outpoint, ..hands.coin() };
+        let orphan = hands.spend([coin]).pad(pad_vbytes);
         let orphan = [orphan.fee_sat(10_000_000).build()];
         let is_pushed: bool = hands.rng.random();
         hands.tally.note("orphans_made", 1);

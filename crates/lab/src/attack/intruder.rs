@@ -1,11 +1,14 @@
 //! An attacker without a pool: it keeps links to its targets open, and a [`Tactic`] uses them.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
-use ferro_chain::{COIN_SAT, Tx};
+use ferro_chain::{BlockHash, COIN_SAT, Tx};
 use ferro_node::{Input, Output};
+use ferro_relay::blocks::BlockMessage;
+use ferro_relay::courier::{CourierMessage, ParcelId, Priority};
 use ferro_relay::gossip::{GossipMessage, Magnitude, Offer, Package, PageEnd, Salt, ShortId};
 use ferro_relay::peers::{Farewell, Hello, PeerMessage};
 use ferro_relay::wire::{self, Message};
@@ -21,6 +24,10 @@ const BEAT: Duration = Duration::from_millis(2);
 const REDIAL: Duration = Duration::from_millis(500);
 /// The offered packages that can still be fetched.
 const SHELF_PACKAGES: usize = 4096;
+/// More than the blocks by which any two nodes differ.
+const REMEMBERED_TIPS: usize = 16;
+/// It bids no more than this for any floor, so that one coin pays for the largest transaction.
+const MAX_SAT_PER_VBYTE: u64 = 450;
 
 /// What an intruder does with its links.
 pub(super) trait Tactic: Send {
@@ -28,6 +35,12 @@ pub(super) trait Tactic: Send {
     fn links(&self, brief: &Brief) -> Vec<(Contact, Use)> {
         brief.targets.iter().map(|target| (*target, Use::Attack)).collect()
     }
+
+    /// Hears that a node has accepted one of its links.
+    fn handle_open(&mut self, _link: LinkId, _: &mut Hands) {}
+
+    /// See [`Attacker::tip_off`].
+    fn tip_off(&mut self, _child: Tx, _: &mut Hands) {}
 
     /// Strikes once.
     fn strike(&mut self, hands: &mut Hands);
@@ -73,6 +86,10 @@ pub(super) struct Hands {
     coins_taken: usize,
     /// The floor that a node named last.
     floor_sat_per_kvb: u64,
+    /// The latest tips that nodes have shown, and how many there have been after the first.
+    tips: VecDeque<BlockHash>,
+    pub(super) blocks_seen: u64,
+    parcels_sent: u64,
 }
 
 struct Link {
@@ -103,6 +120,9 @@ impl Intruder {
                 shelved: VecDeque::new(),
                 coins_taken: 0,
                 floor_sat_per_kvb: 0,
+                tips: VecDeque::new(),
+                blocks_seen: 0,
+                parcels_sent: 0,
             },
         }
     }
@@ -138,8 +158,12 @@ impl Attacker for Intruder {
             Input::LinkUp { link, .. } => self.hands.greet(link),
             Input::LinkDown(link) => self.handle_link_down(link),
             Input::Message(link, message) => {
+                let is_greeting = matches!(message, Message::Peer(PeerMessage::Hello(_)));
                 if let Some(message) = self.tactic.intercept(link, message, &mut self.hands) {
                     self.hands.answer(link, message);
+                }
+                if is_greeting && self.hands.is_open(link) {
+                    self.tactic.handle_open(link, &mut self.hands);
                 }
             }
             _ => {}
@@ -164,6 +188,10 @@ impl Attacker for Intruder {
         LinkId(self.links_named)
     }
 
+    fn tip_off(&mut self, child: Tx) {
+        self.tactic.tip_off(child, &mut self.hands);
+    }
+
     fn tally(&self) -> &Tally {
         &self.hands.tally
     }
@@ -174,6 +202,18 @@ impl Hands {
     pub(super) fn links(&self, used_for: Use) -> Vec<LinkId> {
         let held = self.links.iter().filter(|(_, it)| it.is_greeted && it.used_for == used_for);
         held.map(|(link, _)| *link).collect()
+    }
+
+    /// The same, to one node.
+    pub(super) fn links_to(&self, node: Contact, used_for: Use) -> Vec<LinkId> {
+        let mut links = self.links(used_for);
+        links.retain(|link| self.links[link].contact == node);
+        links
+    }
+
+    /// Whether a link has been greeted and has not ended.
+    pub(super) fn is_open(&self, link: LinkId) -> bool {
+        self.links.get(&link).is_some_and(|it| it.is_greeted)
     }
 
     /// A coin that this attacker has not spent yet.
@@ -187,13 +227,38 @@ impl Hands {
     /// What a transaction must pay to be taken.
     pub(super) fn fee_sat(&self, tx: &TxBuilder) -> u64 {
         // A few bytes to spare let a witness be padded.
-        let over_floor = self.floor_sat_per_kvb / 900 + 1;
-        self.brief.sat_per_vbyte.max(over_floor) * u64::from(tx.vsize() + 2)
+        self.sat_per_vbyte() * u64::from(tx.vsize() + 2)
+    }
+
+    /// The cheapest feerate that it expects a node to take.
+    pub(super) fn sat_per_vbyte(&self) -> u64 {
+        let over_floor = (self.floor_sat_per_kvb / 900 + 1).min(MAX_SAT_PER_VBYTE);
+        self.brief.sat_per_vbyte.max(over_floor)
+    }
+
+    /// Begins a transaction that is signed as the brief says.
+    pub(super) fn spend(&self, inputs: impl IntoIterator<Item = Utxo>) -> TxBuilder {
+        let builder = TxBuilder::new(inputs);
+        if self.brief.signs_with_ecdsa { builder.ecdsa() } else { builder }
+    }
+
+    /// This many coins that it has not spent yet.
+    pub(super) fn coins(&mut self, count: usize) -> Vec<Utxo> {
+        (0..count).map(|_| self.coin()).collect()
+    }
+
+    /// Hands transactions to a builder, as a courier would.
+    pub(super) fn hand_in(&mut self, link: LinkId, txs: Arc<[Tx]>) {
+        self.parcels_sent += 1;
+        self.tally.note("parcels_sent", 1);
+        let id = ParcelId { priority: Priority(0), serial: self.parcels_sent };
+        self.send(link, CourierMessage::Offer(id, txs));
     }
 
     /// A valid payment from a new coin, with this much filler.
     pub(super) fn payment(&mut self, pad_vbytes: usize) -> TxBuilder {
-        let payment = TxBuilder::new([self.coin()]).pad(pad_vbytes);
+        let coin = self.coin();
+        let payment = self.spend([coin]).pad(pad_vbytes);
         let fee_sat = self.fee_sat(&payment).min(COIN_SAT / 2);
         payment.fee_sat(fee_sat)
     }
@@ -255,6 +320,13 @@ impl Hands {
             }
             Message::Gossip(GossipMessage::Floor { sat_per_kvb }) => {
                 self.floor_sat_per_kvb = sat_per_kvb;
+            }
+            Message::Block(BlockMessage::Tip { header, .. })
+                if !self.tips.contains(&header.hash()) =>
+            {
+                self.blocks_seen += u64::from(!self.tips.is_empty());
+                self.tips.truncate(REMEMBERED_TIPS - 1);
+                self.tips.push_front(header.hash());
             }
             Message::Gossip(GossipMessage::Sweep { .. }) => {
                 self.send(link, GossipMessage::Page { end: PageEnd::Last, offers: Vec::new() });

@@ -28,6 +28,17 @@ impl Tactic for Slots {
     fn strike(&mut self, _: &mut Hands) {}
 }
 
+/// Far more identities than a node has slots. Each insists on one, and comes back when it is put out.
+pub(super) struct Identities;
+
+impl Tactic for Identities {
+    fn links(&self, brief: &Brief) -> Vec<(Contact, Use)> {
+        brief.crowd_at(&brief.targets, Use::Listen)
+    }
+
+    fn strike(&mut self, _: &mut Hands) {}
+}
+
 /// Pings and old tips by the thousand: the cheapest messages that there are.
 #[derive(Default)]
 pub(super) struct Chatter {

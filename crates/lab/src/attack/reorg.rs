@@ -88,21 +88,7 @@ pub async fn run(directory: &Directory, undone: Undone) -> Result<Report, Attack
     if watched.is_empty() {
         return Err(AttackError::Builders);
     }
-    let first = directory.reserve_coins("next-attack-coin", FIRST_ATTACKER_COIN, DOUBLE_SPENDS)?;
-    let (victims, rivals) = double_spends(first);
-    let (fork, undone_txs) = grow_old_branch(old, undone, &victims).await?;
-    await_tip(&clients, old.call("getbestblockhash", ()).await?).await?;
-
-    let doomed: HashSet<Txid> = victims.iter().flatten().map(Tx::txid).collect();
-    new.call::<()>("invalidateblock", [fork]).await?;
-    let (first_txs, later_txs) = match undone {
-        Undone::Raced => (usize::MAX, usize::MAX),
-        Undone::Rushed | Undone::Scheduled => (FIRST_BLOCK_TXS, LATER_BLOCK_TXS),
-    };
-    make_block(new, &rivals, first_txs, &doomed).await?;
-    for _ in 1..DEPTH {
-        make_block(new, &[], later_txs, &doomed).await?;
-    }
+    let fork = Fork::prepare(directory, [old, new], &clients, undone).await?;
 
     let (stop, stopped) = watch::channel(false);
     let watch = |client: &Client| watch_templates(client.clone(), stopped.clone());
@@ -110,13 +96,14 @@ pub async fn run(directory: &Directory, undone: Undone) -> Result<Report, Attack
     let (before, watched_from) = (Counters::read(&clients).await, Instant::now());
     sleep(Duration::from_secs(1)).await;
     let decided_at = Instant::now();
-    await_tip(&clients, make_block(new, &[], later_txs, &doomed).await?).await?;
+    await_tip(&clients, fork.decide(new).await?).await?;
     let switch_s = decided_at.elapsed().as_secs_f64();
     sleep(AFTERMATH).await;
     stop.send_replace(true);
 
     let nodes = Counters::read(&clients).await.since(&before);
     let watched_s = watched_from.elapsed().as_secs_f64();
+    let Fork { undone_txs, doomed, .. } = fork;
     let mut report = Report { undone_txs, switch_s, watched_s, nodes, ..Report::default() };
     for seen in watchers.join_all().await {
         for (took, is_valid) in seen? {
@@ -132,6 +119,47 @@ pub async fn run(directory: &Directory, undone: Undone) -> Result<Report, Attack
         report.conflicts_left += pooled.count() as u64;
     }
     Ok(report)
+}
+
+/// Two branches of six blocks, of which the network follows the old one.
+pub(crate) struct Fork {
+    pub(crate) undone_txs: u64,
+    /// The double-spent transactions of the old branch, and their children.
+    doomed: HashSet<Txid>,
+    later_txs: usize,
+}
+
+impl Fork {
+    /// Has `old` make its branch, waits until `followers` are on it, and has `new` make the other.
+    pub(crate) async fn prepare(
+        directory: &Directory,
+        [old, new]: [&Client; 2],
+        followers: &[Client],
+        undone: Undone,
+    ) -> Result<Self, AttackError> {
+        let first =
+            directory.reserve_coins("next-attack-coin", FIRST_ATTACKER_COIN, DOUBLE_SPENDS)?;
+        let (victims, rivals) = double_spends(first);
+        let (fork, undone_txs) = grow_old_branch(old, undone, &victims).await?;
+        await_tip(followers, old.call("getbestblockhash", ()).await?).await?;
+
+        let doomed: HashSet<Txid> = victims.iter().flatten().map(Tx::txid).collect();
+        new.call::<()>("invalidateblock", [fork]).await?;
+        let (first_txs, later_txs) = match undone {
+            Undone::Raced => (usize::MAX, usize::MAX),
+            Undone::Rushed | Undone::Scheduled => (FIRST_BLOCK_TXS, LATER_BLOCK_TXS),
+        };
+        make_block(new, &rivals, first_txs, &doomed).await?;
+        for _ in 1..DEPTH {
+            make_block(new, &[], later_txs, &doomed).await?;
+        }
+        Ok(Self { undone_txs, doomed, later_txs })
+    }
+
+    /// Has `new` make the seventh block of its branch.
+    pub(crate) async fn decide(&self, new: &Client) -> Result<BlockHash, CallError> {
+        make_block(new, &[], self.later_txs, &self.doomed).await
+    }
 }
 
 /// For each coin: a payment with a child, dear enough to make any block, and a rival payment.
@@ -245,7 +273,7 @@ async fn check(
 }
 
 /// Waits until every node has this block in its chain.
-async fn await_tip(clients: &[Client], block: BlockHash) -> Result<(), CallError> {
+pub(crate) async fn await_tip(clients: &[Client], block: BlockHash) -> Result<(), CallError> {
     #[derive(Deserialize)]
     struct Header {
         confirmations: i64,

@@ -1,4 +1,4 @@
-//! Drives one attacker over real links.
+//! Drives one attacker, under one identity, over a node's own transport.
 
 use std::time::SystemTime;
 

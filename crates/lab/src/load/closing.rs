@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use ferro_chain::BlockHash;
+use futures_util::future::join_all;
 use serde::Deserialize;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -15,6 +16,8 @@ use crate::measure::{Event, Ledger, PROMISED_S, Report, Usage};
 
 /// How long the nodes get to agree on a tip before they are held to disagree.
 const AGREEMENT_PATIENCE: Duration = Duration::from_secs(30);
+/// A node that takes longer to give its totals is left out of the costs.
+const METER_PATIENCE: Duration = Duration::from_secs(10);
 
 /// A node's running totals.
 #[derive(Clone, Copy)]
@@ -29,15 +32,13 @@ pub(super) async fn read_meters(nodes: &[Node]) -> Vec<Option<Meter>> {
     struct NetTotals {
         totalbytesrecv: u64,
     }
-    let mut meters = Vec::new();
-    for node in nodes {
-        let totals = node.unless_stopped(node.client.call::<NetTotals>("getnettotals", ())).await;
-        meters.push(totals.ok().map(|totals| Meter {
-            cpu_us: node.process.and_then(Process::cpu_us),
-            received_bytes: totals.totalbytesrecv,
-        }));
-    }
-    meters
+    let read = async |node: &Node| {
+        let client = node.client.clone().with_timeout(METER_PATIENCE);
+        let totals: NetTotals = node.unless_stopped(client.call("getnettotals", ())).await.ok()?;
+        let cpu_us = node.process.and_then(Process::cpu_us);
+        Some(Meter { cpu_us, received_bytes: totals.totalbytesrecv })
+    };
+    join_all(nodes.iter().map(|node| read(node))).await
 }
 
 /// Gives the last submissions their ten seconds and their blocks, then takes stock.
@@ -111,7 +112,7 @@ pub(super) async fn record_usage(run: &Run, start_meters: Vec<Option<Meter>>) {
 }
 
 /// Reads a builder's pool, and then its tip, so that what has just left the pool is accounted for.
-async fn record_pool(run: &Run, builder: usize) -> Result<(), CallError> {
+pub(super) async fn record_pool(run: &Run, builder: usize) -> Result<(), CallError> {
     let node = &run.nodes[builder];
     let txids = node.unless_stopped(node.client.call("getrawmempool", ())).await?;
     let asked_us = run.now_us();

@@ -8,9 +8,10 @@
 //! - `recorder` feeds the events to the ledger and the history file, on a thread of its own.
 //! - `closing` sees the deadlines out after the traffic ends, and reads the costs and final pools.
 //!
-//! [`spread`] makes of the same parts a run on many hosts.
+//! [`spread`] makes of the same parts a run on many hosts, and [`hostile`] one under every attack.
 
 mod closing;
+pub mod hostile;
 mod monitor;
 pub(crate) mod process;
 mod recorder;
@@ -21,6 +22,7 @@ mod watcher;
 
 use std::io;
 use std::path::PathBuf;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -38,7 +40,7 @@ use self::watcher::Watchlist;
 use crate::client::{CallError, Client};
 use crate::measure::{Event, Report, Seconds, Setup};
 use crate::network::{Directory, NetworkError, NodeEntry};
-use crate::workload::{FIRST_ATTACKER_COIN, Profile, Workload};
+use crate::workload::{FIRST_ATTACKER_COIN, Profile, Terrain, Workload};
 
 /// Ordinary calls in flight to one node. A stalled node would otherwise use up our sockets; the
 /// calls beyond wait their turn, and that wait is charged to the node.
@@ -100,6 +102,9 @@ pub enum LoadError {
     /// The run would reach into the attackers' coins.
     #[error("there are not enough genesis coins left below 2^31 for this run")]
     OutOfCoins,
+    /// An attacker's process could not be started.
+    #[error("cannot start an attacker: {0}")]
+    Attacker(io::Error),
     /// The run that a host was to join is over.
     #[error("the run is over already: is the start time right?")]
     TooLate,
@@ -124,11 +129,37 @@ pub enum LoadError {
 /// Offers a workload to the network that is running in `directory`, and judges what happens.
 /// Dropping the future stops the traffic.
 pub async fn run(directory: &Directory, options: &Options) -> Result<Report, LoadError> {
+    let terrain = survey::terrain(directory, &NodeEntry::load_all(directory.path())?).await?;
+    let Begun { run, workload, feedback, mut observers, meters } =
+        begin(directory, options, terrain).await?;
+    if options.show_progress {
+        observers.spawn(show_progress(run.clone()));
+    }
+    sender::send_all(&run, workload, feedback).await;
+    let report = closing::close(&run, options.mine_at_end, meters).await;
+    observers.shutdown().await;
+    run.recorder.flush().await?;
+    Ok(report)
+}
+
+/// A run whose clock has started and whose nodes are being watched, with nothing sent yet.
+struct Begun {
+    run: Arc<Run>,
+    workload: Workload,
+    feedback: Inbox<sender::Feedback>,
+    observers: JoinSet<()>,
+    meters: Vec<Option<closing::Meter>>,
+}
+
+async fn begin(
+    directory: &Directory,
+    options: &Options,
+    terrain: Terrain,
+) -> Result<Begun, LoadError> {
     let Options { profile, seed, .. } = options;
     let entries = NodeEntry::load_all(directory.path())?;
     let builders = entries.iter().take_while(|node| node.builder).count();
     let nodes = entries.iter().map(Node::new).collect::<Result<Vec<_>, _>>()?;
-    let terrain = survey::terrain(directory, &entries).await?;
     let tip = starting_tip(&nodes[..builders]).await?;
 
     let reserve =
@@ -162,14 +193,7 @@ pub async fn run(directory: &Directory, options: &Options) -> Result<Report, Loa
     (0..builders).for_each(|builder| _ = observers.spawn(watcher::watch(run.clone(), builder)));
     (0..run.nodes.len()).for_each(|node| _ = observers.spawn(monitor::monitor(run.clone(), node)));
     observers.spawn(monitor::read_blocks(run.clone(), tips));
-    if options.show_progress {
-        observers.spawn(show_progress(run.clone()));
-    }
-    sender::send_all(&run, workload, feedback_inbox).await;
-    let report = closing::close(&run, options.mine_at_end, meters).await;
-    observers.shutdown().await;
-    run.recorder.flush().await?;
-    Ok(report)
+    Ok(Begun { run, workload, feedback: feedback_inbox, observers, meters })
 }
 
 /// What the tasks of one run share. Its queues need no bounds: they carry only what our own
@@ -183,6 +207,8 @@ struct Run {
     new_tips: mpsc::UnboundedSender<(usize, BlockHash)>,
     feedback: mpsc::UnboundedSender<sender::Feedback>,
     acknowledgements: Option<mpsc::UnboundedSender<(usize, Txid)>>,
+    /// Ends the traffic before its schedule does.
+    is_cut_short: AtomicBool,
 }
 
 type Inbox<T> = mpsc::UnboundedReceiver<T>;
@@ -207,6 +233,7 @@ impl Run {
             new_tips,
             feedback,
             acknowledgements: None,
+            is_cut_short: AtomicBool::new(false),
         };
         (run, tips, feedback_inbox)
     }

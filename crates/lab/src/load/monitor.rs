@@ -23,9 +23,9 @@ const FEEDBACK_SLICE: usize = 1_000;
 
 #[derive(Deserialize)]
 pub(super) struct PoolInfo {
-    bytes: u64,
+    pub(super) bytes: u64,
     pub(super) maxmempool: u64,
-    mempoolminfee: f64,
+    pub(super) mempoolminfee: f64,
     minrelaytxfee: f64,
 }
 

@@ -1,6 +1,7 @@
 //! A node's process, as Linux's `/proc` shows it. Elsewhere, none is ever found.
 
 use std::fs;
+use std::time::Duration;
 
 use crate::network::NodeEntry;
 
@@ -31,6 +32,16 @@ impl Process {
         let fields = self.stat_fields()?;
         let user_and_kernel = fields.split(' ').skip(11).take(2);
         user_and_kernel.map(|ticks| Some(ticks.parse::<u64>().ok()? * TICK_US)).sum()
+    }
+
+    /// The time that its first thread, which is a node's main loop, has spent on a core.
+    pub(crate) fn main_thread_cpu(self) -> Option<Duration> {
+        self.read("schedstat")?.split(' ').next()?.parse().ok().map(Duration::from_nanos)
+    }
+
+    /// Whether it has ended and been reaped.
+    pub(crate) fn is_gone(self) -> bool {
+        self.stat_fields().is_none()
     }
 
     /// The most memory that it has ever had resident.

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bitcoin::hex::DisplayHex;
@@ -20,7 +21,7 @@ use crate::workload::{Submission, Workload};
 /// How often the wallet of a timed package checks that its node is still there.
 pub(super) const WALLET_PATIENCE: Duration = Duration::from_millis(200);
 /// Core's code for a transaction that has confirmed, as one may have before a second try.
-const ALREADY_IN_CHAIN: i32 = -27;
+pub(super) const ALREADY_IN_CHAIN: i32 = -27;
 
 /// What the workload's wallets learn.
 pub(super) enum Feedback {
@@ -35,7 +36,9 @@ pub(super) async fn send_all(
     mut feedback: mpsc::UnboundedReceiver<Feedback>,
 ) {
     let mut calls = JoinSet::new();
-    while let Some(due) = workload.next_at().map(|at| run.start + at) {
+    while let Some(due) = workload.next_at().map(|at| run.start + at)
+        && !run.is_cut_short.load(Ordering::Relaxed)
+    {
         if due <= tokio::time::Instant::now() {
             if let Some(submission) = workload.next() {
                 calls.spawn(see_through(run.clone(), submission));

@@ -18,7 +18,7 @@ use crate::client::{CallError, Client};
 use crate::measure::{Arrivals, Event, Percentiles, Poll};
 use crate::workload::Submission;
 
-const POLL_PERIOD: Duration = Duration::from_millis(5);
+pub(super) const POLL_PERIOD: Duration = Duration::from_millis(5);
 /// Older packages are in only every tenth poll, so a network in trouble is not buried in questions.
 const YOUNG_US: u64 = 3_000_000;
 /// Three times what is promised. What has not arrived by then counts as never arriving.
@@ -46,7 +46,10 @@ struct Probe {
 
 impl Watched {
     pub(super) fn new(submission: &Submission) -> Self {
-        let Submission { id, scheduled_us, ref txs, .. } = *submission;
+        Self::of(submission.id, submission.scheduled_us, &submission.txs)
+    }
+
+    pub(super) fn of(id: u64, scheduled_us: u64, txs: &[Tx]) -> Self {
         let spent: HashSet<OutPoint> = txs.iter().flat_map(Tx::outpoints).collect();
         let probe = |tx: &Tx| {
             let mut outputs = (0..tx.output_count() as u32).map(|n| OutPoint::new(tx.txid(), n));

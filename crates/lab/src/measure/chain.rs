@@ -1,6 +1,6 @@
 //! What the run saw of the chain, and whether its blocks are sound.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::RangeInclusive;
 
 use ferro_chain::{BlockHash, GENESIS_TXID, Txid};
@@ -34,6 +34,15 @@ pub(super) struct BestChain {
     pub(super) foreign_txs: usize,
 }
 
+/// How a transaction got into the chain.
+#[derive(Clone, Copy, Debug)]
+pub struct Confirmation {
+    /// The lowest block that held it, on any branch.
+    pub first_height: u32,
+    /// Whether the longest branch holds it.
+    pub stands: bool,
+}
+
 impl ChainLog {
     pub(super) fn record_sent(&mut self, submission: &Submission) {
         let rival = match submission.footing {
@@ -57,6 +66,23 @@ impl ChainLog {
 
     pub(super) fn record_block(&mut self, block: Block) {
         self.blocks.insert(block.hash, block);
+    }
+
+    /// Where each of `txids` confirmed, for those that did.
+    pub(super) fn confirmations(&self, txids: &HashSet<Txid>) -> HashMap<Txid, Confirmation> {
+        let highest = self.blocks.values().max_by_key(|block| (block.height, block.hash));
+        let best = std::iter::successors(highest, |block| self.blocks.get(&block.previous));
+        let best: HashSet<BlockHash> = best.map(|block| block.hash).collect();
+        let mut found = HashMap::new();
+        for block in self.blocks.values() {
+            for txid in block.txids.iter().filter(|txid| txids.contains(*txid)) {
+                let fresh = Confirmation { first_height: block.height, stands: false };
+                let known = found.entry(*txid).or_insert(fresh);
+                known.first_height = known.first_height.min(block.height);
+                known.stands |= best.contains(&block.hash);
+            }
+        }
+        found
     }
 
     /// For each block of the run, from the first node showing it to the last.

@@ -1,11 +1,11 @@
 //! Turns a run's events into its report.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use ferro_chain::{Tx, Txid};
 
 use super::arrivals::quorum;
-use super::chain::{BestChain, ChainLog};
+use super::chain::{BestChain, ChainLog, Confirmation};
 use super::event::{Answer, Event, Setup, Usage};
 use super::report::{
     Blocks, Condition, Costs, Delivery, Gates, PROMISED_S, Report, Row, Traffic, Violation,
@@ -148,6 +148,16 @@ impl Ledger {
     /// How far the run has got.
     pub fn tally(&self) -> Tally {
         self.tally
+    }
+
+    /// The height of the highest block so far.
+    pub fn height(&self) -> u32 {
+        self.height
+    }
+
+    /// Where each of `txids` confirmed, for those that did. They need not be of this run's traffic.
+    pub fn confirmations(&self, txids: &HashSet<Txid>) -> HashMap<Txid, Confirmation> {
+        self.chain.confirmations(txids)
     }
 
     /// Whether some rescue is neither confirmed nor past its deadline, so that a verdict needs

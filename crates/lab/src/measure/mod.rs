@@ -18,6 +18,7 @@ mod table;
 mod tests;
 
 pub use arrivals::{Arrivals, Poll, quorum};
+pub use chain::Confirmation;
 pub use event::{Answer, Block, Event, Setup, Usage};
 pub use ledger::{Ledger, Tally};
 pub use report::{

@@ -17,7 +17,7 @@ use std::path::{self, Path, PathBuf};
 
 use bitcoin::hex::DisplayHex;
 use ferro_daemon::config::{Builder, Config, NetworkFile, Override, Secret};
-use ferro_relay::Contact;
+use ferro_relay::{Contact, NodeId};
 use ferro_transport::Region;
 
 use super::{NetworkError, NodeEntry, Options, at};
@@ -75,10 +75,7 @@ impl Directory {
         let mut names = Vec::new();
         for (index, placement) in placements.iter().enumerate() {
             let is_builder = index < options.builders;
-            let name = node_name(index, is_builder);
-            let settings = options.node_settings(is_builder)?;
-            self.write_node_file(&name, *placement, &Secret::random(), &settings)?;
-            let id = key_at(&self.key_path(&name), Region::ALL[index % Region::ALL.len()])?.id();
+            let (name, id) = self.create_node(options, index, *placement)?;
             if is_builder {
                 network.builders.push(Builder { id, address: Some(placement.listen) });
             }
@@ -89,6 +86,24 @@ impl Directory {
         }
         self.write_network_file(&network)?;
         Ok(names)
+    }
+
+    /// Writes one node's settings, and its key if it has none. Returns its name and identity.
+    pub(super) fn create_node(
+        &self,
+        options: &Options,
+        index: usize,
+        placement: Placement,
+    ) -> Result<(String, NodeId), NetworkError> {
+        let is_builder = index < options.builders;
+        let (name, mut settings) =
+            (node_name(index, is_builder), options.node_settings(is_builder)?);
+        for (_, setting) in options.exceptions.iter().filter(|(node, _)| *node == index) {
+            setting.apply(&mut settings)?;
+        }
+        self.write_node_file(&name, placement, &Secret::random(), &settings)?;
+        let id = key_at(&self.key_path(&name), Region::ALL[index % Region::ALL.len()])?.id();
+        Ok((name, id))
     }
 
     /// The network file, which is all that a newcomer needs to join.

@@ -89,6 +89,25 @@ impl LocalNetwork {
         Ok(network)
     }
 
+    /// Adds relays until there are as many nodes as `options` say, and waits until each has `links`.
+    /// Settled nodes dial nobody new, so the newcomers have few links but those that they open.
+    pub fn grow(
+        &mut self,
+        program: &Path,
+        options: &Options,
+        links: usize,
+    ) -> Result<(), NetworkError> {
+        let newcomers = self.nodes.len()..options.nodes;
+        for (index, claim) in newcomers.clone().zip(ports::claim(newcomers.len())?) {
+            let (name, _) = self.directory.create_node(options, index, claim.placement)?;
+            self.describe(program, &[name])?;
+            self.ports.push(claim);
+        }
+        self.spawn(newcomers.clone())?;
+        self.wait(newcomers, |_| links)?;
+        self.directory.write_listing(&self.nodes)
+    }
+
     /// Waits until every node has a link and has caught up.
     pub fn wait_for_links(&self) -> Result<(), NetworkError> {
         self.wait(0..self.nodes.len(), |_| 1)

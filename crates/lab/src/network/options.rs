@@ -48,6 +48,9 @@ pub struct Options {
     /// A further setting for every node, such as `peers.evict_inbound=false`; may be repeated
     #[arg(long = "set", value_name = "NAME=VALUE")]
     pub overrides: Vec<Override>,
+    /// Further settings for single nodes, by their places in the list.
+    #[arg(skip)]
+    pub exceptions: Vec<(usize, Override)>,
 }
 
 impl Options {
@@ -106,6 +109,7 @@ impl Default for Options {
             latency: network.latency,
             courier: true,
             overrides: Vec::new(),
+            exceptions: Vec::new(),
         }
     }
 }
