@@ -4,6 +4,7 @@
 //!   so real and simulated networks are loaded and judged by the same code.
 //! - [`network`] starts real nodes, one process each, and [`client`] calls them.
 //! - [`load`] runs a workload against such a network, and observes it from outside.
+//!   [`load::hostile`] is the main benchmark, and [`cores`] keeps its attackers apart.
 //! - [`attack`] has the hostile peers, for real and simulated networks alike.
 //! - [`scenario`] acts out the known attacks on a rescue, and [`demo`] narrates a few.
 //! - [`throughput`] feeds a node as fast as it can take, and faster.

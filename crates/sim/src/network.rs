@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_chain::{BlockLibrary, BuilderKey, ChainParams, MemoryStore};
-use ferro_lab::attack::{Brief, Kind, recruit};
+use ferro_lab::attack::{Aim, Brief, Kind, recruit};
 use ferro_node::{Disk, Node, Settings};
 use ferro_relay::peers::{self, Membership};
 use ferro_relay::{Contact, Direction, Moment, NodeId, Purpose};
@@ -13,7 +13,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::engine::{Costs, Host, Process, World};
+use crate::engine::{CROWD_PORT, Costs, Host, Process, World};
 use crate::{Plan, Planted, Scenario};
 
 const BOOTSTRAP_NODES: usize = 3;
@@ -21,6 +21,8 @@ const BOOTSTRAP_NODES: usize = 3;
 const WALLET_NODES: usize = 400;
 /// The nodes that each intruder dials.
 const TARGETS: usize = 8;
+/// The links of a crowd to each target. Its one simulated network card could keep no more busy.
+const MAX_CROWD_LINKS: usize = 256;
 const PORT: u16 = 18_644;
 /// Nodes join at this rate, as fast as three bootstrap nodes can shake hands with room to spare.
 const JOINS_PER_S: f64 = 2_000.0;
@@ -49,10 +51,12 @@ impl Network {
         let mut rng = ChaCha8Rng::seed_from_u64(plan.seed);
         let (builders, attackers) = (plan.builders(), plan.scenario.attackers(plan.nodes));
         let secrets: Vec<[u8; 32]> = (0..builders).map(|_| rng.random()).collect();
+        let is_crowd =
+            |index: usize| index >= plan.nodes && attackers[index - plan.nodes].is_crowd();
         let contacts: Vec<Contact> = (0..plan.nodes + attackers.len())
             .map(|index| Contact {
                 id: NodeId(secrets.get(index).map_or_else(|| rng.random(), BuilderKey::public_key)),
-                address: address_of(index),
+                address: address_of(index, is_crowd(index)),
             })
             .collect();
         let published = contacts[..builders].to_vec();
@@ -173,16 +177,40 @@ impl Network {
 
     fn start_attacker(&mut self, index: usize, kind: Kind, span: Duration) {
         let (settings, honest) = (self.settings(index), &self.world.contacts()[..self.nodes]);
-        let targets = match kind.is_relay() {
-            true => settings.peers.bootstrap.clone(),
-            false => honest.choose_multiple(&mut self.rng, TARGETS).copied().collect(),
+        let mut witnesses = Vec::new();
+        let targets = if kind.is_relay() {
+            settings.peers.bootstrap.clone()
+        } else if kind.is_crowd() {
+            let aimed = self.aim_crowd(kind);
+            let spared = (0..self.nodes).filter(|node| !aimed.contains(node));
+            witnesses.extend(spared.map(|node| honest[node]));
+            aimed.into_iter().map(|node| honest[node]).collect()
+        } else {
+            honest.choose_multiple(&mut self.rng, TARGETS).copied().collect()
         };
         // The low bits of the seed choose its coins.
         let seed = self.rng.random::<u64>() << 16 | (index - self.nodes) as u64;
         let store = self.stores[index].clone();
-        let brief = Brief { span, store, ..Brief::new(kind, settings, targets, seed) };
+        let usual = Brief::new(kind, settings, targets, seed);
+        let links_each = usual.links_each.min(MAX_CROWD_LINKS);
+        let brief = Brief { span, store, witnesses, links_each, ..usual };
         let host = self.world.host_mut(index);
         host.start(Process::Hostile(recruit(brief, host.clock())));
+    }
+
+    /// A crowd's targets. The next hops of a wallet's node are the nodes that it has dialled.
+    fn aim_crowd(&self, kind: Kind) -> Vec<usize> {
+        if kind.aim() != Aim::Route {
+            return kind.aim().choose(self.nodes, self.builders, TARGETS);
+        }
+        let wallet = self.nodes - 1;
+        let peers = self.world.host(wallet).node().into_iter().flat_map(|node| node.peers().iter());
+        let dialled = peers.map(|info| info.peer).filter(|peer| {
+            (peer.direction, peer.purpose) == (Direction::Outbound, Purpose::Gossip)
+        });
+        let honest = &self.world.contacts()[..self.nodes];
+        let hops = dialled.filter_map(|peer| honest.iter().position(|node| node.id == peer.id));
+        hops.chain([wallet]).collect()
     }
 
     fn settings(&self, index: usize) -> Settings {
@@ -224,8 +252,9 @@ impl Network {
 }
 
 /// Spreads hosts over many address groups.
-fn address_of(index: usize) -> SocketAddr {
-    ([20 + (index % 64) as u8, (index / 64 % 64) as u8, (index / 4096) as u8, 1], PORT).into()
+fn address_of(index: usize, is_crowd: bool) -> SocketAddr {
+    let port = if is_crowd { CROWD_PORT } else { PORT };
+    ([20 + (index % 64) as u8, (index / 64 % 64) as u8, (index / 4096) as u8, 1], port).into()
 }
 
 fn is_linked(host: &Host, wanted: usize) -> bool {

@@ -6,6 +6,7 @@ use std::process::{Child, Command, Stdio};
 use clap::ValueEnum;
 use ferro_lab::attack::Kind;
 use ferro_lab::attack::reorg::{self, Undone};
+use ferro_lab::load::hostile::ATTACKS;
 use ferro_lab::network::Directory;
 use serde_json::{Value, json};
 
@@ -30,6 +31,7 @@ fn evidence(kind: Kind) -> &'static str {
         | Kind::WithholdGone
         | Kind::WithholdRoute
         | Kind::Parentless => "/packages_offered",
+        crowd => unreachable!("{crowd:?} is tried by the hostile benchmark"),
     }
 }
 
@@ -41,7 +43,7 @@ fn rescues_get_through_every_attack_and_honest_links_stay() {
     let links = || Vec::from_iter(network.iter().map(|node| links_with(node, &honest)));
     let links_before = links();
     let mut coins = 0..;
-    for &kind in Kind::value_variants() {
+    for &kind in Kind::value_variants().iter().filter(|kind| !kind.is_crowd()) {
         let mut attack = start(&network, kind, 2);
         while attack.try_wait().unwrap().is_none() {
             let package = rescue(coins.next().unwrap(), coins.next().unwrap(), 50_000);
@@ -62,6 +64,33 @@ fn rescues_get_through_every_attack_and_honest_links_stay() {
         let metrics = RUNTIME.block_on(node.client.metrics()).unwrap();
         assert!(metrics.sum("process_resident_memory_peak_bytes") < MAX_MEMORY_BYTES);
     }
+}
+
+/// This tests the instrument. How the nodes fare depends on the machine, and is for a full run to say.
+#[test]
+fn the_hostile_benchmark_runs_every_attack_and_times_every_class() {
+    let size = "--nodes 10 --builders 4 --rate 50 --seconds 10 --scale 2";
+    let arguments = format!("bench --hostile --json {size}");
+    let output = Command::new(FERRO).args(arguments.split(' ')).output().unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout).expect("a report, pass or fail");
+    let attacks = report["attacks"].as_array().unwrap();
+    assert_eq!(attacks.len(), ATTACKS.len());
+    attacks.iter().for_each(|attack| assert_eq!(attack["has_run"], true, "{attack}"));
+    assert_eq!(report["reorganization"]["has_run"], true);
+    assert_eq!(report["gates"]["dead_nodes"], 0);
+    let rows = report["rows"].as_array().unwrap();
+    let classes: BTreeSet<_> = rows.iter().map(|row| row["class"].as_str().unwrap()).collect();
+    assert_eq!(classes.len(), 10, "{classes:?}");
+    assert!(rows.iter().any(|row| row["p50_s"].is_number()), "nothing arrived: {rows:?}");
+}
+
+#[test]
+fn a_crowd_reports_in_one_line_and_fails_if_it_is_not_let_in() {
+    let network = Network::start("--nodes 3 --builders 1 --pool-vbytes 500000");
+    let report = finish(start(&network, Kind::SplitPin, 6));
+    assert!(report["junk_bytes"].as_u64() > Some(0), "{report}");
+    network.iter().for_each(|node| _ = node.call("setnetworkactive", json!([false])));
+    assert!(!start(&network, Kind::DoorSignatures, 1).wait().unwrap().success());
 }
 
 #[test]

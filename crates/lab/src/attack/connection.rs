@@ -151,12 +151,6 @@ impl Reader {
         }
     }
 
-    /// Reads until the node accepts the link.
-    pub(crate) async fn await_hello(&mut self) -> io::Result<()> {
-        while !matches!(self.next().await?, Message::Peer(PeerMessage::Hello(_))) {}
-        Ok(())
-    }
-
     /// Throws away what comes, until the link ends.
     pub(super) async fn await_end(&mut self) {
         _ = tokio::io::copy_buf(&mut self.socket, &mut tokio::io::sink()).await;

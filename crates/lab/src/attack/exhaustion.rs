@@ -21,6 +21,8 @@ use super::{Brief, Kind};
 
 /// The wait before a connection that ended is made again.
 const REDIAL: Duration = Duration::from_millis(100);
+/// Often enough to take all of a node's RPC slots again within a second.
+const RPC_DIAL_GAP: Duration = Duration::from_micros(1_000_000 / 4_500);
 /// The most that one record carries, rounded down to whole segment headers.
 const FULL_RECORD_BYTES: usize = 65_518;
 
@@ -31,7 +33,7 @@ const FLOOD_PATIENCE: Duration = Duration::from_millis(500);
 
 /// A stream's records are made beforehand, so that the socket stays full. That stops after this long,
 /// since a node closes a link that does not answer its pings.
-const STREAM_PREPARATION: Duration = Duration::from_secs(4);
+const STREAM_PREPARATION: Duration = Duration::from_secs(3);
 const STREAM_BATCH: usize = 100_000;
 /// Full records that go first, so that the kernel widens the victim's receive buffer.
 const WARM_UP_RECORDS: usize = 500;
@@ -125,14 +127,15 @@ impl Siege {
         *clock
     }
 
-    /// Nothing in the stream counts as a message. Lives differ in length and in whether they warm
-    /// up, in case either is what gets a link cut off.
+    /// Nothing in the stream counts as a message. Lives differ in length, in whether they warm up,
+    /// and in whether they greet the node first, in case one of those gets a link cut off.
     async fn stream_empty_records(&self, life: usize) -> io::Result<()> {
         let (mut reader, mut writer, _live) = self.meter.dial(self.node).await?;
-        self.greet(&mut writer, false).await?;
-        timeout(STREAM_PATIENCE, reader.await_hello()).await??;
+        if life % 5 < 2 {
+            self.greet(&mut writer, self.is_builder).await?;
+        }
         let warm_up = if life % 3 == 2 { 0 } else { WARM_UP_RECORDS };
-        let records = self.rate / if life % 4 == 3 { 8 } else { 1 };
+        let records = self.rate / if life.is_multiple_of(4) { 8 } else { 1 };
         let cipher = writer.cipher.clone();
         let write = async {
             for (count, batch) in spawn_blocking(move || prepare(cipher, warm_up, records)).await? {
@@ -172,6 +175,7 @@ impl Siege {
     /// Begins a request, with no password, and never finishes its head.
     async fn hold_rpc_slot(&self) -> io::Result<()> {
         const HEAD: &[u8] = b"POST / HTTP/1.1\r\nX: ";
+        self.meter.await_turn(self.rpc, RPC_DIAL_GAP).await;
         let mut stream = connection::connect(self.rpc).await?;
         let _live = self.meter.connected();
         stream.write_all(HEAD).await?;

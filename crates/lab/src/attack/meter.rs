@@ -15,7 +15,7 @@ use super::connection::{self, Reader, Writer};
 /// A node is dialled at most this often, which brings it 15,000 identities in ten seconds.
 const DIAL_GAP: Duration = Duration::from_micros(1_000_000 / 1_500);
 /// The handshakes that are under way with one node. More would only wait in its kernel.
-const DIALS_AT_ONCE: usize = 128;
+const DIALS_AT_ONCE: usize = 512;
 const DIAL_PATIENCE: Duration = Duration::from_secs(20);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
@@ -28,8 +28,9 @@ struct Counts {
     sockets: Tally,
     attacker: Tally,
     live: u64,
-    /// For each node, the dials that may be under way, and when the next may start.
-    dials: HashMap<SocketAddr, (Arc<Semaphore>, Instant)>,
+    /// For each address, the dials that may be under way, and when the last one started or will.
+    dialling: HashMap<SocketAddr, Arc<Semaphore>>,
+    last_turns: HashMap<SocketAddr, Instant>,
 }
 
 /// Counts a connection as live until it is dropped.
@@ -63,18 +64,20 @@ impl Meter {
 
     /// Waits its turn, and opens a link under a fresh identity.
     pub(super) async fn dial(&self, node: SocketAddr) -> io::Result<(Reader, Writer, Live<'_>)> {
-        let fresh = || (Arc::new(Semaphore::new(DIALS_AT_ONCE)), Instant::now());
-        let turns = self.counts().dials.entry(node).or_insert_with(fresh).0.clone();
-        let _turn = turns.acquire().await;
-        let due = {
-            let mut counts = self.counts();
-            let (_, next) = counts.dials.entry(node).or_insert_with(fresh);
-            *next = Instant::now().max(*next + DIAL_GAP);
-            *next
-        };
-        sleep_until(due).await;
+        let fresh = || Arc::new(Semaphore::new(DIALS_AT_ONCE));
+        let places = self.counts().dialling.entry(node).or_insert_with(fresh).clone();
+        let _place = places.acquire().await;
+        self.await_turn(node, DIAL_GAP).await;
         let (reader, writer) = timeout(DIAL_PATIENCE, connection::open(node)).await??;
         Ok((reader, writer, self.connected()))
+    }
+
+    /// Returns `gap` after the last caller for the same address did, or later.
+    pub(super) async fn await_turn(&self, address: SocketAddr, gap: Duration) {
+        let (now, later) =
+            (Instant::now(), |last: &mut Instant| *last = Instant::now().max(*last + gap));
+        let due = *self.counts().last_turns.entry(address).and_modify(later).or_insert(now);
+        sleep_until(due).await;
     }
 
     /// Keeps, for ever, the longest time for which no connection was live or new.

@@ -45,6 +45,8 @@ pub enum Undone {
     Rushed,
     /// The same six, by full ones
     Raced,
+    /// The same six, by blocks with nothing but the double spends
+    Emptied,
     /// The next six of the schedule, by nearly empty ones
     Scheduled,
 }
@@ -147,6 +149,7 @@ impl Fork {
         new.call::<()>("invalidateblock", [fork]).await?;
         let (first_txs, later_txs) = match undone {
             Undone::Raced => (usize::MAX, usize::MAX),
+            Undone::Emptied => (0, 0),
             Undone::Rushed | Undone::Scheduled => (FIRST_BLOCK_TXS, LATER_BLOCK_TXS),
         };
         make_block(new, &rivals, first_txs, &doomed).await?;
@@ -191,7 +194,7 @@ async fn grow_old_branch(
     }
     while builder.call::<u32>("getblockcount", ()).await? < base + DEPTH {
         match undone {
-            Undone::Rushed | Undone::Raced => {
+            Undone::Rushed | Undone::Raced | Undone::Emptied => {
                 builder.call::<IgnoredAny>("generatetoaddress", (1, FAUCET_ADDRESS)).await?;
             }
             Undone::Scheduled => sleep(Duration::from_secs(1)).await,
@@ -228,11 +231,13 @@ async fn make_block(
     struct Made {
         hash: BlockHash,
     }
-    let template: Template =
-        builder.call("getblocktemplate", [json!({"rules": ["segwit"]})]).await?;
-    let sound = template.transactions.into_iter().filter(|tx| !doomed.contains(&tx.txid));
-    let txs: Vec<String> =
-        first.iter().map(hex).chain(sound.take(count).map(|tx| tx.data)).collect();
+    let mut txs: Vec<String> = first.iter().map(hex).collect();
+    if count > 0 {
+        let template: Template =
+            builder.call("getblocktemplate", [json!({"rules": ["segwit"]})]).await?;
+        let sound = template.transactions.into_iter().filter(|tx| !doomed.contains(&tx.txid));
+        txs.extend(sound.take(count).map(|tx| tx.data));
+    }
     Ok(builder.call::<Made>("generateblock", (FAUCET_ADDRESS, txs)).await?.hash)
 }
 

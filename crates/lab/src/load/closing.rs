@@ -38,7 +38,7 @@ pub(super) async fn read_meters(nodes: &[Node]) -> Vec<Option<Meter>> {
         let cpu_us = node.process.and_then(Process::cpu_us);
         Some(Meter { cpu_us, received_bytes: totals.totalbytesrecv })
     };
-    join_all(nodes.iter().map(|node| read(node))).await
+    join_all(nodes.iter().map(&read)).await
 }
 
 /// Gives the last submissions their ten seconds and their blocks, then takes stock.

@@ -173,10 +173,20 @@ impl Ledger {
 
     /// Judges everything recorded so far. `polling_gap` is how finely arrivals were observed.
     pub fn report(&self, polling_gap: Percentiles) -> Report {
+        self.judge(polling_gap, false)
+    }
+
+    /// The same, for nodes that are flooded. A call that one of them never answered has cost time,
+    /// and is counted as unanswered, but it is no wrong answer.
+    pub fn report_under_attack(&self, polling_gap: Percentiles) -> Report {
+        self.judge(polling_gap, true)
+    }
+
+    fn judge(&self, polling_gap: Percentiles, may_be_silent: bool) -> Report {
         let mut violations = Violations::default();
         let is_running = |node| !self.stopped.contains(&node);
         let chain = self.chain.audit(is_running, self.setup.alone, &mut violations);
-        let mut traffic = self.traffic(&chain, &mut violations);
+        let mut traffic = self.traffic(&chain, may_be_silent, &mut violations);
         let mut delivery = self.delivery(&chain, &mut violations);
         let spreads = self.chain.spreads_us().map(|spread| seconds(spread.end() - spread.start()));
         let mut blocks = Blocks {
@@ -290,7 +300,12 @@ impl Ledger {
         gates
     }
 
-    fn traffic(&self, chain: &BestChain, violations: &mut Violations) -> Traffic {
+    fn traffic(
+        &self,
+        chain: &BestChain,
+        may_be_silent: bool,
+        violations: &mut Violations,
+    ) -> Traffic {
         let (mut refusals, mut unanswered, mut accepted_bytes) = (BTreeMap::new(), 0, 0);
         for record in self.records.values() {
             let Some((node, answer, _)) = &record.answer else {
@@ -303,7 +318,8 @@ impl Ledger {
                 Answer::None(_) => unanswered += 1,
                 Answer::Nonsense(_) => {}
             }
-            if !self.is_plausible(&record.submission, *node, answer, chain) {
+            let is_excused = may_be_silent && matches!(answer, Answer::None(_));
+            if !is_excused && !self.is_plausible(&record.submission, *node, answer, chain) {
                 let Submission { id, footing, .. } = record.submission;
                 let example = || format!("node {node}, submission {id} ({footing:?}): {answer:?}");
                 violations.add(Violation::WrongAnswer, example);

@@ -65,6 +65,11 @@ impl Market {
         Self { safe_feerate, swamped_at, deadline_blocks }
     }
 
+    /// Takes nothing under `feerate` to be safe.
+    pub(super) fn expect_floor(&mut self, feerate: f64) {
+        self.safe_feerate = self.safe_feerate.max(feerate);
+    }
+
     /// An ordinary wallet's bid: 10 in the middle, 90 one time in a hundred, a power law beyond.
     pub(super) fn ordinary_feerate(&self, rng: &mut impl Rng) -> f64 {
         feerate_at(rng.random())

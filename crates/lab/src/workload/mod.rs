@@ -144,6 +144,12 @@ impl Workload {
         self
     }
 
+    /// The same traffic, for pools whose floors others may raise to `feerate`, in sat/vB.
+    pub fn with_floor(mut self, feerate: f64) -> Self {
+        self.mint.market.expect_floor(feerate);
+        self
+    }
+
     /// When the next submission is due. Take it no sooner, so that it uses the latest feedback.
     pub fn next_at(&self) -> Option<Duration> {
         self.schedule.next_at().filter(|_| self.mint.has_coins())

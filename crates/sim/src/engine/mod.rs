@@ -29,6 +29,9 @@ pub use self::process::{Process, Storage};
 /// Shards for each thread. Builders are far busier than relays, so spare shards even the load.
 const SHARDS_PER_THREAD: usize = 4;
 
+/// A host whose address has this port is a crowd: each of its links has an identity of its own.
+pub const CROWD_PORT: u16 = 0;
+
 /// The whole simulated network.
 pub struct World {
     /// Host `index` is at `index / shards.len()` in shard `index % shards.len()`.

@@ -22,6 +22,14 @@ use crate::stage::Stage;
 const BUMPERS: [Kind; 3] = [Kind::Bumps, Kind::BumpsUnderpaying, Kind::BumpsSplit];
 const WITHHOLDERS: [Kind; 4] =
     [Kind::Withhold, Kind::WithholdStall, Kind::WithholdGone, Kind::WithholdRoute];
+const CROWDS: [Kind; 6] = [
+    Kind::DoorSignatures,
+    Kind::DoorQuotes,
+    Kind::TwinSignatures,
+    Kind::FlightJam,
+    Kind::PushClog,
+    Kind::Identities,
+];
 /// Each orphan flooder has eight links, and there is one for every this many nodes.
 const NODES_PER_FLOODER: usize = 400;
 
@@ -47,6 +55,10 @@ pub enum Scenario {
     Everything,
     /// The other attackers: garbage, forgeries, collisions, slow readers and the rest
     Mischief,
+    /// Bumps, orphans, withholders, pins, and each attack of `bench --hostile` that needs no socket
+    Hostile,
+    /// Junk that only the relays hold crosses every link, and then fills their pools
+    SplitPools,
     /// A partition heals with branches of equal work
     Splits,
     /// Random settings and random faults, and then a healed network
@@ -80,9 +92,12 @@ impl Scenario {
             Self::Reorg => vec![Kind::Bumps],
             Self::Withhold => withholders().collect(),
             Self::Everything => BUMPERS.into_iter().chain(flooders).chain(withholders()).collect(),
+            Self::Hostile => [Self::Everything.attackers(nodes), CROWDS.to_vec()].concat(),
+            Self::SplitPools => vec![Kind::SplitRelay, Kind::SplitFlush],
             Self::Mischief => {
                 let kinds = <Kind as clap::ValueEnum>::value_variants().iter().copied();
-                kinds.filter(|kind| !kind.is_relay() && !BUMPERS.contains(kind)).collect()
+                let intruders = kinds.filter(|kind| !kind.is_relay() && !kind.is_crowd());
+                intruders.filter(|kind| !BUMPERS.contains(kind)).collect()
             }
         }
     }
@@ -92,7 +107,7 @@ impl Scenario {
         if self.reorganizes() {
             scripts.push(Box::new(Reorg::default()));
         }
-        if matches!(self, Self::Pins | Self::Everything | Self::Faults) {
+        if matches!(self, Self::Pins | Self::Everything | Self::Hostile | Self::Faults) {
             scripts.push(Box::new(Pins::default()));
         }
         if self.heals() {

@@ -1,6 +1,7 @@
 //! Every scenario, small; that a seed replays; and that the checks catch planted faults.
 
 use clap::{Parser, ValueEnum};
+use ferro_lab::attack::{Aim, Kind};
 use ferro_sim::{Plan, Scenario, Summary};
 use rayon::prelude::*;
 
@@ -30,7 +31,8 @@ fn assert_reports(arguments: &str, fault: &str) {
 
 #[test]
 fn every_scenario_keeps_the_promises_with_and_without_the_courier() {
-    let scenarios = Scenario::value_variants().iter().filter(|it| **it != Scenario::Faults);
+    let tested_apart = [Scenario::Faults, Scenario::Hostile, Scenario::SplitPools];
+    let scenarios = Scenario::value_variants().iter().filter(|it| !tested_apart.contains(it));
     let names: Vec<_> = scenarios.filter_map(Scenario::to_possible_value).collect();
     let runs =
         names.par_iter().flat_map(|name| [(name.get_name(), "on"), (name.get_name(), "off")]);
@@ -38,6 +40,19 @@ fn every_scenario_keeps_the_promises_with_and_without_the_courier() {
         let size = "--nodes 24 --seconds 14 --tx-per-s 40";
         assert!(assert_passes(&format!("{name} {size} --courier {courier}")).eligible > 200);
     });
+}
+
+/// The node is not expected to withstand these yet: `hostile` and `split-pools` are known failures.
+#[test]
+fn the_attacks_that_need_no_socket_all_strike() {
+    let size = "--nodes 8 --builders 2 --seconds 8 --block-interval 3 --tx-per-s 10";
+    let runs = ["hostile", "split-pools --pool-vbytes 2000000"];
+    let counts: Vec<_> =
+        runs.par_iter().map(|run| sim(&format!("{run} {size}")).attackers).collect();
+    for kind in Kind::value_variants().iter().filter(|it| it.is_crowd() && !it.needs_sockets()) {
+        let scenario = usize::from(kind.aim() == Aim::Everyone);
+        assert!(counts[scenario].of(kind.evidence()) > 0, "{kind:?}: {:?}", counts[scenario]);
+    }
 }
 
 #[test]

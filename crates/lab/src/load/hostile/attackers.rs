@@ -83,7 +83,7 @@ impl<'a> Attackers<'a> {
             let has_run = has_lasted && output.is_some_and(|output| output.status.success());
             AttackReport { kind, has_run, line: line.unwrap_or_default() }
         };
-        self.reports.extend(join_all(self.running.drain(..).map(|it| finish(it))).await);
+        self.reports.extend(join_all(self.running.drain(..).map(finish)).await);
     }
 
     pub(super) fn into_reports(self) -> Vec<AttackReport> {

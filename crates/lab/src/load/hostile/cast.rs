@@ -10,6 +10,7 @@ use ferro_chain::hashing::sha256;
 use ferro_relay::NodeId;
 use serde::Deserialize;
 use tokio::task::block_in_place;
+use tokio::time::timeout;
 
 use super::class::{Class, Path};
 use super::{ATTACKS, Options};
@@ -92,6 +93,13 @@ impl Cast {
         let next_hop = contacts.iter().position(|contact| linked.contains(&contact.id));
         cast.next_hop = next_hop.unwrap_or(cast.next_hop);
         Ok((network, cast))
+    }
+
+    /// How many honest nodes the lone node has links to. Any that has a free slot may have dialled it.
+    pub(super) async fn lone_links(&self, network: &ScratchNetwork) -> Option<usize> {
+        let linked = timeout(Duration::from_secs(2), peers(&network.nodes()[self.lone]));
+        let (linked, honest) = (linked.await.ok()?.ok()?, network.directory().contacts().ok()?);
+        Some(honest.iter().filter(|node| linked.contains(&node.id)).count())
     }
 
     /// The nodes that an attack is aimed at. None stands for the kind's own choice.

@@ -8,6 +8,9 @@ use crate::scenario::channel::anchor_child;
 
 /// What a rescue pays when it has no rival, in sat/vB. It beats about nine payments in ten.
 pub(super) const RESCUE_RATE: u64 = 25;
+/// What a commitment pays of that, if it is sent without its child.
+const OWN_WAY_RATE: u64 = 15;
+const CHILD_VBYTES: u64 = 152;
 /// A pin of 1,100 vbytes that pays 30 sat/vB, and what the wallet pays to outbid it.
 pub(super) const PIN_SAT: u64 = 33_000;
 pub(super) const OUTBID_SAT: u64 = 45_000;
@@ -19,7 +22,7 @@ const FIRST_COIN: u32 = 1 << 30;
 pub(super) struct Channel {
     number: u32,
     path: Path,
-    /// Stands in for HTLC outputs.
+    /// Added to the commitment's witness.
     filler_bytes: usize,
 }
 
@@ -36,17 +39,21 @@ impl Channel {
 
     /// The commitment and its child, at the usual feerate.
     pub(super) fn rescue(&self) -> [Tx; 2] {
-        let vbytes = self.commitment(2).vsize() + 152;
-        self.rescue_paying(RESCUE_RATE * u64::from(vbytes))
+        let parent_vbytes = u64::from(self.commitment(2).vsize());
+        let parent_sat = if self.path == Path::Raw { OWN_WAY_RATE * parent_vbytes } else { 0 };
+        self.close(parent_sat, RESCUE_RATE * (parent_vbytes + CHILD_VBYTES) - parent_sat)
     }
 
     /// The same for a given fee. A commitment that travels alone must win alone, so it pays that
     /// fee itself, and its child pays the usual feerate on top.
     pub(super) fn rescue_paying(&self, fee_sat: u64) -> [Tx; 2] {
-        let (parent_sat, child_sat) = match self.path {
-            Path::Raw => (fee_sat, RESCUE_RATE * 152),
-            Path::Courier | Path::Gossip => (0, fee_sat),
-        };
+        match self.path {
+            Path::Raw => self.close(fee_sat, RESCUE_RATE * CHILD_VBYTES),
+            Path::Courier | Path::Gossip => self.close(0, fee_sat),
+        }
+    }
+
+    fn close(&self, parent_sat: u64, child_sat: u64) -> [Tx; 2] {
         let parent = self.commitment(2).fee_sat(parent_sat).build();
         let child = anchor_child(&parent, Utxo::genesis(FIRST_COIN + 2 * self.number + 1));
         [parent, child.ecdsa().fee_sat(child_sat).build()]
@@ -70,7 +77,7 @@ impl Channel {
     /// A child that takes the commitment's anchor, and then the payment that withdraws it. Also
     /// returns that payment's fee, which is what the cycle costs.
     pub(super) fn cycle(&self, commitment: &Tx) -> ([Tx; 2], u64) {
-        let fee_sat = RESCUE_RATE * u64::from(commitment.vsize() + 152) + 2 * STEP_SAT;
+        let fee_sat = RESCUE_RATE * (u64::from(commitment.vsize()) + CHILD_VBYTES) + 2 * STEP_SAT;
         let displacer = anchor_child(commitment, self.attacker_coin()).fee_sat(fee_sat - STEP_SAT);
         let withdrawal = TxBuilder::new([self.attacker_coin()]).fee_sat(fee_sat);
         ([displacer.ecdsa().build(), withdrawal.ecdsa().build()], fee_sat)

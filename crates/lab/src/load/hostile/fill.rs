@@ -34,7 +34,7 @@ const BUILDERS_SHARE: Range<u64> = 1_010..1_400;
 const OFFERS_AT_ONCE: usize = 64;
 const FULL_PERCENT: f64 = 97.0;
 /// For each of the two shares. The run goes on with pools that are not full, and fails.
-const PATIENCE: Duration = Duration::from_secs(15);
+const PATIENCE: Duration = Duration::from_secs(20);
 
 /// Returns how full the emptiest relay and the emptiest builder are, in percent.
 pub(super) async fn fill(network: &ScratchNetwork, cast: &Cast) -> Result<[f64; 2], LoadError> {
@@ -111,5 +111,5 @@ async fn emptiest(nodes: &[Client]) -> f64 {
         let pool = node.call::<PoolInfo>("getmempoolinfo", ()).await;
         pool.map_or(0.0, |pool| 100.0 * pool.bytes as f64 / pool.maxmempool as f64)
     };
-    join_all(nodes.iter().map(|node| percent(node))).await.into_iter().fold(100.0, f64::min)
+    join_all(nodes.iter().map(percent)).await.into_iter().fold(100.0, f64::min)
 }

@@ -29,7 +29,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use self::attackers::Attackers;
 use self::blocks::Miner;
@@ -72,6 +72,10 @@ pub const ATTACKS: [Kind; 20] = [
 
 /// The attackers' head start on the first rescue, at full size and at the smallest.
 const HEAD_START: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(5)];
+/// In sat/vB: the filler and the attackers' baits can raise no floor this far.
+const HIGHEST_FLOOR: f64 = 10.0;
+/// Attackers with few links get in first. The floods would keep them out as they keep out anyone.
+const FLOODS_FOLLOW: Duration = Duration::from_millis(1_500);
 /// How far into the main phase its block comes, in percent.
 const BLOCK_AT_PERCENT: u32 = 60;
 /// Longer than the traffic and the attacks are ever needed after the main phase.
@@ -129,10 +133,12 @@ pub async fn run(options: &Options) -> Result<Report, LoadError> {
         begin_traffic(options, &network, &cast).await?;
     let probes = Probes::start(&run, &network, &cast)?;
     let mut attackers = Attackers::new(options, &network, &cast);
-    attackers.start(|kind| !splits::is_split(kind))?;
+    attackers.start(|kind| !is_flood(kind) && !splits::is_split(kind))?;
     let mut traffic = JoinSet::new();
-    let sending = run.clone();
+    let (sending, workload) = (run.clone(), workload.with_floor(HIGHEST_FLOOR));
     traffic.spawn(async move { sender::send_all(&sending, workload, feedback).await });
+    sleep(FLOODS_FOLLOW).await;
+    attackers.start(is_flood)?;
     let lookout = Lookout::start(&run, &mut observers);
     let wallets = Wallets::new(&run, network.nodes(), &cast, lookout, attackers.informer());
     let miner = Miner::new(&run, &cast);
@@ -140,6 +146,7 @@ pub async fn run(options: &Options) -> Result<Report, LoadError> {
 
     let block_at = bench.main_phase().await;
     let victims = probes.finish(block_at);
+    let lone_links = cast.lone_links(&network).await;
     let reorganization = match options.reorganizes {
         true => Some(reorganization::run(&mut bench).await),
         false => None,
@@ -162,6 +169,7 @@ pub async fn run(options: &Options) -> Result<Report, LoadError> {
         attacker_cores: options.attacker_cores.len(),
         signature_extra_hashes: cast.signature_extra_hashes,
         pools_filled_percent,
+        lone_links,
         rows: Row::all(&outcomes),
         gates: Gates::new(&outcomes, deadlines_missed, dead_nodes),
         attacks: attackers.into_reports(),
@@ -194,6 +202,10 @@ impl Bench<'_> {
     }
 }
 
+fn is_flood(kind: Kind) -> bool {
+    matches!(kind, Kind::Identities | Kind::Bytes | Kind::CourierMemory | Kind::RpcSlots)
+}
+
 async fn begin_traffic(
     options: &Options,
     network: &ScratchNetwork,
@@ -221,5 +233,5 @@ async fn take_stock(run: &Run, meters: Vec<Option<closing::Meter>>) -> measure::
     let pools = run.running_builders().map(|builder| closing::record_pool(run, builder));
     _ = timeout(2 * patience, join_all(pools)).await;
     let polling_gap = run.watchlist().polling_gap();
-    run.recorder.read(move |ledger| ledger.report(polling_gap)).await
+    run.recorder.read(move |ledger| ledger.report_under_attack(polling_gap)).await
 }

@@ -1,10 +1,9 @@
 //! Watches the victims from outside: how long their main loops keep a caller waiting, how much
 //! they grow, and how much they read.
 //!
-//! A call that reads the pool is answered between two turns of the main loop. So the CPU time that
-//! the loop's thread uses while such a call waits is at least the rest of the turn that it met. The
-//! figure asks nothing of the node, so it is the same instrument for every version. It can be too
-//! short by the gap between calls, and too long by the kernel's tick and the caller's own delays.
+//! A node counts its own longest turn. As a check that asks nothing of the node, a call that reads the
+//! pool is kept waiting at all times. It is answered between two turns, so the CPU time that the loop's
+//! thread uses meanwhile is at least the rest of the turn that it met. It can also span several.
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -22,6 +21,9 @@ use crate::load::{LoadError, Run};
 use crate::network::ScratchNetwork;
 
 const GAP: Duration = Duration::from_millis(2);
+const SCRAPE_GAP: Duration = Duration::from_secs(1);
+/// The first version of the node that this benchmark measured has no such metric.
+const LONGEST_TURN: &str = "ferro_main_loop_longest_turn_cpu_seconds";
 const MIB: f64 = (1 << 20) as f64;
 
 /// One node's main phase.
@@ -29,8 +31,10 @@ const MIB: f64 = (1 << 20) as f64;
 pub struct Victim {
     /// Its part.
     pub role: &'static str,
-    /// The longest turn of its main loop in CPU time, before the first full block and at any time.
-    pub longest_turn_ms: [f64; 2],
+    /// The longest turn of its main loop in CPU time before the first full block, by its own count.
+    pub longest_turn_ms: Option<f64>,
+    /// The most CPU time that its main loop used while one call waited, likewise.
+    pub longest_wait_ms: f64,
     /// The rise in its peak resident memory.
     pub growth_mib: f64,
     /// What it read from its peers.
@@ -59,6 +63,8 @@ struct Call {
     cpu_before: Duration,
     cpu_after: Option<Duration>,
     received_bytes: Option<u64>,
+    /// What the node's metrics said just before, if they were read and have that figure.
+    longest_turn_s: Option<f64>,
 }
 
 impl Probes {
@@ -97,11 +103,8 @@ impl Probe {
     fn report(&self, start: Instant, block_at: Instant) -> Victim {
         let (calls, end) = (self.calls.lock().expect("no probe panics"), Instant::now());
         let cpu_now = self.process.main_thread_cpu();
-        let longest_until = |until: Instant| {
-            let calls = calls.iter().filter(|call| call.asked < until);
-            let turns = calls.filter_map(|it| it.cpu_after.or(cpu_now)?.checked_sub(it.cpu_before));
-            turns.max().map_or(f64::NAN, |turn| turn.as_secs_f64() * 1e3)
-        };
+        let early = || calls.iter().filter(|call| call.asked < block_at);
+        let waits = early().filter_map(|it| it.cpu_after.or(cpu_now)?.checked_sub(it.cpu_before));
         let mut totals = calls.iter().filter_map(|call| Some((call.asked, call.received_bytes?)));
         let read = totals.next().zip(totals.next_back()).map(|((from, first), (to, last))| {
             last.saturating_sub(first) as f64 / 1e6 / (to - from).as_secs_f64()
@@ -111,7 +114,11 @@ impl Probe {
         };
         Victim {
             role: self.role,
-            longest_turn_ms: [block_at, end].map(longest_until),
+            longest_turn_ms: early()
+                .filter_map(|call| call.longest_turn_s)
+                .next_back()
+                .map(|s| s * 1e3),
+            longest_wait_ms: waits.max().map_or(f64::NAN, |wait| wait.as_secs_f64() * 1e3),
             growth_mib: rise(self.before[0], self.process.peak_memory_bytes()) / MIB,
             read_mb_per_s: read.unwrap_or(f64::NAN),
             cores: rise(self.before[1], self.process.cpu_us()) / (end - start).as_micros() as f64,
@@ -121,9 +128,17 @@ impl Probe {
 
 async fn keep_calling(client: Client, process: Process, calls: Arc<Mutex<Vec<Call>>>) {
     let coin = json!([[{"txid": *GENESIS_TXID, "vout": 0}]]);
-    while let Some(cpu_before) = process.main_thread_cpu() {
-        let call =
-            Call { asked: Instant::now(), cpu_before, cpu_after: None, received_bytes: None };
+    let mut next_scrape = Instant::now();
+    loop {
+        let Some(cpu_before) = process.main_thread_cpu() else { return };
+        let mut longest_turn_s = None;
+        if Instant::now() >= next_scrape {
+            next_scrape = Instant::now() + SCRAPE_GAP;
+            let metrics = client.metrics().await;
+            longest_turn_s = metrics.ok().map(|it| it.sum(LONGEST_TURN)).filter(|s| *s > 0.0);
+        }
+        let (asked, cpu_after, received_bytes) = (Instant::now(), None, None);
+        let call = Call { asked, cpu_before, cpu_after, received_bytes, longest_turn_s };
         calls.lock().expect("no probe panics").push(call);
         let questions = [("gettxspendingprevout", coin.clone()), ("getnettotals", json!([]))];
         let totals = client.batch(questions).await.ok().and_then(|mut replies| replies.pop());

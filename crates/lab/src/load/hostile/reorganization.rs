@@ -3,8 +3,6 @@
 use std::time::Duration;
 
 use serde::Serialize;
-use tokio::runtime::Handle;
-use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout};
 
 use super::Bench;
@@ -12,9 +10,10 @@ use super::class::Class;
 use crate::attack::reorg::{Fork, Undone, await_tip};
 use crate::client::Client;
 
-/// For making both branches, and then for the network to switch.
-const PREPARATION_PATIENCE: Duration = Duration::from_secs(45);
-const SWITCH_PATIENCE: Duration = Duration::from_secs(20);
+/// For making both branches, for the old one to get around, and for the network to switch.
+const PREPARATION_PATIENCE: Duration = Duration::from_secs(35);
+const SPREAD_PATIENCE: Duration = Duration::from_secs(10);
+const SWITCH_PATIENCE: Duration = Duration::from_secs(22);
 /// Rescues are sent for this long from when the deciding block is asked for.
 const RESCUES_FOR: Duration = Duration::from_secs(8);
 
@@ -32,21 +31,26 @@ pub(super) async fn run(bench: &mut Bench<'_>) -> Reorganization {
     let mut report = Reorganization { has_run: false, undone_txs: 0, switch_s: f64::INFINITY };
     let client = |node: usize| bench.run.nodes[node].client.clone();
     let spared: Vec<Client> = bench.cast.spared_builders.clone().map(client).collect();
-    let followers: Vec<Client> =
-        bench.cast.relays.clone().map(client).chain(spared.clone()).collect();
+    let relays: Vec<Client> = bench.cast.relays.clone().map(client).collect();
     let (old, new) = (spared[0].clone(), client(bench.cast.reorganizer()));
-    let (directory, rival) = (bench.network.directory().clone(), new.clone());
-    let prepare = apart(PREPARATION_PATIENCE, async move {
-        Fork::prepare(&directory, [&old, &rival], &followers, Undone::Rushed).await.ok()
-    });
-    let fork = prepare.await;
+    let prepare = async {
+        let rival = std::slice::from_ref(&new);
+        Fork::prepare(bench.network.directory(), [&old, &new], rival, Undone::Emptied).await.ok()
+    };
+    let fork = timeout(PREPARATION_PATIENCE, prepare).await.ok().flatten();
+    // A node that is not on the old branch by then has less to undo, and is not waited for.
+    let spread = async {
+        let tip = old.call("getbestblockhash", ()).await?;
+        await_tip(&[&spared[..spared.len() - 1], &relays].concat(), tip).await
+    };
+    _ = timeout(SPREAD_PATIENCE, spread).await;
     bench.phases.end("fork");
     let Some(fork) = fork else { return report };
 
     let start = Instant::now();
     bench.wallets.schedule(Class::Reorg, start..start + RESCUES_FOR, None);
     report.undone_txs = fork.undone_txs;
-    if let Some(tip) = apart(SWITCH_PATIENCE, async move { fork.decide(&new).await.ok() }).await {
+    if let Ok(Ok(tip)) = timeout(SWITCH_PATIENCE, fork.decide(&new)).await {
         let decided = Instant::now();
         report.has_run = true;
         if let Ok(Ok(())) = timeout(SWITCH_PATIENCE, await_tip(&spared, tip)).await {
@@ -56,13 +60,4 @@ pub(super) async fn run(bench: &mut Bench<'_>) -> Reorganization {
     bench.wallets.await_all().await;
     bench.phases.end("reorg");
     report
-}
-
-/// Runs `job` on a thread of its own, since parsing a full template would hold up the polls.
-async fn apart<T: Send + 'static>(
-    patience: Duration,
-    job: impl Future<Output = Option<T>> + Send + 'static,
-) -> Option<T> {
-    let run = move || Handle::current().block_on(async { timeout(patience, job).await });
-    spawn_blocking(run).await.ok()?.ok()?
 }

@@ -26,6 +26,8 @@ pub struct Report {
     pub(super) signature_extra_hashes: u32,
     /// The emptiest relay's and the emptiest builder's, at the start.
     pub(super) pools_filled_percent: [f64; 2],
+    /// The honest links of the node that should have one, at the end of the main phase.
+    pub(super) lone_links: Option<usize>,
     pub(super) rows: Vec<Row>,
     pub(super) gates: Gates,
     pub(super) attacks: Vec<AttackReport>,

@@ -169,9 +169,10 @@ impl Rescue {
         match self.class {
             Class::Cycled => self.cycled(&channel).await,
             Class::Ladder => self.ladder(&channel).await,
+            Class::Jammed if self.path == Path::Raw => self.plain(channel.rescue()).await,
             // A package that is pushed goes round the jam, unless it is heavy or is a replacement.
             Class::Jammed if self.number.is_multiple_of(2) => self.pinned(&channel).await,
-            Class::Jammed if self.path != Path::Raw => self.plain(channel.heavy().rescue()).await,
+            Class::Jammed => self.plain(channel.heavy().rescue()).await,
             Class::Pinned => self.pinned(&channel).await,
             _ => self.plain(channel.rescue()).await,
         }

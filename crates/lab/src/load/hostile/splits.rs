@@ -116,7 +116,7 @@ async fn await_floor(nodes: &[Client]) -> f64 {
     let start = Instant::now();
     sleep(FLUSHING[0]).await;
     loop {
-        let floors = join_all(nodes.iter().map(|node| floor(node))).await;
+        let floors = join_all(nodes.iter().map(&floor)).await;
         let is_flushed = floors.iter().all(|floor| *floor > 2.0 * RESCUE_RATE as f64);
         if is_flushed || start.elapsed() > FLUSHING[1] {
             return floors[0];
@@ -129,7 +129,7 @@ async fn received_bytes(nodes: &[Client]) -> Vec<Option<u64>> {
     let read = async |node: &Client| {
         node.call::<Value>("getnettotals", ()).await.ok()?["totalbytesrecv"].as_u64()
     };
-    join_all(nodes.iter().map(|node| read(node))).await
+    join_all(nodes.iter().map(&read)).await
 }
 
 fn clients(bench: &Bench<'_>, nodes: impl Iterator<Item = usize>) -> Vec<Client> {

@@ -6,7 +6,7 @@ use std::fmt::{self, Formatter};
 use super::attackers::AttackReport;
 use super::class::{Class, Path};
 use super::report::{Report, Row};
-use crate::measure::{Costs, Percentiles};
+use crate::measure::{Costs, Percentiles, Traffic};
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -42,7 +42,8 @@ impl Report {
         let (cores, hashes) = (self.attacker_cores, self.signature_extra_hashes);
         writeln!(f, "attackers' own cores: {cores}; hashes for a signature at a victim: {hashes}")?;
         writeln!(f, "rescues refused: {:?}", self.gates.refusals)?;
-        writeln!(f, "ordinary calls refused: {:?}", self.ordinary.traffic.refusals)?;
+        let Traffic { refusals, unanswered, .. } = &self.ordinary.traffic;
+        writeln!(f, "ordinary calls unanswered: {unanswered}; refused: {refusals:?}")?;
         for (kind, (count, example)) in &self.ordinary.violations.0 {
             writeln!(f, "{kind:?} {count} times, first: {example}")?;
         }
@@ -56,10 +57,14 @@ impl Report {
     }
 
     fn write_victims(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        writeln!(f, "node: longest turn CPU ms (with block), growth, read, cores")?;
+        writeln!(f, "node: CPU ms of longest turn (of longest wait), growth, read, cores")?;
         for it in &self.victims {
-            let [turn, with_block] = it.longest_turn_ms;
-            write!(f, " {}: {turn:.0} ({with_block:.0}), {:.0} MiB, ", it.role, it.growth_mib)?;
+            let turn = it.longest_turn_ms.map_or("-".to_owned(), |ms| format!("{ms:.0}"));
+            write!(
+                f,
+                " {}: {turn} ({:.0}), {:.0} MiB, ",
+                it.role, it.longest_wait_ms, it.growth_mib
+            )?;
             writeln!(f, "{:.0} MB/s, {:.1}", it.read_mb_per_s, it.cores)?;
         }
         Ok(())
@@ -79,6 +84,9 @@ impl Report {
                 (None, Some(blocks)) if class == Class::SplitFlush => {
                     blocks.map_or("over 3 blocks".to_owned(), |count| format!("{count} block(s)"))
                 }
+                _ if class == Class::OnePeer && self.lone_links != Some(1) => self
+                    .lone_links
+                    .map_or("(links unknown)".to_owned(), |n| format!("(had {n} links)")),
                 _ => "-".to_owned(),
             };
             line(class.label(), Path::ALL.map(cell))?;

@@ -9,9 +9,9 @@ use ferro_relay::wire::{Lane, MAX_MESSAGE_BYTES, Message, WireError};
 use ferro_relay::{Contact, LinkAction, LinkId, Moment, Purpose};
 
 use super::{Host, Surroundings};
-use crate::engine::Probe;
 use crate::engine::event::{End, Event, Frame};
 use crate::engine::links::Wire;
+use crate::engine::{CROWD_PORT, Probe};
 
 /// One-way trips of TCP's handshake. With those of `Connect` and `Accepted`, the dialler's first
 /// message arrives two and a half round trips after the dial, as on a real link.
@@ -26,7 +26,10 @@ const UNREAD_BYTES: u32 = 16 << 20;
 impl Host {
     pub(super) fn link_up(&mut self, link: LinkId, remote: End, world: &mut Surroundings<'_>) {
         self.links.wires.entry(link).or_default().remote = Some(remote);
-        let Contact { id: peer, address } = world.atlas.contacts[remote.host as usize];
+        let Contact { id: mut peer, address } = world.atlas.contacts[remote.host as usize];
+        if address.port() == CROWD_PORT {
+            peer.0[24..].copy_from_slice(&remote.link.0.to_le_bytes());
+        }
         self.feed(Input::LinkUp { link, peer, address }, world.atlas.costs.handshake, world);
     }
 
