@@ -1,6 +1,7 @@
 //! The nodes of a network that run on this machine.
 
 use std::fs::{self, File};
+use std::net::IpAddr;
 use std::ops::Range;
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -91,15 +92,19 @@ impl LocalNetwork {
 
     /// Adds relays until there are as many nodes as `options` say, and waits until each has `links`.
     /// Settled nodes dial nobody new, so the newcomers have few links but those that they open.
+    /// A newcomer that listens at another address than the one that it dials from has no others.
     pub fn grow(
         &mut self,
         program: &Path,
         options: &Options,
+        listen_at: IpAddr,
         links: usize,
     ) -> Result<(), NetworkError> {
         let newcomers = self.nodes.len()..options.nodes;
         for (index, claim) in newcomers.clone().zip(ports::claim(newcomers.len())?) {
-            let (name, _) = self.directory.create_node(options, index, claim.placement)?;
+            let mut placement = claim.placement;
+            placement.listen.set_ip(listen_at);
+            let (name, _) = self.directory.create_node(options, index, placement)?;
             self.describe(program, &[name])?;
             self.ports.push(claim);
         }

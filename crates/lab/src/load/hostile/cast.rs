@@ -1,6 +1,7 @@
 //! Starts the benchmark's network, and says which node plays which part.
 
 use std::hint::black_box;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, TcpListener};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -20,6 +21,9 @@ use crate::network::{self, NodeEntry, Override, ScratchNetwork};
 
 /// The wallets' nodes that have parts of their own. They are the last in the list.
 const LATECOMERS: usize = 4;
+const USUAL_ADDRESS: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
+/// Its peers see the lone node dial from the usual address, so only the attacker finds it here.
+const HIDDEN_ADDRESS: IpAddr = IpAddr::V6(Ipv6Addr::LOCALHOST);
 
 /// The parts, by places in the list of nodes.
 #[derive(Clone)]
@@ -76,7 +80,7 @@ impl Cast {
         let mut network = ScratchNetwork::start(&options.node_program, shape.clone()).await?;
         shape.nodes = cast.lone;
         let links = shape.outbound.min(first / 2);
-        block_in_place(|| network.grow(&options.node_program, &shape, links))?;
+        block_in_place(|| network.grow(&options.node_program, &shape, USUAL_ADDRESS, links))?;
 
         // The relay with the fewest links is the least likely to send the lone node elsewhere.
         let mut relays = Vec::new();
@@ -88,14 +92,16 @@ impl Cast {
         let bootstrap = Override::new("peers.bootstrap", vec![chosen.to_string()]);
         shape.exceptions.push((cast.lone, bootstrap));
         shape.nodes = nodes;
-        block_in_place(|| network.grow(&options.node_program, &shape, 1))?;
+        let has_hiding_place = TcpListener::bind((HIDDEN_ADDRESS, 0)).is_ok();
+        let address = if has_hiding_place { HIDDEN_ADDRESS } else { USUAL_ADDRESS };
+        block_in_place(|| network.grow(&options.node_program, &shape, address, 1))?;
         let linked = peers(&network.nodes()[cast.lone]).await?;
         let next_hop = contacts.iter().position(|contact| linked.contains(&contact.id));
         cast.next_hop = next_hop.unwrap_or(cast.next_hop);
         Ok((network, cast))
     }
 
-    /// How many honest nodes the lone node has links to. Any that has a free slot may have dialled it.
+    /// How many honest nodes the lone node has links to. Without IPv6, others may have dialled it.
     pub(super) async fn lone_links(&self, network: &ScratchNetwork) -> Option<usize> {
         let linked = timeout(Duration::from_secs(2), peers(&network.nodes()[self.lone]));
         let (linked, honest) = (linked.await.ok()?.ok()?, network.directory().contacts().ok()?);
