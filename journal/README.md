@@ -23,12 +23,15 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Which relay](relay-design.md) | Announce to every link every 100 ms and push only a wallet's own packages, after building the alternatives. |
 | [Gossip](gossip.md) | Offer the child under a six-byte name, let the sender attach its parents, and repair by sweeps. |
 | [Vacancies](vacancies.md) | A pool remembers who won, not who lost, and asks for the loser when the winner leaves. |
+| [One way in](intake.md) | One intake judges every remote package, counts its work, and leaves signatures to jobs. |
+| [Ranking strangers](ranking-strangers.md) | Least debt plus size, by turns with longest unserved. Fees and coins are free to claim. |
 | [Courier](courier.md) | A wallet's package also goes straight to the builders, whose receipts drive its ladder. |
 | [Blocks](block-relay.md) | A block is pulled in pages that its header proves, so any peer can take over at any point. |
 | [Ties](ties.md) | A rival branch of equal work is fetched, and what only it has confirmed goes into the pool. |
 | [Healing](healing.md) | After a partition the time went to our own sweeps, and to orphans. Ties at peak still have little margin. |
 | [Discovery](discovery.md) | Address messages of our own instead of Kademlia, and a graph without hubs. |
 | [Transport](transport.md) | libp2p's Noise without its swarm, and two lanes of our own instead of yamux. |
+| [Metering links](metering-links.md) | Each link's time is measured and shared out by class, and Noise's records are read by our own code. |
 | [Overload](overload.md) | Windows follow the delay, so that the queue forms where the best goes first. |
 | [Short of CPU](short-of-cpu.md) | A node whose own timer is late gives its peers more time, instead of downloading everything twice. |
 | [Hostile peers](hostile-peers.md) | The same attackers run on sockets and in the simulator. What they broke, and what is still open. |
@@ -41,6 +44,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Lineage](lineage.md) | Sharing ancestors between records saved two fifths of the disk, and gave eight ways to a wrong answer. Each keeps its own copy. |
 | [Store](saved-store.md) | redb, though fjall is faster, because of how each fails. |
 | [Log](saved-log.md) | A short log in front of redb makes a commit one page and one sync. |
+| [Segments](saved-segments.md) | That log grew to be the whole store: it can be read on a full disk, gives space back, and tells damage from a torn write. |
 | [Endings](endings.md) | Deleting old records held rescues up for half a second, from the 25th minute on. The benchmark was too short to see it. |
 | [Long runs](long-runs.md) | Why memory kept growing for an hour. Confirmed records are packed by block; waiting ones stay in memory. |
 
@@ -73,6 +77,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Workload](workload.md) | Arithmetic decides which packages are covered by the promise, so a node cannot excuse itself. |
 | [Rescue time](rescue-time-from-outside.md) | It is observed from outside, with one call to a builder for everything on its way. |
 | [Judging the promises](judging-from-outside.md) | Record what clients saw first, and judge the record afterwards. |
+| [One excuse](one-excuse.md) | A package's clock stops while a fault cuts it off, and nothing else excuses lateness or a missed deadline. |
 | [Pins](pins.md) | Each attack runs against full blocks, and again with its defence off, where the rescue must fail. |
 | [Simulator](simulator.md) | The real node code runs in windows of time, with the same result on any number of threads. |
 | [Many machines](many-machines.md) | Each host judges its own traffic, and the timed packages follow from the seed, so a large run needs no centre. |

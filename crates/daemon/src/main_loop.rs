@@ -15,10 +15,12 @@ use std::task::{Context, Poll};
 use std::thread;
 use std::time::{Duration, SystemTime};
 
+use cpu_time::ThreadTime;
 use ferro_chain::StoreError;
 use ferro_node::{CallId, Input, Node, Output, Reply, Write};
 use ferro_relay::{Clock, LinkAction, Moment};
 use ferro_transport::{Event, Transport};
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::coop::unconstrained;
 use tokio::task::spawn_blocking;
@@ -48,7 +50,11 @@ pub(crate) struct MainLoop {
     /// What the timer is set for.
     alarm: Moment,
     pace: Pace,
+    /// Threads for urgent jobs, which must not wait behind blocks.
+    verifiers: Handle,
     turns: TurnTimes,
+    /// The thread's CPU clock when the last turn ended. A turn includes the wake-up before it.
+    cpu_clock: ThreadTime,
     /// Why the node asked to be stopped, if it has.
     damage: Option<StoreError>,
 }
@@ -75,6 +81,10 @@ pub struct TurnTimes {
     pub total: Duration,
     /// The longest.
     pub longest: Duration,
+    /// The most CPU time that one took. Unlike its length, that does not depend on other programs.
+    pub most_cpu: Duration,
+    /// How many took more than 10 ms of CPU time.
+    pub over_10_ms_of_cpu: u64,
 }
 
 impl MainLoop {
@@ -85,6 +95,7 @@ impl MainLoop {
         events: EventLog,
         (handle, requests): (NodeHandle, mpsc::UnboundedReceiver<Request>),
         pace: Pace,
+        verifiers: Handle,
     ) -> Self {
         Self {
             node,
@@ -98,7 +109,9 @@ impl MainLoop {
             writes: Vec::new(),
             alarm: Moment::START,
             pace,
+            verifiers,
             turns: TurnTimes::default(),
+            cpu_clock: ThreadTime::now(),
             damage: None,
         }
     }
@@ -147,8 +160,10 @@ impl MainLoop {
         }
         self.start_writes();
         self.transport.flush();
-        self.handle.set_next_tick(self.transport.instant(self.node.gossip().poll_timeout()));
-        self.turns.record(self.transport.now() - started);
+        self.handle.set_next_tick(self.transport.instant(self.node.gossip().next_tick()));
+        let cpu_before = std::mem::replace(&mut self.cpu_clock, ThreadTime::now());
+        self.turns
+            .record(self.transport.now() - started, self.cpu_clock.duration_since(cpu_before));
     }
 
     /// Leaves the links unread until `until`, unless the node's timer or a dial cannot wait that
@@ -181,6 +196,7 @@ impl MainLoop {
             let (started, mut is_idle) = (self.transport.now(), true);
             if let Poll::Ready(event) = self.transport.poll_event(cx) {
                 self.handle_event(event);
+                self.transport.charge_for_event();
                 is_idle = false;
             }
             // One message can be hundreds of transactions, so the two share time and not inputs.
@@ -264,9 +280,12 @@ impl MainLoop {
                     }
                 }
                 Output::Job(job) => {
-                    let handle = self.handle.clone();
-                    spawn_blocking(move || {
-                        handle.request(Request::Input(Input::JobDone(job.run())))
+                    let (handle, is_urgent) = (self.handle.clone(), job.is_urgent());
+                    let run = move || handle.request(Request::Input(Input::JobDone(job.run())));
+                    drop(if is_urgent {
+                        self.verifiers.spawn_blocking(run)
+                    } else {
+                        spawn_blocking(run)
                     });
                 }
                 Output::Write(write) => self.writes.push(write),
@@ -282,8 +301,10 @@ impl MainLoop {
 }
 
 impl TurnTimes {
-    fn record(&mut self, turn: Duration) {
+    fn record(&mut self, turn: Duration, cpu: Duration) {
         self.count += 1;
+        self.most_cpu = self.most_cpu.max(cpu);
+        self.over_10_ms_of_cpu += u64::from(cpu > Duration::from_millis(10));
         self.over_10_ms += u64::from(turn > Duration::from_millis(10));
         self.over_100_ms += u64::from(turn > Duration::from_millis(100));
         self.total += turn;

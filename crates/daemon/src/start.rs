@@ -5,9 +5,12 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ferro_node::Node;
+use ferro_relay::intake::MAX_LIGHT_JOBS;
 use ferro_store::{LockError, SavedError};
 use ferro_transport::{Identity, Transport};
+use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
+use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 
@@ -22,7 +25,7 @@ use crate::{NodeHandle, logs};
 const MAX_WORKERS: usize = 4;
 
 /// File descriptors kept from couriers, for gossip, handshakes, RPC clients and the disk.
-const RESERVED_FILES: u64 = 2_500;
+const RESERVED_FILES: u64 = 4_800;
 
 /// Why a node could not start, or go on.
 #[derive(Debug, thiserror::Error)]
@@ -65,10 +68,15 @@ pub fn run(config: Config) -> Result<(), StartError> {
         .thread_name("worker")
         .on_thread_start(move || give_way(niceness))
         .build()?;
-    runtime.block_on(serve(config))
+    // Only its threads are used. They never give way, because a rescue may be waiting.
+    let verifiers = tokio::runtime::Builder::new_current_thread()
+        .max_blocking_threads(MAX_LIGHT_JOBS)
+        .thread_name("verifier")
+        .build()?;
+    runtime.block_on(serve(config, verifiers.handle().clone()))
 }
 
-async fn serve(config: Config) -> Result<(), StartError> {
+async fn serve(config: Config, verifiers: Handle) -> Result<(), StartError> {
     let (handle, requests) = NodeHandle::new();
     handle_signals(&handle)?;
     let (storage, disk) = Storage::open(&config.node.datadir)?;
@@ -77,9 +85,10 @@ async fn serve(config: Config) -> Result<(), StartError> {
     let latency = config.network.latency;
     let address = config.node.listen;
     let source = Some(address.ip()).filter(|ip| !ip.is_unspecified());
+    let builders = config.network.builders.iter().map(|builder| builder.id).collect();
     let mut transport = Transport::new(
         &identity,
-        ferro_transport::Config { latency, source, ..Default::default() },
+        ferro_transport::Config { latency, source, builders, ..Default::default() },
     );
     let listening = transport.listen(address);
     let address =
@@ -99,7 +108,8 @@ async fn serve(config: Config) -> Result<(), StartError> {
     // Couriers arrive at builders, and those must not wait.
     let gather_ms = if config.is_builder() { 0 } else { config.node.gather_ms };
     let pace = Pace::new(Duration::from_millis(gather_ms.into()), config.node.courier.enabled);
-    let mut main_loop = MainLoop::new(node, transport, storage, events, (handle, requests), pace);
+    let mut main_loop =
+        MainLoop::new(node, transport, storage, events, (handle, requests), pace, verifiers);
     main_loop.run().await;
     let outcome = main_loop.finish();
     drop(rpc);
@@ -152,6 +162,12 @@ fn couriers_that_fit(wanted: usize, is_builder: bool) -> usize {
     let fit = usize::try_from(room).map_or(wanted, |room| room.min(wanted));
     if is_builder && fit < wanted {
         warn!(files, couriers = fit, "the open-file limit caps courier links: raise `ulimit -n`");
+    }
+    if is_builder {
+        // Linux stops a thread for tens of milliseconds whenever its table of descriptors grows.
+        // Asking for a high one grows the table now, and not while couriers arrive.
+        let highest = (fit as u64 + RESERVED_FILES).min(files - 1);
+        drop(fcntl_dupfd_cloexec(io::stderr(), highest.try_into().unwrap_or(0)));
     }
     fit
 }

@@ -9,13 +9,14 @@ use ferro_chain::{
 use ferro_linearize::FeeRate;
 use ferro_pool::{Accepted, Refusal};
 use ferro_relay::blocks::{BlockJob, BlockOutcome};
-use ferro_relay::gossip::{SignatureJob, SignatureOutcome, TieJob, TieOutcome};
+use ferro_relay::forks::{ForkJob, ForkOutcome};
+use ferro_relay::intake;
 use ferro_relay::wire::{Message, WireError};
 use ferro_relay::{Contact, LinkAction, LinkId, NodeId};
 
 use crate::{
-    AbandonError, Assembly, BadLadder, BlockCall, BlockRefusal, Event, LadderSubmission,
-    LadderVerdict, PackageStatus, Submission,
+    AbandonError, Assembly, BadLadder, BlockCall, BlockRefusal, Event, Import, ImportOutcome,
+    LadderSubmission, LadderVerdict, PackageStatus, Stamp, Submission,
 };
 
 /// Something that happened.
@@ -84,10 +85,14 @@ pub enum Call {
         /// Refuse it if a new transaction by itself pays more than this.
         max_feerate: Option<FeeRate>,
     },
-    /// Describe the newest saved package that holds this txid.
+    /// Describe the latest saved package that holds this txid.
     PackageStatus(Txid),
-    /// Stop saving that package. Pools keep it.
+    /// Stop saving every package that holds this txid. Pools keep them.
     Abandon(Txid),
+    /// A `Submit`, `Ladder` or `Abandon` with the caller's stamp, in place of the node's own clock.
+    Stamped(Stamp, Box<Call>),
+    /// Save a record that some node has listed, whether or not the pool takes it now.
+    Import(Box<Import>),
     /// Make, add or rule out a block.
     Block(BlockCall),
     /// Turn gossip and the courier on or off, until the next restart.
@@ -104,14 +109,20 @@ pub enum Reply {
     /// The call has had no effect, but the disk holds a write of it that it will not give back. If
     /// the node is restarted before the disk recovers, the call may turn out to have succeeded.
     InDoubt(StorageError),
+    /// A stamped call has met a record with this stamp, which is not earlier. It had no effect.
+    LaterStamp(Stamp),
+    /// A record could not be read, or an import could not be saved. The call had no effect.
+    StorageFailed(StorageError),
     /// The verdict on a package. One that was submitted and accepted is on disk.
     Judged(Result<Accepted, Refusal>),
     /// The verdict on the rung that a ladder starts on.
     Ladder(Result<LadderVerdict, BadLadder>),
     /// The package's status, if one is saved.
-    PackageStatus(Option<PackageStatus>),
-    /// Whether the package is off the disk.
+    PackageStatus(Option<Box<PackageStatus>>),
+    /// Whether the abandonment is on disk.
     Abandoned(Result<(), AbandonError>),
+    /// What became of an import.
+    Imported(ImportOutcome),
     /// The block that was made or added, or why not.
     Block(Result<Arc<Block>, BlockRefusal>),
     /// Whether the block is ruled out.
@@ -127,10 +138,10 @@ pub enum Job {
     Blocks(BlockJob),
     /// Hash and sign a new block.
     Assemble(Box<Assembly>),
-    /// Check costly signatures that peers have sent.
-    Signatures(SignatureJob),
+    /// Verify costly signatures.
+    Verify(intake::SignatureJob),
     /// Find what only a rival branch has confirmed.
-    Tie(TieJob),
+    Fork(ForkJob),
 }
 
 impl Job {
@@ -140,9 +151,15 @@ impl Job {
             Self::Chain(job) => job.tx_count(),
             Self::Blocks(job) => job.tx_count(),
             Self::Assemble(job) => job.tx_count(),
-            Self::Signatures(job) => job.package_count(),
-            Self::Tie(job) => job.tx_count(),
+            Self::Verify(job) => job.signatures() as u64,
+            Self::Fork(job) => job.tx_count(),
         }
+    }
+
+    /// Whether a rescue may be waiting for it, so that it must not queue behind other jobs. Such jobs
+    /// are short, and at most [`intake::MAX_LIGHT_JOBS`] run at once.
+    pub fn is_urgent(&self) -> bool {
+        matches!(self, Self::Verify(job) if job.is_light())
     }
 
     /// Does the work. Jobs may run at the same time, and finish in any order.
@@ -151,8 +168,8 @@ impl Job {
             Self::Chain(job) => JobOutcome::Chain(job.run()),
             Self::Blocks(job) => JobOutcome::Blocks(job.run()),
             Self::Assemble(job) => JobOutcome::Assembled(job.run()),
-            Self::Signatures(job) => JobOutcome::Signatures(job.run()),
-            Self::Tie(job) => JobOutcome::Tie(job.run()),
+            Self::Verify(job) => JobOutcome::Verified(job.run()),
+            Self::Fork(job) => JobOutcome::Fork(job.run()),
         }
     }
 }
@@ -166,10 +183,10 @@ pub enum JobOutcome {
     Blocks(BlockOutcome),
     /// Of a [`Job::Assemble`].
     Assembled(Result<Arc<Block>, BlockError>),
-    /// Of a [`Job::Signatures`].
-    Signatures(SignatureOutcome),
-    /// Of a [`Job::Tie`].
-    Tie(TieOutcome),
+    /// Of a [`Job::Verify`].
+    Verified(intake::SignatureOutcome),
+    /// Of a [`Job::Fork`].
+    Fork(ForkOutcome),
 }
 
 /// Ties an [`Input::Written`] to its [`Write`]. The node chooses it.
@@ -185,7 +202,7 @@ pub struct Write {
     pub changes: Vec<(u64, Option<Vec<u8>>)>,
 }
 
-/// Why a [`Write`] failed, in words for the operator.
+/// Why a [`Write`] or a read of saved records failed, in words for the operator.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StorageError {
     /// It left no trace.

@@ -1,8 +1,7 @@
 //! Both ends of the courier: this node's packages going out, and a builder's door.
 
-use ferro_relay::courier::{Courier, CourierMessage, Door};
-use ferro_relay::gossip::Context;
-use ferro_relay::{Direction, LinkId, Moment};
+use ferro_relay::courier::{Courier, CourierMessage, Door, DoorContext};
+use ferro_relay::{Direction, Moment, Peer};
 
 use crate::Node;
 
@@ -17,35 +16,54 @@ impl Node {
         &self.door
     }
 
-    pub(crate) fn handle_courier_message(
-        &mut self,
-        link: LinkId,
-        direction: Direction,
-        message: CourierMessage,
-    ) {
-        if direction == Direction::Inbound {
-            return self.drive_door(|door, cx| door.handle_message(link, message, cx));
+    pub(crate) fn handle_courier_up(&mut self, peer: &Peer) {
+        self.courier.handle_peer_up(peer.link, &mut self.outbox, self.clock.now);
+        if peer.direction == Direction::Outbound && !self.is_builder() {
+            self.outbox.send(peer.link, CourierMessage::WantPrices);
+        }
+    }
+
+    pub(crate) fn handle_courier_message(&mut self, peer: &Peer, message: CourierMessage) {
+        let link = peer.link;
+        match (peer.direction, &message) {
+            (Direction::Inbound, CourierMessage::WantPrices) => {
+                let pool = self.is_ready().then_some(&self.pool);
+                return self.reporter.subscribe(link, pool, &mut self.outbox);
+            }
+            (Direction::Inbound, _) => {
+                return self.drive_door(|door, cx| door.handle_message(link, message, cx));
+            }
+            (Direction::Outbound, CourierMessage::Prices(report)) => {
+                return self.going.handle_report(peer.id, *report);
+            }
+            (Direction::Outbound, _) => {}
         }
         let news = self.courier.handle_message(link, message, &mut self.outbox, self.clock.now);
         if let Some(news) = news {
             let receipts = self.courier.receipts(news.id);
             let builder_count = self.peers.membership().network.builders.len();
-            self.saved.handle_news(news, &receipts, builder_count);
+            self.drive_saved(|saved, cx| saved.handle_news(news, &receipts, builder_count, cx));
         }
     }
 
     pub(crate) fn poll_courier_timeout(&self) -> Moment {
-        self.courier.poll_timeout().min(self.door.poll_timeout())
+        let reports_at =
+            if self.is_ready() { self.reporter.poll_timeout(&self.pool) } else { Moment::NEVER };
+        self.courier.poll_timeout().min(self.door.poll_timeout()).min(reports_at)
     }
 
     pub(crate) fn handle_courier_timeout(&mut self) {
         self.courier.handle_timeout(&mut self.outbox, self.clock.now);
-        self.drive_door(Door::handle_timeout);
+        self.door.handle_timeout(&mut self.outbox);
+        if self.is_ready() {
+            self.reporter.handle_timeout(&self.pool, &mut self.outbox, self.clock.now);
+        }
     }
 
-    fn drive_door(&mut self, input: impl FnOnce(&mut Door, &mut Context<'_>)) {
-        let (clock, is_ready) = (self.clock, self.is_ready());
-        let (pool, view, outbox) = (&mut self.pool, &self.chain, &mut self.outbox);
-        input(&mut self.door, &mut Context { clock, pool, view, is_ready, outbox });
+    pub(crate) fn drive_door(&mut self, input: impl FnOnce(&mut Door, &mut DoorContext<'_>)) {
+        let (now, is_ready) = (self.clock.now, self.is_ready());
+        let (pool, view, outbox) = (&self.pool, &self.chain, &mut self.outbox);
+        let intake = &mut self.intake;
+        input(&mut self.door, &mut DoorContext { now, intake, pool, view, is_ready, outbox });
     }
 }

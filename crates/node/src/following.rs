@@ -109,7 +109,7 @@ impl Node {
         if self.following.is_ready {
             self.with_blocks(Blocks::announce_caught_up);
             let tied = self.blocks.ties(&self.chain);
-            self.gossip.follow_ties(&tied, &self.chain, |block| self.blocks.arrived(block));
+            self.forks.follow(&tied, &self.chain, |block| self.blocks.arrived(block));
         }
         if self.blocks.needs_unpruned_peer(&self.chain, now) {
             self.peers.reach_a_builder();
@@ -121,6 +121,8 @@ impl Node {
     }
 
     fn start_chain_jobs(&mut self) {
+        // A pruned node must still be able to follow a reorganization that would revive a record.
+        self.chain.hold_bodies_from(self.saved.lowest_revivable_height(self.chain.tip().height));
         let pooled = || self.pool.all_txs();
         while let Some(job) = self.blocks.poll_job(&self.chain, pooled) {
             self.outputs.push_back(Output::Job(Job::Blocks(job)));
@@ -138,13 +140,16 @@ impl Node {
         let connected = contents(&change.connected);
         let unix_s = self.clock.unix_s().into();
         self.publish_confirmed(usize::MAX);
+        self.follow_prices(change);
         self.pool.apply_tip_change(&disconnected, &connected, &self.chain, unix_s);
-        let now = self.clock.now;
-        match (&*change.disconnected, &*change.connected) {
-            ([], [block]) => self.saved.handle_next_block(block.clone(), now),
-            _ => self.saved.handle_tip_change(&disconnected, &connected, &self.chain, now),
-        }
+        self.drop_passed_over();
+        let shared = |blocks: &[Arc<Block>]| blocks.iter().map(|it| it.clone() as _).collect();
+        self.drive_saved(|saved, cx| {
+            saved.handle_tip_change(shared(&change.disconnected), shared(&change.connected), cx);
+        });
         let is_reorganization = !disconnected.is_empty();
+        self.intake.handle_tip_change();
+        self.forks.handle_tip_change(is_reorganization);
         self.drive_gossip(|gossip, context| gossip.handle_tip_change(is_reorganization, context));
         let tip = self.chain.tip();
         let (height, hash) = (tip.height, tip.hash);

@@ -16,7 +16,10 @@ mod couriers;
 mod following;
 mod links;
 mod node;
+mod pairing;
 mod pooling;
+mod prices;
+mod receiving;
 mod saved;
 mod settings;
 mod wallets;
@@ -24,9 +27,11 @@ mod wallets;
 pub use api::{Call, CallId, Input, Job, JobOutcome, Output, Reply, StorageError, Write, WriteId};
 pub use building::{Assembly, BlockCall, BlockRefusal};
 pub use node::{Disk, DiskError, Node};
+pub use prices::{Confidence, estimate_feerate};
 pub use saved::{
-    AbandonError, BadLadder, Builders, DamagedRecord, Ending, Event, EventKind, LadderPosition,
-    LadderSubmission, LadderVerdict, Listed, Listing, PackageState, PackageStatus, SavedSettings,
-    SavedStats, Submission,
+    AbandonError, BadLadder, Builders, Digests, Ending, Event, EventKind, Export, Import,
+    ImportOutcome, LadderPosition, LadderSubmission, LadderVerdict, Listed, Listing, LoadError,
+    MemorySaved, PackageId, PackageState, PackageStatus, Query, RecordKind, SavedReader,
+    SavedSettings, SavedStats, Stamp, Submission,
 };
 pub use settings::{ChainSettings, Settings};

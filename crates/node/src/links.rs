@@ -41,12 +41,12 @@ impl Node {
             }
             return;
         }
-        let Some(peer) = self.peers.handle_traffic(now, link) else {
+        let Some(peer) = self.peers.handle_traffic(link) else {
             return self
                 .outbox
                 .close(link, CloseReason::Misbehaved("it spoke before the greeting"));
         };
-        let direction = peer.direction;
+        let peer = *peer;
         match (message, peer.purpose) {
             (Message::Block(message), Purpose::Gossip) => {
                 self.drive_blocks(|blocks, context| blocks.handle_message(link, message, context));
@@ -55,7 +55,7 @@ impl Node {
                 self.drive_gossip(|gossip, context| gossip.handle_message(link, message, context));
             }
             (Message::Courier(message), Purpose::Courier) => {
-                self.handle_courier_message(link, direction, message);
+                self.handle_courier_message(&peer, message);
             }
             _ => self
                 .outbox
@@ -76,6 +76,7 @@ impl Node {
                 self.peers.handle_dial(&mut self.outbox, self.clock.now, link, contact);
             }
             LinkAction::Pause { link, until } => self.peers.handle_pause(link, until),
+            LinkAction::Credit { link, .. } => self.peers.handle_credit(link),
             LinkAction::Close { link, reason } => self.handle_link_down(link, Some(reason)),
             LinkAction::Send { .. } => {}
         }
@@ -84,22 +85,26 @@ impl Node {
 
     /// A link has been greeted, and the parts that serve its purpose may use it.
     fn handle_peer_up(&mut self, peer: &Peer) {
+        self.intake.handle_peer_up(peer, self.clock.now);
         if peer.purpose == Purpose::Gossip {
             self.drive_blocks(|blocks, context| blocks.handle_peer_up(peer, context));
             self.drive_gossip(|gossip, context| gossip.handle_peer_up(peer, context));
         } else {
-            self.courier.handle_peer_up(peer.link, &mut self.outbox, self.clock.now);
+            self.handle_courier_up(peer);
         }
     }
 
     /// A link that was up is gone, or the courier's dial failed.
     fn handle_peer_down(&mut self, peer: &Peer) {
+        self.intake.handle_peer_down(peer.link);
+        self.pass_on_verdicts();
         if peer.purpose == Purpose::Gossip {
             self.drive_blocks(|blocks, context| blocks.handle_peer_down(peer.link, context));
             self.drive_gossip(|gossip, context| gossip.handle_peer_down(peer.link, context));
         } else {
             self.courier.handle_peer_down(peer.link, self.clock.now);
             self.door.handle_peer_down(peer.link);
+            self.reporter.handle_peer_down(peer.link);
         }
     }
 }

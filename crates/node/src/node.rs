@@ -4,11 +4,13 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use ferro_chain::{Chain, ChainStore, StandInVerifier, StoreError};
+use ferro_chain::{Chain, ChainStore, ChainView, StandInVerifier, StoreError};
 use ferro_pool::{Change, Limits, Pool};
 use ferro_relay::blocks::Blocks;
-use ferro_relay::courier::{Courier, Door};
+use ferro_relay::courier::{Courier, Door, Reporter};
+use ferro_relay::forks::Forks;
 use ferro_relay::gossip::Gossip;
+use ferro_relay::intake::Intake;
 use ferro_relay::peers::Peers;
 use ferro_relay::{Clock, CloseReason, Contact, LinkId, Moment, Outbox};
 use rand::{Rng, SeedableRng};
@@ -16,8 +18,12 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::building::Orders;
 use crate::following::Following;
+use crate::pairing::Pairing;
+use crate::prices::GoingPrice;
 use crate::saved::{Request, Saved};
-use crate::{Call, CallId, DamagedRecord, Input, Job, JobOutcome, Output, Reply, Settings};
+use crate::{
+    Call, CallId, Input, JobOutcome, LoadError, Output, Reply, SavedReader, Settings, Stamp,
+};
 
 /// One node. See the [crate documentation](crate) for how to drive it.
 pub struct Node {
@@ -28,14 +34,19 @@ pub struct Node {
     pub(crate) pool: Pool,
     /// What the last tip change took out of the pool, and the other parts have yet to hear of.
     pub(crate) confirmed: Vec<Change>,
+    pub(crate) intake: Intake,
+    pub(crate) forks: Forks,
     pub(crate) gossip: Gossip,
     pub(crate) chain: Chain,
     pub(crate) blocks: Blocks,
     pub(crate) following: Following,
     pub(crate) orders: Orders,
+    pairing: Pairing,
     pub(crate) saved: Saved,
     pub(crate) courier: Courier,
     pub(crate) door: Door,
+    pub(crate) reporter: Reporter,
+    pub(crate) going: GoingPrice,
 }
 
 /// Why a node cannot start from what is on its disk.
@@ -46,15 +57,15 @@ pub enum DiskError {
     Chain(#[from] StoreError),
     /// A saved package cannot be read.
     #[error(transparent)]
-    Saved(#[from] DamagedRecord),
+    Saved(#[from] LoadError),
 }
 
 /// What a node finds on its disk when it starts.
 pub struct Disk {
     /// The blocks and coins.
     pub chain: Arc<dyn ChainStore>,
-    /// The records of saved packages, in the order of their keys.
-    pub saved: Vec<(u64, Vec<u8>)>,
+    /// The records of saved packages. The node goes on reading them while it runs.
+    pub saved: Arc<dyn SavedReader>,
     /// The contacts that it last asked to have remembered.
     pub contacts: Vec<Contact>,
 }
@@ -82,7 +93,8 @@ impl Node {
         // Builders never prune, so that every block can be had from somewhere.
         let keep_blocks = settings.chain.keep_blocks.filter(|_| !orders.can_sign());
         let chain = Chain::open(settings.params, disk.chain, verifier, keep_blocks)?;
-        let saved = Saved::load(settings.saved, disk.saved, &chain, seeds.random())?;
+        let saved = Saved::load(&settings.saved, disk.saved, &chain, seeds.random())?;
+        let going = GoingPrice::new(pool.limits().min_relay_feerate(), chain.recent_prices());
         let me = peers.membership();
         let builders = me.network.published.iter().copied().filter(|it| it.id != me.id).collect();
         let mut node = Self {
@@ -97,9 +109,14 @@ impl Node {
             chain,
             following: Following::NEW,
             orders,
+            pairing: Pairing::new(settings.courier.every_transaction),
             saved,
             courier: Courier::new(&settings.courier, builders, seeds.random(), clock.now),
-            door: Door::new(&settings.courier, seeds.random(), clock.now),
+            door: Door::new(seeds.random()),
+            forks: Forks::default(),
+            intake: Intake::new(seeds.random(), clock.now),
+            reporter: Reporter::default(),
+            going,
         };
         node.follow();
         Ok(node)
@@ -116,17 +133,17 @@ impl Node {
             Input::Malformed(link, _) => {
                 self.outbox.close(link, CloseReason::Misbehaved("malformed message"));
             }
-            Input::Call(id, call) => self.handle_call(id, call),
+            Input::Call(id, call) => self.handle_call(id, call, None),
             Input::JobDone(JobOutcome::Chain(outcome)) => self.handle_chain_outcome(outcome),
             Input::JobDone(JobOutcome::Blocks(outcome)) => {
                 self.drive_blocks(|blocks, context| blocks.finish(outcome, context))
             }
             Input::JobDone(JobOutcome::Assembled(block)) => self.handle_assembled(block),
-            Input::JobDone(JobOutcome::Signatures(outcome)) => {
-                self.drive_gossip(|gossip, context| gossip.handle_checked(outcome, context))
+            Input::JobDone(JobOutcome::Verified(outcome)) => {
+                self.intake.handle_verified(outcome, &mut self.pool);
             }
-            Input::JobDone(JobOutcome::Tie(outcome)) => {
-                self.drive_gossip(|gossip, context| gossip.handle_read(outcome, context))
+            Input::JobDone(JobOutcome::Fork(outcome)) => {
+                self.forks.handle_read(outcome, &mut self.intake, &self.pool);
             }
             Input::Written(id, result) => {
                 self.drive_saved(|saved, cx| saved.handle_written(id, result, cx))
@@ -137,7 +154,11 @@ impl Node {
 
     /// Takes the oldest output.
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.outputs.pop_front()
+        let mut output = self.outputs.pop_front()?;
+        if let Output::Reply(id, reply) = &mut output {
+            self.pairing.handle_reply(*id, reply, self.clock.now);
+        }
+        Some(output)
     }
 
     /// When the node next wants an [`Input::Timer`]. A moment that has passed means that it has
@@ -146,8 +167,9 @@ impl Node {
         self.peers
             .poll_timeout()
             .min(self.poll_chain_timeout())
+            .min(self.intake.poll_timeout())
             .min(self.poll_pool_timeout())
-            .min(self.saved.poll_timeout(self.is_ready()))
+            .min(self.saved.poll_timeout(self.is_ready(), self.chain.tip().height))
             .min(self.poll_courier_timeout())
     }
 
@@ -159,13 +181,17 @@ impl Node {
     fn handle_timeout(&mut self) {
         self.handle_peers_timeout();
         self.handle_chain_timeout();
+        self.handle_intake_timeout();
+        self.publish_pool_changes();
         self.handle_pool_timeout();
         self.drive_saved(Saved::handle_timeout);
         self.handle_courier_timeout();
     }
 
-    fn handle_call(&mut self, id: CallId, call: Call) {
+    fn handle_call(&mut self, id: CallId, mut call: Call, stamp: Option<Stamp>) {
+        self.pairing.handle_call(id, &mut call, &self.chain, self.clock.now);
         match call {
+            Call::Stamped(stamp, call) => self.handle_call(id, *call, Some(stamp)),
             Call::Block(call) => self.handle_block_call(id, call),
             Call::SetNetworkActive(is_active) => {
                 self.peers.set_active(&mut self.outbox, is_active);
@@ -173,11 +199,12 @@ impl Node {
                 self.reply(id, Reply::Done);
             }
             _ if !self.is_ready() => self.reply(id, Reply::NotReady),
-            Call::Submit(submission) => self.handle_request(id, Request::Submit(submission)),
-            Call::Ladder(ladder) => self.handle_request(id, Request::Ladder(ladder)),
-            Call::Abandon(txid) => self.handle_request(id, Request::Abandon(txid)),
-            Call::Test { txs, max_feerate } => self.handle_test(id, &txs, max_feerate),
-            Call::PackageStatus(txid) => self.handle_status(id, &txid),
+            Call::Submit(it) => self.handle_request(id, Request::Submit(it), stamp),
+            Call::Ladder(it) => self.handle_request(id, Request::Ladder(it), stamp),
+            Call::Abandon(txid) => self.handle_request(id, Request::Abandon(txid), stamp),
+            Call::Import(it) => self.handle_request(id, Request::Import(it), None),
+            Call::Test { txs, max_feerate } => self.handle_test(id, txs, max_feerate),
+            Call::PackageStatus(txid) => self.handle_status(id, txid),
         }
     }
 
@@ -188,14 +215,13 @@ impl Node {
     /// Passes on what the input caused: the pool's changes to the parts that watch it, and the
     /// parts' actions to the driver.
     fn settle(&mut self) {
+        self.pass_on_verdicts();
         self.publish_pool_changes();
         self.apply_saved_effects();
         while let Some(action) = self.outbox.poll() {
             self.handle_link_action(action);
         }
-        while let Some(job) = self.gossip.poll_job() {
-            self.outputs.push_back(Output::Job(Job::Signatures(job)));
-        }
-        self.outputs.extend(self.gossip.poll_tie_job().map(|job| Output::Job(Job::Tie(job))));
+        self.start_signature_jobs();
+        self.follow_forks();
     }
 }

@@ -28,22 +28,28 @@ impl Node {
         let mut context = Context {
             clock: self.clock,
             is_ready: self.is_ready(),
+            block_price: self.recent_block_price(),
             pool: &mut self.pool,
             view: &self.chain,
+            intake: &mut self.intake,
+            forks: &self.forks,
             outbox: &mut self.outbox,
         };
         input(&mut self.gossip, &mut context);
     }
 
     pub(crate) fn poll_pool_timeout(&self) -> Moment {
-        let has_work =
-            self.pool.wants_restore() || !self.pool.is_optimal() || !self.confirmed.is_empty();
+        let has_work = self.pool.wants_restore()
+            || self.pool.wants_to_drop()
+            || !self.pool.is_optimal()
+            || !self.confirmed.is_empty();
         if has_work { Moment::START } else { self.gossip.poll_timeout() }
     }
 
     pub(crate) fn handle_pool_timeout(&mut self) {
         self.publish_confirmed(CONFIRMED_PER_SLICE);
         self.pool.improve(IMPROVE_OPS);
+        self.drop_passed_over();
         self.drive_gossip(Gossip::handle_timeout);
     }
 
@@ -82,7 +88,8 @@ impl Node {
             self.gossip.prefetch_changes(txs);
             for change in batch {
                 self.gossip.handle_pool_change(change, self.clock.now);
-                self.door.handle_pool_change(change, &mut self.outbox);
+                self.intake.handle_pool_change(change);
+                self.door.handle_pool_change(change);
                 self.saved.handle_pool_change(change, &self.pool, self.clock.now);
             }
         }

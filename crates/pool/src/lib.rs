@@ -49,6 +49,7 @@
 //! ```
 
 mod admission;
+pub mod blockers;
 mod change;
 mod commit;
 mod eviction;
@@ -56,6 +57,8 @@ mod graph;
 mod invariants;
 mod limits;
 mod lookup;
+mod next_block;
+mod passed_over;
 mod policy;
 mod pool;
 mod reads;
@@ -64,11 +67,15 @@ mod restoration;
 mod survey;
 mod tip_change;
 
-pub use admission::{Accepted, Member, Options, Replacement, Signatures, Standing};
+pub use admission::{
+    Accepted, Bid, BidAccepted, Member, Options, Replacement, Sender, SignatureCheck, Standing,
+    Verified,
+};
 pub use change::{AddCause, Change, RemoveCause};
 pub use ferro_linearize::{FeeRate, TxSet};
 pub use graph::TxKey;
 pub use limits::{Defences, Limits};
+pub use passed_over::Witness;
 pub use pool::{Pool, Stats, Totals};
 pub use reads::{Chunk, ChunkCursor, Entry, Template};
 pub use refusal::{Reason, Refusal};

@@ -1,13 +1,16 @@
 //! The pool's state.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use ferro_chain::{Coin, OutPoint, Tx, Txid, Verifier, rules};
 use ferro_linearize::FeeRate;
 
+use crate::admission::SignatureCache;
 use crate::eviction::Floor;
 use crate::graph::{ClusterLimit, Slot, Solver, TxGraph};
 use crate::lookup::Lookup;
+use crate::passed_over::PassedOver;
 use crate::restoration::{Displaced, Vacated};
 use crate::{Change, Limits};
 
@@ -15,17 +18,21 @@ use crate::{Change, Limits};
 ///
 /// Its owner must:
 /// - give every call the same chain, and report each move of it to
-///   [`apply_tip_change`](Self::apply_tip_change) before anything else;
+///   [`apply_tip_change`](Self::apply_tip_change) before anything else but
+///   [`note_block_price`](Self::note_block_price);
 /// - after each change, call [`restore`](Self::restore) and empty
 ///   [`drain_changes`](Self::drain_changes);
 /// - call [`improve`](Self::improve) when idle, until [`is_optimal`](Self::is_optimal).
 pub struct Pool {
     pub(crate) limits: Limits,
-    pub(crate) verifier: Arc<dyn Verifier>,
+    pub(crate) signatures: SignatureCache,
     pub(crate) graph: TxGraph<Stored>,
     pub(crate) lookup: Lookup,
     pub(crate) solver: Box<Solver>,
+    /// The work of verdicts that is not the solver's. Steps that only read the pool count too.
+    pub(crate) checking_ops: Cell<u64>,
     pub(crate) floor: Floor,
+    pub(crate) passed_over: PassedOver,
     pub(crate) displaced: Displaced,
     pub(crate) vacated: Vacated,
     pub(crate) changes: Vec<Change>,
@@ -95,17 +102,21 @@ pub struct Stats {
     pub replacement_bytes: u64,
     /// Displaced packages that came back.
     pub restorations: u64,
+    /// Transactions that were dropped because blocks passed them over.
+    pub passed_over_txs: u64,
 }
 
 impl Pool {
     /// An empty pool. `seed` keys its tables and its linearizer, and must be unknown to peers.
     pub fn new(limits: Limits, verifier: Arc<dyn Verifier>, seed: u64) -> Self {
         Self {
-            verifier,
+            signatures: SignatureCache::new(verifier, seed),
             graph: TxGraph::new(limits.block_vbytes),
             lookup: Lookup::new(seed),
             solver: Box::new(Solver::new(seed)),
+            checking_ops: Cell::new(0),
             floor: Floor::new(&limits),
+            passed_over: PassedOver::default(),
             displaced: Displaced::new(limits.displaced_bytes),
             vacated: Vacated::default(),
             changes: Vec::new(),
@@ -138,8 +149,7 @@ impl Pool {
         }
     }
 
-    /// The operations spent on clusters so far. The difference across a call is what to charge the
-    /// peer that caused it, accepted or not.
+    /// The operations spent on clusters so far.
     pub fn spent_ops(&self) -> u64 {
         self.solver.spent_ops
     }

@@ -4,9 +4,8 @@
 use std::collections::BTreeMap;
 
 use ferro_chain::{OutPoint, Tx, Txid, prefetch};
-use ferro_linearize::{FeeRate, TxSet};
+use ferro_linearize::{Band, FeeRate, TxSet};
 
-use crate::eviction::higher;
 use crate::graph::{ChunkKey, Cluster, Slot};
 use crate::lookup::BATCH_TXS;
 use crate::{Pool, TxKey};
@@ -157,7 +156,13 @@ impl Pool {
     /// relay feerate. This is cheap.
     pub fn next_block_feerate(&self) -> FeeRate {
         let minimum = self.limits.min_relay_feerate();
-        self.graph.index().first_left_out().map_or(minimum, |key| higher(minimum, key.feerate()))
+        self.graph.index().first_left_out().map_or(minimum, |key| minimum.higher(key.feerate()))
+    }
+
+    /// Roughly the feerate that lies this many blocks deep in the pool. This is cheap.
+    pub fn band_at_depth(&self, blocks: usize) -> Band {
+        let depth_vbytes = self.limits.block_vbytes.saturating_mul(blocks as u64);
+        self.graph.index().histogram().at_depth(depth_vbytes).0
     }
 
     /// Takes chunks best first, skipping those that do not fit or that depend on one that did not
@@ -256,7 +261,7 @@ impl<'a> Chunk<'a> {
 
 /// What a template has passed over. It records what was taken since, which is far less.
 #[derive(Default)]
-struct Skips {
+pub(crate) struct Skips {
     /// Everything ahead of this chunk was taken.
     first: Option<ChunkKey>,
     /// The members taken after that, by cluster.
@@ -264,8 +269,12 @@ struct Skips {
 }
 
 impl Skips {
+    pub(crate) fn after(first: ChunkKey) -> Self {
+        Self { first: Some(first), ..Self::default() }
+    }
+
     /// Whether the ancestors of this chunk are all in the template. If so, it now counts as taken.
-    fn may_take(&mut self, cluster: &Cluster, key: ChunkKey) -> bool {
+    pub(crate) fn may_take(&mut self, cluster: &Cluster, key: ChunkKey) -> bool {
         let chunk = cluster.chunk_at(key.positions().start);
         let later = self.taken_later.entry(cluster.arrival).or_default();
         let taken = (cluster.chunks())

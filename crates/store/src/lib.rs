@@ -6,10 +6,10 @@
 //! [`DataDir`] keeps a second node away from both.
 
 mod chain;
+mod checksum;
 mod dir;
 mod saved;
-mod seal;
 
 pub use chain::DiskChainStore;
 pub use dir::{DataDir, LockError};
-pub use saved::{Change, Record, SavedError, SavedStore};
+pub use saved::{Change, Record, SavedError, SavedReader, SavedStore};

@@ -6,6 +6,7 @@ mod header;
 mod index;
 mod merkle;
 mod outline;
+mod prices;
 
 use std::fmt;
 use std::sync::{Arc, LazyLock, OnceLock};
@@ -22,6 +23,7 @@ pub use header::{BITS, BuilderKey, SignedHeader};
 use index::BlockIndex;
 pub(crate) use outline::MAX_TX_BYTES;
 pub use outline::{MAX_BLOCK_TXS, Outline, PAGE_TXS};
+pub use prices::{BlockPrices, FeeTally};
 
 use crate::{COIN_SAT, Coin, Tx};
 
@@ -132,7 +134,12 @@ impl Block {
 
     /// Whether the block spends `outpoint`.
     pub fn spends(&self, outpoint: &OutPoint) -> bool {
-        self.index().spends(&self.txs, outpoint)
+        self.spender(outpoint).is_some()
+    }
+
+    /// The transaction of the block that spends `outpoint`.
+    pub fn spender(&self, outpoint: &OutPoint) -> Option<&Tx> {
+        self.txs.get(self.index().spender(&self.txs, outpoint)? as usize)
     }
 
     /// The coin that output `vout` of the transaction at `position` becomes at `height`.

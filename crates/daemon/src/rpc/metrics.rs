@@ -94,6 +94,14 @@ fn pool(page: &mut Page, node: &Node) {
     page.add("ferro_pool_floor_sat_per_vbyte", "The floor.", sat_per_vbyte(pool.floor()));
     page.add("ferro_next_block_sat_per_vbyte", "The feerate to beat for the next block.",
         sat_per_vbyte(pool.next_block_feerate()));
+    page.add("ferro_going_price_sat_per_vbyte", "What the builders take for their next block.",
+        sat_per_vbyte(node.going_price()));
+    page.add("ferro_builders_floor_sat_per_vbyte", "The median of their floors; NaN with no reports.",
+        node.builders_report().map_or(f64::NAN, |report| sat_per_vbyte(report.floor)));
+    page.add("ferro_price_reports", "Builders that have reported since the block before last.",
+        node.report_count() as f64);
+    page.add("ferro_block_price_sat_per_vbyte", "The median price of the last three blocks.",
+        sat_per_vbyte(node.recent_block_price()));
     page.add("ferro_accepted_transactions_total", "Transactions admitted, from clients and peers.",
         stats.admitted_txs as f64);
     page.add("ferro_accepted_bytes_total", "Their serialized size.", stats.admitted_bytes as f64);
@@ -103,6 +111,8 @@ fn pool(page: &mut Page, node: &Node) {
         stats.replacement_gain_sat as f64);
     page.add("ferro_replacement_bytes_total", "The serialized size of what they added.",
         stats.replacement_bytes as f64);
+    page.add("ferro_passed_over_transactions_total", "Dropped as junk that builders leave out.",
+        stats.passed_over_txs as f64);
     page.add("ferro_displaced_bytes", "Memory kept for displaced packages that may return.",
         totals.displaced_bytes as f64);
     page.add("ferro_restorations_total", "Displaced packages that the pool readmitted by itself.",
@@ -132,10 +142,14 @@ fn chain_and_saved(page: &mut Page, node: &Node) {
         ("unjudged", saved.unjudged),
         ("pooled", saved.pooled),
         ("waiting", saved.waiting),
-        ("spare", saved.spare),
         ("confirmed", saved.confirmed),
         ("conflicted", saved.conflicted),
+        ("abandoned", saved.abandoned),
     ]);
+    page.add("ferro_saved_open_bytes", "The disk that open records take, of saved.quota_bytes.",
+        saved.open_bytes as f64);
+    page.add("ferro_saved_missed_wakeups_total",
+        "Saved packages that only the background pass brought back.", saved.missed_wakeups as f64);
     let blocks_left = |deadline| f64::from(deadline) - f64::from(tip.height());
     page.add("ferro_saved_nearest_deadline_blocks",
         "Blocks left until the nearest deadline of an unconfirmed ladder; +Inf if there is none.",
@@ -145,6 +159,7 @@ fn chain_and_saved(page: &mut Page, node: &Node) {
 #[rustfmt::skip]
 fn courier(page: &mut Page, node: &Node) {
     let (courier, door) = (node.courier().stats(), node.door().stats());
+    let intake = node.intake().stats();
     page.add_by("ferro_courier_requests_total", "Requests sent to builders.", "kind", [
         ("offer", courier.offers),
         ("ask", courier.asks),
@@ -161,12 +176,21 @@ fn courier(page: &mut Page, node: &Node) {
         ("duplicate", door.duplicates),
         ("refused", door.refused),
     ]);
-    page.add("ferro_door_queued_total", "Parcels that waited for their turn.",
-        door.queued as f64);
     page.add("ferro_door_postponed_total", "Requests told to come back later.",
         door.postponed as f64);
     page.add("ferro_door_pauses_total", "Times a wasteful sender was not read.",
-        door.pauses as f64);
+        intake.pauses as f64);
+    page.add_by("ferro_intake_operations_total",
+        "Metered work on remote packages, in operations of about 15 ns.", "outcome", [
+        ("useful", intake.useful_ops),
+        ("wasted", intake.wasted_ops),
+    ]);
+    page.add("ferro_intake_signatures_total", "Real signatures verified for the pool.",
+        intake.signatures as f64);
+    page.add("ferro_intake_dropped_total", "Packages lost to a full queue or a closed link.",
+        intake.dropped as f64);
+    page.add("ferro_intake_queued_bytes", "Memory of the packages that wait to be judged.",
+        node.intake().queued_bytes() as f64);
 }
 
 #[rustfmt::skip]
@@ -193,7 +217,7 @@ fn peers(page: &mut Page, node: &Node, gauges: Gauges) {
     page.add("ferro_gossip_duplicates_total", "Of those, the ones already pooled.",
         gossip.duplicate_bodies as f64);
     page.add("ferro_gossip_adopted_total", "Transactions taken from a rival branch of equal work.",
-        gossip.adopted as f64);
+        node.forks().adopted() as f64);
     page.add("ferro_gossip_timeouts_total", "Requests not answered in time.",
         gossip.timeouts as f64);
     page.add("ferro_gossip_pauses_total", "Times that a peer in debt was made to wait.",
@@ -204,10 +228,16 @@ fn peers(page: &mut Page, node: &Node, gauges: Gauges) {
 }
 
 #[rustfmt::skip]
-fn main_loop(page: &mut Page, Gauges { turns, .. }: Gauges) {
+fn main_loop(page: &mut Page, Gauges { turns, transport, .. }: Gauges) {
     page.add("ferro_main_loop_turns_total", "Turns of the main loop.", turns.count as f64);
     page.add("ferro_main_loop_busy_seconds_total", "Their length.", turns.total.as_secs_f64());
     page.add("ferro_main_loop_longest_turn_seconds", "The longest.", turns.longest.as_secs_f64());
+    page.add("ferro_main_loop_longest_turn_cpu_seconds", "The most CPU time that one took.",
+        turns.most_cpu.as_secs_f64());
+    page.add("ferro_main_loop_costly_turns_total", "Turns that took over 10 ms of CPU time.",
+        turns.over_10_ms_of_cpu as f64);
+    page.add("ferro_link_buffer_bytes", "Memory behind all links' buffers.",
+        transport.allocated_bytes() as f64);
     page.add_by("ferro_main_loop_stalls_total", "Turns that kept others waiting.", "over_seconds",
         [("0.01", turns.over_10_ms), ("0.1", turns.over_100_ms)]);
 }

@@ -22,6 +22,11 @@ impl Process {
         process.read("cmdline")?.split_terminator('\0').eq(&entry.command).then_some(process)
     }
 
+    /// Whether it has ended, and its parent has noticed.
+    pub(crate) fn is_gone(self) -> bool {
+        self.stat_fields().is_none()
+    }
+
     /// Whether a signal has stopped it.
     pub(crate) fn is_paused(self) -> bool {
         self.stat_fields().is_some_and(|fields| fields.starts_with('T'))
@@ -37,11 +42,6 @@ impl Process {
     /// The time that its first thread, which is a node's main loop, has spent on a core.
     pub(crate) fn main_thread_cpu(self) -> Option<Duration> {
         self.read("schedstat")?.split(' ').next()?.parse().ok().map(Duration::from_nanos)
-    }
-
-    /// Whether it has ended and been reaped.
-    pub(crate) fn is_gone(self) -> bool {
-        self.stat_fields().is_none()
     }
 
     /// The most memory that it has ever had resident.

@@ -68,17 +68,25 @@ async fn see_through(run: Arc<Run>, submission: Submission) {
         run.watchlist().watch(&submission);
     }
     let mut node = running_node(&run, submission.entry_node);
+    // A restart can be over between two of the wallet's looks, so it asks what has changed.
+    let mut liveness = run.nodes[node].running.subscribe();
     let mut answer = submit(&run, node, &submission, false).await;
     let acknowledged = answer == Answer::Accepted && node == submission.entry_node;
     _ = run.feedback.send(Feedback::Answered { id, acknowledged });
 
     while submission.eligible && run.watchlist().is_watching(id) {
-        if matches!(answer, Answer::Refused(_)) {
-            return run.watchlist().forget(id);
+        match &answer {
+            Answer::Refused(reason) if run.outlast_faults && reason == "storage-failed" => {
+                node = (node + 1) % run.nodes.len();
+            }
+            Answer::Refused(_) => return run.watchlist().forget(id),
+            _ => {}
         }
         sleep(WALLET_PATIENCE).await;
-        if matches!(answer, Answer::None(_)) || !run.nodes[node].is_running() {
+        let is_unsaved = matches!(answer, Answer::None(_) | Answer::Refused(_));
+        if is_unsaved || liveness.has_changed().unwrap_or(true) {
             node = running_node(&run, node);
+            liveness = run.nodes[node].running.subscribe();
             answer = submit(&run, node, &submission, true).await;
         }
     }
@@ -124,9 +132,9 @@ pub(super) async fn call(
         Err(CallError::Rpc(error)) => {
             (read_error(&error, is_retry), serde_json::value::to_raw_value(&error).ok())
         }
-        Err(error @ (CallError::Unreachable(_) | CallError::TimedOut)) => {
-            (Answer::None(error.to_string()), None)
-        }
+        Err(
+            error @ (CallError::NotConnected(_) | CallError::Unreachable(_) | CallError::TimedOut),
+        ) => (Answer::None(error.to_string()), None),
         Err(error) => (Answer::Nonsense(error.to_string()), None),
     }
 }

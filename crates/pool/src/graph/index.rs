@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::ops::{Bound, Range};
 
-use ferro_linearize::FeeRate;
+use ferro_linearize::{FeeRate, Histogram};
 
 use super::{Slot, Sweep};
 
@@ -26,6 +26,7 @@ pub struct ChunkKey {
 pub struct ChunkIndex {
     keys: BTreeSet<ChunkKey>,
     vbytes: u64,
+    histogram: Histogram,
     /// No chunk is smaller, so a template with less room than this is finished.
     least_vbytes: u32,
     block_vbytes: u64,
@@ -41,6 +42,16 @@ impl ChunkKey {
     pub fn new(feerate: FeeRate, slot: Slot, arrival: u64, positions: Range<usize>) -> Self {
         let rank = arrival << 16 | (positions.start as u64) << 8 | positions.end as u64;
         Self { fee: feerate.fee, size: feerate.size, slot, rank }
+    }
+
+    /// Where a chunk would go that is not pooled yet: behind all that pay as much.
+    pub fn of_newcomer(feerate: FeeRate) -> Self {
+        Self { fee: feerate.fee, size: feerate.size, slot: Slot::NONE, rank: u64::MAX }
+    }
+
+    /// Ahead of every real chunk of this feerate, and behind all that pay more.
+    pub fn first_of(feerate: FeeRate) -> Self {
+        Self::new(feerate, Slot::NONE, 0, 0..0)
     }
 
     pub fn feerate(&self) -> FeeRate {
@@ -87,6 +98,7 @@ impl ChunkIndex {
         Self {
             keys: BTreeSet::new(),
             vbytes: 0,
+            histogram: Histogram::default(),
             least_vbytes: u32::MAX,
             block_vbytes,
             mark: ChunkKey::LAST,
@@ -97,6 +109,7 @@ impl ChunkIndex {
     pub fn insert(&mut self, key: ChunkKey) {
         assert!(self.keys.insert(key), "a chunk is indexed once");
         self.vbytes += key.vbytes();
+        self.histogram.add(key.feerate());
         self.least_vbytes = self.least_vbytes.min(key.size);
         if key < self.mark {
             self.ahead_vbytes += key.vbytes();
@@ -123,6 +136,7 @@ impl ChunkIndex {
 
     fn uncount(&mut self, key: ChunkKey) {
         self.vbytes -= key.vbytes();
+        self.histogram.remove(key.feerate());
         if key < self.mark {
             self.ahead_vbytes -= key.vbytes();
         }
@@ -134,40 +148,62 @@ impl ChunkIndex {
         self.keys.range((start, Bound::Unbounded)).copied()
     }
 
+    /// The chunks ahead of `before`, worst first.
+    pub fn iter_before(&self, before: ChunkKey) -> impl Iterator<Item = ChunkKey> {
+        self.keys.range(..before).rev().copied()
+    }
+
+    /// The chunk just ahead of `key`.
+    pub fn ahead_of(&self, key: ChunkKey) -> Option<ChunkKey> {
+        self.keys.range(..key).next_back().copied()
+    }
+
     pub fn worst_first(&self) -> impl Iterator<Item = ChunkKey> {
         self.keys.iter().rev().copied()
     }
 
     /// The best chunk that the next block has no room for.
     pub fn first_left_out(&self) -> Option<ChunkKey> {
-        Some(self.block_end().0).filter(|&key| key != ChunkKey::LAST)
+        self.first_beyond(self.block_vbytes)
+    }
+
+    /// The best chunk that does not fit in the first `depth_vbytes`. It is found by walking from the
+    /// end of the next block or of the pool, so `depth_vbytes` should be near one of them.
+    pub fn first_beyond(&self, depth_vbytes: u64) -> Option<ChunkKey> {
+        Some(self.end_of(depth_vbytes).0).filter(|&key| key != ChunkKey::LAST)
     }
 
     /// Moves the mark back to the end of the next block, if it has drifted.
     pub fn follow_block_end(&mut self) {
         if self.ahead_vbytes.abs_diff(self.vbytes.min(self.block_vbytes)) > MAX_DRIFT_VBYTES {
-            (self.mark, self.ahead_vbytes) = self.block_end();
+            (self.mark, self.ahead_vbytes) = self.end_of(self.block_vbytes);
         }
     }
 
-    fn block_end(&self) -> (ChunkKey, u64) {
-        if self.vbytes <= self.block_vbytes {
+    /// That chunk, or [`ChunkKey::LAST`], with the size of all that is ahead of it.
+    pub fn end_of(&self, depth_vbytes: u64) -> (ChunkKey, u64) {
+        if self.vbytes <= depth_vbytes {
             return (ChunkKey::LAST, self.vbytes);
         }
-        let mut ahead_vbytes = self.ahead_vbytes;
-        let found = if ahead_vbytes > self.block_vbytes {
-            self.keys.range(..self.mark).rfind(|key| {
+        let is_mark_nearer = self.ahead_vbytes.abs_diff(depth_vbytes) < self.vbytes - depth_vbytes;
+        let (mark, mut ahead_vbytes) = if is_mark_nearer {
+            (self.mark, self.ahead_vbytes)
+        } else {
+            (ChunkKey::LAST, self.vbytes)
+        };
+        let found = if ahead_vbytes > depth_vbytes {
+            self.keys.range(..mark).rfind(|key| {
                 ahead_vbytes -= key.vbytes();
-                ahead_vbytes <= self.block_vbytes
+                ahead_vbytes <= depth_vbytes
             })
         } else {
-            self.keys.range(self.mark..).find(|key| {
-                let fits = ahead_vbytes + key.vbytes() <= self.block_vbytes;
+            self.keys.range(mark..).find(|key| {
+                let fits = ahead_vbytes + key.vbytes() <= depth_vbytes;
                 ahead_vbytes += if fits { key.vbytes() } else { 0 };
                 !fits
             })
         };
-        (*found.expect("there is more than a block"), ahead_vbytes)
+        (*found.expect("there is more than that"), ahead_vbytes)
     }
 
     pub fn len(&self) -> usize {
@@ -176,6 +212,10 @@ impl ChunkIndex {
 
     pub fn vbytes(&self) -> u64 {
         self.vbytes
+    }
+
+    pub fn histogram(&self) -> &Histogram {
+        &self.histogram
     }
 
     pub fn least_vbytes(&self) -> u64 {

@@ -1,177 +1,297 @@
-//! The express path: a wallet's package is pushed, without waiting or asking, along the shortest
-//! route to a builder, and by that builder to all the others.
+//! Express: a wallet's package goes, without waiting for a tick, along the shortest route to a
+//! builder, and from that builder to all the others.
 //!
 //! Only the builders need a rescue in a hurry. Reaching them takes a few links out of the network's
 //! hundred thousand, so it can be done eagerly while everything else is batched.
 //!
-//! Any relay can claim the best route and drop what it is given. So a node whose best route does not
-//! start at a builder sends spare copies along others. If they are all dropped too, the package is
-//! left to ordinary gossip.
+//! **It cannot be skipped.** A node passes each package on once, whatever its size, and even if it
+//! already had it by another way. **It cannot be clogged.** Pushes on a link stay within what the
+//! receiver reads without charge. Beyond that a package is offered at once instead, which costs one
+//! round trip and puts it in the receiver's queue, where the best goes first. Part of each link's
+//! allowance is kept for this node's own packages.
+//!
+//! Relays' pools can be full of junk that no builder will take. So a package that beats the price of
+//! recent blocks is pushed through floors that refuse it, and a relay that only its own floor keeps
+//! from pooling one carries it on all the same. Such a package cannot be offered, so it goes no further
+//! where the allowance is used up, and its wallet's node sends it again after the next block.
 
-use ferro_chain::{Tx, Txid};
-use ferro_pool::{Accepted, Pool, TxKey};
+use std::collections::{BTreeSet, VecDeque};
 
-use super::id::{Fingerprint, sat_per_kvb};
-use super::message::bytes_of;
-use super::neighbour::Slot;
-use super::serving::is_relayable;
-use super::{Context, Gossip, GossipMessage};
+use ferro_chain::{OutPoint, Tx, Txid, Wtxid};
+use ferro_pool::Pool;
+
+use super::context::{Common, Context};
+use super::id::{Fingerprint, ShortId, sat_per_kvb};
+use super::listing::Listing;
+use super::message::{GossipMessage, MAX_ITEMS, MAX_PACKAGE_TXS, Offer, Package, Scope, bytes_of};
+use super::neighbour::{MESSAGE_COST_BYTES, Neighbour, OFFER_COST_BYTES};
+use super::packing;
+use super::routes::Routes;
+use super::slots::{PerPeer, Slot};
 use crate::budget::Budget;
+use crate::intake::Verdict;
+use crate::parts::{childless, connected_parts};
 use crate::{Direction, Moment};
 
-/// A longer route is no route. This ends the counting when a loop forms.
-const MAX_HOPS: u8 = 12;
-/// What a hop is taken to cost beside its delay, so that near ties go to the shorter route.
-const HOP_MILLIS: u16 = 5;
-/// A change in distance that is worth telling the neighbours.
-const NEWS_MILLIS: u16 = 15;
-/// The heaviest package that is pushed. A push may be refused, and then it was our waste.
-const MAX_BYTES: u64 = 24 << 10;
-/// The spare copies that a wallet's own node sends.
-const SPARES_AT_SOURCE: usize = 7;
-/// Those that each relay after it sends.
-const SPARES_AT_RELAY: usize = 1;
-/// All spare copies together. Many arrive second, so this keeps whoever causes them from using up
-/// what our neighbours let us waste.
-const SPARE_BYTES_PER_S: u64 = 128 << 10;
-const SPARE_BURST_BYTES: u64 = 256 << 10;
+/// What we push on one link, each second and at once, if the receiver takes us for a stranger. With
+/// our offers it stays within what `neighbour` allows one.
+const AS_STRANGER_BYTES: (u64, u64) = (32 << 10, 192 << 10);
+/// The same if the receiver chose us, or we are a builder.
+const AS_FRIEND_BYTES: (u64, u64) = (256 << 10, 1 << 20);
+/// The heaviest package that is pushed if it could be offered.
+const MOST_PUSHED_BYTES: u64 = 24 << 10;
+/// What others' pushes leave of a link's allowance, and what their offers leave.
+const KEPT_BYTES: (u64, u64) = (64 << 10, 32 << 10);
+/// The spare copies that a wallet's own node sends, and that each relay after it sends.
+const SPARES: (usize, usize) = (7, 1);
+/// The messages and offers made in one turn.
+const SENT_PER_TURN: usize = 512;
+/// The coins that are watched for a bump loop in one tick.
+const WATCHED_COINS: usize = 16_384;
+/// The unpooled packages that are remembered as carried. Forgetting costs one more push of each.
+const CARRIED_PACKAGES: usize = 16_384;
 
-/// The distance to the nearest builder.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Route {
-    pub(super) millis: u16,
-    pub(super) hops: u8,
+pub(super) struct Express {
+    is_enabled: bool,
+    is_builder: bool,
+    links: PerPeer<Link>,
+    /// What is to be passed on. A slice of the intake adds less than a turn here sends.
+    queue: VecDeque<Parcel>,
+    /// Others' packages that replace one of this tick. They go at the next tick if they are still
+    /// there, so a bump loop reaches the builders ten times a second and not version by version.
+    bumps: Vec<Parcel>,
+    coins_of_tick: BTreeSet<OutPoint>,
+    /// What has been carried on without being pooled, since the last block.
+    carried: BTreeSet<Wtxid>,
 }
 
-impl Route {
-    pub(super) const NONE: Self = Self { millis: u16::MAX, hops: u8::MAX };
-    const HERE: Self = Self { millis: 0, hops: 0 };
+struct Link {
+    allowance: Budget,
+    /// Offers that wait for the allowance to cover a message, at the latest until the tick.
+    offers: Vec<Offer>,
 }
 
-/// How many packages one neighbour may have us push on.
-#[derive(Debug)]
-pub(super) struct PushAllowance {
-    fresh: Budget,
-    /// Keeps a bump loop from reaching the builders version by version.
-    replacements: Budget,
+struct Parcel {
+    cargo: Cargo,
+    /// The neighbour that it came from, unless it is our own.
+    from: Option<Slot>,
 }
 
-impl PushAllowance {
-    pub(super) fn new(now: Moment) -> Self {
-        Self { fresh: Budget::new(2_000, 2_000, now), replacements: Budget::new(4, 16, now) }
-    }
+enum Cargo {
+    Pooled(Txid),
+    /// With the transaction that it is about at the end.
+    Unpooled(Package),
 }
 
-pub(super) fn spare_allowance(now: Moment) -> Budget {
-    Budget::new(SPARE_BYTES_PER_S, SPARE_BURST_BYTES, now)
-}
-
-impl Gossip {
-    /// Pushes a local package toward the builders, who will see roughly where it came from.
-    pub fn express(&mut self, package: &[Tx], cx: &mut Context<'_>) {
-        let spent = || package.iter().flat_map(Tx::outpoints);
-        let is_childless = |tx: &&Tx| spent().all(|outpoint| outpoint.txid != tx.txid());
-        for tx in package.iter().filter(is_childless) {
-            self.push_onward(tx.txid(), SPARES_AT_SOURCE, cx);
+impl Express {
+    pub(super) fn new(is_enabled: bool, is_builder: bool) -> Self {
+        Self {
+            is_enabled,
+            is_builder,
+            links: PerPeer::default(),
+            queue: VecDeque::new(),
+            bumps: Vec::new(),
+            coins_of_tick: BTreeSet::new(),
+            carried: BTreeSet::new(),
         }
     }
 
-    fn push_onward(&mut self, txid: Txid, spares: usize, cx: &mut Context<'_>) {
-        let Some(key) = cx.pool.key_of(&txid).filter(|_| self.settings.express) else { return };
-        let is_colleague = |slot: &Slot| self.is_builder && self.neighbours[*slot].is_builder;
-        let colleagues: Vec<Slot> = self.neighbours.present().iter().filter(is_colleague).collect();
-        for slot in colleagues.into_iter().chain(self.next_hops.first().copied()) {
-            self.push(slot, key, cx);
-        }
-        for slot in self.spare_hops(spares) {
-            if self.spare_pushes.left(cx.clock.now) > 0 {
-                let bytes = self.push(slot, key, cx);
-                self.spare_pushes.spend(bytes, cx.clock.now);
+    pub(super) fn add_peer(&mut self, slot: Slot, neighbour: &Neighbour, now: Moment) {
+        let is_friend = self.is_builder || neighbour.direction == Direction::Inbound;
+        let (per_second, burst) = if is_friend { AS_FRIEND_BYTES } else { AS_STRANGER_BYTES };
+        let allowance = Budget::new(per_second, burst, now);
+        self.links.insert(slot, Link { allowance, offers: Vec::new() });
+    }
+
+    pub(super) fn remove_peer(&mut self, slot: Slot) {
+        self.links.remove(slot);
+    }
+
+    /// Queues a package of this node's own, ahead of all others.
+    pub(super) fn start(&mut self, package: &[Tx], common: &mut Common, pool: &Pool) {
+        for part in connected_parts(package).iter().filter(|_| self.is_enabled) {
+            let leaves = childless(part);
+            for tx in part.iter().filter(|tx| leaves.contains(&tx.txid())) {
+                if !pool.contains(&tx.txid()) {
+                    let cargo = Cargo::Unpooled(ending_with(tx, part));
+                    self.queue.push_front(Parcel { cargo, from: None });
+                    break;
+                }
+                common.inventory.recent.touch(Fingerprint::of(tx)).is_expressed = true;
+                self.queue.push_front(Parcel { cargo: Cargo::Pooled(tx.txid()), from: None });
             }
         }
     }
 
-    /// A builder has proved who it is, so one copy to a builder is enough.
-    fn spare_hops(&self, count: usize) -> Vec<Slot> {
-        match self.next_hops.iter().position(|slot| self.neighbours[*slot].is_builder) {
-            Some(0) => Vec::new(),
-            Some(rank) => vec![self.next_hops[rank]],
-            None => self.next_hops.iter().skip(1).take(count).copied().collect(),
+    /// Queues what a neighbour sent by express, or the twin of it that we hold, unless we have passed
+    /// that on before.
+    pub(super) fn pass_on(&mut self, id: ShortId, from: Slot, common: &mut Common, pool: &Pool) {
+        let key = common.inventory.find_pooled((id, common.neighbours[from].salt()), pool);
+        let key = key.or_else(|| common.inventory.find_prefix(id.prefix));
+        let tx = key.and_then(|key| pool.tx(key)).filter(|_| self.goes_on(from, common));
+        let Some(tx) = tx else { return };
+        // What is no longer recent has reached the builders by gossip.
+        let Some(recent) = common.inventory.recent.find(Fingerprint::of(tx)) else { return };
+        if std::mem::replace(&mut recent.is_expressed, true) {
+            return;
+        }
+        let parcel = Parcel { cargo: Cargo::Pooled(tx.txid()), from: Some(from) };
+        if tx.outpoints().any(|coin| self.coins_of_tick.contains(&coin)) {
+            self.bumps.push(parcel);
+        } else {
+            self.queue.push_back(parcel);
+        }
+        if self.coins_of_tick.len() < WATCHED_COINS {
+            self.coins_of_tick.extend(tx.outpoints());
         }
     }
 
-    /// Pushes on what a neighbour pushed to us, if it was new and the neighbour is within its
-    /// allowance. What one builder pushes to another has been sent to them all.
-    pub(super) fn pass_on(
+    /// Queues what a neighbour sent by express, if only our floor or cap kept it out of the pool.
+    pub(super) fn carry(&mut self, verdict: &Verdict, common: &Common) {
+        let link = verdict.origin.link().filter(|_| verdict.beats_price);
+        let from = link.and_then(|link| common.neighbours.slot_of(link));
+        if from.is_some_and(|from| self.goes_on(from, common)) {
+            if self.carried.len() == CARRIED_PACKAGES {
+                self.carried.clear();
+            }
+            if self.carried.insert(verdict.target.wtxid()) {
+                let cargo = Cargo::Unpooled(ending_with(&verdict.target, &verdict.txs));
+                self.queue.push_back(Parcel { cargo, from });
+            }
+        }
+    }
+
+    pub(super) fn handle_tip_change(&mut self) {
+        self.carried.clear();
+    }
+
+    pub(super) fn has_work(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
+    pub(super) fn is_busy(&self) -> bool {
+        !self.coins_of_tick.is_empty()
+    }
+
+    pub(super) fn tick(&mut self, common: &Common, cx: &mut Context<'_>) {
+        self.coins_of_tick.clear();
+        self.queue.extend(self.bumps.drain(..));
+        for slot in self.links.slots().iter() {
+            self.links[slot].send_offers(slot, common, cx);
+        }
+    }
+
+    /// Sends a slice of the queue, and tells `offered` how many bytes it offered to whom.
+    pub(super) fn work(
         &mut self,
-        from: Slot,
-        txid: Txid,
-        accepted: &Accepted,
+        routes: &Routes,
+        common: &mut Common,
         cx: &mut Context<'_>,
+        mut offered: impl FnMut(Slot, u64),
     ) {
-        let neighbour = &mut self.neighbours[from];
-        let allowance = match accepted.replacement {
-            None => &mut neighbour.express.fresh,
-            Some(_) => &mut neighbour.express.replacements,
-        };
-        let is_wanted = accepted.has_added() && !(self.is_builder && neighbour.is_builder);
-        if is_wanted && allowance.try_spend(1, cx.clock.now) {
-            self.push_onward(txid, SPARES_AT_RELAY, cx);
-        }
-    }
-
-    /// Ranks the neighbours by how near they are to a builder, and slow ones last. One that dialled
-    /// us and is not a builder itself is left out, or anyone could draw the pushes of a whole region.
-    pub(super) fn choose_route(&mut self, cx: &mut Context<'_>) {
-        let through = |slot: Slot| {
-            let neighbour = &self.neighbours[slot];
-            let is_ours = neighbour.direction == Direction::Outbound;
-            let route = if neighbour.is_builder { Route::HERE } else { neighbour.route };
-            let is_usable = (neighbour.is_builder || is_ours) && route.hops < MAX_HOPS;
-            let delay = u16::try_from(neighbour.sweeps.round_trip?.as_millis() / 2).ok()?;
-            let millis = route.millis.checked_add(delay)?.checked_add(HOP_MILLIS)?;
-            let is_last_resort = !neighbour.asks.is_reliable(cx.clock.now);
-            is_usable.then(|| (is_last_resort, Route { millis, hops: route.hops + 1 }, slot))
-        };
-        let usable = self.neighbours.present().iter().filter(|_| !self.is_builder);
-        let mut ranked: Vec<_> = usable.filter_map(through).collect();
-        ranked.sort_unstable();
-        self.next_hops = ranked.iter().map(|(.., slot)| *slot).collect();
-        let route = ranked.first().map_or(Route::NONE, |(_, route, _)| *route);
-        if route.hops != self.route.hops || route.millis.abs_diff(self.route.millis) > NEWS_MILLIS {
-            self.route = route;
-            self.neighbours.present().iter().for_each(|slot| self.announce_route(slot, cx));
-        }
-    }
-
-    pub(super) fn announce_route(&self, slot: Slot, cx: &mut Context<'_>) {
-        let (neighbour, Route { hops, millis }) = (&self.neighbours[slot], self.route);
-        if neighbour.direction == Direction::Inbound && !self.is_builder {
-            cx.outbox.send(neighbour.link, GossipMessage::Route { hops, millis });
-        }
-    }
-
-    /// Returns the bytes that it sent.
-    fn push(&mut self, slot: Slot, key: TxKey, cx: &mut Context<'_>) -> u64 {
-        let Some(target) = cx.pool.tx(key).map(Fingerprint::of) else { return 0 };
-        let floor = self.neighbours[slot].floor_sat_per_kvb;
-        if self.inventory.recent.touch(target).known.contains(slot)
-            || !is_worth_pushing(key, floor, cx.pool)
+        let mut sent = 0;
+        while sent < SENT_PER_TURN
+            && let Some(Parcel { cargo, from }) = self.queue.pop_front()
         {
-            return 0;
+            let is_own = from.is_none();
+            let mut hops = routes.next_hops(if is_own { SPARES.0 } else { SPARES.1 }, common);
+            hops.retain(|slot| Some(*slot) != from);
+            sent += 1 + hops.len();
+            let (package, listing) = match cargo {
+                Cargo::Unpooled(package) => (package, None),
+                Cargo::Pooled(txid) => {
+                    let Some(key) = cx.pool.key_of(&txid) else { continue };
+                    let package = packing::with_relatives(key, Scope::Ancestors, 0, cx.pool);
+                    let listing = Listing::with_bytes(key, bytes_of(&package), cx.pool);
+                    let Some(listing) = listing else { continue };
+                    (package, Some(listing))
+                }
+            };
+            for slot in hops {
+                let (link, floor) =
+                    (&mut self.links[slot], common.neighbours[slot].floor_sat_per_kvb);
+                match listing {
+                    Some(listing) if listing.sat_per_kvb >= floor => {
+                        let bytes = bytes_of(&package);
+                        offered(slot, link.send_pooled(slot, (listing, bytes), is_own, common, cx));
+                    }
+                    Some(listing) if listing.sat_per_kvb < sat_per_kvb(cx.block_price) => {}
+                    _ if link.can_push(bytes_of(&package), is_own, cx.clock.now) => {
+                        link.push(slot, package.clone(), common, cx);
+                    }
+                    _ => {}
+                }
+            }
         }
-        self.inventory.recent.touch(target).known.insert(slot);
-        let package = self.with_unknown_ancestors(slot, key, cx.pool);
-        let bytes = bytes_of(&package);
-        cx.outbox.send(self.neighbours[slot].link, GossipMessage::Push(package));
-        self.stats.pushes += 1;
-        bytes
+        for slot in self.links.slots().iter().filter(|_| sent > 0) {
+            if self.links[slot].allowance.left(cx.clock.now) > KEPT_BYTES.1 {
+                self.links[slot].send_offers(slot, common, cx);
+            }
+        }
+    }
+
+    /// What one builder sends to another, it has sent to them all.
+    fn goes_on(&self, from: Slot, common: &Common) -> bool {
+        self.is_enabled && !(self.is_builder && common.neighbours[from].is_builder)
     }
 }
 
-fn is_worth_pushing(key: TxKey, floor_sat_per_kvb: u64, pool: &Pool) -> bool {
-    let txs: Vec<_> =
-        pool.ancestors(key).chain([key]).filter_map(|key| pool.tx(key).cloned()).collect();
-    let pays = pool.chunk_feerate(key).is_some_and(|rate| sat_per_kvb(rate) >= floor_sat_per_kvb);
-    pays && is_relayable(key, pool) && bytes_of(&txs) <= MAX_BYTES
+impl Link {
+    /// The heavier a package of others, the more it must leave, so that a light one still fits.
+    fn can_push(&self, bytes: u64, is_own: bool, now: Moment) -> bool {
+        let left = if is_own { 0 } else { KEPT_BYTES.0 + bytes.min(MOST_PUSHED_BYTES) };
+        bytes + left <= self.allowance.left(now)
+    }
+
+    /// Pushes or offers a transaction that weighs `bytes` with its ancestors. Returns the bytes that
+    /// it offered.
+    fn send_pooled(
+        &mut self,
+        slot: Slot,
+        (listing, bytes): (Listing, u64),
+        is_own: bool,
+        common: &mut Common,
+        cx: &mut Context<'_>,
+    ) -> u64 {
+        let recents = &mut common.inventory.recent;
+        let known = &mut recents.touch(listing.fingerprint).known;
+        if !known.contains(slot)
+            && bytes <= MOST_PUSHED_BYTES
+            && self.can_push(bytes, is_own, cx.clock.now)
+        {
+            known.insert(slot);
+            let package = packing::with_unknown_ancestors(listing.key, slot, recents, cx.pool);
+            self.push(slot, package, common, cx);
+            return 0;
+        }
+        let listing = if is_own { listing.put_first() } else { listing };
+        self.offers.push(listing.offer(common.neighbours[slot].our_salt));
+        common.stats.pushes += 1;
+        if is_own {
+            self.send_offers(slot, common, cx);
+        }
+        bytes
+    }
+
+    fn push(&mut self, slot: Slot, package: Package, common: &mut Common, cx: &mut Context<'_>) {
+        self.allowance.spend(MESSAGE_COST_BYTES + bytes_of(&package), cx.clock.now);
+        common.stats.pushes += 1;
+        common.send(slot, GossipMessage::Push(package), cx.outbox);
+    }
+
+    fn send_offers(&mut self, slot: Slot, common: &Common, cx: &mut Context<'_>) {
+        for offers in std::mem::take(&mut self.offers).chunks(MAX_ITEMS - 1) {
+            let cost = MESSAGE_COST_BYTES + OFFER_COST_BYTES * offers.len() as u64;
+            self.allowance.spend(cost, cx.clock.now);
+            common.send(slot, GossipMessage::Express(offers.to_vec()), cx.outbox);
+        }
+    }
+}
+
+/// At most a package's worth of `txs`, with `target` at the end.
+fn ending_with(target: &Tx, txs: &[Tx]) -> Package {
+    let others = txs.iter().filter(|tx| *tx != target).rev().take(MAX_PACKAGE_TXS - 1);
+    let mut package: Package = [target].into_iter().chain(others).cloned().collect();
+    package.reverse();
+    package
 }

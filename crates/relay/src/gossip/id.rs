@@ -1,8 +1,9 @@
 //! How gossip names a transaction, and says roughly what it pays and weighs, in eight bytes.
 
-use bitcoin::hashes::Hash;
-use ferro_chain::{Tx, Txid};
+use ferro_chain::Tx;
 use ferro_linearize::FeeRate;
+
+pub(super) use crate::fingerprint::{Fingerprint, prefix_of};
 
 /// A transaction's name on one link.
 ///
@@ -34,31 +35,14 @@ impl Salt {
     }
 }
 
-/// A transaction's name inside one node: enough to work out its id on any link.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) struct Fingerprint {
-    pub(super) prefix: u32,
-    /// The first eight bytes of the wtxid.
-    pub(super) digest: u64,
-}
-
-impl Fingerprint {
-    pub(super) fn of(tx: &Tx) -> Self {
-        let [a, b, c, d, e, f, g, h, ..] = tx.wtxid().to_byte_array();
-        Self { prefix: prefix_of(tx.txid()), digest: u64::from_le_bytes([a, b, c, d, e, f, g, h]) }
-    }
-}
-
-pub(super) fn prefix_of(txid: Txid) -> u32 {
-    let [a, b, c, d, ..] = txid.to_byte_array();
-    u32::from_le_bytes([a, b, c, d])
-}
-
 /// A number in one byte: rounded down to one of eight steps in each doubling.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Magnitude(pub u8);
 
 impl Magnitude {
+    /// The largest.
+    pub const MAX: Self = Self(u8::MAX);
+
     /// Rounds `value` down. Everything from 15 × 2³⁰ up becomes the largest magnitude.
     pub fn of(value: u64) -> Self {
         let shift = (value | 8).ilog2() - 3;

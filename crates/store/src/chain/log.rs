@@ -8,16 +8,16 @@ use std::fs::File;
 use std::io::{self, BufReader, Read, Seek};
 
 use bitcoin::hashes::Hash;
-use ferro_chain::{BlockHash, HeaderRecord};
+use ferro_chain::{BlockHash, BlockPrices, HeaderRecord};
 
 use super::file::{Appender, Fault, Fields};
 use super::index::Secret;
 use super::ledger::Flags;
 use super::run::Shape;
-use crate::seal::SEAL_BYTES;
+use crate::checksum::CHECKSUM_BYTES;
 
 pub const FILE: &str = "log";
-/// Part of every seal, so that a store in another format reads as empty.
+/// Part of every checksum, so that a store in another format reads as empty.
 const FORMAT: u64 = 1 << 56;
 
 /// One commit.
@@ -48,9 +48,12 @@ impl LogRecord {
         for (hash, len) in &self.bodies {
             bytes.extend(hash.to_byte_array().into_iter().chain(len.to_le_bytes()));
         }
+        for header in &self.headers {
+            bytes.extend(header.prices.map_or(vec![0; BlockPrices::LEN], |prices| prices.encode()));
+        }
         let mut out = Appender::new(log, offset);
-        out.raw(&((bytes.len() + SEAL_BYTES) as u64).to_le_bytes());
-        out.sealed(FORMAT ^ offset, |buffer| buffer.extend(bytes))?;
+        out.raw(&((bytes.len() + CHECKSUM_BYTES) as u64).to_le_bytes());
+        out.append_checksummed(FORMAT ^ offset, |buffer| buffer.extend(bytes))?;
         out.finish()
     }
 
@@ -58,14 +61,19 @@ impl LogRecord {
     pub fn replay(log: &File, len: u64, mut visit: impl FnMut(Self)) -> Result<u64, Fault> {
         let mut reader = BufReader::new(log);
         reader.rewind()?;
-        let (mut offset, mut prefix, mut sealed) = (0, [0; 8], Vec::new());
+        let (mut offset, mut prefix, mut checksummed) = (0, [0; 8], Vec::new());
         while let Some(left) = len.checked_sub(offset + 8) {
             reader.read_exact(&mut prefix)?;
-            sealed.clear();
-            reader.by_ref().take(u64::from_le_bytes(prefix).min(left)).read_to_end(&mut sealed)?;
-            let Ok(fields) = Fields::unseal(&sealed, FORMAT ^ offset, "") else { break };
+            checksummed.clear();
+            reader
+                .by_ref()
+                .take(u64::from_le_bytes(prefix).min(left))
+                .read_to_end(&mut checksummed)?;
+            let Ok(fields) = Fields::strip_checksum(&checksummed, FORMAT ^ offset, "") else {
+                break;
+            };
             visit(Self::decode(fields)?);
-            offset += 8 + sealed.len() as u64;
+            offset += 8 + checksummed.len() as u64;
         }
         Ok(offset)
     }
@@ -84,10 +92,14 @@ impl LogRecord {
             let header = HeaderRecord::decode(fields.bytes(HeaderRecord::LEN)?);
             header.ok_or(Fault::Damaged("a header does not decode"))
         });
-        let headers = headers.collect::<Result<_, _>>()?;
+        let mut headers: Vec<_> = headers.collect::<Result<_, _>>()?;
         let bodies =
             (0..bodies).map(|_| Ok((BlockHash::from_byte_array(fields.array()?), fields.u64()?)));
         let bodies = bodies.collect::<Result<_, Fault>>()?;
+        // The prices come last, because logs from before they were kept end here.
+        for (header, prices) in headers.iter_mut().zip(fields.0.chunks_exact(BlockPrices::LEN)) {
+            header.prices = BlockPrices::decode(prices);
+        }
         Ok(Self { secret, tip, ledger_bytes, next_flags, runs, headers, bodies })
     }
 }

@@ -8,7 +8,7 @@ use crate::gossip::{GossipMessage, Magnitude, Offer, PageEnd, Salt, ShortId};
 pub(super) const SALT: Salt = Salt(0x1234_5678_9abc_def1);
 
 /// Two honest members, and puppets from 2 up that have dialled member 1.
-fn with_puppets(count: usize) -> Mesh {
+pub(super) fn with_puppets(count: usize) -> Mesh {
     let mut mesh = Mesh::line(2);
     for puppet in 2..2 + count {
         mesh.link(puppet, 1);
@@ -85,7 +85,7 @@ fn an_orphan_flood_stays_in_its_quota_and_is_paid_for() {
         mesh.say(2, 1, GossipMessage::Push(smallvec![junk.build()]));
     }
     let gossip = &mesh.members[1].gossip;
-    assert!(gossip.parked_bytes() < 513 << 10 && gossip.stats().pauses > 0);
+    assert!(mesh.members[1].intake.orphan_bytes() < 513 << 10 && gossip.stats().pauses > 0);
     mesh.submit(0, &[&parent]);
     mesh.run_ms(300);
     assert!(mesh.holds(1, &[&parent, &orphan]));

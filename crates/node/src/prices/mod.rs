@@ -1,0 +1,75 @@
+//! What block space costs, by the builders' word and by their blocks.
+//!
+//! A relay's own pool is no evidence of that: it can be filled with junk that no builder takes.
+
+mod forecast;
+mod going;
+
+use ferro_chain::{ChainView, TipChange};
+use ferro_linearize::FeeRate;
+use ferro_pool::Witness;
+use ferro_relay::courier::Report;
+
+pub use forecast::{Confidence, estimate_feerate};
+pub(crate) use going::GoingPrice;
+
+use crate::Node;
+
+impl Node {
+    /// The least feerate that gets a package into the builders' pools and the next block.
+    pub fn going_price(&self) -> FeeRate {
+        if self.is_builder() { self.pool.next_block_price() } else { self.going.price() }
+    }
+
+    /// The feerate that should get a small package confirmed within `target_blocks`, from 1 up.
+    pub fn estimate_feerate(&self, target_blocks: usize, confidence: Confidence) -> FeeRate {
+        let report =
+            if self.is_builder() { Some(Report::of(&self.pool)) } else { self.going.reported() };
+        let estimate =
+            estimate_feerate(self.chain.recent_prices(), report, target_blocks, confidence);
+        // This node must accept what it recommends, by one way in or the other.
+        estimate.higher(self.pool.entry_price().lower(self.going_price()))
+    }
+
+    /// The median price of the last three blocks, and at least the minimum relay feerate.
+    pub fn recent_block_price(&self) -> FeeRate {
+        self.going.recent_block_price()
+    }
+
+    /// The lower medians of the builders' current reports, if there are any.
+    pub fn builders_report(&self) -> Option<Report> {
+        self.going.reported()
+    }
+
+    /// How many builders have reported since the block before last.
+    pub fn report_count(&self) -> usize {
+        self.going.report_count()
+    }
+
+    /// Does one slice of dropping what blocks have passed over.
+    pub(crate) fn drop_passed_over(&mut self) {
+        self.pool.drop_passed_over(|tx| self.saved.holds(&tx.txid()));
+    }
+
+    /// Takes in the prices of new blocks. It comes before the pool's own change of tip, which evicts.
+    pub(crate) fn follow_prices(&mut self, change: &TipChange) {
+        let first_height = self.chain.tip().height + 1 - change.connected.len() as u32;
+        for ((block, &prices), height) in
+            change.connected.iter().zip(&change.prices).zip(first_height..)
+        {
+            // A builder will mine what it holds, whatever other builders do.
+            if !self.is_builder() {
+                let unix_s = block.header().header().time.min(self.clock.unix_s()).into();
+                self.pool.note_witness(Witness {
+                    builder: block.header().builder(),
+                    height,
+                    unix_s,
+                    prices,
+                });
+            }
+            self.pool.note_block_price(prices.price);
+        }
+        self.going.handle_tip_change(change.connected.len(), self.chain.recent_prices());
+        self.reporter.handle_block();
+    }
+}

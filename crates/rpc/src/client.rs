@@ -1,0 +1,301 @@
+//! An asynchronous JSON-RPC client for one node.
+//!
+//! Connections are kept alive and opened on demand, so concurrent calls never wait for each other.
+
+use std::collections::VecDeque;
+use std::error::Error as _;
+use std::time::Duration;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
+use http_body_util::{BodyExt, Full};
+use hyper::body::{Bytes, Incoming};
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
+use hyper::http::request::Builder;
+use hyper::{Request, Response, StatusCode, Uri};
+use hyper_util::client::legacy::{self, connect::HttpConnector};
+use hyper_util::rt::{TokioExecutor, TokioTimer};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use serde_json::value::RawValue;
+
+use crate::{CLOCK_HEADER, STAMP_HEADER};
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+/// Short, so that we close an idle connection before the node does and no call races the close.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A handle on one node's RPC port. Clones share their connections.
+#[derive(Clone, Debug)]
+pub struct Client {
+    http: legacy::Client<HttpConnector, Full<Bytes>>,
+    url: Uri,
+    authorization: HeaderValue,
+    timeout: Duration,
+}
+
+impl Client {
+    /// A client for `url` (`http://host:port`) that logs in as `auth` (`user:password`).
+    pub fn new(url: &str, auth: &str) -> Result<Self, CallError> {
+        let mut connector = HttpConnector::new();
+        connector.set_nodelay(true);
+        let http = legacy::Client::builder(TokioExecutor::new())
+            .pool_idle_timeout(IDLE_TIMEOUT)
+            .pool_timer(TokioTimer::new())
+            .build(connector);
+        let authorization = HeaderValue::try_from(format!("Basic {}", BASE64.encode(auth)))
+            .expect("base64 is a valid header value");
+        let url = url.parse().map_err(|_| CallError::BadUrl(url.to_owned()))?;
+        Ok(Self { http, url, authorization, timeout: DEFAULT_TIMEOUT })
+    }
+
+    /// The same client, giving up on each call after `timeout` instead of 30 seconds.
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
+    }
+
+    /// Calls `method`. `params` is anything that serializes to an array or an object, or `()`.
+    pub async fn call<T: DeserializeOwned>(
+        &self,
+        method: &str,
+        params: impl Serialize,
+    ) -> Result<T, CallError> {
+        let body = serde_json::to_vec(&Call::new(0, method, params)?)?;
+        let response = self.send(Request::post(self.url.clone()), body).await?;
+        serde_json::from_slice::<Reply>(response.body())?.parse()
+    }
+
+    /// Sends `calls` as one request, and returns their replies in the same order.
+    pub async fn batch<'a, P: Serialize>(
+        &self,
+        calls: impl IntoIterator<Item = (&'a str, P)>,
+    ) -> Result<Vec<Reply>, CallError> {
+        Ok(self.stamped_batch(None, calls).await?.replies)
+    }
+
+    /// As [`batch`](Self::batch), with the first call's stamp if the node is not to choose it.
+    pub async fn stamped_batch<'a, P: Serialize>(
+        &self,
+        stamp: Option<u64>,
+        calls: impl IntoIterator<Item = (&'a str, P)>,
+    ) -> Result<Replies, CallError> {
+        let calls = calls.into_iter().enumerate();
+        let calls = calls.map(|(id, (method, params))| Call::new(id, method, params));
+        let calls = calls.collect::<Result<Vec<_>, _>>()?;
+        if calls.is_empty() {
+            return Ok(Replies::default());
+        }
+        let request = Request::post(self.url.clone());
+        let request = stamp.into_iter().fold(request, |it, stamp| it.header(STAMP_HEADER, stamp));
+        let response = self.send(request, serde_json::to_vec(&calls)?).await?;
+        let mut replies: Vec<Reply> = serde_json::from_slice(response.body())?;
+        replies.sort_by_key(|reply| reply.id);
+        if !replies.iter().map(|reply| reply.id).eq((0..calls.len()).map(Some)) {
+            return Err(CallError::Malformed("the replies do not match the calls".to_owned()));
+        }
+        let clock = response.headers().get(CLOCK_HEADER);
+        Ok(Replies { replies, clock_us: clock.and_then(|it| it.to_str().ok()?.parse().ok()) })
+    }
+
+    /// The node's metrics.
+    pub async fn metrics(&self) -> Result<Metrics, CallError> {
+        Ok(Metrics(String::from_utf8_lossy(&self.page("/metrics").await?).into_owned()))
+    }
+
+    /// The body that a `GET` of `path` gives.
+    pub async fn page(&self, path: &str) -> Result<Bytes, CallError> {
+        let url = format!("{}{}", self.url, path.trim_start_matches('/'));
+        Ok(self.send(Request::get(url), Vec::new()).await?.into_body())
+    }
+
+    /// Opens `/events`, from just after `last_id` or else from now.
+    pub async fn events(&self, last_id: Option<u64>) -> Result<Events, CallError> {
+        let request = Request::get(format!("{}events", self.url));
+        let request = last_id.into_iter().fold(request, |it, id| it.header("last-event-id", id));
+        let response = tokio::time::timeout(self.timeout, self.open(request, Vec::new())).await;
+        let response = response.map_err(|_| CallError::TimedOut)??;
+        match response.status() {
+            StatusCode::OK => Ok(Events { body: response.into_body(), unread: VecDeque::new() }),
+            status => Err(CallError::Http(status)),
+        }
+    }
+
+    async fn open(&self, request: Builder, body: Vec<u8>) -> Result<Response<Incoming>, CallError> {
+        let request = request
+            .header(AUTHORIZATION, self.authorization.clone())
+            .header(CONTENT_TYPE, HeaderValue::from_static("application/json"))
+            .body(Full::from(body))
+            .expect("every part of the request was parsed before");
+        self.http.request(request).await.map_err(|error| {
+            let causes = std::iter::successors(error.source(), |cause| (*cause).source());
+            let cause = causes.last().unwrap_or(&error).to_string();
+            if error.is_connect() {
+                CallError::NotConnected(cause)
+            } else {
+                CallError::Unreachable(cause)
+            }
+        })
+    }
+
+    async fn send(&self, request: Builder, body: Vec<u8>) -> Result<Response<Bytes>, CallError> {
+        let exchange = async {
+            let (head, body) = self.open(request, body).await?.into_parts();
+            let body = body.collect().await;
+            let body = body.map_err(|error| CallError::Unreachable(error.to_string()))?.to_bytes();
+            // An RPC error may come with any status, but always with a JSON body.
+            if head.status.is_success() || body.starts_with(b"{") {
+                Ok(Response::from_parts(head, body))
+            } else {
+                Err(CallError::Http(head.status))
+            }
+        };
+        tokio::time::timeout(self.timeout, exchange).await.map_err(|_| CallError::TimedOut)?
+    }
+}
+
+/// A node's stream of server-sent events.
+#[derive(Debug)]
+pub struct Events {
+    body: Incoming,
+    unread: VecDeque<u8>,
+}
+
+impl Events {
+    /// The next event's id, if it has one, and its data.
+    pub async fn next<T: DeserializeOwned>(&mut self) -> Result<(Option<u64>, T), CallError> {
+        loop {
+            let unread = self.unread.make_contiguous();
+            if let Some(end) = unread.windows(2).position(|pair| pair == b"\n\n") {
+                let text: Vec<u8> = self.unread.drain(..end + 2).collect();
+                let text = String::from_utf8_lossy(&text);
+                let field = |name| text.lines().find_map(|line| line.strip_prefix(name));
+                let Some(data) = field("data:") else { continue };
+                let id = field("id:").and_then(|id| id.trim().parse().ok());
+                return Ok((id, serde_json::from_str(data)?));
+            }
+            let Some(Ok(frame)) = self.body.frame().await else {
+                return Err(CallError::Unreachable("the stream ended".to_owned()));
+            };
+            self.unread.extend(&frame.into_data().unwrap_or_default()[..]);
+        }
+    }
+}
+
+/// A node's metrics at one moment, as Prometheus text.
+#[derive(Clone, Debug)]
+pub struct Metrics(pub String);
+
+impl Metrics {
+    /// The sum of the series with this name. With its labels, it names just one.
+    pub fn sum(&self, name: &str) -> f64 {
+        let rests = self.0.lines().filter_map(|line| line.strip_prefix(name));
+        let series = rests.filter(|rest| rest.starts_with([' ', '{']));
+        series.filter_map(|rest| rest.rsplit(' ').next()?.parse::<f64>().ok()).sum()
+    }
+}
+
+#[derive(Serialize)]
+struct Call<'a> {
+    jsonrpc: &'static str,
+    id: usize,
+    method: &'a str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    params: Option<Box<RawValue>>,
+}
+
+impl<'a> Call<'a> {
+    fn new(id: usize, method: &'a str, params: impl Serialize) -> Result<Self, CallError> {
+        let params = Some(serde_json::value::to_raw_value(&params)?);
+        Ok(Self { jsonrpc: "2.0", id, method, params: params.filter(|raw| raw.get() != "null") })
+    }
+}
+
+/// The answer to a batch.
+#[derive(Debug, Default)]
+pub struct Replies {
+    /// One for each call, in order.
+    pub replies: Vec<Reply>,
+    /// The node's clock, in microseconds since 1970.
+    pub clock_us: Option<u64>,
+}
+
+/// The reply to one call of a batch.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Reply {
+    id: Option<usize>,
+    result: Option<Box<RawValue>>,
+    error: Option<RpcError>,
+}
+
+impl Reply {
+    /// The call's result, or the node's error.
+    pub fn parse<T: DeserializeOwned>(self) -> Result<T, CallError> {
+        match self.error {
+            Some(error) => Err(CallError::Rpc(error)),
+            None => Ok(serde_json::from_str(self.result.as_deref().map_or("null", RawValue::get))?),
+        }
+    }
+}
+
+/// An error object, as the node sent it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+#[error("error {code}: {message}")]
+pub struct RpcError {
+    /// Bitcoin Core's code for this error.
+    pub code: i32,
+    /// What was wrong, in words.
+    pub message: String,
+    /// The refusal, when `sendrawtransaction` was refused.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub data: Option<Value>,
+}
+
+impl RpcError {
+    /// The code of a node that is still catching up with the chain.
+    pub const WARMING_UP: i32 = -28;
+}
+
+/// Why a call has no result.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum CallError {
+    /// The node answered with an error.
+    #[error(transparent)]
+    Rpc(RpcError),
+    /// The connection could not be made, so the call was not sent.
+    #[error("the node cannot be reached: {0}")]
+    NotConnected(String),
+    /// The connection broke. The call may or may not have taken effect.
+    #[error("the node cannot be reached: {0}")]
+    Unreachable(String),
+    /// No answer came in time. The call may or may not have taken effect.
+    #[error("the node did not answer in time")]
+    TimedOut,
+    /// The request was turned away before it was read, for example for wrong credentials.
+    #[error("the node answered HTTP {0}")]
+    Http(StatusCode),
+    /// The reply was not the JSON that the caller expected.
+    #[error("unexpected JSON: {0}")]
+    Malformed(String),
+    /// The node's address does not parse.
+    #[error("`{0}` is not a URL")]
+    BadUrl(String),
+}
+
+impl CallError {
+    /// Whether the node is dead or still starting, as opposed to slow or wrong.
+    pub fn node_is_down(&self) -> bool {
+        matches!(
+            self,
+            Self::NotConnected(_)
+                | Self::Unreachable(_)
+                | Self::Rpc(RpcError { code: RpcError::WARMING_UP, .. })
+        )
+    }
+}
+
+impl From<serde_json::Error> for CallError {
+    fn from(error: serde_json::Error) -> Self {
+        Self::Malformed(error.to_string())
+    }
+}
