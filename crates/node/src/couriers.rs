@@ -1,9 +1,11 @@
 //! Both ends of the courier: this node's packages going out, and a builder's door.
 
-use ferro_relay::courier::{Courier, CourierMessage, Door, DoorContext};
+use ferro_relay::courier::{Courier, CourierMessage, Crier, Door, DoorContext};
+use ferro_relay::intake::Origin;
 use ferro_relay::{Direction, Moment, Peer};
 
 use crate::Node;
+use crate::islands::Islands;
 
 impl Node {
     /// The courier, for its totals.
@@ -30,16 +32,33 @@ impl Node {
                 let pool = self.is_ready().then_some(&self.pool);
                 return self.reporter.subscribe(link, pool, &mut self.outbox);
             }
+            (Direction::Inbound, CourierMessage::WantArrivals(is_wanted)) => {
+                let Some(crier) = &mut self.crier else { return };
+                if !is_wanted {
+                    return crier.unsubscribe(link);
+                }
+                // Sending a byte takes about as long as one of the intake's operations.
+                let ops = crier.subscribe(link, &mut self.outbox) as u64;
+                return self.intake.charge(
+                    Origin::Courier(link),
+                    ops,
+                    self.clock.now,
+                    &mut self.outbox,
+                );
+            }
             (Direction::Inbound, _) => {
                 return self.drive_door(|door, cx| door.handle_message(link, message, cx));
             }
             (Direction::Outbound, CourierMessage::Prices(report)) => {
                 return self.going.handle_report(peer.id, *report);
             }
+            (Direction::Outbound, CourierMessage::Arrivals(arrivals)) => {
+                return self.islands.handle_arrivals(link, arrivals, self.clock.now);
+            }
             (Direction::Outbound, _) => {}
         }
         let news = self.courier.handle_message(link, message, &mut self.outbox, self.clock.now);
-        if let Some(news) = news {
+        if let Some(news) = news.filter(|news| !Islands::owns(news.id)) {
             let receipts = self.courier.receipts(news.id);
             let builder_count = self.peers.membership().network.builders.len();
             self.saved.handle_news(news, &receipts, builder_count);
@@ -49,11 +68,17 @@ impl Node {
     pub(crate) fn poll_courier_timeout(&self) -> Moment {
         let reports_at =
             if self.is_ready() { self.reporter.poll_timeout(&self.pool) } else { Moment::NEVER };
-        self.courier.poll_timeout().min(self.door.poll_timeout()).min(reports_at)
+        let arrivals_at = self.crier.as_ref().map_or(Moment::NEVER, Crier::poll_timeout);
+        let sending_at = self.courier.poll_timeout().min(self.islands.poll_timeout());
+        sending_at.min(self.door.poll_timeout()).min(reports_at).min(arrivals_at)
     }
 
     pub(crate) fn handle_courier_timeout(&mut self) {
+        self.handle_islands_timeout();
         self.courier.handle_timeout(&mut self.outbox, self.clock.now);
+        if let Some(crier) = &mut self.crier {
+            crier.handle_timeout(&mut self.outbox, self.clock.now);
+        }
         self.door.handle_timeout(&mut self.outbox);
         if self.is_ready() {
             self.reporter.handle_timeout(&self.pool, &mut self.outbox, self.clock.now);

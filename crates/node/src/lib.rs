@@ -14,6 +14,7 @@ mod api;
 mod building;
 mod couriers;
 mod following;
+mod islands;
 mod links;
 mod node;
 mod pairing;

@@ -105,6 +105,7 @@ impl Node {
             self.courier.handle_peer_down(peer.link, self.clock.now);
             self.door.handle_peer_down(peer.link);
             self.reporter.handle_peer_down(peer.link);
+            self.crier.iter_mut().for_each(|crier| crier.unsubscribe(peer.link));
         }
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use ferro_chain::{Chain, ChainStore, StandInVerifier, StoreError};
 use ferro_pool::{Change, Limits, Pool};
 use ferro_relay::blocks::Blocks;
-use ferro_relay::courier::{Courier, Door, Reporter};
+use ferro_relay::courier::{Courier, Crier, Door, Lookout, Reporter};
 use ferro_relay::forks::Forks;
 use ferro_relay::gossip::Gossip;
 use ferro_relay::intake::Intake;
@@ -18,6 +18,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::building::Orders;
 use crate::following::Following;
+use crate::islands::Islands;
 use crate::pairing::Pairing;
 use crate::prices::GoingPrice;
 use crate::saved::{Request, Saved};
@@ -44,6 +45,9 @@ pub struct Node {
     pub(crate) courier: Courier,
     pub(crate) door: Door,
     pub(crate) reporter: Reporter,
+    /// Only a builder has one.
+    pub(crate) crier: Option<Crier>,
+    pub(crate) islands: Islands,
     pub(crate) going: GoingPrice,
 }
 
@@ -94,7 +98,13 @@ impl Node {
         let saved = Saved::load(settings.saved, disk.saved, &chain, seeds.random())?;
         let going = GoingPrice::new(pool.limits().min_relay_feerate(), chain.recent_prices());
         let me = peers.membership();
-        let builders = me.network.published.iter().copied().filter(|it| it.id != me.id).collect();
+        let builders: Vec<_> =
+            me.network.published.iter().copied().filter(|it| it.id != me.id).collect();
+        let courier = &settings.courier;
+        let keeps_watch = courier.enabled && courier.when_gossip_fails && !orders.can_sign();
+        let lookout =
+            Lookout::new(if keeps_watch { builders.len() } else { 0 }, seeds.random(), clock.now);
+        let crier = orders.can_sign().then(|| Crier::new(seeds.random(), clock.now));
         let mut node = Self {
             clock,
             outbox: Outbox::default(),
@@ -114,6 +124,8 @@ impl Node {
             forks: Forks::default(),
             intake: Intake::new(seeds.random(), clock.now),
             reporter: Reporter::default(),
+            crier,
+            islands: Islands::new(lookout),
             going,
         };
         node.follow();

@@ -48,6 +48,9 @@ impl Node {
 
     pub(crate) fn handle_request(&mut self, id: CallId, request: Request) {
         self.courier.keep_warm(self.clock.now);
+        if let Request::Submit(submission) = &request {
+            self.watch_payment(submission);
+        }
         self.drive_saved(|saved, cx| saved.handle_request(id, request, cx));
     }
 

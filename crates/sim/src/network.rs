@@ -117,6 +117,10 @@ impl Network {
         if self.plan.scenario == Scenario::OneHonestPeer {
             host.besiege(self.builders);
         }
+        let relay = index.checked_sub(self.builders);
+        if self.plan.scenario == Scenario::Islands && relay.is_some_and(|it| it % 3 == 0) {
+            host.maroon(self.builders);
+        }
         let disk = Disk {
             chain: self.stores[index].clone(),
             saved: host.storage.saved.clone().into_iter().collect(),

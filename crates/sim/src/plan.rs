@@ -105,7 +105,7 @@ impl Plan {
         match self.scenario {
             Scenario::Splits | Scenario::Faults => 0,
             // Quick blocks would decide most contests early, and carry what gossip failed to.
-            Scenario::Pins | Scenario::Withhold | Scenario::OneHonestPeer => {
+            Scenario::Pins | Scenario::Withhold | Scenario::OneHonestPeer | Scenario::Islands => {
                 self.block_interval.unwrap_or(60)
             }
             scenario => self.block_interval.unwrap_or(if scenario.reorganizes() { 2 } else { 10 }),

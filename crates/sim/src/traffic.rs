@@ -77,10 +77,10 @@ impl Traffic {
         let (horizon, scenario) = (stage.network.world.horizon(), stage.plan.scenario);
         while self.workload.next_at().is_some_and(|at| self.start + at < horizon) {
             let Some(mut submission) = self.workload.next() else { break };
-            // Promise 3 does not hold under faults, nor for gossip among islands: see §4.
+            // Promise 3 does not hold under faults, nor among islands without the courier: see §4.
             submission.eligible &= match scenario {
                 _ if scenario.heals() => false,
-                Scenario::OneHonestPeer => submission.is_package(),
+                Scenario::OneHonestPeer => submission.is_package() || stage.plan.courier,
                 _ => true,
             };
             if let Some(blocks) = &mut submission.deadline_blocks {

@@ -165,6 +165,8 @@ fn courier(page: &mut Page, node: &Node) {
     page.add("ferro_courier_poorly_held_packages",
         "Of the 1,024 best open packages, those that under half of those builders hold.",
         node.courier().poorly_held(WATCHED_PACKAGES) as f64);
+    page.add("ferro_courier_island_payments_total",
+        "Payments sent by courier because gossip did not deliver them.", node.island_payments() as f64);
     page.add("ferro_courier_notices_total", "Receipts that a builder took back.",
         courier.notices as f64);
     page.add_by("ferro_door_offers_total", "Parcels that this builder judged.", "outcome", [

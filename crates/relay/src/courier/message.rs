@@ -7,7 +7,7 @@ use ferro_chain::{Tx, Txid};
 use ferro_linearize::{Band, FeeRate};
 use ferro_pool::{Reason, Refusal};
 
-use super::{ParcelId, Priority, Report};
+use super::{Arrivals, ParcelId, Priority, Report};
 use crate::wire::{Reader, WireError, Writer};
 
 /// The most transactions in a parcel. A package has 64, but saved ancestors come on top.
@@ -17,7 +17,7 @@ pub(super) const MAX_PARCEL_TXS: usize = 512;
 const MAX_CONFLICTS: usize = 128;
 const MAX_DETAIL_BYTES: usize = 256;
 
-/// The name in the `Ask` that stands for `WantPrices`. No parcel has it.
+/// The name in the `Ask` that stands for `WantPrices` or `WantArrivals`. No parcel has it.
 const NO_PARCEL: ParcelId = ParcelId { priority: Priority(0), serial: u64::MAX };
 
 /// A message on a courier link. The builder answers each `Offer` and `Ask` with one `Receipt`.
@@ -38,6 +38,11 @@ pub enum CourierMessage {
     WantPrices,
     /// What the builder's pool and its next block cost.
     Prices(Report),
+    /// Please start, or stop, sending [`Arrivals`](Self::Arrivals). This too is written as an `Ask`, for
+    /// the txid whose bytes are all 1, or all 2.
+    WantArrivals(bool),
+    /// What has entered the builder's pool in the last second.
+    Arrivals(Arc<Arrivals>),
 }
 
 /// What a builder says about a package.
@@ -110,13 +115,20 @@ impl CourierMessage {
         if kind == 4 {
             return Ok(Self::Prices(read_report(reader)?));
         }
+        if kind == 5 {
+            return Ok(Self::Arrivals(Arc::new(Arrivals::read(reader)?)));
+        }
         let id = ParcelId { priority: Priority(reader.u32()?), serial: reader.varint()? };
         match kind {
             0 => Ok(Self::Offer(id, some(reader.list(MAX_PARCEL_TXS, Reader::tx)?)?.into())),
             1 => {
                 let txids = some(reader.list(MAX_PARCEL_TXS, Reader::txid)?)?;
-                let wants_prices = id == NO_PARCEL && txids == [Txid::all_zeros()];
-                Ok(if wants_prices { Self::WantPrices } else { Self::Ask(id, txids) })
+                let is_all = |byte| id == NO_PARCEL && txids == [Txid::from_byte_array([byte; 32])];
+                Ok(match (0..3).find(|byte| is_all(*byte)) {
+                    Some(0) => Self::WantPrices,
+                    Some(byte) => Self::WantArrivals(byte == 1),
+                    None => Self::Ask(id, txids),
+                })
             }
             2 => Ok(Self::Receipt(id, Answer::read(reader)?)),
             3 => Ok(Self::Notice(id)),
@@ -131,6 +143,11 @@ impl CourierMessage {
             Self::WantPrices => {
                 write_id(writer.u8(1), NO_PARCEL).list(&[Txid::all_zeros()], Writer::txid)
             }
+            Self::WantArrivals(is_wanted) => {
+                let txid = Txid::from_byte_array([if *is_wanted { 1 } else { 2 }; 32]);
+                write_id(writer.u8(1), NO_PARCEL).list(&[txid], Writer::txid)
+            }
+            Self::Arrivals(arrivals) => arrivals.write(writer.u8(5)),
             Self::Receipt(id, answer) => answer.write(write_id(writer.u8(2), *id)),
             Self::Notice(id) => write_id(writer.u8(3), *id),
             Self::Prices(report) => write_report(writer.u8(4), report),

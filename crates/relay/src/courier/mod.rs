@@ -11,8 +11,10 @@
 //!
 //! Routes share nothing but the parcels, so a slow, dead or lying builder spoils only its own.
 
+mod arrivals;
 mod dialer;
 mod door;
+mod lookout;
 mod message;
 mod parcel;
 mod reports;
@@ -23,7 +25,9 @@ mod tests;
 mod watches;
 
 pub use crate::parts::connected_parts;
+pub use arrivals::{Arrivals, Crier};
 pub use door::{Door, DoorContext, DoorStats};
+pub use lookout::Lookout;
 pub use message::{Answer, CourierMessage};
 pub use parcel::{ParcelId, Priority};
 pub use reports::{Report, Reporter};
@@ -37,6 +41,9 @@ pub struct Settings {
     pub enabled: bool,
     /// Whether `sendrawtransaction` uses it too, which shows the builders where a payment came from.
     pub every_transaction: bool,
+    /// Whether a `sendrawtransaction` uses it once gossip has failed to reach the builders in eight
+    /// seconds, which shows them where that payment came from.
+    pub when_gossip_fails: bool,
     /// Whether links to the builders are opened at the start, so that the first rescue does not wait
     /// for a handshake. A node with no wallet behind it can spare the builders that.
     pub warm_from_start: bool,
@@ -46,6 +53,12 @@ pub struct Settings {
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { enabled: true, every_transaction: false, warm_from_start: true, warm_s: 24 * 3600 }
+        Self {
+            enabled: true,
+            every_transaction: false,
+            when_gossip_fails: true,
+            warm_from_start: true,
+            warm_s: 24 * 3600,
+        }
     }
 }

@@ -137,6 +137,13 @@ impl Courier {
         }
     }
 
+    /// Opens the links if they are closed, and keeps them open.
+    pub fn warm_up(&mut self, now: Moment) {
+        if self.warm_until.replace(now + self.warm_for).is_none() {
+            self.next_timeout = Moment::START;
+        }
+    }
+
     /// Turns dialling off, or on again.
     pub fn set_active(&mut self, is_active: bool) {
         self.is_active = is_active;
@@ -194,8 +201,11 @@ impl Courier {
                 self.routes[index].handle_notice(id, self.parcels.get(&id)?);
             }
             // The node keeps the builders' reports.
-            CourierMessage::Prices(_) => {}
-            CourierMessage::Offer(..) | CourierMessage::Ask(..) | CourierMessage::WantPrices => {
+            CourierMessage::Prices(_) | CourierMessage::Arrivals(_) => {}
+            CourierMessage::Offer(..)
+            | CourierMessage::Ask(..)
+            | CourierMessage::WantPrices
+            | CourierMessage::WantArrivals(_) => {
                 outbox.close(link, CloseReason::Misbehaved("a builder sent a parcel"));
             }
         }
@@ -244,6 +254,11 @@ impl Courier {
     /// The number of builders that a link is open to.
     pub fn links(&self) -> usize {
         self.routes.iter().filter(|route| route.dialer.link().is_some()).count()
+    }
+
+    /// Those links.
+    pub fn open_links(&self) -> Vec<LinkId> {
+        self.routes.iter().filter_map(|route| route.dialer.link()).collect()
     }
 
     /// Totals since the start.

@@ -239,6 +239,12 @@ impl Gossip {
         self.work(cx);
     }
 
+    /// How many builders we gossip with.
+    pub fn builder_peers(&self) -> usize {
+        let all = self.common.neighbours.slots().iter().map(|slot| &self.common.neighbours[slot]);
+        all.filter(|it| it.is_builder && it.their_salt.is_some()).count()
+    }
+
     /// Totals since the start.
     pub fn stats(&self) -> &GossipStats {
         &self.common.stats

@@ -43,6 +43,8 @@ pub enum Scenario {
     Withhold,
     /// Every outbound link of every node is hostile, but one
     OneHonestPeer,
+    /// Every third relay hears everything, and no neighbour passes on what it sends
+    Islands,
     /// The three storms, pins, a mass exit and withholding relays, all at once
     Everything,
     /// The other attackers: garbage, forgeries, collisions, slow readers and the rest
@@ -72,9 +74,12 @@ impl Scenario {
         let flooders = vec![Kind::Orphans; nodes.div_ceil(NODES_PER_FLOODER)];
         let withholders = || WITHHOLDERS.into_iter().cycle().take(nodes / 4);
         match self {
-            Self::Peak | Self::Pins | Self::OneHonestPeer | Self::Splits | Self::Faults => {
-                Vec::new()
-            }
+            Self::Peak
+            | Self::Pins
+            | Self::OneHonestPeer
+            | Self::Islands
+            | Self::Splits
+            | Self::Faults => Vec::new(),
             Self::Bumps => BUMPERS.to_vec(),
             Self::Orphans => [flooders, vec![Kind::Parentless; nodes.div_ceil(50)]].concat(),
             Self::Reorg => vec![Kind::Bumps],

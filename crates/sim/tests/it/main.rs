@@ -34,10 +34,15 @@ fn every_scenario_keeps_the_promises_with_and_without_the_courier() {
     let names: Vec<_> = scenarios.filter_map(Scenario::to_possible_value).collect();
     let runs =
         names.par_iter().flat_map(|name| [(name.get_name(), "on"), (name.get_name(), "off")]);
-    runs.for_each(|(name, courier)| {
+    runs.filter(|run| *run != ("islands", "off")).for_each(|(name, courier)| {
         let size = "--nodes 24 --seconds 14 --tx-per-s 40";
         assert!(assert_passes(&format!("{name} {size} --courier {courier}")).eligible > 200);
     });
+}
+
+#[test]
+fn nothing_leaves_an_island_without_the_courier() {
+    assert!(sim("islands --nodes 24 --seconds 4 --tx-per-s 40 --courier off").late > 10);
 }
 
 #[test]

@@ -40,7 +40,8 @@ pub struct Host {
 
 /// See [`Host::besiege`].
 struct Siege {
-    honest_link: LinkId,
+    /// An island has none.
+    honest_link: Option<LinkId>,
     builders: u32,
 }
 
@@ -161,7 +162,12 @@ impl Host {
 
     /// From now on, all but one of the gossip links that it opens are hostile.
     pub fn besiege(&mut self, builders: usize) {
-        self.siege = Some(Siege { honest_link: LinkId(0), builders: builders as u32 });
+        self.siege = Some(Siege { honest_link: Some(LinkId(0)), builders: builders as u32 });
+    }
+
+    /// From now on, no package leaves it by gossip, and it has no gossip with builders.
+    pub fn maroon(&mut self, builders: usize) {
+        self.siege = Some(Siege { honest_link: None, builders: builders as u32 });
     }
 
     /// Forgets the longest turn so far.

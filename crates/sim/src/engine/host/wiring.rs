@@ -79,7 +79,7 @@ impl Host {
     }
 
     fn deliver(&mut self, link: LinkId, frame: Frame, world: &mut Surroundings<'_>) {
-        if self.swallows(link, &frame.content) {
+        if self.swallows(link, &frame.content, false) {
             return;
         }
         let costs = &world.atlas.costs;
@@ -148,7 +148,7 @@ impl Host {
         len: usize,
         world: &mut Surroundings<'_>,
     ) {
-        if self.swallows(link, &content) {
+        if self.swallows(link, &content, true) {
             return;
         }
         let (from, costs) = (self.end(link), &world.atlas.costs);
@@ -185,9 +185,24 @@ impl Host {
     ///
     /// A besieged host has one honest outbound gossip link at a time. The others act as peers that
     /// offer everything and hand over nothing. Links between two builders are left alone.
-    fn swallows(&mut self, link: LinkId, content: &Result<Message, WireError>) -> bool {
+    fn swallows(
+        &mut self,
+        link: LinkId,
+        content: &Result<Message, WireError>,
+        is_leaving: bool,
+    ) -> bool {
         let Some(siege) = &mut self.siege else { return false };
-        let is_honest_link_up = self.links.wires.contains_key(&siege.honest_link);
+        let is_package = matches!(
+            content,
+            Ok(Message::Gossip(GossipMessage::Deliver(_) | GossipMessage::Push(_)))
+        );
+        let Some(honest_link) = &mut siege.honest_link else {
+            let remote = self.links.wires.get(&link).and_then(|wire| wire.remote);
+            let is_builder = remote.is_some_and(|it| it.host < siege.builders);
+            return is_package && is_leaving
+                || is_builder && matches!(content, Ok(Message::Gossip(_)));
+        };
+        let is_honest_link_up = self.links.wires.contains_key(honest_link);
         let Some(wire) = self.links.wires.get_mut(&link).filter(|wire| wire.is_outbound) else {
             return false;
         };
@@ -196,16 +211,13 @@ impl Host {
             Ok(Message::Peer(PeerMessage::Hello(hello))) if hello.purpose == Purpose::Gossip => {
                 if self.index.max(remote) >= siege.builders {
                     if !is_honest_link_up {
-                        siege.honest_link = link;
+                        *honest_link = link;
                     }
-                    wire.is_hostile = link != siege.honest_link;
+                    wire.is_hostile = link != *honest_link;
                 }
                 false
             }
-            Ok(Message::Gossip(GossipMessage::Deliver(_) | GossipMessage::Push(_))) => {
-                wire.is_hostile
-            }
-            _ => false,
+            _ => is_package && wire.is_hostile,
         }
     }
 

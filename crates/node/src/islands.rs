@@ -1,0 +1,91 @@
+//! A node with no honest path to a builder sends its wallets' payments by courier after all.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use ferro_chain::Txid;
+use ferro_relay::courier::{Arrivals, Lookout, ParcelId};
+use ferro_relay::{LinkId, Moment};
+
+use crate::{Node, Submission};
+
+/// Saved packages number their parcels from zero, and payments from here.
+const FIRST_SERIAL: u64 = 1 << 62;
+/// How long the courier looks after a payment. Once one builder has it, gossip takes it to the rest.
+const CARRIED_FOR: Duration = Duration::from_secs(30);
+/// The payments that it looks after at once, so that they never crowd out saved packages.
+const CARRIED_PAYMENTS: usize = 4_096;
+/// The payments handed to the courier in one turn. Each goes to every builder.
+const SENT_PER_TURN: usize = 16;
+
+pub(crate) struct Islands {
+    lookout: Lookout,
+    /// What gossip has failed to deliver. The lookout's own bound holds for it.
+    lost: VecDeque<Txid>,
+    /// What the courier has, and since when.
+    carried: VecDeque<(ParcelId, Moment)>,
+    sent: u64,
+}
+
+impl Islands {
+    pub fn new(lookout: Lookout) -> Self {
+        Self { lookout, lost: VecDeque::new(), carried: VecDeque::new(), sent: 0 }
+    }
+
+    pub fn handle_arrivals(&mut self, link: LinkId, arrivals: &Arrivals, now: Moment) {
+        self.lost.extend(self.lookout.handle_arrivals(link, arrivals, now));
+    }
+
+    pub fn owns(parcel: ParcelId) -> bool {
+        parcel.serial >= FIRST_SERIAL
+    }
+
+    pub fn poll_timeout(&self) -> Moment {
+        if self.lost.is_empty() { self.lookout.poll_timeout() } else { Moment::START }
+    }
+}
+
+impl Node {
+    /// The payments that went by courier because gossip did not deliver them, since the start.
+    pub fn island_payments(&self) -> u64 {
+        self.islands.sent
+    }
+
+    pub(crate) fn watch_payment(&mut self, submission: &Submission) {
+        for txid in submission.txs.iter().filter(|_| !submission.by_courier).map(|tx| tx.txid()) {
+            // The builders may have had what we already hold for longer than their summaries go back.
+            if !self.pool.contains(&txid) {
+                self.islands.lookout.watch(txid, self.clock.now);
+            }
+        }
+    }
+
+    pub(crate) fn handle_islands_timeout(&mut self) {
+        let (islands, now) = (&mut self.islands, self.clock.now);
+        if now >= islands.lookout.poll_timeout() {
+            // A node that gossips with most of the builders is on no island.
+            let at_risk = 2 * self.gossip.builder_peers() <= self.courier.builder_count();
+            islands.lookout.review(at_risk, &self.courier.open_links(), &mut self.outbox, now);
+            if islands.lookout.is_watching() {
+                self.courier.warm_up(now);
+            }
+        }
+        for _ in 0..SENT_PER_TURN {
+            let Some(txid) = islands.lost.pop_front() else { break };
+            let Some(key) = self.pool.key_of(&txid) else { continue };
+            let Some(feerate) = self.pool.chunk_feerate(key) else { continue };
+            let keys = self.pool.ancestors(key).chain([key]);
+            let txs = keys.filter_map(|key| self.pool.tx(key).cloned()).collect();
+            let id = ParcelId { priority: feerate.into(), serial: FIRST_SERIAL + islands.sent };
+            self.courier.send(id, txs, &mut self.outbox, now);
+            islands.carried.push_back((id, now));
+            islands.sent += 1;
+        }
+        while let Some(&(id, since)) = islands.carried.front()
+            && (now - since > CARRIED_FOR || islands.carried.len() > CARRIED_PAYMENTS)
+        {
+            self.courier.forget(id);
+            islands.carried.pop_front();
+        }
+    }
+}
