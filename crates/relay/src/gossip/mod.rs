@@ -57,7 +57,7 @@ pub use self::id::{Magnitude, Salt, ShortId};
 use self::inventory::Inventory;
 use self::message::bytes_of;
 pub use self::message::{GossipMessage, MAX_ITEMS, Offer, Package, PageEnd, PageStart, Scope};
-use self::neighbour::{MESSAGE_COST_BYTES, Neighbours, OFFER_COST_BYTES};
+use self::neighbour::{MESSAGE_COST_BYTES, Neighbours};
 pub use self::requests::MAX_WAIT;
 use self::requests::Source;
 use self::routes::{Route, Routes};
@@ -203,6 +203,11 @@ impl Gossip {
         self.work(cx);
     }
 
+    /// A local wallet has submitted these, so they are put first if the pool is being flooded.
+    pub fn note_own(&mut self, txs: &[Tx], now: Moment) {
+        txs.iter().for_each(|tx| self.announcer.note_own(tx.txid(), now));
+    }
+
     /// Offers a pooled transaction's chunk to every neighbour once more.
     pub fn reoffer(&mut self, key: TxKey, pool: &Pool, now: Moment) {
         self.announcer.reoffer(key, pool, &mut self.common.inventory);
@@ -241,8 +246,7 @@ impl Gossip {
 
     /// How many builders we gossip with.
     pub fn builder_peers(&self) -> usize {
-        let all = self.common.neighbours.slots().iter().map(|slot| &self.common.neighbours[slot]);
-        all.filter(|it| it.is_builder && it.their_salt.is_some()).count()
+        self.common.neighbours.select(|it| it.is_builder && it.their_salt.is_some()).len() as usize
     }
 
     /// Totals since the start.
@@ -389,9 +393,6 @@ fn unasked_bytes(message: &GossipMessage) -> u64 {
         GossipMessage::Deliver(packages) if !packages.is_empty() => 0,
         GossipMessage::Fetch { ids, .. } if !ids.is_empty() => 0,
         GossipMessage::Complete { .. } | GossipMessage::Page { .. } => 0,
-        GossipMessage::Announce { offers, .. } | GossipMessage::Express(offers) => {
-            MESSAGE_COST_BYTES + OFFER_COST_BYTES * offers.len() as u64
-        }
         GossipMessage::Push(package) => MESSAGE_COST_BYTES + bytes_of(package),
         _ => MESSAGE_COST_BYTES,
     }

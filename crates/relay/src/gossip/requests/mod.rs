@@ -55,6 +55,9 @@ const WANTS_PER_TURN: usize = MAX_ITEMS;
 const LOOKED_UP_AT_ONCE: usize = 64;
 /// The offers of one peer that wait under one prefix. More need ground ids, and do not wait.
 const WAITING_PER_PEER: usize = 2;
+/// With this many flights, a request to a stranger starts no other, and so nobody waits for it. That
+/// bounds the memory that bogus offers take, and the time to grow the table.
+const STRANGERS_FLIGHTS: usize = 49_152;
 /// A peer that owes an answer for this long will never be asked again, so its link is useless.
 const ABANDON: Duration = Duration::from_secs(30);
 /// The requests that all peers together may owe, if [`Settings::limit_each_peer`] is off.
@@ -73,7 +76,7 @@ pub(super) trait Needs {
 pub(super) struct Tracker {
     settings: Settings,
     peers: PerPeer<Peer>,
-    /// By prefix. Its entries lie together, for the cache's sake. The windows bound their number.
+    /// By prefix. Its entries lie together, for the cache's sake.
     flights: IndexMap<u32, Flight, KeyedHasher>,
     /// When to look at each flight that has someone waiting. Stale entries are skipped.
     timers: BinaryHeap<Reverse<(Moment, u32)>>,
@@ -93,6 +96,8 @@ struct Peer {
     is_stranger: bool,
     window: Window,
     queue: Queue,
+    /// How many of its offers wait in flights. Past the capacity of its queue, none does.
+    waiting: usize,
 }
 
 /// The request that offers with one prefix wait for.
@@ -154,7 +159,7 @@ impl Tracker {
 
     pub(super) fn add_peer(&mut self, slot: Slot, link: LinkId, is_stranger: bool) {
         let (window, queue) = (Window::new(is_stranger), Queue::default());
-        self.peers.insert(slot, Peer { link, is_stranger, window, queue });
+        self.peers.insert(slot, Peer { link, is_stranger, window, queue, waiting: 0 });
     }
 
     /// Forgets a peer. Whoever waited for what it owed goes on.
@@ -198,14 +203,15 @@ impl Tracker {
         if !self.settings.limit_each_peer && owed() >= UNDEFENDED_WINDOW {
             return;
         }
-        let (id, peer) = (want.offer.id, &self.peers[slot]);
+        let (id, peer, capacity) = (want.offer.id, &self.peers[slot], self.queue_capacity());
         let may_ask = peer.window.has_room() && !peer.queue.outranks(&want);
         if let Some(flight) = self.flights.get_mut(&id.prefix) {
             let record = |slot| self.peers.get(slot).map(|peer| peer.window.record(now));
             let is_worth_waiting = self.horizon < flight.until.min(want.deadline)
                 && (!may_ask
                     || flight.asked.is_none_or(|(asked, _)| record(asked) <= record(slot)))
-                && flight.waiting.iter().filter(|it| it.slot == slot).count() < WAITING_PER_PEER;
+                && flight.waiting.iter().filter(|it| it.slot == slot).count() < WAITING_PER_PEER
+                && peer.waiting < capacity;
             if flight.asked == Some((slot, id)) && want.source == Source::Sync {
                 return;
             }
@@ -213,12 +219,15 @@ impl Tracker {
                 let deadline = want.deadline.min(now + MAX_WAIT);
                 let want = Want { deadline, ..want };
                 flight.waiting.push(Waiting { slot, link: peer.link, want });
+                self.peers[slot].waiting += 1;
                 return flight.wake(id.prefix, flight.until.min(deadline), &mut self.timers);
             }
         }
         if may_ask {
-            let flight = self.flights.entry(id.prefix).or_insert_with(Flight::new);
-            (flight.asked, flight.until) = (Some((slot, id)), now + peer.window.patience());
+            if !peer.is_stranger || self.flights.len() < STRANGERS_FLIGHTS {
+                let flight = self.flights.entry(id.prefix).or_insert_with(Flight::new);
+                (flight.asked, flight.until) = (Some((slot, id)), now + peer.window.patience());
+            }
             self.peers[slot].window.ask(want, now);
             self.unsent.insert(slot);
         } else {
@@ -409,6 +418,7 @@ impl Tracker {
         now: Moment,
     ) {
         waiting.retain(|it| self.peers.get(it.slot).is_some_and(|peer| peer.link == it.link));
+        waiting.iter().for_each(|it| self.peers[it.slot].waiting -= 1);
         if !is_pooled {
             waiting.sort_by_key(|it| {
                 let Peer { window, is_stranger, link, .. } = &self.peers[it.slot];
@@ -456,6 +466,13 @@ impl Tracker {
             open.extend(window.owed().map(|want| (slot, want.offer.id)));
             let is_stuck = window.has_room() && !queue.is_empty() && !self.draining.contains(slot);
             assert!(!is_stuck, "a queue is not drained though its window has room");
+        }
+        for slot in self.peers.slots().iter() {
+            let all = self.flights.values().flat_map(|flight| &flight.waiting);
+            assert_eq!(
+                all.filter(|it| it.link == self.peers[slot].link).count(),
+                self.peers[slot].waiting
+            );
         }
         let timers: BTreeSet<_> = self.timers.iter().map(|it| it.0).collect();
         for (prefix, flight) in &self.flights {

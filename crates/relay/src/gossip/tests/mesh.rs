@@ -127,7 +127,8 @@ impl Mesh {
 
     pub(super) fn submit(&mut self, index: usize, txs: &[&Tx]) {
         let txs: Vec<Tx> = txs.iter().copied().cloned().collect();
-        self.drive(index, |_, cx| {
+        self.drive(index, |gossip, cx| {
+            gossip.note_own(&txs, cx.clock.now);
             cx.pool.submit(&txs, cx.view, Options::default()).expect("the pool accepts");
         });
     }
