@@ -44,7 +44,7 @@ impl Context<'_> {
 
     /// Whether the pool or the builders would take saved transactions. It changes nothing.
     pub(super) fn dry_run(&mut self, txs: &[Tx], quote: bool) -> Result<BidAccepted, Refusal> {
-        let bid = Bid { txs, ancestors: &[], going_price: self.going_price };
+        let bid = Bid { txs, ancestors: &[], going_price: self.second_way() };
         let options = Options { quote, skip_signatures: true, ..Options::default() };
         self.pool.test_bid(bid, self.chain, options)
     }
@@ -64,6 +64,11 @@ impl Context<'_> {
         self.chain.tip().height
     }
 
+    /// The price at which a relay saves what its own floor refuses.
+    fn second_way(&self) -> Option<FeeRate> {
+        (!self.is_builder).then_some(self.going_price)
+    }
+
     fn terms_of<'t>(&self, tender: &'t Tender) -> (Bid<'t>, Options) {
         let Tender { txs, ancestors, max_feerate, is_verified } = tender;
         let options = Options {
@@ -73,7 +78,7 @@ impl Context<'_> {
             skip_signatures: *is_verified,
             ..Options::default()
         };
-        (Bid { txs, ancestors, going_price: self.going_price }, options)
+        (Bid { txs, ancestors, going_price: self.second_way() }, options)
     }
 }
 

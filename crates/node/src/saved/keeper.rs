@@ -9,7 +9,6 @@ use std::sync::Arc;
 use ferro_chain::{ChainView, Tx};
 use ferro_pool::blockers::Blockers;
 use ferro_pool::{Reason, Refusal};
-use ferro_relay::courier::Priority;
 
 use super::agenda::Agenda;
 use super::ancestors::{find_tx, missing_from, pooled_tx};
@@ -20,9 +19,9 @@ use super::disk::format::Note;
 use super::event::{Ending, Event, EventKind, Events};
 use super::fate::{Fate, Outlook, RungOutlook};
 use super::follower::Follower;
-use super::ladder::Ladders;
 use super::ladder::choice::choose;
 use super::ladder::climb::Climb;
+use super::ladder::{Alarm, Ladders};
 use super::offer::offer;
 use super::record::{Record, RecordKind, Terms};
 use super::records::Records;
@@ -200,11 +199,11 @@ impl Keeper {
         &mut self,
         slot: Slot,
         climb: Climb,
-        feerate: Option<Priority>,
+        alarm: Option<Alarm>,
         chain: &dyn ChainView,
     ) {
         let has_moved = self.ladders.get(slot).is_none_or(|old| old.progress != climb.progress);
-        self.ladders.set(slot, climb, self.records.catalog[slot].is_open(), feerate);
+        self.ladders.set(slot, climb, self.records.catalog[slot].is_open(), alarm);
         if has_moved {
             self.records.write_note(slot, self.note(slot, chain));
         }
@@ -275,25 +274,25 @@ impl Keeper {
     ) {
         let slot = judged.slot;
         let is_same_rung = confirmed_rung.is_none_or(|rung| rung == self.ladders.shown(slot));
-        if self.records.catalog[slot].state == state && is_same_rung {
-            return;
+        if self.records.catalog[slot].state != state || !is_same_rung {
+            self.revive(judged);
+            self.records.catalog.update(slot, |entry| entry.state = state);
+            let rank = self.records.catalog.rank(slot);
+            self.agenda.remove(rank);
+            self.records.cache.release(rank);
+            if let Some(mut climb) = self.ladders.get(slot) {
+                climb.settle(confirmed_rung);
+                self.set_climb(slot, climb, None, chain);
+            }
+            self.emit(slot, &judged.record, event);
         }
-        self.revive(judged);
-        self.records.catalog.update(slot, |entry| entry.state = state);
-        let rank = self.records.catalog.rank(slot);
-        self.agenda.remove(rank);
-        self.records.cache.release(rank);
-        if let Some(mut climb) = self.ladders.get(slot) {
-            climb.settle(confirmed_rung);
-            self.set_climb(slot, climb, None, chain);
-        }
+        // The note names the conflict's block, which a reorganization can change at the same height.
         if confirmed_rung.is_none() {
             let note = self.note(slot, chain);
             if self.records.read_note(slot, &judged.record) != Some(note) {
                 self.records.write_note(slot, note);
             }
         }
-        self.emit(slot, &judged.record, event);
     }
 
     /// Forgets what the chain had made of a record, if anything.
@@ -332,8 +331,7 @@ impl Keeper {
         climb.catch_up(record, cx.pool, cx.tip_height(), cx.clock.now);
         let choice = choose(outlook, climb.least(), cx);
         climb.show(choice.rung);
-        let feerate = choice.winning_feerate.filter(|_| !climb.is_on_top());
-        self.set_climb(slot, climb, feerate.map(Priority::from), cx.chain);
+        self.set_climb(slot, climb, choice.alarm, cx.chain);
         choice.blockers
     }
 

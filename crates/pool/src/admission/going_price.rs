@@ -20,8 +20,9 @@ pub struct Bid<'a> {
     pub txs: &'a [Tx],
     /// Ancestors of them that the pool may lack. They enter with the package or not at all.
     pub ancestors: &'a [Tx],
-    /// The least feerate that the builders take.
-    pub going_price: FeeRate,
+    /// The least feerate that the builders take. `None` on a builder, whose own price is what gets into
+    /// this very pool, so that there is no second way.
+    pub going_price: Option<FeeRate>,
 }
 
 /// A bid that gets in, one way or the other.
@@ -78,18 +79,19 @@ impl Pool {
             Ok(accepted) => return Ok(BidAccepted::new(accepted, bid, None)),
             Err(refusal) => refusal,
         };
+        let Some(going_price) = bid.going_price else { return Err(refusal) };
         let package = Package::new(&txs, &self.limits)?;
         let lacks_fee = refusal.reason.is_fee();
         // Over the cap, any refusal may be due to a drain that the second way does not need.
         let may_differ = refusal.reason == Reason::MempoolMinFee
             || self.vbytes() > self.limits.max_vbytes
             || lacks_fee && self.vbytes() + package.vbytes() > self.limits.max_vbytes
-            || lacks_fee && bid.going_price.cmp_rate(self.floor()).is_lt();
+            || lacks_fee && going_price.cmp_rate(self.floor()).is_lt();
         if !may_differ {
             return Err(refusal);
         }
         let skip_signatures = options.skip_signatures || lacks_fee && options.quote;
-        let outlook = Outlook::uncapped(self.vbytes(), bid.going_price);
+        let outlook = Outlook::uncapped(self.vbytes(), going_price);
         match self.judge(&package, chain, Options { skip_signatures, ..options }, outlook) {
             Ok(plan) => {
                 let judged = Accepted::new(self, &package, &plan.resolved, plan.proposal.as_ref());

@@ -101,6 +101,21 @@ impl Pool {
         twin.is_some_and(|twin| resolver.may_swap(&twin) == Some(true))
     }
 
+    /// Whether a package would be accepted, and all of it would then be in the next block's template.
+    /// Its signatures are not checked.
+    pub fn would_make_next_block(&mut self, txs: &[Tx], chain: &dyn ChainView) -> bool {
+        let options = Options { skip_signatures: true, ..Options::default() };
+        let Ok(package) = Package::new(txs, &self.limits) else { return false };
+        let Ok(plan) = self.judge(&package, chain, options, self.present()) else { return false };
+        match plan.proposal {
+            Some(Proposal { mut stage, first_new, .. }) => {
+                stage.solve_all(&mut self.solver);
+                self.would_take_staged(&stage, first_new)
+            }
+            None => plan.resolved.pooled.iter().all(|twin| self.is_in_next_block(twin.slot)),
+        }
+    }
+
     pub(crate) fn admit(
         &mut self,
         txs: &[Tx],

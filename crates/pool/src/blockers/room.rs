@@ -8,7 +8,7 @@ use std::cmp::{Ordering, Reverse};
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::ops::Bound;
 
-use ferro_chain::Tx;
+use ferro_chain::{OutPoint, Tx};
 use ferro_linearize::FeeRate;
 
 use crate::{Pool, Refusal};
@@ -27,7 +27,13 @@ impl Room {
     pub(super) fn wanted_by(txs: &[Tx], refusal: &Refusal, pool: &Pool) -> Option<Self> {
         let FeeRate { fee, size } = refusal.feerate?;
         let absent = txs.iter().filter(|tx| !pool.contains(&tx.txid()));
-        let vbytes = if refusal.conflicts.is_empty() { absent.map(Tx::vsize).sum() } else { 0 };
+        // Over the cap it may have been judged as after a drain, which can take its conflicts away.
+        let has_neighbour =
+            |coin: OutPoint| pool.spender(&coin).is_some() || pool.contains(&coin.txid);
+        let may_replace = !refusal.conflicts.is_empty()
+            || pool.vbytes() > pool.limits.max_vbytes
+                && txs.iter().flat_map(Tx::outpoints).any(has_neighbour);
+        let vbytes = if may_replace { 0 } else { absent.map(Tx::vsize).sum() };
         Some(Self { fee_sat: fee, chunk_vbytes: size, vbytes })
     }
 
@@ -37,7 +43,8 @@ impl Room {
         Self { vbytes: self.vbytes.min(other.vbytes), ..dearer }
     }
 
-    fn feerate(self) -> FeeRate {
+    /// The feerate that the floor must fall to.
+    pub fn feerate(self) -> FeeRate {
         FeeRate::new(self.fee_sat, self.chunk_vbytes)
     }
 }

@@ -148,11 +148,6 @@ impl ChunkIndex {
         self.keys.range((start, Bound::Unbounded)).copied()
     }
 
-    /// The chunks ahead of `before`, worst first.
-    pub fn iter_before(&self, before: ChunkKey) -> impl Iterator<Item = ChunkKey> {
-        self.keys.range(..before).rev().copied()
-    }
-
     /// The chunk just ahead of `key`.
     pub fn ahead_of(&self, key: ChunkKey) -> Option<ChunkKey> {
         self.keys.range(..key).next_back().copied()

@@ -5,6 +5,7 @@ use ferro_linearize::FeeRate;
 use ferro_pool::blockers::Blockers;
 use ferro_relay::courier::connected_parts;
 
+use super::Alarm;
 use crate::saved::context::{Context, worst_chunk};
 use crate::saved::fate::Outlook;
 
@@ -13,8 +14,8 @@ use crate::saved::fate::Outlook;
 pub(in crate::saved) struct Choice {
     pub rung: usize,
     pub is_acceptable: bool,
-    /// The feerate of its worst chunk, if that makes the next block.
-    pub winning_feerate: Option<FeeRate>,
+    /// The move of the market that could change the choice.
+    pub alarm: Option<Alarm>,
     /// What keeps out the rungs that would be chosen instead.
     pub blockers: Blockers,
 }
@@ -30,8 +31,9 @@ pub(in crate::saved) fn choose(outlook: &Outlook, least: usize, cx: &mut Context
     for &rung in &above {
         let Some(feerate) = feerate_if_accepted(txs(rung), &mut blockers, cx) else { continue };
         if makes_next_block(txs(rung), feerate, cx) {
-            let (winning_feerate, blockers) = (Some(feerate), Blockers::default());
-            return Choice { rung, is_acceptable: true, winning_feerate, blockers };
+            let is_top = rung + 1 == outlook.rungs.len();
+            let alarm = (!is_top).then(|| Alarm::RisesTo(feerate.into()));
+            return Choice { rung, is_acceptable: true, alarm, blockers: Blockers::default() };
         }
         acceptable = Some(rung);
     }
@@ -39,7 +41,10 @@ pub(in crate::saved) fn choose(outlook: &Outlook, least: usize, cx: &mut Context
         |rung: &usize| feerate_if_accepted(txs(*rung), &mut blockers, cx).is_some();
     let acceptable = acceptable.or_else(|| below.iter().copied().rfind(&mut is_acceptable));
     let rung = acceptable.or(above.first().or(below.last()).copied()).expect("some rung is open");
-    Choice { rung, is_acceptable: acceptable.is_some(), winning_feerate: None, blockers }
+    // A rung that a relay's floor refuses is acceptable as soon as the builders ask less.
+    let priced_out = blockers.room.filter(|_| !cx.is_builder);
+    let alarm = priced_out.map(|room| Alarm::FallsTo(room.feerate().into()));
+    Choice { rung, is_acceptable: acceptable.is_some(), alarm, blockers }
 }
 
 /// A rung that pays more than this makes the next block.
@@ -49,14 +54,11 @@ pub(in crate::saved) fn safe_price(cx: &Context<'_>) -> FeeRate {
 
 /// A builder goes by its own template. A relay's pool may be full of what no builder will take, so it
 /// goes by their price.
-fn makes_next_block(txs: &[Tx], feerate: FeeRate, cx: &Context<'_>) -> bool {
+fn makes_next_block(txs: &[Tx], feerate: FeeRate, cx: &mut Context<'_>) -> bool {
     if !cx.is_builder {
         return feerate.cmp_rate(cx.going_price).is_ge();
     }
-    match txs.iter().map(|tx| cx.pool.key_of(&tx.txid())).collect::<Option<Vec<_>>>() {
-        Some(keys) => keys.into_iter().all(|key| cx.pool.is_in_next_block(key)),
-        None => cx.pool.would_make_next_block(feerate),
-    }
+    connected_parts(txs).iter().all(|part| cx.pool.would_make_next_block(part, cx.chain))
 }
 
 /// The worst chunk that a rung would have, if this pool or the builders would take it.

@@ -25,16 +25,24 @@ pub(super) struct Ladders {
     by_slot: BTreeMap<Slot, Ladder>,
     /// The open ones, by deadline.
     deadlines: BTreeSet<(u32, Slot)>,
-    /// Those that stay below their top only because their rung makes the next block, by its feerate.
-    outbiddable: BTreeSet<(Priority, Slot)>,
+    alarms: BTreeSet<(Alarm, Slot)>,
     next_check_at: Moment,
 }
 
 #[derive(Debug)]
 struct Ladder {
     climb: Climb,
-    /// Its place in `outbiddable`, unless a check has taken it out.
-    feerate: Option<Priority>,
+    /// Its place in `alarms`, unless a check has taken it out.
+    alarm: Option<Alarm>,
+}
+
+/// The move in the price of the next block that a ladder wants a look for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Alarm {
+    /// It stays below its top only because its rung, which pays this much, makes the block.
+    RisesTo(Priority),
+    /// A rung that pays this much is refused for the floor and for the price.
+    FallsTo(Priority),
 }
 
 impl Ladders {
@@ -47,41 +55,39 @@ impl Ladders {
         self.get(slot).map_or(0, |climb| climb.shown())
     }
 
-    /// Notes where a ladder stands. `feerate` is that of its rung, if a higher price should wake it.
-    pub(super) fn set(
-        &mut self,
-        slot: Slot,
-        climb: Climb,
-        is_open: bool,
-        feerate: Option<Priority>,
-    ) {
+    /// Notes where a ladder stands.
+    pub(super) fn set(&mut self, slot: Slot, climb: Climb, is_open: bool, alarm: Option<Alarm>) {
         self.remove(slot);
         self.deadlines.extend(is_open.then_some((climb.deadline_height, slot)));
-        self.outbiddable.extend(feerate.map(|feerate| (feerate, slot)));
-        self.by_slot.insert(slot, Ladder { climb, feerate });
+        self.alarms.extend(alarm.map(|alarm| (alarm, slot)));
+        self.by_slot.insert(slot, Ladder { climb, alarm });
     }
 
     pub(super) fn remove(&mut self, slot: Slot) {
-        let Some(Ladder { climb, feerate }) = self.by_slot.remove(&slot) else { return };
+        let Some(Ladder { climb, alarm }) = self.by_slot.remove(&slot) else { return };
         self.deadlines.remove(&(climb.deadline_height, slot));
-        feerate.map(|feerate| self.outbiddable.remove(&(feerate, slot)));
+        alarm.map(|alarm| self.alarms.remove(&(alarm, slot)));
     }
 
     pub(super) fn nearest_deadline(&self) -> Option<u32> {
         self.deadlines.first().map(|(height, _)| *height)
     }
 
-    /// Takes the ladders whose rung pays no more than `price`, and so may have been outbid.
+    /// Takes the ladders whose alarms `price` sets off. Those are at the two ends of the order.
     pub(super) fn check_market(&mut self, price: Priority, now: Moment) -> Vec<Slot> {
         self.next_check_at = now + MARKET_CHECK;
-        let outbid = self.outbiddable.iter().take_while(|(feerate, _)| *feerate <= price);
-        let slots: Vec<Slot> = outbid.map(|(_, slot)| *slot).collect();
-        slots.iter().for_each(|_| _ = self.outbiddable.pop_first());
+        let mut slots = Vec::new();
+        while self.alarms.first().is_some_and(|(alarm, _)| *alarm <= Alarm::RisesTo(price)) {
+            slots.extend(self.alarms.pop_first().map(|(_, slot)| slot));
+        }
+        while self.alarms.last().is_some_and(|(alarm, _)| *alarm >= Alarm::FallsTo(price)) {
+            slots.extend(self.alarms.pop_last().map(|(_, slot)| slot));
+        }
         slots
     }
 
     /// When [`check_market`](Self::check_market) is next wanted.
     pub(super) fn poll_timeout(&self) -> Moment {
-        if self.outbiddable.is_empty() { Moment::NEVER } else { self.next_check_at }
+        if self.alarms.is_empty() { Moment::NEVER } else { self.next_check_at }
     }
 }

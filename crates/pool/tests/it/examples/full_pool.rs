@@ -50,7 +50,7 @@ fn a_bid_that_beats_the_going_price_passes_with_its_unpooled_ancestors() {
     let child = |rate: u64| pay([Utxo::of(&parent, 0)], 2 * rate * VBYTES);
     let mut submit = |child: Tx| {
         let (txs, ancestors) = (&[child], std::slice::from_ref(&parent));
-        let bid = Bid { txs, ancestors, going_price: FeeRate::new(5, 1) };
+        let bid = Bid { txs, ancestors, going_price: Some(FeeRate::new(5, 1)) };
         let answer = rig.pool.submit_bid(bid, &rig.chain, QUOTED);
         (answer, rig.pool.contains(&parent.txid()))
     };

@@ -52,7 +52,7 @@ impl Run {
         uncapped.limits.max_vbytes = u32::MAX.into();
         uncapped.floor = Rate { fee: going_price.fee.into(), size: going_price.size.into() };
         let mut judge = |txs: &[Tx]| {
-            let bid = Bid { txs, ancestors: &[], going_price };
+            let bid = Bid { txs, ancestors: &[], going_price: Some(going_price) };
             let answer = self.pool.test_bid(bid, &self.chain, QUOTED);
             let is_pooled = self.pool.test(txs, &self.chain, QUOTED).is_ok();
             let beats_price = uncapped.judge(txs, &self.chain).iter().any(Verdict::is_accepted);
