@@ -1,7 +1,7 @@
 //! The pool's place in the node: gossip feeds it, and its changes reach all who watch it.
 
-use ferro_chain::prefetch;
-use ferro_pool::{Change, Pool, RemoveCause};
+use ferro_chain::{Tx, prefetch};
+use ferro_pool::{Bid, BidAccepted, Change, Options, Pool, Refusal, RemoveCause};
 use ferro_relay::Moment;
 use ferro_relay::gossip::{Context, Gossip};
 
@@ -16,6 +16,18 @@ impl Node {
     /// The pool.
     pub fn pool(&self) -> &Pool {
         &self.pool
+    }
+
+    /// What the pool and the going price alone say to a package, signatures apart. Unlike
+    /// [`Call::Test`](crate::Call::Test), it adds no ancestors and lets nothing else in the node run.
+    pub fn dry_run(&mut self, txs: &[Tx]) -> Result<BidAccepted, Refusal> {
+        let going_price = (!self.is_builder()).then(|| self.going_price());
+        let bid = Bid { txs, ancestors: &[], going_price };
+        self.pool.test_bid(
+            bid,
+            &self.chain,
+            Options { skip_signatures: true, ..Options::default() },
+        )
     }
 
     /// Gossip, for its totals.

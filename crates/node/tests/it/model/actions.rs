@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_chain::Tx;
-use ferro_node::{Call, LadderSubmission, Submission};
+
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
-use super::history::{Crash, History, Request};
+use super::history::{Crash, History};
 use super::maker::Maker;
-use super::record::{Fate, Record};
+use super::record::Fate;
 use crate::rig::Health;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,6 +27,12 @@ pub enum Action {
     /// A wallet double-spends a saved transaction.
     Bump,
     Abandon,
+    /// `listpackages`, whose entries are kept.
+    BackUp,
+    /// `importpackage` of some of those, in any order.
+    Import,
+    /// The node restarts without its saved packages.
+    EmptyDisk,
     /// A stranger sends any package.
     Stranger,
     /// A stranger double-spends a saved transaction.
@@ -58,6 +64,9 @@ impl Action {
         (Self::Repeat, 30),
         (Self::Bump, 50),
         (Self::Abandon, 20),
+        (Self::BackUp, 15),
+        (Self::Import, 25),
+        (Self::EmptyDisk, 5),
         (Self::Stranger, 60),
         (Self::Rival, 60),
         (Self::Cycle, 60),
@@ -104,16 +113,25 @@ impl History {
                 let txs = self.maker().package();
                 self.submit(txs, false);
             }
-            Action::Ladder => self.submit_ladder(),
+            Action::Ladder => {
+                let (parents, children) = self.maker().ladder();
+                self.submit_ladder(parents, children);
+            }
             Action::Batch => {
                 for index in 0..self.rng.random_range(5..50) {
                     let tx = self.maker().filler_paying(2.0 + f64::from(index));
                     self.submit(vec![tx], false);
                 }
             }
-            Action::Repeat => self.saved_rung().into_iter().for_each(|it| self.submit(it, false)),
+            Action::Repeat => self.repeat(),
             Action::Bump => self.rival_package().into_iter().for_each(|it| self.submit(it, false)),
-            Action::Abandon => self.abandon(),
+            Action::Abandon => {
+                let members = self.saved_rung().unwrap_or_default();
+                members.choose(&mut self.rng).into_iter().for_each(|tx| self.abandon(tx));
+            }
+            Action::BackUp => self.span.wants_backup = true,
+            Action::Import => (0..self.rng.random_range(1..6)).for_each(|_| self.import()),
+            Action::EmptyDisk => self.empty_disk(),
             Action::Stranger => {
                 let txs = self.maker().package();
                 self.push([txs]);
@@ -170,44 +188,21 @@ impl History {
         Some(parents.chain([&rival]).cloned().collect())
     }
 
-    fn submit(&mut self, txs: Vec<Tx>, is_payment: bool) {
-        self.records.note_foreign(txs.iter());
-        let submission =
-            Submission { txs: txs.clone(), max_feerate: None, by_courier: !is_payment };
-        self.save(Call::Submit(submission), Record::package(txs, is_payment));
-    }
-
-    fn submit_ladder(&mut self) {
-        let (parents, children) = self.maker().ladder();
-        let blocks = if self.rng.random() { self.rng.random_range(1..10) } else { 1_000 };
-        let deadline_height = self.ledger.height() + blocks;
-        let record = Record::ladder(&parents, &children, deadline_height);
-        self.save(Call::Ladder(LadderSubmission { parents, children, deadline_height }), record);
-    }
-
-    fn save(&mut self, call: Call, mut record: Record) {
-        record.judge(&self.catalog, &self.ledger);
-        let valid = record.members().filter(|tx| self.catalog.has_valid_witness(tx));
-        let unconfirmed = record.rungs.iter().flat_map(|rung| &rung.unconfirmed);
-        record.on_disk = valid.chain(unconfirmed).map(Tx::txid).collect();
-        let id = self.rig.call(self.setup.subject(), call);
-        self.tell(|it| format!("  call {}: {}", id.0 % 1000, record.describe(&it.catalog)));
-        self.unanswered.insert(id, Request::Save(Box::new(record)));
-        self.observe();
-    }
-
-    fn abandon(&mut self) {
-        let Some(members) = self.saved_rung() else { return };
-        let tx = members.choose(&mut self.rng).expect("a package has a member");
-        let holders = self.records.live().filter(|record| record.holds(&tx.txid()));
-        if holders.count() > 1 || !self.unanswered.is_empty() {
-            return;
+    /// Submits a saved ladder again, or a saved package, or one rung of a ladder.
+    fn repeat(&mut self) {
+        let ladder = self.records.all.iter().filter(|it| it.climb.is_some()).choose(&mut self.rng);
+        match ladder.filter(|_| self.rng.random_bool(0.3)) {
+            Some(ladder) => {
+                let (_, parents) = ladder.rungs[0].members.split_last().expect("there is a child");
+                let children = ladder.rungs.iter().map(|rung| rung.child().clone()).collect();
+                self.submit_ladder(parents.to_vec(), children);
+            }
+            None => {
+                let Some(txs) = self.saved_rung() else { return };
+                let is_payment = txs.len() == 1 && self.rng.random();
+                self.submit(txs, is_payment);
+            }
         }
-        let id = self.rig.call(self.setup.subject(), Call::Abandon(tx.txid()));
-        let txs = std::slice::from_ref(tx);
-        self.tell(|it| format!("  call {}: abandon {}", id.0 % 1000, it.catalog.names(txs)));
-        self.unanswered.insert(id, Request::Abandon(tx.txid()));
-        self.observe();
     }
 
     fn cycle(&mut self) {
@@ -226,11 +221,15 @@ impl History {
             return;
         }
         self.records.note_foreign(packages.iter().flatten());
+        for request in self.unanswered.values_mut() {
+            request.record.note_foreign(packages.iter().flatten());
+        }
         self.tell(|it| {
             let names: Vec<_> = packages.iter().map(|txs| it.catalog.names(txs)).collect();
             format!("  a stranger sends {}", names.concat())
         });
         self.rig.push_as_stranger(self.setup.subject(), &packages);
+        self.span.arrivals.extend(packages);
     }
 
     /// Only a relay can miss blocks, or get its chain back after losing it.
@@ -246,6 +245,14 @@ impl History {
                 self.wipe_chain();
             }
         }
+        self.start();
+    }
+
+    fn empty_disk(&mut self) {
+        self.kill();
+        self.tell(|_| "  the saved packages are deleted".into());
+        self.rig.hosts[self.setup.subject()].saved.wipe();
+        self.records.note_wipe();
         self.start();
     }
 

@@ -18,6 +18,8 @@ pub struct Catalog {
 struct Entry {
     /// With the heaviest of its valid witnesses.
     tx: Tx,
+    /// With the lightest.
+    light: Tx,
     builder: TxBuilder,
     fee_sat: u64,
 }
@@ -28,7 +30,8 @@ impl Catalog {
         let tx = builder.build();
         let number = *self.numbers.entry(tx.txid()).or_insert(self.entries.len());
         if number == self.entries.len() {
-            self.entries.push(Entry { tx, builder, fee_sat });
+            let light = builder.clone().witness_pad(0).build();
+            self.entries.push(Entry { tx, light, builder, fee_sat });
         }
         self.entries[number].tx.clone()
     }
@@ -54,7 +57,7 @@ impl Catalog {
     }
 
     pub fn with_light_witness(&self, tx: &Tx) -> Tx {
-        self.entry(tx).builder.clone().witness_pad(0).build()
+        self.entry(tx).light.clone()
     }
 
     pub fn with_bad_witness(&self, tx: &Tx) -> Tx {
@@ -82,6 +85,12 @@ impl Catalog {
             }
         }
         found.into_values().collect()
+    }
+
+    /// Whether one of `rivals` double-spends one of `txs` or any of their ancestors.
+    pub fn has_conflict_in_family(&self, txs: &[Tx], rivals: &[&Tx]) -> bool {
+        let family = self.unconfirmed_family(txs, &Ledger::default());
+        family.iter().any(|tx| rivals.iter().any(|rival| conflict(tx, rival)))
     }
 
     /// Short names, such as `[t3 t7]`.
@@ -121,4 +130,9 @@ impl Catalog {
     fn entry(&self, tx: &Tx) -> &Entry {
         &self.entries[self.numbers[&tx.txid()]]
     }
+}
+
+/// Whether two different transactions spend one coin.
+pub fn conflict(one: &Tx, other: &Tx) -> bool {
+    one.txid() != other.txid() && one.outpoints().any(|coin| other.outpoints().any(|it| it == coin))
 }

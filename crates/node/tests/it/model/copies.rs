@@ -42,7 +42,7 @@ pub struct Copies {
 }
 
 impl Trial for Copies {
-    const TEST: &str = "copies_of_a_ladder -- --ignored";
+    const TEST: &str = "copies_of_a_ladder";
     const STEPS: u64 = 16;
 
     fn new(seed: u64, _: bool) -> Self {

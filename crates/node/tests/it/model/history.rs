@@ -5,14 +5,15 @@ use std::time::Duration;
 
 use ferro_chain::{BuilderKey, ChainView, Tip, Tx, Txid};
 use ferro_linearize::FeeRate;
-use ferro_node::{CallId, LadderVerdict, Node, Reply};
+use ferro_node::{CallId, EventKind, Node, PackageId};
 use ferro_relay::Moment;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use super::calls::{Backup, Request};
 use super::catalog::Catalog;
-use super::ledger::{BlockTree, Ledger, Move};
-use super::record::{Cause, Presence, Record};
+use super::checks::Violation;
+use super::ledger::{BlockTree, Ledger};
 use super::records::Records;
 use super::setup::{MINER, Setup};
 use crate::rig::{self, Rig};
@@ -32,6 +33,12 @@ pub struct History {
     pub miner_ledger: Ledger,
     pub records: Records,
     pub unanswered: BTreeMap<CallId, Request>,
+    /// The payments that were refused for their fee since the node started, and when.
+    pub refused_payments: BTreeMap<Txid, (Tx, Moment)>,
+    pub backups: Vec<Backup>,
+    /// Where the model has each record that the node has listed.
+    pub places: BTreeMap<PackageId, usize>,
+    pub blocks_connected: usize,
     pub span: Span,
     /// When the power will fail.
     pub crash: Option<Crash>,
@@ -42,18 +49,6 @@ pub struct History {
     txs_told: usize,
     tip: Tip,
     pool_changes: u64,
-}
-
-/// A call that changes what is saved.
-pub enum Request {
-    Save(Box<Record>),
-    Abandon(Txid),
-}
-
-impl Request {
-    fn record_mut(&mut self) -> Option<&mut Record> {
-        if let Self::Save(record) = self { Some(record) } else { None }
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,9 +64,34 @@ pub struct Span {
     pub actions: u32,
     pub connected: u32,
     pub disconnected: u32,
+    pub calls: u32,
     pub has_crashed: bool,
-    /// Each content that the pool has had between two inputs, with its floor.
-    pub pools: Vec<(Vec<Tx>, FeeRate)>,
+    /// Whether the check is to end by listing records for later imports.
+    pub wants_backup: bool,
+    /// Each state that the pool has been in between two inputs.
+    pub pools: Vec<Snapshot>,
+    /// The packages that were sent or restored. One can enter the pool and leave it in one input.
+    pub arrivals: Vec<Vec<Tx>>,
+    /// When the pool or the tip last changed.
+    pub changed_at: Moment,
+    /// What was wrong with a reply.
+    pub violation: Option<Violation>,
+}
+
+pub struct Snapshot {
+    pub txs: Vec<Tx>,
+    pub floor: FeeRate,
+    pub going_price: FeeRate,
+}
+
+impl Snapshot {
+    pub fn of(node: &Node) -> Self {
+        Self {
+            txs: node.pool().all_txs(),
+            floor: node.pool().floor(),
+            going_price: node.going_price(),
+        }
+    }
 }
 
 impl History {
@@ -93,6 +113,10 @@ impl History {
             miner_ledger: Ledger::default(),
             records: Records::default(),
             unanswered: BTreeMap::new(),
+            refused_payments: BTreeMap::new(),
+            backups: Vec::new(),
+            places: BTreeMap::new(),
+            blocks_connected: 0,
             span: Span::default(),
             crash: None,
             disk_sound_since: Some(Moment::START),
@@ -158,13 +182,20 @@ impl History {
         self.observe_chain(true);
         self.observe_pool();
         for event in std::mem::take(&mut self.rig.hosts[self.setup.subject()].events) {
-            let pending = self.unanswered.values_mut().filter_map(Request::record_mut);
+            let pending = self.unanswered.values_mut().map(|request| &mut request.record);
             self.records.all.iter_mut().chain(pending).for_each(|record| record.hear(&event));
+            let txs: Vec<Tx> =
+                event.txids.iter().flat_map(|it| self.catalog.get(it).cloned()).collect();
             self.tell(|it| {
-                let txs = event.txids.iter().flat_map(|txid| it.catalog.get(txid).cloned());
-                let names = it.catalog.names(&txs.collect::<Vec<_>>());
-                format!("    event: {} {names}", event.kind.as_str())
+                format!("    event: {} {}", event.kind.as_str(), it.catalog.names(&txs))
             });
+            match event.kind {
+                EventKind::Saved | EventKind::Restored | EventKind::Climbed { .. } => {
+                    self.span.arrivals.push(txs)
+                }
+                EventKind::Displaced { by, .. } if !by.is_empty() => self.span.arrivals.push(by),
+                _ => {}
+            }
         }
         let unanswered = self.unanswered.len();
         while let Some((id, reply)) = self.rig.replies.pop_front() {
@@ -191,6 +222,7 @@ impl History {
             self.take_reply(id, request, None);
         }
         self.records.note_crash();
+        self.refused_payments.clear();
     }
 
     pub fn start(&mut self) {
@@ -208,18 +240,23 @@ impl History {
         if std::mem::replace(&mut self.tip, tip) == tip {
             return;
         }
-        let moved = self.ledger.follow(&self.blocks, tip.hash, tip.height);
+        let mut moved = self.ledger.follow(&self.blocks, tip.hash, tip.height);
         self.span.connected += moved.connected;
         self.span.disconnected += moved.disconnected;
-        let moved = if is_seen { moved } else { Move::default() };
-        self.records.follow(&moved, &self.catalog, &self.ledger, self.setup.keep_blocks);
-        for record in self.unanswered.values_mut().filter_map(Request::record_mut) {
-            record.follow(&moved, &self.catalog, &self.ledger);
+        self.blocks_connected += moved.connected as usize;
+        self.pool_changes = u64::MAX;
+        if !is_seen {
+            moved.undone.clear();
         }
-        let undone = moved.undone.iter().flat_map(|txid| self.catalog.get(txid));
-        self.records.note_foreign(undone);
-        for climb in self.records.live_mut().flat_map(|record| &mut record.climb) {
-            climb.note_tip(tip.height);
+        self.records.follow(&moved, &self.catalog, &self.ledger, self.setup.keep_blocks);
+        for Request { record, .. } in self.unanswered.values_mut() {
+            record.follow(&moved, &self.catalog, &self.ledger);
+            record.met_new_tip = true;
+            // The call may wait for its turn, and then has no need to save what has confirmed.
+            let is_needed = |txid: &Txid| {
+                record.name.txids.contains(txid) || self.ledger.confirmed_height(txid).is_none()
+            };
+            record.on_disk.retain(is_needed);
         }
     }
 
@@ -229,59 +266,11 @@ impl History {
         if std::mem::replace(&mut self.pool_changes, changes) == changes {
             return;
         }
-        self.span.pools.push((pool.all_txs(), pool.floor()));
+        self.span.changed_at = self.rig.now;
+        self.span.pools.push(Snapshot::of(self.rig.node(self.setup.subject())));
         for record in self.records.live_mut().filter(|record| record.climb.is_some()) {
             let shown = record.shown(pool).unwrap_or(0);
             record.climb.iter_mut().for_each(|climb| climb.highest = climb.highest.max(shown));
         }
-    }
-
-    /// `reply` is `None` if a crash came first. Calls are stamped in the order of their ids.
-    fn take_reply(&mut self, id: CallId, request: Request, reply: Option<Reply>) {
-        self.tell(|_| format!("    reply {}: {}", id.0 % 1000, summary(reply.as_ref())));
-        let is_done = match &reply {
-            None => Err(Presence::Unknown),
-            Some(Reply::InDoubt(_)) => Err(Presence::InDoubt),
-            Some(Reply::Judged(verdict) | Reply::Ladder(Ok(LadderVerdict { verdict, .. }))) => {
-                Ok(verdict.is_ok())
-            }
-            Some(Reply::Abandoned(result)) => Ok(result.is_ok()),
-            Some(_) => Ok(false),
-        };
-        let mut record = match request {
-            Request::Abandon(_) if is_done == Ok(false) => return,
-            Request::Abandon(txid) => {
-                let outcome = is_done.err().unwrap_or(Presence::Gone(Cause::Abandoned));
-                return self.records.abandon(&txid, id.0, outcome);
-            }
-            Request::Save(record) => *record,
-        };
-        record.stamp = id.0;
-        record.presence = match is_done {
-            Ok(true) => Presence::Saved,
-            Ok(false) => Presence::Gone(Cause::NeverSaved),
-            Err(unsure) => unsure,
-        };
-        if let Some(climb) = &mut record.climb {
-            climb.note_tip(self.ledger.height());
-            if let Some(Reply::Ladder(Ok(LadderVerdict { rung, .. }))) = reply {
-                climb.highest = climb.highest.max(rung);
-            }
-        }
-        self.records.add(record, &self.catalog);
-    }
-}
-
-fn summary(reply: Option<&Reply>) -> String {
-    match reply {
-        Some(Reply::Judged(Ok(_))) => "saved".into(),
-        Some(Reply::Ladder(Ok(LadderVerdict { rung, verdict: Ok(_) }))) => format!("rung {rung}"),
-        Some(
-            Reply::Judged(Err(refusal))
-            | Reply::Ladder(Ok(LadderVerdict { verdict: Err(refusal), .. })),
-        ) => refusal.reason.to_string(),
-        Some(Reply::Ladder(Err(error))) => error.to_string(),
-        Some(other) => format!("{other:?}"),
-        None => "none".into(),
     }
 }

@@ -7,7 +7,9 @@
 //! nothing. It knows what clients were told ([`records`]) and what is in the chain ([`ledger`]).
 
 mod actions;
+mod calls;
 mod catalog;
+mod changes;
 mod checks;
 mod copies;
 mod history;
@@ -29,19 +31,17 @@ use history::History;
 use search::{Trial, search};
 
 #[test]
-#[ignore = "saved packages do not keep these promises yet"]
 fn one_node_keeps_its_promises() {
-    search::<History>(20_000);
+    search::<History>(40_000);
 }
 
 #[test]
-#[ignore = "saved packages do not keep these promises yet"]
 fn copies_of_a_ladder_climb_as_one() {
-    search::<Copies>(1_000);
+    search::<Copies>(3_200);
 }
 
 impl Trial for History {
-    const TEST: &str = "one_node_keeps_its_promises -- --ignored";
+    const TEST: &str = "one_node_keeps_its_promises";
     const STEPS: u64 = 100;
 
     fn new(seed: u64, is_told: bool) -> Self {

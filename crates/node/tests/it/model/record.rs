@@ -12,8 +12,9 @@ use super::ledger::Ledger;
 /// How long a confirmed `sendrawtransaction` is kept.
 const PAYMENT_BLOCKS: u32 = 24;
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Record {
+    pub name: Name,
     /// Later submissions have higher stamps.
     pub stamp: u64,
     pub presence: Presence,
@@ -21,13 +22,22 @@ pub struct Record {
     pub rungs: Vec<Rung>,
     /// Whether only `sendrawtransaction` has submitted it.
     pub is_payment: bool,
+    pub is_abandonment: bool,
+    pub is_import: bool,
     pub climb: Option<Climb>,
+    /// Whether a repeat may or may not have changed its stamp, its kind or its deadline.
+    pub is_vague: bool,
+    /// Whether that stays so until the next restart.
+    pub has_repeat_in_doubt: bool,
+    /// Whether the tip has moved since its call was made, if that was after the last check.
+    pub met_new_tip: bool,
     /// The members and ancestors that the node must have on disk, with valid witnesses.
     pub on_disk: BTreeSet<Txid>,
     /// Those that it has seen leave the chain, and may not have had time to write yet.
     pub in_memory: BTreeSet<Txid>,
     /// Whether some tip since the last check was deep enough to end it.
     pub was_buried: bool,
+    pub conflict: Noticed,
     /// Its state at the last check, and the events since. A crash forgets both.
     pub last_state: Option<PackageState>,
     pub events: Vec<&'static str>,
@@ -35,27 +45,52 @@ pub struct Record {
     pub owed_event: Option<&'static str>,
 }
 
+/// When the node has noticed a record's conflict, at the latest. One that did not see the conflict
+/// arrive cannot know its height, and counts the record's last blocks from there.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Noticed {
+    pub height: u32,
+    /// False until a check finds the record conflicted, and again after a reorganization.
+    pub is_known: bool,
+    pub is_on_disk: bool,
+}
+
+/// What a repeat has in common with a record.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Name {
+    /// Those of its members, sorted.
+    pub txids: Vec<Txid>,
+    /// None, unless it is a ladder.
+    rungs: usize,
+}
+
 /// Whether the node must have a record.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Presence {
+    #[default]
     Saved,
+    /// On disk and listed, but idle.
+    Abandoned,
     /// The specification allows either, as after a call that a crash left unanswered. The node's
     /// next answer decides, and binds it from then on.
     Unknown,
     /// The same, but a failed write may still be on disk, so only a restart decides.
     InDoubt,
-    Gone(Cause),
+    Gone {
+        cause: Cause,
+        /// False until the node has had time to delete it from the disk.
+        is_final: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cause {
     NeverSaved,
-    Abandoned,
     Superseded,
-    /// `is_final` is false until the node has had time to delete it from the disk.
-    Buried {
-        is_final: bool,
-    },
+    Buried,
+    Wiped,
+    /// The node was free to choose.
+    Unknown,
 }
 
 /// A package, or the parents of a ladder with one of its children.
@@ -92,38 +127,58 @@ pub struct Climb {
     pub highest_foreign: Option<usize>,
     /// The rung that was pooled at the last check.
     pub last_shown: Option<usize>,
+    /// Whether it has no reply that says where it started, and has not been listed yet.
+    pub is_start_unknown: bool,
+    /// The rung that the node says it shows.
+    pub listed: usize,
 }
 
 impl Record {
     pub fn package(members: Vec<Tx>, is_payment: bool) -> Self {
-        Self { is_payment, ..Self::new(vec![members]) }
+        Self { is_payment, ..Self::new(vec![members], 0) }
     }
 
     pub fn ladder(parents: &[Tx], children: &[Tx], deadline_height: u32) -> Self {
         let rung = |child| parents.iter().chain([child]).cloned().collect();
         let climb = Some(Climb { deadline_height, ..Climb::default() });
-        Self { climb, ..Self::new(children.iter().map(rung).collect()) }
+        Self { climb, ..Self::new(children.iter().map(rung).collect(), children.len()) }
     }
 
-    fn new(rungs: Vec<Vec<Tx>>) -> Self {
+    /// It need not outlast a payment of the same transaction.
+    pub fn abandonment(tx: &Tx) -> Self {
+        Self { is_abandonment: true, ..Self::package(vec![tx.clone()], true) }
+    }
+
+    fn new(rungs: Vec<Vec<Tx>>, ladder_rungs: usize) -> Self {
+        let name = Name::new(rungs.iter().flatten().map(Tx::txid), ladder_rungs);
         let rung = |members| Rung { members, unconfirmed: Vec::new(), fate: Fate::Open };
+        Self { name, rungs: rungs.into_iter().map(rung).collect(), ..Self::default() }
+    }
+
+    /// What a listing of it carries to the node that imports it.
+    pub fn as_imported(&self) -> Self {
+        let climb = self.climb.map(|it| Climb { owed: 0, owed_on_disk: 0, last_shown: None, ..it });
         Self {
-            stamp: 0,
-            presence: Presence::Saved,
-            rungs: rungs.into_iter().map(rung).collect(),
-            is_payment: false,
-            climb: None,
-            on_disk: BTreeSet::new(),
-            in_memory: BTreeSet::new(),
-            was_buried: false,
-            last_state: None,
-            events: Vec::new(),
-            owed_event: None,
+            name: self.name.clone(),
+            rungs: self.rungs.clone(),
+            on_disk: self.on_disk.clone(),
+            stamp: self.stamp,
+            presence: self.presence,
+            is_payment: self.is_payment,
+            is_abandonment: self.is_abandonment,
+            is_import: true,
+            climb,
+            ..Self::default()
         }
     }
 
     pub fn is_gone(&self) -> bool {
-        matches!(self.presence, Presence::Gone(_))
+        matches!(self.presence, Presence::Gone { .. })
+    }
+
+    /// Whether the node must have it, abandoned or not.
+    pub fn is_certain(&self) -> bool {
+        matches!(self.presence, Presence::Saved | Presence::Abandoned)
     }
 
     pub fn members(&self) -> impl Iterator<Item = &Tx> {
@@ -131,17 +186,7 @@ impl Record {
     }
 
     pub fn holds(&self, txid: &Txid) -> bool {
-        self.members().any(|tx| tx.txid() == *txid)
-    }
-
-    /// Whether submitting `other` only repeats this one.
-    pub fn is_same(&self, other: &Self) -> bool {
-        let is_same = |(ours, theirs): (&Rung, &Rung)| {
-            ours.is_named(&theirs.members.iter().map(Tx::txid).collect::<Vec<_>>())
-        };
-        self.climb.is_some() == other.climb.is_some()
-            && self.rungs.len() == other.rungs.len()
-            && self.rungs.iter().zip(&other.rungs).all(is_same)
+        self.name.txids.contains(txid)
     }
 
     /// Works out afresh what the chain says about each rung.
@@ -209,9 +254,22 @@ impl Record {
         let rungs: Vec<String> = self.rungs.iter().map(|it| catalog.names(&it.members)).collect();
         match self.climb {
             Some(climb) => format!("ladder {}, deadline {}", rungs.concat(), climb.deadline_height),
+            None if self.is_abandonment => format!("abandon {}", rungs[0]),
             None if self.is_payment => format!("payment {}", rungs[0]),
             None => format!("package {}", rungs[0]),
         }
+    }
+}
+
+impl Name {
+    pub fn new(txids: impl Iterator<Item = Txid>, rungs: usize) -> Self {
+        Self { txids: txids.collect::<BTreeSet<_>>().into_iter().collect(), rungs }
+    }
+}
+
+impl Presence {
+    pub fn gone(cause: Cause) -> Self {
+        Self::Gone { cause, is_final: true }
     }
 }
 

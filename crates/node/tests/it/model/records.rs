@@ -1,17 +1,18 @@
 //! Which records must exist: all that were acknowledged and have not ended in one of three ways.
 
-use ferro_chain::{Tx, Txid};
-use ferro_node::{Event, EventKind};
+use ferro_chain::Tx;
 
 use super::catalog::Catalog;
 use super::ledger::{Ledger, Move};
-use super::record::{Cause, Fate, Presence, Record, Rung};
+use super::record::{Cause, Fate, Noticed, Presence, Record};
 use super::supersession;
 
-/// Every record that was ever submitted, those that are gone included.
 #[derive(Default)]
 pub struct Records {
+    /// Every package and ladder that was ever submitted, each once. None is ever taken out.
     pub all: Vec<Record>,
+    /// Each abandonment, as a record of the one transaction that it names.
+    pub abandonments: Vec<Record>,
 }
 
 impl Records {
@@ -24,59 +25,73 @@ impl Records {
         self.all.iter_mut().filter(|record| !record.is_gone())
     }
 
-    /// Adds a submission whose outcome is its `presence`. Returns its place.
-    pub fn add(&mut self, mut new: Record, catalog: &Catalog) -> usize {
-        let same = self.all.iter().position(|old| !old.is_gone() && old.is_same(&new));
-        let at = same.unwrap_or(self.all.len());
-        let presence = new.presence;
-        match (self.all.get_mut(at), presence) {
-            (Some(_), Presence::Gone(_)) => {}
-            (Some(old), Presence::Saved) => {
-                old.is_payment &= new.is_payment;
-                old.on_disk.append(&mut new.on_disk.clone());
-                (old.stamp, old.presence) = (old.stamp.max(new.stamp), presence);
-            }
-            (Some(old), _) if old.presence == Presence::Unknown => old.presence = presence,
-            (Some(_), _) => {}
-            (None, _) => {
-                new.owed_event = (presence == Presence::Saved).then_some("saved");
-                self.all.push(new.clone());
-            }
-        }
-        if !new.is_gone() {
-            self.supersede(&new, at, catalog);
-        }
-        at
+    pub fn latest_stamp(&self) -> u64 {
+        self.all.iter().chain(&self.abandonments).map(|record| record.stamp).max().unwrap_or(0)
     }
 
-    /// Applies the rule between a new submission and every other record, in the order of stamps.
+    /// Adds a submission or an import, whose outcome is its `presence`.
+    pub fn add(&mut self, mut new: Record, catalog: &Catalog) {
+        let at = self.all.iter().position(|old| old.name == new.name);
+        if new.is_gone() {
+            return self.all.extend(at.is_none().then_some(new));
+        }
+        for abandonment in &self.abandonments {
+            new.meet_abandonment(abandonment);
+        }
+        let (at, arrived) = (at.unwrap_or(self.all.len()), new.clone());
+        match self.all.get_mut(at) {
+            Some(old) if old.is_gone() => {
+                if let (Some(old), Some(climb)) = (old.climb, &mut new.climb) {
+                    // The pool may still have, or restore, a rung from its earlier life.
+                    let highest = old.highest_foreign.max(Some(old.highest));
+                    climb.highest_foreign = climb.highest_foreign.max(highest);
+                }
+                *old = new;
+            }
+            Some(old) => {
+                if !old.take_repeat(new) {
+                    return;
+                }
+            }
+            None => self.all.push(arrived.clone()),
+        }
+        self.supersede(&arrived, at, catalog);
+    }
+
+    /// Applies the rule between a new record and every other, in the order of their stamps.
     fn supersede(&mut self, new: &Record, at: usize, catalog: &Catalog) {
-        for other in 0..self.all.len() {
-            let old = &self.all[other];
-            if other == at || old.is_gone() {
-                continue;
+        for other in (0..self.all.len()).filter(|other| *other != at) {
+            for is_later in [true, false] {
+                let old = &self.all[other];
+                let (later, earlier, loser) =
+                    if is_later { (new, old, other) } else { (old, new, at) };
+                if old.is_gone() || later.stamp <= earlier.stamp && !old.is_vague {
+                    continue;
+                }
+                let outcome = match supersession::ends(later, earlier, catalog) {
+                    Some(false) => continue,
+                    _ if !later.is_certain() => later.presence,
+                    Some(true) if !old.is_vague => Presence::gone(Cause::Superseded),
+                    _ => Presence::Unknown,
+                };
+                self.all[loser].end(outcome);
             }
-            let (later, earlier, loser) =
-                if new.stamp > old.stamp { (new, old, other) } else { (old, new, at) };
-            let outcome = match (supersession::ends(later, earlier, catalog), later.presence) {
-                (Some(false), _) => continue,
-                (Some(true), Presence::Saved) => Presence::Gone(Cause::Superseded),
-                (None, Presence::Saved) => Presence::Unknown,
-                (_, unsure) => unsure,
-            };
-            self.all[loser].end(outcome);
         }
     }
 
-    /// Ends the records that hold `txid` and are earlier than `stamp`, as surely as `outcome` says.
-    pub fn abandon(&mut self, txid: &Txid, stamp: u64, outcome: Presence) {
-        let earlier = self.live_mut().filter(|record| record.stamp < stamp && record.holds(txid));
-        earlier.for_each(|record| record.end(outcome));
+    /// Adds an abandonment, whose outcome is its `presence`.
+    pub fn abandon(&mut self, abandonment: Record) {
+        if !abandonment.is_gone() {
+            self.live_mut().for_each(|record| record.meet_abandonment(&abandonment));
+            self.abandonments.push(abandonment);
+        }
     }
 
     /// Judges every record against a new tip.
     pub fn follow(&mut self, moved: &Move, catalog: &Catalog, ledger: &Ledger, keep_blocks: u32) {
-        for record in self.live_mut() {
+        let all = self.all.iter_mut().chain(&mut self.abandonments);
+        for record in all.filter(|it| !matches!(it.presence, Presence::Gone { is_final: true, .. }))
+        {
             record.follow(moved, catalog, ledger);
             record.was_buried |= record.is_buried(ledger.height(), keep_blocks);
         }
@@ -84,11 +99,26 @@ impl Records {
 
     /// Ends those that the tip has buried, now that the node has had time to.
     pub fn bury(&mut self, tip_height: u32, keep_blocks: u32) {
-        for record in self.live_mut() {
+        let all = self.all.iter_mut().chain(&mut self.abandonments);
+        for record in all.filter(|record| !record.is_gone()) {
+            let is_buried = record.is_buried(tip_height, keep_blocks);
             let was_buried = std::mem::take(&mut record.was_buried);
-            if record.is_buried(tip_height, keep_blocks) && !record.has_lost_ancestor() {
-                record.end(Presence::Gone(Cause::Buried { is_final: false }));
-            } else if was_buried {
+            let is_overdue = match record.fate() {
+                _ if record.has_lost_ancestor() => false,
+                Fate::Conflicted { .. } => {
+                    if !std::mem::replace(&mut record.conflict.is_known, true) {
+                        record.conflict.height = record.conflict.height.max(tip_height);
+                    }
+                    record.conflict.height + keep_blocks <= tip_height
+                }
+                Fate::Open | Fate::Confirmed { .. } => {
+                    record.conflict = Noticed::default();
+                    true
+                }
+            };
+            if is_buried && is_overdue && !record.is_vague && !record.is_abandonment {
+                record.end(Presence::Gone { cause: Cause::Buried, is_final: false });
+            } else if is_buried || was_buried {
                 record.end(Presence::Unknown);
             }
         }
@@ -98,8 +128,9 @@ impl Records {
     pub fn note_disk_caught_up(&mut self) {
         for record in &mut self.all {
             record.on_disk.append(&mut record.in_memory);
+            record.conflict.is_on_disk = record.conflict.is_known;
             record.climb.iter_mut().for_each(|climb| climb.owed_on_disk = climb.owed);
-            if let Presence::Gone(Cause::Buried { is_final }) = &mut record.presence {
+            if let Presence::Gone { is_final, .. } = &mut record.presence {
                 *is_final = true;
             }
         }
@@ -107,64 +138,28 @@ impl Records {
 
     /// The node has lost all that was not on its disk.
     pub fn note_crash(&mut self) {
-        for record in &mut self.all {
+        for record in self.all.iter_mut().chain(&mut self.abandonments) {
             record.in_memory.clear();
+            record.conflict.is_known &= record.conflict.is_on_disk;
             (record.last_state, record.owed_event) = (None, None);
             if let Some(climb) = &mut record.climb {
                 (climb.owed, climb.last_shown) = (climb.owed_on_disk, None);
             }
-            if let Presence::InDoubt | Presence::Gone(Cause::Buried { is_final: false }) =
-                record.presence
-            {
-                record.presence = Presence::Unknown;
+            record.is_vague |= std::mem::take(&mut record.has_repeat_in_doubt);
+            if let Presence::InDoubt | Presence::Gone { is_final: false, .. } = record.presence {
+                (record.presence, record.is_vague) = (Presence::Unknown, true);
             }
         }
+    }
+
+    /// The disk of saved packages was emptied.
+    pub fn note_wipe(&mut self) {
+        self.all.iter_mut().for_each(|record| record.presence = Presence::gone(Cause::Wiped));
+        self.abandonments.clear();
     }
 
     /// These transactions are on their way to the pool, and not as the rungs of a ladder.
     pub fn note_foreign<'a>(&mut self, txs: impl Iterator<Item = &'a Tx> + Clone) {
-        for record in self.live_mut() {
-            let is_sent = |child: &Tx| txs.clone().any(|tx| tx.txid() == child.txid());
-            let rung = record.rungs.iter().rposition(|rung| is_sent(rung.child()));
-            if let Some(climb) = &mut record.climb {
-                climb.highest_foreign = climb.highest_foreign.max(rung);
-            }
-        }
-    }
-}
-
-impl Record {
-    /// Judges it against a new tip. The node has seen what was in the blocks that it undid.
-    pub fn follow(&mut self, moved: &Move, catalog: &Catalog, ledger: &Ledger) {
-        self.judge(catalog, ledger);
-        let unconfirmed = self.rungs.iter().flat_map(|rung| &rung.unconfirmed).map(Tx::txid);
-        self.in_memory.extend(unconfirmed.filter(|txid| moved.undone.contains(txid)));
-        // A rung that has made a block is high enough, should that block be undone.
-        let is_confirmed = |rung: &Rung| matches!(rung.fate, Fate::Confirmed { .. });
-        if let (Some(climb), Some(index)) =
-            (&mut self.climb, self.rungs.iter().position(is_confirmed))
-        {
-            (climb.owed, climb.owed_on_disk) =
-                (climb.owed.min(index), climb.owed_on_disk.min(index));
-        }
-    }
-
-    pub fn hear(&mut self, event: &Event) {
-        let Some(index) = self.rungs.iter().position(|rung| rung.is_named(&event.txids)) else {
-            return;
-        };
-        self.events.push(event.kind.as_str());
-        if let (Some(climb), EventKind::Climbed { .. }) = (&mut self.climb, &event.kind) {
-            climb.highest = climb.highest.max(index);
-        }
-    }
-
-    fn end(&mut self, outcome: Presence) {
-        if self.presence == Presence::Saved && matches!(outcome, Presence::Gone(_)) {
-            self.owed_event = self.last_state.map(|_| "ended");
-        }
-        if self.presence != Presence::InDoubt || outcome != Presence::Unknown {
-            self.presence = outcome;
-        }
+        self.all.iter_mut().for_each(|record| record.note_foreign(txs.clone()));
     }
 }

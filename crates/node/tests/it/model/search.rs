@@ -41,14 +41,14 @@ pub fn search<T: Trial>(default_steps: u64) {
     }
     let wanted_steps = variable("FERRO_STEPS").unwrap_or(default_steps);
     let first_seed = variable("FERRO_FIRST_SEED").unwrap_or(0);
-    let (seeds, steps, start) = (AtomicU64::new(first_seed), AtomicU64::new(0), Instant::now());
+    let end_seed = first_seed + wanted_steps.div_ceil(T::STEPS);
+    let (seeds, start) = (AtomicU64::new(first_seed), Instant::now());
     let findings = Mutex::new(BTreeMap::<String, Finding>::new());
     let lengths = Mutex::new(BTreeMap::new());
     let work = || {
-        while steps.load(Relaxed) < wanted_steps {
-            let seed = seeds.fetch_add(1, Relaxed);
+        while let Some(seed) = Some(seeds.fetch_add(1, Relaxed)).filter(|seed| *seed < end_seed) {
             let outcome = run::<T>(seed, &all, false);
-            steps.fetch_add(outcome.steps as u64, Relaxed);
+
             lengths.lock().unwrap().insert(seed, outcome.steps);
             if let Some(Violation { kind, .. }) = outcome.violation {
                 let mut findings = findings.lock().unwrap();
@@ -68,11 +68,10 @@ pub fn search<T: Trial>(default_steps: u64) {
     std::thread::scope(|scope| (0..threads).for_each(|_| _ = scope.spawn(work)));
 
     let (findings, lengths) = (findings.into_inner().unwrap(), lengths.into_inner().unwrap());
-    let (steps, seeds, seconds) =
-        (steps.into_inner(), seeds.into_inner(), start.elapsed().as_secs());
+    let (steps, seconds) = (lengths.values().sum::<usize>(), start.elapsed().as_secs());
     let failed: u64 = findings.values().map(|finding| finding.count).sum();
     findings.iter().for_each(|(kind, it)| println!("{}\n", explain::<T>(it.shortest.1, kind)));
-    println!("{steps} steps, seeds {first_seed}..{seeds}, {seconds} s on {threads} threads");
+    println!("{steps} steps, seeds {first_seed}..{end_seed}, {seconds} s on {threads} threads");
     println!("{failed} histories broke a promise");
     for (kind, Finding { count, first_seed, .. }) in &findings {
         let steps: usize = lengths.range(..=first_seed).map(|(_, steps)| steps).sum();

@@ -26,6 +26,11 @@ pub struct Setup {
     pub restoration: bool,
     /// How many blocks a confirmed or conflicted record is kept for.
     pub keep_blocks: u32,
+    pub quota_bytes: u64,
+    /// Whether calls carry a gateway's stamps, which are out of order.
+    pub is_stamped: bool,
+    /// Whether the slow pass over waiting records runs. It hides missed wake-ups.
+    pub has_patrol: bool,
     /// The longest that a write takes.
     pub write_ms: u64,
     /// The chance that a transaction with no unconfirmed parent has version 3.
@@ -62,7 +67,10 @@ impl Setup {
             pool_vbytes: pick(rng, &[1_500, 3_000, 6_000, 1_000_000]),
             cluster_txs: pick(rng, &[3, 5, 8, 64]),
             restoration: rng.random_bool(0.3),
-            keep_blocks: 144,
+            keep_blocks: pick(rng, &[24, 30, 50, 144]),
+            quota_bytes: pick(rng, &[4_000, 12_000, 1 << 30, 1 << 30, 1 << 30]),
+            is_stamped: rng.random_bool(0.3),
+            has_patrol: rng.random_bool(0.2),
             write_ms: pick(rng, &[0, 5, 300]),
             version_3: pick(rng, &[0.0, 0.3, 0.8]),
             large_txs: pick(rng, &[0.0, 0.1, 0.5, 0.9]),
@@ -85,6 +93,9 @@ impl Setup {
         let mut all = rig::network(1, self.subject(), self.block_vbytes, false);
         let subject = &mut all[self.subject()];
         subject.chain.keep_blocks = self.is_pruned.then_some(24);
+        subject.saved.keep_blocks = self.keep_blocks;
+        subject.saved.quota_bytes = self.quota_bytes;
+        subject.saved.rechecks_per_s = if self.has_patrol { 4 } else { 0 };
         subject.pool.max_vbytes = self.pool_vbytes;
         subject.pool.cluster_txs = self.cluster_txs;
         subject.pool.cluster_vbytes = (self.pool_vbytes / 2).clamp(1_500, 101_000) as u32;
@@ -103,6 +114,7 @@ impl fmt::Display for Setup {
         };
         write!(f, "A {role}. Blocks of {block_vbytes} vB, a pool of {pool_vbytes} vB, ")?;
         write!(f, "clusters of {cluster_txs}, records kept for {keep_blocks} blocks, ")?;
+        write!(f, "a quota of {} bytes, ", self.quota_bytes)?;
         write!(f, "the pool's own restoration {}.", if *restoration { "on" } else { "off" })
     }
 }

@@ -6,43 +6,38 @@
 
 use ferro_chain::{OutPoint, Tx};
 
-use super::catalog::Catalog;
-use super::record::{Record, Rung};
+use super::catalog::{Catalog, conflict};
+use super::record::{Fate, Record, Rung};
 
-/// `Some(true)` if `later` must end `earlier`, and `Some(false)` if it must not. `None` if that
-/// depends on whether saved ancestors, or the descendants of what is double-spent, are counted.
+/// `Some(true)` if `later` must end `earlier`, and `Some(false)` if it must not. `None` if the node
+/// may be unable to tell, because the chain has spent or lost some of their coins, or has moved.
 pub fn ends(later: &Record, earlier: &Record, catalog: &Catalog) -> Option<bool> {
-    let readings = [(false, false), (false, true), (true, false), (true, true)];
-    let verdicts = readings.map(|(with_ancestors, with_descendants)| {
-        let txs = |rung: &Rung| if with_ancestors { rung.package() } else { rung.members.clone() };
-        let new = &later.rungs.last().expect("there is a rung").members;
-        let is_double_spent =
-            |rung: &Rung| txs(rung).iter().any(|old| new.iter().any(|tx| conflict(tx, old)));
-        earlier.rungs.iter().all(is_double_spent)
-            && outbids(new, &txs(&earlier.rungs[0]), with_descendants, catalog)
-    });
-    verdicts.iter().all(|verdict| *verdict == verdicts[0]).then_some(verdicts[0])
-}
-
-fn outbids(new: &[Tx], old: &[Tx], with_descendants: bool, catalog: &Catalog) -> bool {
-    let is_in = |txs: &[Tx], coin: &OutPoint| txs.iter().any(|tx| tx.txid() == coin.txid);
-    let fresh = || new.iter().filter(|tx| old.iter().all(|it| it.txid() != tx.txid()));
-    let mut outside = fresh().flat_map(Tx::outpoints).filter(|coin| !is_in(new, coin));
-    let mut old = old.to_vec();
-    catalog.sort_parents_first(&mut old);
-    let mut victims: Vec<Tx> = Vec::new();
-    for tx in &old {
-        let descends = with_descendants && tx.outpoints().any(|coin| is_in(&victims, &coin));
-        if descends || new.iter().any(|rival| conflict(rival, tx)) {
-            victims.push(tx.clone());
-        }
+    let (dearest, cheapest) = (later.rungs.last().expect("there is a rung"), &earlier.rungs[0]);
+    let is_double_spent_by =
+        |rung: &Rung, txs: &[&Tx]| catalog.has_conflict_in_family(&rung.members, txs);
+    let members: Vec<&Tx> = dearest.members.iter().collect();
+    if !earlier.rungs.iter().all(|rung| is_double_spent_by(rung, &members)) {
+        return Some(false);
     }
-    let fee_sat = |tx: &Tx| catalog.fee_sat(tx);
-    outside.all(|coin| old.iter().flat_map(Tx::outpoints).any(|spent| spent == coin))
-        && fresh().map(fee_sat).sum::<u64>() > victims.iter().map(fee_sat).sum()
-}
-
-/// Whether two different transactions spend one coin.
-pub fn conflict(one: &Tx, other: &Tx) -> bool {
-    one.txid() != other.txid() && one.outpoints().any(|coin| other.outpoints().any(|it| it == coin))
+    if [later, earlier].iter().any(|it| it.met_new_tip || it.has_lost_ancestor()) {
+        return None;
+    }
+    let has = |txs: &[Tx], tx: &Tx| txs.iter().any(|it| it.txid() == tx.txid());
+    let is_new = |tx: &&Tx| {
+        has(&dearest.unconfirmed, tx) && !earlier.rungs.iter().any(|it| has(&it.unconfirmed, tx))
+    };
+    let new: Vec<&Tx> = members.into_iter().filter(is_new).collect();
+    let is_victim = |old: &&Tx| new.iter().any(|tx| conflict(tx, old));
+    let is_covered = |coin: OutPoint| {
+        dearest.members.iter().any(|tx| tx.txid() == coin.txid)
+            || cheapest.members.iter().flat_map(Tx::outpoints).any(|spent| spent == coin)
+    };
+    let new_sat: u64 = new.iter().map(|tx| catalog.fee_sat(tx)).sum();
+    let victims = cheapest.unconfirmed.iter().filter(is_victim);
+    let holds = earlier.rungs.iter().all(|rung| rung.unconfirmed.iter().any(|tx| is_victim(&tx)))
+        && new.iter().flat_map(|tx| tx.outpoints()).all(is_covered)
+        && new_sat > victims.map(|tx| catalog.fee_sat(tx)).sum();
+    let is_open = [dearest, cheapest].iter().all(|rung| rung.fate == Fate::Open)
+        && [later, earlier].iter().all(|record| record.fate() == Fate::Open);
+    (is_open || !holds).then_some(holds)
 }

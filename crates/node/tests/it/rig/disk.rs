@@ -54,7 +54,7 @@ impl SavedDisk {
         let result = match health {
             Health::Sound => {
                 self.in_doubt = None;
-                self.apply(write);
+                self.records.apply(write.changes);
                 Ok(())
             }
             Health::InDoubt if self.in_doubt.is_none() => {
@@ -72,16 +72,16 @@ impl SavedDisk {
         let queued = std::mem::take(&mut self.queue).into_iter().take(survivors);
         let in_doubt = self.in_doubt.take().filter(|_| queued.len() == 0);
         for write in in_doubt.into_iter().chain(queued.map(|(_, write)| write)) {
-            self.apply(write);
+            self.records.apply(write.changes);
         }
     }
 
-    /// What a starting node is given.
-    pub fn contents(&self) -> Arc<MemorySaved> {
-        self.records.clone()
+    pub fn wipe(&mut self) {
+        self.records = Arc::default();
     }
 
-    fn apply(&mut self, write: Write) {
-        self.records.apply(write.changes);
+    /// What a starting node is given.
+    pub fn reader(&self) -> Arc<MemorySaved> {
+        self.records.clone()
     }
 }

@@ -92,7 +92,7 @@ impl Rig {
         seed[..8].copy_from_slice(&self.next_serial().to_le_bytes());
         let (clock, host) = (self.clock(), &mut self.hosts[index]);
         let disk =
-            Disk { chain: host.chain.clone(), saved: host.saved.contents(), contacts: Vec::new() };
+            Disk { chain: host.chain.clone(), saved: host.saved.reader(), contacts: Vec::new() };
         let node = Node::new(host.settings.clone(), disk, seed, clock).expect("a sound disk");
         host.node = Some(Box::new(node));
         self.carry_out(index);
@@ -207,7 +207,7 @@ impl Rig {
         }
     }
 
-    fn node_mut(&mut self, host: usize) -> &mut Node {
+    pub fn node_mut(&mut self, host: usize) -> &mut Node {
         self.hosts[host].node.as_mut().expect("the node is running")
     }
 

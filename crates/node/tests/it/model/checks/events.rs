@@ -1,8 +1,10 @@
 //! Every change of a record's state is told to those who listen.
 
+use ferro_chain::Tx;
 use ferro_node::PackageState::{Confirmed, Conflicted, Pooled, Waiting};
 
 use super::Violation;
+use crate::model::catalog::conflict;
 use crate::model::history::History;
 use crate::model::record::{Presence, Record};
 
@@ -19,6 +21,14 @@ impl History {
             }
         }
         Ok(())
+    }
+
+    /// Whether the pool has changed just once, to take a transaction that double-spends the record.
+    fn has_met_rival(&self, record: &Record) -> bool {
+        let [before, after] = &self.span.pools[..] else { return false };
+        let was_pooled = |tx: &&Tx| before.txs.iter().any(|it| it.txid() == tx.txid());
+        let mut pooled = record.rungs.iter().flat_map(|rung| &rung.unconfirmed).filter(was_pooled);
+        pooled.any(|tx| after.txs.iter().any(|rival| conflict(tx, rival)))
     }
 
     /// One event from each list must have been sent since the last check.
@@ -38,8 +48,9 @@ impl History {
             (_, Conflicted) => [&["conflicted"], &[]],
             (Confirmed | Conflicted, Pooled) => [&["revived"], &[]],
             (Confirmed | Conflicted, Waiting) => [&["revived"], &["waiting", "displaced"]],
+            (_, Waiting) if self.has_met_rival(record) => [&["displaced by"], &[]],
             (_, Waiting) => [&["displaced", "waiting"], &[]],
-            (_, Pooled) => [&["restored", "climbed"], &[]],
+            (_, Pooled) => [&["restored", "climbed", "revived"], &[]],
         }
     }
 }

@@ -4,8 +4,9 @@ use ferro_chain::Tx;
 use ferro_pool::Pool;
 
 use super::Violation;
+use super::what_if::pays_at_least;
 use crate::model::history::History;
-use crate::model::record::{Climb, Fate, Presence, Record};
+use crate::model::record::{Climb, Fate, Presence, Record, Rung};
 
 /// A ladder is on its dearest acceptable rung from this many blocks before its deadline.
 const LAST_BLOCKS: u32 = 2;
@@ -40,19 +41,20 @@ impl History {
         if ladder.rungs.iter().map(|rung| rung.child()).filter(is_paid).count() > 1 {
             return Err(self.violation("a ladder pays twice", ladder, "two rungs are in"));
         }
-        let Some(shown) = ladder.shown(pool) else { return Ok(()) };
-        let child = ladder.rungs[shown].child().txid();
+        let pooled = ladder.shown(pool);
+        let sent = self.goes_to_builders(ladder, climb.listed).then_some(climb.listed);
+        let Some(shown) = pooled.max(sent) else { return Ok(()) };
         let (least, kind) = if self.ledger.height() + LAST_BLOCKS >= climb.deadline_height {
             (shown + 1, "a ladder is not on its dearest acceptable rung at its deadline")
-        } else if !self.setup.is_relay && template.iter().all(|tx| tx.txid() != child) {
-            (shown + 1, "a ladder stays on a rung that is out of the template")
+        } else if !self.makes_next_block(&ladder.rungs[shown], template) {
+            (shown + 1, "a ladder stays on a rung that would not make the next block")
         } else if shown < climb.owed {
             (climb.owed, "a ladder is below a rung that it had reached, or that a block called for")
         } else {
             return Ok(());
         };
         for (index, rung) in ladder.rungs.iter().enumerate().skip(least) {
-            if ladder.can_offer(rung) && self.is_acceptable(rung.package()) {
+            if ladder.can_offer(rung) && self.test(&rung.package()).is_ok() {
                 let detail = format!("it shows rung {shown}, and rung {index} is acceptable");
                 return Err(self.violation(kind, ladder, &detail));
             }
@@ -60,23 +62,36 @@ impl History {
         Ok(())
     }
 
+    /// A builder goes by its real template. A relay goes by the going price.
+    fn makes_next_block(&mut self, rung: &Rung, template: &[Tx]) -> bool {
+        if !self.setup.is_relay {
+            return template.iter().any(|tx| tx.txid() == rung.child().txid());
+        }
+        let price = self.node().going_price();
+        self.verdicts(&rung.package()).iter().flatten().any(|it| pays_at_least(&it.accepted, price))
+    }
+
     /// Checks that no ladder has passed a rung that would have done.
     pub(super) fn check_overpayment(&mut self) -> Result<(), Violation> {
         let span = &self.span;
         // Between two tips, the model cannot tell what an earlier pool would have taken.
         let tips = span.connected + span.disconnected;
-        let is_clear = !self.setup.is_relay && (tips == 0 || tips == 1 && span.actions == 1);
+        let is_clear = tips == 0 || tips == 1 && span.actions == 1;
         for at in 0..self.records.all.len() {
             let ladder = &self.records.all[at];
             let Some(mut climb) = ladder.climb.filter(|_| !ladder.is_gone()) else { continue };
             climb.allowed = climb.allowed.saturating_add(span.connected as usize);
             climb.allowed = climb.allowed.max(climb.highest_foreign.unwrap_or(0));
             let sufficed = |index: &usize| self.always_sufficed(ladder, *index);
-            if is_clear && let Some(index) = (climb.allowed..climb.highest).find(sufficed) {
+            if is_clear
+                && !climb.is_start_unknown
+                && let Some(index) = (climb.allowed..climb.highest).find(sufficed)
+            {
                 let detail = format!("it showed rung {}, where {index} would do", climb.highest);
                 return Err(self.violation("a ladder overpays", ladder, &detail));
             }
             climb.allowed = climb.allowed.max(climb.highest);
+            climb.is_start_unknown &= !ladder.is_certain() || ladder.is_vague;
             self.records.all[at].climb = Some(climb);
         }
         Ok(())

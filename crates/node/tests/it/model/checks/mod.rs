@@ -1,8 +1,9 @@
 //! What must be true whenever the node has come to rest.
 
-mod circumstances;
 mod events;
 mod ladders;
+mod listing;
+mod replies;
 mod restoration;
 mod statuses;
 mod what_if;
@@ -10,11 +11,11 @@ mod what_if;
 use std::time::Duration;
 
 use ferro_chain::{ChainView, Tx};
-use ferro_node::{Call, Reply};
-use ferro_pool::{Accepted, Refusal};
+use ferro_pool::{BidAccepted, Refusal};
+use ferro_relay::Moment;
 use rand::Rng;
 
-use super::history::{History, Span};
+use super::history::{History, Snapshot, Span};
 use super::record::Record;
 
 /// "As soon as" in the specification is taken to mean this soon.
@@ -36,22 +37,26 @@ impl History {
     /// Lets the node come to rest, and checks everything.
     pub fn check(&mut self) -> Result<(), Violation> {
         self.come_to_rest()?;
+        self.span.violation.take().map_or(Ok(()), Err)?;
         self.records.bury(self.ledger.height(), self.setup.keep_blocks);
+        self.check_listing()?;
         self.raise_ladders();
-        let is_asked = self.rng.random_bool(self.setup.questions) || self.span.has_crashed;
-        let verdict = self.check_restoration().and_then(|()| self.check_ladders());
-        if let Err(violation) = verdict {
-            // A record that is missing explains the rest.
-            self.check_statuses()?;
-            return Err(self.late_or_never(violation));
-        }
+        self.check_nothing_is_due().map_err(|violation| self.late_or_never(violation))?;
         self.check_overpayment()?;
-        self.check_events().or_else(|violation| self.check_statuses().and(Err(violation)))?;
-        if is_asked {
+        self.check_events()?;
+        if self.rng.random_bool(self.setup.questions) {
             self.check_statuses()?;
+        }
+        if self.span.wants_backup {
+            self.back_up();
         }
         self.start_span();
         Ok(())
+    }
+
+    fn check_nothing_is_due(&mut self) -> Result<(), Violation> {
+        self.check_restoration()?;
+        self.check_ladders()
     }
 
     fn come_to_rest(&mut self) -> Result<(), Violation> {
@@ -80,6 +85,12 @@ impl History {
             self.run_until(EVENTUALLY, |it| !is_busy(it));
             self.run_for(PROMPTLY);
         }
+        // Each change can make another due, and that has its own two seconds.
+        let limit = self.rig.now + EVENTUALLY;
+        while self.span.changed_at + PROMPTLY > self.rig.now {
+            assert!(self.rig.now < limit, "the pool never comes to rest");
+            self.run_for(self.span.changed_at + PROMPTLY - self.rig.now);
+        }
         self.run_for(Duration::ZERO);
         match self.unanswered.keys().next() {
             Some(id) => {
@@ -92,7 +103,7 @@ impl History {
     /// Tells a wake-up that was missed, and made up for by a slow pass, from one that never comes.
     fn late_or_never(&mut self, violation: Violation) -> Violation {
         self.run_for(EVENTUALLY);
-        let is_late = self.check_restoration().and_then(|()| self.check_ladders()).is_ok();
+        let is_late = self.check_listing().is_ok() && self.check_nothing_is_due().is_ok();
         let kind = format!("{}{}", violation.kind, if is_late { ", for a while" } else { "" });
         Violation { kind, ..violation }
     }
@@ -101,32 +112,41 @@ impl History {
         let pool = self.rig.node(self.setup.subject()).pool();
         for record in &mut self.records.all {
             record.events.clear();
-            record.owed_event = None;
+            (record.owed_event, record.met_new_tip) = (None, false);
         }
         for record in self.records.live_mut() {
             record.note_rest(pool);
         }
-        self.span = Span { pools: vec![(pool.all_txs(), pool.floor())], ..Span::default() };
-        let is_idle = self.rig.hosts[self.setup.subject()].saved.is_idle();
-        let has_recovered =
-            |since| since == Default::default() || since + DISK_RECOVERY <= self.rig.now;
-        if is_idle && self.disk_sound_since.is_some_and(has_recovered) {
+        self.span = Span { pools: vec![Snapshot::of(self.node())], ..Span::default() };
+        if self.has_disk_recovered() && self.rig.hosts[self.setup.subject()].saved.is_idle() {
             self.records.note_disk_caught_up();
         }
         self.tell_pool();
     }
 
-    /// What the node's pool would say to a package now.
-    fn test(&mut self, txs: Vec<Tx>) -> Result<Accepted, Refusal> {
-        match self.rig.ask(self.setup.subject(), Call::Test { txs, max_feerate: None }) {
-            Reply::Judged(verdict) => verdict,
-            other => panic!("a dry run was answered with {other:?}"),
-        }
+    fn has_disk_recovered(&self) -> bool {
+        let is_long_ago = |since| since == Moment::START || since + DISK_RECOVERY <= self.rig.now;
+        self.disk_sound_since.is_some_and(is_long_ago)
+    }
+
+    /// What the node's pool would say to a package now, at worst. The model does not follow which
+    /// of its valid witnesses the node has kept, and a lighter one is not always the easier.
+    fn test(&mut self, txs: &[Tx]) -> Result<BidAccepted, Refusal> {
+        let mut verdicts = self.verdicts(txs).into_iter().collect::<Result<Vec<_>, _>>()?;
+        verdicts.sort_by_key(|verdict| verdict.kept_out.is_some());
+        Ok(verdicts.pop().expect("there is a verdict"))
+    }
+
+    /// What it would say with the heaviest witnesses, and with the lightest. Asking wakes nothing.
+    fn verdicts(&mut self, txs: &[Tx]) -> Vec<Result<BidAccepted, Refusal>> {
+        let light: Vec<Tx> = txs.iter().map(|tx| self.catalog.with_light_witness(tx)).collect();
+        let node = self.rig.node_mut(self.setup.subject());
+        let variants = [txs, &light].into_iter().take(if light == txs { 1 } else { 2 });
+        variants.map(|txs| node.dry_run(txs)).collect()
     }
 
     fn violation(&self, kind: impl Into<String>, record: &Record, detail: &str) -> Violation {
         let detail = format!("{}: {detail}", record.describe(&self.catalog));
-        let circumstance = self.circumstance(record).map(|it| format!(" ({it})"));
-        Violation { kind: kind.into() + &circumstance.unwrap_or_default(), detail }
+        Violation { kind: kind.into(), detail }
     }
 }

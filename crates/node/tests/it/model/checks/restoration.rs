@@ -1,7 +1,7 @@
 //! Promise 6: every open record that the pool would accept is in it.
 
 use ferro_chain::Tx;
-use ferro_pool::Reason;
+use ferro_pool::{BidAccepted, Reason};
 
 use super::Violation;
 use crate::model::history::History;
@@ -16,6 +16,10 @@ impl History {
         };
         let waiting: Vec<Record> = self.records.live().filter(is_waiting).cloned().collect();
         for record in &waiting {
+            // A rung that only this pool's floor keeps out is shown all the same, to the builders.
+            if record.climb.is_some_and(|climb| self.goes_to_builders(record, climb.listed)) {
+                continue;
+            }
             for rung in record.rungs.iter().filter(|rung| record.can_offer(rung)) {
                 self.check_rung_is_refused(record, rung)?;
             }
@@ -24,26 +28,38 @@ impl History {
     }
 
     fn check_rung_is_refused(&mut self, record: &Record, rung: &Rung) -> Result<(), Violation> {
-        match self.test(rung.package()) {
-            Ok(accepted) if accepted.has_added() => {
-                let kind = match record.climb {
-                    Some(_) => "a ladder shows no rung, though one is acceptable",
-                    None => "an acceptable record is not pooled",
-                };
-                Err(self.violation(kind, record, &self.catalog.names(&rung.unconfirmed)))
+        let kind = match self.test(&rung.package()) {
+            Err(refusal) if is_about_shape(refusal.reason) => {
+                return self.check_pieces(record, rung);
             }
-            Err(refusal) if is_about_shape(refusal.reason) => self.check_pieces(record, rung),
-            _ => Ok(()),
-        }
+            Err(_) => return Ok(()),
+            Ok(_) if record.climb.is_some() => "a ladder shows no rung, though one is acceptable",
+            Ok(BidAccepted { accepted, kept_out: None }) if accepted.has_added() => {
+                "an acceptable record is not pooled"
+            }
+            Ok(_) => return Ok(()),
+        };
+        Err(self.violation(kind, record, &self.catalog.names(&rung.unconfirmed)))
+    }
+
+    /// Whether the pool refuses a rung for its floor alone, although it beats the going price.
+    pub(super) fn goes_to_builders(&mut self, record: &Record, index: usize) -> bool {
+        let rung = &record.rungs[index];
+        rung.fate == Fate::Open
+            && self.verdicts(&rung.package()).iter().flatten().any(|it| it.kept_out.is_some())
     }
 
     /// No pool takes some records whole: one member evicts another, say, or a reorganization has put
     /// a version 2 ancestor above a version 3 child. They can only confirm piece by piece.
     fn check_pieces(&mut self, record: &Record, rung: &Rung) -> Result<(), Violation> {
+        if record.climb.is_some_and(|climb| record.rungs[climb.listed].child() != rung.child()) {
+            return Ok(());
+        }
         for tx in rung.unconfirmed.iter().filter(|tx| record.climb.is_none() || *tx != rung.child())
         {
             let piece = self.catalog.unconfirmed_family(std::slice::from_ref(tx), &self.ledger);
-            if self.is_acceptable(piece.clone()) && self.is_misshapen(&rung.package()) {
+            let mut open = record.rungs.iter().filter(|rung| rung.fate == Fate::Open);
+            if self.would_be_pooled(&piece) && open.all(|rung| self.is_misshapen(&rung.package())) {
                 let kind = "a record that cannot be pooled whole is stuck";
                 let detail = format!("{} is acceptable", self.catalog.names(&piece));
                 return Err(self.violation(kind, record, &detail));
@@ -53,13 +69,14 @@ impl History {
     }
 
     /// Whether the pool lacks some of a package, and would take it.
-    pub(super) fn is_acceptable(&mut self, txs: Vec<Tx>) -> bool {
-        self.test(txs).is_ok_and(|accepted| accepted.has_added())
+    fn would_be_pooled(&mut self, txs: &[Tx]) -> bool {
+        self.test(txs).is_ok_and(|it| it.kept_out.is_none() && it.accepted.has_added())
     }
 
     /// Whether even an empty pool would refuse it for its shape.
     fn is_misshapen(&self, txs: &[Tx]) -> bool {
-        let verdict = self.pool_of(&[]).test(txs, self.node().chain(), Default::default());
+        let txs: Vec<Tx> = txs.iter().map(|tx| self.catalog.with_light_witness(tx)).collect();
+        let verdict = self.pool_of(&[]).test(&txs, self.node().chain(), Default::default());
         verdict.is_err_and(|refusal| is_about_shape(refusal.reason))
     }
 }

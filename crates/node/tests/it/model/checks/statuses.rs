@@ -1,76 +1,65 @@
-//! The node has exactly the records that the model has, each in the state that the model gives it.
+//! `getpackagestatus` describes the latest record that holds a txid, and describes it truly.
 
-use ferro_chain::Tx;
+use ferro_chain::Txid;
 use ferro_node::{Call, PackageState, PackageStatus, Reply};
+use rand::seq::IndexedRandom;
 
 use super::Violation;
 use crate::model::history::History;
-use crate::model::record::{Cause, Fate, Presence, Record};
+use crate::model::record::{Fate, Presence, Record};
+
+/// How many statuses are asked for at a time.
+const QUESTIONS: usize = 4;
 
 impl History {
     pub(super) fn check_statuses(&mut self) -> Result<(), Violation> {
-        for at in 0..self.records.all.len() {
-            let record = &self.records.all[at];
-            // A status is about the newest record that holds a txid, so only a txid that no other
-            // record holds can tell whether this one exists.
-            let others = usize::from(!record.is_gone());
-            let is_own =
-                |tx: &&Tx| self.records.live().filter(|it| it.holds(&tx.txid())).count() == others;
-            let Some(txid) = record.members().find(is_own).map(Tx::txid) else { continue };
-            let Reply::PackageStatus(status) =
-                self.rig.ask(self.setup.subject(), Call::PackageStatus(txid))
-            else {
-                panic!("no status")
-            };
-            let record = &self.records.all[at];
-            let status = status.filter(|it| record.rungs.iter().any(|r| r.is_named(&it.txids)));
-            self.records.all[at].presence = self.check_status(record, status.map(|it| *it))?;
+        for _ in 0..QUESTIONS {
+            let Some(record) = self.records.all.choose(&mut self.rng) else { break };
+            let txid = *record.name.txids.choose(&mut self.rng).expect("a record has a member");
+            match self.rig.ask(self.setup.subject(), Call::PackageStatus(txid)) {
+                Reply::PackageStatus(status) => self.check_status(&txid, status.map(|it| *it))?,
+                other => panic!("a status was answered with {other:?}"),
+            }
         }
         Ok(())
     }
 
-    /// Returns what is known of the record's presence from now on.
-    fn check_status(
-        &self,
-        record: &Record,
-        status: Option<PackageStatus>,
-    ) -> Result<Presence, Violation> {
-        let is_shared =
-            || self.records.live().any(|it| record.members().any(|tx| it.holds(&tx.txid())));
-        match (record.presence, status) {
-            (Presence::Saved, None) => {
-                let kind = match record.fate() {
-                    Fate::Open if record.climb.is_some() => "an open ladder is lost",
-                    Fate::Open => "an open record is lost",
-                    _ => "a confirmed or conflicted record ends too soon",
-                };
-                Err(self.violation(kind, record, "the node does not know it"))
+    fn check_status(&self, txid: &Txid, status: Option<PackageStatus>) -> Result<(), Violation> {
+        let holders = || self.records.live().filter(|record| record.holds(txid));
+        if holders().any(|record| !record.is_certain() || record.is_vague) {
+            return Ok(());
+        }
+        let latest =
+            holders().filter(|it| it.presence == Presence::Saved).max_by_key(|it| it.stamp);
+        match (latest, status) {
+            (None, None) => Ok(()),
+            (Some(record), Some(status))
+                if record.rungs.iter().any(|it| it.is_named(&status.txids)) =>
+            {
+                self.check_state(record, Some(status.state))?;
+                self.check_details(record, &status)
             }
-            (Presence::Gone(cause), Some(_)) if !is_shared() => {
-                let kind = format!("a record is there that should be gone ({cause:?})");
-                Err(self.violation(kind, record, "the node knows it"))
+            (_, status) => {
+                let kind = "a status is not about the latest record".into();
+                let asked = self.catalog.get(txid).map(std::slice::from_ref).unwrap_or_default();
+                let latest = latest.map(|record| record.describe(&self.catalog));
+                let detail = format!("{}: {latest:?}, {status:?}", self.catalog.names(asked));
+                Err(Violation { kind, detail })
             }
-            (Presence::Unknown, None) if self.disk_sound_since.is_some() => {
-                Ok(Presence::Gone(Cause::Buried { is_final: false }))
-            }
-            (Presence::Saved | Presence::Unknown, Some(status)) => {
-                self.check_state(record, &status).map(|()| Presence::Saved)
-            }
-            (presence, _) => Ok(presence),
         }
     }
 
-    fn check_state(&self, record: &Record, status: &PackageStatus) -> Result<(), Violation> {
-        let state = record.state(self.node().pool());
+    fn check_details(&self, record: &Record, status: &PackageStatus) -> Result<(), Violation> {
         let confirmations = match record.fate() {
             Fate::Confirmed { height } => self.ledger.height() - height + 1,
             _ => 0,
         };
-        let is_excused = record.has_lost_ancestor() && status.state == PackageState::Waiting;
-        if (status.state, status.confirmations) == (state, confirmations) || is_excused {
+        if status.confirmations == confirmations
+            && !(status.builders.asked && record.is_payment)
+            && status.refusal.is_some() == (status.state == PackageState::Waiting)
+        {
             return Ok(());
         }
-        let kind = format!("a {} record is said to be {}", state.as_str(), status.state.as_str());
-        Err(self.violation(kind, record, &format!("{} confirmations", status.confirmations)))
+        Err(self.violation("a status has a wrong detail", record, &format!("{status:?}")))
     }
 }

@@ -4,46 +4,67 @@ use std::sync::Arc;
 
 use ferro_chain::{AcceptAllVerifier, Tx};
 use ferro_linearize::FeeRate;
-use ferro_pool::{Limits, Pool};
+use ferro_pool::{Accepted, Limits, Pool};
 
-use crate::model::history::History;
+use crate::model::catalog::conflict;
+use crate::model::history::{History, Snapshot};
 use crate::model::record::{Record, Rung};
-use crate::model::supersession::conflict;
 
 impl History {
     /// Whether the rung was acceptable, and would have been in the template, at every moment since
     /// the last check. If so, the ladder had no reason to pass it.
     pub(super) fn always_sufficed(&self, record: &Record, index: usize) -> bool {
         let (pools, rung) = (&self.span.pools, &record.rungs[index]);
-        let is_higher =
-            |tx: &Tx| record.rungs[index + 1..].iter().any(|it| it.child().txid() == tx.txid());
+        let higher = &record.rungs[index + 1..];
+        let is_higher = |tx: &Tx| higher.iter().any(|it| it.child().txid() == tx.txid());
+        let arrivals = self.span.arrivals.iter().filter(|txs| !txs.iter().any(is_higher));
+        let arrivals: Vec<&[Tx]> = arrivals.map(Vec::as_slice).collect();
+        // A peer's package that is refused whole may still get in as one member with its ancestors.
+        let pieces: Vec<&[Tx]> = arrivals.iter().flat_map(|txs| txs.chunks(1)).collect();
         let suffices = |at: usize| {
-            let (txs, floor) = &pools[at];
-            let mut txs: Vec<Tx> = txs.iter().filter(|tx| !is_higher(tx)).cloned().collect();
-            if !self.would_make_block(&txs, *floor, rung) {
-                return false;
-            }
-            // One input can admit several packages. The ladder may have seen the others in the
-            // pool, and also whatever its own new rung then displaced.
-            for tx in pools[at.saturating_sub(1)].0.iter().filter(|tx| !is_higher(tx)) {
-                if txs.iter().all(|it| it.txid() != tx.txid() && !conflict(it, tx)) {
-                    txs.push(tx.clone());
-                }
-            }
-            self.would_make_block(&txs, *floor, rung)
+            let Snapshot { txs, floor, going_price } = &pools[at];
+            let price = if self.setup.is_relay { *going_price } else { *floor };
+            let txs: Vec<Tx> = txs.iter().filter(|tx| !is_higher(tx)).cloned().collect();
+            // One input can change the pool many times. The ladder may have seen it with all that
+            // was there before and after, or with some arrivals in it.
+            let is_displaced = |tx: &&Tx| {
+                !is_higher(tx) && txs.iter().all(|it| it.txid() != tx.txid() && !conflict(it, tx))
+            };
+            let displaced = pools[at.saturating_sub(1)].txs.iter().filter(is_displaced);
+            let crowded: Vec<Tx> = txs.iter().chain(displaced).cloned().collect();
+            // The model's pool cannot start over its cap, as the node's is after a replacement.
+            let vbytes: u64 = txs.iter().map(|tx| u64::from(tx.vsize())).sum();
+            let suffices = |txs, arrivals| self.would_make_block(txs, arrivals, price, rung);
+            vbytes <= self.setup.pool_vbytes
+                && suffices(&crowded, &[])
+                && (0..=arrivals.len()).all(|count| suffices(&txs, &arrivals[..count]))
+                && arrivals.chunks(1).chain(pieces.chunks(1)).all(|arrival| suffices(&txs, arrival))
         };
         record.can_offer(rung) && (0..pools.len()).all(suffices)
     }
 
-    fn would_make_block(&self, pooled: &[Tx], floor: FeeRate, rung: &Rung) -> bool {
+    fn would_make_block(
+        &self,
+        pooled: &[Tx],
+        arrivals: &[&[Tx]],
+        price: FeeRate,
+        rung: &Rung,
+    ) -> bool {
         let (mut pool, chain) = (self.pool_of(pooled), self.node().chain());
+        for txs in arrivals {
+            // The node may add the ancestors that it has saved, or leave out what it has pooled.
+            let mut family = self.catalog.unconfirmed_family(txs, &self.ledger);
+            if pool.submit(txs, chain, Default::default()).is_err() {
+                family.retain(|tx| !pool.contains(&tx.txid()));
+                _ = pool.submit(&family, chain, Default::default());
+            }
+        }
         let Ok(accepted) = pool.submit(&rung.package(), chain, Default::default()) else {
             return false;
         };
-        let mut feerates = accepted.members.iter().flat_map(|member| member.chunk_feerate);
-        let template = pool.template(chain.params().template_vbytes());
-        feerates.all(|feerate| feerate.cmp_rate(floor).is_ge())
-            && template.txs.iter().any(|tx| tx.txid() == rung.child().txid())
+        let template = pool.template(chain.params().template_vbytes()).txs;
+        let is_in_template = template.iter().any(|tx| tx.txid() == rung.child().txid());
+        pays_at_least(&accepted, price) && (is_in_template || self.setup.is_relay)
     }
 
     /// A pool like the node's that holds what is still valid of `txs`. They enter as if from an
@@ -57,4 +78,9 @@ impl History {
         pool.apply_tip_change(&[&txs], &[], self.node().chain(), 0);
         pool
     }
+}
+
+/// Whether every chunk that holds a member of the package has at least this feerate.
+pub(super) fn pays_at_least(accepted: &Accepted, price: FeeRate) -> bool {
+    accepted.members.iter().flat_map(|it| it.chunk_feerate).all(|it| it.cmp_rate(price).is_ge())
 }

@@ -1,0 +1,184 @@
+//! The calls that change what is saved, and what the model makes of their replies.
+
+use std::time::Duration;
+
+use ferro_chain::Tx;
+use ferro_node::{Call, CallId, Import, LadderSubmission, LadderVerdict, Reply, Stamp, Submission};
+use ferro_pool::{Accepted, Refusal};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use super::history::History;
+use super::ledger::Move;
+use super::record::{Cause, Presence, Record};
+
+/// How long `sendrawtransaction` remembers what it refused for its fee.
+const PAIRING: Duration = Duration::from_secs(600);
+/// How far the gateways' clocks are from the node's.
+const SKEW_US: u64 = 5_000_000;
+
+/// A call that has had no reply yet.
+pub struct Request {
+    pub record: Record,
+    /// The transaction, if the call is `sendrawtransaction`.
+    pub payment: Option<Tx>,
+}
+
+/// A record as `listpackages` gave it, and as the model had it then.
+pub struct Backup {
+    pub bytes: Vec<u8>,
+    pub record: Record,
+    /// How many blocks the node had connected by then.
+    pub blocks: usize,
+}
+
+impl History {
+    pub fn submit(&mut self, txs: Vec<Tx>, is_payment: bool) {
+        let members = [self.paired_parents(&txs), txs.clone()].concat();
+        let payment = is_payment.then(|| txs[0].clone());
+        let record = Record::package(members.clone(), is_payment && members.len() == 1);
+        let call = Call::Submit(Submission { txs, max_feerate: None, by_courier: !is_payment });
+        self.save(call, record, payment);
+    }
+
+    pub fn submit_ladder(&mut self, parents: Vec<Tx>, children: Vec<Tx>) {
+        let blocks = if self.rng.random() { self.rng.random_range(1..10) } else { 1_000 };
+        let deadline_height = self.ledger.height() + blocks;
+        let paired = self.paired_parents(&[&parents[..], &children].concat());
+        let record =
+            Record::ladder(&[paired, parents.clone()].concat(), &children, deadline_height);
+        let call = Call::Ladder(LadderSubmission { parents, children, deadline_height });
+        self.save(call, record, None);
+    }
+
+    pub fn abandon(&mut self, tx: &Tx) {
+        self.save(Call::Abandon(tx.txid()), Record::abandonment(tx), None);
+    }
+
+    /// Imports something that the node listed earlier, however stale it is by now.
+    pub fn import(&mut self) {
+        let Some(backup) = self.backups.choose(&mut self.rng) else { return };
+        let import = Import::decode(&backup.bytes).expect("the node listed it");
+        let mut record = backup.record.as_imported();
+        if let Some(climb) = &mut record.climb {
+            climb.allowed = climb.allowed.saturating_add(self.blocks_connected - backup.blocks);
+        }
+        record.follow(&Move::default(), &self.catalog, &self.ledger);
+        self.send(Call::Import(Box::new(import)), Request { record, payment: None });
+    }
+
+    /// The unconfirmed ancestors of `txs` that `sendrawtransaction` has lately refused for fee.
+    fn paired_parents(&self, txs: &[Tx]) -> Vec<Tx> {
+        let (mut family, mut next) = (txs.to_vec(), 0);
+        while let Some(tx) = family.get(next).cloned() {
+            for (parent, at) in
+                tx.outpoints().flat_map(|coin| self.refused_payments.get(&coin.txid))
+            {
+                let is_new = family.iter().all(|it| it.txid() != parent.txid());
+                if is_new && self.rig.now - *at <= PAIRING && !self.ledger.is_confirmed(parent) {
+                    family.push(parent.clone());
+                }
+            }
+            next += 1;
+        }
+        family.split_off(txs.len())
+    }
+
+    fn save(&mut self, mut call: Call, mut record: Record, payment: Option<Tx>) {
+        record.follow(&Move::default(), &self.catalog, &self.ledger);
+        let valid = record.members().filter(|tx| self.catalog.has_valid_witness(tx));
+        let unconfirmed = record.rungs.iter().flat_map(|rung| &rung.unconfirmed);
+        record.on_disk = valid.chain(unconfirmed).map(Tx::txid).collect();
+        if self.setup.is_stamped {
+            let skew_us = self.rng.random_range(0..2 * SKEW_US);
+            record.stamp = self.rig.clock().unix_ms * 1_000 + skew_us - SKEW_US;
+            call = Call::Stamped(Stamp(record.stamp), Box::new(call));
+        }
+        self.send(call, Request { record, payment });
+    }
+
+    fn send(&mut self, call: Call, mut request: Request) {
+        request.record.note_foreign(self.node().pool().all_txs().iter());
+        let record = &request.record;
+        if !record.is_abandonment {
+            // A ladder's own rungs are not foreign to it, but are to any other that has them too.
+            let txs = record.rungs.iter().flat_map(|rung| &rung.unconfirmed);
+            let pending = self.unanswered.values_mut().map(|it| &mut it.record);
+            let others =
+                self.records.all.iter_mut().chain(pending).filter(|it| it.name != record.name);
+            others.for_each(|other| other.note_foreign(txs.clone()));
+        }
+        self.span.calls += 1;
+        let id = self.rig.call(self.setup.subject(), call);
+        self.tell(|it| {
+            let how = if record.is_import { "import " } else { "" };
+            let stamp = match it.setup.is_stamped {
+                true => format!(", stamp {}", record.stamp / 1_000 % 10_000_000),
+                false => String::new(),
+            };
+            format!("  call {}: {how}{}{stamp}", id.0 % 1000, record.describe(&it.catalog))
+        });
+        self.unanswered.insert(id, request);
+        self.observe();
+    }
+
+    /// `reply` is `None` if a crash came first.
+    pub fn take_reply(&mut self, id: CallId, request: Request, reply: Option<Reply>) {
+        self.tell(|_| format!("    reply {}: {}", id.0 % 1000, summary(reply.as_ref())));
+        let Request { mut record, payment } = request;
+        let verdict = reply.as_ref().and_then(verdict);
+        if let (Some(tx), Some(Err(refusal))) = (payment, verdict)
+            && refusal.reason.is_fee()
+        {
+            self.refused_payments.insert(tx.txid(), (tx, self.rig.now));
+        }
+        if !self.setup.is_stamped && !record.is_import {
+            record.stamp = (self.records.latest_stamp() + 1).max(self.rig.clock().unix_ms * 1_000);
+        }
+        if let Some(reply) = &reply {
+            self.span.violation =
+                self.span.violation.take().or(self.check_reply(&record, reply).err());
+        }
+        record.presence = match &reply {
+            None => Presence::Unknown,
+            Some(Reply::InDoubt(_)) => Presence::InDoubt,
+            Some(Reply::Imported(_) | Reply::Abandoned(Ok(()))) => record.presence,
+            _ if verdict.is_some_and(|verdict| verdict.is_ok()) => Presence::Saved,
+            _ => Presence::gone(Cause::NeverSaved),
+        };
+        if let Some(climb) = &mut record.climb {
+            match reply {
+                Some(Reply::Ladder(Ok(LadderVerdict { rung, verdict: Ok(_) }))) => {
+                    climb.highest = climb.highest.max(rung)
+                }
+                None | Some(Reply::InDoubt(_)) => climb.is_start_unknown = true,
+                _ => {}
+            }
+        }
+        record.was_buried |= record.is_buried(self.ledger.height(), self.setup.keep_blocks);
+        record.owed_event = verdict.is_some_and(|verdict| verdict.is_ok()).then_some("saved");
+        match record.is_abandonment {
+            true => self.records.abandon(record),
+            false => self.records.add(record, &self.catalog),
+        }
+    }
+}
+
+/// The verdict on a package or on a ladder's first rung, if the reply is one.
+pub fn verdict(reply: &Reply) -> Option<&Result<Accepted, Refusal>> {
+    match reply {
+        Reply::Judged(verdict) | Reply::Ladder(Ok(LadderVerdict { verdict, .. })) => Some(verdict),
+        _ => None,
+    }
+}
+
+fn summary(reply: Option<&Reply>) -> String {
+    match (reply, reply.and_then(verdict)) {
+        (_, Some(Err(refusal))) => refusal.reason.to_string(),
+        (Some(Reply::Ladder(Ok(LadderVerdict { rung, .. }))), _) => format!("rung {rung}"),
+        (_, Some(Ok(_))) => "saved".into(),
+        (Some(Reply::Ladder(Err(error))), _) => error.to_string(),
+        (Some(other), _) => format!("{other:?}"),
+        (None, _) => "none".into(),
+    }
+}

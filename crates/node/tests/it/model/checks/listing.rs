@@ -1,0 +1,185 @@
+//! The node lists exactly the records that the model has, with their stamps and states.
+
+use std::collections::BTreeMap;
+
+use ferro_chain::Txid;
+use ferro_node::{Export, Listed, Listing, PackageState, Query, RecordKind};
+use rand::Rng;
+
+use super::Violation;
+use crate::model::calls::Backup;
+use crate::model::history::History;
+use crate::model::record::{Cause, Fate, Name, Presence, Record};
+
+impl History {
+    /// Also settles whatever the model could not know, such as the outcome of an unanswered call.
+    pub(super) fn check_listing(&mut self) -> Result<(), Violation> {
+        let mut listed: Vec<Option<Listed>> = vec![None; self.records.all.len()];
+        let (abandonments, records): (Vec<_>, _) =
+            self.listing().into_iter().partition(|it| it.kind == RecordKind::Abandonment);
+        self.check_abandonments(&abandonments)?;
+        for entry in records {
+            let at = self.place_of(&entry)?;
+            if listed[at].replace(entry).is_some() {
+                return Err(self.violation("a record is there twice", &self.records.all[at], ""));
+            }
+        }
+        for (at, entry) in listed.iter().enumerate() {
+            let presence = self.check_presence(&self.records.all[at], entry.as_ref())?;
+            self.records.all[at].presence = presence;
+            if let Some(entry) = entry.as_ref().filter(|_| presence != Presence::InDoubt) {
+                self.check_terms(&self.records.all[at], entry)?;
+                self.records.all[at].adopt_terms(entry);
+                self.check_state(&self.records.all[at], entry.state)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The node keeps the latest abandonment of each txid, until blocks would have ended a record of it.
+    fn check_abandonments(&mut self, listed: &[Listed]) -> Result<(), Violation> {
+        let stamps: BTreeMap<Txid, u64> =
+            listed.iter().map(|it| (export(it).txids[0], it.stamp.0)).collect();
+        let mut kept: Vec<Record> = Vec::new();
+        for mut abandonment in std::mem::take(&mut self.records.abandonments) {
+            let stamp = stamps.get(&abandonment.name.txids[0]).copied();
+            let least_stamp = if self.setup.is_stamped { abandonment.stamp } else { 0 };
+            match (abandonment.presence, stamp) {
+                (Presence::InDoubt, _) => kept.push(abandonment),
+                (Presence::Saved, _) if stamp < Some(least_stamp) => {
+                    return Err(self.violation("an abandonment is lost", &abandonment, ""));
+                }
+                (_, Some(stamp)) => {
+                    (abandonment.presence, abandonment.stamp) = (Presence::Saved, stamp);
+                    kept.retain(|it| {
+                        it.name != abandonment.name || it.presence == Presence::InDoubt
+                    });
+                    kept.push(abandonment);
+                }
+                (_, None) if self.has_disk_recovered() => {}
+                (_, None) => kept.push(Record { presence: Presence::InDoubt, ..abandonment }),
+            }
+        }
+        self.records.abandonments = kept;
+        Ok(())
+    }
+
+    /// Keeps some of what the node lists, to import it later.
+    pub(super) fn back_up(&mut self) {
+        for entry in self.listing() {
+            let export = export(&entry);
+            let record = match entry.kind {
+                RecordKind::Abandonment => {
+                    self.catalog.get(&export.txids[0]).map(Record::abandonment)
+                }
+                _ => self.records.live().find(|it| it.name == name(&export)).cloned(),
+            };
+            let record = record.filter(|it| it.is_certain() && !it.is_vague);
+            if let Some(mut record) = record.filter(|_| self.rng.random_bool(0.7)) {
+                record.stamp = entry.stamp.0;
+                let blocks = self.blocks_connected;
+                self.backups.push(Backup { bytes: export.bytes, record, blocks });
+            }
+        }
+    }
+
+    fn listing(&self) -> Vec<Listed> {
+        let mut listing = Listing::new(Query::default(), usize::MAX);
+        while !self.node().list_saved(&mut listing).expect("the disk can be read") {}
+        listing.into_page()
+    }
+
+    fn place_of(&mut self, entry: &Listed) -> Result<usize, Violation> {
+        if let Some(at) = self.places.get(&entry.id) {
+            return Ok(*at);
+        }
+        let name = name(&export(entry));
+        let at =
+            self.records.all.iter().position(|record| record.name == name).ok_or_else(|| {
+                let txs: Vec<_> =
+                    name.txids.iter().flat_map(|it| self.catalog.get(it).cloned()).collect();
+                Violation {
+                    kind: "a record was never submitted".into(),
+                    detail: self.catalog.names(&txs),
+                }
+            })?;
+        self.places.insert(entry.id, at);
+        Ok(at)
+    }
+
+    /// Returns what is known of the record's presence from now on.
+    fn check_presence(
+        &self,
+        record: &Record,
+        entry: Option<&Listed>,
+    ) -> Result<Presence, Violation> {
+        let found =
+            entry.map(|it| if it.state.is_some() { Presence::Saved } else { Presence::Abandoned });
+        let kind = match (record.presence, found) {
+            (Presence::InDoubt, _) | (Presence::Gone { .. }, None) => return Ok(record.presence),
+            (Presence::Unknown, None) => {
+                return Ok(Presence::Gone { cause: Cause::Unknown, is_final: false });
+            }
+            (expected, Some(found)) if expected == found || expected == Presence::Unknown => {
+                return Ok(found);
+            }
+            (Presence::Gone { cause, .. }, _) => {
+                format!("a record is there that is gone ({cause:?})")
+            }
+            (Presence::Abandoned, None) => "an abandoned record ends too soon".into(),
+            (Presence::Abandoned, _) => "an abandoned record is back".into(),
+            (_, Some(_)) => "a record is abandoned without a call".into(),
+            _ if record.fate() == Fate::Open => "an open record is lost".into(),
+            _ => "a confirmed or conflicted record ends too soon".into(),
+        };
+        Err(self.violation(kind, record, &format!("the node has it as {found:?}")))
+    }
+
+    fn check_terms(&self, record: &Record, entry: &Listed) -> Result<(), Violation> {
+        let deadline_height = entry.ladder.map(|ladder| ladder.deadline_height);
+        let is_right = (entry.stamp.0 == record.stamp || !self.setup.is_stamped)
+            && (entry.kind == RecordKind::Payment) == record.is_payment
+            && (entry.state.is_none()
+                || deadline_height == record.climb.map(|it| it.deadline_height));
+        if is_right || record.is_vague {
+            return Ok(());
+        }
+        let detail = format!("listed as {:?}, {:?}, {deadline_height:?}", entry.kind, entry.stamp);
+        Err(self.violation("a record has the wrong stamp, kind or deadline", record, &detail))
+    }
+
+    pub(super) fn check_state(
+        &self,
+        record: &Record,
+        said: Option<PackageState>,
+    ) -> Result<(), Violation> {
+        let state = record.state(self.node().pool());
+        match said {
+            Some(PackageState::Waiting) if record.has_lost_ancestor() => Ok(()),
+            Some(said) if said != state => {
+                let kind = format!("a {} record is said to be {}", state.as_str(), said.as_str());
+                Err(self.violation(kind, record, ""))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Record {
+    fn adopt_terms(&mut self, entry: &Listed) {
+        (self.stamp, self.is_payment) = (entry.stamp.0, entry.kind == RecordKind::Payment);
+        self.is_vague = self.has_repeat_in_doubt;
+        if let (Some(climb), Some(position)) = (&mut self.climb, entry.ladder) {
+            (climb.deadline_height, climb.listed) = (position.deadline_height, position.rung);
+            climb.highest = climb.highest.max(position.rung);
+        }
+    }
+}
+
+fn export(entry: &Listed) -> Export {
+    entry.export().expect("the disk can be read").expect("it was just listed")
+}
+
+fn name(export: &Export) -> Name {
+    Name::new(export.txids.iter().chain(&export.rungs).copied(), export.rungs.len())
+}

@@ -1,0 +1,94 @@
+//! A call is turned away for its stamp or for the quota only when the specification says so.
+
+use ferro_node::{Reply, Stamp};
+use ferro_pool::Reason;
+
+use super::Violation;
+use crate::model::calls::verdict;
+use crate::model::history::History;
+use crate::model::record::{Fate, Presence, Record};
+use crate::model::supersession;
+
+/// Generous room for what a record has on disk beside its own transactions: its header, and the
+/// ancestors that have only just confirmed.
+const RECORD_SLACK_BYTES: u64 = 1_000;
+
+impl History {
+    /// `record` is what the call would save. The model has yet to take account of it.
+    pub fn check_reply(&self, record: &Record, reply: &Reply) -> Result<(), Violation> {
+        // The model knows the node's records exactly only while one call runs by itself.
+        let is_alone = self.span.calls == 1 && self.span.actions == 1 && !self.span.has_crashed;
+        if !is_alone || self.records.live().any(|it| !it.is_certain() || it.is_vague) {
+            return Ok(());
+        }
+        match (reply, verdict(reply)) {
+            (Reply::LaterStamp(Stamp(later)), _) => {
+                let mut known = self.records.live().chain(&self.records.abandonments);
+                if *later >= record.stamp && known.any(|it| it.stamp == *later) {
+                    return Ok(());
+                }
+                Err(self.violation("a call is refused for a stamp that is not there", record, ""))
+            }
+            (_, Some(Ok(_))) => self.check_within_quota(record),
+            (_, Some(Err(refusal))) if refusal.reason == Reason::StorageFailed => {
+                self.check_beyond_quota(record)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn check_within_quota(&self, record: &Record) -> Result<(), Violation> {
+        let others = self.open_records().filter(|it| it.name != record.name);
+        let least_bytes: u64 = others.chain([record]).map(|it| self.least_bytes(it)).sum();
+        let is_repeat = self.open_records().any(|it| it.name == record.name);
+        let may_end = |old| supersession::ends(record, old, &self.catalog) != Some(false);
+        let is_exempt =
+            is_repeat || record.fate() != Fate::Open || self.open_records().any(may_end);
+        if least_bytes > self.quota_bytes(record) && !is_exempt {
+            return Err(self.violation("a record is saved beyond the quota", record, ""));
+        }
+        Ok(())
+    }
+
+    fn check_beyond_quota(&self, record: &Record) -> Result<(), Violation> {
+        if !self.has_disk_recovered() {
+            return Ok(());
+        }
+        let ends = |old: &Record| {
+            old.stamp < record.stamp && supersession::ends(record, old, &self.catalog) == Some(true)
+        };
+        if self.open_records().any(ends) {
+            return Err(self.violation("a bump is refused for the quota", record, ""));
+        }
+        let most_bytes: u64 =
+            self.open_records().chain([record]).map(|it| self.most_bytes(it)).sum();
+        if most_bytes <= self.quota_bytes(record) {
+            return Err(self.violation("storage fails within the quota", record, ""));
+        }
+        Ok(())
+    }
+
+    fn open_records(&self) -> impl Iterator<Item = &Record> {
+        let is_open = |it: &&Record| it.fate() == Fate::Open || it.has_lost_ancestor();
+        self.records.live().filter(|it| it.presence == Presence::Saved).filter(is_open)
+    }
+
+    /// The last quarter is kept for packages and ladders.
+    fn quota_bytes(&self, record: &Record) -> u64 {
+        self.setup.quota_bytes / 4 * if record.is_payment { 3 } else { 4 }
+    }
+
+    /// Its members without their witnesses.
+    fn least_bytes(&self, record: &Record) -> u64 {
+        let members = record.name.txids.iter().flat_map(|txid| self.catalog.get(txid));
+        let bytes: u32 = members.map(|tx| (tx.weight() - tx.size()) / 3).sum();
+        if record.has_lost_ancestor() { 0 } else { bytes.into() }
+    }
+
+    /// Its members and every ancestor that it has ever had.
+    fn most_bytes(&self, record: &Record) -> u64 {
+        let members: Vec<_> = record.members().cloned().collect();
+        let family = self.catalog.unconfirmed_family(&members, &Default::default());
+        family.iter().map(|tx| u64::from(tx.size())).sum::<u64>() + RECORD_SLACK_BYTES
+    }
+}
