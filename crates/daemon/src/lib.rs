@@ -21,5 +21,6 @@ mod start;
 mod storage;
 
 pub use handle::{NodeHandle, Stopped};
+pub use logs::start_logs;
 pub use main_loop::{Gauges, TurnTimes};
-pub use start::{StartError, run};
+pub use start::{StartError, raise_file_limit, run};

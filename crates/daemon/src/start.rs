@@ -60,7 +60,7 @@ pub enum StartError {
 /// Runs a node on this thread until SIGTERM, SIGINT or the `stop` call. The process should exit
 /// afterwards: the pool's memory is left for the system to reclaim.
 pub fn run(config: Config) -> Result<(), StartError> {
-    logs::start(&config.node);
+    logs::start_logs(&config.node.log, config.node.log_json);
     let niceness = config.node.job_niceness;
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
@@ -153,11 +153,16 @@ fn handle_signals(handle: &NodeHandle) -> io::Result<()> {
     Ok(())
 }
 
-/// Raises the limit on open files as far as is allowed, and keeps couriers from using them all.
-fn couriers_that_fit(wanted: usize, is_builder: bool) -> usize {
+/// Raises the limit on open files as far as is allowed, and returns it.
+pub fn raise_file_limit() -> u64 {
     let limit = getrlimit(Resource::Nofile);
     let raised = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
-    let files = if raised.is_ok() { limit.maximum } else { limit.current }.unwrap_or(u64::MAX);
+    if raised.is_ok() { limit.maximum } else { limit.current }.unwrap_or(u64::MAX)
+}
+
+/// Keeps couriers from using all the open files that are allowed.
+fn couriers_that_fit(wanted: usize, is_builder: bool) -> usize {
+    let files = raise_file_limit();
     let room = files.saturating_sub(RESERVED_FILES).max(files / 4);
     let fit = usize::try_from(room).map_or(wanted, |room| room.min(wanted));
     if is_builder && fit < wanted {

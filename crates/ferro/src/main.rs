@@ -6,15 +6,18 @@ mod check;
 mod completions;
 mod demo;
 mod faults;
+mod gateway;
 mod interrupt;
 mod load;
 mod net;
 mod node;
+mod packages;
 mod rpc;
 mod scenarios;
 mod sim;
 mod spread;
 mod storms;
+mod target;
 mod throughput;
 mod watchtower;
 
@@ -34,8 +37,13 @@ enum Command {
     Demo(demo::Args),
     /// Run one node
     Node(node::Args),
+    /// Serve wallets from several nodes, at one address
+    Gateway(gateway::Args),
     /// Call a node
     Rpc(rpc::Args),
+    /// Back up a node's saved packages, or restore them
+    #[command(subcommand)]
+    Packages(packages::Args),
     /// Run a network, on this machine or on many
     #[command(subcommand)]
     Net(net::Args),
@@ -65,6 +73,8 @@ fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Demo(args) => demo::run(args),
         Command::Node(args) => node::run(args),
+        Command::Gateway(args) => gateway::run(args),
+        Command::Packages(args) => packages::run(args),
         Command::Rpc(args) => rpc::run(args),
         Command::Net(args) => net::run(args),
         Command::Load(args) => load::run(args),

@@ -2,19 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
-use std::fs;
 use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::Context;
 use clap::builder::{PossibleValue, StringValueParser, TypedValueParser};
-use ferro_daemon::config::{NodeFile, RpcSection};
 use ferro_daemon::rpc::{method_names, parameters};
-use ferro_lab::client::{CallError, Client};
-use ferro_lab::network::NodeEntry;
+use ferro_rpc::client::{CallError, Client};
 use serde_json::value::{RawValue, to_raw_value};
+
+use crate::target::{Credentials, Target, read};
 
 const RETRY: Duration = Duration::from_millis(200);
 
@@ -29,24 +28,8 @@ Examples:
 #[derive(Debug, clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
-    /// The directory of a network that `ferro net up` is running
-    #[arg(long, env = "FERRO_DIR")]
-    dir: Option<PathBuf>,
-    /// Which of its nodes, by name or position [default: the first builder]
-    #[arg(long, requires = "dir")]
-    node: Option<String>,
-    /// Instead of --dir, a node's own settings, which give its address and credentials
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["node", "cookie"])]
-    config: Option<PathBuf>,
-    /// Or its address [default: 127.0.0.1:18643]
-    #[arg(long, conflicts_with = "node")]
-    url: Option<String>,
-    /// Its credentials. The variable keeps them out of the process list
-    #[arg(long, value_name = "USER:PASSWORD", env = "FERRO_AUTH", hide_env_values = true)]
-    auth: Option<String>,
-    /// Or the cookie file in its data directory
-    #[arg(long, value_name = "FILE")]
-    cookie: Option<PathBuf>,
+    #[command(flatten)]
+    target: Target,
     /// Keep trying while the node is down or catching up
     #[arg(long)]
     wait: bool,
@@ -66,26 +49,16 @@ pub struct Args {
 #[derive(Clone)]
 struct MethodName;
 
-/// What a client must know, or where to read it.
-enum Credentials {
-    Given(String),
-    /// Read for each try, because a node that is starting has yet to replace its old cookie.
-    Cookie(PathBuf),
-}
-
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let (url, credentials) = args.target()?;
+    let (url, credentials) = args.target.resolve()?;
     let params = params(&args.method, &args.arguments)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let result = loop {
-        let auth = match &credentials {
-            Credentials::Cookie(path) if args.wait && !path.exists() => {
-                std::thread::sleep(RETRY);
-                continue;
-            }
-            Credentials::Cookie(path) => read(path)?,
-            Credentials::Given(auth) => auth.clone(),
-        };
+        if args.wait && matches!(&credentials, Credentials::Cookie(path) if !path.exists()) {
+            std::thread::sleep(RETRY);
+            continue;
+        }
+        let auth = credentials.load()?;
         let client = Client::new(&url, &auth)?.with_timeout(Duration::from_secs(args.timeout));
         match runtime.block_on(client.call::<Box<RawValue>>(&args.method, &params)) {
             Err(error) if args.wait && error.node_is_down() => std::thread::sleep(RETRY),
@@ -107,43 +80,6 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     match writeln!(io::stdout(), "{text}") {
         Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
         _ => Ok(ExitCode::SUCCESS),
-    }
-}
-
-impl Args {
-    /// The node's URL and credentials.
-    fn target(&self) -> anyhow::Result<(String, Credentials)> {
-        let file = self.config.as_ref().map(|path| NodeFile::load(path, &[])).transpose()?;
-        let credentials = match (&file, &self.cookie, &self.dir, &self.auth) {
-            (Some(file), ..) => match &file.rpc.auth {
-                Some(auth) => Credentials::Given(auth.clone()),
-                None => Credentials::Cookie(file.cookie_file()),
-            },
-            (_, Some(cookie), ..) => Credentials::Cookie(cookie.clone()),
-            (_, _, Some(dir), _) if self.url.is_none() => return self.target_in(dir),
-            (.., Some(auth)) => Credentials::Given(auth.clone()),
-            _ => bail!("give a network with --dir, or a node with --config, --cookie or --auth"),
-        };
-        let listen = file.map_or_else(RpcSection::default, |file| file.rpc).listen;
-        let url = self.url.clone().unwrap_or_else(|| listen.to_string());
-        Ok((if url.contains("://") { url } else { format!("http://{url}") }, credentials))
-    }
-
-    fn target_in(&self, dir: &Path) -> anyhow::Result<(String, Credentials)> {
-        let nodes = NodeEntry::load_all(dir)?;
-        let wanted = self.node.as_deref().unwrap_or("0");
-        let by_name = nodes.iter().find(|node| node.name == wanted);
-        let Some(node) = by_name.or_else(|| nodes.get(wanted.parse::<usize>().ok()?)) else {
-            let names: Vec<&str> = nodes.iter().map(|node| node.name.as_str()).collect();
-            bail!("there is no node `{wanted}`; the nodes are {}", names.join(", "));
-        };
-        Ok((node.rpc.clone(), Credentials::Given(node.auth.clone())))
-    }
-}
-
-impl Credentials {
-    fn differ_from(&self, tried: &str) -> bool {
-        matches!(self, Self::Cookie(path) if read(path).is_ok_and(|cookie| cookie != tried))
     }
 }
 
@@ -192,11 +128,6 @@ fn value(word: &str, parameter: Option<(&str, bool)>) -> anyhow::Result<Box<RawV
         Ok(json) if !is_text => json,
         _ => to_raw_value(&text)?,
     })
-}
-
-fn read(path: &Path) -> anyhow::Result<String> {
-    let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()));
-    Ok(text?.trim().to_owned())
 }
 
 /// Lays out compact JSON. Parsing it instead would turn the amount 0.00001000 into 1e-5.

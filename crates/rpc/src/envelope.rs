@@ -80,13 +80,13 @@ impl Envelope {
     }
 
     /// A notification is run but not answered.
-    pub fn is_notification(&self) -> bool {
+    fn is_notification(&self) -> bool {
         self.dialect == Dialect::V2 && self.id.is_none()
     }
 
     /// Appends the reply to `out`, and returns the status that it would have by itself.
     /// `write_result` may fail halfway; what it wrote is then taken back.
-    pub fn write_reply(
+    fn write_reply(
         &self,
         out: &mut Vec<u8>,
         write_result: impl FnOnce(&mut Vec<u8>) -> Result<(), RpcError>,
@@ -122,6 +122,53 @@ impl Envelope {
             (Dialect::Legacy, Code::MethodNotFound) => StatusCode::NOT_FOUND,
             (Dialect::Legacy, _) => StatusCode::INTERNAL_SERVER_ERROR,
         }
+    }
+}
+
+/// The HTTP reply to a [`Body`], as it grows.
+pub struct Replies {
+    is_batch: bool,
+    /// One for each call that has no reply yet.
+    envelopes: std::vec::IntoIter<Envelope>,
+    json: Vec<u8>,
+    status: StatusCode,
+}
+
+impl Replies {
+    /// Starts the reply to the calls that have these `envelopes`.
+    pub fn new(is_batch: bool, envelopes: Vec<Envelope>) -> Self {
+        let json = Vec::with_capacity(1 << 10);
+        Self { is_batch, envelopes: envelopes.into_iter(), json, status: StatusCode::OK }
+    }
+
+    /// How much has been written.
+    pub fn size_bytes(&self) -> usize {
+        self.json.len()
+    }
+
+    /// Answers the next call with what `write_result` writes, or with its error.
+    pub fn push(&mut self, write_result: impl FnOnce(&mut Vec<u8>) -> Result<(), RpcError>) {
+        let envelope = self.envelopes.next().expect("each call has one outcome");
+        if envelope.is_notification() {
+            return;
+        }
+        if self.is_batch {
+            self.json.push(if self.json.is_empty() { b'[' } else { b',' });
+        }
+        self.status = envelope.write_reply(&mut self.json, write_result);
+    }
+
+    /// The HTTP status and body.
+    pub fn finish(mut self) -> (StatusCode, Vec<u8>) {
+        if self.json.is_empty() {
+            return (StatusCode::NO_CONTENT, self.json);
+        }
+        if self.is_batch {
+            self.json.push(b']');
+            self.status = StatusCode::OK;
+        }
+        self.json.push(b'\n');
+        (self.status, self.json)
     }
 }
 

@@ -19,8 +19,7 @@ use ferro_relay::peers::Membership;
 pub use self::network::{Builder, NetworkFile};
 pub use self::node::{NodeFile, RpcSection};
 pub use self::secret::Secret;
-use self::source::Source;
-pub use self::source::{ConfigError, Override};
+pub use self::source::{ConfigError, Override, Source};
 
 /// Everything that a node is told.
 #[derive(Clone, Debug)]

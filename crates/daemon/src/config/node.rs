@@ -79,20 +79,12 @@ impl NodeFile {
     }
 
     fn check(&self, source: &Source<'_>) -> Result<(), ConfigError> {
-        let auth = self.rpc.auth.as_deref().unwrap_or("user:password").split_once(':');
-        let has_password = auth.is_some_and(|(_, password)| !password.is_empty());
-        source.require(has_password, "rpc.auth", "must be \"user:password\"")?;
+        source.require_password("rpc.auth", self.rpc.auth.as_deref().unwrap_or("user:password"))?;
         let (peers, clients) = (self.listen, self.rpc.listen);
         let overlap = peers.ip() == clients.ip() || peers.ip().is_unspecified();
         let is_apart = !overlap || peers.port() != clients.port() || peers.port() == 0;
         source.require(is_apart, "listen", "must have a different port from `rpc.listen`")?;
-        let is_filter = self
-            .log
-            .parse::<tracing_subscriber::filter::Targets>()
-            .is_ok_and(|it| it.default_level().is_some());
-        let levels = "must be one of off, error, warn, info, debug or trace, followed by any \
-                      exceptions, as in \"warn,ferro_relay=debug\"";
-        source.require(is_filter, "log", levels)?;
+        source.require_log_filter(&self.log)?;
         source.require(self.pool.max_vbytes > 0, "pool.max_vbytes", "must be at least 1")?;
         let keeps_enough = self.chain.keep_blocks.is_none_or(|blocks| blocks >= MIN_KEEP_BLOCKS);
         let at_least = format!("must be at least {MIN_KEEP_BLOCKS}");

@@ -70,20 +70,22 @@ impl FromStr for Override {
     }
 }
 
-pub(super) struct Source<'a> {
+/// A file of settings, and the flags that override it.
+pub struct Source<'a> {
     path: PathBuf,
     text: String,
     overrides: &'a [Override],
 }
 
 impl<'a> Source<'a> {
-    pub(super) fn read(path: &Path, overrides: &'a [Override]) -> Result<Self, ConfigError> {
+    /// Reads the file at `path`.
+    pub fn read(path: &Path, overrides: &'a [Override]) -> Result<Self, ConfigError> {
         let text = fs::read_to_string(path).map_err(|error| ConfigError::in_file(path, error))?;
         Ok(Self { path: path.to_owned(), text, overrides })
     }
 
     /// The file is judged alone, and then again after each override, so that the blame is exact.
-    pub(super) fn parse<T: DeserializeOwned>(&self) -> Result<T, ConfigError> {
+    pub fn parse<T: DeserializeOwned>(&self) -> Result<T, ConfigError> {
         let at_span = |error: toml::de::Error| {
             self.error_at(error.span().map(|span| span.start), &in_plain_words(&error))
         };
@@ -98,7 +100,7 @@ impl<'a> Source<'a> {
     }
 
     /// Blames the flag or line that set the dotted `key`, unless `holds`.
-    pub(super) fn require(&self, holds: bool, key: &str, fix: &str) -> Result<(), ConfigError> {
+    pub fn require(&self, holds: bool, key: &str, fix: &str) -> Result<(), ConfigError> {
         if holds {
             return Ok(());
         }
@@ -109,7 +111,22 @@ impl<'a> Source<'a> {
         })
     }
 
-    pub(super) fn require_in<T: PartialOrd + Display>(
+    /// Requires `credentials`, the value of `key`, to be a user and a password.
+    pub fn require_password(&self, key: &str, credentials: &str) -> Result<(), ConfigError> {
+        let has_password = credentials.split_once(':').is_some_and(|(_, it)| !it.is_empty());
+        self.require(has_password, key, "must be \"user:password\"")
+    }
+
+    /// Requires `filter`, the value of `log`, to say which events are logged.
+    pub fn require_log_filter(&self, filter: &str) -> Result<(), ConfigError> {
+        let targets = filter.parse::<tracing_subscriber::filter::Targets>();
+        let levels = "must be one of off, error, warn, info, debug or trace, followed by any \
+                      exceptions, as in \"warn,ferro_relay=debug\"";
+        self.require(targets.is_ok_and(|it| it.default_level().is_some()), "log", levels)
+    }
+
+    /// Requires `value`, the value of `key`, to lie in `range`.
+    pub fn require_in<T: PartialOrd + Display>(
         &self,
         range: RangeInclusive<T>,
         key: &str,

@@ -15,7 +15,7 @@ use tokio::task::spawn_blocking;
 
 use super::admission::Lane;
 use super::args::Args;
-use super::envelope::{Body, Envelope, Request};
+use super::envelope::{Body, Replies, Request};
 use super::error::{Code, RpcError};
 use super::plan::{Finish, Outcome, Plan, Read};
 use super::{Backend, table};
@@ -49,7 +49,7 @@ pub(super) async fn run(
     let mut plans = plans.into_iter().peekable();
     while let Some(first) = plans.next() {
         let outcomes = match first {
-            _ if replies.json.len() > MAX_REPLY_BYTES => {
+            _ if replies.size_bytes() > MAX_REPLY_BYTES => {
                 vec![Err(Code::Misc.because("Not run: the batch's reply is already too large"))]
             }
             Plan::Read(read) => read_together(backend, read, &mut plans).await,
@@ -60,9 +60,9 @@ pub(super) async fn run(
         };
         for outcome in outcomes {
             if outcome.as_ref().is_ok_and(|answer| answer.is_slow) {
-                replies = on_worker(move || replies.with(outcome)).await;
+                replies = on_worker(move || add(replies, outcome)).await;
             } else {
-                replies = replies.with(outcome);
+                replies = add(replies, outcome);
             }
         }
         tokio::task::consume_budget().await;
@@ -81,8 +81,7 @@ fn decode(body: &[u8], stamp: Option<Stamp>) -> (Replies, Vec<Plan>) {
             (envelope, plan.unwrap_or_else(|error| Plan::settled(Err(error))))
         })
         .unzip();
-    let json = Vec::with_capacity(1 << 10);
-    (Replies { is_batch, envelopes: envelopes.into_iter(), json, status: StatusCode::OK }, plans)
+    (Replies::new(is_batch, envelopes), plans)
 }
 
 fn plan(request: Request, stamp: Option<Stamp>) -> Result<Plan, RpcError> {
@@ -138,37 +137,7 @@ async fn on_worker<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static)
     spawn_blocking(work).await.expect("workers outlive the tasks that wait for them")
 }
 
-/// The HTTP reply, as it grows.
-struct Replies {
-    is_batch: bool,
-    /// One for each call that has no outcome yet.
-    envelopes: vec::IntoIter<Envelope>,
-    json: Vec<u8>,
-    status: StatusCode,
-}
-
-impl Replies {
-    fn with(mut self, outcome: Outcome) -> Self {
-        let envelope = self.envelopes.next().expect("each call has one outcome");
-        if envelope.is_notification() {
-            return self;
-        }
-        if self.is_batch {
-            self.json.push(if self.json.is_empty() { b'[' } else { b',' });
-        }
-        self.status = envelope.write_reply(&mut self.json, |json| (outcome?.write)(json));
-        self
-    }
-
-    fn finish(mut self) -> (StatusCode, Vec<u8>) {
-        if self.json.is_empty() {
-            return (StatusCode::NO_CONTENT, self.json);
-        }
-        if self.is_batch {
-            self.json.push(b']');
-            self.status = StatusCode::OK;
-        }
-        self.json.push(b'\n');
-        (self.status, self.json)
-    }
+fn add(mut replies: Replies, outcome: Outcome) -> Replies {
+    replies.push(|json| (outcome?.write)(json));
+    replies
 }

@@ -1,8 +1,8 @@
 //! Real networks for the tests: `ferro net up` in a temporary directory, and blocking clients.
 
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{SocketAddr, TcpStream};
-use std::ops::Deref;
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::ops::{Deref, RangeFrom};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::sync::{LazyLock, Mutex};
@@ -125,6 +125,30 @@ impl Network {
 
     pub fn dir(&self) -> &Path {
         self.dir.path()
+    }
+
+    /// Starts `ferro gateway` in front of these nodes. It is patient, since the machine may be slow.
+    pub fn gateway(&self, nodes: RangeFrom<usize>, copies: usize) -> Node {
+        let listen = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let mut settings = format!(
+            "listen = '{listen}'\nauth = 'wallet:secret'\ncopies = {copies}\npatience_ms = 1000\n"
+        );
+        for NodeEntry { rpc, auth, .. } in self[nodes].iter().map(|node| &node.entry) {
+            settings += &format!("[[nodes]]\nrpc = '{rpc}'\nauth = '{auth}'\n");
+        }
+        let file = self.dir().join(format!("gateway-{}.toml", listen.port()));
+        fs::write(&file, settings).unwrap();
+        let gateway = Node::new(NodeEntry {
+            name: "gateway".into(),
+            rpc: format!("http://{listen}"),
+            auth: "wallet:secret".into(),
+            command: [FERRO, "gateway", "--config", file.to_str().unwrap()]
+                .map(String::from)
+                .into(),
+            ..self[0].entry.clone()
+        });
+        gateway.start();
+        gateway
     }
 
     /// Waits until `condition` holds of every node.
@@ -293,6 +317,15 @@ impl Node {
             kill_process(self.pid(), Signal::KILL).unwrap();
             self.until_gone();
         }
+    }
+
+    /// Freezes the original process.
+    pub fn pause(&self) {
+        kill_process(self.pid(), Signal::STOP).unwrap();
+    }
+
+    pub fn resume(&self) {
+        kill_process(self.pid(), Signal::CONT).unwrap();
     }
 
     /// Waits for the launcher to reap the original process.

@@ -7,6 +7,7 @@ mod dashboard;
 mod estimates;
 mod faults;
 mod free_relay;
+mod gateway;
 mod harness;
 mod hosts;
 mod http;

@@ -13,7 +13,7 @@ const NETWORK: &str = include_str!("../../../../docs/network.toml");
 const SETTINGS: &str = include_str!("../../../../deploy/node.toml");
 const UNIT: &str = include_str!("../../../../deploy/ferro.service");
 
-fn words<'a>(text: &'a str, prefix: &str) -> impl Iterator<Item = &'a str> {
+pub fn words<'a>(text: &'a str, prefix: &str) -> impl Iterator<Item = &'a str> {
     let words = text.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
     words.filter(move |word| word.starts_with(prefix))
 }

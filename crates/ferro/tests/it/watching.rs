@@ -8,13 +8,13 @@ use serde_json::{Value, json};
 use crate::harness::*;
 
 /// A client of `/events`.
-struct Events {
+pub struct Events {
     response: Response,
     last_id: String,
 }
 
 impl Events {
-    fn open(node: &Node, query: &str, last_id: Option<&str>) -> Self {
+    pub fn open(node: &Node, query: &str, last_id: Option<&str>) -> Self {
         let resume = last_id.map(|id| format!("Last-Event-ID: {id}\r\n")).unwrap_or_default();
         let response = node.http(&format!("GET /events{query}"), &resume, "");
         assert_eq!(response.header("Content-Type"), Some("text/event-stream"));
@@ -23,7 +23,7 @@ impl Events {
 
     /// Skips to the next event of this kind, and returns its data. Each event is one HTTP chunk, so
     /// the chunks' lengths are only lines to pass over.
-    fn next(&mut self, kind: &str) -> Value {
+    pub fn next(&mut self, kind: &str) -> Value {
         for line in (&mut self.response.stream).lines().map(Result::unwrap) {
             match line.split_once(": ") {
                 Some(("id", id)) => self.last_id = id.to_owned(),

@@ -1,0 +1,76 @@
+//! The gateway's file. `docs/gateway.toml` explains it.
+
+use std::collections::HashSet;
+use std::net::SocketAddr;
+use std::path::Path;
+
+use ferro_daemon::config::{ConfigError, Source};
+use serde::Deserialize;
+
+/// Sets of nodes are kept as bits. Three to five is usual.
+const MAX_NODES: usize = 32;
+
+/// Everything that a gateway is told.
+#[derive(Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// Where clients connect.
+    pub listen: SocketAddr,
+    /// The `user:password` that clients must give.
+    pub auth: String,
+    /// How many nodes must have a submission on disk before it is acknowledged.
+    pub copies: usize,
+    /// How much longer than the quickest node another is waited for, when it may not be needed.
+    #[serde(default = "default_patience_ms")]
+    pub patience_ms: u64,
+    /// Which events are logged.
+    #[serde(default = "default_log")]
+    pub log: String,
+    /// Whether to log one JSON object a line.
+    #[serde(default)]
+    pub log_json: bool,
+    /// The nodes, which should share no disk.
+    pub nodes: Vec<NodeAddress>,
+}
+
+/// How to call one node.
+#[derive(Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeAddress {
+    /// Its `http://host:port`.
+    pub rpc: String,
+    /// Its `user:password`.
+    pub auth: String,
+}
+
+impl Config {
+    /// Reads the file at `path`.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let source = Source::read(path, &[])?;
+        let config: Self = source.parse()?;
+        source.require_password("auth", &config.auth)?;
+        source.require_log_filter(&config.log)?;
+        let urls: HashSet<&str> =
+            config.nodes.iter().map(|it| it.rpc.trim_end_matches('/')).collect();
+        let count = config.nodes.len();
+        source.require((1..=MAX_NODES).contains(&count), "nodes", "must list 1 to 32 nodes")?;
+        source.require(
+            urls.len() == count,
+            "nodes",
+            "lists a node twice, and one disk is not two",
+        )?;
+        let are_urls = urls.iter().all(|url| url.starts_with("http://"));
+        source.require(are_urls, "nodes", "must each have an `rpc` like \"http://host:port\"")?;
+        source.require_in(1..=count, "copies", config.copies)?;
+        source.require_in(10..=10_000, "patience_ms", config.patience_ms)?;
+        Ok(config)
+    }
+}
+
+fn default_patience_ms() -> u64 {
+    200
+}
+
+fn default_log() -> String {
+    "info".to_owned()
+}

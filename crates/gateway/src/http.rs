@@ -1,0 +1,160 @@
+//! The gateway's routes, and which part carries out each call.
+
+use std::sync::Arc;
+
+use axum::extract::{Query, Request, State};
+use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use ferro_rpc::envelope::{Body, Replies};
+use ferro_rpc::error::{Code, RpcError};
+use ferro_rpc::requests::{MAX_REQUEST_BYTES, Requests};
+use futures_util::future::join_all;
+use serde::Deserialize;
+use serde_json::Value;
+use serde_json::value::to_raw_value;
+use tokio_util::sync::CancellationToken;
+
+use crate::events::Events;
+use crate::nodes::{Call, Nodes, Outcome};
+use crate::reads::Reader;
+use crate::report::{self, Changes};
+use crate::stamps::Stamps;
+use crate::status;
+use crate::writes::Writer;
+
+/// Neighbouring changes in a client's batch go to the nodes together, and share a sync there.
+const CHANGES_AT_ONCE: usize = 256;
+/// Neighbouring reads are made side by side.
+const READS_AT_ONCE: usize = 16;
+
+struct Gateway {
+    writer: Writer,
+    reader: Reader,
+    events: Arc<Events>,
+    changes: Changes,
+    requests: Requests,
+    stopping: CancellationToken,
+}
+
+pub fn routes(
+    nodes: Nodes,
+    stamps: Arc<Stamps>,
+    events: Arc<Events>,
+    stopping: CancellationToken,
+) -> Router {
+    let gateway = Gateway {
+        writer: Writer { nodes: nodes.clone(), stamps },
+        reader: Reader::new(nodes),
+        events,
+        changes: Changes::new(),
+        requests: Requests::new(MAX_REQUEST_BYTES),
+        stopping,
+    };
+    Router::new()
+        .route("/", post(call))
+        .route("/events", get(stream))
+        .route("/health", get(health))
+        .route("/metrics", get(metrics))
+        .with_state(Arc::new(gateway))
+}
+
+async fn call(State(gateway): State<Arc<Gateway>>, request: Request) -> Response {
+    let (bytes, _room) = match gateway.requests.read(request).await {
+        Ok(read) => read,
+        Err(rejection) => return rejection.into_response(),
+    };
+    let Body { is_batch, calls: parsed } = Body::parse(&bytes);
+    let requests = parsed.iter().filter_map(|(_, request)| request.as_ref().ok());
+    let calls: Vec<Call> = requests
+        .map(|it| Call { method: it.method.to_string(), params: it.params.map(ToOwned::to_owned) })
+        .collect();
+    let mut outcomes = gateway.carry_out(&calls).await.into_iter();
+    let (envelopes, requests): (_, Vec<_>) = parsed.into_iter().unzip();
+    let mut replies = Replies::new(is_batch, envelopes);
+    for request in requests {
+        let outcome = request.and_then(|_| outcomes.next().expect("each call has an outcome"));
+        replies.push(|json| outcome.map(|result| json.extend(result.get().as_bytes())));
+    }
+    let (status, json) = replies.finish();
+    (status, [(CONTENT_TYPE, "application/json")], json).into_response()
+}
+
+impl Gateway {
+    /// Each call sees the effects of those before it.
+    async fn carry_out(&self, calls: &[Call]) -> Vec<Outcome> {
+        let are_alike = |a: &Call, b: &Call| {
+            [Writer::takes, Reader::takes].iter().any(|takes| takes(&a.method) && takes(&b.method))
+        };
+        let mut outcomes = Vec::with_capacity(calls.len());
+        for run in calls.chunk_by(are_alike) {
+            if Writer::takes(&run[0].method) {
+                for changes in run.chunks(CHANGES_AT_ONCE) {
+                    let answered = self.writer.write(changes).await;
+                    outcomes.extend(answered.into_iter().inspect(|it| self.changes.record(it)));
+                }
+            } else {
+                for calls in run.chunks(READS_AT_ONCE) {
+                    outcomes.extend(join_all(calls.iter().map(|call| self.answer(call))).await);
+                }
+            }
+        }
+        outcomes
+    }
+
+    async fn answer(&self, call: &Call) -> Outcome {
+        match call.method.as_str() {
+            "getpackagestatus" => status::read(&self.reader, call).await,
+            "submitblock" | "generatetoaddress" | "generateblock" => self.reader.build(call).await,
+            "stop" => {
+                self.stopping.cancel();
+                Ok(to_raw_value("ferro gateway stopping").expect("text is JSON"))
+            }
+            method if Reader::takes(method) => self.reader.read(call).await,
+            method => Err(not_served(method)),
+        }
+    }
+}
+
+fn not_served(method: &str) -> RpcError {
+    if ferro_daemon::rpc::method_names().any(|known| known == method) {
+        return Code::Misc
+            .because(format!("`{method}` concerns one node; call that node, not a gateway"));
+    }
+    Code::MethodNotFound.because("Method not found")
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Filter {
+    /// Only packages that hold this transaction.
+    txid: Option<String>,
+}
+
+async fn stream(
+    State(gateway): State<Arc<Gateway>>,
+    Query(filter): Query<Filter>,
+    headers: HeaderMap,
+) -> Response {
+    let txid = filter.txid.map(|txid| Value::from(txid.to_lowercase()));
+    gateway.events.log.stream(&headers, gateway.stopping.clone(), move |json| {
+        let event: Value = serde_json::from_str(json).ok()?;
+        // A gap has no txids, and concerns everyone.
+        let txids = txid.as_ref().zip(event["txids"].as_array());
+        txids.is_none_or(|(txid, txids)| txids.contains(txid)).then_some(event)
+    })
+}
+
+async fn health(State(gateway): State<Arc<Gateway>>) -> (StatusCode, Json<Value>) {
+    let (code, report) = report::health(&gateway.reader.nodes);
+    (code, Json(report))
+}
+
+async fn metrics(State(gateway): State<Arc<Gateway>>) -> Response {
+    match report::metrics(&gateway.reader.nodes, &gateway.changes) {
+        Ok(text) => ([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], text).into_response(),
+        Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()).into_response(),
+    }
+}

@@ -1,0 +1,68 @@
+//! One address in front of several independent nodes, so that a wallet's saved packages outlive
+//! any one machine, and no call waits for a node that is slow, paused or dead.
+//!
+//! The gateway keeps nothing on disk and needs no election, so any number of them may serve the
+//! same nodes. That works because every change carries a *stamp*, and nodes that have had the same
+//! changes hold the same records, in whatever order the changes came.
+//!
+//! - `monitor` keeps asking each of the `nodes` for its tip, and so knows which are up.
+//! - `writes` stamps a submission, gives it to every node that is up, and acknowledges it once
+//!   enough have it on disk.
+//! - `reads` asks the best node, and the next if that one is slow. It never goes back to less work.
+//! - `status` and `events` merge what all the nodes say of saved packages.
+//! - `repair` compares the nodes' records, and gives each what it lacks.
+//! - `http` routes calls to those, and `report` serves health and metrics.
+
+mod config;
+mod events;
+mod http;
+mod monitor;
+mod nodes;
+mod reads;
+mod repair;
+mod report;
+mod stamps;
+mod status;
+mod writes;
+
+use std::io;
+use std::sync::Arc;
+
+use ferro_rpc::auth::{Auth, Gate};
+use ferro_rpc::server;
+use tokio::net::TcpListener;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+
+pub use config::{Config, NodeAddress};
+use events::Events;
+use nodes::Nodes;
+use stamps::Stamps;
+
+/// Serves clients until `stopping` is cancelled, which the `stop` call does too.
+pub async fn run(config: Config, stopping: CancellationToken) -> io::Result<()> {
+    let listener = server::bind(config.listen).map_err(|error| {
+        io::Error::new(error.kind(), format!("cannot listen on {}: {error}", config.listen))
+    })?;
+    let gate = Gate::new(&Auth::Password(config.auth.clone()))?;
+    let nodes = Nodes::new(&config).map_err(io::Error::other)?;
+    let (stamps, events) = (Arc::new(Stamps::default()), Arc::new(Events::default()));
+
+    let mut tasks = JoinSet::new();
+    for node in nodes.all() {
+        tasks.spawn(monitor::run(node.clone()));
+        tasks.spawn(events::follow(node, events.clone()));
+    }
+    tasks.spawn(repair::run(nodes.clone(), stamps.clone()));
+    // Otherwise the first calls would take nodes that have yet to be asked for nodes that are down.
+    let are_known = nodes.until(|all| all.iter().all(|it| it.is_current && it.is_streaming));
+    _ = timeout(nodes.silence(), are_known).await;
+    tasks.spawn(events::report_gaps(nodes.clone(), events.clone()));
+
+    tracing::info!(address = %config.listen, nodes = nodes.count(), copies = config.copies, "started");
+    let routes = http::routes(nodes, stamps, events, stopping.clone());
+    server::serve::<()>(TcpListener::from_std(listener)?, gate, routes, stopping).await;
+    tracing::info!("stopped");
+    Ok(())
+}

@@ -1,0 +1,60 @@
+//! Keeps asking a node for its tip, to know whether it is up.
+
+use std::time::Duration;
+
+use ferro_rpc::client::CallError;
+use ferro_rpc::unix_us;
+use tokio::time::{sleep, timeout};
+
+use crate::nodes::{Call, Node, Tip};
+
+/// Shorter than any restart, so that a node cannot change its disk unnoticed.
+const PERIOD: Duration = Duration::from_millis(50);
+/// Clocks that differ by more than this are reported.
+pub const CLOCK_TOLERANCE_S: f64 = 1.0;
+
+pub async fn run(node: Node) {
+    let mut has_complained = false;
+    loop {
+        let answer = timeout(node.nodes.silence(), probe(&node)).await;
+        match answer.unwrap_or(Err(CallError::TimedOut)) {
+            Ok((tip, clock_offset_s)) => node.update(|it| {
+                if !it.is_up {
+                    tracing::info!(node = node.url(), "a node is up");
+                }
+                if clock_offset_s.abs() > CLOCK_TOLERANCE_S
+                    && it.clock_offset_s.abs() <= CLOCK_TOLERANCE_S
+                {
+                    tracing::warn!(
+                        node = node.url(),
+                        clock_offset_s,
+                        "a node's clock differs from ours"
+                    );
+                }
+                (it.is_up, it.work, it.clock_offset_s) = (true, tip.chainwork, clock_offset_s);
+            }),
+            Err(error) if !has_complained && !node.standing().is_up => {
+                tracing::warn!(node = node.url(), %error, "a node does not answer");
+                has_complained = true;
+            }
+            Err(error) => {
+                node.mark_down(&error);
+                has_complained = true;
+            }
+        }
+        sleep(PERIOD).await;
+    }
+}
+
+/// The node's tip, and by how much its clock is outside the time that the call took.
+async fn probe(node: &Node) -> Result<(Tip, f64), CallError> {
+    let sent_us = unix_us();
+    let mut answer = node.client().stamped_batch(None, [(Call::tip().method.as_str(), ())]).await?;
+    let tip = answer.replies.remove(0).parse()?;
+    // A node that ignored stamps would let late calls undo later ones.
+    let too_old = || CallError::Malformed("the node is too old to take stamps".to_owned());
+    let clock_us = answer.clock_us.ok_or_else(too_old)?;
+    let offset_us = clock_us as f64 - clock_us.clamp(sent_us, unix_us().max(sent_us)) as f64;
+    // Rounded, so that the standing changes seldom.
+    Ok((tip, (offset_us / 1e5).round() / 10.0))
+}

@@ -1,0 +1,105 @@
+//! `GET /health` and `GET /metrics`: whether a wallet's packages have their copies.
+
+use axum::http::StatusCode;
+use ferro_rpc::error::Code;
+use prometheus::{Gauge, GaugeVec, IntCounterVec, Opts, Registry, TextEncoder};
+use serde_json::{Value, json};
+
+use crate::monitor::CLOCK_TOLERANCE_S;
+use crate::nodes::{Nodes, Outcome, Standing};
+
+/// 503 if submissions cannot be acknowledged. A gateway that can still do that answers 200, with
+/// warnings if something needs mending.
+pub fn health(nodes: &Nodes) -> (StatusCode, Value) {
+    let (mut warnings, mut reports, mut up) = (Vec::new(), Vec::new(), 0);
+    for node in nodes.all() {
+        let (url, it) = (node.url(), node.standing());
+        up += usize::from(it.is_up);
+        if !it.is_up {
+            warnings.push(format!("{url} is down, so it gets no copies"));
+        } else if it.missing > 0 {
+            warnings.push(format!("{url} lacks {} copies", it.missing));
+        } else if !it.is_current {
+            warnings
+                .push(format!("{url} may lack copies: it has not been compared since it came up"));
+        }
+        if it.clock_offset_s.abs() > CLOCK_TOLERANCE_S {
+            warnings
+                .push(format!("the clock of {url} differs from ours by {} s", it.clock_offset_s));
+        }
+        reports.push(
+            json!({"node": url, "up": it.is_up, "refilled": it.is_current, "missing": it.missing}),
+        );
+    }
+    let copies = nodes.copies();
+    let (code, status) = if up < copies {
+        warnings.push(format!("{up} nodes are up, and a package needs {copies} copies"));
+        (StatusCode::SERVICE_UNAVAILABLE, "failing")
+    } else {
+        (StatusCode::OK, if warnings.is_empty() { "ok" } else { "degraded" })
+    };
+    (code, json!({"status": status, "warnings": warnings, "nodes": reports}))
+}
+
+/// Counts what clients were told of their changes.
+pub struct Changes(IntCounterVec);
+
+impl Changes {
+    pub fn new() -> Self {
+        let help =
+            "Submissions, abandonments and imports, by whether the client got a clear answer.";
+        let counters =
+            IntCounterVec::new(Opts::new("ferro_gateway_changes_total", help), &["result"]);
+        let counters = counters.expect("valid names");
+        // A series that starts at zero lets an alert see its first increase.
+        ["answered", "in_doubt", "unsent"]
+            .iter()
+            .for_each(|it| _ = counters.with_label_values(&[it]));
+        Self(counters)
+    }
+
+    pub fn record(&self, outcome: &Outcome) {
+        let result = match outcome.as_ref().err().map(|error| error.code) {
+            Some(Code::Database) => "in_doubt",
+            Some(Code::NotReady) => "unsent",
+            _ => "answered",
+        };
+        self.0.with_label_values(&[result]).inc();
+    }
+}
+
+/// Reads one figure of a node's standing.
+type Figure = fn(&Standing) -> f64;
+
+#[rustfmt::skip]
+const GAUGES: [(&str, &str, Figure); 4] = [
+    ("ferro_gateway_node_up", "Whether the node answers.", |it| it.is_up.into()),
+    ("ferro_gateway_node_refilled", "Whether it has been given all that another node holds, since it came up.",
+        |it| it.is_current.into()),
+    ("ferro_gateway_missing_copies", "Records that it is known to lack.", |it| it.missing as f64),
+    ("ferro_gateway_clock_offset_seconds", "How far its clock is ahead of the gateway's.", |it| it.clock_offset_s),
+];
+
+pub fn metrics(nodes: &Nodes, changes: &Changes) -> prometheus::Result<String> {
+    let registry = Registry::new();
+    registry.register(Box::new(changes.0.clone()))?;
+    let needed =
+        Gauge::new("ferro_gateway_copies_needed", "The disks that an acknowledgement takes.")?;
+    needed.set(nodes.copies() as f64);
+    registry.register(Box::new(needed))?;
+    for (name, help, figure) in GAUGES {
+        let gauges = GaugeVec::new(Opts::new(name, help), &["node"])?;
+        nodes
+            .all()
+            .for_each(|node| gauges.with_label_values(&[node.url()]).set(figure(&node.standing())));
+        registry.register(Box::new(gauges))?;
+    }
+    let repaired =
+        Opts::new("ferro_gateway_repaired_copies_total", "Records that repairs gave the node.");
+    let repaired = IntCounterVec::new(repaired, &["node"])?;
+    nodes.all().for_each(|node| {
+        repaired.with_label_values(&[node.url()]).inc_by(node.standing().repaired)
+    });
+    registry.register(Box::new(repaired))?;
+    TextEncoder::new().encode_to_string(&registry.gather())
+}

@@ -1,0 +1,64 @@
+//! Submissions, abandonments and imports: stamped, given to every node, and counted.
+
+mod round;
+mod tally;
+
+use std::sync::Arc;
+
+use round::Round;
+
+use crate::nodes::{Call, Nodes, Outcome};
+use crate::stamps::Stamps;
+
+/// Stops a call from chasing for ever another client that keeps changing the same package.
+const MAX_ROUNDS: usize = 4;
+
+/// Carries out the calls that change saved packages.
+pub struct Writer {
+    pub nodes: Nodes,
+    pub stamps: Arc<Stamps>,
+}
+
+impl Writer {
+    /// Whether `method` is one of those calls.
+    pub fn takes(method: &str) -> bool {
+        ["submitpackage", "sendrawtransaction", "submitladder", "abandonpackage", "importpackage"]
+            .contains(&method)
+    }
+
+    /// Makes `calls` in order, and returns what the client is told of each.
+    ///
+    /// A call is stamped again only while its client waits. Once it has been answered or given up,
+    /// a later stamp may be that client's own next call, which must stand.
+    pub async fn write(&self, calls: &[Call]) -> Vec<Outcome> {
+        let nodes: Vec<_> = self.nodes.all().collect();
+        let urls: Vec<_> = nodes.iter().map(|node| node.url()).collect();
+        let (mut outcomes, mut were_tried) = (Vec::new(), vec![false; calls.len()]);
+        for round in 1..=MAX_ROUNDS {
+            let first = outcomes.len();
+            let stamp = self.stamps.take(calls.len() - first);
+            let tallies = Round::start(&self.nodes, &calls[first..], stamp).finish().await;
+            tallies
+                .iter()
+                .filter_map(|it| it.later_stamp())
+                .for_each(|it| self.stamps.rise_above(it));
+            // The round may have ended early. So it is repeated from the first call that is not
+            // acknowledged, with all that follow it, which keeps their order.
+            let is_repeated =
+                round < MAX_ROUNDS && tallies.iter().any(|it| it.later_stamp().is_some());
+            let stands = |tally: &&tally::Tally| {
+                !is_repeated || (tally.is_acknowledged() && tally.later_stamp().is_none())
+            };
+            let standing = tallies.iter().take_while(stands).zip(&were_tried[first..]);
+            outcomes.extend(standing.map(|(tally, was_tried)| tally.outcome(&urls, *was_tried)));
+            if !is_repeated {
+                break;
+            }
+            were_tried[first..]
+                .iter_mut()
+                .zip(&tallies)
+                .for_each(|(it, tally)| *it |= tally.may_be_saved());
+        }
+        outcomes
+    }
+}

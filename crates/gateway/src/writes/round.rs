@@ -1,0 +1,173 @@
+//! One try at some changes under one stamp: ask the nodes, and wait no longer than is of use.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ferro_rpc::client::CallError;
+use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use serde_json::{Value, json};
+use tokio::time::{Instant, timeout_at};
+
+use super::tally::{Answer, Tally, parse};
+use crate::nodes::{Call, Node, Nodes, outcome_of};
+
+/// How long the first answer is waited for, from nodes that are up.
+const FIRST_ANSWER: Duration = Duration::from_secs(30);
+/// Once one node has saved a change, the rest get this many times the usual patience: a slow
+/// acknowledgement is better than an error.
+const PATIENCES_FOR_COPIES: u32 = 15;
+
+/// What a node has said.
+enum News {
+    Answers(usize, Vec<Answer>),
+    /// Of a copy of one change's record.
+    Copy {
+        node: usize,
+        change: usize,
+        is_saved: bool,
+    },
+}
+
+/// The changes of one round, and the requests that are under way for them.
+pub struct Round<'a> {
+    nodes: &'a Nodes,
+    calls: Arc<[Call]>,
+    stamp: u64,
+    tallies: Vec<Tally>,
+    requests: FuturesUnordered<BoxFuture<'static, News>>,
+    /// Each node and change for which a copy has been tried.
+    copied: HashSet<(usize, usize)>,
+}
+
+impl<'a> Round<'a> {
+    /// Sends `calls`. Each request runs to its end, whether or not the round waits for it.
+    pub fn start(nodes: &'a Nodes, calls: &[Call], stamp: u64) -> Self {
+        let needed = |call: &Call| match &*call.method {
+            // A node that missed it would go on offering the package.
+            "abandonpackage" => nodes.count(),
+            _ => nodes.copies(),
+        };
+        let tally =
+            |call| Tally { answers: vec![Answer::Skipped; nodes.count()], needed: needed(call) };
+        let mut round = Self {
+            nodes,
+            calls: calls.into(),
+            stamp,
+            tallies: calls.iter().map(tally).collect(),
+            requests: FuturesUnordered::new(),
+            copied: HashSet::new(),
+        };
+        let standings = nodes.standings();
+        let asks_all = standings.iter().all(|it| !it.is_up)
+            || calls.iter().any(|call| call.method == "abandonpackage");
+        for node in nodes.all().filter(|node| asks_all || standings[node.index].is_up) {
+            round.tallies.iter_mut().for_each(|tally| tally.answers[node.index] = Answer::Awaited);
+            let request = tokio::spawn(send(node, stamp, round.calls.clone()));
+            round
+                .requests
+                .push(request.map(|news| news.expect("a panic ends the process")).boxed());
+        }
+        round
+    }
+
+    /// Waits until each change is acknowledged or has met a later stamp, or no more is to be hoped.
+    pub async fn finish(mut self) -> Vec<Tally> {
+        let (start, mut first_answer) = (Instant::now(), None);
+        while self.tallies.iter().all(|tally| tally.later_stamp().is_none()) {
+            let Some(patience) = self.patience() else { break };
+            // The others may take as long again as the first did, so a long batch is given its time.
+            let deadline =
+                first_answer.map_or(start + FIRST_ANSWER, |at| at + (at - start) + patience);
+            match timeout_at(deadline, self.requests.next()).await {
+                Ok(Some(News::Answers(node, answers))) => {
+                    if answers.iter().any(|it| matches!(it, Answer::Saved(_) | Answer::Refused(_)))
+                    {
+                        first_answer.get_or_insert_with(Instant::now);
+                    }
+                    self.tallies
+                        .iter_mut()
+                        .zip(answers)
+                        .for_each(|(it, answer)| it.answers[node] = answer);
+                }
+                Ok(Some(News::Copy { node, change, is_saved: true })) => {
+                    self.tallies[change].answers[node] = Answer::Copied;
+                }
+                Ok(Some(News::Copy { .. })) => {}
+                Ok(None) | Err(_) => break,
+            }
+            (0..self.calls.len()).for_each(|change| self.start_copies(change));
+        }
+        self.tallies
+    }
+
+    /// How long the changes that are not yet acknowledged are worth waiting for, if there are any.
+    fn patience(&self) -> Option<Duration> {
+        let open = self.tallies.iter().filter(|tally| !tally.is_acknowledged());
+        let times =
+            open.map(|tally| if tally.saver().is_some() { PATIENCES_FOR_COPIES } else { 1 });
+        times.max().map(|times| self.nodes.patience() * times)
+    }
+
+    /// Makes up the number of copies with nodes whose pools refused the package, and if that
+    /// cannot be enough, with nodes that were taken to be down.
+    fn start_copies(&mut self, change: usize) {
+        let tally = &self.tallies[change];
+        let Some((saver, result)) = tally.saver().filter(|_| !tally.is_acknowledged()) else {
+            return;
+        };
+        let Some(txid) = a_txid_in(result) else { return };
+        let is_short =
+            tally.count(|it| !matches!(it, Answer::Skipped | Answer::Unknown(_))) < tally.needed;
+        for (node, answer) in tally.answers.iter().enumerate() {
+            let is_wanted = match answer {
+                Answer::Refused(_) => true,
+                Answer::Skipped => is_short,
+                _ => false,
+            };
+            if is_wanted && self.copied.insert((node, change)) {
+                let [from, to] = [saver, node].map(|index| self.nodes.get(index));
+                let copy = copy(from, to, txid.clone(), self.stamp + change as u64);
+                let news = move |result| News::Copy { node, change, is_saved: result == Ok(true) };
+                self.requests.push(copy.map(news).boxed());
+            }
+        }
+    }
+}
+
+async fn send(node: Node, stamp: u64, calls: Arc<[Call]>) -> News {
+    let answers = match node.send(Some(stamp), &calls).await {
+        Ok(replies) => replies.into_iter().map(|reply| Answer::new(outcome_of(reply))).collect(),
+        Err(error) => vec![Answer::new(Err(error)); calls.len()],
+    };
+    News::Answers(node.index, answers)
+}
+
+/// Gives `to` the record that `from` saved under `stamp`. Returns whether `to` now has it.
+async fn copy(from: Node, to: Node, txid: String, stamp: u64) -> Result<bool, CallError> {
+    #[derive(Deserialize)]
+    struct Page {
+        packages: Vec<Value>,
+    }
+    let page: Page = from.ask("listpackages", json!([{"txid": txid}])).await?;
+    let Some(entry) = page.packages.iter().find(|entry| entry["stamp"] == stamp) else {
+        return Ok(false);
+    };
+    let imported: Value = to.ask("importpackage", json!([entry["record"]])).await?;
+    Ok(imported["outcome"] == "saved" || imported["outcome"] == "known")
+}
+
+/// A member of the package that a node has accepted with this result.
+fn a_txid_in(result: &RawValue) -> Option<String> {
+    let txid = match parse(result)? {
+        Value::Object(verdict) => {
+            verdict.get("tx-results")?.as_object()?.values().next()?["txid"].clone()
+        }
+        txid => txid,
+    };
+    txid.as_str().map(str::to_owned)
+}
