@@ -53,15 +53,23 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (url, credentials) = args.target.resolve()?;
     let params = params(&args.method, &args.arguments)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let mut last_reason = String::new();
+    let mut wait = |reason: String| {
+        if reason != last_reason {
+            eprintln!("waiting for {url}: {reason}");
+            last_reason = reason;
+        }
+        std::thread::sleep(RETRY);
+    };
     let result = loop {
         if args.wait && matches!(&credentials, Credentials::Cookie(path) if !path.exists()) {
-            std::thread::sleep(RETRY);
+            wait("the node has not written its cookie yet".to_owned());
             continue;
         }
         let auth = credentials.load()?;
         let client = Client::new(&url, &auth)?.with_timeout(Duration::from_secs(args.timeout));
         match runtime.block_on(client.call::<Box<RawValue>>(&args.method, &params)) {
-            Err(error) if args.wait && error.node_is_down() => std::thread::sleep(RETRY),
+            Err(error) if args.wait && error.node_is_down() => wait(error.to_string()),
             Err(CallError::Http(_)) if credentials.differ_from(&auth) => {}
             Err(CallError::Rpc(error)) => {
                 eprintln!("{error}");

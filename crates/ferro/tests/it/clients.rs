@@ -141,6 +141,20 @@ fn corepc_reads_the_network() -> anyhow::Result<()> {
 }
 
 #[test]
+fn the_older_rust_client_reads_peers_tips_and_indexes() -> anyhow::Result<()> {
+    let network = Network::start("--nodes 2 --builders 1");
+    let (user, password) = credentials(&network[1]);
+    let auth = bitcoincore_rpc::Auth::UserPass(user, password);
+    let client = bitcoincore_rpc::Client::new(&network[1].entry.rpc, auth)?;
+    assert!(!client.get_peer_info()?.is_empty());
+    assert_eq!(client.get_chain_tips()?.len(), 1);
+    assert!(client.get_index_info()?.txindex.is_some());
+    assert_eq!(client.wait_for_new_block(1)?.height, 0);
+    client.decode_raw_transaction(&payment(0, 500).to_bitcoin(), None)?;
+    Ok(())
+}
+
+#[test]
 fn bdk_follows_the_pool_and_a_reorganization() -> anyhow::Result<()> {
     let network = Network::solo();
     let node = &network[0];

@@ -112,3 +112,33 @@ fn a_long_poll_is_answered_with_the_template_for_the_next_tip() {
         assert_eq!(waiting.join().unwrap()["previousblockhash"], tip);
     });
 }
+
+#[test]
+fn a_wallet_can_wait_for_a_block_and_find_what_took_its_coin_there() {
+    let network = Network::solo();
+    let node = &network[0];
+    let [old, recent, pooled] = [0, 1, 2].map(|coin| payment(coin, 500));
+    let genesis = node.tip();
+    node.mine_only([&old]);
+    node.mine(144);
+    let block = node.mine_only([&recent]);
+    node.accept([&pooled]);
+    let tip = json!({"hash": block, "height": 146});
+    assert_eq!(node.call("waitfornewblock", json!([0, genesis])), tip);
+    assert_eq!(node.call("waitfornewblock", json!([1])), tip);
+
+    let coin = |vout: u32| json!({"txid": ferro_chain::GENESIS_TXID.to_string(), "vout": vout});
+    let options = json!({"mempool_only": false, "return_spending_tx": true});
+    let outputs = json!([coin(1), coin(2), coin(3), {"txid": id(&recent), "vout": 9}]);
+    let spends = node.call("gettxspendingprevout", json!([outputs, options]));
+    assert_eq!([&spends[0]["spendingtx"], &spends[0]["blockhash"]], [&hex(&recent), &block]);
+    assert_eq!(spends[1]["spendingtxid"], id(&pooled));
+    assert!(spends[2]["spendingtxid"].is_null() && spends[3]["spendingtxid"].is_null());
+    assert_eq!(node.error("gettxspendingprevout", json!([[coin(0)], options])).code, -1);
+    assert_eq!(node.call("decoderawtransaction", json!([hex(&old)]))["txid"], id(&old));
+
+    node.call("invalidateblock", json!([block]));
+    let tips = node.call("getchaintips", json!([]));
+    assert_eq!(tips[0], json!({"height": 146, "hash": block, "branchlen": 1, "status": "invalid"}));
+    assert_eq!(tips[1]["status"], "active");
+}

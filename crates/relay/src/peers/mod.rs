@@ -76,6 +76,8 @@ pub struct Peers {
     /// The first link that the current tick has yet to visit.
     unvisited: Option<LinkId>,
     ticks_alone: u8,
+    /// Whether a node that we dialled has turned our greeting down.
+    was_refused: bool,
     last_review: Moment,
     contacts_changed: bool,
     next_remember: Moment,
@@ -117,6 +119,7 @@ impl Peers {
             next_tick: now + TICK,
             unvisited: None,
             ticks_alone: 0,
+            was_refused: false,
             last_review: now,
             contacts_changed: false,
             next_remember: now + TICK,
@@ -182,6 +185,8 @@ impl Peers {
             PeerMessage::Hello(hello) => return self.handle_hello(out, now, id, hello),
             PeerMessage::Goodbye(farewell) => {
                 link.is_dismissed = true;
+                self.was_refused |=
+                    farewell == Farewell::Refused && peer.direction == Direction::Outbound;
                 out.close(id, CloseReason::Unwanted("the peer said goodbye"));
                 if link.role == Role::Chosen {
                     self.handle_farewell(now, peer.contact(), farewell);
@@ -352,10 +357,16 @@ impl Peers {
             && self.has_configured_peers()
             && self.links.gossip().all(|link| link.stage != Stage::Up);
         self.ticks_alone = if is_alone { self.ticks_alone.saturating_add(1) } else { 0 };
-        if self.ticks_alone == LONELY_TICKS {
+        self.was_refused &= is_alone;
+        if self.ticks_alone == LONELY_TICKS && self.was_refused {
             tracing::warn!(
-                "no peer takes a link: check that the bootstrap nodes can be reached, \
-                 and that they have the same network file and version"
+                "peers answer, but refuse this node: check that it has the same network file \
+                 and version as they do"
+            );
+        } else if self.ticks_alone == LONELY_TICKS {
+            tracing::warn!(
+                "no peer answers: check that the bootstrap nodes are running, and that their ids \
+                 and addresses are right"
             );
         }
     }

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use serde_with::skip_serializing_none;
 
+use super::chain::until_tip_leaves;
 use crate::rpc::Backend;
 use crate::rpc::args::{self, Args, FromArg};
 use crate::rpc::error::{Code, RpcError};
@@ -16,8 +17,6 @@ use crate::rpc::json::{Hex, Id, template};
 use crate::rpc::plan::{Answer, Outcome, Plan, if_ready, long_read, unexpected, when_ready};
 use crate::rpc::table::{Kind, Method, Param};
 
-/// How often a long poll looks at the tip.
-const LONG_POLL_STEP: Duration = Duration::from_millis(100);
 /// When it gives a new template although the tip has not moved.
 const LONG_POLL_LIMIT: Duration = Duration::from_secs(60);
 
@@ -101,20 +100,13 @@ impl FromArg for TemplateRequest {
 fn getblocktemplate(args: &Args) -> Result<Plan, RpcError> {
     let request: TemplateRequest = args.required("template_request")?;
     Ok(Plan::task(|backend| async move {
-        if let Some(id) = request.longpollid {
-            let new_tip = tokio::time::timeout(LONG_POLL_LIMIT, until_tip_leaves(&backend, &id));
+        // A `longpollid` is the hash of the tip that its template was built on.
+        if let Some(id) = request.longpollid.and_then(|id| id.parse().ok()) {
+            let new_tip = tokio::time::timeout(LONG_POLL_LIMIT, until_tip_leaves(&backend, id));
             new_tip.await.unwrap_or(Ok(()))?;
         }
         long_read(&backend, snapshot_template).await
     }))
-}
-
-/// A `longpollid` is the hash of the tip that its template was built on.
-async fn until_tip_leaves(backend: &Backend, longpollid: &str) -> Result<(), RpcError> {
-    while backend.node.read(|node| node.chain().tip().hash).await?.to_string() == longpollid {
-        tokio::time::sleep(LONG_POLL_STEP).await;
-    }
-    Ok(())
 }
 
 fn snapshot_template(node: &Node) -> Outcome {

@@ -1,21 +1,28 @@
 //! Reading the chain, and ruling a block out of it.
 
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ferro_chain::{BlockHash, BlockReader, Chain, ChainView, HeaderId, InvalidateError};
 use ferro_node::{BlockCall, Call, Node, Reply};
 use serde::Serialize;
+use serde_json::json;
 use serde_with::skip_serializing_none;
 
+use crate::rpc::Backend;
 use crate::rpc::args::{Args, Verbosity};
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::block::{Block, Header, Work, chainwork};
 use crate::rpc::json::transaction::Transaction;
 use crate::rpc::json::{Hex, Id, Lazy};
-use crate::rpc::plan::{Answer, Outcome, Plan, unexpected};
+use crate::rpc::plan::{Answer, Outcome, Plan, unexpected, when_ready};
 use crate::rpc::table::{Kind, Method, Param};
 
 const BLOCKHASH: Param = Param::required("blockhash", Kind::Text, "the block's hash");
+/// How often a client that waits for a block has the tip looked at.
+const LONG_POLL_STEP: Duration = Duration::from_millis(100);
 
 pub(super) const METHODS: &[Method] = &[
     Method {
@@ -71,6 +78,29 @@ pub(super) const METHODS: &[Method] = &[
         ],
         result: "the members of `getblockheader`, and `{strippedsize, size, weight, coinbase_tx, tx}`.",
         plan: getblock,
+    },
+    Method {
+        name: "getchaintips",
+        about: "Lists the ends of all known branches, the highest first.",
+        params: &[],
+        result: "`[{height, hash, branchlen, status}]`. `status` is `active`, `invalid`, \
+                 `headers-only`, or `valid-headers` for a branch whose blocks have all come.",
+        plan: |_| Ok(Plan::read(getchaintips)),
+    },
+    Method {
+        name: "waitfornewblock",
+        about: "Returns once the tip has moved, or the time is up.",
+        params: &[
+            Param::optional("timeout", Kind::Number, "0", "milliseconds; 0 waits for ever"),
+            Param::optional(
+                "current_tip",
+                Kind::Text,
+                "the tip",
+                "the tip that the client knows, so that no block slips between two calls",
+            ),
+        ],
+        result: "`{hash, height}` of the tip.",
+        plan: waitfornewblock,
     },
     Method {
         name: "invalidateblock",
@@ -178,6 +208,49 @@ fn list<T: Serialize>(
     let body = block.clone();
     let txs = (0..body.txs().len()).map(move |index| show(&body.txs()[index]));
     Block::new(header, &block, Lazy::new(txs))
+}
+
+fn getchaintips(node: &Node) -> Outcome {
+    let (chain, tree) = (node.chain(), node.chain().tree());
+    let stale: Vec<HeaderId> = tree.newest_first().filter(|id| !chain.is_active(*id)).collect();
+    let parents: BTreeSet<HeaderId> = stale.iter().map(|id| tree[*id].parent()).collect();
+    let ends = stale.into_iter().filter(|id| !parents.contains(id));
+    let mut tips: Vec<HeaderId> = [chain.tip_id()].into_iter().chain(ends).collect();
+    tips.sort_by_key(|id| Reverse(tree[*id].height()));
+    let describe = |id: HeaderId| {
+        let (entry, fork) = (&tree[id], &tree[tree.fork(id, chain.tip_id())]);
+        let status = match id {
+            _ if id == chain.tip_id() => "active",
+            _ if entry.is_invalid() => "invalid",
+            _ if entry.is_complete() => "valid-headers",
+            _ => "headers-only",
+        };
+        let (height, hash) = (entry.height(), Id::from(entry.hash()));
+        json!({"height": height, "hash": hash, "branchlen": height - fork.height(), "status": status})
+    };
+    Answer::of(tips.into_iter().map(describe).collect::<Vec<_>>())
+}
+
+fn waitfornewblock(args: &Args) -> Result<Plan, RpcError> {
+    let timeout_ms = args.optional::<u32>("timeout")?.filter(|ms| *ms > 0);
+    let patience = timeout_ms.map_or(Duration::MAX, |ms| Duration::from_millis(ms.into()));
+    let known: Option<BlockHash> = args.optional("current_tip")?;
+    Ok(Plan::task(move |backend| async move {
+        let read_tip = || backend.node.read(when_ready(|node| Ok(node.chain().tip())));
+        let known = known.unwrap_or(read_tip().await??.hash);
+        tokio::time::timeout(patience, until_tip_leaves(&backend, known))
+            .await
+            .unwrap_or(Ok(()))?;
+        let tip = read_tip().await??;
+        Answer::of(json!({"hash": Id::from(tip.hash), "height": tip.height}))
+    }))
+}
+
+pub(super) async fn until_tip_leaves(backend: &Backend, known: BlockHash) -> Result<(), RpcError> {
+    while backend.node.read(|node| node.chain().tip().hash).await? == known {
+        tokio::time::sleep(LONG_POLL_STEP).await;
+    }
+    Ok(())
 }
 
 fn invalidateblock(args: &Args) -> Result<Plan, RpcError> {

@@ -2,16 +2,16 @@
 
 use ferro_chain::{BlockHash, Chain, ChainView, Coin, HeaderId, OutPoint, Tx, Txid};
 use ferro_node::Node;
-use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
+use serde::Serialize;
+use serde_json::json;
 use serde_with::skip_serializing_none;
 
 use super::chain::{body_of, find_block};
 use crate::rpc::amount::Coins;
-use crate::rpc::args::{self, Args, FromArg, Verbosity};
+use crate::rpc::args::{Args, Verbosity};
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::transaction::{ScriptPubKey, Transaction};
-use crate::rpc::json::{Hex, Id, Lazy};
+use crate::rpc::json::{Hex, Id};
 use crate::rpc::plan::{Answer, Outcome, Plan, storage_failed};
 use crate::rpc::table::{Kind, Method, Param};
 
@@ -50,22 +50,27 @@ pub(super) const METHODS: &[Method] = &[
         result: "`{bestblock, confirmations, value, scriptPubKey, coinbase}`, or null.",
         plan: gettxout,
     },
+    super::spends::GETTXSPENDINGPREVOUT,
     Method {
-        name: "gettxspendingprevout",
-        about: "Finds the pooled transactions that spend some outputs, all at one moment. This is \
-                the cheapest way to watch many payments.",
+        name: "decoderawtransaction",
+        about: "Shows a transaction's parts, whether or not the node knows it.",
         params: &[
-            Param::required("outputs", Kind::Array, "`[{txid, vout}]`"),
-            Param::optional(
-                "options",
-                Kind::Object,
-                "`{}`",
-                "`return_spending_tx` adds hex; with `mempool_only` false, an output that the pool \
-                 does not spend is an error, because confirmed spends are not indexed",
-            ),
+            Param::required("hexstring", Kind::Text, "the transaction"),
+            Param::optional("iswitness", Kind::Boolean, "either", "ignored"),
         ],
-        result: "`[{txid, vout, spendingtxid?, spendingtx?}]`.",
-        plan: gettxspendingprevout,
+        result: "`{txid, hash, version, size, vsize, weight, locktime, vin, vout, hex}`.",
+        plan: |args| {
+            let tx: Tx = args.required("hexstring")?;
+            let parts = tx.input_count() + tx.output_count();
+            Ok(Plan::settled(Answer::later(parts, move || Ok(Transaction::new(&tx)))))
+        },
+    },
+    Method {
+        name: "getindexinfo",
+        about: "Tells which indexes there are: only that of transactions, which is always in step.",
+        params: &[Param::optional("index_name", Kind::Text, "all", "the index to show")],
+        result: "`{txindex: {synced, best_block_height}}`.",
+        plan: getindexinfo,
     },
 ];
 
@@ -163,6 +168,14 @@ fn confirmed(chain: &Chain, block: HeaderId, search: Search, verbosity: u32) -> 
     })
 }
 
+fn getindexinfo(args: &Args) -> Result<Plan, RpcError> {
+    let is_shown = args.optional::<String>("index_name")?.is_none_or(|name| name == "txindex");
+    Ok(Plan::read(move |node| {
+        let index = json!({"synced": true, "best_block_height": node.chain().tip().height});
+        Answer::of(if is_shown { json!({"txindex": index}) } else { json!({}) })
+    }))
+}
+
 fn gettxout(args: &Args) -> Result<Plan, RpcError> {
     #[derive(Serialize)]
     struct Unspent {
@@ -199,52 +212,4 @@ fn coin_after_pool(node: &Node, outpoint: &OutPoint) -> Option<Coin> {
         Some(key) => pool.tx(key)?.coin(outpoint.vout, chain.tip().height + 1),
         None => chain.coin(outpoint),
     }
-}
-
-#[derive(Default, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct SpendOptions {
-    mempool_only: Option<bool>,
-    return_spending_tx: Option<bool>,
-}
-
-impl FromArg for SpendOptions {
-    fn from_arg(json: &RawValue) -> Result<Self, RpcError> {
-        args::parse(json, "an object with `mempool_only` or `return_spending_tx`")
-    }
-}
-
-fn gettxspendingprevout(args: &Args) -> Result<Plan, RpcError> {
-    #[skip_serializing_none]
-    #[derive(Serialize)]
-    struct Spend {
-        txid: Id,
-        vout: u32,
-        spendingtxid: Option<Id>,
-        spendingtx: Option<Hex<Vec<u8>>>,
-    }
-    let outputs: Vec<OutPoint> = args.required("outputs")?;
-    let options: SpendOptions = args.optional("options")?.unwrap_or_default();
-    if outputs.is_empty() {
-        return Err(Code::InvalidParameter.because("outputs: the list is empty"));
-    }
-    Ok(Plan::read(move |node| {
-        let spender = |outpoint| node.pool().tx(node.pool().spender(outpoint)?).cloned();
-        let spenders: Vec<Option<Tx>> = outputs.iter().map(spender).collect();
-        if options.mempool_only == Some(false) && spenders.contains(&None) {
-            return Err(
-                Code::Misc.because("Not spent in the pool, and confirmed spends have no index")
-            );
-        }
-        let with_hex = options.return_spending_tx.unwrap_or(false);
-        let show = move |(outpoint, spender): (OutPoint, Option<Tx>)| Spend {
-            txid: outpoint.txid.into(),
-            vout: outpoint.vout,
-            spendingtxid: spender.as_ref().map(|tx| tx.txid().into()),
-            spendingtx: spender.filter(|_| with_hex).map(|tx| Hex(tx.bytes().to_vec())),
-        };
-        Answer::later(outputs.len(), move || {
-            Ok(Lazy::new(outputs.into_iter().zip(spenders).map(show)))
-        })
-    }))
 }

@@ -9,6 +9,7 @@ mod lookup;
 mod network;
 mod pool;
 pub(super) mod saved;
+mod spends;
 mod submit;
 
 use super::table::Group;

@@ -153,6 +153,8 @@ impl Link {
             "subver": "", "bip152_hb_to": false, "bip152_hb_from": false, "permissions": [],
             "minfeefilter": 0, "bytessent_per_msg": {}, "bytesrecv_per_msg": {}, "inv_to_send": 0,
             "last_inv_sequence": 0, "transport_protocol_type": "v2", "session_id": "",
+            "addrbind": "", "startingheight": -1, "synced_headers": -1, "synced_blocks": -1,
+            "inflight": [],
         });
         if let Some(round_trip) = self.info.round_trip {
             link["pingtime"] = json!(round_trip.as_secs_f64());

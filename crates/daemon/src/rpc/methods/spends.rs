@@ -1,0 +1,141 @@
+//! Finding what spends an output, in the pool or in recent blocks.
+
+use std::collections::HashMap;
+
+use ferro_chain::{BlockHash, BlockReader, Chain, ChainView, GENESIS_TXID, OutPoint, Tx};
+use ferro_node::Node;
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use serde_with::skip_serializing_none;
+
+use crate::rpc::args::{self, Args, FromArg};
+use crate::rpc::error::{Code, RpcError};
+use crate::rpc::json::{Hex, Id, Lazy};
+use crate::rpc::plan::{Answer, Outcome, Plan};
+use crate::rpc::table::{Kind, Method, Param};
+
+/// Confirmed spends have no index, so blocks are read. Stops one call from reading the whole chain.
+const MAX_BLOCKS_SEARCHED: u32 = 144;
+
+pub(super) const GETTXSPENDINGPREVOUT: Method = Method {
+    name: "gettxspendingprevout",
+    about: "Finds the transactions that spend some outputs, all at one moment. In the pool alone, \
+            this is the cheapest way to watch many payments.",
+    params: &[
+        Param::required("outputs", Kind::Array, "`[{txid, vout}]`"),
+        Param::optional(
+            "options",
+            Kind::Object,
+            "`{}`",
+            "`return_spending_tx` adds hex. With `mempool_only` false, the last 144 blocks are \
+             read too, newest first; an output spent before those, or in a pruned one, is error -1",
+        ),
+    ],
+    result: "`[{txid, vout, spendingtxid?, spendingtx?, blockhash?}]`.",
+    plan: gettxspendingprevout,
+};
+
+/// The transaction that spends each output, and its block.
+type Spenders = HashMap<OutPoint, (Tx, BlockHash)>;
+
+#[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SpendOptions {
+    mempool_only: Option<bool>,
+    return_spending_tx: Option<bool>,
+}
+
+impl FromArg for SpendOptions {
+    fn from_arg(json: &RawValue) -> Result<Self, RpcError> {
+        args::parse(json, "an object with `mempool_only` or `return_spending_tx`")
+    }
+}
+
+fn gettxspendingprevout(args: &Args) -> Result<Plan, RpcError> {
+    let outputs: Vec<OutPoint> = args.required("outputs")?;
+    let options: SpendOptions = args.optional("options")?.unwrap_or_default();
+    if outputs.is_empty() {
+        return Err(Code::InvalidParameter.because("outputs: the list is empty"));
+    }
+    Ok(Plan::read(move |node| find_spenders(node, outputs, &options)))
+}
+
+fn find_spenders(node: &Node, outputs: Vec<OutPoint>, options: &SpendOptions) -> Outcome {
+    #[skip_serializing_none]
+    #[derive(Serialize)]
+    struct Spend {
+        txid: Id,
+        vout: u32,
+        spendingtxid: Option<Id>,
+        spendingtx: Option<Hex<Vec<u8>>>,
+        blockhash: Option<Id>,
+    }
+    let pooled = |outpoint| node.pool().tx(node.pool().spender(outpoint)?).cloned();
+    let pooled: Vec<Option<Tx>> = outputs.iter().map(pooled).collect();
+    let search = BlockSearch::new(
+        node.chain(),
+        if options.mempool_only == Some(false) { &outputs } else { &[] },
+    );
+    let with_hex = options.return_spending_tx.unwrap_or(false);
+    let items = if search.blocks.is_empty() { outputs.len() } else { usize::MAX };
+    Answer::later(items, move || {
+        let confirmed = search.run()?;
+        Ok(Lazy::new(outputs.into_iter().zip(pooled).map(move |(outpoint, pooled)| {
+            let confirmed = confirmed.get(&outpoint);
+            let spender = pooled.as_ref().or(confirmed.map(|(tx, _)| tx));
+            Spend {
+                txid: outpoint.txid.into(),
+                vout: outpoint.vout,
+                spendingtxid: spender.map(|tx| tx.txid().into()),
+                spendingtx: spender.filter(|_| with_hex).map(|tx| Hex(tx.bytes().to_vec())),
+                blockhash: confirmed.map(|(_, block)| (*block).into()),
+            }
+        })))
+    })
+}
+
+/// Outputs that the chain no longer has, and the blocks in which to look for their spenders.
+struct BlockSearch {
+    /// Each with the height from which it could be spent.
+    gone: HashMap<OutPoint, u32>,
+    /// Newest first.
+    blocks: Vec<BlockReader>,
+    lowest_height: u32,
+}
+
+impl BlockSearch {
+    fn new(chain: &Chain, outputs: &[OutPoint]) -> Self {
+        let made_at = |outpoint: &OutPoint| match outpoint.txid == *GENESIS_TXID {
+            true => Some(1),
+            false => chain.locate(&outpoint.txid).map(|place| place.height),
+        };
+        let gone = outputs.iter().filter(|outpoint| chain.coin(outpoint).is_none());
+        let gone: HashMap<_, _> = gone.filter_map(|it| Some((*it, made_at(it)?))).collect();
+        let tip = chain.tip().height;
+        let heights = (gone.values().copied().min().unwrap_or(tip + 1)..=tip).rev();
+        let readers = heights.map_while(|height| chain.reader(chain.active_at(height)?));
+        let blocks: Vec<_> = readers.take(MAX_BLOCKS_SEARCHED as usize).collect();
+        Self { gone, lowest_height: tip + 1 - blocks.len() as u32, blocks }
+    }
+
+    fn run(mut self) -> Result<Spenders, RpcError> {
+        let mut spenders = Spenders::new();
+        for reader in &self.blocks {
+            if self.gone.is_empty() {
+                break;
+            }
+            for tx in reader.block()?.txs() {
+                let found = tx.outpoints().filter(|outpoint| self.gone.remove(outpoint).is_some());
+                spenders.extend(found.map(|outpoint| (outpoint, (tx.clone(), reader.hash()))));
+            }
+        }
+        // The others never existed: their transactions have fewer outputs.
+        match self.gone.iter().find(|(_, made_at)| **made_at < self.lowest_height) {
+            Some((outpoint, _)) => Err(Code::Misc.because(format!(
+                "{outpoint} is not unspent, and no block from height {} on spends it",
+                self.lowest_height
+            ))),
+            None => Ok(spenders),
+        }
+    }
+}
