@@ -149,16 +149,20 @@ async fn send(node: Node, stamp: u64, calls: Arc<[Call]>) -> News {
 
 /// Gives `to` the record that `from` saved under `stamp`. Returns whether `to` now has it.
 async fn copy(from: Node, to: Node, txid: String, stamp: u64) -> Result<bool, CallError> {
+    let Some(entry) = find(&from, &txid, stamp).await? else { return Ok(false) };
+    to.ask::<Value>("importpackage", json!([entry["record"]])).await?;
+    // An import succeeds even if the node holds a later change that ends the record at once.
+    Ok(find(&to, &txid, stamp).await?.is_some())
+}
+
+/// The record that `node` is looking after with this member and stamp.
+async fn find(node: &Node, txid: &str, stamp: u64) -> Result<Option<Value>, CallError> {
     #[derive(Deserialize)]
     struct Page {
         packages: Vec<Value>,
     }
-    let page: Page = from.ask("listpackages", json!([{"txid": txid}])).await?;
-    let Some(entry) = page.packages.iter().find(|entry| entry["stamp"] == stamp) else {
-        return Ok(false);
-    };
-    let imported: Value = to.ask("importpackage", json!([entry["record"]])).await?;
-    Ok(imported["outcome"] == "saved" || imported["outcome"] == "known")
+    let page: Page = node.ask("listpackages", json!([{"txid": txid}])).await?;
+    Ok(page.packages.into_iter().find(|it| it["stamp"] == stamp && it["state"] != "abandoned"))
 }
 
 /// A member of the package that a node has accepted with this result.
