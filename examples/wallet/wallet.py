@@ -68,7 +68,7 @@ def advice(node, txid):
         return "look at what spent the coins"
     if state == "waiting" or builders["refusing"]:
         return "pay the quote if the deadline is near"
-    if 2 * builders["holding"] < builders["total"]:
+    if builders["asked"] and 2 * builders["holding"] < builders["total"]:
         return "try another node if this lasts"
     return "wait for a block"
 

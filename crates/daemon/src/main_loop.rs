@@ -289,7 +289,10 @@ impl MainLoop {
                     });
                 }
                 Output::Write(write) => self.writes.push(write),
-                Output::Event(event) => self.events.push(event),
+                Output::Event(event) => {
+                    let bytes = event.kind.rivals().iter().map(|tx| tx.allocated_bytes()).sum();
+                    self.events.push_with_attachment(event, bytes);
+                }
                 Output::RememberContacts(contacts) => self.storage.remember(contacts),
                 Output::Stop(damage) => {
                     self.damage = Some(damage);

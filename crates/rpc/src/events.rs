@@ -18,6 +18,8 @@ use tokio_util::sync::CancellationToken;
 
 /// Stops a client that does not read from costing more memory than one that does.
 const MAX_EVENTS: usize = 1 << 17;
+/// Stops a stranger from filling the log's memory with large transactions that displace saved ones.
+const MAX_ATTACHED_BYTES: usize = 64 << 20;
 /// The most that a stream copies out while it holds the lock that the writer needs.
 const EVENTS_PER_READ: usize = 256;
 
@@ -31,7 +33,9 @@ struct Log<E> {
     start_id: u64,
     /// The id of the newest event, or `start_id` if there has been none.
     last_id: u64,
-    events: VecDeque<E>,
+    /// Each with the size of what it has attached.
+    events: VecDeque<(E, usize)>,
+    attached_bytes: usize,
 }
 
 /// What comes after some position in the log.
@@ -48,7 +52,7 @@ enum Next<E> {
 impl<E> Default for EventLog<E> {
     fn default() -> Self {
         let start_id = crate::unix_us();
-        let log = Log { start_id, last_id: start_id, events: VecDeque::new() };
+        let log = Log { start_id, last_id: start_id, events: VecDeque::new(), attached_bytes: 0 };
         Self(Arc::new(watch::Sender::new(log)))
     }
 }
@@ -56,11 +60,20 @@ impl<E> Default for EventLog<E> {
 impl<E: Clone + Send + Sync + 'static> EventLog<E> {
     /// Appends an event, and wakes the streams.
     pub fn push(&self, event: E) {
+        self.push_with_attachment(event, 0);
+    }
+
+    /// The same, for an event that holds this many bytes beyond what any other does.
+    pub fn push_with_attachment(&self, event: E, bytes: usize) {
         self.0.send_modify(|log| {
-            if log.events.len() == MAX_EVENTS {
-                log.events.pop_front();
+            while (log.events.len() == MAX_EVENTS
+                || log.attached_bytes + bytes > MAX_ATTACHED_BYTES)
+                && let Some((_, oldest_bytes)) = log.events.pop_front()
+            {
+                log.attached_bytes -= oldest_bytes;
             }
-            log.events.push_back(event);
+            log.events.push_back((event, bytes));
+            log.attached_bytes += bytes;
             log.last_id += 1;
         });
     }
@@ -102,7 +115,8 @@ impl<E: Clone> Log<E> {
             return missed("restarted");
         }
         let Some(skipped) = id.checked_sub(before_oldest) else { return missed("overflow") };
-        Next::Events(self.events.range(skipped as usize..).take(EVENTS_PER_READ).cloned().collect())
+        let events = self.events.range(skipped as usize..).take(EVENTS_PER_READ);
+        Next::Events(events.map(|(event, _)| event.clone()).collect())
     }
 }
 

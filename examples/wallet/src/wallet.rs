@@ -89,7 +89,9 @@ impl Node {
             state if state == Some("waiting") || is_refused => {
                 "pay the quote if the deadline is near"
             }
-            _ if 2 * count("holding") < count("total") => "try another node if this lasts",
+            _ if builders["asked"] == true && 2 * count("holding") < count("total") => {
+                "try another node if this lasts"
+            }
             _ => "wait for a block",
         })
     }

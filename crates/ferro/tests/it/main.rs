@@ -1,6 +1,7 @@
 //! The built program, tested from outside: real processes, sockets and disks.
 
 mod attacks;
+mod backups;
 mod clients;
 mod command_line;
 mod dashboard;

@@ -66,6 +66,14 @@ pub enum EventKind {
 }
 
 impl EventKind {
+    /// The strangers' transactions that it carries.
+    pub fn rivals(&self) -> &[Tx] {
+        match self {
+            Self::Displaced { by, .. } | Self::Conflicted { by, .. } => by,
+            _ => &[],
+        }
+    }
+
     /// A stable name.
     pub fn as_str(&self) -> &'static str {
         match self {

@@ -1,0 +1,90 @@
+//! Stamps, backups and how long records last, on real nodes.
+
+use serde_json::{Value, json};
+
+use crate::harness::*;
+
+fn stamped(node: &Node, stamp: u64, method: &str, params: Value) -> Value {
+    let body = json!({"jsonrpc": "2.0", "id": 0, "method": method, "params": params}).to_string();
+    let headers = format!("Ferro-Stamp: {stamp}\r\nContent-Length: {}\r\n", body.len());
+    let response = node.http("POST /", &headers, &body);
+    assert!(response.header("Ferro-Clock").is_some_and(|clock| clock.parse::<u64>().is_ok()));
+    response.json()
+}
+
+#[test]
+fn a_backup_restores_ladders_and_abandonments_to_an_emptied_node() {
+    let network = Network::solo();
+    let node = &network[0];
+    let parent = commitment(0);
+    let rungs = [2_000, 8_000, 32_000].map(|fee_sat| bump(&parent, 1, fee_sat).build());
+    node.call("submitladder", json!([hexes([&parent]), hexes(&rungs), 50]));
+    let [kept, abandoned] = [payment(5, 500), payment(6, 500)];
+    for tx in [&kept, &abandoned] {
+        node.call("sendrawtransaction", json!([hex(tx)]));
+    }
+    assert_eq!(node.status(&kept)["builders"]["asked"], false);
+    node.call("abandonpackage", json!([id(&abandoned)]));
+    node.mine_only([]);
+    until("the ladder to climb", || node.holds([&rungs[1]]));
+
+    let (mut backup, mut after) = (Vec::new(), Value::Null);
+    while backup.is_empty() || !after.is_null() {
+        let page = node.call("listpackages", json!([{"after": after, "limit": 3}]));
+        backup.extend(page["packages"].as_array().unwrap().clone());
+        after = page["next"].clone();
+    }
+    let kinds = Value::from_iter(backup.iter().map(|entry| entry["kind"].clone()));
+    assert_eq!(kinds, json!(["abandonment", "ladder", "payment", "payment"]));
+    assert_eq!(backup[1]["children"], ids(&rungs));
+    let digests = node.call("getpackagedigests", json!([4]));
+
+    node.kill();
+    node.wipe();
+    node.start();
+    assert_ne!(node.call("getpackagedigests", json!([4])), digests);
+    for outcome in ["saved", "known"] {
+        for entry in backup.iter().rev() {
+            assert_eq!(node.call("importpackage", json!([entry]))["outcome"], outcome);
+        }
+    }
+    assert_eq!(node.call("getpackagedigests", json!([4])), digests);
+    until("the imports to be offered", || node.holds([&rungs[1], &kept]));
+    assert!(!node.holds([&abandoned]));
+    assert_eq!(node.error("importpackage", json!(["00"])).code, -22);
+}
+
+#[test]
+fn a_stamped_call_that_meets_a_later_stamp_says_so_and_saves_nothing() {
+    let network = Network::solo();
+    let (node, package) = (&network[0], rescue(0, 1, 10_000));
+    let abandoned = stamped(node, 20, "abandonpackage", json!([id(&package[1])]));
+    assert!(abandoned.get("error").is_none(), "{abandoned}");
+    let late = stamped(node, 10, "submitpackage", json!([hexes(&package)]));
+    assert_eq!(late["error"]["code"], -40);
+    assert_eq!(late["error"]["data"], json!({"later_stamp": 20}));
+    assert!(node.pool().is_empty());
+
+    stamped(node, 21, "submitpackage", json!([hexes(&package)]));
+    assert_eq!(node.status(&package[1])["stamp"], 21);
+}
+
+#[test]
+fn a_pruned_node_keeps_the_blocks_whose_undoing_would_revive_a_record() {
+    let network = Network::start("--nodes 2 --builders 1 --set chain.keep_blocks=24");
+    let (builder, wallet, package) = (&network[0], &network[1], rescue(0, 1, 10_000));
+    network.mine(5);
+    wallet.accept(&package);
+    let conflict = builder.mine_only([&payment(0, 500)]);
+    for _ in 0..40 {
+        network.mine(1);
+    }
+    until("pruning", || wallet.call("getblockchaininfo", json!([]))["pruneheight"] == 6);
+    wallet.kill();
+    wallet.start();
+
+    builder.call("invalidateblock", json!([conflict]));
+    (0..42).for_each(|_| _ = builder.mine_only([]));
+    until("the new branch", || wallet.tip() == builder.tip());
+    until("the rescue to return", || builder.holds(&package));
+}
