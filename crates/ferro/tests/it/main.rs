@@ -1,12 +1,14 @@
 //! The built program, tested from outside: real processes, sockets and disks.
 
 mod attacks;
+mod backups;
 mod clients;
 mod command_line;
 mod dashboard;
 mod estimates;
 mod faults;
 mod free_relay;
+mod gateway;
 mod harness;
 mod hosts;
 mod http;
