@@ -59,6 +59,10 @@ impl Node {
 
     pub(crate) fn handle_request(&mut self, id: CallId, request: Request, stamp: Option<Stamp>) {
         self.courier.keep_warm(self.clock.now);
+        if let Request::Submit(submission) = &request {
+            self.watch_payment(submission);
+            self.gossip.note_own(&submission.txs, self.clock.now);
+        }
         self.drive_saved(|saved, cx| saved.handle_request(id, request, stamp, cx));
     }
 

@@ -24,13 +24,14 @@ use super::context::{Common, Context};
 use super::id::{Fingerprint, ShortId, sat_per_kvb};
 use super::listing::Listing;
 use super::message::{GossipMessage, MAX_ITEMS, MAX_PACKAGE_TXS, Offer, Package, Scope, bytes_of};
-use super::neighbour::{MESSAGE_COST_BYTES, Neighbour, OFFER_COST_BYTES};
+use super::neighbour::{MESSAGE_COST_BYTES, Neighbour};
 use super::packing;
 use super::routes::Routes;
 use super::slots::{PerPeer, Slot};
 use crate::budget::Budget;
 use crate::intake::Verdict;
 use crate::parts::{childless, connected_parts};
+use crate::wire::MAX_MESSAGE_BYTES;
 use crate::{Direction, Moment};
 
 /// What we push on one link, each second and at once, if the receiver takes us for a stranger. With
@@ -240,7 +241,7 @@ impl Link {
     /// The heavier a package of others, the more it must leave, so that a light one still fits.
     fn can_push(&self, bytes: u64, is_own: bool, now: Moment) -> bool {
         let left = if is_own { 0 } else { KEPT_BYTES.0 + bytes.min(MOST_PUSHED_BYTES) };
-        bytes + left <= self.allowance.left(now)
+        bytes + left <= self.allowance.left(now) && bytes < MAX_MESSAGE_BYTES as u64 - 8
     }
 
     /// Pushes or offers a transaction that weighs `bytes` with its ancestors. Returns the bytes that
@@ -281,8 +282,7 @@ impl Link {
 
     fn send_offers(&mut self, slot: Slot, common: &Common, cx: &mut Context<'_>) {
         for offers in std::mem::take(&mut self.offers).chunks(MAX_ITEMS - 1) {
-            let cost = MESSAGE_COST_BYTES + OFFER_COST_BYTES * offers.len() as u64;
-            self.allowance.spend(cost, cx.clock.now);
+            self.allowance.spend(MESSAGE_COST_BYTES, cx.clock.now);
             common.send(slot, GossipMessage::Express(offers.to_vec()), cx.outbox);
         }
     }

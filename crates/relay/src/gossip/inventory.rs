@@ -79,6 +79,7 @@ impl Inventory {
     /// Forgets what is no longer recent.
     pub(super) fn age(&mut self, now: Moment) {
         self.recent.age(now);
+        self.refusals.doubt_if_due(now);
         if self.tip_age(now) >= TIP_SETTLES {
             self.confirmed = Vec::new();
         }

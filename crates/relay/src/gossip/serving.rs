@@ -34,9 +34,11 @@ const KEPT_CREDIT_BYTES: i64 = 2 << 20;
 const SLICE_BYTES: u64 = 64 << 10;
 /// How soon to look again when all who wait have used up their allowances.
 const RECHECK: Duration = Duration::from_millis(5);
-/// The requests of one peer, counted in ids, above which its link is not read. An honest node has at
-/// most 4,096 open.
-const QUEUED_IDS: usize = 16_384;
+/// The requests of one peer, counted in ids, above which its link is not read. That is under 1 MiB, and
+/// more than an honest node's window lets it have open.
+const QUEUED_IDS: usize = 40_960;
+/// The questions about coins that one peer can have waiting. The oldest makes way.
+const QUEUED_QUESTIONS: usize = 4;
 /// What looking at one transaction is charged.
 const LOOKUP_COST_BYTES: u64 = 32;
 /// What listing one is charged, so that a peer cannot have us walk the pool for ever.
@@ -141,6 +143,14 @@ impl Serving {
         let client = &mut self.clients[slot];
         client.queued_ids += request.ids();
         client.lists.push_back(request);
+        let is_question = |request: &ListRequest| matches!(request, ListRequest::Spenders(_));
+        if client.lists.iter().rev().take(16).filter(|it| is_question(it)).count()
+            > QUEUED_QUESTIONS
+        {
+            let oldest =
+                client.lists.iter().position(is_question).and_then(|at| client.lists.remove(at));
+            client.queued_ids -= oldest.map_or(0, |request| request.ids());
+        }
         self.serve_newcomer(slot, common, cx);
     }
 

@@ -10,7 +10,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::want::Want;
+use super::want::{Question, Want};
 use crate::Moment;
 
 /// The window of a new link, in bytes. Delay alone never narrows it further.
@@ -21,6 +21,8 @@ const MOST_BYTES: u64 = 2 << 20;
 const LEAST_BYTES: u64 = 3 << 10;
 /// The least that a request counts for, so that lying about sizes wins at most 4,096 of them.
 pub(in crate::gossip) const REQUEST_BYTES: u64 = 512;
+/// What each digest in a request adds to that, so that a window of them fits the peer's queue.
+const DIGEST_BYTES: u64 = 32;
 /// An answer that takes this much longer than the peer's quickest has stood in a queue.
 const QUEUEING: Duration = Duration::from_millis(80);
 /// So has a delivery that waits this long for its verdict.
@@ -218,5 +220,6 @@ impl Window {
 }
 
 fn offered_bytes(want: &Want) -> u64 {
-    want.offer.size.value().clamp(REQUEST_BYTES, MOST_BYTES)
+    let digests = if let Question::Compare(_, digests) = want.question { digests } else { 0 };
+    want.offer.size.value().clamp(REQUEST_BYTES + DIGEST_BYTES * u64::from(digests), MOST_BYTES)
 }
