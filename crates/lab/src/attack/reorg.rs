@@ -45,6 +45,8 @@ pub enum Undone {
     Rushed,
     /// The same six, by full ones
     Raced,
+    /// The same six, by blocks with nothing but the double spends
+    Emptied,
     /// The next six of the schedule, by nearly empty ones
     Scheduled,
 }
@@ -88,21 +90,7 @@ pub async fn run(directory: &Directory, undone: Undone) -> Result<Report, Attack
     if watched.is_empty() {
         return Err(AttackError::Builders);
     }
-    let first = directory.reserve_coins("next-attack-coin", FIRST_ATTACKER_COIN, DOUBLE_SPENDS)?;
-    let (victims, rivals) = double_spends(first);
-    let (fork, undone_txs) = grow_old_branch(old, undone, &victims).await?;
-    await_tip(&clients, old.call("getbestblockhash", ()).await?).await?;
-
-    let doomed: HashSet<Txid> = victims.iter().flatten().map(Tx::txid).collect();
-    new.call::<()>("invalidateblock", [fork]).await?;
-    let (first_txs, later_txs) = match undone {
-        Undone::Raced => (usize::MAX, usize::MAX),
-        Undone::Rushed | Undone::Scheduled => (FIRST_BLOCK_TXS, LATER_BLOCK_TXS),
-    };
-    make_block(new, &rivals, first_txs, &doomed).await?;
-    for _ in 1..DEPTH {
-        make_block(new, &[], later_txs, &doomed).await?;
-    }
+    let fork = Fork::prepare(directory, [old, new], &clients, undone).await?;
 
     let (stop, stopped) = watch::channel(false);
     let watch = |client: &Client| watch_templates(client.clone(), stopped.clone());
@@ -110,13 +98,14 @@ pub async fn run(directory: &Directory, undone: Undone) -> Result<Report, Attack
     let (before, watched_from) = (Counters::read(&clients).await, Instant::now());
     sleep(Duration::from_secs(1)).await;
     let decided_at = Instant::now();
-    await_tip(&clients, make_block(new, &[], later_txs, &doomed).await?).await?;
+    await_tip(&clients, fork.decide(new).await?).await?;
     let switch_s = decided_at.elapsed().as_secs_f64();
     sleep(AFTERMATH).await;
     stop.send_replace(true);
 
     let nodes = Counters::read(&clients).await.since(&before);
     let watched_s = watched_from.elapsed().as_secs_f64();
+    let Fork { undone_txs, doomed, .. } = fork;
     let mut report = Report { undone_txs, switch_s, watched_s, nodes, ..Report::default() };
     for seen in watchers.join_all().await {
         for (took, is_valid) in seen? {
@@ -132,6 +121,48 @@ pub async fn run(directory: &Directory, undone: Undone) -> Result<Report, Attack
         report.conflicts_left += pooled.count() as u64;
     }
     Ok(report)
+}
+
+/// Two branches of six blocks, of which the network follows the old one.
+pub(crate) struct Fork {
+    pub(crate) undone_txs: u64,
+    /// The double-spent transactions of the old branch, and their children.
+    doomed: HashSet<Txid>,
+    later_txs: usize,
+}
+
+impl Fork {
+    /// Has `old` make its branch, waits until `followers` are on it, and has `new` make the other.
+    pub(crate) async fn prepare(
+        directory: &Directory,
+        [old, new]: [&Client; 2],
+        followers: &[Client],
+        undone: Undone,
+    ) -> Result<Self, AttackError> {
+        let first =
+            directory.reserve_coins("next-attack-coin", FIRST_ATTACKER_COIN, DOUBLE_SPENDS)?;
+        let (victims, rivals) = double_spends(first);
+        let (fork, undone_txs) = grow_old_branch(old, undone, &victims).await?;
+        await_tip(followers, old.call("getbestblockhash", ()).await?).await?;
+
+        let doomed: HashSet<Txid> = victims.iter().flatten().map(Tx::txid).collect();
+        new.call::<()>("invalidateblock", [fork]).await?;
+        let (first_txs, later_txs) = match undone {
+            Undone::Raced => (usize::MAX, usize::MAX),
+            Undone::Emptied => (0, 0),
+            Undone::Rushed | Undone::Scheduled => (FIRST_BLOCK_TXS, LATER_BLOCK_TXS),
+        };
+        make_block(new, &rivals, first_txs, &doomed).await?;
+        for _ in 1..DEPTH {
+            make_block(new, &[], later_txs, &doomed).await?;
+        }
+        Ok(Self { undone_txs, doomed, later_txs })
+    }
+
+    /// Has `new` make the seventh block of its branch.
+    pub(crate) async fn decide(&self, new: &Client) -> Result<BlockHash, CallError> {
+        make_block(new, &[], self.later_txs, &self.doomed).await
+    }
 }
 
 /// For each coin: a payment with a child, dear enough to make any block, and a rival payment.
@@ -163,7 +194,7 @@ async fn grow_old_branch(
     }
     while builder.call::<u32>("getblockcount", ()).await? < base + DEPTH {
         match undone {
-            Undone::Rushed | Undone::Raced => {
+            Undone::Rushed | Undone::Raced | Undone::Emptied => {
                 builder.call::<IgnoredAny>("generatetoaddress", (1, FAUCET_ADDRESS)).await?;
             }
             Undone::Scheduled => sleep(Duration::from_secs(1)).await,
@@ -200,11 +231,13 @@ async fn make_block(
     struct Made {
         hash: BlockHash,
     }
-    let template: Template =
-        builder.call("getblocktemplate", [json!({"rules": ["segwit"]})]).await?;
-    let sound = template.transactions.into_iter().filter(|tx| !doomed.contains(&tx.txid));
-    let txs: Vec<String> =
-        first.iter().map(hex).chain(sound.take(count).map(|tx| tx.data)).collect();
+    let mut txs: Vec<String> = first.iter().map(hex).collect();
+    if count > 0 {
+        let template: Template =
+            builder.call("getblocktemplate", [json!({"rules": ["segwit"]})]).await?;
+        let sound = template.transactions.into_iter().filter(|tx| !doomed.contains(&tx.txid));
+        txs.extend(sound.take(count).map(|tx| tx.data));
+    }
     Ok(builder.call::<Made>("generateblock", (FAUCET_ADDRESS, txs)).await?.hash)
 }
 
@@ -245,7 +278,7 @@ async fn check(
 }
 
 /// Waits until every node has this block in its chain.
-async fn await_tip(clients: &[Client], block: BlockHash) -> Result<(), CallError> {
+pub(crate) async fn await_tip(clients: &[Client], block: BlockHash) -> Result<(), CallError> {
     #[derive(Deserialize)]
     struct Header {
         confirmations: i64,

@@ -48,8 +48,9 @@ pub(in crate::gossip) enum Source {
 pub(in crate::gossip) enum Question {
     /// Send it, with the ancestors that we are not known to have.
     Fetch,
-    /// Do you have any relative that was not in the package that we refused?
-    Compare(Scope),
+    /// Do you have any relative that was not in the package that we refused? The question
+    /// lists this many digests.
+    Compare(Scope, u8),
     /// Send it with all its relatives.
     Whole(Scope),
 }
