@@ -13,6 +13,9 @@ use crate::{Limits, Reason};
 /// No fee that is needed comes near this, and a cluster's total still fits with it added.
 const MAX_SHORTFALL_SAT: u64 = 1 << 62;
 
+/// How many fees a quote must be able to try. Few are found with less.
+const LEAST_PROBES: u64 = 8;
+
 /// What a proposal's fees are measured against.
 pub struct FeeJudge<'a> {
     pub limits: &'a Limits,
@@ -84,6 +87,11 @@ impl FeeJudge<'_> {
         payer: usize,
         budget_ops: u64,
     ) -> Option<u64> {
+        // A probe cannot be stopped halfway, so none starts unless the budget holds several.
+        let staged_txs = proposals.iter().map(|it| it.stage.nodes().len() as u64).max()?;
+        if LEAST_PROBES * DIAGRAM_TX_OPS * staged_txs > budget_ops {
+            return None;
+        }
         let end_ops = self.solver.spent_ops.saturating_add(budget_ops);
         let cheapest = proposals.iter_mut().rev().try_fold(None, |cheapest, proposal| {
             let found = self.shortfall_sat(proposal, proposal.first_new + payer, cheapest, end_ops);

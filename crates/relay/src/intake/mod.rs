@@ -48,7 +48,7 @@ use crate::{Clock, Direction, LinkId, Moment, Outbox, Peer, Purpose};
 const SLICE_OPS: u64 = 100_000;
 /// The intake's own work for one package, and that of whoever takes its verdict.
 const TURN_OPS: u64 = 150;
-/// The most that a courier's quote may take. An honest one takes a fiftieth of it.
+/// The most that a courier's quote may take. It is about half a millisecond.
 const QUOTE_OPS: u64 = 30_000;
 /// The orphans that are woken, and that expire, in one slice.
 const ORPHANS_PER_SLICE: usize = 128;
