@@ -39,7 +39,7 @@ use self::lookout::Lookout;
 use self::probe::Probes;
 pub use self::report::Report;
 use self::report::{Gates, Phases, Row};
-use self::rescues::Wallets;
+use self::rescues::{BEFORE_BLOCK, Wallets};
 use super::{Begun, LoadError, Run, closing, sender};
 use crate::attack::Kind;
 use crate::measure::{self, PROMISED_S};
@@ -170,7 +170,8 @@ pub async fn run(options: &Options) -> Result<Report, LoadError> {
         signature_extra_hashes: cast.signature_extra_hashes,
         pools_filled_percent,
         lone_links,
-        rows: Row::all(&outcomes),
+        rows: Row::all(outcomes.iter()),
+        rows_before_block: Row::all(outcomes.iter().filter(|it| it.due + BEFORE_BLOCK < block_at)),
         gates: Gates::new(&outcomes, deadlines_missed, dead_nodes),
         attacks: attackers.into_reports(),
         contests_staked_sat: bench.wallets.staked_sat(),

@@ -33,6 +33,8 @@ pub(super) async fn run(bench: &mut Bench<'_>) -> Reorganization {
     let spared: Vec<Client> = bench.cast.spared_builders.clone().map(client).collect();
     let relays: Vec<Client> = bench.cast.relays.clone().map(client).collect();
     let (old, new) = (spared[0].clone(), client(bench.cast.reorganizer()));
+    // From here on the reorganizer is no honest builder, for the timed ordinary traffic either.
+    bench.run.watchlist().set_running(bench.cast.reorganizer(), false, bench.run.now_us());
     let prepare = async {
         let rival = std::slice::from_ref(&new);
         Fork::prepare(bench.network.directory(), [&old, &new], rival, Undone::Emptied).await.ok()

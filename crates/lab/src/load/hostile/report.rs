@@ -29,6 +29,9 @@ pub struct Report {
     /// The honest links of the node that should have one, at the end of the main phase.
     pub(super) lone_links: Option<usize>,
     pub(super) rows: Vec<Row>,
+    /// The rescues that were due well before the first full block. All the nodes on one machine
+    /// connect a block at once, so these show better what the attacks alone do.
+    pub(super) rows_before_block: Vec<Row>,
     pub(super) gates: Gates,
     pub(super) attacks: Vec<AttackReport>,
     /// The fees of the pins and the cycles.
@@ -89,19 +92,19 @@ impl Report {
         let others = reorganization.into_iter().chain((!is_filled).then_some("filling"));
         attacks.chain(others.map(str::to_owned)).collect()
     }
-
-    /// The row with the worst p99 among these paths. Of equals, it has the most late rescues.
-    pub(super) fn worst(&self, paths: &[Path]) -> Option<&Row> {
-        let rows = self.rows.iter().filter(|row| paths.contains(&row.path));
-        rows.max_by(|a, b| a.time.p99_s.total_cmp(&b.time.p99_s).then(a.late.cmp(&b.late)))
-    }
 }
 
 impl Row {
-    pub(super) fn all(outcomes: &[Outcome]) -> Vec<Self> {
-        let cells: BTreeSet<_> = outcomes.iter().map(|it| (it.class, it.path)).collect();
+    /// The row with the worst p99 among these paths. Of equals, it has the most late rescues.
+    pub(super) fn worst<'a>(rows: &'a [Self], paths: &[Path]) -> Option<&'a Self> {
+        let rows = rows.iter().filter(|row| paths.contains(&row.path));
+        rows.max_by(|a, b| a.time.p99_s.total_cmp(&b.time.p99_s).then(a.late.cmp(&b.late)))
+    }
+
+    pub(super) fn all<'a>(outcomes: impl Iterator<Item = &'a Outcome> + Clone) -> Vec<Self> {
+        let cells: BTreeSet<_> = outcomes.clone().map(|it| (it.class, it.path)).collect();
         let row = |(class, path)| {
-            let own = outcomes.iter().filter(|it| (it.class, it.path) == (class, path));
+            let own = outcomes.clone().filter(|it| (it.class, it.path) == (class, path));
             let absence: Percentiles = own.clone().filter_map(|it| it.absence_s).collect();
             Self {
                 class,

@@ -29,7 +29,7 @@ use crate::network::NodeEntry;
 pub(super) const DEADLINE_BLOCKS: u32 = 3;
 /// A block may rightly confirm a rival that the rescue has had no time to displace. So no contest
 /// starts its clock this soon before a block, or shows its rival until a second after one.
-const BEFORE_BLOCK: Duration = Duration::from_secs(5);
+pub(super) const BEFORE_BLOCK: Duration = Duration::from_secs(5);
 const AFTER_BLOCK: Duration = Duration::from_secs(1);
 /// A pin that is placed at the builders this soon before a ladder is not known to the wallet's node.
 const HIDDEN_PIN_LEAD: Duration = Duration::from_millis(30);
@@ -59,6 +59,8 @@ struct Shared {
 pub(super) struct Outcome {
     pub(super) class: Class,
     pub(super) path: Path,
+    /// When its clock started.
+    pub(super) due: Instant,
     /// Infinite if it was refused, or did not arrive, as it cannot once a rival has confirmed.
     pub(super) time_s: f64,
     /// For a cycled rescue, the whole time for which it was gone.
@@ -259,6 +261,7 @@ impl Rescue {
         let outcome = Outcome {
             class: self.class,
             path: self.path,
+            due: self.due,
             time_s: f64::INFINITY,
             absence_s: None,
             refusal: measured.as_ref().err().cloned(),

@@ -22,7 +22,7 @@ use crate::load::monitor::PoolInfo;
 /// When the first and the last free junk is on its way, from the attacker's start.
 const FREE_RELAY: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(7)];
 /// The least and the most that a flush gets to raise the floors, from its start or from a block.
-const FLUSHING: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(10)];
+const FLUSHING: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(25)];
 /// For how long rescues are sent once it has, and how long each try gets before the next block.
 const RESCUES_FOR: Duration = Duration::from_secs(2);
 const CALL_PATIENCE: Duration = Duration::from_secs(3);

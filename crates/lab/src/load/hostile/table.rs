@@ -6,6 +6,7 @@ use std::fmt::{self, Formatter};
 use super::attackers::AttackReport;
 use super::class::{Class, Path};
 use super::report::{Report, Row};
+use crate::attack::Kind;
 use crate::measure::{Costs, Percentiles, Traffic};
 
 impl fmt::Display for Report {
@@ -95,7 +96,7 @@ impl Report {
                 line(" whole absence", Path::ALL.map(|path| absence(path).unwrap_or_default()))?;
             }
         }
-        Ok(())
+        line("p99 pre-block", worst_by_path(&self.rows_before_block))
     }
 
     fn write_costs(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -105,6 +106,16 @@ impl Report {
             (sum(AttackReport::bytes) as f64 / 1e9, sum(|it| it.count("identities")));
         let coins = staked_sat as f64 / 1e8;
         write!(f, "attacker: {gb:.1} GB, {identities} identities, {coins:.2} coins staked")?;
+        for attack in &self.attacks {
+            let seconds = attack.line["seconds"].as_f64().unwrap_or(f64::NAN);
+            match attack.kind {
+                Kind::Bytes => {
+                    write!(f, ", flood {:.0} MB/s", attack.bytes() as f64 / 1e6 / seconds)?
+                }
+                Kind::CourierMemory => write!(f, ", {} couriers", attack.count("most_at_once"))?,
+                _ => {}
+            }
+        }
         if let Some(bytes) = self.splits.relayed_bytes {
             write!(f, "; split: {} MB relayed", bytes / 1_000_000)?;
         }
@@ -132,10 +143,8 @@ impl Report {
         write!(f, "{}/{} ordinary; ", ordinary.gates.late, ordinary.gates.eligible)?;
         write!(f, "past deadline {}; dead {}; ", gates.deadlines_missed, gates.dead_nodes)?;
         writeln!(f, "wrong {}; not run: {}", ordinary.violations.count(), join(self.not_run()))?;
-        let name = |row: &Row| format!("{} ({})", short(row.time.p99_s), row.class.label());
-        let worst = |path: Path| self.worst(&[path]).map_or("-".to_owned(), name);
-        let [courier, gossip, raw] = Path::ALL.map(worst);
-        let overall = self.worst(&Path::ALL).map_or(f64::NAN, |row| row.time.p99_s);
+        let [courier, gossip, raw] = worst_by_path(&self.rows);
+        let overall = Row::worst(&self.rows, &Path::ALL).map_or(f64::NAN, |row| row.time.p99_s);
         let size = if self.is_full_size { "" } else { " (reduced)" };
         write!(
             f,
@@ -144,6 +153,11 @@ impl Report {
         )?;
         write!(f, "sendrawtransaction {raw}; {}", if self.passed() { "PASSED" } else { "FAILED" })
     }
+}
+
+fn worst_by_path(rows: &[Row]) -> [String; 3] {
+    let name = |row: &Row| format!("{} ({})", short(row.time.p99_s), row.class.label());
+    Path::ALL.map(|path| Row::worst(rows, &[path]).map_or("-".to_owned(), name))
 }
 
 fn spread(time: &Percentiles) -> String {
