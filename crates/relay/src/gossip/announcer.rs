@@ -192,8 +192,15 @@ impl Announcer {
     fn take_listings(&mut self, pool: &Pool, now: Moment) -> Vec<(Listing, SlotSet)> {
         let mut listings = std::mem::take(&mut self.under_floors);
         pool.prefetch_entries(self.backlog.iter().copied());
-        let fresh = self.backlog.drain(..).filter_map(|key| Listing::of(key, pool));
+        let fresh = self.backlog.iter().filter_map(|key| Listing::of(*key, pool));
         let mut due: Vec<_> = fresh.filter_map(|it| self.pacer.admit(it, pool, now)).collect();
+        if self.pacer.is_busy() {
+            // A payment must not wait for a heavy child that someone has attached to it.
+            let parents = self.backlog.iter().filter(|key| Listing::of(**key, pool).is_none());
+            let parents = parents.filter_map(|key| Listing::without_descendants(*key, pool));
+            due.extend(parents.filter_map(|it| self.pacer.admit(it, pool, now)));
+        }
+        self.backlog.clear();
         self.pacer.release(pool, now, &mut due);
         listings.extend(due.into_iter().map(|listing| (listing, self.told_floors.slots())));
         listings.sort_by_key(|(listing, _)| Reverse(listing.sat_per_kvb));
@@ -204,7 +211,7 @@ impl Announcer {
     fn take_own(&mut self, common: &Common, cx: &Context<'_>) -> Vec<Announcement> {
         while self.own.pop_front_if(|(_, when)| cx.clock.now - *when > OWN.0).is_some() {}
         let mut announcements = Vec::new();
-        if !self.calm.debt().is_zero() {
+        if !self.calm.debt().is_zero() || self.pacer.is_busy() {
             self.own.retain(|(txid, _)| {
                 let Some(key) = cx.pool.key_of(txid) else { return true };
                 announcements.extend(Listing::without_descendants(key, cx.pool).map(|listing| {

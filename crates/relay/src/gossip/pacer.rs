@@ -78,7 +78,9 @@ impl Pacer {
                 && let Some(((turn, key), bytes)) = lane.queue.pop_first()
             {
                 self.held.remove(&key);
-                let Some(listing) = Listing::of(key, pool) else { continue };
+                let listing =
+                    Listing::of(key, pool).or_else(|| Listing::without_descendants(key, pool));
+                let Some(listing) = listing else { continue };
                 lane.served = turn;
                 lane.budget.spend(bytes, now);
                 due.push(listing);

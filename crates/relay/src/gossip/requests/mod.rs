@@ -38,9 +38,9 @@ use super::settings::Settings;
 use super::slots::{PerPeer, Slot, SlotSet};
 use crate::{LinkId, Moment};
 
-/// The longest that other peers can delay an offer. It leaves time for one slow peer to fail and
-/// for a second to answer, so that one withholder does not make us download from everyone.
-pub const MAX_WAIT: Duration = Duration::from_millis(800);
+/// The longest that other peers can delay an offer. An honest peer across the world answers sooner, so
+/// in calm traffic nothing is downloaded twice.
+pub const MAX_WAIT: Duration = Duration::from_millis(500);
 /// Every wait is longer by this many times the lateness of our own tick, up to this much. A node
 /// that is behind cannot tell a late peer from its own backlog, and downloading everything twice
 /// would keep it behind.

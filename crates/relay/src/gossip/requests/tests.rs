@@ -225,9 +225,10 @@ fn a_peer_with_a_record_does_not_wait_for_new_strangers() {
 #[test]
 fn one_late_peer_passes_the_turn_to_one_other() {
     let mut rig = Rig::new(9, false);
+    rig.tracker.time_answers(Slot::nth(1), rig.now);
     (1..9).for_each(|peer| rig.offer(peer, RESCUE));
     while rig.asked.len() == 1 {
         rig.step();
     }
-    assert_eq!((rig.asked.len(), rig.now - Moment::START), (2, Duration::from_millis(700)));
+    assert_eq!((rig.asked.len(), rig.now - Moment::START), (2, Duration::from_millis(200)));
 }

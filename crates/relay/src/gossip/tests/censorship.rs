@@ -124,3 +124,17 @@ fn a_request_for_megabytes_is_answered_in_slices_and_does_not_hold_up_another_pe
     let served = served.count();
     assert!((20..70).contains(&served), "{served}, and they have 24 MiB a second between them");
 }
+
+#[test]
+fn a_payment_does_not_wait_for_a_heavy_child_that_is_held_back() {
+    let mut mesh = with_puppets(1);
+    let heavy = |coin| TxBuilder::new([coin]).witness_pad(390_000).fee_sat(9_000_000).build();
+    let victim = payment(0, 1_000);
+    for coin in 1..100 {
+        mesh.say(2, 1, GossipMessage::Push(smallvec![heavy(Utxo::genesis(coin))]));
+    }
+    mesh.run_ms(200);
+    mesh.say(2, 1, GossipMessage::Push(smallvec![victim.clone(), heavy(Utxo::of(&victim, 0))]));
+    mesh.run_ms(1_500);
+    assert!(mesh.holds(0, &[&victim]) && mesh.members[0].pool.len() < 99);
+}
