@@ -17,7 +17,7 @@ use tracing::{info, warn};
 use crate::config::Config;
 use crate::main_loop::{MainLoop, read_clock};
 use crate::pace::Pace;
-use crate::rpc::{self, Auth, EventLog, Server};
+use crate::rpc::{self, Auth, EventLog, Gate, Server};
 use crate::storage::Storage;
 use crate::{NodeHandle, logs};
 
@@ -135,9 +135,15 @@ fn start_rpc(config: &Config, node: &NodeHandle, events: &EventLog) -> Result<Se
         Some(credentials) => Auth::Password(credentials.clone()),
         None => Auth::Cookie(config.node.cookie_file()),
     };
+    let gate = config
+        .node
+        .rpc
+        .wallet_auth
+        .iter()
+        .fold(Gate::new(&auth)?, |gate, it| gate.with_wallets(it));
     let block_vbytes = config.is_builder().then_some(config.network.block_vbytes);
     let payment_gap = Duration::from_millis(config.node.rpc.gather_ms.into());
-    Ok(Server::start(listener, &auth, node.clone(), events.clone(), block_vbytes, payment_gap)?)
+    Ok(Server::start(listener, gate, node.clone(), events.clone(), block_vbytes, payment_gap)?)
 }
 
 fn handle_signals(handle: &NodeHandle) -> io::Result<()> {

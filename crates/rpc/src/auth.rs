@@ -27,10 +27,19 @@ impl fmt::Debug for Auth {
     }
 }
 
+/// What a client's password lets it do. Each request that gave one has this as an extension.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// Anything.
+    Operator,
+    /// Submit and read, but not stop the node, move its tip or change its links.
+    Wallet,
+}
+
 /// Checks `Authorization` headers.
 pub struct Gate {
     /// The credentials as a client encodes them, so that nothing is decoded for each request.
-    token: String,
+    tokens: Vec<(String, Role)>,
 }
 
 impl Gate {
@@ -40,15 +49,21 @@ impl Gate {
             Auth::Password(credentials) => BASE64_STANDARD.encode(credentials),
             Auth::Cookie(path) => BASE64_STANDARD.encode(write_cookie(path)?),
         };
-        Ok(Self { token })
+        Ok(Self { tokens: vec![(token, Role::Operator)] })
     }
 
-    /// Takes the same time wherever a guess first differs.
-    pub fn admits(&self, authorization: &[u8]) -> bool {
-        authorization.split_at_checked("Basic ".len()).is_some_and(|(scheme, token)| {
-            scheme.eq_ignore_ascii_case(b"Basic ")
-                && token.trim_ascii().ct_eq(self.token.as_bytes()).into()
-        })
+    /// Lets in wallets too, by this `user:password`.
+    pub fn with_wallets(mut self, credentials: &str) -> Self {
+        self.tokens.push((BASE64_STANDARD.encode(credentials), Role::Wallet));
+        self
+    }
+
+    /// Whom `authorization` lets in. Takes the same time wherever a guess first differs.
+    pub fn role(&self, authorization: &[u8]) -> Option<Role> {
+        let (scheme, given) = authorization.split_at_checked("Basic ".len())?;
+        let is_given = |token: &str| bool::from(given.trim_ascii().ct_eq(token.as_bytes()));
+        let (_, role) = self.tokens.iter().find(|(token, _)| is_given(token))?;
+        scheme.eq_ignore_ascii_case(b"Basic ").then_some(*role)
     }
 }
 
@@ -79,10 +94,12 @@ mod tests {
     #[test]
     fn admits_only_the_password() {
         let gate = Gate::new(&Auth::Password("alice:secret".into())).unwrap();
-        assert!(gate.admits(&header("alice:secret")));
-        assert!(gate.admits(b"basic YWxpY2U6c2VjcmV0"));
+        let gate = gate.with_wallets("bob:other");
+        assert_eq!(gate.role(&header("alice:secret")), Some(Role::Operator));
+        assert_eq!(gate.role(&header("bob:other")), Some(Role::Wallet));
+        assert!(gate.role(b"basic YWxpY2U6c2VjcmV0").is_some());
         for wrong in [&header("alice:secre")[..], &header("alice:secrets"), b"", b"Basic "] {
-            assert!(!gate.admits(wrong));
+            assert!(gate.role(wrong).is_none());
         }
     }
 
@@ -94,7 +111,7 @@ mod tests {
         let second = Gate::new(&Auth::Cookie(path.clone())).unwrap();
 
         let cookie = header(&fs::read_to_string(&path).unwrap());
-        assert!(second.admits(&cookie) && !first.admits(&cookie));
+        assert!(second.role(&cookie).is_some() && first.role(&cookie).is_none());
         assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
     }
 }

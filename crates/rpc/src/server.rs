@@ -61,8 +61,8 @@ pub async fn serve<C: Clone + Default + Send + Sync + 'static>(
     stopping: CancellationToken,
 ) {
     let (routes, gate) = (TowerToHyperService::new(routes), Arc::new(gate));
-    let respond = move |caller: &Caller, request: Request<_>| {
-        let response = is_allowed(&gate, caller, &request).then(|| routes.call(request));
+    let respond = move |caller: &Caller, mut request: Request<_>| {
+        let response = admit(&gate, caller, &mut request).then(|| routes.call(request));
         let is_stranger = !caller.is_admitted();
         async move {
             let Ok(mut response) = match response {
@@ -117,14 +117,14 @@ pub async fn serve<C: Clone + Default + Send + Sync + 'static>(
 
 /// Decided from the head alone, so that a stranger's body is never read. `/health` is open,
 /// because the probes that ask it rarely carry credentials, and it shows nothing private.
-fn is_allowed<B>(gate: &Gate, caller: &Caller, request: &Request<B>) -> bool {
+fn admit<B>(gate: &Gate, caller: &Caller, request: &mut Request<B>) -> bool {
     caller.note_request();
-    let has_password =
-        request.headers().get(AUTHORIZATION).is_some_and(|value| gate.admits(value.as_bytes()));
-    if has_password {
+    let role = request.headers().get(AUTHORIZATION).and_then(|value| gate.role(value.as_bytes()));
+    if let Some(role) = role {
         caller.admit();
+        request.extensions_mut().insert(role);
     }
-    has_password || request.uri().path() == "/health"
+    role.is_some() || request.uri().path() == "/health"
 }
 
 async fn turn_away() -> Response {

@@ -56,6 +56,8 @@ pub struct RpcSection {
     pub listen: SocketAddr,
     /// `user:password`. Without it, a fresh password goes into `.cookie` in the data directory.
     pub auth: Option<String>,
+    /// A second `user:password`, which cannot stop the node, move its tip or change its links.
+    pub wallet_auth: Option<String>,
     /// How long a payment may wait for other clients' payments, to share their work.
     pub gather_ms: u8,
 }
@@ -80,6 +82,11 @@ impl NodeFile {
 
     fn check(&self, source: &Source<'_>) -> Result<(), ConfigError> {
         source.require_password("rpc.auth", self.rpc.auth.as_deref().unwrap_or("user:password"))?;
+        if let Some(wallet_auth) = &self.rpc.wallet_auth {
+            source.require_password("rpc.wallet_auth", wallet_auth)?;
+            let differs = self.rpc.auth.as_ref() != Some(wallet_auth);
+            source.require(differs, "rpc.wallet_auth", "must differ from `rpc.auth`")?;
+        }
         let (peers, clients) = (self.listen, self.rpc.listen);
         let overlap = peers.ip() == clients.ip() || peers.ip().is_unspecified();
         let is_apart = !overlap || peers.port() != clients.port() || peers.port() == 0;
@@ -119,6 +126,11 @@ impl Default for NodeFile {
 
 impl Default for RpcSection {
     fn default() -> Self {
-        Self { listen: (Ipv4Addr::LOCALHOST, 18_643).into(), auth: None, gather_ms: 20 }
+        Self {
+            listen: (Ipv4Addr::LOCALHOST, 18_643).into(),
+            auth: None,
+            wallet_auth: None,
+            gather_ms: 20,
+        }
     }
 }

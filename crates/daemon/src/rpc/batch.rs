@@ -11,12 +11,14 @@ use std::vec;
 use axum::body::Bytes;
 use axum::http::StatusCode;
 use ferro_node::Stamp;
+use ferro_rpc::auth::Role;
 use tokio::task::spawn_blocking;
 
 use super::admission::Lane;
 use super::args::Args;
 use super::envelope::{Body, Replies, Request};
 use super::error::{Code, RpcError};
+use super::methods::OPERATORS_ONLY;
 use super::plan::{Finish, Outcome, Plan, Read};
 use super::{Backend, table};
 
@@ -32,12 +34,13 @@ const MAX_REPLY_BYTES: usize = 512 << 20;
 pub(super) async fn run(
     backend: &Backend,
     body: Bytes,
+    role: Role,
     stamp: Option<Stamp>,
     may_wait: bool,
 ) -> (StatusCode, Vec<u8>) {
     let (mut replies, plans) = match body.len() {
-        ..=INLINE_BODY_BYTES => decode(&body, stamp),
-        _ => on_worker(move || decode(&body, stamp)).await,
+        ..=INLINE_BODY_BYTES => decode(&body, role, stamp),
+        _ => on_worker(move || decode(&body, role, stamp)).await,
     };
     let is_lone_payment =
         matches!(&plans[..], [Plan::Submit(call, _)] if Lane::of(call) == Lane::Payments);
@@ -70,24 +73,29 @@ pub(super) async fn run(
     replies.finish()
 }
 
-fn decode(body: &[u8], stamp: Option<Stamp>) -> (Replies, Vec<Plan>) {
+fn decode(body: &[u8], role: Role, stamp: Option<Stamp>) -> (Replies, Vec<Plan>) {
     let Body { is_batch, calls } = Body::parse(body);
     let (envelopes, plans): (Vec<_>, _) = calls
         .into_iter()
         .zip(0..)
         .map(|((envelope, request), position)| {
             let stamp = stamp.map(|Stamp(first)| Stamp(first + position));
-            let plan = request.and_then(|request| plan(request, stamp));
+            let plan = request.and_then(|request| plan(request, role, stamp));
             (envelope, plan.unwrap_or_else(|error| Plan::settled(Err(error))))
         })
         .unzip();
     (Replies::new(is_batch, envelopes), plans)
 }
 
-fn plan(request: Request, stamp: Option<Stamp>) -> Result<Plan, RpcError> {
+fn plan(request: Request, role: Role, stamp: Option<Stamp>) -> Result<Plan, RpcError> {
     let method = table::find(&request.method).ok_or_else(|| {
         Code::MethodNotFound.because(format!("Method not found: {:.80}", request.method))
     })?;
+    if role == Role::Wallet && OPERATORS_ONLY.contains(&method.name) {
+        return Err(
+            Code::Misc.because(format!("A wallet's password does not allow `{}`", method.name))
+        );
+    }
     let mut args = Args::new(method, request.params)?;
     args.stamp = stamp;
     (method.plan)(&args)

@@ -10,6 +10,7 @@ use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use ferro_node::Stamp;
+use ferro_rpc::auth::Role;
 use ferro_rpc::{CLOCK_HEADER, STAMP_HEADER, unix_us};
 use tokio::runtime::Handle;
 
@@ -31,6 +32,7 @@ pub(super) fn routes(backend: Backend) -> Router {
 async fn call(
     State(backend): State<Backend>,
     Extension(rhythm): Extension<Rhythm>,
+    Extension(role): Extension<Role>,
     request: Request,
 ) -> Response {
     // The upper bound leaves room to count on from any stamp.
@@ -46,7 +48,7 @@ async fn call(
         Ok(read) => read,
         Err(rejection) => return rejection.into_response(),
     };
-    let (status, json) = batch::run(&backend, body, stamp, rhythm.note_call()).await;
+    let (status, json) = batch::run(&backend, body, role, stamp, rhythm.note_call()).await;
     rhythm.note_reply();
     let clock = [(CLOCK_HEADER, HeaderValue::from(unix_us()))];
     (status, [(CONTENT_TYPE, "application/json")], clock, Bytes::from_owner(Sent(json)))

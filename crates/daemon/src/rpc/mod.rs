@@ -40,7 +40,7 @@ use ferro_rpc::{auth, envelope, error, server};
 use tokio::sync::Mutex;
 use tokio_util::sync::CancellationToken;
 
-pub(crate) use auth::Auth;
+pub(crate) use auth::{Auth, Gate};
 pub(crate) use events::EventLog;
 pub(crate) use server::bind;
 pub use table::{method_names, parameters};
@@ -81,7 +81,7 @@ impl Server {
     /// enough to hold a block. Payments that come close together go in at most `payment_gap` apart.
     pub fn start(
         listener: TcpListener,
-        auth: &Auth,
+        gate: Gate,
         node: NodeHandle,
         events: EventLog,
         block_vbytes: Option<u64>,
@@ -102,7 +102,6 @@ impl Server {
             started: Instant::now(),
             stopping: stopping.clone(),
         }));
-        let gate = auth::Gate::new(auth)?;
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .max_blocking_threads(MAX_WORKERS)

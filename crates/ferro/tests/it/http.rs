@@ -160,10 +160,31 @@ fn no_arguments_can_bring_a_node_down() {
     for method in methods.filter(|name| !["", "==", "stop"].contains(name)) {
         let pairs =
             odd.iter().flat_map(|first| odd.iter().map(move |second| json!([first, second])));
-        let replies = RUNTIME.block_on(node.client.batch(pairs.map(|params| (method, params))));
+        let replies = std::thread::scope(|scope| {
+            let calls = scope.spawn(|| {
+                RUNTIME.block_on(node.client.batch(pairs.map(|params| (method, params))))
+            });
+            while method == "waitfornewblock" && !calls.is_finished() {
+                node.mine(1);
+                std::thread::sleep(std::time::Duration::from_millis(50));
+            }
+            calls.join().unwrap()
+        });
         for error in replies.unwrap().into_iter().filter_map(|reply| reply.parse::<Value>().err()) {
             assert!(!error.to_string().contains("-32603"), "{method}: {error}");
         }
     }
     assert!(node.answers());
+}
+
+#[test]
+fn a_wallets_password_submits_and_reads_but_cannot_steer_the_node() {
+    let network = Network::start("--nodes 1 --builders 1 --set rpc.wallet_auth=wallet:secret");
+    let wallet = ferro_rpc::client::Client::new(&network[0].entry.rpc, "wallet:secret").unwrap();
+    let call = |method, params| RUNTIME.block_on(wallet.call::<serde_json::Value>(method, params));
+    assert!(call("submitpackage", json!([hexes(&rescue(0, 1, 5_000))])).is_ok());
+    assert_eq!(call("getblockcount", json!([])), Ok(json!(0)));
+    for method in ["stop", "invalidateblock", "generatetoaddress", "setnetworkactive"] {
+        assert!(call(method, json!([])).unwrap_err().to_string().contains("does not allow"));
+    }
 }

@@ -26,3 +26,13 @@ pub(super) const GROUPS: &[Group] = &[
     Group { title: "The network", methods: network::METHODS },
     Group { title: "Control", methods: control::METHODS },
 ];
+
+/// What a wallet's password does not allow: to stop the node, move its tip, or change its links.
+pub(super) const OPERATORS_ONLY: &[&str] = &[
+    "stop",
+    "invalidateblock",
+    "submitblock",
+    "generatetoaddress",
+    "generateblock",
+    "setnetworkactive",
+];
