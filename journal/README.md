@@ -23,6 +23,9 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Which relay](relay-design.md) | Announce to every link every 100 ms and push only a wallet's own packages, after building the alternatives. |
 | [Gossip](gossip.md) | Offer the child under a six-byte name, let the sender attach its parents, and repair by sweeps. |
 | [Vacancies](vacancies.md) | A pool remembers who won, not who lost, and asks for the loser when the winner leaves. |
+| [Request tracker](request-tracker.md) | Each offer has a deadline of its own, so nothing that others send delays it by more than half a second and a tick. |
+| [Express](express.md) | What cannot be pushed free is offered at once, and what beats recent blocks is carried through floors. |
+| [Islands](islands.md) | Builders send everyone a summary of what they received, so a node can check on a payment without naming it. |
 | [One way in](intake.md) | One intake judges every remote package, counts its work, and leaves signatures to jobs. |
 | [Ranking strangers](ranking-strangers.md) | Least debt plus size, by turns with longest unserved. Fees and coins are free to claim. |
 | [Courier](courier.md) | A wallet's package also goes straight to the builders, whose receipts drive its ladder. |

@@ -89,6 +89,7 @@ impl Node {
         if peer.purpose == Purpose::Gossip {
             self.drive_blocks(|blocks, context| blocks.handle_peer_up(peer, context));
             self.drive_gossip(|gossip, context| gossip.handle_peer_up(peer, context));
+            self.offer_saved_packages(peer.link);
         } else {
             self.handle_courier_up(peer);
         }

@@ -2,6 +2,7 @@
 
 use ferro_chain::{Tx, Txid};
 use ferro_linearize::FeeRate;
+use ferro_relay::LinkId;
 use ferro_relay::courier::{ParcelId, Receipts};
 
 use crate::saved::{Context, Effect, Request, Saved};
@@ -9,6 +10,9 @@ use crate::{
     Builders, CallId, Digests, Listing, Node, PackageState, PackageStatus, Reply, SavedStats,
     Stamp, StorageError,
 };
+
+/// The best saved records that a new gossip peer is offered at once. Pool sync brings it the rest.
+const OFFERED_TO_NEW_PEERS: usize = 512;
 
 impl Node {
     /// How many packages are saved, by state.
@@ -90,8 +94,7 @@ impl Node {
         while let Some(effect) = self.saved.poll_effect() {
             match effect {
                 Effect::Send(id, txs) => {
-                    // The courier is off or cold, or the builders cannot be dialled.
-                    if self.courier.links() * 2 < self.peers.membership().network.builders.len() {
+                    if self.lacks_courier() {
                         self.drive_gossip(|gossip, context| gossip.express(&txs, context));
                     }
                     self.courier.send(id, txs, &mut self.outbox, self.clock.now);
@@ -113,6 +116,19 @@ impl Node {
                 }
             }
         }
+    }
+
+    /// A new link may end a partition, so saved packages cross it before the rest of the pool.
+    pub(crate) fn offer_saved_packages(&mut self, link: LinkId) {
+        if self.lacks_courier() && self.is_ready() {
+            let packages = self.saved.best_packages(OFFERED_TO_NEW_PEERS);
+            self.drive_gossip(|gossip, context| gossip.offer_first(link, &packages, context));
+        }
+    }
+
+    /// The courier is off or cold, or the builders cannot be dialled.
+    fn lacks_courier(&self) -> bool {
+        self.courier.links() * 2 < self.peers.membership().network.builders.len()
     }
 
     /// A builder's own node counts itself.

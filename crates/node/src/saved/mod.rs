@@ -275,6 +275,12 @@ impl Saved {
         status::status(&mut self.keeper, txid, cx)
     }
 
+    /// The packages and ladders among the `count` best pooled records.
+    pub(crate) fn best_packages(&self, count: usize) -> Vec<Arc<[Tx]>> {
+        let best = self.keeper.records.cache.best_pooled().take(count);
+        best.filter(|it| it.record.kind().is_by_courier()).map(|it| it.txs.clone()).collect()
+    }
+
     /// Whether an open record may have this transaction, as a member or an ancestor.
     pub(crate) fn holds(&self, txid: &Txid) -> bool {
         self.keeper.records.catalog.find(Subject::Tx(*txid)).any(|(_, entry)| entry.is_open())

@@ -16,6 +16,7 @@
 //! where the allowance is used up, and its wallet's node sends it again after the next block.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use ferro_chain::{OutPoint, Tx, Txid, Wtxid};
 use ferro_pool::Pool;
@@ -122,6 +123,26 @@ impl Express {
                 self.queue.push_front(Parcel { cargo: Cargo::Pooled(tx.txid()), from: None });
             }
         }
+    }
+
+    /// Offers pooled packages of this node's own to one neighbour, and returns their bytes.
+    pub(super) fn offer_first(
+        &mut self,
+        slot: Slot,
+        packages: &[Arc<[Tx]>],
+        common: &Common,
+        cx: &mut Context<'_>,
+    ) -> u64 {
+        let (link, salt) = (&mut self.links[slot], common.neighbours[slot].our_salt);
+        for package in packages.iter().filter(|_| self.is_enabled) {
+            let keys = childless(package).into_iter().filter_map(|txid| cx.pool.key_of(&txid));
+            let listings =
+                keys.filter_map(|key| Listing::with_bytes(key, bytes_of(package), cx.pool));
+            link.offers.extend(listings.map(|listing| listing.put_first().offer(salt)));
+        }
+        let bytes = link.offers.iter().map(Offer::most_bytes).sum();
+        link.send_offers(slot, common, cx);
+        bytes
     }
 
     /// Queues what a neighbour sent by express, or the twin of it that we hold, unless we have passed

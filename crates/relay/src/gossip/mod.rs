@@ -40,6 +40,7 @@ mod sync;
 mod tests;
 mod ticker;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_chain::Tx;
@@ -201,6 +202,14 @@ impl Gossip {
     pub fn express(&mut self, package: &[Tx], cx: &mut Context<'_>) {
         self.express.start(package, &mut self.common, cx.pool);
         self.work(cx);
+    }
+
+    /// Offers local packages by express on one link, unless a stranger opened it.
+    pub fn offer_first(&mut self, link: LinkId, packages: &[Arc<[Tx]>], cx: &mut Context<'_>) {
+        let slot = self.common.neighbours.slot_of(link);
+        if let Some(slot) = slot.filter(|slot| !self.common.neighbours[*slot].is_stranger()) {
+            self.serving.credit(slot, self.express.offer_first(slot, packages, &self.common, cx));
+        }
     }
 
     /// A local wallet has submitted these, so they are put first if the pool is being flooded.

@@ -10,6 +10,7 @@ use smallvec::smallvec;
 use super::hostile::SALT;
 use super::mesh::Mesh;
 use super::*;
+use crate::LinkId;
 use crate::gossip::{GossipMessage, Settings};
 
 const WALLET: usize = 3;
@@ -128,4 +129,20 @@ fn what_beats_recent_blocks_is_carried_through_relays_that_junk_has_filled() {
     mesh.say(PUPPET, 1, GossipMessage::Push(smallvec![parents[2].clone(), forged.build()]));
     mesh.run_ms(100);
     assert!(matches!(mesh.closed[..], [(1, PUPPET, _)]), "{:?}", mesh.closed);
+}
+
+#[test]
+fn a_saved_package_crosses_a_new_link_first_even_between_different_tips() {
+    let mut mesh = Mesh::with_builders(3, 1);
+    mesh.link(1, 0);
+    let parent = payment(0, 0);
+    let package = [parent.clone(), child(&parent, 0, 2_000)];
+    (1..5_000).for_each(|coin| mesh.submit(2, &[&payment(coin, 90_000)]));
+    mesh.submit(2, &package.each_ref());
+    (0..2).for_each(|member| mesh.connect_block(member));
+    mesh.run_ms(10_000);
+    mesh.link(2, 1);
+    mesh.drive(2, |gossip, cx| gossip.offer_first(LinkId(1), &[package.clone().into()], cx));
+    mesh.run_ms(6 * 32);
+    assert!(mesh.holds(0, &package.each_ref()));
 }

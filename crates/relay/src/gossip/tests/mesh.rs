@@ -215,7 +215,7 @@ impl Mesh {
     }
 
     /// Does what a node does around each call into gossip, and gives the intake one slice.
-    fn drive(&mut self, index: usize, call: impl FnOnce(&mut Gossip, &mut Context<'_>)) {
+    pub(super) fn drive(&mut self, index: usize, call: impl FnOnce(&mut Gossip, &mut Context<'_>)) {
         let Member { pool, gossip, intake, forks, view, outbox, jobs, .. } =
             &mut self.members[index];
         let (clock, block_price) = (Clock { now: self.now, unix_ms: 0 }, self.block_price);
