@@ -23,6 +23,9 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Which relay](relay-design.md) | Announce to every link every 100 ms and push only a wallet's own packages, after building the alternatives. |
 | [Gossip](gossip.md) | Offer the child under a six-byte name, let the sender attach its parents, and repair by sweeps. |
 | [Vacancies](vacancies.md) | A pool remembers who won, not who lost, and asks for the loser when the winner leaves. |
+| [Request tracker](request-tracker.md) | Each offer has a deadline of its own, so nothing that others send delays it by more than half a second and a tick. |
+| [Express](express.md) | What cannot be pushed free is offered at once, and what beats recent blocks is carried through floors. |
+| [Islands](islands.md) | Builders send everyone a summary of what they received, so a node can check on a payment without naming it. |
 | [One way in](intake.md) | One intake judges every remote package, counts its work, and leaves signatures to jobs. |
 | [Ranking strangers](ranking-strangers.md) | Least debt plus size, by turns with longest unserved. Fees and coins are free to claim. |
 | [Courier](courier.md) | A wallet's package also goes straight to the builders, whose receipts drive its ladder. |
@@ -45,6 +48,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Store](saved-store.md) | redb, though fjall is faster, because of how each fails. |
 | [Log](saved-log.md) | A short log in front of redb makes a commit one page and one sync. |
 | [Segments](saved-segments.md) | That log grew to be the whole store: it can be read on a full disk, gives space back, and tells damage from a torn write. |
+| [Gateway](gateway.md) | Copies on several nodes with no state and no election: count the disks, compare digests, bracket each read. |
 | [Endings](endings.md) | Deleting old records held rescues up for half a second, from the 25th minute on. The benchmark was too short to see it. |
 | [Long runs](long-runs.md) | Why memory kept growing for an hour. Confirmed records are packed by block; waiting ones stay in memory. |
 
