@@ -115,9 +115,12 @@ impl Feeder {
         match message {
             GossipMessage::Floor { sat_per_kvb } => self.floor_sat_per_kvb = sat_per_kvb,
             GossipMessage::Fetch { ids, .. } => self.deliver(&ids),
-            GossipMessage::Complete { id, .. } => {
-                let package = self.find(id).map(|item| item.earlier.iter().cloned().collect());
-                self.link.send(GossipMessage::Deliver(vec![package.unwrap_or_default()]));
+            GossipMessage::Complete { id, have, .. } => {
+                let cluster =
+                    self.find(id).into_iter().flat_map(|it| it.earlier.iter().chain(&it.txs));
+                let is_held = |tx: &&Tx| have.iter().any(|it| tx.wtxid()[..8] == it.to_le_bytes());
+                let package = cluster.filter(|tx| !is_held(tx)).cloned().collect();
+                self.link.send(GossipMessage::Deliver(vec![package]));
             }
             GossipMessage::Sweep { start, limit, .. } => self.page(start, limit.into()),
             _ => {}
