@@ -64,14 +64,16 @@ impl RungOutlook {
         let (mut next, mut last_height, mut is_confirmed) = (0, 0, true);
         while let Some(txid) = family.get(next).copied() {
             next += 1;
-            // The pool is in step with the chain, and is the cheaper one to ask.
-            let height = (!pool.contains(&txid)).then(|| chain.confirmed_height(&txid)).flatten();
-            if let Some(height) = height {
+            let tx = record.find(&txid);
+            let may_be_confirmed =
+                !tx.is_some_and(|tx| is_plainly_unconfirmed(tx, record, pool, chain));
+            if let Some(height) = may_be_confirmed.then(|| chain.confirmed_height(&txid)).flatten()
+            {
                 last_height = last_height.max(height);
                 continue;
             }
             is_confirmed = false;
-            let Some(tx) = record.find(&txid) else { continue };
+            let Some(tx) = tx else { continue };
             outlook.unconfirmed.push(tx.clone());
             for parent in tx.outpoints().map(|coin| coin.txid) {
                 if !family.contains(&parent) && record.find(&parent).is_some() {
@@ -107,4 +109,11 @@ impl RungOutlook {
             }
         }
     }
+}
+
+/// Whether `tx` is pooled, or a coin of it is unspent. Asking the chain for a txid that it does not have
+/// takes a read of the disk, and these seldom do.
+fn is_plainly_unconfirmed(tx: &Tx, record: &Record, pool: &Pool, chain: &dyn ChainView) -> bool {
+    let mut outside = tx.outpoints().filter(|coin| record.find(&coin.txid).is_none());
+    pool.contains(&tx.txid()) || outside.next().is_some_and(|coin| chain.coin(&coin).is_some())
 }

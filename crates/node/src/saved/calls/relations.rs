@@ -1,6 +1,7 @@
 //! How a new record stands to those that are saved: which it repeats, ends or abandons, and which
 //! have later stamps.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
 use ferro_chain::{OutPoint, Tx};
@@ -61,9 +62,9 @@ impl Relations {
     }
 
     fn find_repeat(&mut self, record: &Record, records: &Records) -> Result<(), StorageError> {
-        let id = record.id();
+        let id = LazyCell::new(|| record.id());
         let txid = record.names().last().expect("every record has a name");
-        for found in records.named(txid, |entry| entry.id == id) {
+        for found in records.named(txid, |entry| entry.id == *id) {
             let (slot, other) = found?;
             if other.is_same(record) {
                 self.repeats = Some(handle(slot, records));
