@@ -1,7 +1,8 @@
 //! One real node with a watchtower's load: every channel closing while fees rise.
 //!
 //! The node has a relay's pool, which holds about a quarter of 900,000 packages, so most of them are
-//! evicted and wait under the floor. Every reply is checked, and so is every record after a kill.
+//! evicted and wait under the floor. Every reply is checked, and so is every record after a kill
+//! and after a backup has been restored.
 
 use std::path::Path;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::task::{JoinSet, block_in_place};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -63,6 +65,9 @@ pub enum WatchtowerError {
     /// The node gave a wrong answer.
     #[error("package {0} is {1:?}")]
     Wrong(usize, String),
+    /// A backup was restored, and something is missing or changed.
+    #[error("the restored records are not those that were listed")]
+    Unequal,
 }
 
 /// Runs the benchmark with `program` as the node, and gives each finding to `say`.
@@ -113,6 +118,23 @@ pub async fn run(
     let pooled = tower.check_all().await?;
     say(format!("  all {} are there in the right state; {pooled} are pooled", tower.saved.len()));
     say(format!("  peak memory {} MiB", usage(&network).1));
+
+    let start = Instant::now();
+    let digests = tower.digests().await?;
+    say(format!("digests of all records in {:.0} ms", start.elapsed().as_secs_f64() * 1e3));
+    let backup = tower.back_up().await?;
+    say(format!("  {} listed after {:.1} s", backup.len(), start.elapsed().as_secs_f64()));
+    network.kill(0);
+    let saved_directory = Path::new(&network.nodes()[0].datadir).join("saved");
+    std::fs::remove_dir_all(saved_directory).map_err(NetworkError::from)?;
+    network.restart(0)?;
+    block_in_place(|| network.wait_for(0))?;
+    let start = Instant::now();
+    tower.restore(&backup).await?;
+    say(format!("  and imported into an empty store in {:.1} s", start.elapsed().as_secs_f64()));
+    if tower.digests().await? != digests {
+        return Err(WatchtowerError::Unequal);
+    }
     Ok(())
 }
 
@@ -136,6 +158,17 @@ struct Submitted {
 #[derive(Deserialize)]
 struct Status {
     state: String,
+}
+
+#[derive(Deserialize)]
+struct Page {
+    packages: Vec<Listed>,
+    next: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct Listed {
+    record: String,
 }
 
 impl Tower {
@@ -241,6 +274,32 @@ impl Tower {
             }
         }
         Ok(pooled)
+    }
+
+    async fn digests(&self) -> Result<Value, CallError> {
+        self.client.call("getpackagedigests", [256]).await
+    }
+
+    async fn back_up(&self) -> Result<Vec<Listed>, CallError> {
+        let (mut backup, mut after) = (Vec::new(), None);
+        loop {
+            let options = json!({"after": after, "limit": 10_000});
+            let page: Page = self.client.call("listpackages", [options]).await?;
+            backup.extend(page.packages);
+            after = page.next;
+            if after.is_none() {
+                return Ok(backup);
+            }
+        }
+    }
+
+    async fn restore(&self, backup: &[Listed]) -> Result<(), CallError> {
+        let batches = backup.chunks(CALLS_PER_BATCH).map(|records| async {
+            let calls = records.iter().map(|listed| ("importpackage", [&listed.record]));
+            let mut replies = self.client.batch(calls).await?.into_iter();
+            replies.try_for_each(|reply| reply.parse::<IgnoredAny>().map(drop))
+        });
+        stream::iter(batches).buffered(BATCHES_IN_FLIGHT).try_collect().await
     }
 
     async fn states(
