@@ -17,6 +17,7 @@
 //! | [`checks`] | Who waits for signatures to be verified. |
 //! | [`keeper`] | One look at one record. |
 //! | [`wakeups`], [`loader`], [`status`], [`listing`] | News from the rest of the node, a start, and reads. |
+//! | [`schedule`] | The background work, a slice at a time. |
 //! | [`calls`] | Submitting, abandoning and importing. |
 //!
 //! Only a start and a listing walk over all the records, because a watchtower has a million of them.
@@ -40,6 +41,7 @@ mod offer;
 mod patrol;
 mod record;
 mod records;
+mod schedule;
 mod settings;
 mod status;
 mod supersede;
@@ -67,38 +69,27 @@ pub use calls::request::{
     AbandonError, ImportOutcome, LadderSubmission, LadderVerdict, Submission,
 };
 pub use catalog::SavedStats;
-use catalog::{Slot, State};
 use checks::{Checks, Owner};
 pub(crate) use context::Context;
 pub use disk::{MemorySaved, SavedReader};
 pub use event::{Ending, Event, EventKind};
 use follower::BlockContents;
 use keeper::Keeper;
-use ladder::choice::safe_price;
 pub use ladder::vetting::BadLadder;
 pub use listing::{Digests, LadderPosition, Listed, Listing, Query};
 pub use loader::LoadError;
-use patrol::Patrol;
 pub use record::{PackageId, RecordKind, Stamp};
 use records::Records;
+use schedule::Schedule;
 pub use settings::SavedSettings;
 pub use status::{Builders, PackageState, PackageStatus};
 pub use transfer::{Export, Import};
-
-/// The work of one turn, after which other inputs get theirs: under a millisecond, and at most 64
-/// reads of the disk. The unit is a look that only asks the chain.
-const WORK_PER_SLICE: usize = 256;
-const READ_WORK: usize = 3;
-const OFFER_WORK: usize = 3;
 
 /// Every saved package of one node.
 pub(crate) struct Saved {
     keeper: Keeper,
     calls: Calls,
-    patrol: Patrol,
-    missed_wakeups: u64,
-    /// Whether the last read of a record in the background failed.
-    is_read_failing: bool,
+    schedule: Schedule,
 }
 
 impl Saved {
@@ -119,8 +110,8 @@ impl Saved {
             restores: settings.restore,
         };
         let calls = Calls::new(loader::load(&mut keeper, chain)?, settings.quota_bytes, seed);
-        let patrol = Patrol::new(if settings.restore { settings.rechecks_per_s } else { 0 });
-        Ok(Self { keeper, calls, patrol, missed_wakeups: 0, is_read_failing: false })
+        let schedule = Schedule::new(if settings.restore { settings.rechecks_per_s } else { 0 });
+        Ok(Self { keeper, calls, schedule })
     }
 
     /// Takes a call. Without a `stamp` it is later than all before it.
@@ -174,53 +165,16 @@ impl Saved {
         wakeups::builders_answered(&mut self.keeper, news, receipts, builder_count, cx);
     }
 
-    /// Does one slice of the work that is due. A node that is behind the chain offers and ends nothing:
-    /// it would broadcast what has confirmed, and act on the word of a stale tip.
+    /// Does one slice of the work that is due.
     pub(crate) fn handle_timeout(&mut self, cx: &mut Context<'_>) {
-        let now = cx.clock.now;
-        self.calls.handle_timeout(&mut self.keeper, now);
-        self.keeper.records.store.start_chores(now);
-        self.read_blocks(cx);
-        if !cx.is_ready {
-            return;
-        }
-        let keeper = &mut self.keeper;
-        if keeper.ladders.poll_timeout() <= now {
-            keeper.agenda.make_all_due(keeper.ladders.check_market(safe_price(cx).into(), now));
-        }
-        keeper.agenda.begin_slice(&keeper.records.catalog, now);
-        let mut work = 0;
-        while work < WORK_PER_SLICE
-            && let Some(slot) = self.keeper.agenda.next(cx.pool, now)
-        {
-            work += self.look(slot, cx);
-        }
-        let keeper = &mut self.keeper;
-        if !keeper.follower.is_reading() && !keeper.agenda.has_due() {
-            if !std::mem::take(&mut keeper.follower).is_idle() {
-                wakeups::tip_followed(keeper, cx);
-            }
-            work += self.bury(WORK_PER_SLICE.saturating_sub(work), cx);
-        }
-        if work == 0 {
-            self.patrol(cx);
-        }
+        self.calls.handle_timeout(&mut self.keeper, cx.clock.now);
+        self.keeper.records.store.start_chores(cx.clock.now);
+        self.schedule.run_slice(&mut self.keeper, cx);
     }
 
     pub(crate) fn poll_timeout(&self, is_ready: bool, tip_height: u32) -> Moment {
-        let Keeper { records, ladders, agenda, follower, .. } = &self.keeper;
-        let writes_at = self.calls.poll_timeout().min(records.store.poll_timeout());
-        if follower.is_reading() {
-            Moment::START
-        } else if !is_ready {
-            writes_at
-        } else if !follower.is_idle() || records.catalog.has_buried(tip_height) {
-            Moment::START
-        } else {
-            let may_miss = records.catalog.stats().waiting > 0 || self.nearest_deadline().is_some();
-            let looks_at = agenda.poll_timeout().min(ladders.poll_timeout());
-            writes_at.min(looks_at).min(self.patrol.poll_timeout(may_miss))
-        }
+        let writes_at = self.calls.poll_timeout().min(self.keeper.records.store.poll_timeout());
+        writes_at.min(self.schedule.poll_timeout(&self.keeper, is_ready, tip_height))
     }
 
     /// Adds its writes, events and replies to `outputs`. Call it once the pool's changes are told.
@@ -251,7 +205,7 @@ impl Saved {
         self.calls.handle_verified(token, &mut self.keeper, cx);
         let slot = self.keeper.checks.finish(token);
         if let Some(slot) = slot.filter(|slot| self.keeper.records.catalog.get(*slot).is_some()) {
-            self.look(slot, cx);
+            self.schedule.look(slot, &mut self.keeper, cx);
         }
     }
 
@@ -303,7 +257,10 @@ impl Saved {
     }
 
     pub(crate) fn stats(&self) -> SavedStats {
-        SavedStats { missed_wakeups: self.missed_wakeups, ..self.keeper.records.catalog.stats() }
+        SavedStats {
+            missed_wakeups: self.schedule.missed_wakeups(),
+            ..self.keeper.records.catalog.stats()
+        }
     }
 
     pub(crate) fn failed_unix_s(&self) -> Option<u32> {
@@ -317,75 +274,5 @@ impl Saved {
     /// The lowest block whose undoing could revive a record, leaving confirmed payments aside.
     pub(crate) fn lowest_revivable_height(&self, tip_height: u32) -> Option<u32> {
         self.keeper.records.catalog.lowest_revivable_height(tip_height)
-    }
-
-    fn read_blocks(&mut self, cx: &Context<'_>) {
-        let (keeper, mut woken) = (&mut self.keeper, Vec::new());
-        keeper.follower.read_slice(&keeper.records.catalog, |slot| woken.push(slot));
-        woken.dedup();
-        for slot in woken {
-            keeper.agenda.make_due(keeper.records.catalog.rank(slot));
-            // Its look is far off, and by then the height of a conflict would be forgotten.
-            if !cx.is_ready {
-                _ = keeper.records.get(slot).and_then(|record| keeper.judge(slot, record, cx));
-            }
-        }
-    }
-
-    /// Gives a record a look, and returns the work that took.
-    fn look(&mut self, slot: Slot, cx: &mut Context<'_>) -> usize {
-        let keeper = &mut self.keeper;
-        let read_work = if keeper.records.cache.get(slot).is_some() { 0 } else { READ_WORK };
-        let record = keeper.records.get(slot);
-        let was_failing = std::mem::replace(&mut self.is_read_failing, record.is_err());
-        match record {
-            Ok(record) => keeper.look(slot, record, false, cx),
-            Err(error) => {
-                if !was_failing {
-                    tracing::error!(%error, "a saved package cannot be read; will try again");
-                }
-                keeper.agenda.remove(keeper.records.catalog.rank(slot));
-                keeper.agenda.defer(slot, cx.clock.now);
-            }
-        }
-        let was_offered = keeper.records.catalog.get(slot).is_some_and(|entry| entry.is_open());
-        let rungs = keeper.ladders.get(slot).map_or(1, |climb| climb.rung_count());
-        read_work + rungs * (1 + if was_offered { OFFER_WORK } else { 0 })
-    }
-
-    /// Ends records that have been settled for long enough, and returns the work that took. Every
-    /// record must have had its look since the last block, so the chain need not be asked again.
-    fn bury(&mut self, max_work: usize, cx: &Context<'_>) -> usize {
-        let (keeper, mut work) = (&mut self.keeper, 0);
-        while work < max_work
-            && let Some(slot) = keeper.records.catalog.next_buried(cx.tip_height())
-        {
-            work += 1 + READ_WORK;
-            if keeper.records.catalog.is_buried(slot, cx.tip_height()) {
-                keeper.end(slot, keeper.records.get(slot).ok().as_deref(), Ending::Buried);
-            }
-        }
-        work
-    }
-
-    /// Looks at records that nothing has woken, until one of them changes the pool.
-    fn patrol(&mut self, cx: &mut Context<'_>) {
-        let mut work = 0;
-        while work < WORK_PER_SLICE
-            && let Some(slot) = self.patrol.next(&self.keeper.records.catalog, cx.clock.now)
-        {
-            let Some(entry) = self.keeper.records.catalog.get(slot) else { continue };
-            let is_forgotten =
-                entry.state == State::Waiting && !self.keeper.agenda.may_come_to(slot);
-            let changes = cx.pool.totals().stats.changes;
-            work += self.look(slot, cx);
-            if self.keeper.records.catalog.get(slot).is_some() {
-                self.keeper.records.catalog.update(slot, |entry| entry.vain_wakings = 0);
-            }
-            if cx.pool.totals().stats.changes != changes {
-                self.missed_wakeups += u64::from(is_forgotten);
-                break;
-            }
-        }
     }
 }

@@ -4,13 +4,13 @@
 //! nothing, and no peer hears of a package that a crash could lose. Many calls are between those steps
 //! at once, and the [`line`] keeps related ones in order.
 
+mod commit;
 mod draft;
 mod line;
 mod relations;
 pub(super) mod request;
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_chain::Tx;
@@ -22,13 +22,13 @@ use super::catalog::Entry;
 use super::checks::{Checks, Owner};
 use super::context::{Context, Tender};
 use super::disk::format::{Note, Serial};
-use super::event::{Ending, EventKind};
 use super::keeper::Keeper;
 use super::record::{RecordKind, Stamp};
 use crate::{CallId, Reply, StorageError, WriteId};
-use draft::{Draft, Stamping, Stop, Then, ancestors_kept_out, first_rung};
+use commit::commit;
+use draft::{Draft, Stamping, Stop, Then, ancestors_kept_out};
 use line::{Line, Ticket};
-use request::{AbandonError, ImportOutcome, LadderVerdict, Request};
+use request::{AbandonError, LadderVerdict, Request};
 
 /// How long to leave a failing disk alone.
 const RETRY: Duration = Duration::from_secs(1);
@@ -333,58 +333,6 @@ fn signature_check(txs: &[Tx], keeper: &Keeper, cx: &Context<'_>) -> Option<Sign
         ancestors if ancestors.is_empty() => cx.pool.signature_check(txs, cx.chain),
         ancestors => cx.pool.signature_check(&[txs, &ancestors].concat(), cx.chain),
     }
-}
-
-/// Lets a record that is on disk take effect. Fails, with the reply, if the pool has changed its mind.
-fn commit(
-    entry: Entry,
-    draft: Draft,
-    keeper: &mut Keeper,
-    cx: &mut Context<'_>,
-) -> Result<Reply, Box<Reply>> {
-    let wanted_before = draft.repeated(keeper);
-    let Draft { body, note: written, relations, then } = draft;
-    let (record, mut note) = (Arc::new(body.record), written);
-    let is_submission = matches!(then, Then::Admit(_) | Then::Climb(..));
-    let reply = match then {
-        Then::Admit(tender) => {
-            let verdict = cx.submit_tender(&tender).map(|it| it.accepted);
-            Reply::Judged(Ok(verdict.map_err(|refusal| Reply::Judged(Err(refusal)))?))
-        }
-        Then::Climb(ladder, ancestors) => {
-            // The pool and the tip may have moved during the write. A new ladder was not shown yet,
-            // so no block has passed it over.
-            let climb = wanted_before.and_then(|old| keeper.ladders.get(old));
-            note.progress = climb.map(|climb| climb.progress).unwrap_or_default();
-            let (rung, tender) = first_rung(&record, &mut note, &ladder, &ancestors, cx);
-            let reply = |verdict| Reply::Ladder(Ok(LadderVerdict { rung, verdict }));
-            reply(Ok(cx.submit_tender(&tender).map_err(|refusal| reply(Err(refusal)))?.accepted))
-        }
-        Then::Abandon => Reply::Abandoned(Ok(())),
-        Then::Import => Reply::Imported(ImportOutcome::Saved),
-    };
-    if let Some(old) = wanted_before.filter(|_| note.is_abandoned) {
-        keeper.abandon(old, cx.chain);
-    }
-    let repeats = relations.repeats.and_then(|old| old.slot(&keeper.records.catalog));
-    let slot = keeper.add(entry, &record, note, repeats);
-    if note != written {
-        keeper.records.write_note(slot, note);
-    }
-    keeper.emit(slot, &record, EventKind::Saved);
-    for old in relations.supersedes {
-        if let Some(old) = old.slot(&keeper.records.catalog) {
-            keeper.end(old, keeper.records.get(old).ok().as_deref(), Ending::Superseded);
-        }
-    }
-    for old in relations.abandons {
-        old.slot(&keeper.records.catalog).inspect(|old| keeper.abandon(*old, cx.chain));
-    }
-    // An import waits for its turn, so that the best of many go first.
-    if is_submission {
-        keeper.look(slot, record, true, cx);
-    }
-    Ok(reply)
 }
 
 fn failure_of(request: &Request) -> Failure {
