@@ -40,7 +40,7 @@ were four causes.
 ## What we changed
 
 A confirmed record cost about 150 bytes, over half of them in tables that never shrink. It now moves to an
-[archive](../crates/node/src/saved/archive.rs): about 56 bytes for each member, packed by
+archive ([since replaced](saved-convergence.md)): about 56 bytes for each member, packed by
 block, and freed when that block's records end. Both figures are by arithmetic. A record goes back to the
 shelf before anything changes it, so the rules for reorganizations, abandoning and superseding are untouched.
 At full size the relays ended the hour at 1,683 MiB, against 2,037 at an older commit.

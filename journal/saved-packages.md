@@ -1,5 +1,7 @@
 # Saved packages: the order of a submission, and how one comes back
 
+This is the first design. The order of a submission is as it was, and [the rest was rebuilt](saved-convergence.md).
+
 ## Disk first, pool second
 
 `storage-failed` must change nothing. Admitting first and undoing on failure cannot promise that: the
@@ -53,7 +55,7 @@ saved at the moment of each reply (1,500 histories). A third reading extended th
 that needed no write to all of them (1,000 histories). Before that, 6,000 histories of 300 steps passed. They do not include
 ladders, which have only scenario tests.
 
-    FERRO_SEEDS=6000 cargo test -p ferro-node random_histories
+    FERRO_SEEDS=6000 cargo test -p ferro-node random_histories        # at e160449
 
 ## Readings of the specification
 
