@@ -52,6 +52,7 @@ impl Node {
     ) -> T {
         let mut cx = Context {
             is_ready: self.is_ready(),
+            awaits_block: self.chain.best_header() != self.chain.tip_id(),
             is_builder: self.is_builder(),
             going_price: self.going_price(),
             pool: &mut self.pool,

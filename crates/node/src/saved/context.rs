@@ -12,6 +12,8 @@ pub(crate) struct Context<'a> {
     pub(crate) clock: Clock,
     /// Whether the node has caught up with the chain.
     pub(crate) is_ready: bool,
+    /// Whether it knows of a better block than its tip, which is still on its way.
+    pub(crate) awaits_block: bool,
     /// Whether this pool's template is a builder's. A relay's says nothing about the next block.
     pub(crate) is_builder: bool,
     /// The least feerate that the builders take.

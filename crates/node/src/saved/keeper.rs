@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use ferro_chain::{ChainView, Tx};
+use ferro_chain::{ChainView, Tx, Txid};
 use ferro_pool::blockers::Blockers;
 use ferro_pool::{Reason, Refusal};
 
@@ -134,6 +134,13 @@ impl Keeper {
         if !record.is_verified && !is_new && self.awaits_check(slot, &outlook, cx) {
             return;
         }
+        // A look earlier in this turn may have displaced it, before the pool's log has been read.
+        let shown = self.records.cache.get(slot).map(|shown| &shown.txs[..]).unwrap_or_default();
+        let unconfirmed = &outlook.rungs[self.ladders.shown(slot)].unconfirmed;
+        let is_gone = |tx: &&Tx| !cx.pool.contains(&tx.txid()) && unconfirmed.contains(tx);
+        if let Some(txid) = shown.iter().find(is_gone).map(Tx::txid) {
+            self.note_departure(slot, txid);
+        }
         let old_rung = self.ladders.shown(slot);
         let mut blockers = self.review_ladder(slot, &record, &outlook, cx);
         let rung = self.ladders.shown(slot);
@@ -163,6 +170,22 @@ impl Keeper {
         let was_readmitted = is_pooled && !was_pooled && !is_news;
         let shown = Shown { record, rung, txs };
         self.publish(slot, Placement { shown, is_pooled, refusal, is_news, was_readmitted });
+    }
+
+    /// A transaction that this record may be showing has left the pool.
+    pub(super) fn note_departure(&mut self, slot: Slot, txid: Txid) {
+        let shown = self.records.cache.get(slot);
+        let Some(shown) = shown.filter(|it| it.txs.iter().any(|tx| tx.txid() == txid)) else {
+            return;
+        };
+        let record = shown.record.clone();
+        if self.records.catalog[slot].state == State::Pooled {
+            self.records.catalog.update(slot, |entry| {
+                (entry.state, entry.told, entry.vain_wakings) =
+                    (State::Waiting, Told::Displaced, 0);
+            });
+            self.emit(slot, &record, EventKind::Displaced { txid, by: Vec::new() });
+        }
     }
 
     /// Tells clients that a record is refused, unless they know.
@@ -351,7 +374,7 @@ impl Keeper {
         let Some(mut climb) = self.ladders.get(slot) else { return Blockers::default() };
         climb.catch_up(record, cx.pool, cx.tip_height(), cx.clock.now);
         let choice = choose(outlook, climb.least(), cx);
-        climb.show(choice.rung);
+        climb.show(choice.rung, cx);
         self.set_climb(slot, climb, choice.alarm, cx.chain);
         choice.blockers
     }

@@ -28,7 +28,9 @@ pub(super) fn supersedes(later: Party<'_>, earlier: Party<'_>, chain: &dyn Chain
     let coins: Vec<OutPoint> = new.iter().flat_map(|tx| tx.outpoints()).collect();
     let is_double_spent = |tx: &&Tx| tx.outpoints().any(|coin| coins.contains(&coin));
     let rungs = &earlier.outlook.rungs;
-    if !rungs.iter().all(|rung| rung.unconfirmed.iter().any(|tx| is_double_spent(&tx))) {
+    // To double-spend only an ancestor is not enough: that may be somebody else's payment.
+    let is_beaten = |rung: usize| earlier.record.package(rung).any(|tx| is_double_spent(&tx));
+    if !(0..rungs.len()).all(is_beaten) {
         return false;
     }
     let is_covered = |coin: &OutPoint| {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ferro_chain::{Tx, Txid};
+use ferro_chain::Tx;
 use ferro_pool::blockers::Subject;
 use ferro_pool::{Change, Pool, RemoveCause};
 use ferro_relay::Moment;
@@ -10,7 +10,7 @@ use ferro_relay::courier::{News, Priority, Receipts};
 use smallvec::SmallVec;
 
 use super::cache::Effect;
-use super::catalog::{Slot, State, Told};
+use super::catalog::{Slot, State};
 use super::context::Context;
 use super::event::EventKind;
 use super::follower::BlockContents;
@@ -43,7 +43,7 @@ pub(super) fn pool_changed(keeper: &mut Keeper, change: &Change, pool: &Pool, no
         Change::Removed { tx, .. } => {
             let holders = keeper.records.catalog.find(Subject::Tx(tx.txid())).map(|it| it.0);
             for slot in holders.collect::<Slots>() {
-                note_departure(keeper, slot, tx.txid());
+                keeper.note_departure(slot, tx.txid());
                 woken.push(slot);
             }
         }
@@ -95,7 +95,7 @@ pub(super) fn builders_answered(
     keeper.emit(slot, &record, EventKind::BuilderRefused(builder, Box::new(refusal)));
     if let Some(mut climb) = keeper.ladders.get(slot) {
         let least = climb.least();
-        climb.heed_builders(&record, receipts, builder_count, cx.chain, cx.clock.now);
+        climb.heed_builders(&record, receipts, builder_count, cx);
         keeper.set_climb(slot, climb, None, cx.chain);
         // The look also puts it back among those that a higher price wakes.
         if climb.least() > least {
@@ -117,19 +117,6 @@ fn wake(keeper: &mut Keeper, slot: Slot, now: Moment) {
         keeper.agenda.make_due(keeper.records.catalog.rank(slot));
     } else {
         keeper.agenda.defer(slot, now);
-    }
-}
-
-/// A transaction that this record may be showing has left the pool.
-fn note_departure(keeper: &mut Keeper, slot: Slot, txid: Txid) {
-    let shown = keeper.records.cache.get(slot);
-    let Some(shown) = shown.filter(|it| it.txs.iter().any(|tx| tx.txid() == txid)) else { return };
-    let record = shown.record.clone();
-    if keeper.records.catalog[slot].state == State::Pooled {
-        keeper.records.catalog.update(slot, |entry| {
-            (entry.state, entry.told, entry.vain_wakings) = (State::Waiting, Told::Displaced, 0);
-        });
-        keeper.emit(slot, &record, EventKind::Displaced { txid, by: Vec::new() });
     }
 }
 

@@ -30,7 +30,14 @@ impl Room {
         // Over the cap it may have been judged as after a drain, which can take its conflicts away.
         let has_neighbour =
             |coin: OutPoint| pool.spender(&coin).is_some() || pool.contains(&coin.txid);
+        // A lighter witness that takes the place of a pooled one is a replacement too.
+        let has_heavier_twin = |tx: &Tx| {
+            pool.key_of(&tx.txid())
+                .and_then(|key| pool.tx(key))
+                .is_some_and(|twin| twin.weight() > tx.weight())
+        };
         let may_replace = !refusal.conflicts.is_empty()
+            || txs.iter().any(has_heavier_twin)
             || pool.vbytes() > pool.limits.max_vbytes
                 && txs.iter().flat_map(Tx::outpoints).any(has_neighbour);
         let vbytes = if may_replace { 0 } else { absent.map(Tx::vsize).sum() };

@@ -244,7 +244,7 @@ pub(super) fn first_rung(
             let choice = choose(&outlook, climb.least(), cx);
             if choice.is_acceptable {
                 rung = choice.rung;
-                climb.show(rung);
+                climb.show(rung, cx);
                 note.progress = climb.progress;
             }
         }

@@ -31,8 +31,9 @@ pub(in crate::saved) fn choose(outlook: &Outlook, least: usize, cx: &mut Context
     for &rung in &above {
         let Some(feerate) = feerate_if_accepted(txs(rung), &mut blockers, cx) else { continue };
         if makes_next_block(txs(rung), feerate, cx) {
-            let is_top = rung + 1 == outlook.rungs.len();
-            let alarm = (!is_top).then(|| Alarm::RisesTo(feerate.into()));
+            // A top rung has nowhere to climb, but one that is not pooled is acceptable only at this price.
+            let is_final = rung + 1 == outlook.rungs.len() && cx.is_pooled(txs(rung));
+            let alarm = (!is_final).then(|| Alarm::RisesTo(feerate.into()));
             return Choice { rung, is_acceptable: true, alarm, blockers: Blockers::default() };
         }
         acceptable = Some(rung);

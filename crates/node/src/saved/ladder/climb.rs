@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use ferro_chain::ChainView;
 use ferro_pool::{Pool, Refusal};
 use ferro_relay::Moment;
 use ferro_relay::courier::Receipts;
 
+use crate::saved::context::Context;
 use crate::saved::disk::format::Progress;
 use crate::saved::record::Record;
 
@@ -74,11 +74,9 @@ impl Climb {
     }
 
     /// Shows this rung from now on.
-    pub fn show(&mut self, rung: usize) {
+    pub fn show(&mut self, rung: usize, cx: &Context<'_>) {
         self.progress.shown = rung as u8;
-        if rung > self.least() {
-            (self.progress.least, self.own_rung) = (rung as u8, None);
-        }
+        self.outbid(rung as u8, cx);
         // On top there is nothing to count, and so no note to write for each block.
         if self.is_on_top() {
             self.progress.counted_height = None;
@@ -103,9 +101,9 @@ impl Climb {
         record: &Record,
         receipts: &Receipts,
         builder_count: usize,
-        chain: &dyn ChainView,
-        now: Moment,
+        cx: &Context<'_>,
     ) {
+        let (chain, now) = (cx.chain, cx.clock.now);
         let rungs = record.rungs();
         let fees_sat: Vec<_> =
             rungs.iter().map(|rung| record.fee_sat(&rung.child, chain)).collect();
@@ -126,7 +124,17 @@ impl Climb {
         let is_rash = (2..20).contains(&builder_count)
             && asked.first().is_some_and(|most| *most > self.lone_reach(chain.tip().height));
         let ignored = builder_count / 20 + usize::from(is_rash);
-        if let Some(&rung) = asked.get(ignored).filter(|rung| **rung > self.progress.least) {
+        if let Some(&rung) = asked.get(ignored) {
+            self.outbid(rung, cx);
+        }
+    }
+
+    /// A rival or the price calls for this rung. A block that was made before it is shown, as one that
+    /// is still on its way was, cannot have passed it over.
+    fn outbid(&mut self, rung: u8, cx: &Context<'_>) {
+        if cx.awaits_block {
+            self.follow_copy(rung, cx.clock.now);
+        } else if rung > self.progress.least {
             (self.progress.least, self.own_rung) = (rung, None);
         }
     }

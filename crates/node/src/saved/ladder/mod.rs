@@ -39,7 +39,7 @@ struct Ladder {
 /// The move in the price of the next block that a ladder wants a look for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Alarm {
-    /// It stays below its top only because its rung, which pays this much, makes the block.
+    /// Its rung, which pays this much, was chosen because it makes the block.
     RisesTo(Priority),
     /// A rung that pays this much is refused for the floor and for the price.
     FallsTo(Priority),
