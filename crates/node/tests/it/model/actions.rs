@@ -11,6 +11,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use super::history::{Crash, History};
 use super::maker::Maker;
 use super::record::Fate;
+use super::setup::MINER;
 use crate::rig::Health;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,6 +44,8 @@ pub enum Action {
     Echo,
     /// A stranger sends many unrelated transactions.
     Flood,
+    /// The same at the miner, whose reports then raise the going price, until blocks take them.
+    FloodMiner,
     Block,
     /// Enough blocks to end some records.
     ManyBlocks,
@@ -72,6 +75,7 @@ impl Action {
         (Self::Cycle, 60),
         (Self::Echo, 10),
         (Self::Flood, 40),
+        (Self::FloodMiner, 30),
         (Self::Block, 70),
         (Self::ManyBlocks, 2),
         (Self::Reorganize, 30),
@@ -146,10 +150,17 @@ impl History {
                 self.push(txs);
             }
             Action::Flood => {
-                let count = self.rng.random_range(2..10);
-                let packages: Vec<_> = (0..count).map(|_| vec![self.maker().filler()]).collect();
+                let packages = self.flood();
                 self.push(packages);
             }
+            Action::FloodMiner if self.setup.hears_reports => {
+                let packages = self.flood();
+                self.tell(|it| {
+                    format!("  the miner gets {}", it.catalog.names(&packages.concat()))
+                });
+                self.rig.push_as_stranger(MINER, &packages);
+            }
+            Action::FloodMiner => {}
             Action::Block => self.mine(),
             Action::ManyBlocks => self.mine_many(),
             Action::Reorganize => self.reorganize(3),
@@ -203,6 +214,10 @@ impl History {
                 self.submit(txs, is_payment);
             }
         }
+    }
+
+    fn flood(&mut self) -> Vec<Vec<Tx>> {
+        (0..self.rng.random_range(2..10)).map(|_| vec![self.maker().filler()]).collect()
     }
 
     fn cycle(&mut self) {

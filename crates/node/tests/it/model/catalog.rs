@@ -87,12 +87,6 @@ impl Catalog {
         found.into_values().collect()
     }
 
-    /// Whether one of `rivals` double-spends one of `txs` or any of their ancestors.
-    pub fn has_conflict_in_family(&self, txs: &[Tx], rivals: &[&Tx]) -> bool {
-        let family = self.unconfirmed_family(txs, &Ledger::default());
-        family.iter().any(|tx| rivals.iter().any(|rival| conflict(tx, rival)))
-    }
-
     /// Short names, such as `[t3 t7]`.
     pub fn names(&self, txs: &[Tx]) -> String {
         let name = |tx: &Tx| {

@@ -33,7 +33,8 @@ impl Record {
     pub fn take_repeat(&mut self, mut new: Self) -> bool {
         let version = |it: &Self| (it.stamp, it.presence == Presence::Abandoned);
         let is_later = version(&new) > version(self);
-        if self.is_certain() && !self.is_vague && !is_later && new.is_import {
+        let is_known = self.is_certain() && !self.is_vague && !self.was_buried;
+        if is_known && !is_later && new.is_import {
             return false;
         }
         new.events.append(&mut self.events);
@@ -47,13 +48,12 @@ impl Record {
                 new.on_disk.retain(|txid| self.on_disk.contains(txid));
             }
         }
-        let is_decisive =
-            new.is_certain() && (!new.is_import || self.is_certain() && !self.is_vague);
+        let is_decisive = new.is_certain() && (!new.is_import || is_known);
         if is_decisive {
             let was_saved = self.presence == Presence::Saved;
             // A package stays in the courier's hands.
             new.is_payment &= self.is_payment || !was_saved || new.is_import;
-            new.is_vague = !self.is_certain() || self.is_vague;
+            new.is_vague = !is_known;
         } else {
             let is_kept = self.presence == Presence::Saved && !new.is_import;
             new.has_repeat_in_doubt = new.presence == Presence::InDoubt;

@@ -192,7 +192,7 @@ impl Copies {
             "a builder lacks the rung that is called for"
         } else {
             if is_held {
-                (self.owed, self.unseen_blocks) = (self.highest, 0);
+                (self.owed, self.unseen_blocks) = (lowest.unwrap_or(0), 0);
             }
             return Ok(());
         };

@@ -21,6 +21,9 @@ use crate::rig::{self, Rig};
 /// A node that takes this many inputs while no time passes is going round in circles.
 const MAX_TURNS: u32 = 200_000;
 
+/// A start takes a moment, so the stamps of two lives of the node differ.
+const START_TIME: Duration = Duration::from_millis(10);
+
 pub struct History {
     pub setup: Setup,
     pub rng: SmallRng,
@@ -72,7 +75,7 @@ pub struct Span {
     pub pools: Vec<Snapshot>,
     /// The packages that were sent or restored. One can enter the pool and leave it in one input.
     pub arrivals: Vec<Vec<Tx>>,
-    /// When the pool or the tip last changed.
+    /// When the pool, the going price or the tip last changed.
     pub changed_at: Moment,
     /// What was wrong with a reply.
     pub violation: Option<Violation>,
@@ -100,7 +103,7 @@ impl History {
         let settings = setup.settings();
         let key = rig::builder_key(MINER, &settings[MINER].params);
         let mut rig = Rig::new(settings, seed);
-        rig.carries_gossip = false;
+        (rig.carries_gossip, rig.carries_parcels) = (false, false);
         let mut history = Self {
             tip: rig.node(MINER).chain().tip(),
             setup,
@@ -149,8 +152,10 @@ impl History {
             let (pool, height) = (it.node().pool(), it.ledger.height());
             let mut txs = pool.all_txs();
             it.catalog.sort_parents_first(&mut txs);
-            let floor = pool.floor().fee as f64 / f64::from(pool.floor().size);
-            format!("    tip {height}, floor {floor:.1}, pool {}", it.catalog.names(&txs))
+            let rate = |it: FeeRate| it.fee as f64 / f64::from(it.size);
+            let (floor, price) = (rate(pool.floor()), rate(it.node().going_price()));
+            let names = it.catalog.names(&txs);
+            format!("    tip {height}, floor {floor:.1}, going price {price:.1}, pool {names}")
         });
     }
 
@@ -226,6 +231,7 @@ impl History {
     }
 
     pub fn start(&mut self) {
+        self.rig.now += START_TIME;
         self.rig.start(self.setup.subject());
         self.pool_changes = u64::MAX;
         self.tip.height = u32::MAX;
@@ -263,7 +269,9 @@ impl History {
     fn observe_pool(&mut self) {
         let pool = self.rig.node(self.setup.subject()).pool();
         let changes = pool.totals().stats.changes;
-        if std::mem::replace(&mut self.pool_changes, changes) == changes {
+        let price = self.rig.node(self.setup.subject()).going_price();
+        let is_same_price = self.span.pools.last().is_some_and(|it| it.going_price == price);
+        if std::mem::replace(&mut self.pool_changes, changes) == changes && is_same_price {
             return;
         }
         self.span.changed_at = self.rig.now;

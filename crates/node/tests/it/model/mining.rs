@@ -60,7 +60,8 @@ impl History {
     fn block_contents(&mut self) -> Vec<Tx> {
         let is_running = self.rig.is_running(self.setup.subject());
         let wanted = match self.rng.random_range(0..10) {
-            0..=2 if is_running => return self.template(),
+            0..=2 if is_running => return self.template(self.setup.subject()),
+            7 | 8 if self.setup.hears_reports => return self.template(MINER),
             0..=3 => self.saved_rung(),
             4 => self.saved_rung().map(|members| members[..1].to_vec()),
             5 if is_running => self.rival_package(),
@@ -70,8 +71,9 @@ impl History {
         self.catalog.unconfirmed_family(&wanted.unwrap_or_default(), &self.miner_ledger)
     }
 
-    pub fn template(&self) -> Vec<Tx> {
-        self.node().pool().template(self.node().chain().params().template_vbytes()).txs
+    pub fn template(&self, host: usize) -> Vec<Tx> {
+        let node = self.rig.node(host);
+        node.pool().template(node.chain().params().template_vbytes()).txs
     }
 
     /// Makes a block of what is valid in `wanted`. Returns it, unless a crash lost it.

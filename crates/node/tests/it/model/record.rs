@@ -218,7 +218,10 @@ impl Record {
         match self.fate() {
             Fate::Confirmed { .. } => PackageState::Confirmed,
             Fate::Conflicted { .. } => PackageState::Conflicted,
-            Fate::Open if self.shown(pool).is_some() => PackageState::Pooled,
+            // A lower rung may still be pooled while a higher one is shown to the builders.
+            Fate::Open if self.shown(pool) >= Some(self.climb.map_or(0, |climb| climb.listed)) => {
+                PackageState::Pooled
+            }
             Fate::Open => PackageState::Waiting,
         }
     }

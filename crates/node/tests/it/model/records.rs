@@ -55,26 +55,22 @@ impl Records {
             }
             None => self.all.push(arrived.clone()),
         }
-        self.supersede(&arrived, at, catalog);
+        self.supersede(arrived, at, catalog);
     }
 
-    /// Applies the rule between a new record and every other, in the order of their stamps.
-    fn supersede(&mut self, new: &Record, at: usize, catalog: &Catalog) {
-        for other in (0..self.all.len()).filter(|other| *other != at) {
-            for is_later in [true, false] {
-                let old = &self.all[other];
-                let (later, earlier, loser) =
-                    if is_later { (new, old, other) } else { (old, new, at) };
-                if old.is_gone() || later.stamp <= earlier.stamp && !old.is_vague {
-                    continue;
-                }
-                let outcome = match supersession::ends(later, earlier, catalog) {
-                    Some(false) => continue,
-                    _ if !later.is_certain() => later.presence,
-                    Some(true) if !old.is_vague => Presence::gone(Cause::Superseded),
-                    _ => Presence::Unknown,
-                };
-                self.all[loser].end(outcome);
+    /// Applies the rule between a new record and every other, in the order of their stamps. An
+    /// import that a later package has already ended is not saved, and so ends nothing itself.
+    fn supersede(&mut self, mut new: Record, at: usize, catalog: &Catalog) {
+        let others = (0..self.all.len()).filter(|other| *other != at);
+        for other in others.clone() {
+            if let Some(outcome) = outcome(&self.all[other], &new, catalog) {
+                self.all[at].end(outcome);
+                new.end(outcome);
+            }
+        }
+        for other in others {
+            if let Some(outcome) = outcome(&new, &self.all[other], catalog) {
+                self.all[other].end(outcome);
             }
         }
     }
@@ -161,5 +157,19 @@ impl Records {
     /// These transactions are on their way to the pool, and not as the rungs of a ladder.
     pub fn note_foreign<'a>(&mut self, txs: impl Iterator<Item = &'a Tx> + Clone) {
         self.all.iter_mut().for_each(|record| record.note_foreign(txs.clone()));
+    }
+}
+
+/// What becomes of `earlier` because of `later`, if anything.
+fn outcome(later: &Record, earlier: &Record, catalog: &Catalog) -> Option<Presence> {
+    let is_order_known = !later.is_vague && !earlier.is_vague;
+    if later.is_gone() || earlier.is_gone() || later.stamp <= earlier.stamp && is_order_known {
+        return None;
+    }
+    match supersession::ends(later, earlier, catalog) {
+        Some(false) => None,
+        _ if !later.is_certain() => Some(later.presence),
+        Some(true) if is_order_known => Some(Presence::gone(Cause::Superseded)),
+        _ => Some(Presence::Unknown),
     }
 }

@@ -19,6 +19,8 @@ pub struct Setup {
     /// Whether the node under test is a relay that gets blocks from [`MINER`], or that builder.
     pub is_relay: bool,
     pub is_pruned: bool,
+    /// Whether a relay hears the miner's prices, or has only blocks to go by.
+    pub hears_reports: bool,
     pub block_vbytes: u64,
     pub pool_vbytes: u64,
     pub cluster_txs: usize,
@@ -55,7 +57,7 @@ pub struct Setup {
 impl Setup {
     pub fn new(seed: u64) -> Self {
         let rng = &mut SmallRng::seed_from_u64(seed);
-        let is_relay = rng.random_bool(0.25);
+        let is_relay = rng.random_bool(0.35);
         let weight =
             |&(action, weight): &(Action, u32)| (action, weight * pick(rng, &[0, 1, 1, 4]));
         let mut weights: Vec<_> = Action::WEIGHTS.iter().map(weight).collect();
@@ -63,6 +65,7 @@ impl Setup {
         Self {
             is_relay,
             is_pruned: is_relay && rng.random_bool(0.5),
+            hears_reports: is_relay && rng.random_bool(0.5),
             block_vbytes: pick(rng, &[1_300, 2_000, 4_000, 100_000]),
             pool_vbytes: pick(rng, &[1_500, 3_000, 6_000, 1_000_000]),
             cluster_txs: pick(rng, &[3, 5, 8, 64]),
@@ -90,7 +93,7 @@ impl Setup {
     }
 
     pub fn settings(&self) -> Vec<Settings> {
-        let mut all = rig::network(1, self.subject(), self.block_vbytes, false);
+        let mut all = rig::network(1, self.subject(), self.block_vbytes, self.hears_reports);
         let subject = &mut all[self.subject()];
         subject.chain.keep_blocks = self.is_pruned.then_some(24);
         subject.saved.keep_blocks = self.keep_blocks;

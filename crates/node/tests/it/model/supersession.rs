@@ -13,10 +13,11 @@ use super::record::{Fate, Record, Rung};
 /// may be unable to tell, because the chain has spent or lost some of their coins, or has moved.
 pub fn ends(later: &Record, earlier: &Record, catalog: &Catalog) -> Option<bool> {
     let (dearest, cheapest) = (later.rungs.last().expect("there is a rung"), &earlier.rungs[0]);
-    let is_double_spent_by =
-        |rung: &Rung, txs: &[&Tx]| catalog.has_conflict_in_family(&rung.members, txs);
     let members: Vec<&Tx> = dearest.members.iter().collect();
-    if !earlier.rungs.iter().all(|rung| is_double_spent_by(rung, &members)) {
+    let is_double_spent = |rung: &Rung, rivals: &[&Tx]| {
+        rung.members.iter().any(|old| rivals.iter().any(|tx| conflict(tx, old)))
+    };
+    if !earlier.rungs.iter().all(|rung| is_double_spent(rung, &members)) {
         return Some(false);
     }
     if [later, earlier].iter().any(|it| it.met_new_tip || it.has_lost_ancestor()) {
@@ -34,7 +35,7 @@ pub fn ends(later: &Record, earlier: &Record, catalog: &Catalog) -> Option<bool>
     };
     let new_sat: u64 = new.iter().map(|tx| catalog.fee_sat(tx)).sum();
     let victims = cheapest.unconfirmed.iter().filter(is_victim);
-    let holds = earlier.rungs.iter().all(|rung| rung.unconfirmed.iter().any(|tx| is_victim(&tx)))
+    let holds = earlier.rungs.iter().all(|rung| is_double_spent(rung, &new))
         && new.iter().flat_map(|tx| tx.outpoints()).all(is_covered)
         && new_sat > victims.map(|tx| catalog.fee_sat(tx)).sum();
     let is_open = [dearest, cheapest].iter().all(|rung| rung.fate == Fate::Open)

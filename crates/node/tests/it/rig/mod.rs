@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use ferro_chain::MemoryStore;
 use ferro_node::{Call, CallId, Disk, Event, Input, Node, Output, Reply, Settings};
+use ferro_relay::courier::CourierMessage;
 use ferro_relay::gossip::GossipMessage;
 use ferro_relay::wire::Message;
 use ferro_relay::{Clock, Contact, LinkAction, LinkId, Moment};
@@ -25,8 +26,10 @@ type End = (usize, LinkId);
 pub struct Rig {
     pub now: Moment,
     pub hosts: Vec<Host>,
-    /// Whether links between hosts carry packages by gossip, or only blocks.
+    /// Whether links between hosts carry packages by gossip, and by courier. They always carry blocks
+    /// and the builders' reports.
     pub carries_gossip: bool,
+    pub carries_parcels: bool,
     /// Replies that nobody has taken yet, oldest first.
     pub replies: VecDeque<(CallId, Reply)>,
     inbox: VecDeque<(usize, Input)>,
@@ -65,6 +68,7 @@ impl Rig {
             now: Moment::START,
             hosts: settings.into_iter().map(host).collect(),
             carries_gossip: true,
+            carries_parcels: true,
             replies: VecDeque::new(),
             inbox: VecDeque::new(),
             links: BTreeMap::new(),
@@ -171,8 +175,12 @@ impl Rig {
         match action {
             LinkAction::Dial { link, contact } => self.dial((host, link), contact),
             LinkAction::Send { link, message } => {
-                let is_dropped = !self.carries_gossip
-                    && matches!(&message, Message::Gossip(it) if !matches!(it, GossipMessage::Open(_)));
+                let is_dropped = match &message {
+                    Message::Gossip(GossipMessage::Open(_)) => false,
+                    Message::Gossip(_) => !self.carries_gossip,
+                    Message::Courier(CourierMessage::Offer(..)) => !self.carries_parcels,
+                    _ => false,
+                };
                 if let Some(&(to, link)) = self.links.get(&(host, link)).filter(|_| !is_dropped) {
                     self.inbox.push_back((to, Input::Message(link, message)));
                 }

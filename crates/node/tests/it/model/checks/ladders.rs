@@ -31,7 +31,8 @@ impl History {
     pub(super) fn check_ladders(&mut self) -> Result<(), Violation> {
         let is_ladder = |it: &&Record| it.climb.is_some() && it.presence == Presence::Saved;
         let ladders: Vec<Record> = self.records.live().filter(is_ladder).cloned().collect();
-        let template = if ladders.is_empty() { Vec::new() } else { self.template() };
+        let template =
+            if ladders.is_empty() { Vec::new() } else { self.template(self.setup.subject()) };
         ladders.iter().try_for_each(|ladder| self.check_ladder(ladder, &template))
     }
 
@@ -44,6 +45,14 @@ impl History {
         let pooled = ladder.shown(pool);
         let sent = self.goes_to_builders(ladder, climb.listed).then_some(climb.listed);
         let Some(shown) = pooled.max(sent) else { return Ok(()) };
+        if shown != climb.listed {
+            let detail = format!("it shows rung {shown}, and is listed on rung {}", climb.listed);
+            return Err(self.violation(
+                "a ladder is listed on a rung that it does not show",
+                ladder,
+                &detail,
+            ));
+        }
         let (least, kind) = if self.ledger.height() + LAST_BLOCKS >= climb.deadline_height {
             (shown + 1, "a ladder is not on its dearest acceptable rung at its deadline")
         } else if !self.makes_next_block(&ladder.rungs[shown], template) {

@@ -9,8 +9,7 @@ use crate::model::history::History;
 use crate::model::record::{Fate, Presence, Record};
 use crate::model::supersession;
 
-/// Generous room for what a record has on disk beside its own transactions: its header, and the
-/// ancestors that have only just confirmed.
+/// Generous room for what a record has on disk beside its own transactions: its header.
 const RECORD_SLACK_BYTES: u64 = 1_000;
 
 impl History {
@@ -85,10 +84,10 @@ impl History {
         if record.has_lost_ancestor() { 0 } else { bytes.into() }
     }
 
-    /// Its members and every ancestor that it has ever had.
+    /// Its members and every ancestor, which it may hold both as confirmed and as unconfirmed.
     fn most_bytes(&self, record: &Record) -> u64 {
         let members: Vec<_> = record.members().cloned().collect();
         let family = self.catalog.unconfirmed_family(&members, &Default::default());
-        family.iter().map(|tx| u64::from(tx.size())).sum::<u64>() + RECORD_SLACK_BYTES
+        family.iter().map(|tx| 2 * u64::from(tx.size())).sum::<u64>() + RECORD_SLACK_BYTES
     }
 }
