@@ -52,7 +52,7 @@ impl Node {
     ) -> T {
         let mut cx = Context {
             is_ready: self.is_ready(),
-            awaits_block: self.chain.best_header() != self.chain.tip_id(),
+            known_height: self.chain.tree()[self.chain.best_header()].height(),
             is_builder: self.is_builder(),
             going_price: self.going_price(),
             pool: &mut self.pool,

@@ -12,8 +12,8 @@ pub(crate) struct Context<'a> {
     pub(crate) clock: Clock,
     /// Whether the node has caught up with the chain.
     pub(crate) is_ready: bool,
-    /// Whether it knows of a better block than its tip, which is still on its way.
-    pub(crate) awaits_block: bool,
+    /// The height of the best block that it knows of, which may still be on its way.
+    pub(crate) known_height: u32,
     /// Whether this pool's template is a builder's. A relay's says nothing about the next block.
     pub(crate) is_builder: bool,
     /// The least feerate that the builders take.

@@ -22,17 +22,26 @@ pub(in crate::saved) struct Climb {
     pub progress: Progress,
     pub deadline_height: u32,
     top: u8,
-    /// While it follows a copy: where it would be by itself, and until when blocks count from there.
-    own_rung: Option<(u8, Moment)>,
+    earlier: Option<EarlierRung>,
     /// The highest rung that one builder's word can call for, and the tip for which that holds.
     lone_reach: Option<(u8, u32)>,
+}
+
+/// The rung that a ladder has just left, while blocks may still come that were made before it did.
+/// Those passed over this rung, and not the new one.
+#[derive(Clone, Copy, Debug)]
+struct EarlierRung {
+    rung: u8,
+    until: Moment,
+    /// The last such block, if it is known.
+    last_height: Option<u32>,
 }
 
 impl Climb {
     /// `None` if the record is not a ladder.
     pub fn new(record: &Record, progress: Progress) -> Option<Self> {
         let (deadline_height, top) = (record.deadline_height()?, record.rung_count() as u8 - 1);
-        Some(Self { progress, deadline_height, top, own_rung: None, lone_reach: None })
+        Some(Self { progress, deadline_height, top, earlier: None, lone_reach: None })
     }
 
     pub fn shown(&self) -> usize {
@@ -56,15 +65,16 @@ impl Climb {
         let counted_height = self.progress.counted_height.replace(tip_height);
         let passed = counted_height.map_or(0, |height| tip_height.saturating_sub(height));
         let passed = u8::try_from(passed).unwrap_or(u8::MAX);
-        self.own_rung.take_if(|(_, until)| *until <= now);
-        let reached = match &mut self.own_rung {
-            Some((own, _)) => {
-                *own = own.saturating_add(passed);
-                *own
+        self.earlier.take_if(|it| it.until <= now);
+        let reached = match &mut self.earlier {
+            Some(EarlierRung { rung, .. }) => {
+                *rung = rung.saturating_add(passed);
+                *rung
             }
             None => self.progress.shown.saturating_add(passed),
         };
         self.raise(reached);
+        self.earlier.take_if(|it| it.last_height.is_some_and(|height| height <= tip_height));
         if tip_height.saturating_add(BLOCKS_ON_TOP) >= self.deadline_height {
             self.raise(self.top);
         }
@@ -88,7 +98,7 @@ impl Climb {
         if let Some(rung) = confirmed_rung {
             (self.progress.shown, self.progress.least) = (rung as u8, rung as u8);
         }
-        (self.progress.counted_height, self.own_rung) = (None, None);
+        (self.progress.counted_height, self.earlier) = (None, None);
     }
 
     /// Climbs when so many builders ask for more that 95% of them cannot hold the rung, and only as
@@ -132,18 +142,27 @@ impl Climb {
     /// A rival or the price calls for this rung. A block that was made before it is shown, as one that
     /// is still on its way was, cannot have passed it over.
     fn outbid(&mut self, rung: u8, cx: &Context<'_>) {
-        if cx.awaits_block {
-            self.follow_copy(rung, cx.clock.now);
+        if cx.known_height > cx.tip_height() {
+            self.raise_ahead_of_blocks(rung, Some(cx.known_height), cx.clock.now);
         } else if rung > self.progress.least {
-            (self.progress.least, self.own_rung) = (rung, None);
+            (self.progress.least, self.earlier) = (rung, None);
         }
     }
 
     /// The network already has this rung, from another node or by hand. It is no rival.
     fn follow_copy(&mut self, rung: u8, now: Moment) {
+        self.raise_ahead_of_blocks(rung, None, now);
+    }
+
+    fn raise_ahead_of_blocks(&mut self, rung: u8, last_height: Option<u32>, now: Moment) {
         if rung > self.progress.least {
-            let own = self.own_rung.filter(|(_, until)| now < *until).map(|(own, _)| own);
-            self.own_rung = Some((own.unwrap_or(self.progress.least), now + COPY_GRACE));
+            let earlier = self.earlier.filter(|it| now < it.until);
+            self.earlier = Some(EarlierRung {
+                rung: earlier.map_or(self.progress.least, |it| it.rung),
+                until: now + COPY_GRACE,
+                last_height: last_height
+                    .filter(|_| earlier.is_none_or(|it| it.last_height.is_some())),
+            });
             self.progress.least = rung;
         }
     }

@@ -77,7 +77,7 @@ impl Rig {
             chain: &self.chain,
             clock,
             is_ready: true,
-            awaits_block: false,
+            known_height: 0,
         };
         let result = act(&mut self.saved, &mut cx);
         for change in self.pool.drain_changes() {

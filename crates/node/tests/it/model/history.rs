@@ -69,6 +69,8 @@ pub struct Span {
     pub disconnected: u32,
     pub calls: u32,
     pub has_crashed: bool,
+    /// The highest block whose body the node had deleted at the last check.
+    pub pruned_height: u32,
     /// Whether the check is to end by listing records for later imports.
     pub wants_backup: bool,
     /// Each state that the pool has been in between two inputs.

@@ -3,6 +3,7 @@
 mod events;
 mod ladders;
 mod listing;
+mod pruning;
 mod replies;
 mod restoration;
 mod statuses;
@@ -40,6 +41,7 @@ impl History {
         self.span.violation.take().map_or(Ok(()), Err)?;
         self.records.bury(self.ledger.height(), self.setup.keep_blocks);
         self.check_listing()?;
+        self.check_pruning()?;
         self.raise_ladders();
         self.check_nothing_is_due().map_err(|violation| self.late_or_never(violation))?;
         self.check_overpayment()?;
@@ -117,7 +119,9 @@ impl History {
         for record in self.records.live_mut() {
             record.note_rest(pool);
         }
-        self.span = Span { pools: vec![Snapshot::of(self.node())], ..Span::default() };
+        let (pools, pruned_height) =
+            (vec![Snapshot::of(self.node())], self.node().chain().pruned_height());
+        self.span = Span { pools, pruned_height, ..Span::default() };
         if self.has_disk_recovered() && self.rig.hosts[self.setup.subject()].saved.is_idle() {
             self.records.note_disk_caught_up();
         }
