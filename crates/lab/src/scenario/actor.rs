@@ -92,6 +92,10 @@ impl Actor {
         Ok(self.client.call::<Verdict>("submitladder", params).await?.refusal)
     }
 
+    pub(crate) async fn abandon(&self, tx: &Tx) -> Result<(), CallError> {
+        self.client.call("abandonpackage", [tx.txid()]).await
+    }
+
     pub(crate) async fn status(&self, tx: &Tx) -> Result<Status, CallError> {
         self.client.call("getpackagestatus", [tx.txid()]).await
     }

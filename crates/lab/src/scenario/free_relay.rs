@@ -34,12 +34,16 @@ pub(super) async fn feerate_loop(stage: &mut Stage) -> Result<(), StoryError> {
     let coin = stage.attacker_coin();
     let spend = |round| TxBuilder::new([coin.clone()]).lock_time(500_000_000 + round as u32);
     let large = |round| paying(padded(spend(round), 50_000), 2);
+    // The attacker's own node must not bring a version back when a cheaper one has replaced it.
     stage.attack(&[large(0)]).await?;
+    stage.attacker.abandon(&large(0)).await?;
     let mut bytes = 0;
     for round in 1..=ROUNDS {
         for tx in [paying(spend(round), 50), large(round)] {
-            let size = tx.size();
-            bytes += stage.try_attack(&[tx]).await?.map_or(u64::from(size), |_| 0);
+            if stage.try_attack(std::slice::from_ref(&tx)).await?.is_none() {
+                bytes += u64::from(tx.size());
+                stage.attacker.abandon(&tx).await?;
+            }
         }
     }
     conclude(stage, bytes, 0).await
