@@ -23,7 +23,7 @@ pub struct Storms {
     /// Undo six blocks. Those that are not scheduled are made a third of an interval into the run
     #[arg(long, value_name = "WHICH")]
     reorg: Option<Undone>,
-    /// Every second, pin and then cycle one more channel's close
+    /// Every second until 16 s before a block, pin and then cycle one more channel's close
     #[arg(long)]
     pins: bool,
 }
@@ -84,7 +84,7 @@ impl Storms {
             let nodes = network.nodes().to_vec();
             weather.spawn(async move {
                 sleep_until(start).await;
-                let report = pins::run(&nodes, span).await?;
+                let report = pins::run(&nodes, span, interval).await?;
                 outcome(&report, report.passed())
             })?;
         }

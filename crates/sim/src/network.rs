@@ -14,7 +14,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::engine::{Costs, Host, Process, World};
-use crate::{Plan, Planted, Scenario};
+use crate::{Plan, Planted};
 
 const BOOTSTRAP_NODES: usize = 3;
 /// Wallets are attached to at most this many nodes. The rest only relay, and keep no courier warm.
@@ -65,7 +65,7 @@ impl Network {
             stores: contacts.iter().map(|_| Arc::new(MemoryStore::sharing(&library))).collect(),
             params: ChainParams {
                 builders: ids.iter().map(|id| id.0).collect(),
-                block_vbytes: plan.block_vbytes,
+                block_vbytes: plan.block_vbytes(),
                 block_interval_s: plan.block_interval_s(),
             },
             shared: Arc::new(peers::Network { id: plan.seed, builders: ids, published }),
@@ -116,9 +116,6 @@ impl Network {
         host.storage.lies = self.plan.plant == Some(Planted::LyingDisk);
         if host.storage.lies {
             host.storage.saved = Default::default();
-        }
-        if self.plan.scenario == Scenario::OneHonestPeer {
-            host.besiege(self.builders);
         }
         let disk = Disk {
             chain: self.stores[index].clone(),
@@ -208,7 +205,8 @@ impl Network {
             courier: Default::default(),
         };
         let (first, stride) = self.wallet_spacing();
-        settings.pool.max_vbytes = plan.pool_vbytes * if index < self.builders { 4 } else { 1 };
+        settings.pool.max_vbytes =
+            if index < self.builders { plan.builder_pool_vbytes() } else { plan.pool_vbytes() };
         settings.courier.enabled = plan.courier;
         settings.courier.warm_from_start = index >= first && (index - first).is_multiple_of(stride);
         match plan.plant {

@@ -1,6 +1,9 @@
 //! What to simulate.
 
+use std::time::Duration;
+
 use ferro_lab::network::on_or_off;
+use ferro_lab::workload::Profile;
 use ferro_relay::gossip;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -13,6 +16,9 @@ use crate::Scenario;
 pub const PEAK_TX_PER_S: f64 = 3_000.0;
 /// Closing all 900,000 channels in an hour.
 const EXITS_PER_S: f64 = 250.0;
+/// The sizes of a block and of a relay's pool.
+const BLOCK_VBYTES: u64 = 30_000_000;
+const POOL_VBYTES: u64 = 75_000_000;
 /// Admissions that a run affords, over all its nodes. They fit in 24 GiB even if none confirms.
 const ADMISSIONS: f64 = 30e6;
 
@@ -39,15 +45,15 @@ pub struct Plan {
     /// Channels closed each second [default: 250 in `everything`, thinned likewise]
     #[arg(long)]
     pub exits_per_s: Option<f64>,
-    /// Seconds between blocks [default: 10; 2 before a reorganization; 60 for pins and withholding]
+    /// Seconds between blocks [default: 60 for pins and withholding; 2 in `reorg`; else 10]
     #[arg(long, value_parser = at_least_one::<u32>)]
     pub block_interval: Option<u32>,
-    /// The size of a block
-    #[arg(long, default_value_t = 30_000_000)]
-    pub block_vbytes: u64,
-    /// The size of a relay's pool; a builder's is four times that
-    #[arg(long, default_value_t = 75_000_000)]
-    pub pool_vbytes: u64,
+    /// The size of a block [default: 30,000,000, thinned with the traffic where pools are full]
+    #[arg(long)]
+    pub block_vbytes: Option<u64>,
+    /// The size of a relay's pool, a quarter of a builder's [default: 75,000,000, thinned likewise]
+    #[arg(long)]
+    pub pool_vbytes: Option<u64>,
     /// Gossip links that each node opens
     #[arg(long, default_value_t = 8)]
     pub outbound: usize,
@@ -105,18 +111,48 @@ impl Plan {
         match self.scenario {
             Scenario::Splits | Scenario::Faults => 0,
             // Quick blocks would decide most contests early, and carry what gossip failed to.
-            Scenario::Pins | Scenario::Withhold | Scenario::OneHonestPeer => {
-                self.block_interval.unwrap_or(60)
-            }
-            scenario => self.block_interval.unwrap_or(if scenario.reorganizes() { 2 } else { 10 }),
+            Scenario::Pins
+            | Scenario::Withhold
+            | Scenario::OneHonestPeer
+            | Scenario::Island
+            | Scenario::Everything => self.block_interval.unwrap_or(60),
+            Scenario::Reorg => self.block_interval.unwrap_or(2),
+            _ => self.block_interval.unwrap_or(10),
         }
+    }
+
+    /// The size of a block.
+    pub fn block_vbytes(&self) -> u64 {
+        self.block_vbytes.unwrap_or_else(|| self.thinned(BLOCK_VBYTES))
+    }
+
+    /// The size of a relay's pool.
+    pub fn pool_vbytes(&self) -> u64 {
+        self.pool_vbytes.unwrap_or_else(|| self.thinned(POOL_VBYTES))
+    }
+
+    /// The size of a builder's pool.
+    pub fn builder_pool_vbytes(&self) -> u64 {
+        4 * self.pool_vbytes()
+    }
+
+    /// Where pools are filled, they and the blocks shrink with the traffic, so that it evicts as
+    /// large a share of a pool as it does at peak. A rescue is about two payments in size.
+    fn thinned(&self, vbytes: u64) -> u64 {
+        let load = |tx_per_s: f64, exits_per_s: f64| {
+            tx_per_s + 2.0 * (Profile::peak(tx_per_s, Duration::ZERO).rescues_per_s + exits_per_s)
+        };
+        let share = load(self.tx_per_s(), self.exits_per_s()) / load(PEAK_TX_PER_S, EXITS_PER_S);
+        let share = if self.scenario == Scenario::Everything { share.min(1.0) } else { 1.0 };
+        (vbytes as f64 * share) as u64
     }
 
     /// The plan that is really run. For `faults`, the seed draws the settings too, and `nodes` is
     /// the most that there can be.
     pub(crate) fn drawn(&self) -> Self {
         if self.scenario != Scenario::Faults {
-            return self.clone();
+            let (block, pool) = (self.block_vbytes(), self.pool_vbytes());
+            return Self { block_vbytes: Some(block), pool_vbytes: Some(pool), ..self.clone() };
         }
         let rng = &mut ChaCha8Rng::seed_from_u64(self.seed.rotate_left(32));
         let nodes = rng.random_range(self.nodes.min(3)..=self.nodes);
@@ -125,8 +161,8 @@ impl Plan {
             nodes,
             builders: Some(pick(&[1, 2, 3, 5]) as usize),
             tx_per_s: Some(self.tx_per_s.unwrap_or(pick(&[1, 10, 40]) as f64)),
-            block_vbytes: pick(&[20_000, 100_000, 30_000_000]),
-            pool_vbytes: pick(&[120_000, 75_000_000, 75_000_000]),
+            block_vbytes: Some(pick(&[20_000, 100_000, BLOCK_VBYTES])),
+            pool_vbytes: Some(pick(&[120_000, POOL_VBYTES, POOL_VBYTES])),
             outbound: pick(&[3, 4, 8]) as usize,
             courier: pick(&[0, 1]) == 1,
             gossip: gossip::Settings { tick_ms: pick(&[20, 100, 300]), ..self.gossip.clone() },

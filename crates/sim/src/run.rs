@@ -28,11 +28,11 @@ pub fn run(plan: &Plan, mut on_progress: impl FnMut(Progress)) -> Summary {
     let mut network = Network::new(plan);
     network.link_up(|now| on_progress(Progress::Linking(now - Moment::START)));
     let mut stage = Stage::new(plan, network);
-    let mut traffic = Traffic::new(&mut stage);
     let mut scripts = plan.scenario.scripts();
+    scripts.iter_mut().for_each(|script| script.prepare(&mut stage));
+    let mut traffic = Traffic::new(&mut stage);
 
-    // By then everything that is still under way is late, or has missed its deadline.
-    let limit = stage.duration() + Duration::from_secs(12 + 5 * u64::from(plan.block_interval_s()));
+    let limit = stage.limit();
     let mut is_measuring = true;
     loop {
         scripts.iter_mut().for_each(|script| script.step(&mut stage));
@@ -54,8 +54,7 @@ pub fn run(plan: &Plan, mut on_progress: impl FnMut(Progress)) -> Summary {
             is_measuring = false;
             traffic.record_usage(&mut stage.network);
         }
-        let have_arrived = stage.watches.iter().all(|watch| watch.took.is_some());
-        let is_over = traffic.is_done() && have_arrived || stage.elapsed() >= limit;
+        let is_over = traffic.is_done() && stage.watches.is_empty() || stage.elapsed() >= limit;
         if !is_measuring && is_over && scripts.iter().all(|script| script.is_done(&stage)) {
             let may_disagree = stage.elapsed() >= limit * 2 || plan.scenario == Scenario::Faults;
             if may_disagree || traffic.tips_agree(&mut stage.network) {
@@ -67,5 +66,6 @@ pub fn run(plan: &Plan, mut on_progress: impl FnMut(Progress)) -> Summary {
     stage.audit_all();
     let report = traffic.report(&mut stage.network);
     scripts.iter_mut().for_each(|script| script.finish(&mut stage));
+    stage.give_up_watching();
     Summary::new(stage, report)
 }

@@ -11,6 +11,7 @@ use ferro_relay::Moment;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+use crate::engine::Note;
 use crate::network::Network;
 use crate::{Plan, audit};
 
@@ -34,14 +35,16 @@ pub(crate) struct Stage {
     pub(crate) violations: Vec<String>,
     /// What the scenario measured, beside the common figures.
     pub(crate) figures: BTreeMap<&'static str, f64>,
-    /// The scenario's own timed packages.
+    /// The scenario's own packages that are on their way.
     pub(crate) watches: Vec<Watch>,
+    /// The seconds that those of each class took.
+    pub(crate) times: BTreeMap<&'static str, (Role, Vec<f64>)>,
+    /// Whether the pools were filled before the traffic began.
+    pub(crate) are_pools_full: bool,
     /// Every submission, by its call, for those scenarios that judge them at the end.
     pub(crate) submissions: Option<BTreeMap<CallId, Submitted>>,
     /// When the last fault ends, once that is known.
     pub(crate) calm_from: Option<Duration>,
-    /// How long each package was owed to the builders from then on.
-    pub(crate) healing_times: Vec<Duration>,
     next_call: u64,
     next_coin: u32,
     next_audit: Moment,
@@ -51,9 +54,20 @@ pub(crate) struct Stage {
 /// A package that must reach the builders.
 pub(crate) struct Watch {
     pub(crate) label: &'static str,
-    txs: Vec<Tx>,
-    since: Moment,
-    pub(crate) took: Option<Duration>,
+    pub(crate) role: Role,
+    pub(crate) txs: Vec<Tx>,
+    pub(crate) since: Moment,
+}
+
+/// What a class of times counts toward.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Role {
+    /// The headline, and the ten seconds of promise 3.
+    Rescue,
+    /// The ten seconds.
+    Promised,
+    /// Neither.
+    Reported,
 }
 
 /// A package that a node was given.
@@ -76,7 +90,8 @@ impl Stage {
             watches: Vec::new(),
             submissions: None,
             calm_from: None,
-            healing_times: Vec::new(),
+            times: BTreeMap::new(),
+            are_pools_full: false,
             next_call: FIRST_CALL,
             next_coin: FIRST_COIN,
             next_audit: Moment::START,
@@ -92,6 +107,11 @@ impl Stage {
     /// How long the traffic lasts.
     pub(crate) fn duration(&self) -> Duration {
         Duration::from_secs(self.plan.seconds)
+    }
+
+    /// By this time, everything that is still under way is late, or has missed its deadline.
+    pub(crate) fn limit(&self) -> Duration {
+        self.duration() + Duration::from_secs(12 + 5 * u64::from(self.plan.block_interval_s()))
     }
 
     /// A genesis coin that nobody has spent.
@@ -128,22 +148,50 @@ impl Stage {
         id.0 < FIRST_CALL
     }
 
-    /// Times a package from now until the builders hold it, or it can never confirm.
-    pub(crate) fn watch(&mut self, label: &'static str, txs: Vec<Tx>) {
-        self.watch_since(label, txs, self.network.world.now());
+    /// Times a package from now until the builders hold it. If its rival confirms, that is never.
+    pub(crate) fn watch(&mut self, label: &'static str, role: Role, txs: Vec<Tx>) {
+        self.watches.push(Watch { label, role, txs, since: self.network.world.now() });
     }
 
-    pub(crate) fn watch_since(&mut self, label: &'static str, txs: Vec<Tx>, since: Moment) {
-        self.watches.push(Watch { label, txs, since, took: None });
+    pub(crate) fn record_time(&mut self, label: &'static str, role: Role, took_s: f64) {
+        self.times.entry(label).or_insert((role, Vec::new())).1.push(took_s);
+    }
+
+    /// Whatever is still watched has not arrived.
+    pub(crate) fn give_up_watching(&mut self) {
+        for Watch { label, role, .. } in std::mem::take(&mut self.watches) {
+            self.record_time(label, role, f64::INFINITY);
+        }
+    }
+
+    /// Runs the world before the traffic begins, until `is_ready` or for `patience` at most. The
+    /// builders' wall clocks stand still, so that no scheduled block falls due.
+    pub(crate) fn wait_until(&mut self, patience: Duration, is_ready: impl Fn(&Self) -> bool) {
+        let end = self.network.world.now() + patience;
+        while self.network.world.now() < end && !is_ready(self) {
+            self.network.slow_the_builders();
+            for (host, note) in self.network.world.step() {
+                if let Note::Broke(promise) = note {
+                    self.violations.push(format!("node {host}: {promise}"));
+                }
+            }
+        }
+        self.start = self.network.world.now();
+    }
+
+    pub(crate) fn wait(&mut self, span: Duration) {
+        self.wait_until(span, |_| false);
     }
 
     /// Looks at the builders after a step, and audits some pools when it is time.
     pub(crate) fn observe(&mut self) {
-        let now = self.network.world.now();
-        for watch in self.watches.iter_mut().filter(|watch| watch.took.is_none()) {
-            if have_arrived(&self.network, |node| is_held_or_dead(node, &watch.txs)) {
-                watch.took = Some(now - watch.since);
-            }
+        let (now, network) = (self.network.world.now(), &self.network);
+        let has_arrived = |Watch { txs, .. }: &mut Watch| {
+            have_arrived(network, |node| txs.iter().all(|tx| holds(node, &tx.txid())))
+        };
+        let arrived: Vec<Watch> = self.watches.extract_if(.., has_arrived).collect();
+        for Watch { label, role, since, .. } in arrived {
+            self.record_time(label, role, (now - since).as_secs_f64());
         }
         if now >= self.next_audit {
             self.next_audit = now + AUDIT_EVERY;
@@ -160,7 +208,7 @@ impl Stage {
 
     /// Audits every node's pool.
     pub(crate) fn audit_all(&mut self) {
-        let block_vbytes = self.plan.block_vbytes;
+        let block_vbytes = self.plan.block_vbytes();
         let faults =
             self.network.world.survey(|index, host| fault_of(index, host.node()?, block_vbytes));
         self.violations.extend(faults.into_iter().flatten());
@@ -169,7 +217,7 @@ impl Stage {
     /// Audits one node's pool, and says how many transactions it has.
     fn audit(&mut self, index: usize) -> usize {
         let Some(node) = self.network.world.host(index).node() else { return 0 };
-        self.violations.extend(fault_of(index, node, self.plan.block_vbytes));
+        self.violations.extend(fault_of(index, node, self.plan.block_vbytes()));
         node.pool().len()
     }
 }
@@ -188,18 +236,6 @@ pub(crate) fn have_arrived(network: &Network, has_it: impl Fn(&Node) -> bool) ->
 /// Whether a node has the transaction in its pool or its chain.
 pub(crate) fn holds(node: &Node, txid: &ferro_chain::Txid) -> bool {
     node.pool().contains(txid) || node.chain().confirmed_height(txid).is_some()
-}
-
-/// A package is dead once the chain has spent one of its coins in another way.
-fn is_held_or_dead(node: &Node, txs: &[Tx]) -> bool {
-    let chain = node.chain();
-    let is_gone = |outpoint: ferro_chain::OutPoint| {
-        let was_there = outpoint.txid == *ferro_chain::GENESIS_TXID
-            || chain.confirmed_height(&outpoint.txid).is_some();
-        was_there && chain.coin(&outpoint).is_none()
-    };
-    let mut lacking = txs.iter().filter(|tx| !holds(node, &tx.txid())).peekable();
-    lacking.peek().is_none() || lacking.flat_map(Tx::outpoints).any(is_gone)
 }
 
 fn fault_of(index: usize, node: &Node, block_vbytes: u64) -> Option<String> {

@@ -8,10 +8,10 @@ use ferro_lab::attack::Tally;
 use ferro_lab::measure::{PROMISED_S, Percentiles, Report, Seconds};
 use serde::Serialize;
 
+use crate::Plan;
 use crate::engine::{Probe, Process};
 use crate::plan::PEAK_TX_PER_S;
-use crate::stage::Stage;
-use crate::{Plan, Scenario};
+use crate::stage::{Role, Stage};
 
 /// The violations that are described. The rest are only counted.
 const EXAMPLES: usize = 5;
@@ -60,21 +60,14 @@ impl Summary {
             report.violations.0.iter().map(|(kind, (_, case))| format!("{kind:?}: {case}")),
         );
 
-        // Under faults a rescue may cost time, so only the wait after the healing is timed.
-        let mut times: BTreeMap<&'static str, Vec<f64>> = BTreeMap::new();
-        for watch in stage.watches.iter().filter(|_| plan.scenario != Scenario::Faults) {
-            let took_s = watch.took.map_or(f64::INFINITY, |took| took.as_secs_f64());
-            times.entry(watch.label).or_default().push(took_s);
-        }
-        for took in &stage.healing_times {
-            times.entry("healed").or_default().push(took.as_secs_f64());
-        }
-        let own = || times.values().flatten().copied();
-        let contested: BTreeMap<_, Percentiles> = times
-            .iter()
-            .map(|(label, took_s)| (*label, took_s.iter().copied().collect()))
-            .collect();
-        let rescues = contested.iter().filter(|(label, _)| **label != "best version");
+        let times = |wanted: fn(Role) -> bool| {
+            let classes = stage.times.iter().filter(move |(_, (role, _))| wanted(*role));
+            classes.map(|(label, (_, took_s))| (*label, took_s.iter().copied()))
+        };
+        let own = || times(|role| role != Role::Reported).flat_map(|(_, took_s)| took_s);
+        let spread = |(label, took_s)| (label, Percentiles::from_iter(took_s));
+        let contested = times(|_| true).map(spread).collect();
+        let rescues = times(|role| role == Role::Rescue).map(spread);
         let (digest, downloads, attackers) = take_stock(&stage);
         Self {
             nodes: plan.nodes,
@@ -89,7 +82,7 @@ impl Summary {
             traffic_share: plan.tx_per_s() / PEAK_TX_PER_S,
             downloads_per_tx: downloads / report.traffic.accepted_txs as f64,
             examples,
-            figures: stage.figures,
+            figures: stage.figures.clone(),
             contested,
             attackers,
             plan,

@@ -32,14 +32,14 @@ pub(crate) struct Traffic {
 impl Traffic {
     pub(crate) fn new(stage: &mut Stage) -> Self {
         let peak = Profile::peak(stage.plan.tx_per_s(), stage.duration());
-        let Stage { plan, network, wallet_nodes, .. } = stage;
+        let Stage { plan, network, wallet_nodes, are_pools_full, .. } = stage;
         let profile = Profile { exits_per_s: plan.exits_per_s(), ..peak };
         let interval = Duration::from_secs(plan.block_interval_s().into());
         let terrain = Terrain {
             entry_nodes: wallet_nodes.clone(),
-            block_vbytes: plan.block_vbytes,
+            block_vbytes: plan.block_vbytes(),
             block_interval: Some(interval).filter(|interval| !interval.is_zero()),
-            pool_vbytes: plan.pool_vbytes,
+            pool_vbytes: plan.pool_vbytes(),
         };
         let tips = network.running_builders().map(|(_, node)| node.chain().tip());
         let tip = tips.max_by_key(|tip| tip.height).expect("a builder runs");
@@ -55,14 +55,15 @@ impl Traffic {
             profile,
             terrain,
         };
+        let coins = 0..stage::FIRST_COIN;
+        let workload = Workload::new(&setup.profile, &setup.terrain, coins, plan.seed);
+        let mut ledger = Ledger::new(setup);
+        if *are_pools_full {
+            ledger.record(Event::PoolFull { at_us: 0, node: 0 });
+        }
         Self {
-            workload: Workload::new(
-                &setup.profile,
-                &setup.terrain,
-                0..stage::FIRST_COIN,
-                plan.seed,
-            ),
-            ledger: Ledger::new(setup),
+            workload,
+            ledger,
             start: network.world.now(),
             travelling: BTreeMap::new(),
             tips: vec![None; network.nodes],
@@ -77,12 +78,8 @@ impl Traffic {
         let (horizon, scenario) = (stage.network.world.horizon(), stage.plan.scenario);
         while self.workload.next_at().is_some_and(|at| self.start + at < horizon) {
             let Some(mut submission) = self.workload.next() else { break };
-            // Promise 3 does not hold under faults, nor for gossip among islands: see §4.
-            submission.eligible &= match scenario {
-                _ if scenario.heals() => false,
-                Scenario::OneHonestPeer => submission.is_package(),
-                _ => true,
-            };
+            // Under faults a rescue may cost time, so only the wait after the healing is timed.
+            submission.eligible &= !scenario.heals();
             if let Some(blocks) = &mut submission.deadline_blocks {
                 *blocks += scenario.lost_blocks();
             }

@@ -8,6 +8,7 @@
 
 mod arrivals;
 mod chain;
+mod comeback;
 mod event;
 mod ledger;
 mod report;
@@ -18,6 +19,7 @@ mod table;
 mod tests;
 
 pub use arrivals::{Arrivals, Poll, quorum};
+pub use comeback::{Comeback, Return};
 pub use event::{Answer, Block, Event, Setup, Usage};
 pub use ledger::{Ledger, Tally};
 pub use report::{

@@ -15,8 +15,8 @@ const BULK_PIECE_BYTES: u32 = 16 << 10;
 #[derive(Default)]
 pub(super) struct Wire {
     pub(super) is_outbound: bool,
-    /// It swallows transactions.
-    pub(super) is_hostile: bool,
+    /// Known once this end has sent its greeting.
+    pub(super) is_gossip: bool,
     /// The other end, once it has answered.
     pub(super) remote: Option<End>,
     /// Something was lost in a partition. A stream cannot go on after a gap, so the rest is too.
@@ -25,6 +25,13 @@ pub(super) struct Wire {
     /// What arrived during a pause, and its bytes.
     pub(super) unread: VecDeque<Frame>,
     pub(super) unread_bytes: u32,
+}
+
+impl Wire {
+    /// The host at the other end, if this is a gossip link that this end opened.
+    pub(super) fn dialled(&self) -> Option<usize> {
+        self.remote.filter(|_| self.is_outbound && self.is_gossip).map(|end| end.host as usize)
+    }
 }
 
 #[derive(Default)]

@@ -23,7 +23,7 @@ use rayon::prelude::*;
 
 pub use self::cost::Costs;
 use self::event::Scheduled;
-pub use self::host::{Host, Note, Usage};
+pub use self::host::{Host, Note, Siege, Usage};
 pub use self::process::{Process, Storage};
 
 /// Shards for each thread. Builders are far busier than relays, so spare shards even the load.
@@ -130,6 +130,11 @@ impl World {
     /// Every host's identity and address.
     pub fn contacts(&self) -> &[Contact] {
         &self.atlas.contacts
+    }
+
+    /// The delay of a link between two hosts.
+    pub fn one_way(&self, from: usize, to: usize) -> Duration {
+        self.atlas.one_way(from as u32, to as u32)
     }
 
     /// One host, to look at.

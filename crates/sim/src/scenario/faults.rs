@@ -203,7 +203,7 @@ fn pairs_that_must_agree(
 ) -> BTreeSet<(usize, usize)> {
     let Network { world, nodes, .. } = &stage.network;
     let mut running = (0..*nodes).filter_map(|index| world.host(index).node());
-    if running.all(|node| node.pool().totals().vbytes < stage.plan.pool_vbytes / 2) {
+    if running.all(|node| node.pool().totals().vbytes < stage.plan.pool_vbytes() / 2) {
         pairs.extend((0..*nodes).map(|index| (index, (index + 1) % nodes)));
     }
     pairs

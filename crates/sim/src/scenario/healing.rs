@@ -13,7 +13,7 @@ use ferro_node::{CallId, Node};
 
 use super::Script;
 use crate::network::Network;
-use crate::stage::{Stage, Submitted, have_arrived, holds};
+use crate::stage::{Role, Stage, Submitted, have_arrived, holds};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
@@ -50,7 +50,9 @@ impl Script for Healing {
     }
 
     fn finish(&mut self, stage: &mut Stage) {
-        stage.healing_times = self.waits.values().map(|wait| wait.longest).collect();
+        for wait in self.waits.values() {
+            stage.record_time("healed", Role::Rescue, wait.longest.as_secs_f64());
+        }
     }
 }
 

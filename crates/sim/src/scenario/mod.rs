@@ -1,9 +1,11 @@
 //! What happens to the network, beside its traffic.
 
 mod faults;
+mod full_pools;
 mod healing;
 mod pins;
 mod reorg;
+mod sieges;
 mod splits;
 mod storms;
 
@@ -12,9 +14,11 @@ use ferro_lab::measure::Violation;
 use serde::Serialize;
 
 use self::faults::Faults;
+use self::full_pools::FullPools;
 use self::healing::Healing;
 use self::pins::Pins;
 use self::reorg::Reorg;
+use self::sieges::{Island, OneHonestPeer};
 use self::splits::Splits;
 use self::storms::Storms;
 use crate::stage::Stage;
@@ -41,9 +45,11 @@ pub enum Scenario {
     Pins,
     /// A fifth of the relays withhold, in four ways
     Withhold,
-    /// Every outbound link of every node is hostile, but one
+    /// Every link that a node opens is hostile but one, couriers and builders' links included
     OneHonestPeer,
-    /// The three storms, pins, a mass exit and withholding relays, all at once
+    /// Four relays have no honest gossip link but to each other
+    Island,
+    /// Full pools, the three storms, pins, a mass exit and withholding relays, all at once
     Everything,
     /// The other attackers: garbage, forgeries, collisions, slow readers and the rest
     Mischief,
@@ -55,6 +61,9 @@ pub enum Scenario {
 
 /// A part of a scenario. It acts between the steps of the world.
 pub(crate) trait Script {
+    /// Acts once the nodes are linked, and before the traffic begins.
+    fn prepare(&mut self, _stage: &mut Stage) {}
+
     fn step(&mut self, stage: &mut Stage);
 
     /// Whether the run may end, as far as this script is concerned.
@@ -72,9 +81,8 @@ impl Scenario {
         let flooders = vec![Kind::Orphans; nodes.div_ceil(NODES_PER_FLOODER)];
         let withholders = || WITHHOLDERS.into_iter().cycle().take(nodes / 4);
         match self {
-            Self::Peak | Self::Pins | Self::OneHonestPeer | Self::Splits | Self::Faults => {
-                Vec::new()
-            }
+            Self::Peak | Self::Pins | Self::OneHonestPeer | Self::Island => Vec::new(),
+            Self::Splits | Self::Faults => Vec::new(),
             Self::Bumps => BUMPERS.to_vec(),
             Self::Orphans => [flooders, vec![Kind::Parentless; nodes.div_ceil(50)]].concat(),
             Self::Reorg => vec![Kind::Bumps],
@@ -89,8 +97,15 @@ impl Scenario {
 
     pub(crate) fn scripts(self) -> Vec<Box<dyn Script>> {
         let mut scripts: Vec<Box<dyn Script>> = vec![Box::new(Storms::default())];
-        if self.reorganizes() {
-            scripts.push(Box::new(Reorg::default()));
+        match self {
+            Self::Reorg => scripts.push(Box::new(Reorg::default())),
+            Self::Everything => {
+                scripts.push(Box::new(Reorg::of_earlier_blocks()));
+                scripts.push(Box::new(FullPools::default()));
+            }
+            Self::OneHonestPeer => scripts.push(Box::new(OneHonestPeer)),
+            Self::Island => scripts.push(Box::new(Island::default())),
+            _ => {}
         }
         if matches!(self, Self::Pins | Self::Everything | Self::Faults) {
             scripts.push(Box::new(Pins::default()));
@@ -112,26 +127,16 @@ impl Scenario {
         matches!(self, Self::Splits | Self::Faults)
     }
 
-    pub(crate) fn reorganizes(self) -> bool {
-        matches!(self, Self::Reorg | Self::Everything)
-    }
-
-    /// The blocks that a deadline grows by. A rescue cannot be in those of a hostile branch.
+    /// The blocks that a deadline grows by. In `reorg`, rescues confirm in the blocks that are
+    /// undone, and cannot be in those of the hostile branch.
     pub(crate) fn lost_blocks(self) -> u32 {
-        if self.reorganizes() { reorg::NEW_BLOCKS } else { 0 }
+        if self == Self::Reorg { reorg::NEW_BLOCKS } else { 0 }
     }
 
     /// Whether the ledger's finding is no fault here.
     pub(crate) fn excuses(self, violation: Violation) -> bool {
-        match self {
-            // Gossip is only promised to deliver where the honest nodes are well connected.
-            Self::OneHonestPeer => violation == Violation::Undelivered,
-            // The ledger knows nothing of partitions and full disks. The script checks these.
-            Self::Faults => matches!(
-                violation,
-                Violation::Undelivered | Violation::WrongAnswer | Violation::TipsDisagree
-            ),
-            _ => false,
-        }
+        use Violation::{TipsDisagree, Undelivered, WrongAnswer};
+        // The ledger knows nothing of partitions and full disks. The script checks these.
+        self == Self::Faults && matches!(violation, Undelivered | WrongAnswer | TipsDisagree)
     }
 }

@@ -8,6 +8,7 @@ use ferro_node::{BlockCall, Call, Node};
 
 use super::Script;
 use crate::engine::Probe;
+use crate::network::Network;
 use crate::stage::Stage;
 
 /// The blocks that are undone.
@@ -18,8 +19,16 @@ const CONFLICTS: usize = 20;
 /// The builder that does it.
 const BUILDER: usize = 0;
 
+/// The blocks that are made beforehand hold this many seconds of traffic: 20,000 payments at peak.
+const EARLIER_TRAFFIC_S: f64 = 20.0 / 3.0;
+/// What those payments pay, which is the median of ordinary traffic.
+const EARLIER_SAT_PER_VBYTE: u64 = 10;
+const SPREADING: Duration = Duration::from_secs(30);
+
+/// By default, the first six blocks of the run are undone as soon as they are made.
 #[derive(Default)]
 pub(super) struct Reorg {
+    is_of_earlier_blocks: bool,
     /// Each is spent once in the old branch, with a child, and once in the new.
     contested: Vec<Utxo>,
     first_height: u32,
@@ -34,18 +43,34 @@ struct Undone {
 }
 
 impl Script for Reorg {
+    fn prepare(&mut self, stage: &mut Stage) {
+        if !self.is_of_earlier_blocks {
+            return;
+        }
+        let mut txs = self.contest_coins(stage).concat();
+        let payments = (stage.plan.tx_per_s() * EARLIER_TRAFFIC_S) as u32 / DEPTH;
+        for _ in 0..DEPTH {
+            txs.extend((0..payments).map(|_| {
+                let payment = TxBuilder::new([stage.coin()]);
+                let fee_sat = EARLIER_SAT_PER_VBYTE * u64::from(payment.vsize());
+                payment.fee_sat(fee_sat).build()
+            }));
+            build(stage, std::mem::take(&mut txs));
+        }
+        let height = self.first_height + DEPTH - 1;
+        stage.wait_until(SPREADING, |Stage { network, .. }| {
+            (0..network.nodes).all(|index| height_of(network, index) >= height)
+        });
+    }
+
     fn step(&mut self, stage: &mut Stage) {
-        let Some(builder) = stage.network.world.host(BUILDER).node() else { return };
-        let height = builder.chain().tip().height;
+        let is_due = height_of(&stage.network, BUILDER) + 1 >= self.first_height + DEPTH
+            && (!self.is_of_earlier_blocks || stage.elapsed() >= stage.duration() / 3);
         if self.contested.is_empty() {
-            self.first_height = height + 1;
-            self.contested = (0..CONFLICTS).map(|_| stage.coin()).collect();
-            for coin in &self.contested {
-                let parent = TxBuilder::new([coin.clone()]).fee_sat(50_000).build();
-                let child = TxBuilder::new([Utxo::of(&parent, 0)]).fee_sat(50_000).build();
-                stage.submit(stage.wallet_nodes[0], &[parent, child]);
+            for package in self.contest_coins(stage) {
+                stage.submit(stage.wallet_nodes[0], &package);
             }
-        } else if self.undone.is_none() && height + 1 >= self.first_height + DEPTH {
+        } else if self.undone.is_none() && is_due {
             self.undone = self.undo(stage);
         } else if let Some(undone) = self.undone.as_mut().filter(|undone| !undone.has_spread) {
             undone.has_spread =
@@ -73,6 +98,24 @@ impl Script for Reorg {
 }
 
 impl Reorg {
+    /// Six blocks are made before the traffic, and undone a third of the way through it. So a short
+    /// run needs no quick blocks, which would carry packages and decide contests.
+    pub(super) fn of_earlier_blocks() -> Self {
+        Self { is_of_earlier_blocks: true, ..Self::default() }
+    }
+
+    /// Chooses the coins that both branches spend, and returns the old branch's spends.
+    fn contest_coins(&mut self, stage: &mut Stage) -> Vec<[Tx; 2]> {
+        self.first_height = height_of(&stage.network, BUILDER) + 1;
+        self.contested = (0..CONFLICTS).map(|_| stage.coin()).collect();
+        let spend = |coin: &Utxo| {
+            let parent = TxBuilder::new([coin.clone()]).fee_sat(50_000).build();
+            let child = TxBuilder::new([Utxo::of(&parent, 0)]).fee_sat(50_000).build();
+            [parent, child]
+        };
+        self.contested.iter().map(spend).collect()
+    }
+
     fn undo(&self, stage: &mut Stage) -> Option<Undone> {
         let chain = stage.network.world.host(BUILDER).node()?.chain();
         let heights = chain.tip().height + 1 - DEPTH..=chain.tip().height;
@@ -93,14 +136,20 @@ impl Reorg {
         let double_spend = |coin: &Utxo| TxBuilder::new([coin.clone()]).fee_sat(200).build();
         let mut txs: Vec<Tx> = self.contested.iter().map(double_spend).collect();
         for _ in 0..NEW_BLOCKS {
-            let txs = Some(std::mem::take(&mut txs));
-            stage.call(
-                BUILDER,
-                Call::Block(BlockCall::Generate { payout: Payout::faucet(), txs, submit: true }),
-            );
+            build(stage, std::mem::take(&mut txs));
         }
         Some(Undone { at: stage.elapsed(), hash, has_spread: false })
     }
+}
+
+/// Has the builder make a block of exactly these transactions.
+fn build(stage: &mut Stage, txs: Vec<Tx>) {
+    let block = BlockCall::Generate { payout: Payout::faucet(), txs: Some(txs), submit: true };
+    stage.call(BUILDER, Call::Block(block));
+}
+
+fn height_of(network: &Network, index: usize) -> u32 {
+    network.world.host(index).node().map_or(0, |node| node.chain().tip().height)
 }
 
 fn has_left(node: &Node, hash: BlockHash) -> bool {

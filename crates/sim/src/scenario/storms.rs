@@ -8,7 +8,7 @@ use ferro_lab::workload::FIRST_ATTACKER_COIN;
 
 use super::Script;
 use crate::engine::Probe;
-use crate::stage::Stage;
+use crate::stage::{Role, Stage, Watch};
 
 /// The time for a loop's last version to get from the attacker to its first node.
 const LAST_HOP: Duration = Duration::from_millis(300);
@@ -66,7 +66,8 @@ fn measure_loop(stage: &mut Stage) {
     let typical = downloads[downloads.len() / 2] as f64 / stage.duration().as_secs_f64();
     stage.figures.insert("loop_versions_per_s_at_median_node", typical);
     if let Some((_, best)) = versions.into_iter().flatten().max_by_key(|(rank, _)| *rank) {
-        stage.watch_since("best version", vec![best], stage.start + stage.duration());
+        let (label, since) = ("best version", stage.start + stage.duration());
+        stage.watches.push(Watch { label, role: Role::Promised, txs: vec![best], since });
     }
 }
 

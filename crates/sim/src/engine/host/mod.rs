@@ -1,5 +1,6 @@
 //! One machine: runs its process against its events, and carries out what the process wants.
 
+mod siege;
 mod wiring;
 
 use std::collections::BinaryHeap;
@@ -10,6 +11,7 @@ use ferro_node::{Call, CallId, Input, Node, Output, Reply};
 use ferro_relay::wire::{MAX_MESSAGE_BYTES, Message, WireError};
 use ferro_relay::{Clock, LinkId, Moment};
 
+pub use self::siege::Siege;
 use super::event::{End, Event, Scheduled};
 use super::links::{Links, Wire};
 use super::{Atlas, Mail, Process, Storage};
@@ -36,12 +38,6 @@ pub struct Host {
     /// The links written to in this turn.
     written: Vec<LinkId>,
     usage: Usage,
-}
-
-/// See [`Host::besiege`].
-struct Siege {
-    honest_link: LinkId,
-    builders: u32,
 }
 
 /// What a host has consumed.
@@ -157,11 +153,6 @@ impl Host {
             Output::Reply(answered, reply) if answered == id => Some(reply),
             _ => None,
         })
-    }
-
-    /// From now on, all but one of the gossip links that it opens are hostile.
-    pub fn besiege(&mut self, builders: usize) {
-        self.siege = Some(Siege { honest_link: LinkId(0), builders: builders as u32 });
     }
 
     /// Forgets the longest turn so far.

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use ferro_node::Input;
 use ferro_relay::gossip::GossipMessage;
-use ferro_relay::peers::PeerMessage;
 use ferro_relay::wire::{Lane, MAX_MESSAGE_BYTES, Message, WireError};
-use ferro_relay::{Contact, LinkAction, LinkId, Moment, Purpose};
+use ferro_relay::{Contact, LinkAction, LinkId, Moment};
 
+use super::siege::Way;
 use super::{Host, Surroundings};
 use crate::engine::Probe;
 use crate::engine::event::{End, Event, Frame};
@@ -79,7 +79,7 @@ impl Host {
     }
 
     fn deliver(&mut self, link: LinkId, frame: Frame, world: &mut Surroundings<'_>) {
-        if self.swallows(link, &frame.content) {
+        if self.swallows(link, Way::In, &frame.content) {
             return;
         }
         let costs = &world.atlas.costs;
@@ -148,7 +148,7 @@ impl Host {
         len: usize,
         world: &mut Surroundings<'_>,
     ) {
-        if self.swallows(link, &content) {
+        if self.swallows(link, Way::Out, &content) {
             return;
         }
         let (from, costs) = (self.end(link), &world.atlas.costs);
@@ -178,34 +178,6 @@ impl Host {
         let leaves = self.links.uplink.idle_at().max(self.now) + Duration::from_millis(1);
         if world.atlas.can_reach(self.index, to.host) {
             self.post(to.host, leaves, Event::Reset { to }, world);
-        }
-    }
-
-    /// Whether a link is hostile and swallows this message, in either direction.
-    ///
-    /// A besieged host has one honest outbound gossip link at a time. The others act as peers that
-    /// offer everything and hand over nothing. Links between two builders are left alone.
-    fn swallows(&mut self, link: LinkId, content: &Result<Message, WireError>) -> bool {
-        let Some(siege) = &mut self.siege else { return false };
-        let is_honest_link_up = self.links.wires.contains_key(&siege.honest_link);
-        let Some(wire) = self.links.wires.get_mut(&link).filter(|wire| wire.is_outbound) else {
-            return false;
-        };
-        let remote = wire.remote.map_or(0, |remote| remote.host);
-        match content {
-            Ok(Message::Peer(PeerMessage::Hello(hello))) if hello.purpose == Purpose::Gossip => {
-                if self.index.max(remote) >= siege.builders {
-                    if !is_honest_link_up {
-                        siege.honest_link = link;
-                    }
-                    wire.is_hostile = link != siege.honest_link;
-                }
-                false
-            }
-            Ok(Message::Gossip(GossipMessage::Deliver(_) | GossipMessage::Push(_))) => {
-                wire.is_hostile
-            }
-            _ => false,
         }
     }
 

@@ -1,0 +1,122 @@
+//! Networks in which most links are hostile. [`Siege`] says what a hostile link does.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use ferro_chain::wallet::TxBuilder;
+use ferro_lab::attack::pins::Contest;
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use super::Script;
+use crate::engine::Siege;
+use crate::stage::{Role, Stage};
+
+const ISLANDERS: usize = 4;
+/// Each islander's wallet pays this often.
+const PAY_EVERY: Duration = Duration::from_secs(1);
+
+/// Each node has one honest link among all that it opens, its couriers and the links between
+/// builders included. Those links are drawn at random, and then just enough of them are moved to
+/// join all the nodes: a part that nothing joins would be beyond the help of any protocol.
+pub(super) struct OneHonestPeer;
+
+impl Script for OneHonestPeer {
+    fn prepare(&mut self, stage: &mut Stage) {
+        let nodes = stage.network.nodes;
+        let dialled: Vec<Vec<usize>> =
+            (0..nodes).map(|index| stage.network.world.host(index).dialled().collect()).collect();
+        let mut honest: Vec<usize> = (dialled.iter().enumerate())
+            .map(|(index, peers)| peers.choose(&mut stage.rng).copied().unwrap_or(index))
+            .collect();
+        let mut order: Vec<usize> = (0..nodes).collect();
+        order.shuffle(&mut stage.rng);
+        // Each node's honest links lead into one ring, and those of builder 0 into the main one.
+        let mut is_joined = leads_to_ring_of(0, &honest);
+        while let Some((index, peer)) = (order.iter().filter(|index| !is_joined[**index]))
+            .find_map(|&index| Some((index, *dialled[index].iter().find(|it| is_joined[**it])?)))
+        {
+            honest[index] = peer;
+            is_joined = leads_to_ring_of(0, &honest);
+        }
+        for (index, peer) in honest.iter().enumerate() {
+            stage.network.world.host_mut(index).besiege(Siege::AllOpenedBut(*peer));
+        }
+        let builders = 0..stage.network.builders;
+        let farthest = builders.map(|builder| longest_path(stage, builder, &honest)).max();
+        stage.figures.insert("longest_honest_path_s", farthest.unwrap_or_default().as_secs_f64());
+    }
+
+    fn step(&mut self, _stage: &mut Stage) {}
+}
+
+/// Which nodes are joined to `start` by honest links.
+fn leads_to_ring_of(start: usize, honest: &[usize]) -> Vec<bool> {
+    let distances = distances_from(start, honest, |_, _| Duration::ZERO);
+    distances.iter().map(Option::is_some).collect()
+}
+
+/// The delay of the links alone, from the node that is farthest from `builder`.
+fn longest_path(stage: &Stage, builder: usize, honest: &[usize]) -> Duration {
+    let distances = distances_from(builder, honest, |a, b| stage.network.world.one_way(a, b));
+    distances.into_iter().flatten().max().unwrap_or_default()
+}
+
+/// Shortest paths over the honest links, which carry packages both ways.
+fn distances_from(
+    start: usize,
+    honest: &[usize],
+    delay: impl Fn(usize, usize) -> Duration,
+) -> Vec<Option<Duration>> {
+    let mut peers: Vec<Vec<usize>> = honest.iter().map(|peer| vec![*peer]).collect();
+    honest.iter().enumerate().for_each(|(index, peer)| peers[*peer].push(index));
+    let mut distances = vec![None; honest.len()];
+    let mut edge = BTreeSet::from([(Duration::ZERO, start)]);
+    while let Some((distance, index)) = edge.pop_first() {
+        if distances[index].is_none() {
+            distances[index] = Some(distance);
+            edge.extend(peers[index].iter().map(|&peer| (distance + delay(index, peer), peer)));
+        }
+    }
+    distances
+}
+
+/// A few relays whose only honest gossip links lead to each other. Their other peers offer, deliver
+/// and acknowledge as usual, and pass on nothing that comes from them. Their couriers work.
+#[derive(Default)]
+pub(super) struct Island {
+    members: Vec<usize>,
+    next_payment: Duration,
+}
+
+impl Script for Island {
+    fn prepare(&mut self, stage: &mut Stage) {
+        let (world, builders) = (&mut stage.network.world, stage.network.builders);
+        // A path of outbound links, from the last node.
+        self.members.push(stage.network.nodes - 1);
+        while let Some(last) = self.members.last().filter(|_| self.members.len() < ISLANDERS)
+            && let Some(next) =
+                world.host(*last).dialled().find(|it| *it >= builders && !self.members.contains(it))
+        {
+            self.members.push(next);
+        }
+        for member in &self.members {
+            world.host_mut(*member).besiege(Siege::AllGossipBut(self.members.clone()));
+        }
+        stage.figures.insert("islanders", self.members.len() as f64);
+    }
+
+    fn step(&mut self, stage: &mut Stage) {
+        if stage.elapsed() < self.next_payment || stage.elapsed() >= stage.duration() {
+            return;
+        }
+        self.next_payment += PAY_EVERY;
+        for member in &self.members {
+            let payment = vec![TxBuilder::new([stage.coin()]).fee_sat(10_000).build()];
+            stage.submit(*member, &payment);
+            stage.watch("island, sendrawtransaction", Role::Promised, payment);
+        }
+        let rescue = Contest::new([(); 4].map(|()| stage.coin()), 1).rescue;
+        stage.submit(self.members[0], &rescue);
+        stage.watch("island, submitpackage", Role::Rescue, rescue.to_vec());
+    }
+}
