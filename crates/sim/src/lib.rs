@@ -10,13 +10,15 @@ mod audit;
 pub mod engine;
 mod network;
 mod plan;
+mod planted;
 mod run;
 mod scenario;
 mod stage;
 mod summary;
 mod traffic;
 
-pub use plan::{Plan, Planted};
+pub use plan::Plan;
+pub use planted::Planted;
 pub use run::{Progress, run};
 pub use scenario::Scenario;
 pub use summary::Summary;

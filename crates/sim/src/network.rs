@@ -209,16 +209,8 @@ impl Network {
             if index < self.builders { plan.builder_pool_vbytes() } else { plan.pool_vbytes() };
         settings.courier.enabled = plan.courier;
         settings.courier.warm_from_start = index >= first && (index - first).is_multiple_of(stride);
-        match plan.plant {
-            Some(Planted::FreeReplacement) => settings.pool.incremental_sat_per_byte = 0,
-            Some(Planted::Patience) => {
-                (settings.gossip.move_on, settings.gossip.express) = (false, false)
-            }
-            Some(Planted::NoRestoration) => {
-                (settings.pool.defences.restoration, settings.saved.restore) = (false, false);
-                settings.courier.enabled = false;
-            }
-            Some(Planted::LyingDisk) | None => {}
+        if let Some(planted) = plan.plant {
+            planted.spoil(&mut settings);
         }
         settings
     }

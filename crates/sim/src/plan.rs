@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 
-use crate::Scenario;
+use crate::{Planted, Scenario};
 
 /// Ferrocoin's peak.
 pub const PEAK_TX_PER_S: f64 = 3_000.0;
@@ -67,20 +67,6 @@ pub struct Plan {
     /// Every node's gossip settings.
     #[arg(skip)]
     pub gossip: gossip::Settings,
-}
-
-/// A fault that the checks must catch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
-#[serde(rename_all = "kebab-case")]
-pub enum Planted {
-    /// Replacements need not pay for their bytes
-    FreeReplacement,
-    /// Requests wait for ever on a silent peer, and nothing is pushed
-    Patience,
-    /// Disks acknowledge writes and keep nothing
-    LyingDisk,
-    /// Nothing that is displaced comes back, by the pool, the wallet's node or the courier
-    NoRestoration,
 }
 
 impl Plan {

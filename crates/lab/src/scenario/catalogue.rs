@@ -8,34 +8,40 @@ const NO_SAVED_PACKAGES: &[&str] = &["saved.restore=false", "courier.enabled=fal
 /// Leaves a rescue to be announced and fetched like any payment.
 const NO_SHORTCUTS: &[&str] = &["courier.enabled=false", "gossip.express=false"];
 
+/// The wallet is quoted the price as before, and does not pay it. This shows only that the pin is
+/// real: what the node adds is the exact price.
+const DECLINES_TO_PAY: Off = Off::Wallet("declines to pay");
+const USES_VERSION_2: Off = Off::Wallet("uses version 2");
+const LEAVES_NO_LADDER: Off = Off::Wallet("leaves no ladder");
+
 /// All scenarios, in the order of the table.
 pub static SCENARIOS: &[Scenario] = &[
     Scenario {
         name: "absolute-fee",
         defence: "version 3",
         without: &[],
-        off: Off::Wallet,
+        off: USES_VERSION_2,
         play: |stage| Box::pin(pins::absolute_fee(stage)),
     },
     Scenario {
         name: "absolute-fee-v2",
         defence: "the quote",
         without: &[],
-        off: Off::Wallet,
+        off: DECLINES_TO_PAY,
         play: |stage| Box::pin(pins::priced(stage, 2, [0, 100_000])),
     },
     Scenario {
         name: "residual-v3",
         defence: "the quote",
         without: &[],
-        off: Off::Wallet,
+        off: DECLINES_TO_PAY,
         play: |stage| Box::pin(pins::priced(stage, 3, [0, 1_000])),
     },
     Scenario {
         name: "residual-v3-htlcs",
         defence: "the quote",
         without: &[],
-        off: Off::Wallet,
+        off: DECLINES_TO_PAY,
         play: |stage| Box::pin(pins::priced(stage, 3, [10_000, 1_000])),
     },
     Scenario {
@@ -56,14 +62,14 @@ pub static SCENARIOS: &[Scenario] = &[
         name: "conflict-count",
         defence: "splitting on the reason",
         without: &[],
-        off: Off::Wallet,
+        off: Off::Wallet("does not split"),
         play: |stage| Box::pin(pins::conflict_count(stage)),
     },
     Scenario {
         name: "anyonecanpay-first",
         defence: "version 3",
         without: &[],
-        off: Off::Wallet,
+        off: USES_VERSION_2,
         play: |stage| Box::pin(pins::anyone_can_pay_first(stage)),
     },
     Scenario {
@@ -91,7 +97,7 @@ pub static SCENARIOS: &[Scenario] = &[
         name: "partition-ladder",
         defence: "the ladder",
         without: &[],
-        off: Off::Wallet,
+        off: LEAVES_NO_LADDER,
         play: |stage| Box::pin(pins::partition_with_ladder(stage)),
     },
     Scenario {
@@ -119,7 +125,7 @@ pub static SCENARIOS: &[Scenario] = &[
         name: "flood-and-loot",
         defence: "the ladder",
         without: &[],
-        off: Off::Wallet,
+        off: LEAVES_NO_LADDER,
         play: |stage| Box::pin(displacement::flood_and_loot(stage)),
     },
     Scenario {

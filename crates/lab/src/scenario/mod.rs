@@ -44,8 +44,8 @@ pub struct Scenario {
 /// How a defence is turned off.
 #[derive(Clone, Copy, Debug)]
 enum Off {
-    /// The wallet does not use it.
-    Wallet,
+    /// The nodes are unchanged, and the wallet does this instead of using it.
+    Wallet(&'static str),
     /// Every node gets these settings.
     Settings(&'static [&'static str]),
 }
@@ -56,7 +56,11 @@ impl Scenario {
     pub async fn run(&self, program: &Path) -> Result<Trial, StoryError> {
         let (defended, undefended) =
             tokio::try_join!(self.play_once(program, true), self.play_once(program, false))?;
-        Ok(Trial { name: self.name, defence: self.defence, defended, undefended })
+        let turned_off_by = match self.off {
+            Off::Wallet(behaviour) => format!("wallet {behaviour}"),
+            Off::Settings(_) => "nodes' settings".to_owned(),
+        };
+        Ok(Trial { name: self.name, defence: self.defence, turned_off_by, defended, undefended })
     }
 
     async fn play_once(&self, program: &Path, defended: bool) -> Result<Outcome, StoryError> {
@@ -82,6 +86,8 @@ pub struct Trial {
     pub name: &'static str,
     /// What answers it.
     pub defence: &'static str,
+    /// What differs in the run without the defence: the nodes, or only the wallet.
+    pub turned_off_by: String,
     /// What happened with the defence.
     pub defended: Outcome,
     /// What happened without.

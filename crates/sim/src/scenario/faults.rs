@@ -15,7 +15,7 @@ use rand::Rng;
 use super::Script;
 use crate::engine::Storage;
 use crate::network::Network;
-use crate::stage::{Stage, holds};
+use crate::stage::{Stage, Submitted, holds};
 
 /// The time that a healed network is given.
 const HEALING: Duration = Duration::from_secs(45);
@@ -70,8 +70,13 @@ impl Script for Faults {
         let acknowledged: Vec<_> =
             submissions.into_values().filter(|it| it.is_acknowledged).collect();
         stage.figures.insert("acknowledged", acknowledged.len() as f64);
-        for saved in acknowledged.into_iter().filter(|it| !self.robbed.contains(&it.host)) {
-            check_not_wanting(stage, saved.host, saved.txs, "promise 4 or 6: a saved package");
+        for saved in acknowledged.iter().filter(|it| !self.robbed.contains(&it.host)) {
+            check_not_wanting(
+                stage,
+                saved.host,
+                saved.txs.clone(),
+                "promise 4 or 6: a saved package",
+            );
         }
         let heights = stage.network.world.survey(|_, host| {
             host.node().filter(|node| node.is_ready()).map(|node| node.chain().tip().height)
@@ -87,6 +92,7 @@ impl Script for Faults {
         for (index, other) in pairs_that_must_agree(stage, links.clone()) {
             compare(stage, index, other, &links);
         }
+        check_records_survive(stage, &acknowledged);
     }
 }
 
@@ -156,6 +162,30 @@ impl Repair {
                 network.set_chain_disk_full(index, false);
             }
             Self::Heal => (0..network.nodes).for_each(|index| network.world.set_side(index, 0)),
+        }
+    }
+}
+
+/// Cuts every node's power at once. Each must come back with the records that it had, so a disk
+/// that loses them is caught even if the seed drew no crash at the right moment.
+fn check_records_survive(stage: &mut Stage, acknowledged: &[Submitted]) {
+    let has_record = |stage: &mut Stage, Submitted { host, txs, .. }: &Submitted| {
+        let status = Call::PackageStatus(txs[txs.len() - 1].txid());
+        matches!(
+            stage.network.world.host_mut(*host).ask(status),
+            Some(Reply::PackageStatus(Some(_)))
+        )
+    };
+    let kept: Vec<_> = acknowledged.iter().filter(|it| has_record(stage, it)).collect();
+    (0..stage.network.nodes).for_each(|index| stage.network.start(index));
+    stage.wait_until(HEALING, |Stage { network, .. }| {
+        (0..network.nodes).all(|index| network.world.host(index).node().is_some_and(Node::is_ready))
+    });
+    stage.figures.insert("records_through_last_power_cut", kept.len() as f64);
+    for saved in kept {
+        if !has_record(stage, saved) {
+            let (host, txid) = (saved.host, saved.txs[0].txid());
+            stage.violations.push(format!("promise 4: node {host} lost the record of {txid}"));
         }
     }
 }
