@@ -7,6 +7,7 @@ mod completions;
 mod demo;
 mod faults;
 mod gateway;
+mod hostile;
 mod interrupt;
 mod load;
 mod net;

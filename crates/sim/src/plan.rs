@@ -100,7 +100,9 @@ impl Plan {
             Scenario::Pins
             | Scenario::Withhold
             | Scenario::OneHonestPeer
-            | Scenario::Island
+            | Scenario::Islands
+            | Scenario::SharedIsland
+            | Scenario::Hostile
             | Scenario::Everything => self.block_interval.unwrap_or(60),
             Scenario::Reorg => self.block_interval.unwrap_or(2),
             _ => self.block_interval.unwrap_or(10),
@@ -129,7 +131,7 @@ impl Plan {
             tx_per_s + 2.0 * (Profile::peak(tx_per_s, Duration::ZERO).rescues_per_s + exits_per_s)
         };
         let share = load(self.tx_per_s(), self.exits_per_s()) / load(PEAK_TX_PER_S, EXITS_PER_S);
-        let share = if self.scenario == Scenario::Everything { share.min(1.0) } else { 1.0 };
+        let share = if self.scenario.fills_pools() { share.min(1.0) } else { 1.0 };
         (vbytes as f64 * share) as u64
     }
 

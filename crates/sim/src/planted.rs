@@ -24,13 +24,15 @@ pub enum Planted {
 impl Planted {
     /// The scenarios that claim to cover this fault. Each must fail with it, whatever the seed.
     pub fn covered_by(self) -> &'static [Scenario] {
-        use Scenario::{Bumps, Everything, Faults, Island, OneHonestPeer, Pins, Withhold};
+        use Scenario::{
+            Bumps, Everything, Faults, Islands, OneHonestPeer, Pins, SharedIsland, Withhold,
+        };
         match self {
             Self::FreeReplacement => &[Bumps, Everything],
             Self::Patience => &[Withhold, OneHonestPeer, Everything],
             Self::LyingDisk => &[Faults],
             Self::NoRestoration => &[Pins, Everything],
-            Self::NoCourier => &[Island],
+            Self::NoCourier => &[Islands, SharedIsland],
         }
     }
 

@@ -19,6 +19,7 @@ mod table;
 mod tests;
 
 pub use arrivals::{Arrivals, Poll, quorum};
+pub use chain::Confirmation;
 pub use comeback::{Comeback, Return};
 pub use event::{Answer, Block, Event, Setup, Usage};
 pub use ledger::{Ledger, Tally};

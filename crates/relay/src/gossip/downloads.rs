@@ -18,7 +18,6 @@ use ferro_pool::{Accepted, Pool, Refusal, Standing};
 use super::context::{Common, Context};
 use super::id::{Fingerprint, Magnitude, ShortId, prefix_of};
 use super::message::{GossipMessage, MAX_ITEMS, Offer, Package, Scope, bytes_of};
-use super::neighbour::OFFER_COST_BYTES;
 use super::requests::{Answered, MAX_WAIT, Needs, Outcome, Question, Source, Tracker, Want};
 use super::settings::Settings;
 use super::slots::{PerPeer, Slot};
@@ -28,9 +27,6 @@ use crate::{LinkId, Moment};
 
 /// How long an orphan waits for a parent that has been asked for, before we ask for it again.
 const PARENT_WAIT: Duration = Duration::from_millis(200);
-/// What an accepted transaction earns back. It pays for 32 offers, so a peer that is first with a
-/// fair share of the traffic can offer all of it, at any rate.
-const ACCEPTED_CREDIT_BYTES: u64 = 32 * OFFER_COST_BYTES;
 /// The premature offers that are kept for one peer. This bounds what it gains by claiming a branch
 /// that it withholds.
 const PREMATURE_WANTS: usize = 4_096;
@@ -107,12 +103,14 @@ impl Needs for Lookup<'_> {
         }
         let refused = inventory.find_refused(offered).map(|refused| &refused.relatives);
         match (want.question, refused) {
-            (Question::Whole(scope), _) | (Question::Compare(scope), None) => {
+            (Question::Whole(scope), _) | (Question::Compare(scope, _), None) => {
                 Some(Question::Whole(scope))
             }
             (Question::Fetch, None) => Some(Question::Fetch),
             (Question::Fetch, Some(_)) if want.source == Source::Again => Some(Question::Fetch),
-            (_, Some(relatives)) => relatives.as_ref().map(|(scope, _)| Question::Compare(*scope)),
+            (_, Some(relatives)) => {
+                relatives.as_ref().map(|(scope, have)| Question::Compare(*scope, have.len() as u8))
+            }
         }
     }
 }
@@ -167,10 +165,11 @@ impl Downloads {
             common.stats.bodies += package.len() as u64;
             let target = package.iter().find(|tx| salt.short_id(tx) == offer.id).cloned();
             let result = match (question, target) {
-                (Question::Compare(_), _) if package.is_empty() => (Outcome::Neutral, None),
-                (Question::Compare(scope), _) => (Outcome::Neutral, Some(Question::Whole(scope))),
+                (Question::Compare(..), _) if package.is_empty() => (Outcome::Neutral, None),
+                (Question::Compare(scope, _), _) => {
+                    (Outcome::Neutral, Some(Question::Whole(scope)))
+                }
                 (_, Some(target)) => {
-                    common.neighbours.refund(slot, OFFER_COST_BYTES);
                     self.submit(slot, Request::Answered(answered), (&target, package), common, cx);
                     continue;
                 }
@@ -305,12 +304,12 @@ impl Downloads {
                         let ids = [want].into_iter().chain(alike).map(|want| want.offer.id);
                         GossipMessage::Fetch { whole_chunks, ids: ids.take(MAX_ITEMS).collect() }
                     }
-                    Question::Compare(scope) | Question::Whole(scope) => {
+                    Question::Compare(scope, _) | Question::Whole(scope) => {
                         common.stats.completions += 1;
                         let refused =
                             common.inventory.find_refused((id, common.neighbours[slot].salt()));
                         let known = refused.and_then(|refused| refused.relatives.as_ref());
-                        let known = known.filter(|_| want.question == Question::Compare(scope));
+                        let known = known.filter(|_| want.question != Question::Whole(scope));
                         let have = known.map_or_else(Vec::new, |(_, digests)| digests.to_vec());
                         GossipMessage::Complete { id, scope, have }
                     }
@@ -372,7 +371,6 @@ impl Downloads {
             if matches!(member.standing, Standing::Added | Standing::Swapped) {
                 common.stats.accepted += 1;
                 common.neighbours[slot].stats.accepted += 1;
-                common.neighbours.refund(slot, ACCEPTED_CREDIT_BYTES);
             } else {
                 common.stats.duplicate_bodies += 1;
                 common.neighbours[slot].stats.wasted_bytes += u64::from(tx.size());
@@ -408,7 +406,9 @@ impl Downloads {
             common.inventory.refusals.insert_judged(package, refusal, lacks, cx.pool);
         let is_answered = |scope| matches!(want.question, Question::Whole(asked) if asked >= scope);
         let scope = lacks.filter(|scope| !is_answered(*scope));
-        let compare = if is_remembered { Question::Compare } else { Question::Whole };
+        let compare = |scope| {
+            if is_remembered { Question::Compare(scope, 0) } else { Question::Whole(scope) }
+        };
         let Some(missing) = refusal.missing.first() else {
             return (Outcome::Useless, scope.map(compare));
         };

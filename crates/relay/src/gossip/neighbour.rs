@@ -11,17 +11,16 @@ use crate::budget::Budget;
 use crate::{Direction, LinkId, Moment, Peer};
 
 /// What a peer may send unasked, in bytes a second and at once, before we stop reading from it for a
-/// while. This stops floods of pushes, offers and empty messages.
+/// while. This stops floods of pushes and of empty messages.
 const UNASKED_BYTES: (u64, u64) = (512 << 10, 4 << 20);
 /// The same for a stranger. It is all that an honest node needs, since express keeps its pushes
 /// within this, and no number of other strangers can shrink it.
 const STRANGER_UNASKED_BYTES: (u64, u64) = (56 << 10, 256 << 10);
 /// What all strangers together may send on top of that, first come, first served.
 const SHARED_UNASKED_BYTES: (u64, u64) = (1 << 20, 8 << 20);
-/// What any message is charged, so that a flood of empty ones is paid for too.
+/// What any message is charged, so that a flood of empty ones is paid for too. Its offers are not
+/// charged, because an attacker can give an honest peer any number of transactions to offer.
 pub(super) const MESSAGE_COST_BYTES: u64 = 64;
-/// What looking up one offer is charged.
-pub(super) const OFFER_COST_BYTES: u64 = 2;
 
 /// One peer on a gossip link.
 pub(super) struct Neighbour {
@@ -98,6 +97,12 @@ impl Neighbours {
 
     pub(super) fn slots(&self) -> SlotSet {
         self.table.slots()
+    }
+
+    pub(super) fn select(&self, is_wanted: impl Fn(&Neighbour) -> bool) -> SlotSet {
+        let mut slots = SlotSet::default();
+        self.slots().iter().filter(|slot| is_wanted(&self[*slot])).for_each(|it| slots.insert(it));
+        slots
     }
 
     /// Charges a peer for something that we did not ask for. What we did ask for is never charged,

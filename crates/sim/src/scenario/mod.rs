@@ -18,7 +18,7 @@ use self::full_pools::FullPools;
 use self::healing::Healing;
 use self::pins::Pins;
 use self::reorg::Reorg;
-use self::sieges::{Island, OneHonestPeer};
+use self::sieges::{OneHonestPeer, SharedIsland};
 use self::splits::Splits;
 use self::storms::Storms;
 use crate::stage::Stage;
@@ -26,6 +26,14 @@ use crate::stage::Stage;
 const BUMPERS: [Kind; 3] = [Kind::Bumps, Kind::BumpsUnderpaying, Kind::BumpsSplit];
 const WITHHOLDERS: [Kind; 4] =
     [Kind::Withhold, Kind::WithholdStall, Kind::WithholdGone, Kind::WithholdRoute];
+const CROWDS: [Kind; 6] = [
+    Kind::DoorSignatures,
+    Kind::DoorQuotes,
+    Kind::TwinSignatures,
+    Kind::FlightJam,
+    Kind::PushClog,
+    Kind::Identities,
+];
 /// Each orphan flooder has eight links, and there is one for every this many nodes.
 const NODES_PER_FLOODER: usize = 400;
 
@@ -47,12 +55,18 @@ pub enum Scenario {
     Withhold,
     /// Every link that a node opens is hostile but one, couriers and builders' links included
     OneHonestPeer,
+    /// Every third relay hears everything, and no neighbour passes on what it sends
+    Islands,
     /// Four relays have no honest gossip link but to each other
-    Island,
+    SharedIsland,
     /// Full pools, the three storms, pins, a mass exit and withholding relays, all at once
     Everything,
     /// The other attackers: garbage, forgeries, collisions, slow readers and the rest
     Mischief,
+    /// Bumps, orphans, withholders, pins, and each attack of `bench --hostile` that needs no socket
+    Hostile,
+    /// Junk that only the relays hold crosses every link, and then fills their pools
+    SplitPools,
     /// A partition heals with branches of equal work
     Splits,
     /// Random settings and random faults, and then a healed network
@@ -81,16 +95,19 @@ impl Scenario {
         let flooders = vec![Kind::Orphans; nodes.div_ceil(NODES_PER_FLOODER)];
         let withholders = || WITHHOLDERS.into_iter().cycle().take(nodes / 4);
         match self {
-            Self::Peak | Self::Pins | Self::OneHonestPeer | Self::Island => Vec::new(),
-            Self::Splits | Self::Faults => Vec::new(),
+            Self::Peak | Self::Pins | Self::OneHonestPeer => Vec::new(),
+            Self::Islands | Self::SharedIsland | Self::Splits | Self::Faults => Vec::new(),
             Self::Bumps => BUMPERS.to_vec(),
             Self::Orphans => [flooders, vec![Kind::Parentless; nodes.div_ceil(50)]].concat(),
             Self::Reorg => vec![Kind::Bumps],
             Self::Withhold => withholders().collect(),
             Self::Everything => BUMPERS.into_iter().chain(flooders).chain(withholders()).collect(),
+            Self::Hostile => [Self::Everything.attackers(nodes), CROWDS.to_vec()].concat(),
+            Self::SplitPools => vec![Kind::SplitRelay, Kind::SplitFlush],
             Self::Mischief => {
                 let kinds = <Kind as clap::ValueEnum>::value_variants().iter().copied();
-                kinds.filter(|kind| !kind.is_relay() && !BUMPERS.contains(kind)).collect()
+                let intruders = kinds.filter(|kind| !kind.is_relay() && !kind.is_crowd());
+                intruders.filter(|kind| !BUMPERS.contains(kind)).collect()
             }
         }
     }
@@ -99,15 +116,15 @@ impl Scenario {
         let mut scripts: Vec<Box<dyn Script>> = vec![Box::new(Storms::default())];
         match self {
             Self::Reorg => scripts.push(Box::new(Reorg::default())),
-            Self::Everything => {
-                scripts.push(Box::new(Reorg::of_earlier_blocks()));
-                scripts.push(Box::new(FullPools::default()));
-            }
+            Self::Everything => scripts.push(Box::new(Reorg::of_earlier_blocks())),
             Self::OneHonestPeer => scripts.push(Box::new(OneHonestPeer)),
-            Self::Island => scripts.push(Box::new(Island::default())),
+            Self::SharedIsland => scripts.push(Box::new(SharedIsland::default())),
             _ => {}
         }
-        if matches!(self, Self::Pins | Self::Everything | Self::Faults) {
+        if self.fills_pools() {
+            scripts.push(Box::new(FullPools::default()));
+        }
+        if matches!(self, Self::Pins | Self::Everything | Self::Hostile | Self::Faults) {
             scripts.push(Box::new(Pins::default()));
         }
         if self.heals() {
@@ -125,6 +142,10 @@ impl Scenario {
     /// Whether the network is broken for a while, and packages are timed only after that.
     pub(crate) fn heals(self) -> bool {
         matches!(self, Self::Splits | Self::Faults)
+    }
+
+    pub(crate) fn fills_pools(self) -> bool {
+        matches!(self, Self::Everything | Self::Hostile)
     }
 
     /// The blocks that a deadline grows by. In `reorg`, rescues confirm in the blocks that are

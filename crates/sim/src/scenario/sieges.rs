@@ -83,12 +83,12 @@ fn distances_from(
 /// A few relays whose only honest gossip links lead to each other. Their other peers offer, deliver
 /// and acknowledge as usual, and pass on nothing that comes from them. Their couriers work.
 #[derive(Default)]
-pub(super) struct Island {
+pub(super) struct SharedIsland {
     members: Vec<usize>,
     next_payment: Duration,
 }
 
-impl Script for Island {
+impl Script for SharedIsland {
     fn prepare(&mut self, stage: &mut Stage) {
         let (world, builders) = (&mut stage.network.world, stage.network.builders);
         // A path of outbound links, from the last node.

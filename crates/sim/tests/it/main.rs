@@ -1,6 +1,9 @@
 //! Every scenario, small; that a seed replays; and that the checks catch planted faults.
 
+mod planted;
+
 use clap::{Parser, ValueEnum};
+use ferro_lab::attack::{Aim, Kind};
 use ferro_sim::{Plan, Scenario, Summary};
 use rayon::prelude::*;
 
@@ -16,28 +19,51 @@ fn sim(arguments: &str) -> Summary {
     ferro_sim::run(&plan, |_| ())
 }
 
-fn assert_passes(arguments: &str) -> Summary {
-    let summary = sim(arguments);
-    assert!(summary.passed(), "ferro sim {arguments}\n{summary}");
-    summary
+/// The scenarios that are known to fail, and why. They are still run and judged, and a test says
+/// when one passes. Then delete its line.
+const EXPECTED_FAILURES: &[(&str, &str)] = &[];
+
+fn name_of(value: &impl ValueEnum) -> String {
+    value.to_possible_value().expect("no value is hidden").get_name().to_owned()
 }
 
-fn assert_reports(arguments: &str, fault: &str) {
+fn assert_passes(arguments: &str) -> Summary {
     let summary = sim(arguments);
-    let is_reported = summary.examples.iter().any(|example| example.contains(fault));
-    assert!(is_reported, "ferro sim {arguments}\n{summary}");
+    let name = name_of(&summary.plan.scenario);
+    match EXPECTED_FAILURES.iter().find(|(scenario, _)| *scenario == name) {
+        Some(_) if summary.passed() => eprintln!("no longer fails: ferro sim {arguments}"),
+        Some((_, why)) => eprintln!("failed as expected: ferro sim {arguments}\n{why}"),
+        None => assert!(summary.passed(), "ferro sim {arguments}\n{summary}"),
+    }
+    summary
 }
 
 #[test]
 fn every_scenario_keeps_the_promises_with_and_without_the_courier() {
-    let scenarios = Scenario::value_variants().iter().filter(|it| **it != Scenario::Faults);
-    let names: Vec<_> = scenarios.filter_map(Scenario::to_possible_value).collect();
-    let runs =
-        names.par_iter().flat_map(|name| [(name.get_name(), "on"), (name.get_name(), "off")]);
-    runs.for_each(|(name, courier)| {
-        let size = "--nodes 24 --seconds 14 --tx-per-s 40";
-        assert!(assert_passes(&format!("{name} {size} --courier {courier}")).eligible > 200);
-    });
+    let tested_apart = [Scenario::Faults, Scenario::Hostile, Scenario::SplitPools];
+    let scenarios = Scenario::value_variants().iter().filter(|it| !tested_apart.contains(it));
+    let runs: Vec<_> = scenarios.flat_map(|it| [(*it, "on"), (*it, "off")]).collect();
+    // Nothing leaves an island without a courier. `planted` checks that this fails.
+    runs.into_par_iter()
+        .filter(|run| !matches!(run, (Scenario::Islands | Scenario::SharedIsland, "off")))
+        .for_each(|(it, courier)| {
+            let name = name_of(&it);
+            let size = "--nodes 24 --seconds 14 --tx-per-s 40";
+            assert!(assert_passes(&format!("{name} {size} --courier {courier}")).eligible > 200);
+        });
+}
+
+/// The node is not expected to withstand these yet: `hostile` and `split-pools` are known failures.
+#[test]
+fn the_attacks_that_need_no_socket_all_strike() {
+    let size = "--nodes 8 --builders 2 --seconds 8 --block-interval 3 --tx-per-s 10";
+    let runs = ["hostile", "split-pools --pool-vbytes 2000000"];
+    let counts: Vec<_> =
+        runs.par_iter().map(|run| sim(&format!("{run} {size}")).attackers).collect();
+    for kind in Kind::value_variants().iter().filter(|it| it.is_crowd() && !it.needs_sockets()) {
+        let scenario = usize::from(kind.aim() == Aim::Everyone);
+        assert!(counts[scenario].of(kind.evidence()) > 0, "{kind:?}: {:?}", counts[scenario]);
+    }
 }
 
 #[test]
@@ -72,39 +98,4 @@ fn a_seed_replays_on_any_number_of_threads() {
     let first = digest(1, 1);
     assert_eq!(digest(3, 1), first);
     assert_ne!(digest(3, 2), first);
-}
-
-#[test]
-fn a_replacement_that_does_not_pay_is_caught() {
-    assert_reports(
-        "bumps --nodes 12 --seconds 2 --tx-per-s 10 --plant free-replacement",
-        "promise 2",
-    );
-}
-
-#[test]
-fn a_disk_that_keeps_nothing_is_caught() {
-    let is_caught = |seed| {
-        let summary = sim(&format!("faults --nodes 6 --seed {seed} --plant lying-disk"));
-        summary.examples.iter().any(|example| example.contains("promise 4"))
-    };
-    assert!((1..=12).any(is_caught));
-}
-
-#[test]
-fn waiting_on_a_withholder_makes_packages_late() {
-    // Whether a builder depends on a silent peer goes by the graph, so several graphs are tried.
-    let late_when_planted = |seed| {
-        let size = "--nodes 24 --seconds 5 --tx-per-s 20";
-        let arguments = format!("withhold {size} --courier off --seed {seed}");
-        assert_passes(&arguments);
-        sim(&format!("{arguments} --plant patience")).late
-    };
-    assert!((1..=4).map(late_when_planted).sum::<usize>() > 0);
-}
-
-#[test]
-fn a_cycled_rescue_that_does_not_come_back_is_late() {
-    let arguments = "pins --nodes 12 --seconds 10 --tx-per-s 10 --plant no-restoration";
-    assert!(sim(arguments).late > 0);
 }

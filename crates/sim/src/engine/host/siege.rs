@@ -18,6 +18,11 @@ pub enum Siege {
     AllOpenedBut(usize),
     /// All its gossip links, for what it sends, except those with these hosts.
     AllGossipBut(Vec<usize>),
+    /// All its gossip links, for what it sends. Those with builders carry no gossip at all.
+    Marooned {
+        /// The hosts under this number are builders.
+        builders: usize,
+    },
 }
 
 /// Which way a message is going, as the besieged host sees it.
@@ -45,23 +50,26 @@ impl Host {
         way: Way,
         content: &Result<Message, WireError>,
     ) -> bool {
-        let is_courier = match content {
-            Ok(Message::Gossip(GossipMessage::Deliver(_) | GossipMessage::Push(_))) => false,
-            Ok(Message::Courier(_)) => true,
-            Ok(Message::Peer(PeerMessage::Hello(hello))) if way == Way::Out => {
-                self.note_greeting(link, hello.purpose);
-                return false;
-            }
-            _ => return false,
-        };
-        let Some((siege, wire)) = self.siege.as_ref().zip(self.links.wires.get(&link)) else {
-            return false;
-        };
+        let Ok(message) = content else { return false };
+        if let (Way::Out, Message::Peer(PeerMessage::Hello(hello))) = (way, message) {
+            self.note_greeting(link, hello.purpose);
+        }
+        let Some(siege) = &self.siege else { return false };
+        let Some(wire) = self.links.wires.get(&link) else { return false };
+        let Some(remote) = wire.remote.map(|end| end.host as usize) else { return false };
+        let is_package =
+            matches!(message, Message::Gossip(GossipMessage::Deliver(_) | GossipMessage::Push(_)));
         match siege {
-            Siege::AllOpenedBut(honest) => wire.is_outbound && wire.dialled() != Some(*honest),
+            Siege::AllOpenedBut(honest) => {
+                let is_hostile = wire.is_outbound && wire.dialled() != Some(*honest);
+                is_hostile && (is_package || matches!(message, Message::Courier(_)))
+            }
             Siege::AllGossipBut(honest) => {
-                let is_honest = wire.remote.is_some_and(|it| honest.contains(&(it.host as usize)));
-                way == Way::Out && !is_courier && !is_honest
+                is_package && way == Way::Out && !honest.contains(&remote)
+            }
+            Siege::Marooned { builders } => {
+                is_package && way == Way::Out
+                    || remote < *builders && matches!(message, Message::Gossip(_))
             }
         }
     }
