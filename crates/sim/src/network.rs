@@ -123,7 +123,7 @@ impl Network {
         }
         let relay = index.checked_sub(self.builders);
         if self.plan.scenario == Scenario::Islands && relay.is_some_and(|it| it % 3 == 0) {
-            host.besiege(Siege::Marooned { builders: self.builders });
+            host.besiege(Siege::Marooned { builders: self.builders, companions: Vec::new() });
         }
         let disk = Disk {
             chain: self.stores[index].clone(),

@@ -100,6 +100,7 @@ impl Plan {
             Scenario::Pins
             | Scenario::Withhold
             | Scenario::OneHonestPeer
+            | Scenario::OneHonestRelay
             | Scenario::Islands
             | Scenario::SharedIsland
             | Scenario::Hostile

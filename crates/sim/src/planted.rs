@@ -24,14 +24,12 @@ pub enum Planted {
 impl Planted {
     /// The scenarios that claim to cover this fault. Each must fail with it, whatever the seed.
     pub fn covered_by(self) -> &'static [Scenario] {
-        use Scenario::{
-            Bumps, Everything, Faults, Islands, OneHonestPeer, Pins, SharedIsland, Withhold,
-        };
+        use Scenario::*;
         match self {
-            Self::FreeReplacement => &[Bumps, Everything],
-            Self::Patience => &[Withhold, OneHonestPeer, Everything],
+            Self::FreeReplacement => &[Bumps, Everything, Hostile],
+            Self::Patience => &[Withhold, OneHonestPeer, OneHonestRelay, Everything],
             Self::LyingDisk => &[Faults],
-            Self::NoRestoration => &[Pins, Everything],
+            Self::NoRestoration => &[Pins, Everything, Hostile],
             Self::NoCourier => &[Islands, SharedIsland],
         }
     }

@@ -18,7 +18,7 @@ use self::full_pools::FullPools;
 use self::healing::Healing;
 use self::pins::Pins;
 use self::reorg::Reorg;
-use self::sieges::{OneHonestPeer, SharedIsland};
+use self::sieges::{OneHonestPeer, OneHonestRelay, SharedIsland};
 use self::splits::Splits;
 use self::storms::Storms;
 use crate::stage::Stage;
@@ -55,6 +55,8 @@ pub enum Scenario {
     Withhold,
     /// Every link that a node opens is hostile but one, couriers and builders' links included
     OneHonestPeer,
+    /// The same, but couriers and the links between builders work
+    OneHonestRelay,
     /// Every third relay hears everything, and no neighbour passes on what it sends
     Islands,
     /// Four relays have no honest gossip link but to each other
@@ -78,7 +80,7 @@ pub(crate) trait Script {
     /// Acts once the nodes are linked, and before the traffic begins.
     fn prepare(&mut self, _stage: &mut Stage) {}
 
-    fn step(&mut self, stage: &mut Stage);
+    fn step(&mut self, _stage: &mut Stage) {}
 
     /// Whether the run may end, as far as this script is concerned.
     fn is_done(&self, _stage: &Stage) -> bool {
@@ -95,7 +97,7 @@ impl Scenario {
         let flooders = vec![Kind::Orphans; nodes.div_ceil(NODES_PER_FLOODER)];
         let withholders = || WITHHOLDERS.into_iter().cycle().take(nodes / 4);
         match self {
-            Self::Peak | Self::Pins | Self::OneHonestPeer => Vec::new(),
+            Self::Peak | Self::Pins | Self::OneHonestPeer | Self::OneHonestRelay => Vec::new(),
             Self::Islands | Self::SharedIsland | Self::Splits | Self::Faults => Vec::new(),
             Self::Bumps => BUMPERS.to_vec(),
             Self::Orphans => [flooders, vec![Kind::Parentless; nodes.div_ceil(50)]].concat(),
@@ -118,6 +120,7 @@ impl Scenario {
             Self::Reorg => scripts.push(Box::new(Reorg::default())),
             Self::Everything => scripts.push(Box::new(Reorg::of_earlier_blocks())),
             Self::OneHonestPeer => scripts.push(Box::new(OneHonestPeer)),
+            Self::OneHonestRelay => scripts.push(Box::new(OneHonestRelay)),
             Self::SharedIsland => scripts.push(Box::new(SharedIsland::default())),
             _ => {}
         }

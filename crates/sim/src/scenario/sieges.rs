@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ferro_chain::wallet::TxBuilder;
 use ferro_lab::attack::pins::Contest;
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::Script;
 use crate::engine::Siege;
@@ -22,35 +22,56 @@ pub(super) struct OneHonestPeer;
 
 impl Script for OneHonestPeer {
     fn prepare(&mut self, stage: &mut Stage) {
-        let nodes = stage.network.nodes;
-        let dialled: Vec<Vec<usize>> =
-            (0..nodes).map(|index| stage.network.world.host(index).dialled().collect()).collect();
-        let mut honest: Vec<usize> = (dialled.iter().enumerate())
-            .map(|(index, peers)| peers.choose(&mut stage.rng).copied().unwrap_or(index))
-            .collect();
-        let mut order: Vec<usize> = (0..nodes).collect();
+        let (dialled, mut honest) = draw_honest_links(stage);
+        let mut order: Vec<usize> = (0..stage.network.nodes).collect();
         order.shuffle(&mut stage.rng);
-        // Each node's honest links lead into one ring, and those of builder 0 into the main one.
-        let mut is_joined = leads_to_ring_of(0, &honest);
+        let mut is_joined = joined_to(0, &honest);
         while let Some((index, peer)) = (order.iter().filter(|index| !is_joined[**index]))
             .find_map(|&index| Some((index, *dialled[index].iter().find(|it| is_joined[**it])?)))
         {
             honest[index] = peer;
-            is_joined = leads_to_ring_of(0, &honest);
+            is_joined = joined_to(0, &honest);
         }
-        for (index, peer) in honest.iter().enumerate() {
-            stage.network.world.host_mut(index).besiege(Siege::AllOpenedBut(*peer));
-        }
+        besiege(stage, &honest, 0);
         let builders = 0..stage.network.builders;
         let farthest = builders.map(|builder| longest_path(stage, builder, &honest)).max();
         stage.figures.insert("longest_honest_path_s", farthest.unwrap_or_default().as_secs_f64());
     }
+}
 
-    fn step(&mut self, _stage: &mut Stage) {}
+/// The same for an attacker who only runs relays, and so cannot pose as a builder: couriers and the
+/// links between builders work. No link is moved, so some nodes may be on islands.
+pub(super) struct OneHonestRelay;
+
+impl Script for OneHonestRelay {
+    fn prepare(&mut self, stage: &mut Stage) {
+        let (_, honest) = draw_honest_links(stage);
+        besiege(stage, &honest, stage.network.builders);
+    }
+}
+
+/// For each node, the nodes that it has dialled, and one of them. A builder's is a relay, if it can
+/// be, so that the builders do not keep to themselves.
+fn draw_honest_links(stage: &mut Stage) -> (Vec<Vec<usize>>, Vec<usize>) {
+    let Stage { network, rng, .. } = stage;
+    let dialled: Vec<Vec<usize>> =
+        (0..network.nodes).map(|index| network.world.host(index).dialled().collect()).collect();
+    let draw = |(index, peers): (usize, &Vec<usize>)| {
+        let relays = peers.iter().filter(|peer| index.max(**peer) >= network.builders);
+        relays.choose(rng).or(peers.first()).copied().unwrap_or(index)
+    };
+    let honest = dialled.iter().enumerate().map(draw).collect();
+    (dialled, honest)
+}
+
+fn besiege(stage: &mut Stage, honest: &[usize], spared_builders: usize) {
+    for (index, &peer) in honest.iter().enumerate() {
+        stage.network.world.host_mut(index).besiege(Siege::OneHonest { peer, spared_builders });
+    }
 }
 
 /// Which nodes are joined to `start` by honest links.
-fn leads_to_ring_of(start: usize, honest: &[usize]) -> Vec<bool> {
+fn joined_to(start: usize, honest: &[usize]) -> Vec<bool> {
     let distances = distances_from(start, honest, |_, _| Duration::ZERO);
     distances.iter().map(Option::is_some).collect()
 }
@@ -100,7 +121,8 @@ impl Script for SharedIsland {
             self.members.push(next);
         }
         for member in &self.members {
-            world.host_mut(*member).besiege(Siege::AllGossipBut(self.members.clone()));
+            let companions = self.members.clone();
+            world.host_mut(*member).besiege(Siege::Marooned { builders, companions });
         }
         stage.figures.insert("islanders", self.members.len() as f64);
     }

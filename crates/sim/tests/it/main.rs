@@ -19,41 +19,32 @@ fn sim(arguments: &str) -> Summary {
     ferro_sim::run(&plan, |_| ())
 }
 
-/// The scenarios that are known to fail, and why. They are still run and judged, and a test says
-/// when one passes. Then delete its line.
-const EXPECTED_FAILURES: &[(&str, &str)] = &[];
-
 fn name_of(value: &impl ValueEnum) -> String {
     value.to_possible_value().expect("no value is hidden").get_name().to_owned()
 }
 
 fn assert_passes(arguments: &str) -> Summary {
     let summary = sim(arguments);
-    let name = name_of(&summary.plan.scenario);
-    match EXPECTED_FAILURES.iter().find(|(scenario, _)| *scenario == name) {
-        Some(_) if summary.passed() => eprintln!("no longer fails: ferro sim {arguments}"),
-        Some((_, why)) => eprintln!("failed as expected: ferro sim {arguments}\n{why}"),
-        None => assert!(summary.passed(), "ferro sim {arguments}\n{summary}"),
-    }
+    assert!(summary.passed(), "ferro sim {arguments}\n{summary}");
     summary
 }
 
 #[test]
 fn every_scenario_keeps_the_promises_with_and_without_the_courier() {
-    let tested_apart = [Scenario::Faults, Scenario::Hostile, Scenario::SplitPools];
-    let scenarios = Scenario::value_variants().iter().filter(|it| !tested_apart.contains(it));
+    use Scenario::{Faults, Islands, SharedIsland, SplitPools};
+    let scenarios = Scenario::value_variants().iter().filter(|it| **it != Faults);
     let runs: Vec<_> = scenarios.flat_map(|it| [(*it, "on"), (*it, "off")]).collect();
-    // Nothing leaves an island without a courier. `planted` checks that this fails.
-    runs.into_par_iter()
-        .filter(|run| !matches!(run, (Scenario::Islands | Scenario::SharedIsland, "off")))
-        .for_each(|(it, courier)| {
-            let name = name_of(&it);
-            let size = "--nodes 24 --seconds 14 --tx-per-s 40";
-            assert!(assert_passes(&format!("{name} {size} --courier {courier}")).eligible > 200);
-        });
+    // Nothing leaves an island without a courier. `planted` checks that those runs fail.
+    let runs = runs.into_par_iter().filter(|run| !matches!(run, (Islands | SharedIsland, "off")));
+    runs.for_each(|(scenario, courier)| {
+        let (name, size) = (name_of(&scenario), "--nodes 24 --seconds 14 --tx-per-s 40");
+        // The junk must be able to fill a pool in so short a run.
+        let pool = if scenario == SplitPools { " --pool-vbytes 2000000" } else { "" };
+        let summary = assert_passes(&format!("{name} {size}{pool} --courier {courier}"));
+        assert!(summary.eligible > 200);
+    });
 }
 
-/// The node is not expected to withstand these yet: `hostile` and `split-pools` are known failures.
 #[test]
 fn the_attacks_that_need_no_socket_all_strike() {
     let size = "--nodes 8 --builders 2 --seconds 8 --block-interval 3 --tx-per-s 10";

@@ -36,6 +36,7 @@ fn size_of(scenario: Scenario) -> &'static str {
     match scenario {
         Scenario::Faults => "--nodes 6",
         Scenario::Bumps => "--nodes 12 --seconds 2 --tx-per-s 10",
+        Scenario::Hostile => "--nodes 12 --seconds 8 --tx-per-s 20",
         Scenario::Everything => "--nodes 24 --seconds 8 --tx-per-s 20 --exits-per-s 20",
         _ => "--nodes 24 --seconds 8 --tx-per-s 20",
     }

@@ -6,6 +6,7 @@ use ferro_relay::wire::{Message, WireError};
 use ferro_relay::{LinkId, Purpose};
 
 use super::Host;
+use crate::engine::event::Event;
 use crate::engine::links::Wire;
 
 /// Which of a host's links are hostile. Such a link greets, offers and asks like any other, and
@@ -13,15 +14,19 @@ use crate::engine::links::Wire;
 /// and pings.
 #[derive(Clone, Debug)]
 pub enum Siege {
-    /// All that it opens, in both directions, except a gossip link to this host. If it gives up that
-    /// link, the next gossip link that it opens is the honest one.
-    AllOpenedBut(usize),
-    /// All its gossip links, for what it sends, except those with these hosts.
-    AllGossipBut(Vec<usize>),
-    /// All its gossip links, for what it sends. Those with builders carry no gossip at all.
+    /// All that it opens are hostile in both directions, but one gossip link.
+    OneHonest {
+        /// Where that link leads. If the host gives it up, the next that it opens is the honest one.
+        peer: usize,
+        /// The hosts under this number get its couriers unharmed, and each other's gossip.
+        spared_builders: usize,
+    },
+    /// Its gossip links swallow what it sends, and those with builders carry no gossip at all.
     Marooned {
         /// The hosts under this number are builders.
         builders: usize,
+        /// Its links with these hosts are honest.
+        companions: Vec<usize>,
     },
 }
 
@@ -35,6 +40,15 @@ pub(super) enum Way {
 impl Host {
     /// From now on, some of its links are hostile.
     pub fn besiege(&mut self, siege: Siege) {
+        if let Siege::Marooned { builders, .. } = siege {
+            let is_to_builder = |wire: &Wire| {
+                wire.is_gossip && wire.remote.is_some_and(|end| (end.host as usize) < builders)
+            };
+            let wires = self.links.wires.iter().filter(|(_, wire)| is_to_builder(wire));
+            for link in wires.map(|(link, _)| *link).collect::<Vec<_>>() {
+                self.schedule(self.now, Event::Reset { to: self.end(link) });
+            }
+        }
         self.siege = Some(siege);
     }
 
@@ -60,15 +74,14 @@ impl Host {
         let is_package =
             matches!(message, Message::Gossip(GossipMessage::Deliver(_) | GossipMessage::Push(_)));
         match siege {
-            Siege::AllOpenedBut(honest) => {
-                let is_hostile = wire.is_outbound && wire.dialled() != Some(*honest);
+            Siege::OneHonest { peer, spared_builders } => {
+                let is_spared = remote < *spared_builders
+                    && (!wire.is_gossip || self.index() < *spared_builders);
+                let is_hostile = wire.is_outbound && wire.dialled() != Some(*peer) && !is_spared;
                 is_hostile && (is_package || matches!(message, Message::Courier(_)))
             }
-            Siege::AllGossipBut(honest) => {
-                is_package && way == Way::Out && !honest.contains(&remote)
-            }
-            Siege::Marooned { builders } => {
-                is_package && way == Way::Out
+            Siege::Marooned { builders, companions } => {
+                is_package && way == Way::Out && !companions.contains(&remote)
                     || remote < *builders && matches!(message, Message::Gossip(_))
             }
         }
@@ -76,11 +89,13 @@ impl Host {
 
     fn note_greeting(&mut self, link: LinkId, purpose: Purpose) {
         let has_lost_honest_link = matches!(self.siege,
-            Some(Siege::AllOpenedBut(honest)) if self.dialled().all(|peer| peer != honest));
+            Some(Siege::OneHonest { peer, .. }) if self.dialled().all(|other| other != peer));
         let Some(wire) = self.links.wires.get_mut(&link) else { return };
         wire.is_gossip = purpose == Purpose::Gossip;
-        if let Some(peer) = wire.dialled().filter(|_| has_lost_honest_link) {
-            self.siege = Some(Siege::AllOpenedBut(peer));
+        if let Some(Siege::OneHonest { peer, .. }) = &mut self.siege
+            && let Some(newest) = wire.dialled().filter(|_| has_lost_honest_link)
+        {
+            *peer = newest;
         }
     }
 }
