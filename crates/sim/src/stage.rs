@@ -53,10 +53,10 @@ pub(crate) struct Stage {
 
 /// A package that must reach the builders.
 pub(crate) struct Watch {
-    pub(crate) label: &'static str,
-    pub(crate) role: Role,
-    pub(crate) txs: Vec<Tx>,
-    pub(crate) since: Moment,
+    label: &'static str,
+    role: Role,
+    txs: Vec<Tx>,
+    since: Moment,
 }
 
 /// What a class of times counts toward.

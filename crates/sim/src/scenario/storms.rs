@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
-use ferro_chain::{GENESIS_TXID, Tx};
+use ferro_chain::{ChainView, GENESIS_TXID, Tx};
 use ferro_lab::attack::Kind;
 use ferro_lab::workload::FIRST_ATTACKER_COIN;
+use ferro_node::Node;
 
 use super::Script;
 use crate::engine::Probe;
-use crate::stage::{Role, Stage, Watch};
+use crate::stage::{Role, Stage, have_arrived, holds};
 
+const BEST_VERSION: &str = "best version";
 /// The time for a loop's last version to get from the attacker to its first node.
 const LAST_HOP: Duration = Duration::from_millis(300);
 /// How often the nodes' parked packages are weighed.
@@ -23,6 +25,8 @@ pub(super) struct Storms {
     has_ended: bool,
     next_weighing: Duration,
     most_parked_bytes: u64,
+    /// The last word of the bump loop, while it is on its way to the builders.
+    best_version: Option<Tx>,
 }
 
 impl Script for Storms {
@@ -45,14 +49,28 @@ impl Script for Storms {
             self.has_ended = true;
             stage.figures.insert("most_parked_kib", self.most_parked_bytes as f64 / 1024.0);
             if is_bumping {
-                measure_loop(stage);
+                self.best_version = measure_loop(stage);
             }
+        }
+        if self.best_version.take_if(|best| is_settled(stage, best)).is_some() {
+            let took = stage.elapsed() - stage.duration();
+            stage.record_time(BEST_VERSION, Role::Promised, took.as_secs_f64());
+        }
+    }
+
+    fn is_done(&self, stage: &Stage) -> bool {
+        self.best_version.is_none() || stage.elapsed() >= stage.limit()
+    }
+
+    fn finish(&mut self, stage: &mut Stage) {
+        if self.best_version.is_some() {
+            stage.record_time(BEST_VERSION, Role::Promised, f64::INFINITY);
         }
     }
 }
 
-/// Counts the versions that got around, and times the best of them to the builders.
-fn measure_loop(stage: &mut Stage) {
+/// Counts the versions that got around, and returns the best of them.
+fn measure_loop(stage: &mut Stage) -> Option<Tx> {
     let hosts = stage.network.world.survey(|_, host| {
         let versions = host.node()?.pool().entries().filter(|entry| is_in_loop(entry.tx));
         let newest = versions.max_by_key(|entry| (entry.tx.outpoints().next(), entry.fee_sat));
@@ -65,10 +83,19 @@ fn measure_loop(stage: &mut Stage) {
     // All of a node's links together, so no one link can have carried more.
     let typical = downloads[downloads.len() / 2] as f64 / stage.duration().as_secs_f64();
     stage.figures.insert("loop_versions_per_s_at_median_node", typical);
-    if let Some((_, best)) = versions.into_iter().flatten().max_by_key(|(rank, _)| *rank) {
-        let (label, since) = ("best version", stage.start + stage.duration());
-        stage.watches.push(Watch { label, role: Role::Promised, txs: vec![best], since });
+    versions.into_iter().flatten().max_by_key(|(rank, _)| *rank).map(|(_, best)| best)
+}
+
+/// Whether the best version is at the builders, or a block has confirmed another. Unlike a rescue
+/// it has no rival but its own sender's earlier versions, so either ends the wait.
+fn is_settled(stage: &mut Stage, best: &Tx) -> bool {
+    let is_spent = |node: &Node| best.outpoints().any(|coin| node.chain().coin(&coin).is_none());
+    let has_arrived = have_arrived(&stage.network, |node| holds(node, &best.txid()));
+    if !has_arrived && have_arrived(&stage.network, |it| holds(it, &best.txid()) || is_spent(it)) {
+        stage.figures.insert("best_version_overtaken_by_a_block", 1.0);
+        return true;
     }
+    has_arrived
 }
 
 fn is_in_loop(tx: &Tx) -> bool {
