@@ -23,6 +23,9 @@ const WALLET_NODES: usize = 400;
 const TARGETS: usize = 8;
 /// The links of a crowd to each target. Its one simulated network card could keep no more busy.
 const MAX_CROWD_LINKS: usize = 256;
+/// The links that a silent relay opens. It does harm only by offering a package first, and with the
+/// usual eight it is luck whether it ever does so to a builder.
+const SILENT_RELAY_OUTBOUND: usize = 24;
 const PORT: u16 = 18_644;
 /// Nodes join at this rate, as fast as three bootstrap nodes can shake hands with room to spare.
 const JOINS_PER_S: f64 = 2_000.0;
@@ -180,7 +183,10 @@ impl Network {
     }
 
     fn start_attacker(&mut self, index: usize, kind: Kind, span: Duration) {
-        let (settings, honest) = (self.settings(index), &self.world.contacts()[..self.nodes]);
+        let (mut settings, honest) = (self.settings(index), &self.world.contacts()[..self.nodes]);
+        if kind == Kind::Withhold {
+            settings.peers.outbound = SILENT_RELAY_OUTBOUND;
+        }
         let mut witnesses = Vec::new();
         let targets = if kind.is_relay() {
             settings.peers.bootstrap.clone()
