@@ -36,6 +36,11 @@ A check starts at a secret input. The attacker's best forgery was one bad signat
 ones, and now costs half as much. In the siege below, that took the worst wait of a new wallet from
 0.61 s to 0.45 s, and that of an unknown wallet with 21 signatures from 10 s to 3.6 s.
 
+We first left the child of a package that is being verified to the orphanage, to have one mechanism
+less. With `ferro throughput --rate 8000 --ecdsa --seconds 4` on a busy machine, 1,326 of 32,058
+transactions were then downloaded twice and the slowest took 0.65 s, against none and 0.15 s at
+e160449. So such a child waits for the check again, within bounds, which left 85 and 0.18 s.
+
 ## Metering
 
 The pool counts operations where it does them: for each transaction, coin, staged member, linearizer

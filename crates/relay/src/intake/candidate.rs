@@ -29,6 +29,8 @@ pub(super) struct Candidate {
     pub spent_ops: u64,
     /// The work that its retries as an orphan have counted as.
     pub retry_ops: u64,
+    /// How often it has waited for a parent's signatures.
+    pub waits: u8,
     /// Whether it is what was left of a refused package, and not something that anyone sent.
     pub is_remainder: bool,
     /// What it is tested at if only the pool's floor or cap keeps it out, and whether it passed.
@@ -60,6 +62,7 @@ impl Candidate {
             size_ops: spent_ops + verifying_ops,
             spent_ops,
             retry_ops: 0,
+            waits: 0,
             is_remainder: false,
             price: None,
             beats_price: false,

@@ -12,6 +12,7 @@
 //!    the `orphanage`, and returns to step 1.
 
 mod candidate;
+mod followers;
 mod judge;
 mod line;
 mod meter;
@@ -242,8 +243,9 @@ impl Intake {
     pub fn handle_verified(&mut self, outcome: SignatureOutcome, pool: &mut Pool) -> Vec<u64> {
         let mut tokens = Vec::new();
         self.stats.signatures += outcome.signatures() as u64;
-        for (waiter, verified) in self.verifier.finish(outcome) {
+        for (waiter, verified, followers) in self.verifier.finish(outcome) {
             pool.note_verified(&verified);
+            followers.into_iter().for_each(|follower| self.enqueue(follower));
             match waiter {
                 Waiter::Local(token) => tokens.push(token),
                 Waiter::Remote(mut candidate, most_ops) => {
@@ -283,6 +285,7 @@ impl Intake {
     pub fn assert_invariants(&self) {
         self.queues.iter().for_each(|queue| queue.assert_invariants(|origin| self.claim(origin)));
         self.meter.assert_invariants(|origin| self.verifier.ops_for(origin));
+        self.verifier.assert_invariants();
         self.orphanage.assert_invariants(|origin| self.is_open(origin));
         let due = self.suspended.iter().map(|(origin, until)| (*until, *origin));
         assert_eq!(due.collect::<BTreeSet<_>>(), self.resumptions);
@@ -328,12 +331,17 @@ impl Intake {
         });
         let mut ops = TURN_OPS + cx.pool.metered_ops() - start_ops;
         candidate.spent_ops += ops;
+        let missing = answer.as_ref().err().and_then(|refusal| refusal.missing.first());
+        let awaited =
+            missing.and_then(|it| self.verifier.followers.check_for(&candidate, &it.txid));
         let mut most_ops = 0;
         if let Some(check) = check {
             // It stays in the lane that had room for it, even if less turned out to need verifying.
             most_ops = candidate.verifying_ops.max(SIGNATURE_OPS * check.signatures() as u64);
             let waiter = Waiter::Remote(candidate, most_ops);
             self.verifier.push(Lane::of(most_ops), check, most_ops + ops, waiter);
+        } else if let Some(check) = awaited {
+            self.verifier.followers.follow(check, candidate);
         } else if unverified.is_some() {
             self.charge(origin, std::mem::take(&mut candidate.spent_ops), cx.clock.now, cx.outbox);
             self.enqueue(candidate);

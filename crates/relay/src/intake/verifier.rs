@@ -10,6 +10,7 @@ use ferro_pool::{SignatureCheck, Verified};
 
 use super::Origin;
 use super::candidate::Candidate;
+use super::followers::Followers;
 use super::meter::SIGNATURE_OPS;
 
 /// The most jobs of light checks that run at once. Each needs a thread that nothing else uses.
@@ -63,6 +64,7 @@ pub(super) struct Verifier {
     lanes: [LaneState; 2],
     waiters: BTreeMap<u64, Waiter>,
     checks_made: u64,
+    pub followers: Followers,
 }
 
 #[derive(Default)]
@@ -111,6 +113,10 @@ impl Verifier {
         let state = &mut self.lanes[lane as usize];
         state.unstarted.push_back((self.checks_made, check, ops));
         state.unstarted_ops += ops;
+        // A heavy check is too long to wait for on a stranger's word.
+        if let (Waiter::Remote(candidate, _), Lane::Light) = (&waiter, lane) {
+            self.followers.lead(self.checks_made, candidate);
+        }
         self.waiters.insert(self.checks_made, waiter);
     }
 
@@ -128,10 +134,22 @@ impl Verifier {
         Some(SignatureJob { lane, checks })
     }
 
-    pub fn finish(&mut self, outcome: SignatureOutcome) -> Vec<(Waiter, Verified)> {
+    /// Returns who waited for each check, what it found, and the packages that followed it.
+    pub fn finish(&mut self, outcome: SignatureOutcome) -> Vec<(Waiter, Verified, Vec<Candidate>)> {
         self.lanes[outcome.lane as usize].running_jobs -= 1;
-        let waiter = |(id, verified)| Some((self.waiters.remove(&id)?, verified));
-        outcome.results.into_iter().filter_map(waiter).collect()
+        let end = |(id, verified)| {
+            let waiter = self.waiters.remove(&id)?;
+            let followers = match &waiter {
+                Waiter::Remote(leader, _) => self.followers.release(id, leader),
+                Waiter::Local(_) => Vec::new(),
+            };
+            Some((waiter, verified, followers))
+        };
+        outcome.results.into_iter().filter_map(end).collect()
+    }
+
+    pub fn assert_invariants(&self) {
+        self.followers.assert_invariants(|check| self.waiters.contains_key(&check));
     }
 
     /// The most that the checks under way for `origin` can cost.

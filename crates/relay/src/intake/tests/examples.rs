@@ -232,3 +232,15 @@ fn a_package_of_forged_twins_queues_again_for_each_check() {
     assert!(rig.holds(&txs), "it is judged with the pool's witnesses");
     assert!(rig.intake.stats().wasted_ops - before > 9 * SIGNATURE_OPS);
 }
+
+#[test]
+fn children_wait_for_their_parents_signatures_and_are_never_orphans() {
+    let mut rig = Rig::new();
+    let (peer, mut tx) = (rig.open(Purpose::Gossip), spend([0]).fee_sat(1_000).build());
+    for _ in 0..20 {
+        rig.submit(peer, std::slice::from_ref(&tx), 0);
+        tx = child(&tx, 1_000);
+    }
+    assert!(rig.settle().iter().all(|it| matches!(it.outcome, Outcome::Accepted(_))));
+    assert_eq!(rig.pool.len(), 20);
+}
