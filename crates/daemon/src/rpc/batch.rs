@@ -133,11 +133,13 @@ async fn submit_together(
     let pending: Vec<_> =
         calls.into_iter().map(|(call, finish)| (backend.node.call(call), finish)).collect();
     let mut outcomes = Vec::with_capacity(pending.len());
-    for (reply, finish) in pending {
+    // The last is answered last. Waiting for it first spares the main loop waking this thread for each.
+    for (reply, finish) in pending.into_iter().rev() {
         let reply =
             reply.await.inspect(|reply| backend.submissions.record(reply, started.elapsed()));
         outcomes.push(reply.map_err(RpcError::from).and_then(finish));
     }
+    outcomes.reverse();
     outcomes
 }
 
