@@ -15,7 +15,7 @@ use tokio::time::{Instant, MissedTickBehavior, timeout_at};
 use crate::load::Run;
 use crate::load::process::Process;
 use crate::load::watcher::{BuilderView, POLL_PERIOD, Watched};
-use crate::measure::{Arrivals, Poll, quorum};
+use crate::measure::{Arrivals, Comeback, Poll, Return};
 
 /// A rescue that has not arrived after this long counts as never arriving.
 pub(super) const PATIENCE: Duration = Duration::from_secs(15);
@@ -45,14 +45,6 @@ struct Sighting {
 pub(super) struct Watch {
     run: Arc<Run>,
     news: mpsc::UnboundedReceiver<Sighting>,
-}
-
-/// What became of a rescue that was cycled out.
-pub(super) struct Return {
-    /// From when the conflict left a builder's pool until the rescue was back in it.
-    pub(super) after_conflict_s: f64,
-    /// The whole time for which it was gone.
-    pub(super) absence_s: f64,
 }
 
 impl Lookout {
@@ -134,29 +126,20 @@ impl Watch {
     /// For a watch on a rescue and its displacer, which is withdrawn at `withdrawn`. Ends when 95%
     /// of the builders hold the rescue after that.
     pub(super) async fn comeback(mut self, withdrawn: Instant) -> Return {
-        let (began_us, withdrawn_us) = (self.run.now_us(), self.micros(withdrawn));
-        let fresh = Cycle { held_us: began_us, conflict_us: withdrawn_us, back_us: None };
-        let mut cycles: BTreeMap<_, _> = (0..self.run.setup.builders).map(|b| (b, fresh)).collect();
-        while let Some(sighting) = self.next_before(withdrawn + PATIENCE).await {
-            match (sighting.holds.as_deref(), cycles.get_mut(&sighting.builder)) {
-                (Some(&[rescue, displacer]), Some(cycle)) => {
-                    cycle.observe(rescue, displacer, sighting.poll, withdrawn_us);
-                }
-                _ => _ = cycles.remove(&sighting.builder),
+        let builders = self.run.setup.builders;
+        let mut comeback = Comeback::new(builders, self.run.now_us(), self.micros(withdrawn));
+        while let Some(Sighting { builder, poll, holds }) =
+            self.next_before(withdrawn + PATIENCE).await
+        {
+            match holds.as_deref() {
+                Some(&[rescue, displacer]) => comeback.observe(builder, rescue, displacer, poll),
+                _ => comeback.remove_builder(builder),
             }
-            let quickest_95_percent = |since: fn(&Cycle) -> u64| {
-                let time = |cycle: &Cycle| Some(seconds_between(since(cycle), cycle.back_us?));
-                let mut times: Vec<f64> = cycles.values().filter_map(time).collect();
-                times.sort_unstable_by(f64::total_cmp);
-                times.get(quorum(cycles.len()) - 1).copied()
-            };
-            let times = quickest_95_percent(|cycle| cycle.conflict_us)
-                .zip(quickest_95_percent(|cycle| cycle.held_us));
-            if let Some((after_conflict_s, absence_s)) = times {
-                return Return { after_conflict_s, absence_s };
+            if let Some(times) = comeback.result() {
+                return times;
             }
         }
-        Return { after_conflict_s: f64::INFINITY, absence_s: f64::INFINITY }
+        Return::NEVER
     }
 
     async fn next_before(&mut self, deadline: Instant) -> Option<Sighting> {
@@ -168,53 +151,6 @@ impl Watch {
     }
 }
 
-/// One cycle, as one builder showed it.
-#[derive(Clone, Copy)]
-struct Cycle {
-    /// The last that was seen of the rescue before the withdrawal.
-    held_us: u64,
-    /// The last that was seen of the conflict. It cannot have left before it was withdrawn.
-    conflict_us: u64,
-    /// The first that was seen of the rescue after that.
-    back_us: Option<u64>,
-}
-
-impl Cycle {
-    fn observe(&mut self, has_rescue: bool, has_conflict: bool, poll: Poll, withdrawn_us: u64) {
-        if has_conflict {
-            self.conflict_us = self.conflict_us.max(poll.asked_us);
-        }
-        match has_rescue {
-            true if poll.asked_us < withdrawn_us => self.held_us = poll.asked_us,
-            true => _ = self.back_us.get_or_insert(poll.answered_us),
-            false => self.back_us = None,
-        }
-    }
-}
-
 fn seconds_between(from_us: u64, to_us: u64) -> f64 {
     to_us.saturating_sub(from_us) as f64 / 1e6
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_cycle_is_timed_from_the_last_sight_of_the_conflict() {
-        let mut cycle = Cycle { held_us: 0, conflict_us: 100, back_us: None };
-        let sightings =
-            [(true, false, 10), (false, true, 50), (false, true, 130), (false, false, 140)];
-        for (has_rescue, has_conflict, asked_us) in sightings {
-            cycle.observe(
-                has_rescue,
-                has_conflict,
-                Poll { asked_us, answered_us: asked_us + 2 },
-                100,
-            );
-            assert_eq!(cycle.back_us, None);
-        }
-        cycle.observe(true, false, Poll { asked_us: 150, answered_us: 152 }, 100);
-        assert_eq!((cycle.held_us, cycle.conflict_us, cycle.back_us), (10, 130, Some(152)));
-    }
 }
