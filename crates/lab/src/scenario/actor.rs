@@ -118,6 +118,11 @@ impl Actor {
         Ok(info["networkactive"] == true)
     }
 
+    /// Whether the node has a link to some node besides one other builder.
+    pub(crate) async fn has_peers(&self) -> Result<bool, CallError> {
+        Ok(self.client.call::<Vec<IgnoredAny>>("getpeerinfo", ()).await?.len() > 2)
+    }
+
     /// What this node would put in the next block.
     pub(crate) async fn template(&self) -> Result<HashSet<Txid>, CallError> {
         #[derive(Deserialize)]

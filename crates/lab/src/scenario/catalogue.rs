@@ -1,12 +1,14 @@
 //! Every scenario, with its defence and how that is turned off. `docs/attacks.md` discusses them.
 
-use super::{Off, Scenario, censorship, displacement, free_relay, pins};
+use super::{Off, Scenario, censorship, displacement, free_relay, pins, splits};
 
 /// A saved package returns both through its own node's pool and straight to the builders.
 const NO_SAVED_PACKAGES: &[&str] = &["saved.restore=false", "courier.enabled=false"];
 
 /// Leaves a rescue to be announced and fetched like any payment.
 const NO_SHORTCUTS: &[&str] = &["courier.enabled=false", "gossip.express=false"];
+
+const NO_DROPPING: &str = "pool.defences.drop_passed_over=false";
 
 /// All scenarios, in the order of the table.
 pub static SCENARIOS: &[Scenario] = &[
@@ -114,6 +116,34 @@ pub static SCENARIOS: &[Scenario] = &[
         without: &[],
         off: Off::Settings(NO_SAVED_PACKAGES),
         play: |stage| Box::pin(displacement::pool_flushing(stage)),
+    },
+    Scenario {
+        name: "split-cancelled",
+        defence: "the going price",
+        without: &["saved.restore=false"],
+        off: Off::Settings(NO_SHORTCUTS),
+        play: |stage| Box::pin(splits::cancelled(stage)),
+    },
+    Scenario {
+        name: "split-pinned",
+        defence: "the going price",
+        without: &[NO_DROPPING],
+        off: Off::Settings(NO_SHORTCUTS),
+        play: |stage| Box::pin(splits::pinned(stage)),
+    },
+    Scenario {
+        name: "split-pinned-express",
+        defence: "express through floors",
+        without: &[NO_DROPPING, "courier.enabled=false"],
+        off: Off::Settings(&["gossip.express=false"]),
+        play: |stage| Box::pin(splits::pinned(stage)),
+    },
+    Scenario {
+        name: "split-pinned-gossip",
+        defence: "dropping the passed over",
+        without: NO_SHORTCUTS,
+        off: Off::Settings(&[NO_DROPPING]),
+        play: |stage| Box::pin(splits::pinned(stage)),
     },
     Scenario {
         name: "flood-and-loot",

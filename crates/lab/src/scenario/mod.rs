@@ -13,6 +13,7 @@ mod displacement;
 mod free_relay;
 mod intruder;
 mod pins;
+mod splits;
 mod stage;
 mod table;
 

@@ -24,6 +24,7 @@ const GOING_RATE: u64 = 20;
 pub(super) const SLOW_RATE: u64 = GOING_RATE - 1;
 pub(super) const BID_RATE: u64 = 25;
 
+const BUILDERS: usize = 2;
 pub(super) const BLOCK_VBYTES: u32 = 200_000;
 pub(super) const POOL_VBYTES: u32 = 1_000_000;
 pub(super) const DEADLINE_BLOCKS: u32 = 6;
@@ -64,7 +65,7 @@ impl Stage {
     ) -> Result<Self, StoryError> {
         let options = network::Options {
             nodes: 6,
-            builders: 2,
+            builders: BUILDERS,
             block_interval_s: 0,
             block_vbytes: BLOCK_VBYTES.into(),
             pool_vbytes: Some(POOL_VBYTES.into()),
@@ -138,6 +139,47 @@ impl Stage {
         let staked_sat = pool.iter().filter_map(|txid| self.attacker_fees_sat.get(txid)).sum();
         self.outcome.attacker_staked_sat = self.outcome.attacker_staked_sat.max(staked_sat);
         Ok(())
+    }
+
+    /// The attacker gives `rival` to the builders and `junk` to the relays. Cutting the builders off
+    /// for that moment stands for winning the race. No node is left with any of it saved.
+    pub(super) async fn split(&mut self, rival: &Tx, junk: &[Tx]) -> Result<(), StoryError> {
+        self.book_attacker(std::slice::from_ref(rival));
+        self.book_attacker(junk);
+        let (builders, relays) = self.everyone.split_at(BUILDERS);
+        let set_active = async |is_active: bool| {
+            for builder in builders {
+                builder.client.call::<IgnoredAny>("setnetworkactive", [is_active]).await?;
+            }
+            Ok::<_, StoryError>(())
+        };
+        set_active(false).await?;
+        for (nodes, txs) in [(builders, std::slice::from_ref(rival)), (relays, junk)] {
+            for node in nodes {
+                node.broadcast(txs).await?;
+                node.client.batch(txs.iter().map(|tx| ("abandonpackage", [tx.txid()]))).await?;
+            }
+        }
+        set_active(true).await?;
+        for builder in builders {
+            until("the builders to link again", async || builder.has_peers().await).await?;
+        }
+        self.outcome.attacker_staked_sat = self.attacker_fees_sat[&rival.txid()];
+        Ok(())
+    }
+
+    /// The other builder makes the next block.
+    pub(super) async fn pass_the_turn(&mut self) -> Result<(), StoryError> {
+        self.everyone.swap(0, 1);
+        self.builder = self.everyone[0].clone();
+        until("the block to reach it", async || Ok(self.builder.height().await? == self.height))
+            .await?;
+        let backlog: Vec<Txid> = self.backlog.iter().flatten().copied().collect();
+        until("the backlog to reach it", async || {
+            let pool = self.builder.pool().await?;
+            Ok(backlog.iter().all(|txid| pool.contains(txid)))
+        })
+        .await
     }
 
     /// A new hostile peer of every node.
