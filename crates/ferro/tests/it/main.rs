@@ -7,6 +7,7 @@ mod dashboard;
 mod estimates;
 mod faults;
 mod free_relay;
+mod full_split;
 mod harness;
 mod hosts;
 mod http;
