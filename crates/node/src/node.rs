@@ -4,10 +4,10 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use ferro_chain::{Chain, ChainStore, StandInVerifier, StoreError};
+use ferro_chain::{Chain, ChainStore, ChainView, StandInVerifier, StoreError};
 use ferro_pool::{Change, Limits, Pool};
 use ferro_relay::blocks::Blocks;
-use ferro_relay::courier::{Courier, Door, Reporter};
+use ferro_relay::courier::{Courier, Crier, Door, Lookout, Reporter};
 use ferro_relay::forks::Forks;
 use ferro_relay::gossip::Gossip;
 use ferro_relay::intake::Intake;
@@ -18,10 +18,13 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::building::Orders;
 use crate::following::Following;
+use crate::islands::Islands;
 use crate::pairing::Pairing;
 use crate::prices::GoingPrice;
 use crate::saved::{Request, Saved};
-use crate::{Call, CallId, DamagedRecord, Input, JobOutcome, Output, Reply, Settings};
+use crate::{
+    Call, CallId, Input, JobOutcome, LoadError, Output, Reply, SavedReader, Settings, Stamp,
+};
 
 /// One node. See the [crate documentation](crate) for how to drive it.
 pub struct Node {
@@ -40,10 +43,15 @@ pub struct Node {
     pub(crate) following: Following,
     pub(crate) orders: Orders,
     pairing: Pairing,
+    /// A call that waits for its parent's verdict, and all that came after it. The RPC server bounds them.
+    held_calls: VecDeque<(CallId, Call)>,
     pub(crate) saved: Saved,
     pub(crate) courier: Courier,
     pub(crate) door: Door,
     pub(crate) reporter: Reporter,
+    /// Only a builder has one.
+    pub(crate) crier: Option<Crier>,
+    pub(crate) islands: Islands,
     pub(crate) going: GoingPrice,
 }
 
@@ -55,15 +63,15 @@ pub enum DiskError {
     Chain(#[from] StoreError),
     /// A saved package cannot be read.
     #[error(transparent)]
-    Saved(#[from] DamagedRecord),
+    Saved(#[from] LoadError),
 }
 
 /// What a node finds on its disk when it starts.
 pub struct Disk {
     /// The blocks and coins.
     pub chain: Arc<dyn ChainStore>,
-    /// The records of saved packages, in the order of their keys.
-    pub saved: Vec<(u64, Vec<u8>)>,
+    /// The records of saved packages. The node goes on reading them while it runs.
+    pub saved: Arc<dyn SavedReader>,
     /// The contacts that it last asked to have remembered.
     pub contacts: Vec<Contact>,
 }
@@ -91,10 +99,16 @@ impl Node {
         // Builders never prune, so that every block can be had from somewhere.
         let keep_blocks = settings.chain.keep_blocks.filter(|_| !orders.can_sign());
         let chain = Chain::open(settings.params, disk.chain, verifier, keep_blocks)?;
-        let saved = Saved::load(settings.saved, disk.saved, &chain, seeds.random())?;
+        let saved = Saved::load(&settings.saved, disk.saved, &chain, seeds.random())?;
         let going = GoingPrice::new(pool.limits().min_relay_feerate(), chain.recent_prices());
         let me = peers.membership();
-        let builders = me.network.published.iter().copied().filter(|it| it.id != me.id).collect();
+        let builders: Vec<_> =
+            me.network.published.iter().copied().filter(|it| it.id != me.id).collect();
+        let courier = &settings.courier;
+        let keeps_watch = courier.enabled && courier.when_gossip_fails && !orders.can_sign();
+        let lookout =
+            Lookout::new(if keeps_watch { builders.len() } else { 0 }, seeds.random(), clock.now);
+        let crier = orders.can_sign().then(|| Crier::new(seeds.random(), clock.now));
         let mut node = Self {
             clock,
             outbox: Outbox::default(),
@@ -108,12 +122,15 @@ impl Node {
             following: Following::NEW,
             orders,
             pairing: Pairing::new(settings.courier.every_transaction),
+            held_calls: VecDeque::new(),
             saved,
             courier: Courier::new(&settings.courier, builders, seeds.random(), clock.now),
             door: Door::new(seeds.random()),
             forks: Forks::default(),
             intake: Intake::new(seeds.random(), clock.now),
             reporter: Reporter::default(),
+            crier,
+            islands: Islands::new(lookout),
             going,
         };
         node.follow();
@@ -131,18 +148,13 @@ impl Node {
             Input::Malformed(link, _) => {
                 self.outbox.close(link, CloseReason::Misbehaved("malformed message"));
             }
-            Input::Call(id, mut call) => {
-                self.pairing.handle_call(id, &mut call, &self.chain, clock.now);
-                self.handle_call(id, call);
-            }
+            Input::Call(id, call) => self.receive_call(id, call),
             Input::JobDone(JobOutcome::Chain(outcome)) => self.handle_chain_outcome(outcome),
             Input::JobDone(JobOutcome::Blocks(outcome)) => {
                 self.drive_blocks(|blocks, context| blocks.finish(outcome, context))
             }
             Input::JobDone(JobOutcome::Assembled(block)) => self.handle_assembled(block),
-            Input::JobDone(JobOutcome::Verified(outcome)) => {
-                self.intake.handle_verified(outcome, &mut self.pool);
-            }
+            Input::JobDone(JobOutcome::Verified(outcome)) => self.handle_verified(outcome),
             Input::JobDone(JobOutcome::Fork(outcome)) => {
                 self.forks.handle_read(outcome, &mut self.intake, &self.pool);
             }
@@ -170,7 +182,7 @@ impl Node {
             .min(self.poll_chain_timeout())
             .min(self.intake.poll_timeout())
             .min(self.poll_pool_timeout())
-            .min(self.saved.poll_timeout(self.is_ready()))
+            .min(self.saved.poll_timeout(self.is_ready(), self.chain.tip().height))
             .min(self.poll_courier_timeout())
     }
 
@@ -189,8 +201,44 @@ impl Node {
         self.handle_courier_timeout();
     }
 
-    fn handle_call(&mut self, id: CallId, call: Call) {
+    fn receive_call(&mut self, id: CallId, call: Call) {
+        if self.held_calls.is_empty() && !self.awaits_parent(&call) {
+            self.handle_call(id, call, None);
+        } else {
+            self.held_calls.push_back((id, call));
+        }
+    }
+
+    /// A parent that is still being verified may yet be refused for its fee, and paired with this call.
+    fn awaits_parent(&self, call: &Call) -> bool {
         match call {
+            Call::Stamped(_, call) => self.awaits_parent(call),
+            Call::Submit(submission) => self.saved.is_verifying_parent_of(&submission.txs),
+            Call::Test { txs, .. } => self.saved.is_verifying_parent_of(txs),
+            Call::Ladder(ladder) => self.saved.is_verifying_parent_of(&ladder.children),
+            _ => false,
+        }
+    }
+
+    pub(crate) fn release_held_calls(&mut self) {
+        let mut seen = 0;
+        while self.held_calls.front().is_some_and(|(_, call)| !self.awaits_parent(call)) {
+            self.settle();
+            for output in self.outputs.range_mut(seen..) {
+                if let Output::Reply(id, reply) = output {
+                    self.pairing.handle_reply(*id, reply, self.clock.now);
+                }
+            }
+            seen = self.outputs.len();
+            let (id, call) = self.held_calls.pop_front().expect("it has a front");
+            self.handle_call(id, call, None);
+        }
+    }
+
+    fn handle_call(&mut self, id: CallId, mut call: Call, stamp: Option<Stamp>) {
+        self.pairing.handle_call(id, &mut call, &self.chain, self.clock.now);
+        match call {
+            Call::Stamped(stamp, call) => self.handle_call(id, *call, Some(stamp)),
             Call::Block(call) => self.handle_block_call(id, call),
             Call::SetNetworkActive(is_active) => {
                 self.peers.set_active(&mut self.outbox, is_active);
@@ -198,11 +246,12 @@ impl Node {
                 self.reply(id, Reply::Done);
             }
             _ if !self.is_ready() => self.reply(id, Reply::NotReady),
-            Call::Submit(submission) => self.handle_request(id, Request::Submit(submission)),
-            Call::Ladder(ladder) => self.handle_request(id, Request::Ladder(ladder)),
-            Call::Abandon(txid) => self.handle_request(id, Request::Abandon(txid)),
-            Call::Test { txs, max_feerate } => self.handle_test(id, &txs, max_feerate),
-            Call::PackageStatus(txid) => self.handle_status(id, &txid),
+            Call::Submit(it) => self.handle_request(id, Request::Submit(it), stamp),
+            Call::Ladder(it) => self.handle_request(id, Request::Ladder(it), stamp),
+            Call::Abandon(txid) => self.handle_request(id, Request::Abandon(txid), stamp),
+            Call::Import(it) => self.handle_request(id, Request::Import(it), None),
+            Call::Test { txs, max_feerate } => self.handle_test(id, txs, max_feerate),
+            Call::PackageStatus(txid) => self.handle_status(id, txid),
         }
     }
 

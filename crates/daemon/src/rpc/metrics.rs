@@ -142,10 +142,14 @@ fn chain_and_saved(page: &mut Page, node: &Node) {
         ("unjudged", saved.unjudged),
         ("pooled", saved.pooled),
         ("waiting", saved.waiting),
-        ("spare", saved.spare),
         ("confirmed", saved.confirmed),
         ("conflicted", saved.conflicted),
+        ("abandoned", saved.abandoned),
     ]);
+    page.add("ferro_saved_open_bytes", "The disk that open records take, of saved.quota_bytes.",
+        saved.open_bytes as f64);
+    page.add("ferro_saved_missed_wakeups_total",
+        "Saved packages that only the background pass brought back.", saved.missed_wakeups as f64);
     let blocks_left = |deadline| f64::from(deadline) - f64::from(tip.height());
     page.add("ferro_saved_nearest_deadline_blocks",
         "Blocks left until the nearest deadline of an unconfirmed ladder; +Inf if there is none.",
@@ -165,6 +169,8 @@ fn courier(page: &mut Page, node: &Node) {
     page.add("ferro_courier_poorly_held_packages",
         "Of the 1,024 best open packages, those that under half of those builders hold.",
         node.courier().poorly_held(WATCHED_PACKAGES) as f64);
+    page.add("ferro_courier_island_payments_total",
+        "Payments sent by courier because gossip did not deliver them.", node.island_payments() as f64);
     page.add("ferro_courier_notices_total", "Receipts that a builder took back.",
         courier.notices as f64);
     page.add_by("ferro_door_offers_total", "Parcels that this builder judged.", "outcome", [

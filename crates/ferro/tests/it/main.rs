@@ -1,6 +1,7 @@
 //! The built program, tested from outside: real processes, sockets and disks.
 
 mod attacks;
+mod backups;
 mod clients;
 mod command_line;
 mod dashboard;
@@ -8,6 +9,7 @@ mod estimates;
 mod faults;
 mod free_relay;
 mod full_split;
+mod gateway;
 mod harness;
 mod hosts;
 mod http;

@@ -1,11 +1,11 @@
 //! Turns a run's events into its report.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use ferro_chain::{Tx, Txid};
 
 use super::arrivals::quorum;
-use super::chain::{BestChain, ChainLog};
+use super::chain::{BestChain, ChainLog, Confirmation};
 use super::event::{Answer, Event, Setup, Usage};
 use super::report::{
     Blocks, Condition, Costs, Delivery, Gates, PROMISED_S, Report, Row, Traffic, Violation,
@@ -150,6 +150,16 @@ impl Ledger {
         self.tally
     }
 
+    /// The height of the highest block so far.
+    pub fn height(&self) -> u32 {
+        self.height
+    }
+
+    /// Where each of `txids` confirmed, for those that did. They need not be of this run's traffic.
+    pub fn confirmations(&self, txids: &HashSet<Txid>) -> HashMap<Txid, Confirmation> {
+        self.chain.confirmations(txids)
+    }
+
     /// Whether some rescue is neither confirmed nor past its deadline, so that a verdict needs
     /// another block.
     pub fn awaits_blocks(&self) -> bool {
@@ -163,10 +173,20 @@ impl Ledger {
 
     /// Judges everything recorded so far. `polling_gap` is how finely arrivals were observed.
     pub fn report(&self, polling_gap: Percentiles) -> Report {
+        self.judge(polling_gap, false)
+    }
+
+    /// The same, for nodes that are flooded. A call that one of them never answered has cost time,
+    /// and is counted as unanswered, but it is no wrong answer.
+    pub fn report_under_attack(&self, polling_gap: Percentiles) -> Report {
+        self.judge(polling_gap, true)
+    }
+
+    fn judge(&self, polling_gap: Percentiles, may_be_silent: bool) -> Report {
         let mut violations = Violations::default();
         let is_running = |node| !self.stopped.contains(&node);
         let chain = self.chain.audit(is_running, self.setup.alone, &mut violations);
-        let mut traffic = self.traffic(&chain, &mut violations);
+        let mut traffic = self.traffic(&chain, may_be_silent, &mut violations);
         let mut delivery = self.delivery(&chain, &mut violations);
         let spreads = self.chain.spreads_us().map(|spread| seconds(spread.end() - spread.start()));
         let mut blocks = Blocks {
@@ -280,7 +300,12 @@ impl Ledger {
         gates
     }
 
-    fn traffic(&self, chain: &BestChain, violations: &mut Violations) -> Traffic {
+    fn traffic(
+        &self,
+        chain: &BestChain,
+        may_be_silent: bool,
+        violations: &mut Violations,
+    ) -> Traffic {
         let (mut refusals, mut unanswered, mut accepted_bytes) = (BTreeMap::new(), 0, 0);
         for record in self.records.values() {
             let Some((node, answer, _)) = &record.answer else {
@@ -293,7 +318,8 @@ impl Ledger {
                 Answer::None(_) => unanswered += 1,
                 Answer::Nonsense(_) => {}
             }
-            if !self.is_plausible(&record.submission, *node, answer, chain) {
+            let is_excused = may_be_silent && matches!(answer, Answer::None(_));
+            if !is_excused && !self.is_plausible(&record.submission, *node, answer, chain) {
                 let Submission { id, footing, .. } = record.submission;
                 let example = || format!("node {node}, submission {id} ({footing:?}): {answer:?}");
                 violations.add(Violation::WrongAnswer, example);

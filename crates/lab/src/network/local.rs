@@ -1,6 +1,7 @@
 //! The nodes of a network that run on this machine.
 
 use std::fs::{self, File};
+use std::net::IpAddr;
 use std::ops::Range;
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -87,6 +88,29 @@ impl LocalNetwork {
         }
         network.directory.write_listing(&network.nodes)?;
         Ok(network)
+    }
+
+    /// Adds relays until there are as many nodes as `options` say, and waits until each has `links`.
+    /// Settled nodes dial nobody new, so the newcomers have few links but those that they open.
+    /// A newcomer that listens at another address than the one that it dials from has no others.
+    pub fn grow(
+        &mut self,
+        program: &Path,
+        options: &Options,
+        listen_at: IpAddr,
+        links: usize,
+    ) -> Result<(), NetworkError> {
+        let newcomers = self.nodes.len()..options.nodes;
+        for (index, claim) in newcomers.clone().zip(ports::claim(newcomers.len())?) {
+            let mut placement = claim.placement;
+            placement.listen.set_ip(listen_at);
+            let (name, _) = self.directory.create_node(options, index, placement)?;
+            self.describe(program, &[name])?;
+            self.ports.push(claim);
+        }
+        self.spawn(newcomers.clone())?;
+        self.wait(newcomers, |_| links)?;
+        self.directory.write_listing(&self.nodes)
     }
 
     /// Waits until every node has a link and has caught up.

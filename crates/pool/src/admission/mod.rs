@@ -101,6 +101,21 @@ impl Pool {
         twin.is_some_and(|twin| resolver.may_swap(&twin) == Some(true))
     }
 
+    /// Whether a package would be accepted, and all of it would then be in the next block's template.
+    /// Its signatures are not checked.
+    pub fn would_make_next_block(&mut self, txs: &[Tx], chain: &dyn ChainView) -> bool {
+        let options = Options { skip_signatures: true, ..Options::default() };
+        let Ok(package) = Package::new(txs, &self.limits) else { return false };
+        let Ok(plan) = self.judge(&package, chain, options, self.present()) else { return false };
+        match plan.proposal {
+            Some(Proposal { mut stage, first_new, .. }) => {
+                stage.solve_all(&mut self.solver);
+                self.would_take_staged(&stage, first_new)
+            }
+            None => plan.resolved.pooled.iter().all(|twin| self.is_in_next_block(twin.slot)),
+        }
+    }
+
     pub(crate) fn admit(
         &mut self,
         txs: &[Tx],
@@ -129,27 +144,6 @@ impl Pool {
     }
 
     fn judge<'a>(
-        &mut self,
-        package: &Package<'a>,
-        chain: &dyn ChainView,
-        options: Options,
-        outlook: Outlook,
-    ) -> Result<Plan<'a>, Refusal> {
-        loop {
-            match self.judge_once(package, chain, options, outlook) {
-                // Local senders do not hand their checks to jobs yet.
-                Err(refusal)
-                    if !refusal.unverified.is_empty() && options.sender == Sender::Local =>
-                {
-                    let check = self.signature_check_for(&refusal, package.txs, chain);
-                    self.note_verified(&check.expect("its coins were just found").run());
-                }
-                verdict => return verdict,
-            }
-        }
-    }
-
-    fn judge_once<'a>(
         &mut self,
         package: &Package<'a>,
         chain: &dyn ChainView,

@@ -44,6 +44,11 @@ impl ChunkKey {
         Self { fee: feerate.fee, size: feerate.size, slot, rank }
     }
 
+    /// Where a chunk would go that is not pooled yet: behind all that pay as much.
+    pub fn of_newcomer(feerate: FeeRate) -> Self {
+        Self { fee: feerate.fee, size: feerate.size, slot: Slot::NONE, rank: u64::MAX }
+    }
+
     /// Ahead of every real chunk of this feerate, and behind all that pay more.
     pub fn first_of(feerate: FeeRate) -> Self {
         Self::new(feerate, Slot::NONE, 0, 0..0)
@@ -170,7 +175,8 @@ impl ChunkIndex {
         }
     }
 
-    fn end_of(&self, depth_vbytes: u64) -> (ChunkKey, u64) {
+    /// That chunk, or [`ChunkKey::LAST`], with the size of all that is ahead of it.
+    pub fn end_of(&self, depth_vbytes: u64) -> (ChunkKey, u64) {
         if self.vbytes <= depth_vbytes {
             return (ChunkKey::LAST, self.vbytes);
         }

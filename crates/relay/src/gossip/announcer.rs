@@ -5,10 +5,11 @@
 //!
 //! An attacker can feed a node junk that seems to pay well, that its neighbours refuse, and that is
 //! more than a link can carry. A neighbour cannot tell the junk from a rescue until it has downloaded
-//! it. So during a flood this node's own transactions are put first, though only for peers that it
-//! chose and for builders, since that shows which they are.
+//! it. So during a flood this node's own transactions are also offered at the head of the queue, though
+//! only to peers that it chose and for builders, since that shows which they are.
 
 use std::cmp::Reverse;
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use ferro_chain::{Tx, Txid};
@@ -29,7 +30,10 @@ use crate::budget::Budget;
 const OFFERS_PER_TICK: usize = 65_536;
 /// By this long after a block, nearly all neighbours have it too.
 const TIP_SPREADS: Duration = Duration::from_secs(2);
-/// What peers must bring to count as a flood, each second and at once. It is what the longest link
+/// How long a local transaction is remembered as ours, and how many are. It may take that long to
+/// reach the disk, and only then enters the pool.
+const OWN: (Duration, usize) = (Duration::from_secs(2), 1_024);
+/// What the pool must accept to count as a flood, each second and at once. It is what the longest link
 /// can carry, and more than the bursts of peak traffic.
 const FLOOD_BYTES: (u64, u64) = (5 << 20, 2 << 20);
 
@@ -48,6 +52,8 @@ pub(super) struct Announcer {
     told_floors: PerPeer<u64>,
     /// In debt during a flood, and until the neighbours have had time to work through it.
     calm: Budget,
+    /// What local wallets have just submitted, and when.
+    own: VecDeque<(Txid, Moment)>,
 }
 
 /// A listing of this tick, and who is to hear of it.
@@ -55,8 +61,6 @@ struct Announcement {
     listing: Listing,
     audience: SlotSet,
     again: bool,
-    /// No peer has brought or offered it.
-    is_own: bool,
 }
 
 impl Announcer {
@@ -67,6 +71,7 @@ impl Announcer {
             under_floors: Vec::new(),
             stranded: Vec::new(),
             reminders: Vec::new(),
+            own: VecDeque::new(),
             told_floors: PerPeer::default(),
             calm: Budget::new(FLOOD_BYTES.0, FLOOD_BYTES.1, now),
         }
@@ -117,6 +122,11 @@ impl Announcer {
         }
     }
 
+    pub(super) fn note_own(&mut self, txid: Txid, now: Moment) {
+        self.own.drain(..usize::from(self.own.len() == OWN.1));
+        self.own.push_back((txid, now));
+    }
+
     /// As [`reoffer`](Self::reoffer), once the neighbours have had time to reach our new tip.
     pub(super) fn remind(&mut self, keys: impl Iterator<Item = TxKey>) {
         self.reminders.extend(keys);
@@ -159,15 +169,12 @@ impl Announcer {
             let inventory = &mut common.inventory;
             announcements.extend(choose_audience(listing, to & interested, inventory, cx.pool));
         }
-        let brought = announcements.iter().filter(|it| !it.is_own);
-        self.calm
-            .spend(brought.map(|it| it.listing.bytes().max(REQUEST_BYTES)).sum(), cx.clock.now);
-        let is_flood = !self.calm.debt().is_zero();
+        let fresh = announcements.iter().filter(|it| !it.again);
+        self.calm.spend(fresh.map(|it| it.listing.bytes().max(REQUEST_BYTES)).sum(), cx.clock.now);
+        announcements.splice(..0, self.take_own(common, cx));
         for slot in everyone.iter() {
             self.tell_floor(slot, common, cx);
-            let own_first = is_flood && !common.neighbours[slot].is_stranger();
-            let send = |again| send(slot, (again, own_first), &announcements, common, cx);
-            let bytes = [false, true].map(send);
+            let bytes = [false, true].map(|again| send(slot, again, &announcements, common, cx));
             offered(slot, bytes[0] + bytes[1]);
         }
     }
@@ -193,6 +200,25 @@ impl Announcer {
         listings
     }
 
+    /// During a flood, puts our own transactions first.
+    fn take_own(&mut self, common: &Common, cx: &Context<'_>) -> Vec<Announcement> {
+        while self.own.pop_front_if(|(_, when)| cx.clock.now - *when > OWN.0).is_some() {}
+        let mut announcements = Vec::new();
+        if !self.calm.debt().is_zero() {
+            self.own.retain(|(txid, _)| {
+                let Some(key) = cx.pool.key_of(txid) else { return true };
+                announcements.extend(Listing::without_descendants(key, cx.pool).map(|listing| {
+                    let audience = common.neighbours.select(|it| {
+                        !it.is_stranger() && it.floor_sat_per_kvb <= listing.sat_per_kvb
+                    });
+                    Announcement { listing: listing.put_first(), audience, again: false }
+                }));
+                false
+            });
+        }
+        announcements
+    }
+
     /// Offers each stranded parent by itself, if it pays its way. Otherwise anyone who can spend from
     /// a payment could hide it behind one child after another.
     fn take_stranded(&mut self, common: &mut Common, pool: &Pool) -> Vec<Announcement> {
@@ -201,13 +227,10 @@ impl Announcer {
         let announce = |txid: Txid| {
             let listing = Listing::without_descendants(pool.key_of(&txid)?, pool)?;
             let recent = common.inventory.recent.find(listing.fingerprint)?;
-            let mut audience = std::mem::take(&mut recent.rides_to) & common.neighbours.slots();
-            for slot in audience.iter() {
-                if common.neighbours[slot].floor_sat_per_kvb > listing.sat_per_kvb {
-                    audience.remove(slot);
-                }
-            }
-            Some(Announcement { listing, audience, again: recent.again, is_own: false })
+            let interested =
+                common.neighbours.select(|it| it.floor_sat_per_kvb <= listing.sat_per_kvb);
+            let audience = std::mem::take(&mut recent.rides_to) & interested;
+            Some(Announcement { listing, audience, again: recent.again })
         };
         self.stranded.drain(..).filter_map(announce).collect()
     }
@@ -235,7 +258,6 @@ fn choose_audience(
     }
     let recent = inventory.recent.touch(listing.fingerprint);
     let (audience, again) = (interested.without(recent.known), recent.again);
-    let is_own = recent.known.is_empty() && !again;
     recent.known |= interested;
     let known = recent.known;
     for tx in pool.ancestors(listing.key).filter_map(|key| pool.tx(key)) {
@@ -248,23 +270,20 @@ fn choose_audience(
             ancestor.known |= known;
         }
     }
-    (!audience.is_empty()).then_some(Announcement { listing, audience, again, is_own })
+    (!audience.is_empty()).then_some(Announcement { listing, audience, again })
 }
 
 /// Returns the bytes that it offered.
 fn send(
     slot: Slot,
-    (again, own_first): (bool, bool),
+    again: bool,
     all: &[Announcement],
     common: &Common,
     cx: &mut Context<'_>,
 ) -> u64 {
     let salt = common.neighbours[slot].our_salt;
     let its = all.iter().filter(|each| each.again == again && each.audience.contains(slot));
-    let mut offers = its
-        .map(|each| if own_first && each.is_own { each.listing.put_first() } else { each.listing })
-        .map(|listing| listing.offer(salt))
-        .peekable();
+    let mut offers = its.map(|each| each.listing.offer(salt)).peekable();
     let mut bytes = 0;
     while offers.peek().is_some() {
         let offers: Vec<Offer> = offers.by_ref().take(MAX_ITEMS).collect();

@@ -3,6 +3,8 @@
 //! An attacker who knows a package can have it refused first, and then take the reason away. So a
 //! refusal is held against exact bytes, and only for as long as its reason can be seen to last.
 
+use std::time::Duration;
+
 use ferro_chain::hashing::KeyedHasher;
 use ferro_chain::{Tx, Txid};
 use ferro_pool::{Pool, Reason, Refusal};
@@ -10,6 +12,7 @@ use hashbrown::HashTable;
 
 use super::id::{Fingerprint, Salt, ShortId, prefix_of};
 use super::message::{MAX_HAVE, Scope};
+use crate::Moment;
 
 /// The refusals in one generation. This bounds memory under a flood.
 const GENERATION_ENTRIES: usize = 50_000;
@@ -20,6 +23,8 @@ const GENERATION_DIGESTS: usize = 500_000;
 const REFUSALS_PER_PREFIX: usize = 2;
 /// The conflicts of one refusal that are watched.
 const WATCHED_CONFLICTS: usize = 4;
+/// How long a refusal can last if its reason cannot be watched. A full pool can gain room unseen.
+const LONGEST_EPOCH: Duration = Duration::from_secs(8);
 
 /// Why one transaction is not worth fetching.
 pub(super) struct Refused {
@@ -39,11 +44,18 @@ pub(super) struct Refusals {
     digests: usize,
     /// Counts the events that may have made any refusal out of date.
     epoch: u32,
+    epoch_ends: Moment,
 }
 
 impl Refusals {
     pub(super) fn new(hasher: KeyedHasher) -> Self {
-        Self { hasher, generations: Default::default(), digests: 0, epoch: 0 }
+        Self {
+            hasher,
+            generations: Default::default(),
+            digests: 0,
+            epoch: 0,
+            epoch_ends: Moment::START,
+        }
     }
 
     /// Remembers a transaction that lost to something which is not known.
@@ -98,6 +110,13 @@ impl Refusals {
     /// Ends every refusal but those whose conflicts are all watched.
     pub(super) fn doubt_all(&mut self) {
         self.epoch = self.epoch.wrapping_add(1);
+    }
+
+    pub(super) fn doubt_if_due(&mut self, now: Moment) {
+        if now >= self.epoch_ends {
+            self.epoch_ends = now + LONGEST_EPOCH;
+            self.doubt_all();
+        }
     }
 
     /// Forgets the older generation.

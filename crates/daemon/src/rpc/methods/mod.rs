@@ -3,11 +3,13 @@
 mod building;
 mod chain;
 mod control;
+pub(super) mod copies;
 mod fees;
 mod lookup;
 mod network;
 mod pool;
 pub(super) mod saved;
+mod spends;
 mod submit;
 
 use super::table::Group;
@@ -15,6 +17,7 @@ use super::table::Group;
 pub(super) const GROUPS: &[Group] = &[
     Group { title: "Submitting", methods: submit::METHODS },
     Group { title: "Saved packages", methods: saved::METHODS },
+    Group { title: "Backups and copies", methods: copies::METHODS },
     Group { title: "The pool", methods: pool::METHODS },
     Group { title: "Fees", methods: fees::METHODS },
     Group { title: "Transactions and coins", methods: lookup::METHODS },

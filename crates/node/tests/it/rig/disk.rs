@@ -1,9 +1,10 @@
 //! The disk that holds a node's saved packages. It can be slow, fail, and lose power.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
-use ferro_node::{Input, StorageError, Write};
+use ferro_node::{Input, MemorySaved, StorageError, Write};
 use ferro_relay::Moment;
 
 /// What the disk does with a write.
@@ -24,7 +25,7 @@ pub struct SavedDisk {
     pub spared_writes: u32,
     /// How long a write takes.
     pub delay: Duration,
-    records: BTreeMap<u64, Vec<u8>>,
+    records: Arc<MemorySaved>,
     queue: VecDeque<(Moment, Write)>,
     /// A write that failed and could not be undone. The next sound write undoes it.
     in_doubt: Option<Write>,
@@ -53,7 +54,7 @@ impl SavedDisk {
         let result = match health {
             Health::Sound => {
                 self.in_doubt = None;
-                self.apply(write);
+                self.records.apply(write.changes);
                 Ok(())
             }
             Health::InDoubt if self.in_doubt.is_none() => {
@@ -71,21 +72,16 @@ impl SavedDisk {
         let queued = std::mem::take(&mut self.queue).into_iter().take(survivors);
         let in_doubt = self.in_doubt.take().filter(|_| queued.len() == 0);
         for write in in_doubt.into_iter().chain(queued.map(|(_, write)| write)) {
-            self.apply(write);
+            self.records.apply(write.changes);
         }
+    }
+
+    pub fn wipe(&mut self) {
+        self.records = Arc::default();
     }
 
     /// What a starting node is given.
-    pub fn contents(&self) -> Vec<(u64, Vec<u8>)> {
-        self.records.clone().into_iter().collect()
-    }
-
-    fn apply(&mut self, write: Write) {
-        for (key, value) in write.changes {
-            match value {
-                Some(bytes) => self.records.insert(key, bytes),
-                None => self.records.remove(&key),
-            };
-        }
+    pub fn reader(&self) -> Arc<MemorySaved> {
+        self.records.clone()
     }
 }

@@ -87,6 +87,8 @@ fn a_node_s_own_payment_overtakes_a_flood_of_richer_junk_that_its_neighbour_refu
         mesh.say(2, 0, GossipMessage::Push(smallvec![junk.build()]));
     }
     let own = payment(0, 1_000);
+    // The attacker knows it beforehand, and is the first to bring it.
+    mesh.say(2, 0, GossipMessage::Push(smallvec![own.clone()]));
     mesh.submit(0, &[&own]);
     mesh.run_ms(300);
     assert!(mesh.holds(1, &[&own]));

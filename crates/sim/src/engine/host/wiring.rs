@@ -9,9 +9,9 @@ use ferro_relay::wire::{Lane, MAX_MESSAGE_BYTES, Message, WireError};
 use ferro_relay::{Contact, LinkAction, LinkId, Moment, Purpose};
 
 use super::{Host, Surroundings};
-use crate::engine::Probe;
 use crate::engine::event::{End, Event, Frame};
 use crate::engine::links::Wire;
+use crate::engine::{CROWD_PORT, Probe};
 
 /// One-way trips of TCP's handshake. With those of `Connect` and `Accepted`, the dialler's first
 /// message arrives two and a half round trips after the dial, as on a real link.
@@ -26,7 +26,10 @@ const UNREAD_BYTES: u32 = 16 << 20;
 impl Host {
     pub(super) fn link_up(&mut self, link: LinkId, remote: End, world: &mut Surroundings<'_>) {
         self.links.wires.entry(link).or_default().remote = Some(remote);
-        let Contact { id: peer, address } = world.atlas.contacts[remote.host as usize];
+        let Contact { id: mut peer, address } = world.atlas.contacts[remote.host as usize];
+        if address.port() == CROWD_PORT {
+            peer.0[24..].copy_from_slice(&remote.link.0.to_le_bytes());
+        }
         self.feed(Input::LinkUp { link, peer, address }, world.atlas.costs.handshake, world);
     }
 
@@ -79,7 +82,7 @@ impl Host {
     }
 
     fn deliver(&mut self, link: LinkId, frame: Frame, world: &mut Surroundings<'_>) {
-        if self.swallows(link, &frame.content) {
+        if self.swallows(link, &frame.content, false) {
             return;
         }
         let costs = &world.atlas.costs;
@@ -148,7 +151,7 @@ impl Host {
         len: usize,
         world: &mut Surroundings<'_>,
     ) {
-        if self.swallows(link, &content) {
+        if self.swallows(link, &content, true) {
             return;
         }
         let (from, costs) = (self.end(link), &world.atlas.costs);
@@ -185,9 +188,24 @@ impl Host {
     ///
     /// A besieged host has one honest outbound gossip link at a time. The others act as peers that
     /// offer everything and hand over nothing. Links between two builders are left alone.
-    fn swallows(&mut self, link: LinkId, content: &Result<Message, WireError>) -> bool {
+    fn swallows(
+        &mut self,
+        link: LinkId,
+        content: &Result<Message, WireError>,
+        is_leaving: bool,
+    ) -> bool {
         let Some(siege) = &mut self.siege else { return false };
-        let is_honest_link_up = self.links.wires.contains_key(&siege.honest_link);
+        let is_package = matches!(
+            content,
+            Ok(Message::Gossip(GossipMessage::Deliver(_) | GossipMessage::Push(_)))
+        );
+        let Some(honest_link) = &mut siege.honest_link else {
+            let remote = self.links.wires.get(&link).and_then(|wire| wire.remote);
+            let is_builder = remote.is_some_and(|it| it.host < siege.builders);
+            return is_package && is_leaving
+                || is_builder && matches!(content, Ok(Message::Gossip(_)));
+        };
+        let is_honest_link_up = self.links.wires.contains_key(honest_link);
         let Some(wire) = self.links.wires.get_mut(&link).filter(|wire| wire.is_outbound) else {
             return false;
         };
@@ -196,16 +214,13 @@ impl Host {
             Ok(Message::Peer(PeerMessage::Hello(hello))) if hello.purpose == Purpose::Gossip => {
                 if self.index.max(remote) >= siege.builders {
                     if !is_honest_link_up {
-                        siege.honest_link = link;
+                        *honest_link = link;
                     }
-                    wire.is_hostile = link != siege.honest_link;
+                    wire.is_hostile = link != *honest_link;
                 }
                 false
             }
-            Ok(Message::Gossip(GossipMessage::Deliver(_) | GossipMessage::Push(_))) => {
-                wire.is_hostile
-            }
-            _ => false,
+            _ => is_package && wire.is_hostile,
         }
     }
 
