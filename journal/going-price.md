@@ -27,9 +27,10 @@ processes with pools of 75,000,000 vbytes (`cargo test --test it full_split -- -
 |---|---|---|
 | By courier | 1 | 1 |
 | The express path, through floors that refuse it | 1 | 1 |
-| Announcements alone, with relays dropping what blocks pass over | 2, by the falling floor | 3 |
+| Announcements alone, with relays dropping what blocks pass over | 3 | 3 |
 
 **Express is what saves the rescue.** Dropping needs two builders' blocks, so junk that is renewed is never old enough.
+The waiting package then gets through only by winning a race with the next flood, and the 3 above is no bound.
 **Dropping is what saves everyone else.** Pinned junk costs nothing and never expires, so without it one attack would
 end ordinary gossip for good. With dropping off as well, the rescue misses its deadline (`ferro scenarios split-pinned-gossip`).
 
