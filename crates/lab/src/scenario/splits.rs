@@ -36,7 +36,10 @@ pub(super) async fn cancelled(stage: &mut Stage) -> Result<(), StoryError> {
     let channel = stage.channel(3);
     loop {
         let (coins, spare) = (junk_coins(stage), stage.attacker_coin());
-        let rival = paying(TxBuilder::new([&coins[..], &[spare.clone()]].concat()), JUNK_RATE + 3);
+        let rival = paying(
+            TxBuilder::new([&coins[..], std::slice::from_ref(&spare)].concat()),
+            JUNK_RATE + 3,
+        );
         // It pays more in all and less for its size, so the rival cannot spread to the relays.
         let blocker = paying(padded(TxBuilder::new([spare]), JUNK_VBYTES), JUNK_RATE);
         stage.split(&rival, &[&[blocker], &junk(&coins[1..])[..]].concat()).await?;
