@@ -13,7 +13,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::engine::{CROWD_PORT, Costs, Host, Process, World};
+use crate::engine::{CROWD_PORT, Costs, Host, Process, Siege, World};
 use crate::{Plan, Planted, Scenario};
 
 const BOOTSTRAP_NODES: usize = 3;
@@ -23,6 +23,9 @@ const WALLET_NODES: usize = 400;
 const TARGETS: usize = 8;
 /// The links of a crowd to each target. Its one simulated network card could keep no more busy.
 const MAX_CROWD_LINKS: usize = 256;
+/// The links that a silent relay opens. It does harm only by offering a package first, and with the
+/// usual eight it is luck whether it ever does so to a builder.
+const SILENT_RELAY_OUTBOUND: usize = 24;
 const PORT: u16 = 18_644;
 /// Nodes join at this rate, as fast as three bootstrap nodes can shake hands with room to spare.
 const JOINS_PER_S: f64 = 2_000.0;
@@ -69,7 +72,7 @@ impl Network {
             stores: contacts.iter().map(|_| Arc::new(MemoryStore::sharing(&library))).collect(),
             params: ChainParams {
                 builders: ids.iter().map(|id| id.0).collect(),
-                block_vbytes: plan.block_vbytes,
+                block_vbytes: plan.block_vbytes(),
                 block_interval_s: plan.block_interval_s(),
             },
             shared: Arc::new(peers::Network { id: plan.seed, builders: ids, published }),
@@ -121,12 +124,9 @@ impl Network {
         if host.storage.lies {
             host.storage.saved = Default::default();
         }
-        if self.plan.scenario == Scenario::OneHonestPeer {
-            host.besiege(self.builders);
-        }
         let relay = index.checked_sub(self.builders);
         if self.plan.scenario == Scenario::Islands && relay.is_some_and(|it| it % 3 == 0) {
-            host.maroon(self.builders);
+            host.besiege(Siege::Marooned { builders: self.builders, companions: Vec::new() });
         }
         let disk = Disk {
             chain: self.stores[index].clone(),
@@ -183,7 +183,10 @@ impl Network {
     }
 
     fn start_attacker(&mut self, index: usize, kind: Kind, span: Duration) {
-        let (settings, honest) = (self.settings(index), &self.world.contacts()[..self.nodes]);
+        let (mut settings, honest) = (self.settings(index), &self.world.contacts()[..self.nodes]);
+        if kind == Kind::Withhold {
+            settings.peers.outbound = SILENT_RELAY_OUTBOUND;
+        }
         let mut witnesses = Vec::new();
         let targets = if kind.is_relay() {
             settings.peers.bootstrap.clone()
@@ -240,19 +243,12 @@ impl Network {
             courier: Default::default(),
         };
         let (first, stride) = self.wallet_spacing();
-        settings.pool.max_vbytes = plan.pool_vbytes * if index < self.builders { 4 } else { 1 };
+        settings.pool.max_vbytes =
+            if index < self.builders { plan.builder_pool_vbytes() } else { plan.pool_vbytes() };
         settings.courier.enabled = plan.courier;
         settings.courier.warm_from_start = index >= first && (index - first).is_multiple_of(stride);
-        match plan.plant {
-            Some(Planted::FreeReplacement) => settings.pool.incremental_sat_per_byte = 0,
-            Some(Planted::Patience) => {
-                (settings.gossip.move_on, settings.gossip.express) = (false, false)
-            }
-            Some(Planted::NoRestoration) => {
-                (settings.pool.defences.restoration, settings.saved.restore) = (false, false);
-                settings.courier.enabled = false;
-            }
-            Some(Planted::LyingDisk) | None => {}
+        if let Some(planted) = plan.plant {
+            planted.spoil(&mut settings);
         }
         settings
     }
