@@ -1,5 +1,7 @@
 //! Every scenario, small; that a seed replays; and that the checks catch planted faults.
 
+mod planted;
+
 use clap::{Parser, ValueEnum};
 use ferro_lab::attack::{Aim, Kind};
 use ferro_sim::{Plan, Scenario, Summary};
@@ -17,32 +19,32 @@ fn sim(arguments: &str) -> Summary {
     ferro_sim::run(&plan, |_| ())
 }
 
+fn name_of(value: &impl ValueEnum) -> String {
+    value.to_possible_value().expect("no value is hidden").get_name().to_owned()
+}
+
 fn assert_passes(arguments: &str) -> Summary {
     let summary = sim(arguments);
     assert!(summary.passed(), "ferro sim {arguments}\n{summary}");
     summary
 }
 
-fn assert_reports(arguments: &str, fault: &str) {
-    let summary = sim(arguments);
-    let is_reported = summary.examples.iter().any(|example| example.contains(fault));
-    assert!(is_reported, "ferro sim {arguments}\n{summary}");
-}
-
 #[test]
 fn every_scenario_keeps_the_promises_with_and_without_the_courier() {
-    let tested_apart = [Scenario::Faults, Scenario::Hostile, Scenario::SplitPools];
-    let scenarios = Scenario::value_variants().iter().filter(|it| !tested_apart.contains(it));
-    let names: Vec<_> = scenarios.filter_map(Scenario::to_possible_value).collect();
-    let runs =
-        names.par_iter().flat_map(|name| [(name.get_name(), "on"), (name.get_name(), "off")]);
-    runs.filter(|run| *run != ("islands", "off")).for_each(|(name, courier)| {
-        let size = "--nodes 24 --seconds 14 --tx-per-s 40";
-        assert!(assert_passes(&format!("{name} {size} --courier {courier}")).eligible > 200);
+    use Scenario::{Faults, Islands, SharedIsland, SplitPools};
+    let scenarios = Scenario::value_variants().iter().filter(|it| **it != Faults);
+    let runs: Vec<_> = scenarios.flat_map(|it| [(*it, "on"), (*it, "off")]).collect();
+    // Nothing leaves an island without a courier. `planted` checks that those runs fail.
+    let runs = runs.into_par_iter().filter(|run| !matches!(run, (Islands | SharedIsland, "off")));
+    runs.for_each(|(scenario, courier)| {
+        let (name, size) = (name_of(&scenario), "--nodes 24 --seconds 14 --tx-per-s 40");
+        // The junk must be able to fill a pool in so short a run.
+        let pool = if scenario == SplitPools { " --pool-vbytes 2000000" } else { "" };
+        let summary = assert_passes(&format!("{name} {size}{pool} --courier {courier}"));
+        assert!(summary.eligible > 200);
     });
 }
 
-/// The node is not expected to withstand these yet: `hostile` and `split-pools` are known failures.
 #[test]
 fn the_attacks_that_need_no_socket_all_strike() {
     let size = "--nodes 8 --builders 2 --seconds 8 --block-interval 3 --tx-per-s 10";
@@ -53,11 +55,6 @@ fn the_attacks_that_need_no_socket_all_strike() {
         let scenario = usize::from(kind.aim() == Aim::Everyone);
         assert!(counts[scenario].of(kind.evidence()) > 0, "{kind:?}: {:?}", counts[scenario]);
     }
-}
-
-#[test]
-fn nothing_leaves_an_island_without_the_courier() {
-    assert!(sim("islands --nodes 24 --seconds 4 --tx-per-s 40 --courier off").late > 10);
 }
 
 #[test]
@@ -92,39 +89,4 @@ fn a_seed_replays_on_any_number_of_threads() {
     let first = digest(1, 1);
     assert_eq!(digest(3, 1), first);
     assert_ne!(digest(3, 2), first);
-}
-
-#[test]
-fn a_replacement_that_does_not_pay_is_caught() {
-    assert_reports(
-        "bumps --nodes 12 --seconds 2 --tx-per-s 10 --plant free-replacement",
-        "promise 2",
-    );
-}
-
-#[test]
-fn a_disk_that_keeps_nothing_is_caught() {
-    let is_caught = |seed| {
-        let summary = sim(&format!("faults --nodes 6 --seed {seed} --plant lying-disk"));
-        summary.examples.iter().any(|example| example.contains("promise 4"))
-    };
-    assert!((1..=12).any(is_caught));
-}
-
-#[test]
-fn waiting_on_a_withholder_makes_packages_late() {
-    // Whether a builder depends on a silent peer goes by the graph, so several graphs are tried.
-    let late_when_planted = |seed| {
-        let size = "--nodes 24 --seconds 5 --tx-per-s 20";
-        let arguments = format!("withhold {size} --courier off --seed {seed}");
-        assert_passes(&arguments);
-        sim(&format!("{arguments} --plant patience")).late
-    };
-    assert!((1..=4).map(late_when_planted).sum::<usize>() > 0);
-}
-
-#[test]
-fn a_cycled_rescue_that_does_not_come_back_is_late() {
-    let arguments = "pins --nodes 12 --seconds 10 --tx-per-s 10 --plant no-restoration";
-    assert!(sim(arguments).late > 0);
 }

@@ -1,0 +1,101 @@
+//! Links that an attacker holds, although an honest node is at each end.
+
+use ferro_relay::gossip::GossipMessage;
+use ferro_relay::peers::PeerMessage;
+use ferro_relay::wire::{Message, WireError};
+use ferro_relay::{LinkId, Purpose};
+
+use super::Host;
+use crate::engine::event::Event;
+use crate::engine::links::Wire;
+
+/// Which of a host's links are hostile. Such a link greets, offers and asks like any other, and
+/// swallows the transactions themselves. A hostile courier link swallows everything but greetings
+/// and pings.
+#[derive(Clone, Debug)]
+pub enum Siege {
+    /// All that it opens are hostile in both directions, but one gossip link.
+    OneHonest {
+        /// Where that link leads. If the host gives it up, the next that it opens is the honest one.
+        peer: usize,
+        /// The hosts under this number get its couriers unharmed, and each other's gossip.
+        spared_builders: usize,
+    },
+    /// Its gossip links swallow what it sends, and those with builders carry no gossip at all.
+    Marooned {
+        /// The hosts under this number are builders.
+        builders: usize,
+        /// Its links with these hosts are honest.
+        companions: Vec<usize>,
+    },
+}
+
+/// Which way a message is going, as the besieged host sees it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Way {
+    In,
+    Out,
+}
+
+impl Host {
+    /// From now on, some of its links are hostile.
+    pub fn besiege(&mut self, siege: Siege) {
+        if let Siege::Marooned { builders, .. } = siege {
+            let is_to_builder = |wire: &Wire| {
+                wire.is_gossip && wire.remote.is_some_and(|end| (end.host as usize) < builders)
+            };
+            let wires = self.links.wires.iter().filter(|(_, wire)| is_to_builder(wire));
+            for link in wires.map(|(link, _)| *link).collect::<Vec<_>>() {
+                self.schedule(self.now, Event::Reset { to: self.end(link) });
+            }
+        }
+        self.siege = Some(siege);
+    }
+
+    /// The hosts to which it has opened gossip links.
+    pub fn dialled(&self) -> impl Iterator<Item = usize> {
+        self.links.wires.values().filter_map(Wire::dialled)
+    }
+
+    /// Whether a link is hostile and swallows this message.
+    pub(super) fn swallows(
+        &mut self,
+        link: LinkId,
+        way: Way,
+        content: &Result<Message, WireError>,
+    ) -> bool {
+        let Ok(message) = content else { return false };
+        if let (Way::Out, Message::Peer(PeerMessage::Hello(hello))) = (way, message) {
+            self.note_greeting(link, hello.purpose);
+        }
+        let Some(siege) = &self.siege else { return false };
+        let Some(wire) = self.links.wires.get(&link) else { return false };
+        let Some(remote) = wire.remote.map(|end| end.host as usize) else { return false };
+        let is_package =
+            matches!(message, Message::Gossip(GossipMessage::Deliver(_) | GossipMessage::Push(_)));
+        match siege {
+            Siege::OneHonest { peer, spared_builders } => {
+                let is_spared = remote < *spared_builders
+                    && (!wire.is_gossip || self.index() < *spared_builders);
+                let is_hostile = wire.is_outbound && wire.dialled() != Some(*peer) && !is_spared;
+                is_hostile && (is_package || matches!(message, Message::Courier(_)))
+            }
+            Siege::Marooned { builders, companions } => {
+                is_package && way == Way::Out && !companions.contains(&remote)
+                    || remote < *builders && matches!(message, Message::Gossip(_))
+            }
+        }
+    }
+
+    fn note_greeting(&mut self, link: LinkId, purpose: Purpose) {
+        let has_lost_honest_link = matches!(self.siege,
+            Some(Siege::OneHonest { peer, .. }) if self.dialled().all(|other| other != peer));
+        let Some(wire) = self.links.wires.get_mut(&link) else { return };
+        wire.is_gossip = purpose == Purpose::Gossip;
+        if let Some(Siege::OneHonest { peer, .. }) = &mut self.siege
+            && let Some(newest) = wire.dialled().filter(|_| has_lost_honest_link)
+        {
+            *peer = newest;
+        }
+    }
+}
