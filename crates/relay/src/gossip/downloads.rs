@@ -163,7 +163,10 @@ impl Downloads {
             let answered = answered.ok_or("a delivery that was not asked for")?;
             let Want { offer, question, .. } = answered.want;
             common.stats.bodies += package.len() as u64;
-            let target = package.iter().find(|tx| salt.short_id(tx) == offer.id).cloned();
+            // A peer may take a request for relatives to mean only those. Its orphan then follows them.
+            let relative = package.last().filter(|_| question != Question::Fetch);
+            let target =
+                package.iter().find(|tx| salt.short_id(tx) == offer.id).or(relative).cloned();
             let result = match (question, target) {
                 (Question::Compare(..), _) if package.is_empty() => (Outcome::Neutral, None),
                 (Question::Compare(scope, _), _) => {
@@ -213,16 +216,17 @@ impl Downloads {
         common: &mut Common,
         cx: &mut Context<'_>,
     ) {
-        let (now, prefix) = (cx.clock.now, prefix_of(verdict.target.txid()));
+        let now = cx.clock.now;
         let Origin::Gossip(link) = verdict.origin else { return };
         let pending = verdict.token.map(|token| self.take_pending(token));
+        let want = pending.as_ref().map(|pending| pending.request.want());
+        let prefix = want.map_or_else(|| prefix_of(verdict.target.txid()), |it| it.offer.id.prefix);
         let Some(slot) = common.neighbours.slot_of(link) else {
             if let Some(Pending { slot, request: Request::Answered(_) }) = pending {
                 self.tracker.hold(slot, prefix, Moment::START);
             }
             return;
         };
-        let want = pending.as_ref().map(|pending| pending.request.want());
         let result = match (&verdict.outcome, want) {
             (intake::Outcome::Accepted(accepted), _) => {
                 self.note_accepted(slot, &verdict, accepted, want, common);

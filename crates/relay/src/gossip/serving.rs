@@ -216,10 +216,11 @@ impl Serving {
             answer.into_iter().for_each(|answer| common.send(slot, answer, cx.outbox));
         }
         client.allowance.spend(cost, now);
-        common.stats.pauses += u64::from(client.queued_ids > 0 && client.allowance.left(now) == 0);
         self.strangers.spend(if client.is_stranger { cost } else { 0 }, now);
         if client.queued_ids > 0 {
             self.line.push_back(slot);
+            common.stats.pauses +=
+                u64::from(!self.clients[slot].has_credit() && !self.is_allowed(slot, now));
         }
     }
 

@@ -25,7 +25,7 @@ pub struct GossipStats {
     pub gone: u64,
     /// Requests that were not answered in time.
     pub timeouts: u64,
-    /// Times that a peer over one of its own allowances was not read, or not served, for a while.
+    /// Times that a peer over an allowance was not read, or not served, for a while.
     pub pauses: u64,
 }
 
