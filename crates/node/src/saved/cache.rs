@@ -55,6 +55,8 @@ pub(super) struct Cache {
 struct Held {
     shown: Shown,
     parcel: Option<ParcelId>,
+    /// Its share of `waiting_bytes`, which is 0 while it is pooled.
+    bytes: u32,
 }
 
 /// A record, and what the network is shown of it.
@@ -91,14 +93,14 @@ impl Cache {
     /// If it `is_news`, the builders are sent it without being asked first.
     pub(super) fn hold(&mut self, rank: Rank, shown: Shown, is_pooled: bool, is_news: bool) {
         let old = self.take(rank);
-        let bytes = size_bytes(&shown.record);
+        let bytes = if is_pooled { 0 } else { size_bytes(&shown.record) };
         let is_outranked = self.waiting_bytes + bytes > WAITING_BYTES
             && self.waiting.last().is_some_and(|worst| *worst < rank);
         if old.is_none() && !is_pooled && !is_news && is_outranked {
             return;
         }
         let parcel = self.hand_over(old, &shown, is_news);
-        self.held.insert(rank.1, Held { shown, parcel });
+        self.held.insert(rank.1, Held { shown, parcel, bytes: bytes as u32 });
         if is_pooled {
             self.pooled.insert(rank);
             return;
@@ -119,12 +121,10 @@ impl Cache {
         self.effects.extend(parcel.map(Effect::Forget));
     }
 
-    /// Takes the new contents of a record, if it is here.
-    pub(super) fn replace(&mut self, rank: Rank, record: &Arc<Record>) {
-        let Some(held) = self.held.get_mut(&rank.1) else { return };
-        let old = std::mem::replace(&mut held.shown.record, record.clone());
-        if self.waiting.contains(&rank) {
-            self.waiting_bytes = self.waiting_bytes + size_bytes(record) - size_bytes(&old);
+    /// Takes the new contents of a record, if it is here. Its next look counts their size.
+    pub(super) fn replace(&mut self, slot: Slot, record: &Arc<Record>) {
+        if let Some(held) = self.held.get_mut(&slot) {
+            held.shown.record = record.clone();
         }
     }
 
@@ -147,9 +147,9 @@ impl Cache {
 
     fn take(&mut self, rank: Rank) -> Option<Held> {
         let held = self.held.remove(&rank.1)?;
-        if !self.pooled.remove(&rank) && self.waiting.remove(&rank) {
-            self.waiting_bytes -= size_bytes(&held.shown.record);
-        }
+        let order = if held.bytes == 0 { &mut self.pooled } else { &mut self.waiting };
+        order.remove(&rank);
+        self.waiting_bytes -= held.bytes as usize;
         Some(held)
     }
 

@@ -38,7 +38,7 @@ pub(super) struct RungOutlook {
 
 impl Outlook {
     pub(super) fn of(record: &Record, pool: &Pool, chain: &dyn ChainView) -> Self {
-        let rung = |rung| RungOutlook::of(&record.txids(rung), record, pool, chain);
+        let rung = |rung| RungOutlook::of(record.txids(rung), record, pool, chain);
         Self { rungs: (0..record.rung_count()).map(rung).collect() }
     }
 
@@ -58,9 +58,14 @@ impl Outlook {
 
 impl RungOutlook {
     /// The outlook of the transactions of `record` that have these txids.
-    pub(super) fn of(txids: &[Txid], record: &Record, pool: &Pool, chain: &dyn ChainView) -> Self {
+    pub(super) fn of(
+        txids: impl IntoIterator<Item = Txid>,
+        record: &Record,
+        pool: &Pool,
+        chain: &dyn ChainView,
+    ) -> Self {
         let mut outlook = Self::default();
-        let mut family = SmallVec::<[Txid; 4]>::from_slice(txids);
+        let mut family = SmallVec::<[Txid; 4]>::from_iter(txids);
         let (mut next, mut last_height, mut is_confirmed) = (0, 0, true);
         while let Some(txid) = family.get(next).copied() {
             next += 1;

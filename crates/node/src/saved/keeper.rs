@@ -244,7 +244,10 @@ impl Keeper {
 
     pub(super) fn emit(&mut self, slot: Slot, record: &Record, kind: EventKind) {
         if self.records.catalog[slot].is_wanted() {
-            self.events.push(slot, Event { txids: record.txids(self.ladders.shown(slot)), kind });
+            self.events.push(
+                slot,
+                Event { txids: record.txids(self.ladders.shown(slot)).collect(), kind },
+            );
         }
     }
 

@@ -1,7 +1,5 @@
 //! One saved package, ladder or abandonment.
 
-use std::sync::Arc;
-
 use ferro_chain::hashing::sha256;
 use ferro_chain::{ChainView, OutPoint, Tx, Txid};
 use ferro_pool::blockers::Subject;
@@ -143,8 +141,8 @@ impl Record {
     }
 
     /// Their txids. For an abandonment, the txid that it names.
-    pub(super) fn txids(&self, rung: usize) -> Arc<[Txid]> {
-        self.package(rung).map(Tx::txid).chain(self.abandoned_txid()).collect()
+    pub(super) fn txids(&self, rung: usize) -> impl Iterator<Item = Txid> {
+        self.package(rung).map(Tx::txid).chain(self.abandoned_txid())
     }
 
     /// The txids by which a client can name it: those of every rung.

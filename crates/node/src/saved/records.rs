@@ -79,7 +79,7 @@ impl Records {
         self.store.put_later(self.catalog[slot].serial.body_key(), bytes);
         let record = Arc::new(body.record);
         self.catalog.reindex(slot, Some(&old), &record);
-        self.cache.replace(self.catalog.rank(slot), &record);
+        self.cache.replace(slot, &record);
         Ok(record)
     }
 
@@ -88,7 +88,7 @@ impl Records {
         let old = self.get(slot).ok();
         self.catalog[slot].keys().for_each(|key| self.store.delete_later(key));
         self.catalog.reindex(slot, old.as_deref(), record);
-        self.cache.replace(self.catalog.rank(slot), record);
+        self.cache.replace(slot, record);
         self.catalog.update(slot, |entry| {
             let Entry { priority, state, told, is_under_floor, .. } = *entry;
             *entry = Entry { priority, state, told, is_under_floor, ..repeat };

@@ -110,7 +110,7 @@ pub(super) fn status(
     }
     let status = PackageStatus {
         state: PackageState::of(state),
-        txids: record.txids(keeper.ladders.shown(slot)),
+        txids: record.txids(keeper.ladders.shown(slot)).collect(),
         stamp: record.stamp,
         confirmations: match state {
             State::Confirmed { height } => cx.tip_height() - height + 1,
@@ -150,10 +150,10 @@ pub(super) fn kept_out(
         let may_be = entry.is_under_floor || entry.state == State::Unjudged;
         if entry.is_open() && may_be && !pool.contains(&txid) {
             let record = keeper.records.get(slot)?;
-            let shown = record.txids(keeper.ladders.shown(slot));
+            let mut shown = record.txids(keeper.ladders.shown(slot));
             let is_shown =
-                shown.contains(&txid) || record.ancestors.iter().any(|it| it.txid() == txid);
-            let outlook = RungOutlook::of(&[txid], &record, pool, chain);
+                shown.any(|it| it == txid) || record.ancestors.iter().any(|it| it.txid() == txid);
+            let outlook = RungOutlook::of([txid], &record, pool, chain);
             if is_shown && outlook.is_open() {
                 return Ok(outlook.unconfirmed);
             }

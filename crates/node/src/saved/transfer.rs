@@ -25,7 +25,7 @@ pub struct Import {
 
 impl Export {
     pub(super) fn new(Body { record, confirmed_ancestors, .. }: Body, note: Note) -> Self {
-        let txids = record.txids(note.progress.shown.into()).to_vec();
+        let txids = record.txids(note.progress.shown.into()).collect();
         let rungs = record.rungs().iter().map(|rung| &rung.child).map(Tx::txid).collect();
         let (body, mut bytes) = (Body::new(record, confirmed_ancestors).encode(), Vec::new());
         bytes.varint(body.len() as u64).bytes(&body).bytes(&note.encode());

@@ -34,6 +34,7 @@ pub(super) fn pool_changed(keeper: &mut Keeper, change: &Change, pool: &Pool, no
             if catalog.stats().waiting > 0 || keeper.ladders.nearest_deadline().is_some() {
                 let mut found = Slots::new();
                 pool.subjects_of(change, |it| found.extend(catalog.find(it).map(|it| it.0)));
+                found.dedup();
                 found.iter().for_each(|slot| note_rival(keeper, *slot, tx));
                 woken.extend(found);
             }

@@ -175,7 +175,7 @@ impl Draft {
         let mut holders = keeper.records.named(txid, |_| true);
         if let Some((_, holder)) = holders.next().transpose()? {
             record.ancestors =
-                RungOutlook::of(&[txid], &holder, cx.pool, cx.chain).unconfirmed.into();
+                RungOutlook::of([txid], &holder, cx.pool, cx.chain).unconfirmed.into();
         }
         let relations = relate(&mut record, stamping, keeper, cx)?;
         let body = Body::new(record, EncodedTxs::default());
