@@ -46,9 +46,10 @@ impl FeeJudge<'_> {
         if feerate.cmp_rate(self.limits.min_relay_feerate()).is_lt() {
             return underpaid(Reason::MinRelayFee);
         }
-        if feerate.cmp_rate(self.outlook.floor).is_lt()
-            || new_fee_sat(proposal) < proposal.price_of_return_sat
-        {
+        if feerate.cmp_rate(self.outlook.floor).is_lt() {
+            return underpaid(Reason::MempoolMinFee);
+        }
+        if new_fee_sat(proposal) < proposal.price_of_return_sat {
             return underpaid(Reason::MempoolMinFee);
         }
         if !proposal.is_replacement() {

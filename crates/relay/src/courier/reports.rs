@@ -119,3 +119,60 @@ impl Reporter {
         self.rest = links.next().map(Bound::Included);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use ferro_chain::wallet::{TxBuilder, Utxo};
+    use ferro_chain::{AcceptAllVerifier, MemoryView};
+    use ferro_pool::{Limits, Options};
+
+    use super::*;
+    use crate::LinkAction;
+    use crate::wire::Message;
+
+    /// Runs the reporter until it rests, and returns each report with its link and its time.
+    fn run(
+        reporter: &mut Reporter,
+        pool: &Pool,
+        now: &mut Moment,
+    ) -> Vec<(LinkId, Report, Moment)> {
+        let (mut outbox, mut sent) = (Outbox::default(), Vec::new());
+        while reporter.poll_timeout(pool) != Moment::NEVER {
+            *now = reporter.poll_timeout(pool).max(*now);
+            reporter.handle_timeout(pool, &mut outbox, *now);
+            while let Some(action) = outbox.poll() {
+                let LinkAction::Send { link, message } = action else { panic!("{action:?}") };
+                let mut bytes = Vec::new();
+                message.encode(&mut bytes);
+                let Ok(Message::Courier(CourierMessage::Prices(report))) = Message::decode(&bytes)
+                else {
+                    panic!("{message:?}")
+                };
+                sent.push((link, report, *now));
+            }
+        }
+        sent
+    }
+
+    #[test]
+    fn every_subscriber_hears_of_each_change_and_each_block_at_a_bounded_pace() {
+        let limits = Limits { block_vbytes: 1_000, ..Limits::default() };
+        let mut pool = Pool::new(limits, Arc::new(AcceptAllVerifier), 1);
+        let (mut reporter, mut now) = (Reporter::default(), Moment::START);
+        let links: Vec<_> = (0..4_100).map(LinkId).collect();
+        links.iter().for_each(|&link| reporter.subscribe(link, None, &mut Outbox::default()));
+        run(&mut reporter, &pool, &mut now);
+
+        let tx = TxBuilder::new([Utxo::genesis(0)]).pad(3_000).fee_sat(30_000).build();
+        pool.submit(&[tx], &MemoryView::new(), Options::default()).unwrap();
+        for _ in 0..2 {
+            let sent = run(&mut reporter, &pool, &mut now);
+            assert!(sent.iter().map(|it| it.0).eq(links.iter().copied()));
+            assert!(sent.iter().all(|it| it.1 == Report::of(&pool)));
+            assert_eq!(sent[4_099].2 - sent[0].2, Duration::from_secs(2));
+            reporter.handle_block();
+        }
+    }
+}
