@@ -5,7 +5,7 @@
 //! 1. *Fetch* brings the transaction with the ancestors that the peer thinks we lack.
 //! 2. If the same transaction was refused in some package, *compare* asks whether the peer has any
 //!    relative or witness that was not in that package. Usually it has none, and that is the end.
-//! 3. *Whole* brings the transaction with all its relatives.
+//! 3. *Whole* brings the transaction with all its ancestors, and the other relatives that we lack.
 //!
 //! What one peer sent is never judged together with what another sent, so a spoiled copy can cost an
 //! honest offer one more round trip, and nothing else.
@@ -109,7 +109,7 @@ impl Needs for Lookup<'_> {
             (Question::Fetch, None) => Some(Question::Fetch),
             (Question::Fetch, Some(_)) if want.source == Source::Again => Some(Question::Fetch),
             (_, Some(relatives)) => {
-                relatives.as_ref().map(|(scope, have)| Question::Compare(*scope, have.len() as u8))
+                relatives.as_ref().map(|it| Question::Compare(it.scope, it.digests.len() as u8))
             }
         }
     }
@@ -309,8 +309,11 @@ impl Downloads {
                         let refused =
                             common.inventory.find_refused((id, common.neighbours[slot].salt()));
                         let known = refused.and_then(|refused| refused.relatives.as_ref());
-                        let known = known.filter(|_| want.question != Question::Whole(scope));
-                        let have = known.map_or_else(Vec::new, |(_, digests)| digests.to_vec());
+                        let have = known.map_or(&[][..], |known| match want.question {
+                            Question::Whole(_) => known.bystanders(),
+                            _ => &known.digests,
+                        });
+                        let have = have.to_vec();
                         GossipMessage::Complete { id, scope, have }
                     }
                 };

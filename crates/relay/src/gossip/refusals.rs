@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ferro_chain::hashing::KeyedHasher;
 use ferro_chain::{Tx, Txid};
-use ferro_pool::{Pool, Reason, Refusal};
+use ferro_pool::{Pool, Reason, Refusal, TxKey};
 use hashbrown::HashTable;
 
 use super::id::{Fingerprint, Salt, ShortId, prefix_of};
@@ -33,8 +33,18 @@ pub(super) struct Refused {
     /// The prefixes of the pooled transactions in its way, or of the first few.
     conflicts: [u32; WATCHED_CONFLICTS],
     conflict_count: u8,
-    /// If relatives could change the verdict: which, and the digests of those that did not.
-    pub(super) relatives: Option<(Scope, Box<[u64]>)>,
+    /// Present if relatives could change the verdict.
+    pub(super) relatives: Option<Relatives>,
+}
+
+/// What a refused transaction was judged with. They are named by witness, so a peer with a lighter
+/// or sounder twin says so, and nobody can spoil a package by delivering it badly first.
+pub(super) struct Relatives {
+    /// Which others could change the verdict.
+    pub(super) scope: Scope,
+    /// Its package and its pooled ancestors, and then the bystanders.
+    pub(super) digests: Box<[u64]>,
+    first_bystander: u8,
 }
 
 pub(super) struct Refusals {
@@ -81,7 +91,7 @@ impl Refusals {
         if is_too_large || !txs.iter().all(is_needed) {
             return false;
         }
-        let relatives = lacks.map(|scope| (scope, digests_at_hand(txs, pool)));
+        let relatives = lacks.map(|scope| Relatives::at_hand(scope, txs, pool));
         let is_outbid =
             matches!(refusal.reason, Reason::InsufficientFee | Reason::ReplacementFailed);
         let conflicts = if is_outbid { &refusal.conflicts[..] } else { &[] };
@@ -134,12 +144,12 @@ impl Refusals {
         &mut self,
         fingerprint: Fingerprint,
         conflicts: &[Txid],
-        relatives: Option<(Scope, Box<[u64]>)>,
+        relatives: Option<Relatives>,
     ) -> bool {
         if self.generations[0].len() >= GENERATION_ENTRIES || self.digests >= GENERATION_DIGESTS {
             self.age();
         }
-        self.digests += relatives.as_ref().map_or(0, |(_, digests)| digests.len());
+        self.digests += relatives.as_ref().map_or(0, |it| it.digests.len());
         let refused = Refused {
             fingerprint,
             epoch: self.epoch,
@@ -161,17 +171,62 @@ impl Refusals {
     }
 }
 
-/// A package and the clusters that it spends from. They are named by witness, so a peer with a
-/// lighter or sounder twin says so, and nobody can spoil a package by delivering it badly first.
-fn digests_at_hand(txs: &[Tx], pool: &Pool) -> Box<[u64]> {
-    let mut digests: Vec<u64> = txs.iter().map(|tx| Fingerprint::of(tx).digest).collect();
-    let digest_of = |key| pool.tx(key).map(|tx| Fingerprint::of(tx).digest);
-    let spent = txs.iter().flat_map(Tx::outpoints).take(MAX_HAVE);
-    for parent in spent.filter_map(|outpoint| pool.key_of(&outpoint.txid)) {
-        if digests.len() < MAX_HAVE && digest_of(parent).is_some_and(|it| !digests.contains(&it)) {
-            digests.extend(pool.cluster_of(parent).filter_map(digest_of));
+impl Relatives {
+    /// A package and the clusters that it spends from.
+    fn at_hand(scope: Scope, txs: &[Tx], pool: &Pool) -> Self {
+        let spent = txs.iter().flat_map(Tx::outpoints).take(MAX_HAVE);
+        let parents: Vec<TxKey> = spent.filter_map(|it| pool.key_of(&it.txid)).collect();
+        let mut keys: Vec<TxKey> = Vec::new();
+        for &parent in &parents {
+            if keys.len() < MAX_HAVE && !keys.contains(&parent) {
+                keys.extend(pool.cluster_of(parent));
+            }
+        }
+        keys.truncate(MAX_HAVE);
+        let is_ancestor =
+            |key: &TxKey| pool.descendants(*key).chain([*key]).any(|it| parents.contains(&it));
+        let (ancestors, bystanders): (Vec<_>, Vec<_>) = keys.into_iter().partition(is_ancestor);
+        let first_bystander = (txs.len() + ancestors.len()).min(MAX_HAVE) as u8;
+        let pooled = ancestors.into_iter().chain(bystanders).filter_map(|key| pool.tx(key));
+        let digests = txs.iter().chain(pooled).map(|tx| Fingerprint::of(tx).digest);
+        Self { scope, digests: digests.take(MAX_HAVE).collect(), first_bystander }
+    }
+
+    /// The pooled members of those clusters that the package does not descend from. Nobody need
+    /// send them: without this, each small replacement in a large cluster has every neighbour
+    /// send the whole cluster.
+    pub(super) fn bystanders(&self) -> &[u64] {
+        match self.scope {
+            Scope::Cluster => &self.digests[self.first_bystander.into()..],
+            // An ancestor is missing, and it may descend from any of them.
+            Scope::Ancestors => &[],
         }
     }
-    digests.truncate(MAX_HAVE);
-    digests.into()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use ferro_chain::wallet::{TxBuilder, Utxo};
+    use ferro_chain::{AcceptAllVerifier, MemoryView};
+    use ferro_pool::{Limits, Options};
+
+    use super::*;
+
+    #[test]
+    fn only_what_a_package_cannot_descend_from_is_left_out_of_the_whole() {
+        let spend = |coin| TxBuilder::new([coin]).outputs(2).fee_sat(1_000).build();
+        let root = spend(Utxo::genesis(0));
+        let (parent, uncle) = (spend(Utxo::of(&root, 0)), spend(Utxo::of(&root, 1)));
+        let package = [spend(Utxo::of(&parent, 0))];
+        let mut pool = Pool::new(Limits::default(), Arc::new(AcceptAllVerifier), 0);
+        let pooled = [root, parent, uncle.clone()];
+        pool.submit(&pooled, &MemoryView::new(), Options::default()).unwrap();
+
+        let relatives = Relatives::at_hand(Scope::Cluster, &package, &pool);
+        assert_eq!(relatives.digests.len(), 4);
+        assert_eq!(relatives.bystanders(), [Fingerprint::of(&uncle).digest]);
+        assert!(Relatives::at_hand(Scope::Ancestors, &package, &pool).bystanders().is_empty());
+    }
 }
