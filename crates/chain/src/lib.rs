@@ -40,7 +40,7 @@ pub use script::{FAUCET_KEY, Script, ScriptKind, dust_threshold_sat};
 pub use spend::{AcceptAllVerifier, SpendError, SpendFault, StandInVerifier, Verifier};
 pub use state::{
     BlockReader, Chain, ChainEvent, ChainJob, ChainOutcome, HeaderEntry, HeaderId, HeaderTree,
-    History, InvalidateError, MIN_KEEP_BLOCKS, TipChange,
+    History, InvalidateError, MIN_KEEP_BLOCKS, NextTip, TipChange,
 };
 pub use store::{
     ChainStore, Commit, Direction, HeaderRecord, Place, Step, StoreError, StoredChain, StoredOutput,

@@ -91,6 +91,22 @@ impl<T> ShardedTable<T> {
         self.len = self.shards.iter().map(HashTable::len).sum();
     }
 
+    /// Does [`retain`](Self::retain) for one shard, and returns how many entries that had, or `None`
+    /// once all have had their turn. `cursor` starts at 0. The table may change between calls.
+    pub fn retain_next(
+        &mut self,
+        cursor: &mut usize,
+        keep: impl FnMut(&mut T) -> bool,
+    ) -> Option<usize> {
+        let is_last = *cursor >= self.shards.len() - 1;
+        let shard = self.shards.get_mut(*cursor)?;
+        let visited = shard.len();
+        shard.retain(keep);
+        self.len -= visited - shard.len();
+        *cursor = if is_last { SHARDS } else { *cursor + 1 };
+        Some(visited)
+    }
+
     /// Removes every entry and frees the memory.
     pub fn clear(&mut self) {
         *self = Self::new();

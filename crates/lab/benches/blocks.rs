@@ -45,9 +45,9 @@ struct End {
     outbox: Outbox,
 }
 
-/// The CPU time of each stage of one block.
+/// The CPU time of each stage of one block: in all, and of its longest piece.
 #[derive(Default)]
-struct Stages(BTreeMap<String, Duration>);
+struct Stages(BTreeMap<String, (Duration, Duration)>);
 
 fn main() {
     let args = Args::parse();
@@ -92,10 +92,11 @@ fn main() {
         println!(
             "block {height}: {tx_count} of {pooled} pooled, {size} bytes, {received_bytes} received"
         );
-        for (stage, time) in stages.0 {
+        for (stage, (time, longest)) in stages.0 {
             let ms = time.as_secs_f64() * 1e3;
             let each_us = time.as_secs_f64() * 1e6 / tx_count as f64;
-            println!("  {stage:<36}{ms:>8.1} ms{each_us:>8.2} µs a transaction");
+            let longest_ms = longest.as_secs_f64() * 1e3;
+            println!("  {stage:<32}{ms:>8.1} ms{each_us:>6.2} µs each{longest_ms:>8.1} ms at once");
         }
     }
 }
@@ -143,11 +144,18 @@ fn connect(relay: &mut End, pool: &mut Pool, stages: &mut Stages) {
     while relay.chain.needs_tick() {
         while let Some(job) = relay.chain.poll_job() {
             let outcome = stages.time(&format!("job: {job:?}"), || job.run());
-            if let Some(ChainEvent::TipChanged(change)) = relay.chain.finish(outcome) {
-                stages.time("main loop: update the pool", || {
-                    pool.apply_tip_change(&[], &[change.connected[0].txs()], &relay.chain, 0);
-                    pool.drain_changes();
-                });
+            if let Some(ChainEvent::MoveReady(next)) = relay.chain.finish(outcome) {
+                pool.begin_tip_change(vec![next.change().connected[0].clone()], None, 0);
+                let mut prepare = || pool.prepare_tip_change(&*next, 8_192);
+                while !stages.time("main loop: prepare the pool", &mut prepare) {}
+                relay.chain.move_tip(&next);
+                stages.time("main loop: switch", || pool.commit_tip_change());
+                while pool.wants_tidying() {
+                    stages.time("main loop: tidy the pool", || {
+                        pool.tidy(1_024);
+                        pool.drain_changes();
+                    });
+                }
             }
         }
         relay.chain.tick();
@@ -192,7 +200,9 @@ impl Stages {
     fn time<T>(&mut self, stage: &str, work: impl FnOnce() -> T) -> T {
         let start = ThreadTime::now();
         let result = work();
-        *self.0.entry(stage.to_owned()).or_default() += start.elapsed();
+        let took = start.elapsed();
+        let (total, longest) = self.0.entry(stage.to_owned()).or_default();
+        (*total, *longest) = (*total + took, took.max(*longest));
         result
     }
 }

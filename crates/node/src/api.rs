@@ -7,13 +7,14 @@ use ferro_chain::{
     Block, BlockError, ChainJob, ChainOutcome, InvalidateError, StoreError, Tx, Txid,
 };
 use ferro_linearize::FeeRate;
-use ferro_pool::{Accepted, Refusal};
+use ferro_pool::{Accepted, Refusal, Returning};
 use ferro_relay::blocks::{BlockJob, BlockOutcome};
 use ferro_relay::forks::{ForkJob, ForkOutcome};
 use ferro_relay::intake;
 use ferro_relay::wire::{Message, WireError};
 use ferro_relay::{Contact, LinkAction, LinkId, NodeId};
 
+use crate::moving::ReturnJob;
 use crate::{
     AbandonError, Assembly, BadLadder, BlockCall, BlockRefusal, Event, Import, ImportOutcome,
     LadderSubmission, LadderVerdict, PackageStatus, Stamp, Submission,
@@ -134,6 +135,8 @@ pub enum Reply {
 pub enum Job {
     /// Validate blocks, or save them.
     Chain(ChainJob),
+    /// Find what a reorganization gives back to the pool.
+    Return(Box<ReturnJob>),
     /// Find a block's transactions in the pool, or read a block for a peer.
     Blocks(BlockJob),
     /// Hash and sign a new block.
@@ -149,6 +152,7 @@ impl Job {
     pub fn tx_count(&self) -> u64 {
         match self {
             Self::Chain(job) => job.tx_count(),
+            Self::Return(job) => job.tx_count(),
             Self::Blocks(job) => job.tx_count(),
             Self::Assemble(job) => job.tx_count(),
             Self::Verify(job) => job.signatures() as u64,
@@ -166,6 +170,7 @@ impl Job {
     pub fn run(self) -> JobOutcome {
         match self {
             Self::Chain(job) => JobOutcome::Chain(job.run()),
+            Self::Return(job) => JobOutcome::Returning(job.run()),
             Self::Blocks(job) => JobOutcome::Blocks(job.run()),
             Self::Assemble(job) => JobOutcome::Assembled(job.run()),
             Self::Verify(job) => JobOutcome::Verified(job.run()),
@@ -179,6 +184,8 @@ impl Job {
 pub enum JobOutcome {
     /// Of a [`Job::Chain`].
     Chain(ChainOutcome),
+    /// Of a [`Job::Return`].
+    Returning(Returning),
     /// Of a [`Job::Blocks`].
     Blocks(BlockOutcome),
     /// Of a [`Job::Assemble`].

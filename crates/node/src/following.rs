@@ -1,9 +1,8 @@
-//! Following the chain: blocks from peers, the jobs that judge them, and the pool kept in step.
+//! Following the chain: blocks from peers, and the jobs that judge them.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use ferro_chain::{Block, Chain, ChainEvent, ChainOutcome, ChainView, StoreError, TipChange, Tx};
+use ferro_chain::{Chain, ChainEvent, ChainOutcome, ChainView, StoreError};
 use ferro_relay::Moment;
 use ferro_relay::blocks::{Blocks, Context};
 
@@ -50,7 +49,7 @@ impl Node {
 
     pub(crate) fn handle_chain_outcome(&mut self, outcome: ChainOutcome) {
         match self.chain.finish(outcome) {
-            Some(ChainEvent::TipChanged(change)) => self.handle_tip_change(&change),
+            Some(ChainEvent::MoveReady(next)) => self.handle_next_tip(next),
             Some(ChainEvent::Invalid(hash, error)) => {
                 tracing::warn!(%hash, %error, "a builder signed an invalid block");
                 self.orders.note_invalid(hash, error);
@@ -129,35 +128,6 @@ impl Node {
         }
         while let Some(job) = self.chain.poll_job() {
             self.outputs.push_back(Output::Job(Job::Chain(job)));
-        }
-    }
-
-    fn handle_tip_change(&mut self, change: &TipChange) {
-        fn contents(blocks: &[Arc<Block>]) -> Vec<&[Tx]> {
-            blocks.iter().map(|block| block.txs()).collect()
-        }
-        let disconnected = contents(&change.disconnected);
-        let connected = contents(&change.connected);
-        let unix_s = self.clock.unix_s().into();
-        self.publish_confirmed(usize::MAX);
-        self.follow_prices(change);
-        self.pool.apply_tip_change(&disconnected, &connected, &self.chain, unix_s);
-        self.drop_passed_over();
-        let shared = |blocks: &[Arc<Block>]| blocks.iter().map(|it| it.clone() as _).collect();
-        self.drive_saved(|saved, cx| {
-            saved.handle_tip_change(shared(&change.disconnected), shared(&change.connected), cx);
-        });
-        let is_reorganization = !disconnected.is_empty();
-        self.intake.handle_tip_change();
-        self.forks.handle_tip_change(is_reorganization);
-        self.drive_gossip(|gossip, context| gossip.handle_tip_change(is_reorganization, context));
-        let tip = self.chain.tip();
-        let (height, hash) = (tip.height, tip.hash);
-        match (disconnected.len(), connected.len()) {
-            (0, connected) => tracing::debug!(height, %hash, connected, "new tip"),
-            (disconnected, connected) => {
-                tracing::info!(height, %hash, disconnected, connected, "reorganized");
-            }
         }
     }
 

@@ -16,6 +16,7 @@ mod couriers;
 mod following;
 mod islands;
 mod links;
+mod moving;
 mod node;
 mod pairing;
 mod pooling;
@@ -27,6 +28,7 @@ mod wallets;
 
 pub use api::{Call, CallId, Input, Job, JobOutcome, Output, Reply, StorageError, Write, WriteId};
 pub use building::{Assembly, BlockCall, BlockRefusal};
+pub use moving::ReturnJob;
 pub use node::{Disk, DiskError, Node};
 pub use prices::{Confidence, estimate_feerate};
 pub use saved::{

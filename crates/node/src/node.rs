@@ -4,8 +4,8 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use ferro_chain::{Chain, ChainStore, ChainView, StandInVerifier, StoreError};
-use ferro_pool::{Change, Limits, Pool};
+use ferro_chain::{Chain, ChainStore, ChainView, NextTip, StandInVerifier, StoreError};
+use ferro_pool::{Limits, Pool};
 use ferro_relay::blocks::Blocks;
 use ferro_relay::courier::{Courier, Crier, Door, Lookout, Reporter};
 use ferro_relay::forks::Forks;
@@ -33,8 +33,8 @@ pub struct Node {
     pub(crate) outputs: VecDeque<Output>,
     pub(crate) peers: Peers,
     pub(crate) pool: Pool,
-    /// What the last tip change took out of the pool, and the other parts have yet to hear of.
-    pub(crate) confirmed: Vec<Change>,
+    /// The tip that the chain and the pool are about to move to.
+    pub(crate) next_tip: Option<Arc<NextTip>>,
     pub(crate) intake: Intake,
     pub(crate) forks: Forks,
     pub(crate) gossip: Gossip,
@@ -115,7 +115,7 @@ impl Node {
             outputs: VecDeque::new(),
             peers,
             pool,
-            confirmed: Vec::new(),
+            next_tip: None,
             gossip: Gossip::new(settings.gossip, orders.can_sign(), seeds.random(), clock.now),
             blocks: Blocks::new(&chain, seeds.random()),
             chain,
@@ -150,6 +150,7 @@ impl Node {
             }
             Input::Call(id, call) => self.receive_call(id, call),
             Input::JobDone(JobOutcome::Chain(outcome)) => self.handle_chain_outcome(outcome),
+            Input::JobDone(JobOutcome::Returning(returning)) => self.begin_move(Some(returning)),
             Input::JobDone(JobOutcome::Blocks(outcome)) => {
                 self.drive_blocks(|blocks, context| blocks.finish(outcome, context))
             }
@@ -180,6 +181,7 @@ impl Node {
         self.peers
             .poll_timeout()
             .min(self.poll_chain_timeout())
+            .min(self.poll_move_timeout())
             .min(self.intake.poll_timeout())
             .min(self.poll_pool_timeout())
             .min(self.saved.poll_timeout(self.is_ready(), self.chain.tip().height))
@@ -194,6 +196,8 @@ impl Node {
     fn handle_timeout(&mut self) {
         self.handle_peers_timeout();
         self.handle_chain_timeout();
+        self.advance_move();
+        self.publish_pool_changes();
         self.handle_intake_timeout();
         self.publish_pool_changes();
         self.handle_pool_timeout();

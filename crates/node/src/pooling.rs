@@ -1,7 +1,7 @@
 //! The pool's place in the node: gossip feeds it, and its changes reach all who watch it.
 
 use ferro_chain::{Tx, prefetch};
-use ferro_pool::{Bid, BidAccepted, Change, Options, Pool, Refusal, RemoveCause};
+use ferro_pool::{Bid, BidAccepted, Change, Options, Pool, Refusal};
 use ferro_relay::Moment;
 use ferro_relay::gossip::{Context, Gossip};
 
@@ -9,8 +9,6 @@ use crate::Node;
 
 /// The linearization done in one idle turn: about half a millisecond.
 const IMPROVE_OPS: u64 = 30_000;
-/// The confirmed transactions that are published in one turn: about the same.
-const CONFIRMED_PER_SLICE: usize = 1_024;
 
 impl Node {
     /// The pool.
@@ -51,48 +49,21 @@ impl Node {
     }
 
     pub(crate) fn poll_pool_timeout(&self) -> Moment {
-        let has_work = self.pool.wants_restore()
-            || self.pool.wants_to_drop()
-            || !self.pool.is_optimal()
-            || !self.confirmed.is_empty();
+        let has_work =
+            self.pool.wants_restore() || self.pool.wants_to_drop() || !self.pool.is_optimal();
         if has_work { Moment::START } else { self.gossip.poll_timeout() }
     }
 
     pub(crate) fn handle_pool_timeout(&mut self) {
-        self.publish_confirmed(CONFIRMED_PER_SLICE);
         self.pool.improve(IMPROVE_OPS);
         self.drop_passed_over();
         self.drive_gossip(Gossip::handle_timeout);
     }
 
     /// Lets back in what the last input freed, and tells the other parts of every change.
-    ///
-    /// That a transaction has confirmed only lets them tidy up, and stays true until the tip moves
-    /// again. So a block's worth of those is told in slices, and holds up no rescue.
     pub(crate) fn publish_pool_changes(&mut self) {
         self.pool.restore(&self.chain, self.clock.unix_s().into());
-        let mut changes = self.pool.drain_changes();
-        let is_confirmed = |change: &&Change| {
-            matches!(change, Change::Removed { cause: RemoveCause::Confirmed, .. })
-        };
-        // They come first, and are too many to copy.
-        let count = changes.iter().take_while(is_confirmed).count();
-        if count > 0 && self.confirmed.is_empty() {
-            let others = changes.split_off(count);
-            self.confirmed = std::mem::replace(&mut changes, others);
-        }
-        self.publish(&changes);
-    }
-
-    pub(crate) fn publish_confirmed(&mut self, max_count: usize) {
-        let changes = self.confirmed.split_off(self.confirmed.len().saturating_sub(max_count));
-        self.publish(&changes);
-        if self.confirmed.is_empty() {
-            self.confirmed = Vec::new();
-        }
-    }
-
-    fn publish(&mut self, changes: &[Change]) {
+        let changes = self.pool.drain_changes();
         for batch in changes.chunks(prefetch::BATCH) {
             let txs =
                 batch.iter().map(|(Change::Added { tx, .. } | Change::Removed { tx, .. })| tx);

@@ -52,13 +52,28 @@ impl Pool {
         stored: Stored,
         cause: AddCause,
     ) {
-        let tx = stored.tx.clone();
-        let feerate = stage.nodes()[node].feerate;
-        let slot = self.graph.allocate(stored, feerate);
+        self.log_owed_removal(&stored.tx.txid());
+        let slot = self.graph.allocate(stored, stage.nodes()[node].feerate);
         stage.assign(node, slot);
-        self.lookup.insert(&tx, slot);
-        self.fee_sat += feerate.fee.cast_unsigned();
+        self.index(slot);
+        self.log_arrival(slot, cause);
+    }
+
+    /// Stores a transaction that will appear when the tip changes.
+    pub(crate) fn store_hidden(&mut self, stored: Stored, feerate: FeeRate) -> Slot {
+        let slot = self.graph.allocate_hidden(stored, feerate);
+        self.index(slot);
+        slot
+    }
+
+    fn index(&mut self, slot: Slot) {
+        let tx = &self.graph.payload(slot).tx;
+        self.lookup.insert(tx, slot);
         self.body_bytes += tx.allocated_bytes();
+    }
+
+    pub(crate) fn log_arrival(&mut self, slot: Slot, cause: AddCause) {
+        let tx = self.tx_at(slot).clone();
         self.stats.admitted_txs += 1;
         self.stats.admitted_bytes += u64::from(tx.size());
         self.log(Change::Added { key: self.graph.key(slot), tx, cause });
@@ -66,6 +81,7 @@ impl Pool {
 
     /// Puts `tx` in the place of its detached twin. The lookup tables see no difference.
     pub(crate) fn swap_witness(&mut self, slot: Slot, tx: &Tx, cause: AddCause) {
+        self.log_return(slot);
         let key = self.graph.key(slot);
         let twin = std::mem::replace(&mut self.graph.resize(slot, tx.vsize()).tx, tx.clone());
         self.body_bytes = self.body_bytes + tx.allocated_bytes() - twin.allocated_bytes();
@@ -73,13 +89,18 @@ impl Pool {
         self.log(Change::Added { key: self.graph.key(slot), tx: tx.clone(), cause });
     }
 
-    /// Frees a transaction that is detached, and out of the lookup tables.
+    /// Frees a transaction that is detached or hidden, and out of the lookup tables.
     pub(crate) fn release(&mut self, slot: Slot, cause: RemoveCause) {
-        let key = self.graph.key(slot);
-        self.fee_sat -= self.fee_at(slot);
+        self.log_return(slot);
+        let (key, tx) = (self.graph.key(slot), self.free(slot));
+        self.log(Change::Removed { key, tx, cause });
+    }
+
+    /// The same, without a word in the log.
+    pub(crate) fn free(&mut self, slot: Slot) -> Tx {
         let tx = self.graph.release(slot).tx;
         self.body_bytes -= tx.allocated_bytes();
-        self.log(Change::Removed { key, tx, cause });
+        tx
     }
 
     fn log(&mut self, change: Change) {

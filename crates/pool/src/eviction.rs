@@ -36,7 +36,7 @@ impl Outlook {
 
 impl Pool {
     /// Lowers the floor to the price of a block that has joined the chain, if that is lower. Call it
-    /// for each such block, before [`apply_tip_change`](Self::apply_tip_change).
+    /// for each such block, before [`commit_tip_change`](Self::commit_tip_change).
     pub fn note_block_price(&mut self, price: FeeRate) {
         if self.limits.defences.falling_floor {
             self.floor = self.floor.at_most(price);
@@ -70,15 +70,20 @@ impl Pool {
         }
         self.improve(u64::MAX);
         while self.vbytes() > self.limits.max_vbytes {
-            let worst = self.graph.index().worst_first().next().expect("the pool is not empty");
-            self.floor = self.floor.above(worst.feerate());
-            if self.graph.is_alone(worst.slot) {
-                self.evict_alone(worst);
-                continue;
-            }
-            let chunk: Vec<_> = self.graph.chunk_members(worst).collect();
-            self.remove_with_descendants(chunk, RemoveCause::Evicted, &mut { u64::MAX });
+            self.evict_worst(None);
         }
+    }
+
+    /// Evicts the worst chunk, and lifts the floor above it, but not above `highest_floor`.
+    pub(crate) fn evict_worst(&mut self, highest_floor: Option<FeeRate>) {
+        let worst = self.graph.index().worst_first().next().expect("the pool is not empty");
+        let lifted = self.floor.above(worst.feerate());
+        self.floor = highest_floor.map_or(lifted, |it| lifted.at_most(it.higher(self.floor())));
+        if self.graph.is_alone(worst.slot) {
+            return self.evict_alone(worst);
+        }
+        let chunk: Vec<_> = self.graph.chunk_members(worst).collect();
+        self.remove_with_descendants(chunk, RemoveCause::Evicted, &mut { u64::MAX });
     }
 
     fn evict_alone(&mut self, chunk: ChunkKey) {
@@ -103,7 +108,7 @@ impl Pool {
             if outlook.vbytes <= self.limits.max_vbytes {
                 break;
             }
-            outlook.vbytes -= worst.vbytes();
+            outlook.vbytes = outlook.vbytes.saturating_sub(worst.vbytes());
             outlook.horizon = Some(worst);
         }
         if let Some(best_evicted) = outlook.horizon {

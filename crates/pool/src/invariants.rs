@@ -33,14 +33,19 @@ impl Pool {
             }
         }
         assert_eq!(members, self.len(), "every transaction is in one cluster");
-        assert_eq!(self.lookup.counts(), (self.len(), inputs), "the tables hold nothing else");
-        assert_eq!((self.fee_sat, self.body_bytes), (fee_sat, body_bytes));
+        if self.graph.hidden_len() == 0 {
+            assert_eq!(self.lookup.counts(), (self.len(), inputs), "the tables hold nothing else");
+            assert_eq!(self.body_bytes, body_bytes);
+        } else {
+            assert!(self.is_preparing() || self.wants_tidying(), "nothing stays hidden");
+        }
+        assert_eq!(self.graph.index().fee_sat(), fee_sat);
 
         keys.sort_unstable();
         let index = self.graph.index();
         let spelled = |key: crate::graph::ChunkKey| (key, key.feerate(), key.slot);
         assert!(index.iter_after(None).map(spelled).eq(keys.iter().copied().map(spelled)));
-        assert_eq!(self.vbytes(), keys.iter().map(|key| key.vbytes()).sum::<u64>());
+        assert_eq!(index.vbytes(), keys.iter().map(|key| key.vbytes()).sum::<u64>());
         let mut ahead_vbytes = 0;
         let left_out = keys.into_iter().find(|key| {
             ahead_vbytes += key.vbytes();

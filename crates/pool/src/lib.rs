@@ -23,7 +23,8 @@
 //!    to `restoration`, from where it returns by way of step 1.
 //!
 //! Under it all is `graph`, which knows fees, sizes and edges but no txids or policy. Its one ordered
-//! index of chunks gives templates from the front and eviction from the back.
+//! index of chunks gives templates from the front and eviction from the back. `tip_change` takes
+//! it from one tip to the next, in slices.
 //!
 //! ```
 //! use std::sync::Arc;
@@ -81,3 +82,4 @@ pub use reads::{Chunk, ChunkCursor, Entry, Template};
 pub use refusal::{Reason, Refusal};
 pub use restoration::{MAX_VACANCIES, Vacancies};
 pub use survey::Survey;
+pub use tip_change::{BlockTxs, Reorganization, Returning};

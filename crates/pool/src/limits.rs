@@ -3,6 +3,8 @@
 use ferro_linearize::{FeeRate, MAX_TXS};
 use serde::Deserialize;
 
+use crate::graph::ClusterLimit;
+
 /// A pool's settings. The defaults are those of the specification, for a relay.
 ///
 /// A node's file cannot change the sizes that the specification fixes. Tests shrink them.
@@ -48,8 +50,8 @@ pub struct Limits {
     pub conflict_clusters: usize,
     /// The memory kept for displaced transactions, against a flood of replacements.
     pub displaced_bytes: usize,
-    /// The linearizing done while the tip changes, so that a block which touches thousands of hard
-    /// clusters cannot stall the node. [`Pool::improve`](crate::Pool::improve) does the rest.
+    /// The linearizing done before the tip changes, so that a block which touches thousands of hard
+    /// clusters cannot hold the tip back. [`Pool::improve`](crate::Pool::improve) does the rest.
     #[serde(skip)]
     pub tip_change_ops: u64,
     /// Which defences are on.
@@ -88,6 +90,10 @@ impl Limits {
     pub fn ceiling_vbytes(&self) -> u64 {
         let share = self.max_vbytes.saturating_mul(self.headroom_percent) / 100;
         self.max_vbytes.saturating_add(share.max(self.cluster_vbytes.into()))
+    }
+
+    pub(crate) fn cluster_limit(&self) -> ClusterLimit {
+        ClusterLimit { txs: self.cluster_txs, vbytes: self.cluster_vbytes.into() }
     }
 
     /// Brings the counts within what a 64-bit set can hold.

@@ -1,13 +1,14 @@
 //! Finding pooled transactions by txid, and by what they spend.
 //!
 //! The tables hold no keys. An entry is 32 bits of keyed hash and a slot, and a hit is confirmed
-//! against the transaction's own bytes, which the caller is about to read anyway.
+//! against the transaction's own bytes, which the caller is about to read anyway. They hold
+//! the graph's hidden transactions too, which only the lookups called `any` find.
 
 use ferro_chain::hashing::KeyedHasher;
-use ferro_chain::table::{ShardedMap, ShardedTable};
+use ferro_chain::table::ShardedTable;
 use ferro_chain::{OutPoint, Tx, Txid};
 
-use crate::graph::{Slot, Sweep, TxGraph};
+use crate::graph::{Slot, SlotSet, TxGraph};
 use crate::pool::Stored;
 
 /// Few enough transactions that what one pass over them loads is still cached for the next.
@@ -17,6 +18,13 @@ pub struct Lookup {
     hasher: KeyedHasher,
     txids: ShardedTable<ByTxid>,
     spends: ShardedTable<BySpend>,
+}
+
+/// The next shard of each table that a sweep has yet to visit.
+#[derive(Default)]
+pub struct SweepCursor {
+    txids: usize,
+    spends: usize,
 }
 
 struct ByTxid {
@@ -44,9 +52,25 @@ impl Lookup {
     }
 
     pub fn slot_of(&self, graph: &TxGraph<Stored>, txid: &Txid) -> Option<Slot> {
+        self.find_txid(graph, txid, |slot| !graph.is_hidden(slot))
+    }
+
+    pub fn any_slot_of(&self, graph: &TxGraph<Stored>, txid: &Txid) -> Option<Slot> {
+        self.find_txid(graph, txid, |_| true)
+    }
+
+    fn find_txid(
+        &self,
+        graph: &TxGraph<Stored>,
+        txid: &Txid,
+        counts: impl Fn(Slot) -> bool,
+    ) -> Option<Slot> {
         let print = self.fingerprint(txid);
-        let is_match =
-            |entry: &ByTxid| entry.print == print && graph.payload(entry.slot).tx.txid() == *txid;
+        let is_match = |entry: &ByTxid| {
+            entry.print == print
+                && counts(entry.slot)
+                && graph.payload(entry.slot).tx.txid() == *txid
+        };
         self.txids.find(print.spread(), is_match).map(|entry| entry.slot)
     }
 
@@ -55,8 +79,10 @@ impl Lookup {
     pub fn slots_of(&self, graph: &TxGraph<Stored>, txs: &[Tx]) -> Vec<Option<Slot>> {
         let txids: Vec<_> = txs.iter().map(Tx::txid).collect();
         let prints: Vec<_> = txids.iter().map(|txid| self.fingerprint(txid)).collect();
-        let guess =
-            |print: Fingerprint| self.txids.find(print.spread(), |entry| entry.print == print);
+        let guess = |print: Fingerprint| {
+            let is_likely = |entry: &ByTxid| entry.print == print && !graph.is_hidden(entry.slot);
+            self.txids.find(print.spread(), is_likely)
+        };
         let guesses: Vec<_> = prints.into_iter().map(|print| Some(guess(print)?.slot)).collect();
         let found: Vec<_> =
             guesses.iter().map(|&slot| Some(graph.payload(slot?).tx.txid())).collect();
@@ -68,9 +94,23 @@ impl Lookup {
     }
 
     pub fn spender(&self, graph: &TxGraph<Stored>, outpoint: &OutPoint) -> Option<Slot> {
+        self.find_spend(graph, outpoint, |slot| !graph.is_hidden(slot))
+    }
+
+    pub fn any_spender(&self, graph: &TxGraph<Stored>, outpoint: &OutPoint) -> Option<Slot> {
+        self.find_spend(graph, outpoint, |_| true)
+    }
+
+    fn find_spend(
+        &self,
+        graph: &TxGraph<Stored>,
+        outpoint: &OutPoint,
+        counts: impl Fn(Slot) -> bool,
+    ) -> Option<Slot> {
         let print = self.fingerprint(outpoint);
         let is_match = |entry: &BySpend| {
             entry.print == print
+                && counts(entry.slot)
                 && graph.payload(entry.slot).tx.outpoint(entry.input) == Some(*outpoint)
         };
         self.spends.find(print.spread(), is_match).map(|entry| entry.slot)
@@ -95,18 +135,18 @@ impl Lookup {
         }
     }
 
-    pub fn remove_all(&mut self, graph: &TxGraph<Stored>, slots: &[Slot]) {
-        match Sweep::plan(slots.iter().copied(), self.txids.len()) {
-            Some(sweep) => {
-                self.txids.retain(|entry| !sweep.removes(entry.slot));
-                self.spends.retain(|entry| !sweep.removes(entry.slot));
-            }
-            None => slots.chunks(BATCH_TXS).for_each(|batch| self.remove_batch(graph, batch)),
-        }
+    /// Removes `slots` from one more shard. Returns the entries visited, and whether the sweep is over.
+    ///
+    /// Looking up each entry of a large table misses the cache every time. For a large share of it,
+    /// it is cheaper to walk the table in the order of memory.
+    pub fn sweep(&mut self, cursor: &mut SweepCursor, slots: &SlotSet) -> (usize, bool) {
+        let visited = (self.txids.retain_next(&mut cursor.txids, |it| !slots.contains(it.slot)))
+            .or_else(|| self.spends.retain_next(&mut cursor.spends, |it| !slots.contains(it.slot)));
+        (visited.unwrap_or(0), visited.is_none())
     }
 
     /// [`remove`](Self::remove), a link at a time.
-    fn remove_batch(&mut self, graph: &TxGraph<Stored>, slots: &[Slot]) {
+    pub fn remove_batch(&mut self, graph: &TxGraph<Stored>, slots: &[Slot]) {
         let txs = || slots.iter().map(|&slot| (slot, &graph.payload(slot).tx));
         let txids: Vec<_> = txs().map(|(slot, tx)| (slot, self.fingerprint(&tx.txid()))).collect();
         let mut spends = Vec::new();
@@ -121,9 +161,9 @@ impl Lookup {
         }
     }
 
-    /// An empty map by txid, under a key that is as secret as this one's.
-    pub fn scratch_map<V>(&self) -> ShardedMap<Txid, V> {
-        ShardedMap::new(self.hasher.hash("scratch"))
+    /// A hasher for other tables, whose key is as secret as this one's.
+    pub fn scratch_hasher(&self) -> KeyedHasher {
+        KeyedHasher::new(self.hasher.hash("scratch"))
     }
 
     /// How many transactions and how many inputs it holds.

@@ -8,18 +8,20 @@ use ferro_linearize::FeeRate;
 
 use crate::admission::SignatureCache;
 use crate::eviction::Floor;
-use crate::graph::{ClusterLimit, Slot, Solver, TxGraph};
+use crate::graph::{Slot, Solver, TxGraph};
 use crate::lookup::Lookup;
 use crate::passed_over::PassedOver;
 use crate::restoration::{Displaced, Vacated};
+use crate::tip_change::{Leftovers, Plan};
 use crate::{Change, Limits};
 
 /// Unconfirmed transactions that are valid together on top of one chain tip.
 ///
 /// Its owner must:
-/// - give every call the same chain, and report each move of it to
-///   [`apply_tip_change`](Self::apply_tip_change) before anything else but
+/// - give every call the same chain, and move its tip only together with
+///   [`commit_tip_change`](Self::commit_tip_change), with nothing in between but
 ///   [`note_block_price`](Self::note_block_price);
+/// - after that, call [`tidy`](Self::tidy) while it [`wants_tidying`](Self::wants_tidying);
 /// - after each change, call [`restore`](Self::restore) and empty
 ///   [`drain_changes`](Self::drain_changes);
 /// - call [`improve`](Self::improve) when idle, until [`is_optimal`](Self::is_optimal).
@@ -36,8 +38,9 @@ pub struct Pool {
     pub(crate) displaced: Displaced,
     pub(crate) vacated: Vacated,
     pub(crate) changes: Vec<Change>,
-    /// The fees of what is pooled.
-    pub(crate) fee_sat: u64,
+    /// The next change of tip, while it is being prepared, and what is left of the last one.
+    pub(crate) plan: Option<Box<Plan>>,
+    pub(crate) leftovers: Leftovers,
     /// The memory of its transactions.
     pub(crate) body_bytes: usize,
     pub(crate) stats: Stats,
@@ -88,7 +91,8 @@ pub struct Totals {
 /// Counters that only ever rise.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stats {
-    /// How many [`Change`]s there have been. While it stays the same, so do the pool's contents.
+    /// How many [`Change`]s and changes of tip there have been. While it stays the same, so do the
+    /// pool's contents.
     pub changes: u64,
     /// Transactions that have entered, whether submitted, returned or restored.
     pub admitted_txs: u64,
@@ -120,7 +124,8 @@ impl Pool {
             displaced: Displaced::new(limits.displaced_bytes),
             vacated: Vacated::default(),
             changes: Vec::new(),
-            fee_sat: 0,
+            plan: None,
+            leftovers: Leftovers::default(),
             body_bytes: 0,
             stats: Stats::default(),
             limits: limits.clamped(),
@@ -169,8 +174,8 @@ impl Pool {
         Totals {
             txs: self.graph.len(),
             chunks: self.graph.index().len(),
-            vbytes: self.vbytes(),
-            fee_sat: self.fee_sat,
+            vbytes: self.graph.index().vbytes(),
+            fee_sat: self.graph.index().fee_sat(),
             displaced_packages: self.displaced.len(),
             displaced_bytes: self.displaced.bytes(),
             stats: self.stats,
@@ -183,8 +188,9 @@ impl Pool {
         indexes + self.body_bytes + self.displaced.bytes()
     }
 
+    /// The size that counts against the cap. It leaves out what a change of tip has yet to evict.
     pub(crate) fn vbytes(&self) -> u64 {
-        self.graph.index().vbytes()
+        self.graph.index().vbytes().saturating_sub(self.leftovers.surplus_vbytes)
     }
 
     pub(crate) fn slot_of(&self, txid: &Txid) -> Option<Slot> {
@@ -201,10 +207,6 @@ impl Pool {
 
     pub(crate) fn fee_at(&self, slot: Slot) -> u64 {
         self.graph.feerate(slot).fee.cast_unsigned()
-    }
-
-    pub(crate) fn cluster_limit(&self) -> ClusterLimit {
-        ClusterLimit { txs: self.limits.cluster_txs, vbytes: self.limits.cluster_vbytes.into() }
     }
 }
 

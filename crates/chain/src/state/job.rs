@@ -7,8 +7,9 @@ use super::coins::Coins;
 use super::reader::BlockReader;
 use super::tree::HeaderId;
 use super::validate::{Failure, Validator};
+use super::{NextTip, TipChange};
 use crate::{
-    Block, BlockError, BlockPrices, ChainStore, Commit, Direction, Step, StoreError, Tip, Verifier,
+    Block, BlockError, BlockHash, ChainStore, Commit, Direction, Step, StoreError, Tip, Verifier,
 };
 
 /// Work that is too long for the main loop. Run it, and give the outcome to
@@ -28,7 +29,7 @@ pub struct ChainOutcome(pub(super) Done);
 
 #[derive(Debug)]
 pub(super) enum Done {
-    Moved { steps: Vec<Step>, prices: Vec<BlockPrices>, tip: HeaderId },
+    FoundGood(Arc<NextTip>),
     FoundInvalid(HeaderId, BlockError),
     CouldNotRead(StoreError),
     Saved(Result<(), StoreError>),
@@ -80,7 +81,8 @@ pub(super) struct Move {
     pub(super) disconnect: Vec<BlockReader>,
     /// The block that is left on top after that.
     pub(super) base: Tip,
-    /// By height, up to `base`.
+    /// Both by height, up to `base`.
+    pub(super) hashes: Vec<BlockHash>,
     pub(super) median_times: Vec<u32>,
     /// From `base` up.
     pub(super) connect: Vec<Arrival>,
@@ -130,14 +132,22 @@ impl Move {
                 }
             }
             tip = arrival.tip;
+            self.hashes.push(tip.hash);
             self.median_times.push(tip.median_time);
             let step = Step { direction: Direction::Connect, height: tip.height, block };
             self.coins.unsaved.push(step);
         }
-        Ok(Done::Moved {
-            steps: self.coins.unsaved.split_off(first_step),
+        let steps = self.coins.unsaved[first_step..].to_vec();
+        let blocks = |direction| {
+            let going = steps.iter().filter(move |step| step.direction == direction);
+            going.map(|step| step.block.clone())
+        };
+        let change = TipChange {
+            disconnected: blocks(Direction::Disconnect).rev().collect(),
+            connected: blocks(Direction::Connect).collect(),
             prices,
-            tip: self.destination,
-        })
+        };
+        let Self { destination: id, coins, hashes, median_times, .. } = self;
+        Ok(Done::FoundGood(Arc::new(NextTip { id, change, steps, coins, hashes, median_times })))
     }
 }

@@ -3,6 +3,7 @@
 mod coins;
 mod job;
 mod moving;
+mod next_tip;
 mod reader;
 mod saving;
 mod tree;
@@ -15,8 +16,9 @@ use bitcoin::{BlockHash, OutPoint, Txid};
 
 use coins::Coins;
 pub use coins::History;
+use job::Done;
 pub use job::{ChainJob, ChainOutcome};
-use job::{Done, Work};
+pub use next_tip::NextTip;
 pub use reader::BlockReader;
 use reader::Source;
 pub use saving::MIN_KEEP_BLOCKS;
@@ -31,7 +33,8 @@ use crate::{
 /// The header tree, and the coins at the tip of its best valid branch.
 ///
 /// Give it headers and blocks, run what [`poll_job`](Self::poll_job) returns, and hand each outcome
-/// to [`finish`](Self::finish). Only `finish` moves the tip, and it takes microseconds. Call
+/// to [`finish`](Self::finish). When that offers a [`NextTip`], get ready for it and give it to
+/// [`move_tip`](Self::move_tip), which takes microseconds. No other move starts until then. Call
 /// [`tick`](Self::tick) every few seconds while [`needs_tick`](Self::needs_tick).
 ///
 /// The tip moves first and the store follows. While the store cannot be written, the chain carries
@@ -47,8 +50,8 @@ pub struct Chain {
     best_header: HeaderId,
     coins: Coins,
     held: BTreeMap<HeaderId, HeldBody>,
-    /// Bodies on their way to a job that frees them.
-    released: Vec<Arc<Block>>,
+    /// Bodies on their way to a job that frees them, each with the ticks that it has waited.
+    released: Vec<(Arc<Block>, u32)>,
     mover: Worker,
     /// Whether the latest move that was planned disconnects blocks and is not yet made.
     is_reorganizing: bool,
@@ -75,8 +78,8 @@ enum Worker {
 /// What the outcome of a job meant.
 #[derive(Debug)]
 pub enum ChainEvent {
-    /// The tip moved.
-    TipChanged(TipChange),
+    /// The tip can move. It will when [`Chain::move_tip`] is called.
+    MoveReady(Arc<NextTip>),
     /// A block broke a rule. It and its descendants are now marked invalid.
     Invalid(BlockHash, BlockError),
     /// The store failed. Nothing is lost, and the chain will try again.
@@ -198,19 +201,13 @@ impl Chain {
 
     /// The next piece of work, if any can start.
     pub fn poll_job(&mut self) -> Option<ChainJob> {
-        let work = self.plan_move().or_else(|| self.plan_save()).or_else(|| {
-            (!self.released.is_empty()).then(|| Work::Free(std::mem::take(&mut self.released)))
-        });
-        work.map(ChainJob)
+        self.plan_move().or_else(|| self.plan_save()).or_else(|| self.plan_free()).map(ChainJob)
     }
 
     /// Takes the outcome of a job.
     pub fn finish(&mut self, outcome: ChainOutcome) -> Option<ChainEvent> {
         match outcome.0 {
-            Done::Moved { steps, prices, tip } => {
-                self.mover = Worker::Idle;
-                Some(ChainEvent::TipChanged(self.finish_move(steps, prices, tip)))
-            }
+            Done::FoundGood(next) => Some(ChainEvent::MoveReady(next)),
             Done::FoundInvalid(id, error) => {
                 self.mover = Worker::Idle;
                 self.tree.invalidate(id);
@@ -226,6 +223,15 @@ impl Chain {
         }
     }
 
+    /// As [`finish`](Self::finish), for a chain with nothing that must get ready: it moves at once.
+    pub fn finish_and_move(&mut self, outcome: ChainOutcome) -> Option<ChainEvent> {
+        let event = self.finish(outcome);
+        if let Some(ChainEvent::MoveReady(next)) = &event {
+            self.move_tip(next);
+        }
+        event
+    }
+
     /// Lets time pass: retries what the store failed, and frees bodies that are no longer new.
     pub fn tick(&mut self) {
         for worker in [&mut self.mover, &mut self.saving.worker] {
@@ -234,12 +240,15 @@ impl Chain {
             }
         }
         self.held.values_mut().for_each(|body| body.age_ticks += 1);
+        self.released.iter_mut().for_each(|(_, ticks)| *ticks += 1);
         self.release_bodies();
     }
 
     /// Whether [`tick`](Self::tick) has anything to do.
     pub fn needs_tick(&self) -> bool {
-        !self.held.is_empty() || [self.mover, self.saving.worker].contains(&Worker::Resting)
+        !self.held.is_empty()
+            || !self.released.is_empty()
+            || [self.mover, self.saving.worker].contains(&Worker::Resting)
     }
 
     /// The network's parameters.

@@ -1,8 +1,7 @@
 //! Planning a move of the tip, and making it once a job has found it good.
 
 use super::job::{Arrival, Move, Work};
-use super::{Chain, HeaderId, TipChange, Worker};
-use crate::{BlockPrices, Direction, Step};
+use super::{Chain, HeaderId, NextTip, Worker};
 
 /// How much one move may hold in memory.
 #[derive(Clone, Copy)]
@@ -48,6 +47,7 @@ impl Chain {
             coins: self.coins.clone(),
             disconnect: disconnect.iter().map(reader).collect(),
             base: self.tip_at(base),
+            hashes: kept.iter().map(|id| self.tree[*id].hash()).collect(),
             median_times: kept.iter().map(|id| self.tree[*id].median_time()).collect(),
             connect: connect.iter().map(arrival).collect(),
             destination: connect.last().copied().unwrap_or(base),
@@ -59,29 +59,18 @@ impl Chain {
         Some(Work::Move(Box::new(plan)))
     }
 
-    pub(super) fn finish_move(
-        &mut self,
-        steps: Vec<Step>,
-        prices: Vec<BlockPrices>,
-        tip: HeaderId,
-    ) -> TipChange {
-        let blocks = |direction| {
-            let going = steps.iter().filter(move |step| step.direction == direction);
-            going.map(|step| step.block.clone())
-        };
-        let change = TipChange {
-            disconnected: blocks(Direction::Disconnect).rev().collect(),
-            connected: blocks(Direction::Connect).collect(),
-            prices,
-        };
-        self.active.truncate(self.active.len() - change.disconnected.len());
-        for (id, prices) in self.tree.path(self.tip_id(), tip).into_iter().zip(&change.prices) {
+    /// Makes the move that [`finish`](Self::finish) last offered.
+    pub fn move_tip(&mut self, next: &NextTip) {
+        assert_eq!(self.mover, Worker::Busy, "a move is made once");
+        self.active.truncate(self.active.len() - next.change.disconnected.len());
+        let arriving = self.tree.path(self.tip_id(), next.id);
+        for (id, prices) in arriving.into_iter().zip(&next.change.prices) {
             self.tree.set_prices(id, *prices);
             self.active.push(id);
         }
-        self.coins.unsaved.extend(steps);
+        self.coins.unsaved.extend_from_slice(&next.steps);
         self.is_reorganizing = false;
-        change
+        self.mover = Worker::Idle;
     }
 
     /// How many blocks from the start of `way` fit in `budget`.

@@ -17,6 +17,10 @@ const MAX_UNSAVED_STEPS: usize = 256;
 const HOLD_TICKS: u32 = 3;
 /// Bounds those bodies when blocks come in a rush. The newest one always stays.
 const MAX_HELD_BYTES: u64 = 32 << 20;
+/// A body that other parts still read waits this many ticks for them, so that a job frees it.
+const SHARED_TICKS: u32 = 15;
+/// Freeing more transactions than this is worth a job.
+const MAX_FREED_AT_ONCE: usize = 1_000;
 /// Pruning keeps at least this many blocks, whatever is asked: a reorganization needs their bodies.
 pub const MIN_KEEP_BLOCKS: u32 = 24;
 
@@ -134,7 +138,7 @@ impl Chain {
             self.held.entry(id).and_modify(|body| body.is_saved = true);
         }
         let saved = self.coins.unsaved.drain(..self.saving.steps).map(|step| step.block);
-        self.released.extend(saved.filter(is_worth_a_job));
+        saved.for_each(|block| release(&mut self.released, block));
         self.release_bodies();
         Ok(())
     }
@@ -149,7 +153,16 @@ impl Chain {
             newer_bytes += body.block.size();
         }
         let old = old.iter().filter_map(|id| self.held.remove(id)).map(|body| body.block);
-        self.released.extend(old.filter(is_worth_a_job));
+        old.for_each(|block| release(&mut self.released, block));
+    }
+
+    /// Whoever drops the last share of a body frees it, and that must not be the main loop.
+    pub(super) fn plan_free(&mut self) -> Option<Work> {
+        let is_due = |(block, ticks): &mut (Arc<Block>, u32)| {
+            Arc::strong_count(block) == 1 || *ticks >= SHARED_TICKS
+        };
+        let blocks: Vec<_> = self.released.extract_if(.., is_due).map(|(block, _)| block).collect();
+        (!blocks.is_empty()).then_some(Work::Free(blocks))
     }
 
     /// Gives up the oldest bodies, and the stale branches that could be reached only through them.
@@ -177,7 +190,9 @@ impl Chain {
     }
 }
 
-/// Whether dropping this reference frees so much that the main loop should not be the one to.
-fn is_worth_a_job(block: &Arc<Block>) -> bool {
-    block.txs().len() > 1_000 && Arc::strong_count(block) == 1
+fn release(released: &mut Vec<(Arc<Block>, u32)>, block: Arc<Block>) {
+    let is_listed = released.iter().any(|(other, _)| Arc::ptr_eq(other, &block));
+    if block.txs().len() > MAX_FREED_AT_ONCE && !is_listed {
+        released.push((block, 0));
+    }
 }

@@ -7,7 +7,9 @@ use crate::rig::{Rig, spend};
 /// How many blocks each move of the tip disconnected and connected.
 fn moves(events: Vec<ChainEvent>) -> Vec<(usize, usize)> {
     let changes = events.into_iter().filter_map(|event| match event {
-        ChainEvent::TipChanged(change) => Some((change.disconnected.len(), change.connected.len())),
+        ChainEvent::MoveReady(next) => {
+            Some((next.change().disconnected.len(), next.change().connected.len()))
+        }
         _ => None,
     });
     changes.collect()

@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{
-    Block, BlockHash, ChainEvent, ChainJob, ChainOutcome, ChainView, MemoryView, OutPoint, Tx,
+    Block, BlockHash, ChainEvent, ChainJob, ChainOutcome, ChainView, MemoryView, NextTip, OutPoint,
+    Tx,
 };
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -26,6 +27,8 @@ struct World {
     txs: Vec<Tx>,
     started: Vec<ChainJob>,
     ran: Vec<ChainOutcome>,
+    /// A move that is offered and not yet made, as while a pool prepares for it.
+    next: Option<Arc<NextTip>>,
     /// The chain according to the tip changes alone, as a pool would know it.
     told: Vec<BlockHash>,
 }
@@ -51,6 +54,7 @@ impl World {
             txs: Vec::new(),
             started: Vec::new(),
             ran: Vec::new(),
+            next: None,
             told: Vec::new(),
         }
     }
@@ -122,21 +126,33 @@ impl World {
         }
     }
 
-    /// Runs a job, or reports one that ran a while ago.
+    /// Runs a job, reports one that ran a while ago, or makes the move that one found good.
     fn advance_a_job(&mut self) {
+        if let Some(next) = self.next.take_if(|_| self.rng.random_bool(0.5)) {
+            return self.move_tip(&next);
+        }
         let Some(last) = (self.started.len() + self.ran.len()).checked_sub(1) else { return };
         let pick = self.rng.random_range(0..=last);
         let Some(pick) = pick.checked_sub(self.started.len()) else {
             return self.ran.push(self.started.swap_remove(pick).run());
         };
-        if let Some(ChainEvent::TipChanged(change)) =
-            self.rig.chain.finish(self.ran.swap_remove(pick))
+        if let Some(ChainEvent::MoveReady(next)) = self.rig.chain.finish(self.ran.swap_remove(pick))
         {
-            for block in change.disconnected.iter().rev() {
-                assert_eq!(self.told.pop(), Some(block.hash()));
-            }
-            self.told.extend(change.connected.iter().map(|block| block.hash()));
+            assert!(self.next.replace(next).is_none(), "one move at a time");
         }
+    }
+
+    fn move_tip(&mut self, next: &NextTip) {
+        self.rig.chain.move_tip(next);
+        for block in next.change().disconnected.iter().rev() {
+            assert_eq!(self.told.pop(), Some(block.hash()));
+        }
+        self.told.extend(next.change().connected.iter().map(|block| block.hash()));
+        let chain = &self.rig.chain;
+        assert_eq!(next.tip(), chain.tip());
+        assert!(self.utxos.iter().all(|it| next.coin(&it.outpoint) == chain.coin(&it.outpoint)));
+        let mut txids = self.txs.iter().map(Tx::txid);
+        assert!(txids.all(|it| next.confirmed_height(&it) == chain.confirmed_height(&it)));
     }
 
     /// As for a client, the call is over only when it is saved.
@@ -149,7 +165,7 @@ impl World {
     }
 
     fn restart(&mut self) {
-        (self.started, self.ran) = (Vec::new(), Vec::new());
+        (self.started, self.ran, self.next) = (Vec::new(), Vec::new(), None);
         self.rig.restart();
         self.told = self.branch(self.rig.tip()).iter().map(|block| block.hash()).collect();
     }
@@ -159,7 +175,10 @@ impl World {
         while !(self.rig.chain.is_settled() && self.rig.chain.is_saved()) {
             self.rig.chain.tick();
             self.started.extend(std::iter::from_fn(|| self.rig.chain.poll_job()));
-            assert!(self.started.len() + self.ran.len() > 0, "there is work, and no job");
+            assert!(
+                self.started.len() + self.ran.len() > 0 || self.next.is_some(),
+                "there is work, and no job"
+            );
             self.advance_a_job();
         }
     }

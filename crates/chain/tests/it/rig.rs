@@ -78,7 +78,7 @@ impl Rig {
     pub fn settle(&mut self) -> Vec<ChainEvent> {
         let mut events = Vec::new();
         while let Some(job) = self.chain.poll_job() {
-            events.extend(self.chain.finish(job.run()));
+            events.extend(self.chain.finish_and_move(job.run()));
         }
         events
     }

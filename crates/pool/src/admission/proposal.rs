@@ -65,7 +65,7 @@ impl Proposal {
             } else {
                 0
             },
-            pool_vbytes: outlook.vbytes + added_vbytes - freed_vbytes,
+            pool_vbytes: (outlook.vbytes + added_vbytes).saturating_sub(freed_vbytes),
             stage,
         })
     }
@@ -120,7 +120,7 @@ fn find_conflicts(
         let detail = format!("{what} would be over {txs} transactions or {vbytes} vbytes");
         Refusal::new(Reason::TooLargeCluster, detail)
     };
-    let overflow = (stage.overflow(pool.cluster_limit()))
+    let overflow = (stage.overflow(pool.limits.cluster_limit()))
         .map_err(|_| too_large("the package and its ancestors"))?;
     if stage.nodes().iter().any(|node| node.is_protected && node.is_removed) {
         let detail = "the package depends on a transaction that it would replace";

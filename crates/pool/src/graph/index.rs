@@ -1,12 +1,12 @@
 //! Every chunk of every cluster, best first.
 
 use std::cmp::Ordering;
-use std::collections::BTreeSet;
 use std::ops::{Bound, Range};
 
 use ferro_linearize::{FeeRate, Histogram};
 
-use super::{Slot, Sweep};
+use super::sorted::SortedSet;
+use super::{Slot, SlotSet};
 
 /// How far the mark may drift from the end of the next block, and so how far a reader walks.
 const MAX_DRIFT_VBYTES: u64 = 8_000;
@@ -24,8 +24,9 @@ pub struct ChunkKey {
 }
 
 pub struct ChunkIndex {
-    keys: BTreeSet<ChunkKey>,
+    keys: SortedSet<ChunkKey>,
     vbytes: u64,
+    fee_sat: i64,
     histogram: Histogram,
     /// No chunk is smaller, so a template with less room than this is finished.
     least_vbytes: u32,
@@ -96,7 +97,8 @@ impl Eq for ChunkKey {}
 impl ChunkIndex {
     pub fn new(block_vbytes: u64) -> Self {
         Self {
-            keys: BTreeSet::new(),
+            keys: SortedSet::default(),
+            fee_sat: 0,
             vbytes: 0,
             histogram: Histogram::default(),
             least_vbytes: u32::MAX,
@@ -108,7 +110,12 @@ impl ChunkIndex {
 
     pub fn insert(&mut self, key: ChunkKey) {
         assert!(self.keys.insert(key), "a chunk is indexed once");
+        self.count(key);
+    }
+
+    fn count(&mut self, key: ChunkKey) {
         self.vbytes += key.vbytes();
+        self.fee_sat += key.fee;
         self.histogram.add(key.feerate());
         self.least_vbytes = self.least_vbytes.min(key.size);
         if key < self.mark {
@@ -121,21 +128,25 @@ impl ChunkIndex {
         self.uncount(key);
     }
 
-    pub fn remove_all(&mut self, mut keys: Vec<ChunkKey>) {
-        match Sweep::plan(keys.iter().map(|key| key.slot), self.len()) {
-            Some(sweep) => {
-                self.keys.retain(|key| !sweep.removes(key.slot));
-                keys.into_iter().for_each(|key| self.uncount(key));
+    /// Removes the chunks whose first members are `leaving`, and adds `arriving`, in one pass.
+    pub fn replace(&mut self, leaving: &SlotSet, arriving: SortedSet<ChunkKey>) {
+        arriving.iter_back().for_each(|key| self.count(key));
+        let mut keys = std::mem::take(&mut self.keys);
+        let keep = |key: &ChunkKey| {
+            let is_leaving = leaving.contains(key.slot);
+            if is_leaving {
+                self.uncount(*key);
             }
-            None => {
-                keys.sort_unstable();
-                keys.into_iter().for_each(|key| self.remove(key));
-            }
-        }
+            !is_leaving
+        };
+        keys.retain_and_merge(keep, arriving);
+        self.keys = keys;
+        self.follow_block_end();
     }
 
     fn uncount(&mut self, key: ChunkKey) {
         self.vbytes -= key.vbytes();
+        self.fee_sat -= key.fee;
         self.histogram.remove(key.feerate());
         if key < self.mark {
             self.ahead_vbytes -= key.vbytes();
@@ -144,17 +155,16 @@ impl ChunkIndex {
 
     /// The chunks behind `after`, best first.
     pub fn iter_after(&self, after: Option<ChunkKey>) -> impl Iterator<Item = ChunkKey> {
-        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
-        self.keys.range((start, Bound::Unbounded)).copied()
+        self.keys.iter_from(after.map_or(Bound::Unbounded, Bound::Excluded))
     }
 
     /// The chunk just ahead of `key`.
     pub fn ahead_of(&self, key: ChunkKey) -> Option<ChunkKey> {
-        self.keys.range(..key).next_back().copied()
+        self.keys.iter_back_from(key).next()
     }
 
     pub fn worst_first(&self) -> impl Iterator<Item = ChunkKey> {
-        self.keys.iter().rev().copied()
+        self.keys.iter_back()
     }
 
     /// The best chunk that the next block has no room for.
@@ -187,18 +197,18 @@ impl ChunkIndex {
             (ChunkKey::LAST, self.vbytes)
         };
         let found = if ahead_vbytes > depth_vbytes {
-            self.keys.range(..mark).rfind(|key| {
+            self.keys.iter_back_from(mark).find(|key| {
                 ahead_vbytes -= key.vbytes();
                 ahead_vbytes <= depth_vbytes
             })
         } else {
-            self.keys.range(mark..).find(|key| {
+            self.keys.iter_from(Bound::Included(mark)).find(|key| {
                 let fits = ahead_vbytes + key.vbytes() <= depth_vbytes;
                 ahead_vbytes += if fits { key.vbytes() } else { 0 };
                 !fits
             })
         };
-        (*found.expect("there is more than that"), ahead_vbytes)
+        (found.expect("there is more than that"), ahead_vbytes)
     }
 
     pub fn len(&self) -> usize {
@@ -209,6 +219,10 @@ impl ChunkIndex {
         self.vbytes
     }
 
+    pub fn fee_sat(&self) -> u64 {
+        self.fee_sat.cast_unsigned()
+    }
+
     pub fn histogram(&self) -> &Histogram {
         &self.histogram
     }
@@ -217,8 +231,7 @@ impl ChunkIndex {
         self.least_vbytes.into()
     }
 
-    /// An estimate: the tree's nodes are about two thirds full.
     pub fn allocated_bytes(&self) -> usize {
-        self.keys.len() * size_of::<ChunkKey>() * 8 / 5
+        self.keys.allocated_bytes()
     }
 }

@@ -1,15 +1,18 @@
 //! Clusters and their chunks. This module knows fees, sizes and edges, and no txids or policy.
 //!
 //! The graph changes through a [`Stage`]: copy clusters onto it, add and remove there, linearize,
-//! and then either drop it or swap it in with [`TxGraph::detach`] and [`TxGraph::attach`].
+//! and then either drop it or swap it in with [`TxGraph::detach`] and [`TxGraph::attach`]. A
+//! change of tip is too large for that, and goes through a [`Successor`].
 
 mod cluster;
 mod index;
 mod overflow;
 mod slab;
+mod slot_set;
 mod solve;
+mod sorted;
 mod stage;
-mod sweep;
+mod successor;
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
@@ -20,9 +23,10 @@ pub use cluster::Cluster;
 pub use index::{ChunkIndex, ChunkKey};
 pub use overflow::ClusterLimit;
 use slab::Slab;
+pub use slot_set::SlotSet;
 pub use solve::Solver;
 pub use stage::Stage;
-pub use sweep::Sweep;
+pub use successor::Successor;
 
 /// Names one pooled transaction. Once that has left, the key names nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -56,6 +60,10 @@ pub struct TxGraph<T> {
     unfinished: BTreeSet<u32>,
     index: ChunkIndex,
     arrivals: u64,
+    /// Stored, but in no cluster and unseen by readers: what is about to return, or has just left.
+    hidden: SlotSet,
+    /// While a successor is being worked out, the members of the clusters that have changed.
+    touched: Option<Vec<Slot>>,
 }
 
 struct Node<T> {
@@ -77,6 +85,8 @@ impl<T> TxGraph<T> {
             unfinished: BTreeSet::new(),
             index: ChunkIndex::new(block_vbytes),
             arrivals: 0,
+            hidden: SlotSet::default(),
+            touched: None,
         }
     }
 
@@ -87,8 +97,16 @@ impl<T> TxGraph<T> {
         Slot(self.nodes.insert(Node { payload, fee, size, cluster: ALONE, arrival: self.arrivals }))
     }
 
-    /// Frees a transaction that has been detached.
+    /// Stores a transaction that is to appear with the graph's successor.
+    pub fn allocate_hidden(&mut self, payload: T, feerate: FeeRate) -> Slot {
+        let slot = self.allocate(payload, feerate);
+        self.hidden.insert(slot);
+        slot
+    }
+
+    /// Frees a transaction that is detached or hidden.
     pub fn release(&mut self, slot: Slot) -> T {
+        self.hidden.remove(slot);
         self.nodes.remove(slot.0).payload
     }
 
@@ -109,73 +127,52 @@ impl<T> TxGraph<T> {
 
     /// Takes out the cluster of `slot`.
     pub fn detach_cluster(&mut self, slot: Slot) {
-        let cluster = self.take_cluster(slot);
-        cluster.keys().for_each(|key| self.index.remove(key));
-    }
-
-    fn take_cluster(&mut self, slot: Slot) -> Cluster {
-        match self.nodes[slot.0].cluster {
+        let cluster = match self.nodes[slot.0].cluster {
             ALONE => self.lone_cluster(slot),
             number => {
                 self.unfinished.remove(&number);
                 self.clusters.remove(number)
             }
-        }
+        };
+        cluster.keys().for_each(|key| self.index.remove(key));
+        self.note_touched(&cluster);
     }
 
     /// Puts in the clusters of `stage`, whose transactions must all have slots by now.
     pub fn attach(&mut self, stage: Stage) {
-        self.attach_clusters(stage.into_clusters());
-    }
-
-    fn attach_clusters(&mut self, clusters: impl IntoIterator<Item = Cluster>) {
-        for mut cluster in clusters {
-            let arrivals = cluster.members.iter().map(|tx| self.nodes[tx.slot.0].arrival);
-            cluster.arrival = arrivals.min().expect("a cluster is not empty");
+        for cluster in stage.into_clusters() {
+            let cluster = self.named(cluster);
             cluster.keys().for_each(|key| self.index.insert(key));
-            if let [tx] = cluster.members[..] {
-                self.nodes[tx.slot.0].cluster = ALONE;
-                continue;
-            }
-            let number = self.clusters.insert(cluster);
-            let cluster = &self.clusters[number];
-            cluster.members.iter().for_each(|tx| self.nodes[tx.slot.0].cluster = number);
-            if !cluster.is_optimal {
-                self.unfinished.insert(number);
-            }
+            self.note_touched(&cluster);
+            self.link(cluster);
         }
         self.index.follow_block_end();
     }
 
-    /// Takes out transactions that include all their own ancestors, as a block's do, and leaves
-    /// their descendants. They remain to be released.
-    pub fn detach_confirmed(&mut self, slots: &[Slot], solver: &mut Solver, budget_ops: &mut u64) {
-        let mut keys = Vec::with_capacity(slots.len());
-        let mut related = Vec::new();
-        for &slot in slots {
-            match self.nodes[slot.0].cluster {
-                ALONE => keys.extend(self.lone_cluster(slot).keys()),
-                number => related.push((number, slot)),
-            }
+    fn named(&self, mut cluster: Cluster) -> Cluster {
+        let arrivals = cluster.members.iter().map(|tx| self.arrival(tx.slot));
+        cluster.arrival = arrivals.min().expect("a cluster is not empty");
+        cluster
+    }
+
+    /// Makes `cluster` the cluster of its members.
+    fn link(&mut self, cluster: Cluster) {
+        if let [tx] = cluster.members[..] {
+            self.nodes[tx.slot.0].cluster = ALONE;
+            return;
         }
-        related.sort_unstable();
-        let mut remains = Vec::new();
-        for group in related.chunk_by(|a, b| a.0 == b.0) {
-            let (number, member) = group[0];
-            if group.len() < self.clusters[number].members.len() {
-                let mut stage = Stage::default();
-                for &(_, slot) in group {
-                    let node = stage.load(self, slot);
-                    stage.remove(node);
-                }
-                stage.split();
-                stage.solve_within(solver, budget_ops);
-                remains.extend(stage.into_clusters());
-            }
-            keys.extend(self.take_cluster(member).keys());
+        let number = self.clusters.insert(cluster);
+        let cluster = &self.clusters[number];
+        cluster.members.iter().for_each(|tx| self.nodes[tx.slot.0].cluster = number);
+        if !cluster.is_optimal {
+            self.unfinished.insert(number);
         }
-        self.index.remove_all(keys);
-        self.attach_clusters(remains);
+    }
+
+    fn note_touched(&mut self, cluster: &Cluster) {
+        if let Some(touched) = &mut self.touched {
+            touched.extend(cluster.members.iter().map(|tx| tx.slot));
+        }
     }
 
     /// Makes the cluster of `slot` optimal.
@@ -206,6 +203,25 @@ impl<T> TxGraph<T> {
     pub fn feerate(&self, slot: Slot) -> FeeRate {
         let node = &self.nodes[slot.0];
         FeeRate::new(node.fee, node.size)
+    }
+
+    /// Its place in the order in which transactions were stored.
+    pub fn arrival(&self, slot: Slot) -> u64 {
+        self.nodes[slot.0].arrival
+    }
+
+    /// Whether the slot holds a transaction, hidden or not.
+    pub fn is_stored(&self, slot: Slot) -> bool {
+        self.nodes.generation(slot.0).is_some()
+    }
+
+    #[inline]
+    pub fn is_hidden(&self, slot: Slot) -> bool {
+        self.hidden.contains(slot)
+    }
+
+    pub fn hidden_len(&self) -> usize {
+        self.hidden.len()
     }
 
     pub fn is_alone(&self, slot: Slot) -> bool {
@@ -253,11 +269,13 @@ impl<T> TxGraph<T> {
     }
 
     pub fn slot(&self, key: TxKey) -> Option<Slot> {
-        (self.nodes.generation(key.slot.0) == Some(key.generation)).then_some(key.slot)
+        let is_current = self.nodes.generation(key.slot.0) == Some(key.generation);
+        (is_current && !self.is_hidden(key.slot)).then_some(key.slot)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Slot, &T)> {
-        self.nodes.iter().map(|(index, node)| (Slot(index), &node.payload))
+        let all = self.nodes.iter().map(|(index, node)| (Slot(index), &node.payload));
+        all.filter(|(slot, _)| !self.is_hidden(*slot))
     }
 
     /// A stripe's number moves when one of its transactions comes, goes or is attached again, and
@@ -267,7 +285,7 @@ impl<T> TxGraph<T> {
     }
 
     pub fn stripe(&self, number: usize) -> impl Iterator<Item = Slot> {
-        self.nodes.stripe(number).map(Slot)
+        self.nodes.stripe(number).map(Slot).filter(|&slot| !self.is_hidden(slot))
     }
 
     pub fn index(&self) -> &ChunkIndex {
@@ -275,7 +293,7 @@ impl<T> TxGraph<T> {
     }
 
     pub fn len(&self) -> usize {
-        self.nodes.len()
+        self.nodes.len() - self.hidden.len()
     }
 
     pub fn allocated_bytes(&self) -> usize {

@@ -41,15 +41,25 @@ impl Stage {
         Ok(groups.overfilling(&self.nodes, others, limit))
     }
 
-    /// Removes what overfills a cluster after a reorganization.
+    /// Removes what overfills a cluster after a reorganization, in groups of more than `min_txs`.
     ///
     /// Such a group may be far too large to linearize. Its worst end is found by peeling: always
     /// take, of the transactions with no children left, the one that pays least for itself and
     /// for the ancestors that only it pays for.
-    pub fn trim(&mut self, limit: ClusterLimit) {
+    pub fn trim(&mut self, limit: ClusterLimit, min_txs: usize) {
         let mut groups = Groups::new(&self.nodes);
         self.kept().for_each(|node| groups.join_parents(&self.nodes, node));
-        let crowded: Vec<_> = self.kept().filter(|&node| !groups.fits(node, limit)).collect();
+        let is_crowded = |&node: &usize| !groups.fits(node, limit) && groups.txs(node) > min_txs;
+        let crowded: Vec<_> = self.kept().filter(is_crowded).collect();
+        if crowded.is_empty() {
+            return;
+        }
+        // A removed parent of something that is kept has confirmed.
+        for &node in &crowded {
+            let mut parents = std::mem::take(&mut self.nodes[node].parents);
+            parents.retain(|parent| !self.nodes[*parent].is_removed);
+            self.nodes[node].parents = parents;
+        }
 
         let mut children = vec![0_u32; self.nodes.len()];
         let edges = crowded.iter().flat_map(|&node| &self.nodes[node].parents);
@@ -162,6 +172,11 @@ impl Groups {
             !self.fits(node, limit)
         };
         order.into_iter().filter(overfills).collect()
+    }
+
+    fn txs(&mut self, node: usize) -> usize {
+        let root = self.root(node);
+        self.0[root].txs
     }
 
     fn fits(&mut self, node: usize, limit: ClusterLimit) -> bool {

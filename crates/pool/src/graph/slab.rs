@@ -2,10 +2,12 @@
 
 use std::ops::{Index, IndexMut};
 
+use super::slot_set::WORD_SLOTS;
+
 /// Growth copies at most one page, so it never stalls.
 const PAGE_LEN: usize = 1024;
 /// The cells that share a count of changes. It divides a page.
-const STRIPE_LEN: usize = 64;
+const STRIPE_LEN: usize = WORD_SLOTS;
 
 /// Values in numbered cells. A freed cell is used again, under a new generation.
 pub struct Slab<T> {
@@ -53,6 +55,21 @@ impl<T> Slab<T> {
         self.cell_mut(index).value.take().expect("the cell is in use")
     }
 
+    /// Frees every cell whose value is doomed. The lowest is used again first.
+    pub fn remove_where(&mut self, is_doomed: impl Fn(&T) -> bool) {
+        let doomed = self.iter().filter(|(_, value)| is_doomed(value)).map(|(index, _)| index);
+        doomed.collect::<Vec<u32>>().into_iter().rev().for_each(|index| _ = self.remove(index));
+    }
+
+    pub fn into_values(self) -> impl Iterator<Item = T> {
+        self.pages.into_iter().flatten().filter_map(|cell| cell.value)
+    }
+
+    /// Counts a change to a stripe.
+    pub fn touch_stripe(&mut self, number: usize) {
+        self.versions[number] = self.versions[number].wrapping_add(1);
+    }
+
     /// Starts a new generation of a cell.
     pub fn renew(&mut self, index: u32) {
         let cell = self.cell_mut(index);
@@ -91,8 +108,7 @@ impl<T> Slab<T> {
     }
 
     fn cell_mut(&mut self, index: u32) -> &mut Cell<T> {
-        let version = &mut self.versions[index as usize / STRIPE_LEN];
-        *version = version.wrapping_add(1);
+        self.touch_stripe(index as usize / STRIPE_LEN);
         &mut self.pages[index as usize / PAGE_LEN][index as usize % PAGE_LEN]
     }
 }

@@ -101,6 +101,13 @@ impl Stage {
         self.nodes[node].is_removed = true;
     }
 
+    /// Removes the stored transactions that are doomed.
+    pub fn remove_where(&mut self, is_doomed: impl Fn(Slot) -> bool) {
+        for node in &mut self.nodes {
+            node.is_removed |= node.slot.is_some_and(&is_doomed);
+        }
+    }
+
     /// Removes everything that depends on something removed.
     pub fn remove_descendants(&mut self) {
         for node in 0..self.nodes.len() {

@@ -177,7 +177,7 @@ impl Pool {
         parents.dedup();
 
         let own_vbytes = self.absent(exile).map(|tx| u64::from(tx.vsize())).sum();
-        let limit = self.cluster_limit();
+        let limit = self.limits.cluster_limit();
         let mut gates = Vec::new();
         for (obstacle, own, most) in [
             (Obstacle::ClusterTxs, self.absent(exile).count() as u64, limit.txs as u64),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ferro_chain::hashing::KeyedHasher;
 use ferro_chain::table::ShardedTable;
-use ferro_pool::{AddCause, Change, Pool, RemoveCause, TxKey};
+use ferro_pool::{Change, Pool, RemoveCause, TxKey};
 
 use super::id::{Fingerprint, Salt, ShortId};
 use super::recent::Recents;
@@ -48,11 +48,8 @@ impl Inventory {
         let (fingerprint, hasher) = (Fingerprint::of(tx), &self.hasher);
         let hash = hasher.hash(&fingerprint.prefix);
         match *change {
-            Change::Added { key, cause, .. } => {
+            Change::Added { key, .. } => {
                 self.pooled.insert_unique(hash, (fingerprint.prefix, key), |it| hasher.hash(&it.0));
-                if cause == AddCause::Returned {
-                    self.confirmed = Vec::new();
-                }
             }
             Change::Removed { key, cause, .. } => {
                 self.pooled.remove(hash, |entry| entry.1 == key);

@@ -31,19 +31,28 @@ impl Run {
 
     /// Promises 1 and 5, which hold even while the chunks are not yet optimal.
     pub fn audit_contents(&self) {
+        assert_eq!(self.audit_validity(), self.model.ledger, "the pool's contents");
+        assert!(
+            self.pool.totals().vbytes <= self.model.ceiling_vbytes(),
+            "over the cap and the headroom"
+        );
+    }
+
+    /// The part of that which needs no model, and holds between any two calls. Returns the contents.
+    pub fn audit_validity(&self) -> Ledger {
         let entry = |it: ferro_pool::Entry| Entry { tx: it.tx.clone(), fee_sat: it.fee_sat };
         let pooled = Ledger(self.pool.entries().map(|it| (it.tx.txid(), entry(it))).collect());
-        assert_eq!(pooled, self.model.ledger, "the pool's contents");
         self.assert_valid_block(&self.pool_order());
         self.assert_valid_block(&self.pool.template(self.model.limits.block_vbytes).txs);
 
         let (totals, total) = (self.pool.totals(), pooled.total());
         assert_eq!((totals.fee_sat.into(), totals.vbytes.into()), (total.fee, total.size));
-        assert!(totals.vbytes <= self.model.ceiling_vbytes(), "over the cap and the headroom");
+        assert_eq!(totals.txs, pooled.0.len());
         assert!(totals.displaced_bytes <= self.model.limits.displaced_bytes);
         for cluster in pooled.clusters(&pooled.txids()) {
             assert!(!self.model.is_overfull(&pooled, &cluster), "an overfull cluster");
         }
+        pooled
     }
 
     /// Rule 7.

@@ -1,13 +1,15 @@
 //! Blocks and reorganizations (rule 8, promise 5).
 
+use std::sync::Arc;
+
 use ferro_chain::{ChainView, FeeTally, Tx};
-use ferro_pool::{Reason, RemoveCause};
+use ferro_pool::{BlockTxs, Reason, RemoveCause};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use super::Run;
 use super::audit::removed;
-use super::chain::{collide, has_dust, spends};
+use super::chain::{Chain, collide, has_dust, spends};
 use super::ledger::{Entry, Ledger, Txids};
 use super::traffic::Scene;
 
@@ -22,14 +24,32 @@ impl Run {
         // A shorter branch stands for `invalidateblock`.
         let length = rng.random_range(u32::from(depth == 0)..=depth + 2);
 
+        let old_chain = self.chain.clone();
         let mut old: Vec<_> = (0..depth).map(|_| self.chain.disconnect()).collect();
         old.reverse();
-        let pooled = self.model.ranking.iter().map(|&txid| self.model.ledger.tx(txid));
-        let candidates: Vec<Tx> = old.iter().flatten().chain(pooled).cloned().collect();
+        let fork = self.chain.clone();
+        // A block may hold what reaches this pool only while it prepares, or a rival of that.
+        let scene = Scene { chain: &old_chain, pool: &self.model.ledger };
+        let upcoming: Vec<_> = (0..3).map(|_| self.traffic.package(scene)).collect();
+        let mut candidates = self.candidates(&old);
+        candidates.extend(upcoming.iter().flatten().cloned());
         let new: Vec<_> = (0..length).map(|_| self.mine(&candidates)).collect();
-        let [old_blocks, new_blocks] =
-            [&old, &new].map(|blocks| blocks.iter().map(Vec::as_slice).collect::<Vec<_>>());
-        self.pool.apply_tip_change(&old_blocks, &new_blocks, &self.chain, 0);
+
+        let next = std::mem::replace(&mut self.chain, old_chain);
+        self.prepare(&old, &new, &next, upcoming);
+        let candidates = self.candidates(&old);
+        self.chain = fork;
+        for block in &new {
+            self.follow_price(block);
+            self.chain.connect(block.clone(), 0);
+        }
+        self.chain = next;
+        self.pool.commit_tip_change();
+        let at_switch = self.audit_validity();
+        while self.pool.wants_tidying() {
+            self.pool.tidy(self.traffic.rng.random_range(1..20));
+            self.audit_validity();
+        }
         let changes = self.take_changes();
 
         let confirmed = self.model.ledger.select(|tx| self.chain.has(tx));
@@ -42,7 +62,14 @@ impl Run {
         let trimmed =
             valid.select(|tx| !self.pool.contains(&tx.txid()) && !evicted.contains(&tx.txid()));
         self.follow_trim(valid, &trimmed);
+        assert_eq!(at_switch, self.model.ledger, "the pool just after its switch");
+        let highest_floor = self.model.first_left_out().filter(|_| depth > 0);
+        let highest_floor = highest_floor.map(|rate| rate.max(self.model.floor));
         self.follow_evictions(&evicted);
+        if let Some(highest) = highest_floor.filter(|highest| *highest < self.model.floor) {
+            self.model.floor = highest;
+            self.reach("the floor stopped at the next block");
+        }
 
         self.audit_contents();
         if !self.pool.is_optimal() {
@@ -52,10 +79,51 @@ impl Run {
         self.restore(true);
     }
 
+    /// What is undone and what is pooled, parents first.
+    fn candidates(&self, old: &[Vec<Tx>]) -> Vec<Tx> {
+        let pooled = self.model.ranking.iter().map(|&txid| self.model.ledger.tx(txid));
+        old.iter().flatten().chain(pooled).cloned().collect()
+    }
+
+    /// Gets the pool ready for `next` in small slices. Between them it must be the pool of the old
+    /// tip in every respect, whatever is submitted.
+    fn prepare(
+        &mut self,
+        old: &[Vec<Tx>],
+        new: &[Vec<Tx>],
+        next: &Chain,
+        mut upcoming: Vec<Vec<Tx>>,
+    ) {
+        let shared = |blocks: &[Vec<Tx>]| -> Vec<BlockTxs> {
+            blocks.iter().map(|txs| Arc::new(txs.clone()) as BlockTxs).collect()
+        };
+        let returning =
+            (!old.is_empty()).then(|| self.pool.reorganization(shared(old), shared(new)).run(next));
+        self.pool.begin_tip_change(shared(new), returning, 0);
+        let steps = *[1, 10, 40, usize::MAX].choose(&mut self.traffic.rng).unwrap();
+        let mut submissions = 0..8;
+        loop {
+            let is_ready = self.pool.prepare_tip_change(next, steps);
+            let is_interrupted = self.traffic.chance(if is_ready { 0.4 } else { 0.15 });
+            if is_interrupted && submissions.next().is_some() {
+                self.audit();
+                let changes = self.pool.totals().stats.changes;
+                match upcoming.pop().filter(|_| self.traffic.chance(0.6)) {
+                    Some(package) => self.offer(package),
+                    None => self.offer_a_package(),
+                }
+                if self.pool.totals().stats.changes > changes {
+                    self.reach("changed while the tip was being prepared");
+                }
+            } else if is_ready {
+                return;
+            }
+        }
+    }
+
     fn mine(&mut self, candidates: &[Tx]) -> Vec<Tx> {
         let scene = Scene { chain: &self.chain, pool: &self.model.ledger };
         let block = self.traffic.block(scene, candidates);
-        self.follow_price(&block);
         let elapsed_s = *[0, 1, 60, 511, 512, 1_024].choose(&mut self.traffic.rng).unwrap();
         self.chain.connect(block.clone(), elapsed_s);
         block

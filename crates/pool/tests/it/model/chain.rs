@@ -8,18 +8,18 @@ use ferro_chain::{
 };
 use ferro_pool::Reason;
 
+#[derive(Clone)]
 pub struct Chain {
     view: MemoryView,
     /// The median time and the transactions at each height.
     blocks: Vec<(u32, Vec<Tx>)>,
-    verifier: StandInVerifier,
 }
 
 impl Chain {
     pub fn new() -> Self {
         let view = MemoryView::new();
         let blocks = vec![(view.tip().median_time, Vec::new())];
-        Self { view, blocks, verifier: StandInVerifier::default() }
+        Self { view, blocks }
     }
 
     pub fn connect(&mut self, txs: Vec<Tx>, elapsed_s: u32) {
@@ -77,7 +77,7 @@ impl Chain {
             (paid_in < paid_out, Reason::InputsBelowOutputs),
             (coins.iter().any(is_young), Reason::PrematureCoinbaseSpend),
             (tx.sequences().zip(&coins).any(is_locked), Reason::NonBip68Final),
-            (self.verifier.verify(tx, &coins).is_err(), Reason::ScriptFailed),
+            (StandInVerifier::default().verify(tx, &coins).is_err(), Reason::ScriptFailed),
         ]));
         if faults.is_empty() { Ok(paid_in - paid_out) } else { Err(faults) }
     }

@@ -88,6 +88,8 @@ const MUST_REACH: &[&str] = &[
     "reorganization undid non-BIP68-final",
     "reorganization undid bad-txns-premature-spend-of-coinbase",
     "reorganization overfilled a cluster",
+    "changed while the tip was being prepared",
+    "the floor stopped at the next block",
     "was due",
     "restored",
     "restored by replacing",

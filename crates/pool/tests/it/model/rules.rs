@@ -308,6 +308,17 @@ impl Model {
         self.floor = self.floor.max(Rate { fee, size });
     }
 
+    /// The feerate of the best chunk that the next block has no room for.
+    pub fn first_left_out(&self) -> Option<Rate> {
+        let mut rates: Vec<Rate> = self.ledger.all_chunks().iter().map(|it| it.rate).collect();
+        rates.sort_by(|a, b| b.cmp(a));
+        let mut vbytes = 0;
+        rates.into_iter().find(|rate| {
+            vbytes += rate.size;
+            vbytes > self.limits.block_vbytes.into()
+        })
+    }
+
     /// Rule 2: the floor after a block, which is given without its coinbase.
     pub fn follow_block(&mut self, block: &[Entry]) {
         let ledger = Ledger(block.iter().map(|entry| (entry.tx.txid(), entry.clone())).collect());

@@ -25,6 +25,10 @@ impl Run {
     /// pool fills with packages that passed by a single sat.
     pub fn offer_a_package(&mut self) {
         let package = self.traffic.package(Scene { chain: &self.chain, pool: &self.model.ledger });
+        self.offer(package);
+    }
+
+    pub fn offer(&mut self, package: Vec<Tx>) {
         let was_optimal = self.pool.is_optimal();
         let dry_run = self.pool.test(&package, &self.chain, QUOTED);
         if !was_optimal {

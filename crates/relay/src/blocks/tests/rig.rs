@@ -174,7 +174,7 @@ impl Node {
             if let Some(job) = blocks.poll_job(context.chain, || pool.clone()) {
                 blocks.finish(job.run(), context);
             } else if let Some(job) = context.chain.poll_job() {
-                context.chain.finish(job.run());
+                context.chain.finish_and_move(job.run());
                 blocks.advance(context);
             } else {
                 return;

@@ -38,7 +38,7 @@ fn show_rival(
         chain.add_block(theirs, Vec::new()).unwrap();
     }
     while let Some(job) = chain.poll_job() {
-        chain.finish(job.run());
+        chain.finish_and_move(job.run());
     }
     assert_eq!(chain.tip().height, 1);
     mesh.members[member].forks.follow(&[(LinkId(neighbour), rival)], &chain, |_| &[]);

@@ -1,0 +1,110 @@
+//! Moving the tip and the pool together.
+//!
+//! Once the chain has found a move good, the pool prepares for it in slices, and the node serves
+//! from the old tip meanwhile. Then both switch within one input, and the other parts are told.
+
+use std::fmt;
+use std::sync::Arc;
+
+use ferro_chain::{Block, ChainView, NextTip};
+use ferro_pool::{BlockTxs, Reorganization, Returning};
+use ferro_relay::Moment;
+use ferro_relay::blocks::Blocks;
+
+use crate::{Job, Node, Output};
+
+/// The preparing that is done in one turn, in the pool's steps: about 2 ms.
+const PREPARE_STEPS: usize = 8_192;
+/// The transactions that are tidied up in one turn, and told to the other parts: about 1 ms.
+const TIDY_TXS: usize = 1_024;
+
+/// Finds what a reorganization gives back to the pool.
+pub struct ReturnJob {
+    reorganization: Reorganization,
+    next: Arc<NextTip>,
+}
+
+impl ReturnJob {
+    pub(crate) fn tx_count(&self) -> u64 {
+        self.reorganization.tx_count()
+    }
+
+    pub(crate) fn run(self) -> Returning {
+        self.reorganization.run(&*self.next)
+    }
+}
+
+impl fmt::Debug for ReturnJob {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.reorganization.fmt(f)
+    }
+}
+
+impl Node {
+    pub(crate) fn handle_next_tip(&mut self, next: Arc<NextTip>) {
+        self.next_tip = Some(next.clone());
+        let change = next.change();
+        if change.disconnected.is_empty() {
+            return self.begin_move(None);
+        }
+        let reorganization =
+            self.pool.reorganization(contents(&change.disconnected), contents(&change.connected));
+        let job = Job::Return(Box::new(ReturnJob { reorganization, next }));
+        self.outputs.push_back(Output::Job(job));
+    }
+
+    pub(crate) fn begin_move(&mut self, returning: Option<Returning>) {
+        let next = self.next_tip.as_ref().expect("the chain is ready to move");
+        let unix_s = self.clock.unix_s().into();
+        self.pool.begin_tip_change(contents(&next.change().connected), returning, unix_s);
+        self.advance_move();
+    }
+
+    pub(crate) fn poll_move_timeout(&self) -> Moment {
+        let has_work = self.pool.wants_tidying() || self.pool.is_preparing();
+        if has_work { Moment::START } else { Moment::NEVER }
+    }
+
+    /// Does one slice of finishing the last move, or else of preparing the next.
+    pub(crate) fn advance_move(&mut self) {
+        if self.pool.wants_tidying() {
+            return self.pool.tidy(TIDY_TXS);
+        }
+        let is_ready = |next: &mut Arc<NextTip>| {
+            self.pool.is_preparing() && self.pool.prepare_tip_change(&**next, PREPARE_STEPS)
+        };
+        if let Some(next) = self.next_tip.take_if(is_ready) {
+            self.switch_to(&next);
+            self.drive_blocks(Blocks::advance);
+        }
+    }
+
+    fn switch_to(&mut self, next: &NextTip) {
+        let change = next.change();
+        self.chain.move_tip(next);
+        self.follow_prices(change);
+        self.pool.commit_tip_change();
+        self.pool.tidy(TIDY_TXS);
+        self.drop_passed_over();
+        let shared = |blocks: &[Arc<Block>]| blocks.iter().map(|it| it.clone() as _).collect();
+        self.drive_saved(|saved, cx| {
+            saved.handle_tip_change(shared(&change.disconnected), shared(&change.connected), cx);
+        });
+        let is_reorganization = !change.disconnected.is_empty();
+        self.intake.handle_tip_change();
+        self.forks.handle_tip_change(is_reorganization);
+        self.drive_gossip(|gossip, context| gossip.handle_tip_change(is_reorganization, context));
+        let tip = self.chain.tip();
+        let (height, hash) = (tip.height, tip.hash);
+        match (change.disconnected.len(), change.connected.len()) {
+            (0, connected) => tracing::debug!(height, %hash, connected, "new tip"),
+            (disconnected, connected) => {
+                tracing::info!(height, %hash, disconnected, connected, "reorganized");
+            }
+        }
+    }
+}
+
+fn contents(blocks: &[Arc<Block>]) -> Vec<BlockTxs> {
+    blocks.iter().map(|block| block.clone() as BlockTxs).collect()
+}

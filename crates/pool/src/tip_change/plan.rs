@@ -1,0 +1,368 @@
+//! Working out what the pool will be on a new tip, while it goes on changing on the old one.
+//!
+//! The blocks are read first, which marks the pooled transactions that leave, and stores those that
+//! return, hidden. Then each cluster that loses only some members, or gains any, is staged and
+//! linearized for the graph's [`Successor`]. A transaction that comes or changes meanwhile loses its
+//! marks, and is checked against the new chain by itself.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use ferro_chain::{ChainView, Coin, GENESIS_TXID, OutPoint, Tx, rules};
+use smallvec::SmallVec;
+
+use super::returning::{Undone, txs_of};
+use super::tidying::Fates;
+use super::{BlockTxs, Leftovers, Returning};
+use crate::commit::feerate_of;
+use crate::graph::{Slot, SlotSet, Stage, Successor};
+use crate::lookup::BATCH_TXS;
+use crate::pool::{Locks, Stored};
+use crate::{Limits, Pool, RemoveCause};
+
+/// What things cost, where finding one of a block's transactions in the pool is one step.
+const RETURN_STEPS: usize = 3;
+const STAGED_STEPS: usize = 5;
+const CHECK_STEPS: usize = 8;
+const OPS_PER_STEP: u64 = 16;
+/// Beyond [`Limits::tip_change_ops`], each staged transaction earns this share of it. That is enough
+/// for ordinary clusters, however many of them return.
+const OPS_SHARE: u64 = 5_000;
+/// Once only changes are left to plan, each slice is longer than the last by this share of the first.
+/// So no flood of admissions can keep the tip from moving.
+const CATCH_UP_SHARE: usize = 8;
+
+pub(crate) struct Plan {
+    is_reorganization: bool,
+    unix_s: u64,
+    /// What has yet to be read: the new blocks, the undone transactions, and the pool's stripes.
+    connected: VecDeque<BlockTxs>,
+    position: usize,
+    undone: std::vec::IntoIter<Undone>,
+    next_stripe: usize,
+    /// What leaves for a reason of its own.
+    fates: Fates,
+    /// What leaves only because of its group: descendants of the above, and what overfills a cluster.
+    group_fates: Fates,
+    /// What has yet to be checked against the new chain.
+    unchecked: SlotSet,
+    /// Parents first. Those from `next_returning` on have yet to be planned.
+    returning: Vec<Slot>,
+    next_returning: usize,
+    /// A member of each pooled cluster that may need a plan.
+    to_plan: VecDeque<Slot>,
+    /// The same, for those that have changed since the start. They may change again, so they are last.
+    to_replan: VecDeque<Slot>,
+    late_slices: usize,
+    budget_ops: u64,
+    successor: Successor,
+}
+
+/// Transactions that are joined on the old tip or the new one.
+#[derive(Default)]
+struct Group {
+    returning: SmallVec<[Slot; 4]>,
+    pooled: SmallVec<[Slot; 4]>,
+    /// Each child of a returning transaction, with that parent.
+    links: SmallVec<[(Slot, Slot); 4]>,
+}
+
+impl Plan {
+    pub(super) fn new(
+        connected: Vec<BlockTxs>,
+        returning: Option<Returning>,
+        limits: &Limits,
+        unix_s: u64,
+    ) -> Self {
+        Self {
+            is_reorganization: returning.is_some(),
+            unix_s,
+            connected: connected.into(),
+            position: 0,
+            undone: returning.unwrap_or_default().0.into_iter(),
+            next_stripe: 0,
+            fates: Fates::default(),
+            group_fates: Fates::default(),
+            unchecked: SlotSet::default(),
+            returning: Vec::new(),
+            next_returning: 0,
+            to_plan: VecDeque::new(),
+            to_replan: VecDeque::new(),
+            late_slices: 0,
+            budget_ops: limits.tip_change_ops,
+            successor: Successor::new(),
+        }
+    }
+
+    /// Does one slice, and returns whether the plan is complete.
+    pub(super) fn advance(&mut self, pool: &mut Pool, next: &dyn ChainView, steps: usize) -> bool {
+        for slot in pool.graph.take_touched() {
+            self.dissolve(pool, slot);
+            self.fates.remove(slot);
+            if self.unchecked.insert(slot) {
+                self.to_replan.push_back(slot);
+            }
+        }
+        let extra_steps = steps.div_ceil(CATCH_UP_SHARE).saturating_mul(self.late_slices);
+        let (mut spent, mut is_late) = (0, false);
+        loop {
+            spent += if let Some(steps) = self.read(pool, next) {
+                steps
+            } else if let Some(slot) = self.next_to_plan() {
+                self.plan_around(pool, slot, next)
+            } else if let Some(slot) = self.to_replan.pop_front() {
+                is_late = true;
+                self.plan_around(pool, slot, next)
+            } else {
+                return true;
+            };
+            if spent >= steps.saturating_add(extra_steps) {
+                self.late_slices += usize::from(is_late);
+                return is_late && self.to_replan.is_empty();
+            }
+        }
+    }
+
+    pub(super) fn finish(self) -> (Successor, Leftovers) {
+        let fates = self.fates.union(&self.group_fates);
+        (self.successor, Leftovers::new(fates, self.returning, self.is_reorganization))
+    }
+
+    /// Reads the next of what there is to read, and returns the steps that took.
+    fn read(&mut self, pool: &mut Pool, next: &dyn ChainView) -> Option<usize> {
+        if let Some(block) = self.connected.front().cloned() {
+            let unread = &txs_of(&block)[self.position..];
+            let batch = &unread[..unread.len().min(BATCH_TXS)];
+            self.position += batch.len();
+            if batch.len() == unread.len() {
+                self.connected.pop_front();
+                self.position = 0;
+            }
+            return Some(1 + self.read_confirmed(pool, batch));
+        }
+        if let Some(undone) = self.undone.next() {
+            return Some(self.read_undone(pool, undone, next));
+        }
+        (self.is_reorganization && self.next_stripe < pool.graph.stripe_versions().len())
+            .then(|| self.read_locks(pool, next))
+    }
+
+    fn read_confirmed(&mut self, pool: &Pool, batch: &[Tx]) -> usize {
+        let mut steps = batch.len();
+        for (tx, slot) in batch.iter().zip(pool.lookup.slots_of(&pool.graph, batch)) {
+            // The pool has no conflicts within itself, so a pooled transaction has none.
+            if let Some(slot) = slot {
+                self.doom(pool, slot, RemoveCause::Confirmed);
+                continue;
+            }
+            steps += tx.input_count();
+            for rival in tx.outpoints().filter_map(|spent| pool.spender_of(&spent)) {
+                self.doom(pool, rival, RemoveCause::Conflicted);
+            }
+        }
+        steps
+    }
+
+    fn read_undone(&mut self, pool: &mut Pool, undone: Undone, next: &dyn ChainView) -> usize {
+        let Undone { tx, fee_sat, locks, is_valid, .. } = undone;
+        if !is_valid {
+            for child in outputs_of(&tx).filter_map(|output| pool.spender_of(&output)) {
+                self.doom(pool, child, RemoveCause::Invalidated);
+            }
+            return 1 + tx.output_count();
+        }
+        let stored = Stored::new(&tx, locks, fee_sat, self.unix_s, next.tip().height);
+        self.returning.push(pool.store_hidden(stored, feerate_of(&tx, fee_sat)));
+        RETURN_STEPS + tx.input_count() / 2
+    }
+
+    /// Looks in one stripe of the pool for what may no longer be final or mature.
+    fn read_locks(&mut self, pool: &Pool, next: &dyn ChainView) -> usize {
+        let (tip, mut steps) = (next.tip(), 2);
+        for slot in pool.graph.stripe(self.next_stripe) {
+            let Stored { tx, locks, .. } = pool.graph.payload(slot);
+            steps += usize::from(*locks != Locks::None);
+            let is_in_doubt = match locks {
+                Locks::None => false,
+                Locks::Absolute => rules::check_final(tx, &tip).is_err(),
+                Locks::Relative => true,
+            };
+            if is_in_doubt && self.fates.of(slot).is_none() && self.unchecked.insert(slot) {
+                self.to_plan.push_back(slot);
+            }
+        }
+        self.next_stripe += 1;
+        steps
+    }
+
+    fn doom(&mut self, pool: &Pool, slot: Slot, cause: RemoveCause) {
+        self.fates.insert(slot, cause);
+        if !pool.graph.is_alone(slot) {
+            self.to_plan.push_back(slot);
+        }
+    }
+
+    fn next_to_plan(&mut self) -> Option<Slot> {
+        let returning = self.returning.get(self.next_returning).copied();
+        self.next_returning += usize::from(returning.is_some());
+        returning.or_else(|| self.to_plan.pop_front())
+    }
+
+    fn dissolve(&mut self, pool: &Pool, slot: Slot) {
+        for member in self.successor.dissolve(&pool.graph, slot) {
+            self.group_fates.remove(member);
+            self.to_replan.push_back(member);
+        }
+    }
+
+    /// Plans the future of `slot` and of all that is joined to it, and returns the steps that took.
+    fn plan_around(&mut self, pool: &mut Pool, slot: Slot, next: &dyn ChainView) -> usize {
+        if !pool.graph.is_stored(slot) || pool.graph.is_hidden(slot) {
+            self.unchecked.remove(slot);
+        }
+        if !pool.graph.is_stored(slot) || self.successor.has_planned(slot) {
+            return 1;
+        }
+        let mut steps = 1;
+        if !pool.graph.is_hidden(slot) {
+            let cluster = pool.graph.cluster(slot);
+            let members = || cluster.slots(cluster.all());
+            steps += members().map(|member| self.check(pool, member, next)).sum::<usize>();
+            let doomed = members().filter(|&member| self.fates.of(member).is_some()).count();
+            let gains_parents = || {
+                self.is_reorganization
+                    && members().any(|member| returning_parents(pool, member).next().is_some())
+            };
+            if doomed == cluster.members.len() || (doomed == 0 && !gains_parents()) {
+                return steps;
+            }
+        }
+        let group = self.gather(pool, slot);
+        if let ([alone], []) = (&group.returning[..], &group.pooled[..]) {
+            self.successor.add_alone(&pool.graph, *alone);
+            return RETURN_STEPS + pool.tx_at(*alone).output_count() / 2;
+        }
+        steps += group.pooled.iter().map(|&member| self.check(pool, member, next)).sum::<usize>();
+        let mut stage = self.stage(pool, group);
+        let (txs, start_ops) = (stage.nodes().len(), pool.solver.spent_ops);
+        let earned_ops = (pool.limits.tip_change_ops / OPS_SHARE).saturating_mul(txs as u64);
+        self.budget_ops =
+            self.budget_ops.saturating_add(earned_ops).min(pool.limits.tip_change_ops);
+        stage.solve_within(&mut pool.solver, &mut self.budget_ops);
+        self.successor.add_group(&pool.graph, stage);
+        steps + STAGED_STEPS * txs + ((pool.solver.spent_ops - start_ops) / OPS_PER_STEP) as usize
+    }
+
+    /// Checks a pooled transaction against the new chain, if that is due, and returns the steps.
+    fn check(&mut self, pool: &Pool, slot: Slot, next: &dyn ChainView) -> usize {
+        if !self.unchecked.remove(slot) || self.fates.of(slot).is_some() {
+            return 0;
+        }
+        let tx = pool.tx_at(slot);
+        if let Err(cause) = check_on(next, pool, tx) {
+            self.fates.insert(slot, cause);
+        }
+        CHECK_STEPS * tx.input_count()
+    }
+
+    /// Finds the group of `start`, and dissolves the plans that it overlaps.
+    fn gather(&mut self, pool: &Pool, start: Slot) -> Group {
+        let (mut group, mut seen) = (Group::default(), BTreeSet::new());
+        let mut to_visit = SmallVec::<[Slot; 8]>::from_slice(&[start]);
+        while let Some(slot) = to_visit.pop() {
+            self.dissolve(pool, slot);
+            let mut reach = |other| {
+                if other != start && seen.insert(other) {
+                    to_visit.push(other);
+                }
+            };
+            if pool.graph.is_hidden(slot) {
+                group.returning.push(slot);
+                let spender = |output| pool.lookup.any_spender(&pool.graph, &output);
+                outputs_of(pool.tx_at(slot)).filter_map(spender).for_each(&mut reach);
+            } else {
+                group.pooled.push(slot);
+                pool.graph.relatives(slot, |cluster, _| cluster.all()).for_each(&mut reach);
+            }
+            if self.is_reorganization {
+                for parent in returning_parents(pool, slot) {
+                    group.links.push((slot, parent));
+                    reach(parent);
+                }
+            }
+        }
+        group
+    }
+
+    /// Stages a group as it will be, split into clusters that have yet to be solved.
+    fn stage(&mut self, pool: &Pool, mut group: Group) -> Stage {
+        let (graph, mut stage) = (&pool.graph, Stage::default());
+        group.returning.sort_unstable_by_key(|&slot| graph.arrival(slot));
+        for &slot in &group.returning {
+            let node = stage.add(graph.feerate(slot), []);
+            stage.assign(node, slot);
+        }
+        group.pooled.iter().for_each(|&slot| _ = stage.load(graph, slot));
+        let node_of = |slot| {
+            let by_arrival = |&other: &Slot| graph.arrival(other);
+            let returning = group.returning.binary_search_by_key(&graph.arrival(slot), by_arrival);
+            returning.ok().or_else(|| stage.node_of(graph, slot)).expect("it is in the group")
+        };
+        let mut links: SmallVec<[_; 4]> =
+            group.links.iter().map(|&(child, parent)| (node_of(child), node_of(parent))).collect();
+        links.sort_unstable();
+        links.into_iter().for_each(|(child, parent)| stage.link(child, parent));
+
+        for cause in [RemoveCause::Conflicted, RemoveCause::Invalidated] {
+            stage.remove_where(|slot| self.fates.of(slot) == Some(cause));
+            stage.remove_descendants();
+            self.note_removed(&stage, cause);
+        }
+        stage.remove_where(|slot| self.fates.of(slot) == Some(RemoveCause::Confirmed));
+        if !group.returning.is_empty() {
+            stage.trim(pool.limits.cluster_limit(), 0);
+            self.note_removed(&stage, RemoveCause::Invalidated);
+        }
+        stage.split();
+        stage
+    }
+
+    /// Gives `cause` to what `stage` removes and has none yet.
+    fn note_removed(&mut self, stage: &Stage, cause: RemoveCause) {
+        for slot in stage.removed().filter(|&slot| self.fates.of(slot).is_none()) {
+            self.group_fates.insert(slot, cause);
+        }
+    }
+}
+
+/// Why a pooled transaction cannot stay on the tip of `next`, given that its unconfirmed parents do.
+fn check_on(next: &dyn ChainView, pool: &Pool, tx: &Tx) -> Result<(), RemoveCause> {
+    let tip = next.tip();
+    let coin = |outpoint: OutPoint| {
+        if let Some(coin) = next.coin(&outpoint) {
+            Ok(coin)
+        } else if next.confirmed_height(&tx.txid()).is_some() {
+            Err(RemoveCause::Confirmed)
+        } else if outpoint.txid == *GENESIS_TXID || next.confirmed_height(&outpoint.txid).is_some()
+        {
+            Err(RemoveCause::Conflicted)
+        } else {
+            let parent = pool.lookup.any_slot_of(&pool.graph, &outpoint.txid);
+            let coin = parent.and_then(|slot| pool.tx_at(slot).coin(outpoint.vout, tip.height + 1));
+            coin.ok_or(RemoveCause::Invalidated)
+        }
+    };
+    let coins: SmallVec<[Coin; 2]> = tx.outpoints().map(coin).collect::<Result<_, _>>()?;
+    rules::check_locks(tx, &coins, &tip, |at| next.median_time_at(at))
+        .map_err(|_| RemoveCause::Invalidated)
+}
+
+fn returning_parents(pool: &Pool, slot: Slot) -> impl Iterator<Item = Slot> {
+    let spent = pool.tx_at(slot).outpoints();
+    let parents = spent.filter_map(|spent| pool.lookup.any_slot_of(&pool.graph, &spent.txid));
+    parents.filter(|&parent| pool.graph.is_hidden(parent))
+}
+
+fn outputs_of(tx: &Tx) -> impl Iterator<Item = OutPoint> + use<> {
+    let txid = tx.txid();
+    (0..tx.output_count() as u32).map(move |vout| OutPoint { txid, vout })
+}

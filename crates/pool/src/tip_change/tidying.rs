@@ -1,0 +1,217 @@
+//! What is left to do once the pool is on its new tip. None of it changes a verdict or a template,
+//! except that a pool which is far over its cap takes a moment to come down to it.
+
+use std::hint::black_box;
+
+use ferro_chain::Txid;
+use ferro_linearize::FeeRate;
+
+use crate::graph::{Slot, SlotSet};
+use crate::lookup::{BATCH_TXS, SweepCursor};
+use crate::{AddCause, Pool, RemoveCause};
+
+/// Visiting an entry of a table in order costs about this many times less than finding one.
+const SWEEP_ADVANTAGE: usize = 16;
+/// Tidying one transaction, with telling the node of it, costs about this much linearizing.
+const OPS_PER_TX: u64 = 40;
+/// And evicting a chunk costs about as much as tidying this many.
+const EVICTION_TXS: usize = 2;
+
+/// Why transactions leave. Each has one cause, the first that it was given.
+#[derive(Default)]
+pub(super) struct Fates {
+    confirmed: SlotSet,
+    conflicted: SlotSet,
+    invalidated: SlotSet,
+}
+
+#[derive(Default)]
+pub(crate) struct Leftovers {
+    /// What is hidden and has yet to be freed.
+    fates: Fates,
+    /// Present while the confirmed transactions are being swept from the lookup tables.
+    sweep: Option<SweepCursor>,
+    is_swept: bool,
+    /// What has returned, parents first, and those of them that the log has yet to show.
+    returned: std::vec::IntoIter<Slot>,
+    unlogged: SlotSet,
+    /// By how much the pool is over its cap. Until that is evicted, verdicts do not count it.
+    pub surplus_vbytes: u64,
+    /// Whether the surplus is what an old branch gave back.
+    is_reorganization: bool,
+    /// The most that evicting it may lift the floor to, once that is known.
+    highest_floor: Option<Option<FeeRate>>,
+}
+
+impl Fates {
+    pub fn of(&self, slot: Slot) -> Option<RemoveCause> {
+        if self.confirmed.contains(slot) {
+            Some(RemoveCause::Confirmed)
+        } else if self.conflicted.contains(slot) {
+            Some(RemoveCause::Conflicted)
+        } else {
+            self.invalidated.contains(slot).then_some(RemoveCause::Invalidated)
+        }
+    }
+
+    pub fn insert(&mut self, slot: Slot, cause: RemoveCause) {
+        match cause {
+            _ if self.of(slot).is_some() => false,
+            RemoveCause::Confirmed => self.confirmed.insert(slot),
+            RemoveCause::Conflicted => self.conflicted.insert(slot),
+            _ => self.invalidated.insert(slot),
+        };
+    }
+
+    pub fn remove(&mut self, slot: Slot) {
+        _ = self.confirmed.remove(slot)
+            || self.conflicted.remove(slot)
+            || self.invalidated.remove(slot);
+    }
+
+    pub fn union(&self, other: &Self) -> Self {
+        Self {
+            confirmed: SlotSet::union([&self.confirmed, &other.confirmed]),
+            conflicted: SlotSet::union([&self.conflicted, &other.conflicted]),
+            invalidated: SlotSet::union([&self.invalidated, &other.invalidated]),
+        }
+    }
+
+    fn has_unconfirmed(&self) -> bool {
+        !self.conflicted.is_empty() || !self.invalidated.is_empty()
+    }
+}
+
+impl Leftovers {
+    pub(super) fn new(fates: Fates, returned: Vec<Slot>, is_reorganization: bool) -> Self {
+        let mut unlogged = SlotSet::default();
+        returned.iter().for_each(|&slot| _ = unlogged.insert(slot));
+        let returned = returned.into_iter();
+        Self { fates, returned, unlogged, is_reorganization, ..Self::default() }
+    }
+
+    /// All that leaves.
+    pub(super) fn gone(&self) -> SlotSet {
+        let Fates { confirmed, conflicted, invalidated } = &self.fates;
+        SlotSet::union([confirmed, conflicted, invalidated])
+    }
+
+    /// What was pooled, and leaves without having confirmed.
+    pub(super) fn unconfirmed(&self) -> impl Iterator<Item = Slot> {
+        let slots = self.fates.conflicted.iter().chain(self.fates.invalidated.iter());
+        slots.filter(|&slot| !self.unlogged.contains(slot))
+    }
+
+    /// Looks at the pool just after its switch.
+    pub(super) fn measure(&mut self, pool: &Pool) {
+        self.surplus_vbytes = pool.graph.index().vbytes().saturating_sub(pool.limits.max_vbytes);
+        let confirmed = self.fates.confirmed.len();
+        self.is_swept = confirmed > 0 && confirmed * SWEEP_ADVANTAGE >= pool.len();
+        self.sweep = self.is_swept.then(SweepCursor::default);
+    }
+}
+
+impl Pool {
+    /// Whether [`tidy`](Self::tidy) has anything to do.
+    pub fn wants_tidying(&self) -> bool {
+        let Leftovers { fates, unlogged, surplus_vbytes, .. } = &self.leftovers;
+        fates.has_unconfirmed()
+            || !fates.confirmed.is_empty()
+            || !unlogged.is_empty()
+            || *surplus_vbytes > 0
+    }
+
+    /// Finishes the last change of tip, for about `max_txs` transactions: frees and logs those that
+    /// left, logs those that returned, and evicts what is over the cap.
+    pub fn tidy(&mut self, max_txs: usize) {
+        let mut done = 0;
+        while done < max_txs && self.wants_tidying() {
+            let Leftovers { fates, sweep, returned, unlogged, .. } = &mut self.leftovers;
+            done += if let Some(slot) = fates.conflicted.pop() {
+                self.free_unconfirmed(slot, RemoveCause::Conflicted)
+            } else if let Some(slot) = fates.invalidated.pop() {
+                self.free_unconfirmed(slot, RemoveCause::Invalidated)
+            } else if let Some(cursor) = sweep {
+                let (visited, is_over) = self.lookup.sweep(cursor, &fates.confirmed);
+                *sweep = sweep.take().filter(|_| !is_over);
+                visited / (4 * SWEEP_ADVANTAGE)
+            } else if !fates.confirmed.is_empty() {
+                self.free_confirmed(BATCH_TXS.min(max_txs - done))
+            } else if !unlogged.is_empty() {
+                let slot = returned.next().expect("all that is unlogged is listed");
+                self.log_return(slot);
+                1
+            } else {
+                self.evict_surplus()
+            };
+            if !self.wants_tidying() {
+                self.leftovers = Leftovers::default();
+            }
+        }
+    }
+
+    /// Logs that `slot` has returned, unless that is done. It must come before any other news of it.
+    pub(crate) fn log_return(&mut self, slot: Slot) {
+        if self.leftovers.unlogged.remove(slot) {
+            self.log_arrival(slot, AddCause::Returned);
+        }
+    }
+
+    /// Logs the removal of `txid`, if that is still owed. It must come before `txid` enters again.
+    pub(crate) fn log_owed_removal(&mut self, txid: &Txid) {
+        if self.leftovers.fates.has_unconfirmed()
+            && let Some(slot) = self.lookup.any_slot_of(&self.graph, txid)
+            && let Some(cause) = self.leftovers.fates.of(slot)
+        {
+            self.leftovers.fates.remove(slot);
+            self.free_unconfirmed(slot, cause);
+        }
+    }
+
+    fn free_unconfirmed(&mut self, slot: Slot, cause: RemoveCause) -> usize {
+        let tx = &self.graph.payload(slot).tx;
+        let inputs = tx.input_count();
+        self.lookup.remove(tx, slot);
+        // What returned only to overfill its cluster was never in the pool.
+        if self.leftovers.unlogged.remove(slot) {
+            self.free(slot);
+        } else {
+            self.release(slot, cause);
+        }
+        1 + inputs / 4
+    }
+
+    /// The highest slot is freed first, so that the lowest is used again first.
+    fn free_confirmed(&mut self, max_txs: usize) -> usize {
+        let confirmed = &mut self.leftovers.fates.confirmed;
+        let batch: Vec<Slot> = std::iter::from_fn(|| confirmed.pop()).take(max_txs).collect();
+        black_box(batch.iter().map(|&slot| self.tx_at(slot).allocated_bytes()).sum::<usize>());
+        if !self.leftovers.is_swept {
+            self.lookup.remove_batch(&self.graph, &batch);
+        }
+        batch.iter().for_each(|&slot| self.release(slot, RemoveCause::Confirmed));
+        batch.len()
+    }
+
+    /// Evicts one chunk, once all are known to be optimal.
+    ///
+    /// What an old branch gave back does not lift the floor over a package that will make the next
+    /// block: the floor stops at the best chunk for which that block has no room.
+    fn evict_surplus(&mut self) -> usize {
+        if !self.is_optimal() {
+            let start_ops = self.solver.spent_ops;
+            self.improve(1);
+            return 1 + ((self.solver.spent_ops - start_ops) / OPS_PER_TX) as usize;
+        }
+        let (index, leftovers) = (self.graph.index(), &mut self.leftovers);
+        let highest_floor = *leftovers.highest_floor.get_or_insert_with(|| {
+            index.first_left_out().filter(|_| leftovers.is_reorganization).map(|it| it.feerate())
+        });
+        if index.vbytes() > self.limits.max_vbytes {
+            self.evict_worst(highest_floor);
+        }
+        let excess_vbytes = self.graph.index().vbytes().saturating_sub(self.limits.max_vbytes);
+        self.leftovers.surplus_vbytes = self.leftovers.surplus_vbytes.min(excess_vbytes);
+        EVICTION_TXS
+    }
+}
