@@ -8,6 +8,7 @@ mod schedule;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ferro_chain::{
     Block, BlockError, BlockHash, BuilderKey, ChainParams, ChainView, Draft, HeaderId,
@@ -24,6 +25,12 @@ use crate::{CallId, Job, Node, Output, Reply};
 /// A builder does not sign a client's block that is dated further ahead than this.
 const MAX_FUTURE_S: u32 = 2 * 60 * 60;
 
+/// The longest that a builder which has just started waits for its pool to refill. A peer that never
+/// answers can delay one block by this much.
+const MAX_REFILL_WAIT: Duration = Duration::from_secs(2);
+/// How often it looks meanwhile.
+const REFILL_LOOK: Duration = Duration::from_millis(20);
+
 /// The orders, and what a builder needs to fill them.
 pub(crate) struct Orders {
     key: Option<BuilderKey>,
@@ -33,6 +40,16 @@ pub(crate) struct Orders {
     /// the limit on clients bounds the queue.
     queue: VecDeque<Order>,
     stage: Stage,
+    refill: Refill,
+}
+
+/// A pool starts empty, and a block made from it would pass over rescues whose deadlines count blocks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Refill {
+    NotBegun,
+    /// The best of the peers' pools is awaited, until this moment at the latest.
+    Until(Moment),
+    Over,
 }
 
 struct Order {
@@ -58,6 +75,7 @@ impl Orders {
             extra_nonce: seed,
             queue: VecDeque::new(),
             stage: Stage::Waiting,
+            refill: Refill::NotBegun,
         }
     }
 
@@ -96,7 +114,7 @@ impl Node {
     /// Takes the orders as far as they can go, and says when the schedule next needs a look.
     /// `is_behind` means that peers have shown blocks which are still on their way.
     pub(crate) fn advance_orders(&mut self, is_behind: bool) -> Moment {
-        let look_at = self.take_turn(is_behind);
+        let look_at = self.await_refill().min(self.take_turn(is_behind));
         while let Some(reply) = self.advance_first_order(is_behind) {
             self.finish_order(reply);
         }
@@ -111,6 +129,19 @@ impl Node {
             Err(refusal) => self.finish_order(Reply::Block(Err(refusal))),
         }
         self.follow();
+    }
+
+    /// Says when to look again at whether the pool has refilled.
+    fn await_refill(&mut self) -> Moment {
+        let now = self.clock.now;
+        let until = match self.orders.refill {
+            Refill::NotBegun if self.is_builder() => now + MAX_REFILL_WAIT,
+            Refill::Until(until) => until,
+            Refill::NotBegun | Refill::Over => return Moment::NEVER,
+        };
+        let is_over = until.min(self.gossip.best_of_pools_due()) <= now;
+        self.orders.refill = if is_over { Refill::Over } else { Refill::Until(until) };
+        if is_over { Moment::NEVER } else { now + REFILL_LOOK }
     }
 
     fn take_turn(&mut self, is_behind: bool) -> Moment {
@@ -166,6 +197,9 @@ impl Node {
             }
             BlockCall::Submit(bytes) => Source::Bytes(std::mem::take(bytes)),
             BlockCall::Generate { .. } if is_behind || !self.chain.is_settled() => return None,
+            BlockCall::Generate { txs: None, .. } if self.orders.refill != Refill::Over => {
+                return None;
+            }
             BlockCall::Generate { payout, txs, .. } => {
                 let (payout, txs) = (payout.clone(), txs.clone());
                 Source::Draft(self.draft(payout, txs))

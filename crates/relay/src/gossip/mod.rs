@@ -253,6 +253,12 @@ impl Gossip {
         self.work(cx);
     }
 
+    /// When the best packages of every neighbour's pool should have arrived. It is
+    /// [`Moment::NEVER`] while one has yet to list them.
+    pub fn best_of_pools_due(&self) -> Moment {
+        self.sync.best_due()
+    }
+
     /// How many builders we gossip with.
     pub fn builder_peers(&self) -> usize {
         self.common.neighbours.select(|it| it.is_builder && it.their_salt.is_some()).len() as usize

@@ -32,6 +32,8 @@ const EXTRA_PAGES_AT_ONCE: usize = 4;
 /// The extra pages of one link, each second and at once: a full pool's worth. Whoever causes one
 /// sync after another, by freeing coins or by flooding, gets them at the slow pace.
 const EXTRA_PAGES: (u64, u64) = (1, 200);
+/// About how long the packages of a full page take to judge, with real signatures.
+const PAGE_JUDGING: Duration = Duration::from_millis(200);
 /// The pause after a page that could not be compared.
 const OTHER_TIP_GAP: Duration = Duration::from_millis(500);
 /// The mean pause between one link's routine pages.
@@ -65,6 +67,8 @@ struct Progress {
     looks_back: bool,
     /// The quickest that a page has come, which is as good as a ping.
     round_trip: Option<Duration>,
+    /// When the best of the peer's pool should have arrived, once its first page has.
+    best_due: Moment,
     /// A full sync is under way.
     is_running: bool,
     /// A full sync must start, once any that is under way has ended.
@@ -102,6 +106,7 @@ impl PoolSync {
             extra_pages: Budget::new(EXTRA_PAGES.0, EXTRA_PAGES.1, now),
             looks_back: false,
             round_trip: None,
+            best_due: Moment::NEVER,
             is_running: false,
             is_wanted: true,
             peeks_next: false,
@@ -116,6 +121,10 @@ impl PoolSync {
     pub(super) fn is_busy(&self) -> bool {
         self.vacancies_due < Moment::NEVER
             || self.peers.values().any(|peer| peer.is_full() && peer.owed.is_empty())
+    }
+
+    pub(super) fn best_due(&self) -> Moment {
+        self.peers.values().map(|peer| peer.best_due).max().unwrap_or(Moment::START)
     }
 
     pub(super) fn round_trip(&self, slot: Slot) -> Option<Duration> {
@@ -193,6 +202,11 @@ impl PoolSync {
         let start = peer.owed.pop_front().ok_or("a page that was not asked for")?;
         let took = now - peer.asked;
         peer.round_trip = Some(peer.round_trip.map_or(took, |best| best.min(took)));
+        if end != PageEnd::OtherTip {
+            // One round trip for the packages, one for relatives that they lack, and time to judge them.
+            let wait = if is_empty { Duration::ZERO } else { 2 * took + PAGE_JUDGING };
+            peer.best_due = peer.best_due.min(now + wait);
+        }
         if is_empty && !peer.owed.is_empty() {
             peer.extra_pages.refund(1);
         }

@@ -27,21 +27,20 @@ impl Run {
         let old_chain = self.chain.clone();
         let mut old: Vec<_> = (0..depth).map(|_| self.chain.disconnect()).collect();
         old.reverse();
-        let fork = self.chain.clone();
         // A block may hold what reaches this pool only while it prepares, or a rival of that.
         let scene = Scene { chain: &old_chain, pool: &self.model.ledger };
         let upcoming: Vec<_> = (0..3).map(|_| self.traffic.package(scene)).collect();
         let mut candidates = self.candidates(&old);
         candidates.extend(upcoming.iter().flatten().cloned());
-        let new: Vec<_> = (0..length).map(|_| self.mine(&candidates)).collect();
+        let (bases, new): (Vec<_>, Vec<_>) =
+            (0..length).map(|_| (self.chain.clone(), self.mine(&candidates))).unzip();
 
         let next = std::mem::replace(&mut self.chain, old_chain);
         self.prepare(&old, &new, &next, upcoming);
         let candidates = self.candidates(&old);
-        self.chain = fork;
-        for block in &new {
+        for (base, block) in bases.into_iter().zip(&new) {
+            self.chain = base;
             self.follow_price(block);
-            self.chain.connect(block.clone(), 0);
         }
         self.chain = next;
         self.pool.commit_tip_change();
