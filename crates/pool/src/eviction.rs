@@ -1,8 +1,9 @@
 //! The cap and the floor (rules 2 and 6).
 
 use ferro_linearize::FeeRate;
+use smallvec::SmallVec;
 
-use crate::graph::ChunkKey;
+use crate::graph::{ChunkKey, Slot};
 use crate::{Limits, Pool, RemoveCause};
 
 /// The room that a price for the next block must buy: a commitment and its child, with some to spare.
@@ -69,21 +70,29 @@ impl Pool {
             return;
         }
         self.improve(u64::MAX);
-        while self.vbytes() > self.limits.max_vbytes {
-            self.evict_worst(None);
+        // The victims are chosen first, as `drained` foretells them. An eviction can split a cluster,
+        // and so change the order of chunks that pay the same.
+        let mut excess_vbytes = self.vbytes() - self.limits.max_vbytes;
+        let is_needed = |chunk: &ChunkKey| {
+            let is_needed = excess_vbytes > 0;
+            excess_vbytes = excess_vbytes.saturating_sub(chunk.vbytes());
+            is_needed
+        };
+        let victims = self.graph.index().worst_first().take_while(is_needed);
+        for slot in victims.map(|chunk| chunk.slot).collect::<SmallVec<[Slot; 8]>>() {
+            self.evict(self.graph.chunk_key(slot), None);
         }
     }
 
-    /// Evicts the worst chunk, and lifts the floor above it, but not above `highest_floor`.
-    pub(crate) fn evict_worst(&mut self, highest_floor: Option<FeeRate>) {
-        let worst = self.graph.index().worst_first().next().expect("the pool is not empty");
-        let lifted = self.floor.above(worst.feerate());
+    /// Evicts the last chunk of a cluster, and lifts the floor above it, but not above `highest_floor`.
+    pub(crate) fn evict(&mut self, chunk: ChunkKey, highest_floor: Option<FeeRate>) {
+        let lifted = self.floor.above(chunk.feerate());
         self.floor = highest_floor.map_or(lifted, |it| lifted.at_most(it.higher(self.floor())));
-        if self.graph.is_alone(worst.slot) {
-            return self.evict_alone(worst);
+        if self.graph.is_alone(chunk.slot) {
+            return self.evict_alone(chunk);
         }
-        let chunk: Vec<_> = self.graph.chunk_members(worst).collect();
-        self.remove_with_descendants(chunk, RemoveCause::Evicted, &mut { u64::MAX });
+        let members: Vec<_> = self.graph.chunk_members(chunk).collect();
+        self.remove_with_descendants(members, RemoveCause::Evicted, &mut { u64::MAX });
     }
 
     fn evict_alone(&mut self, chunk: ChunkKey) {

@@ -207,8 +207,9 @@ impl Pool {
         let highest_floor = *leftovers.highest_floor.get_or_insert_with(|| {
             index.first_left_out().filter(|_| leftovers.is_reorganization).map(|it| it.feerate())
         });
-        if index.vbytes() > self.limits.max_vbytes {
-            self.evict_worst(highest_floor);
+        let worst = index.worst_first().next().filter(|_| index.vbytes() > self.limits.max_vbytes);
+        if let Some(worst) = worst {
+            self.evict(worst, highest_floor);
         }
         let excess_vbytes = self.graph.index().vbytes().saturating_sub(self.limits.max_vbytes);
         self.leftovers.surplus_vbytes = self.leftovers.surplus_vbytes.min(excess_vbytes);
