@@ -8,6 +8,7 @@ mod dashboard;
 mod estimates;
 mod faults;
 mod free_relay;
+mod full_split;
 mod gateway;
 mod harness;
 mod hosts;
