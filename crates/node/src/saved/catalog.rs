@@ -247,6 +247,17 @@ impl Catalog {
         slot
     }
 
+    /// The conflicted records whose conflicts are noted above this height.
+    pub(super) fn conflicted_above(&self, height: u32) -> impl Iterator<Item = Slot> {
+        let terms =
+            self.settled.range((self.keep_blocks, height + 1)..=(self.keep_blocks, u32::MAX));
+        let is_conflicted = |it: &Entry| matches!(it.state, State::Conflicted { .. });
+        terms
+            .flat_map(|(_, slots)| slots)
+            .copied()
+            .filter(move |it| self.get(*it).is_some_and(is_conflicted))
+    }
+
     /// The lowest block whose undoing could revive a record, leaving confirmed payments aside.
     pub(super) fn lowest_revivable_height(&self, tip_height: u32) -> Option<u32> {
         if self.stats.unjudged > 0 {

@@ -59,6 +59,11 @@ pub(super) fn tip_changed(
     connected: Vec<Arc<dyn BlockContents>>,
     cx: &Context<'_>,
 ) {
+    if !undone.is_empty() {
+        // A conflict may be noted at a later block than its own, and must be noted again if that goes.
+        let fork_height = cx.tip_height() - connected.len() as u32;
+        keeper.agenda.make_all_due(keeper.records.catalog.conflicted_above(fork_height));
+    }
     keeper.follower.handle_tip_change(undone, connected, cx.tip_height());
     keeper.agenda.handle_block();
 }
