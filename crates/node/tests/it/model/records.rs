@@ -38,7 +38,7 @@ impl Records {
         for abandonment in &self.abandonments {
             new.meet_abandonment(abandonment);
         }
-        let (at, arrived) = (at.unwrap_or(self.all.len()), new.clone());
+        let (at, mut arrived) = (at.unwrap_or(self.all.len()), new.clone());
         match self.all.get_mut(at) {
             Some(old) if old.is_gone() => {
                 if let (Some(old), Some(climb)) = (old.climb, &mut new.climb) {
@@ -54,6 +54,10 @@ impl Records {
                 }
             }
             None => self.all.push(arrived.clone()),
+        }
+        if arrived.is_import && self.all[at].is_vague {
+            // The node may have had it already, and then the import did nothing.
+            arrived.end(Presence::Unknown);
         }
         self.supersede(arrived, at, catalog);
     }
@@ -124,7 +128,8 @@ impl Records {
     pub fn note_disk_caught_up(&mut self) {
         for record in &mut self.all {
             record.on_disk.append(&mut record.in_memory);
-            record.conflict.is_on_disk = record.conflict.is_known;
+            record.conflict.is_on_disk =
+                record.conflict.is_known && record.is_certain() && !record.is_vague;
             record.climb.iter_mut().for_each(|climb| climb.owed_on_disk = climb.owed);
             if let Presence::Gone { is_final, .. } = &mut record.presence {
                 *is_final = true;

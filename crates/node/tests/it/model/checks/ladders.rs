@@ -77,7 +77,7 @@ impl History {
             return template.iter().any(|tx| tx.txid() == rung.child().txid());
         }
         let price = self.node().going_price();
-        self.verdicts(&rung.package()).iter().flatten().any(|it| pays_at_least(&it.accepted, price))
+        self.verdicts(&rung.package()).flatten().any(|it| pays_at_least(&it.accepted, price))
     }
 
     /// Checks that no ladder has passed a rung that would have done.
@@ -88,11 +88,12 @@ impl History {
         let is_clear = tips == 0 || tips == 1 && span.actions == 1;
         for at in 0..self.records.all.len() {
             let ladder = &self.records.all[at];
-            let Some(mut climb) = ladder.climb.filter(|_| !ladder.is_gone()) else { continue };
-            climb.allowed = climb.allowed.saturating_add(span.connected as usize);
+            let Some(mut climb) = ladder.climb else { continue };
             climb.allowed = climb.allowed.max(climb.highest_foreign.unwrap_or(0));
+            climb.allowed = climb.allowed.saturating_add(span.connected as usize);
             let sufficed = |index: &usize| self.always_sufficed(ladder, *index);
             if is_clear
+                && !ladder.is_gone()
                 && !climb.is_start_unknown
                 && let Some(index) = (climb.allowed..climb.highest).find(sufficed)
             {

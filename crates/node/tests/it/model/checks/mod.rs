@@ -136,17 +136,22 @@ impl History {
     /// What the node's pool would say to a package now, at worst. The model does not follow which
     /// of its valid witnesses the node has kept, and a lighter one is not always the easier.
     fn test(&mut self, txs: &[Tx]) -> Result<BidAccepted, Refusal> {
-        let mut verdicts = self.verdicts(txs).into_iter().collect::<Result<Vec<_>, _>>()?;
+        let mut verdicts = self.verdicts(txs).collect::<Result<Vec<_>, _>>()?;
         verdicts.sort_by_key(|verdict| verdict.kept_out.is_some());
         Ok(verdicts.pop().expect("there is a verdict"))
     }
 
-    /// What it would say with the heaviest witnesses, and with the lightest. Asking wakes nothing.
-    fn verdicts(&mut self, txs: &[Tx]) -> Vec<Result<BidAccepted, Refusal>> {
+    /// What it would say with each choice of heavy and light witnesses. Asking wakes nothing.
+    fn verdicts(&mut self, txs: &[Tx]) -> impl Iterator<Item = Result<BidAccepted, Refusal>> {
         let light: Vec<Tx> = txs.iter().map(|tx| self.catalog.with_light_witness(tx)).collect();
+        let twins: Vec<usize> = (0..txs.len()).filter(|at| light[*at] != txs[*at]).collect();
         let node = self.rig.node_mut(self.setup.subject());
-        let variants = [txs, &light].into_iter().take(if light == txs { 1 } else { 2 });
-        variants.map(|txs| node.dry_run(txs)).collect()
+        (0..1 << twins.len()).map(move |choice: u64| {
+            let mut txs = txs.to_vec();
+            let lightened = twins.iter().enumerate().filter(|(bit, _)| choice >> bit & 1 == 1);
+            lightened.for_each(|(_, at)| txs[*at] = light[*at].clone());
+            node.dry_run(&txs)
+        })
     }
 
     fn violation(&self, kind: impl Into<String>, record: &Record, detail: &str) -> Violation {

@@ -39,14 +39,21 @@ impl History {
             }
             Ok(_) => return Ok(()),
         };
-        Err(self.violation(kind, record, &self.catalog.names(&rung.unconfirmed)))
+        let listed = &record.rungs[record.climb.map_or(0, |climb| climb.listed)].package();
+        let verdicts = self.verdicts(listed).map(|it| it.map(|it| it.kept_out));
+        let verdicts = format!("{:?}", verdicts.collect::<Vec<_>>());
+        let detail = format!(
+            "{}. To what it shows, the pool says {verdicts}",
+            self.catalog.names(&rung.unconfirmed)
+        );
+        Err(self.violation(kind, record, &detail))
     }
 
     /// Whether the pool refuses a rung for its floor alone, although it beats the going price.
     pub(super) fn goes_to_builders(&mut self, record: &Record, index: usize) -> bool {
         let rung = &record.rungs[index];
         rung.fate == Fate::Open
-            && self.verdicts(&rung.package()).iter().flatten().any(|it| it.kept_out.is_some())
+            && self.verdicts(&rung.package()).flatten().any(|it| it.kept_out.is_some())
     }
 
     /// No pool takes some records whole: one member evicts another, say, or a reorganization has put
