@@ -82,6 +82,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | Entry | What was decided |
 |---|---|
 | [Baseline](baseline.md) | The commit that later versions are measured against, and its figures. |
+| [The hostile benchmark](hostile-benchmark.md) | Every attack runs at once, each as a process that knows only the wire. Its baseline is 81c61a1. |
 | [Workload](workload.md) | Arithmetic decides which packages are covered by the promise, so a node cannot excuse itself. |
 | [Rescue time](rescue-time-from-outside.md) | It is observed from outside, with one call to a builder for everything on its way. |
 | [Judging the promises](judging-from-outside.md) | Record what clients saw first, and judge the record afterwards. |

@@ -1,4 +1,5 @@
-//! `ferro bench`: the main benchmark. Versions are compared by it, so its defaults must not change.
+//! `ferro bench`: the calm benchmark, and the way to the hostile one.
+//! Versions are compared by it, so its defaults must not change.
 
 use std::path::PathBuf;
 use std::process::ExitCode;

@@ -52,7 +52,7 @@ enum Command {
     Load(load::Args),
     /// Set hostile peers on a running network
     Attack(attack::Args),
-    /// Run the main benchmark: start a network, load it, and clean up
+    /// Start a network, load it, and clean up. With --hostile, this is the main benchmark
     Bench(bench::Args),
     /// Measure how much a node takes from peers and passes on, and what it does past that
     Throughput(throughput::Args),

@@ -94,7 +94,7 @@ fn score(probes: Vec<&Probe>, heights: &HashMap<String, usize>, cheapest: &[u64]
     (100 * probes.iter().filter(is_in_time).count() / probes.len(), ratios[ratios.len() / 2])
 }
 
-/// Bids are spread as in the main benchmark: 10 sat/vB in the middle, and a power law above.
+/// Bids are spread as in the calm benchmark: 10 sat/vB in the middle, and a power law above.
 fn bid_sat(coin: u32) -> u64 {
     let mixed = (u64::from(coin) + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
     let share = (mixed.wrapping_mul(0xbf58_476d_1ce4_e5b9) >> 11) as f64 / (1_u64 << 53) as f64;

@@ -61,7 +61,7 @@ impl Traffic {
     }
 }
 
-/// The main benchmark's shapes, sizes and fees. An honest peer relays nothing invalid, and no
+/// The calm benchmark's shapes, sizes and fees. An honest peer relays nothing invalid, and no
 /// wallet hears an answer, so there are no bumps and every cluster is one submission.
 fn make_shard(options: &Options, shard: u32) -> Vec<Item> {
     let tx_per_s = f64::from(options.rate) / f64::from(SHARDS);

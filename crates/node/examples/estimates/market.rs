@@ -31,7 +31,7 @@ pub enum Demand {
 /// How bids are spread, in sat/vB.
 #[derive(Clone, Copy, Debug)]
 pub enum Bids {
-    /// As in the main benchmark: 10 in the middle, and a power law above.
+    /// As in the calm benchmark: 10 in the middle, and a power law above.
     LogLogistic,
     /// Evenly between 1 and 50.
     Uniform,
