@@ -72,3 +72,6 @@ the ordinary traffic had not reached the builders when the costs were read. We h
 
 One ladder in 240 without a courier lost to a pin that only the builders held, as 2 in 80 had in a trial. Our guess is that a block made it climb to a rung
 with a better feerate and a smaller fee than the pin. Neither replaces the other, so its node would never hear of the pin.
+
+A [later trial](../results/hostile/58acfa1-trial.txt), on a somewhat busy host, lost 4 such ladders in 80. It also showed when the ordinary transactions are late:
+a few at the first full block, and most while the six rushed blocks spread, before they are undone. No rescue is timed in that stretch yet.
