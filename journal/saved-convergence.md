@@ -45,7 +45,9 @@ transactions in memory. [The watchtower](../docs/watchtower.md) has the figures:
 
 The first version saved 20,300 packages a second where the old code saved 25,200, side by side. A profile put 9% of the main loop in
 asking the chain for txids that it does not have, which reads the disk each time. An unspent coin proves as much, and is usually in memory.
-Another 12%, in the old code too, was waking the RPC thread once for each call of a batch.
+Another 12%, in the old code too, was waking the RPC thread once for each call of a batch. With both gone the two save equally fast
+in batches. A lone call still takes 7 to 9% more CPU than it did. That is on the main loop, where the profile is flat, and other parts
+of the node changed at the same time. We did not get it back.
 
 ## Copies of a ladder
 
