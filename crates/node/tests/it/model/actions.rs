@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ferro_chain::Tx;
+use ferro_chain::wallet::TxBuilder;
+use ferro_chain::{GENESIS_TXID, Tx};
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -46,6 +47,8 @@ pub enum Action {
     Flood,
     /// The same at the miner, whose reports then raise the going price, until blocks take them.
     FloodMiner,
+    /// One transaction replaces much of that, so that the price falls without a block.
+    DrainMiner,
     Block,
     /// Enough blocks to end some records.
     ManyBlocks,
@@ -76,6 +79,7 @@ impl Action {
         (Self::Echo, 10),
         (Self::Flood, 40),
         (Self::FloodMiner, 30),
+        (Self::DrainMiner, 30),
         (Self::Block, 70),
         (Self::ManyBlocks, 2),
         (Self::Reorganize, 30),
@@ -160,7 +164,8 @@ impl History {
                 });
                 self.rig.push_as_stranger(MINER, &packages);
             }
-            Action::FloodMiner => {}
+            Action::DrainMiner if self.setup.hears_reports => self.drain_miner(),
+            Action::FloodMiner | Action::DrainMiner => {}
             Action::Block => self.mine(),
             Action::ManyBlocks => self.mine_many(),
             Action::Reorganize => self.reorganize(3),
@@ -218,6 +223,20 @@ impl History {
 
     fn flood(&mut self) -> Vec<Vec<Tx>> {
         (0..self.rng.random_range(2..10)).map(|_| vec![self.maker().filler()]).collect()
+    }
+
+    fn drain_miner(&mut self) {
+        let mut victims = self.template(MINER);
+        victims.retain(|tx| tx.outpoints().all(|coin| coin.txid == *GENESIS_TXID));
+        victims.truncate(8);
+        let coins = victims.iter().flat_map(Tx::outpoints).map(|coin| self.catalog.utxo(coin));
+        let builder = TxBuilder::new(coins);
+        let fee_sat: u64 = victims.iter().map(|tx| self.catalog.fee_sat(tx)).sum();
+        if !victims.is_empty() {
+            let txs = vec![self.catalog.add(builder, fee_sat + 10_000)];
+            self.tell(|it| format!("  the miner gets {}", it.catalog.names(&txs)));
+            self.rig.push_as_stranger(MINER, &[txs]);
+        }
     }
 
     fn cycle(&mut self) {

@@ -58,6 +58,7 @@ impl Records {
         if arrived.is_import && self.all[at].is_vague {
             // The node may have had it already, and then the import did nothing.
             arrived.end(Presence::Unknown);
+            arrived.is_vague = true;
         }
         self.supersede(arrived, at, catalog);
     }
