@@ -1,0 +1,123 @@
+# A naive model of saved packages
+
+## The problem
+
+At e160449 the pool, which had a naive model, gave no wrong verdict in 160,000 operations. Saved packages had eleven
+known bugs. They did have a random test, but it drove `Saved` alone, knew no ladders, and had been written beside the
+code, with the same blind spots. We wanted a judge that knew only the specification, that would find those bugs
+unprompted, and that would then hold [the rewrite](saved-convergence.md) to the same standard.
+
+## The design
+
+The model is in [`crates/node/tests/it`](../crates/node/tests/it/model/mod.rs). Its first version was written before the rewrite
+could be read. Where the specification can be read two ways, it has since taken [the node's reading](../docs/spec-notes.md). It drives a whole `Node` through `Input` and `Output`. Strangers are real links, and a relay gets its blocks from a real builder.
+
+After each step the node has two seconds from the last change of its pool, price or tip. Then the model checks:
+
+| | |
+|---|---|
+| Existence | The node lists exactly the records that were acknowledged and have not ended in one of the three ways, with the right stamps. A crash can come after any input, and often comes the moment that a reply does. |
+| State | Each state follows from the model's own account of the chain, and from the pool. |
+| Promise 6 | The pool refuses every open record that it lacks. Of a record that no pool takes whole, it refuses every piece. |
+| Too low | While a rung is acceptable, one is shown. No higher rung is acceptable if the shown one is out of the template (on a relay, under the going price), was passed over, or is near its deadline. |
+| Too high | No ladder passes a rung that would have made the template at every moment of the step. |
+| The rest | Never two rungs at once, an event for each change, the quota, refusals for a later stamp, and pruning. |
+
+Decisions that mattered:
+
+- **The slow background pass is off in four histories of five,** and so, in most, is the pool's own restoration. Both hide a
+  missed wake-up. When a check fails, the model waits ten more minutes and says whether the wake-up was late or never came.
+- **Asking must not wake anything.** `getpackagestatus` gives a ladder a look, and `testmempoolaccept` adds saved
+  ancestors. So the model reads the listing and calls `Node::dry_run`, and asks for statuses only afterwards and not always.
+- **Doubt is a state.** After an unanswered call or a write in doubt, a record is `Unknown`. The next listing decides,
+  and binds the node from then on. Excusing such records for good would have excused most of every history with a crash.
+- **Each seed draws its own mix,** leaving out a quarter of the kinds of action and making another quarter four times as
+  common. Pools hold 1,500 vbytes and up and blocks 1,300, so a hundred steps reach what takes hours at full size.
+- **"Would have made the block" is tried, not worked out.** The model loads the pool's contents into a pool of its own,
+  submits the rung and builds the template. That is slow, so it is done only when a ladder has climbed without a block to excuse it.
+- **Copies of a ladder have a model of their own,** with ample blocks and rivals priced to lose to one known rung, so
+  that the right rung is known exactly. Holders are killed, and also paused with their links open.
+- **Violations are counted by kind, and a history of each kind is cut down.** Each step has its own dice, so steps can be
+  left out.
+
+## On the old code
+
+Commit b5d0b91 is e160449 with the model and nothing else. Of 32,961 histories (2,000,258 steps), 22,274 broke a promise
+([the tally](../results/saved-model/before.txt)).
+
+    git checkout b5d0b91
+    FERRO_STEPS=2000000 FERRO_THREADS=4 cargo test -p ferro-node --test it one_node -- --ignored --nocapture
+    FERRO_SEED=22810 cargo test -p ferro-node --test it one_node -- --ignored
+
+A kind is a check and, in brackets, a circumstance. One kind can have several causes, so the count and the steps to the first
+are the kind's. The seed is of a history that we read, and that shows the very bug.
+
+| Known bug | Kind | Histories | First after, steps | Seed |
+|---|---|--:|--:|--:|
+| A package ends a record by evicting it | an open record is lost | 27 | 71,136 | 22810 |
+| A package evicts its own member | stuck (two members are siblings) | 6 | 347,700 | 36030 |
+| A version 3 child of an unconfirmed coin | stuck (versions 2 and 3) | 81 | 25,665 | 13200 |
+| A bad witness is saved | an acceptable record is not pooled (a bad witness) | 4 | 28,544 | 476 |
+| The top rung is blocked | a ladder shows no rung | 295 | 7,023 | 114 |
+| Priced by a chunk that is too large | a ladder overpays | 809 | 6,458 | 12967 |
+| Itself the first chunk left out | out of the template (first chunk left out) | 3,857 | 1,763 | 252 |
+| Its other payer goes | out of the template (its parent lost another child) | 3 | 504,718 | 8345 |
+| A rung by hand is not written | not pooled (a rung sent by hand) | 18 | 172,854 | 25303 |
+| A witness swap makes room | not pooled (after a witness swap) | 7 | 461,323 | 28306 |
+| Behind 33 larger records | not pooled (over 32 records wait) | 1 | 474,266 | 7850 |
+| Two rungs both pay | a ladder pays twice | 27 | 6,225 | 3314 |
+| One rung's conflict ends the ladder | an open ladder is lost (some rungs double-spent) | 823 | 1,724 | 5102 |
+| A reorganization of over 24 blocks | ends too soon (settled 24 blocks ago) | 4,618 | 1,059 | 25040 |
+| A revived record sends no refusal | the event `waiting` is not sent | 1,947 | 612 | 14420 |
+| Copies bid against each other | copies climb too far (the second test) | 947 of 1,014 | 4 | 6 |
+
+Two notes. "Behind 33" did not appear in 1,500,000 steps until we added an action that saves dozens of packages at rising
+feerates: with random fees the floor refuses most of them. And in seed 8345 the payer that goes is a child of the rung, not of its parent.
+
+It also found a loss that nobody knew of. An abandonment is in doubt, the same package is then acknowledged without a write, and
+a crash deletes it (seed 1148). We did not read every kind in the tally, and a few may be errors that the model still had then.
+
+## On the rewrite
+
+The rewrite lost no acknowledged record and revived no abandoned one in any run. The model found eleven lesser faults in it.
+
+| Fault | Cure | Commit |
+|---|---|---|
+| A builder's ladder stayed on a rung that its own full pool kept out (1 history in 40). | A builder has no second way in. Its going price *is* what its pool takes. | e1f1e61 |
+| A ladder overpaid, since "would make the block" ignored the rung's other chunks and what it replaced. | The answer is read from the staged chunks. | e1f1e61 |
+| Nothing woke a ladder when the going price fell. | Ladders set alarms for both directions. | e1f1e61 |
+| A replacement that was judged as after a drain waited for room that it did not need. | It waits for any departure. | e1f1e61 |
+| A conflict mined again at the same height kept a stale note, and the record ended late. | The note is compared at every look. | e1f1e61 |
+| A top rung that only the going price let in was not reviewed when that rose. | It has an alarm too. | 3230083 |
+| A package that would swap a witness waited for room that it did not need. | As for the drain. | 3230083 |
+| A record displaced by another in the same turn was not told of the rival. | A look first notes a departure. | 3230083 |
+| Whether double-spending only an ancestor ended a record depended on which of two writes finished first. | It never does. | 3230083 |
+| A holder that resumed, met a rival and then got a block that it had missed, climbed one rung too far (1 in 4,500). | Blocks that it already knew of count from the old rung. | 3230083, ef64660 |
+| A conflict noted at a later block was not noted again when that block was undone. | A reorganization wakes those. | 6ae2c84 |
+
+Our first cure for the holder reused the ten seconds of grace that a copy's rung has. That swallowed the next block as well,
+and the model said so after 60,000 steps. `cargo test` runs 40,000, so the mistake was on the main branch for three minutes.
+
+## Where the model was wrong
+
+More of its alarms were its own fault than the node's. Each was settled from the specification, and these are the ones that made it
+less strict:
+
+- **One input can change the pool many times.** A rival can enter and be outbid before the model looks. So a climb is now
+  excused if any package of the step, or any member of one, would have called for it. It is also excused while the pool is over its cap,
+  which the model's own pool cannot reproduce.
+- **A lighter witness is not always easier to admit.** The heavier one can overfill a cluster, and so become a replacement that
+  may use the headroom. The model does not follow which witness the node kept, and demands only what holds for every mix.
+- **Ladders can outbid each other in a long chain,** half a second a link. So the two seconds run from the last change.
+- **A ladder is `waiting`** while it shows the builders a rung that its own floor refuses, even if a lower one is still pooled.
+- **A node that did not see a conflict arrive** cannot know its height. The record may end late, but never early.
+- **Superseding is demanded only while both records are open.** Once a coin is spent in the chain its value is gone, and with it the fee.
+
+## What it does not check
+
+- The pool's verdicts and the going price, which it takes from the node. The pool has [its own model](pool-model.md).
+- That a valid ladder is accepted, or that a refusal gives the right reason.
+- Overpaying in a step with several tips, or on a ladder whose first reply was lost.
+- Builders' refusals together with scarce blocks: the first test has no parcels, and the second has ample blocks.
+- The background pass itself, since no wake-up is left for it to make up. It has a unit test.
+- Real signatures, failed reads, the real store, and scale. Histories hold at most a few hundred records.
