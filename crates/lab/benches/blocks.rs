@@ -15,7 +15,7 @@ use ferro_chain::{
     Script, StandInVerifier,
 };
 use ferro_lab::workload::{FIRST_ATTACKER_COIN, Profile, Terrain, Workload};
-use ferro_pool::{Limits, Options, Pool};
+use ferro_pool::{Limits, Listing, Options, Pool, TemplateDraft};
 use ferro_relay::blocks::{Blocks, Context};
 use ferro_relay::wire::Message;
 use ferro_relay::{Direction, LinkAction, LinkId, Moment, NodeId, Outbox, Peer, Purpose};
@@ -76,8 +76,10 @@ fn main() {
             pool.drain_changes();
         }
         let (mut stages, pooled) = (Stages::default(), pool.len());
-        let template =
-            stages.time("builder, main loop: template", || pool.template(params.template_vbytes()));
+        let mut draft = TemplateDraft::default();
+        let mut advance = || pool.advance_template(&mut draft, params.template_vbytes());
+        let slice = || stages.time("builder, main loop: template", &mut advance);
+        let template = std::iter::repeat_with(slice).find_map(|it| it).expect("it ends");
         let (parent, payout) = (relay.chain.tip(), Script::faucet());
         let (txs, fee_sat) = (template.txs, template.fee_sat);
         let draft = Draft { parent, unix_s: 0, txs, fee_sat, payout, extra_nonce: 0 };
@@ -121,16 +123,17 @@ fn fetch(relay: &mut End, pool: &Pool, block: Block, stages: &mut Stages) -> usi
     while relay.chain.best_block() == best {
         stages.time("peer: serve", || {
             peer.receive(now, 0, &mut relay.outbox);
-            while let Some(job) = peer.blocks.poll_job(&peer.chain, Vec::new) {
+            while let Some(job) = peer.blocks.poll_job(&peer.chain, || None) {
                 peer.drive(now, 0, |blocks, context| blocks.finish(job.run(), context));
             }
         });
         received_bytes +=
             stages.time("main loop: messages", || relay.receive(now, pool.len(), &mut peer.outbox));
-        let pooled = || pool.entries().map(|entry| entry.tx.clone()).collect();
-        if let Some(job) =
-            stages.time("main loop: list the pool", || relay.blocks.poll_job(&relay.chain, pooled))
-        {
+        let mut listing = Listing::default();
+        let mut list =
+            || stages.time("main loop: list the pool", || pool.advance_listing(&mut listing));
+        let pooled = || std::iter::repeat_with(&mut list).find_map(|txs| txs);
+        if let Some(job) = relay.blocks.poll_job(&relay.chain, pooled) {
             let outcome = stages.time("job: match", || job.run());
             stages.time("main loop: messages", || {
                 relay.drive(now, pool.len(), |blocks, context| blocks.finish(outcome, context))

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use ferro_chain::{Chain, ChainEvent, ChainOutcome, ChainView, StoreError};
+use ferro_pool::Listing;
 use ferro_relay::Moment;
 use ferro_relay::blocks::{Blocks, Context};
 
@@ -17,11 +18,13 @@ pub(crate) struct Following {
     tick_at: Moment,
     /// When a wait for blocks, or for a builder's turn, runs out.
     look_at: Moment,
+    /// The pool's transactions so far, while a block waits to be matched against them.
+    listing: Option<Listing>,
 }
 
 impl Following {
     pub(crate) const NEW: Self =
-        Self { is_ready: false, tick_at: Moment::NEVER, look_at: Moment::NEVER };
+        Self { is_ready: false, tick_at: Moment::NEVER, look_at: Moment::NEVER, listing: None };
 }
 
 impl Node {
@@ -122,9 +125,17 @@ impl Node {
     fn start_chain_jobs(&mut self) {
         // A pruned node must still be able to follow a reorganization that would revive a record.
         self.chain.hold_bodies_from(self.saved.lowest_revivable_height(self.chain.tip().height));
-        let pooled = || self.pool.all_txs();
-        while let Some(job) = self.blocks.poll_job(&self.chain, pooled) {
+        let (mut listing, mut is_unfinished) = (self.following.listing.take(), false);
+        let mut pooled = || {
+            let txs = self.pool.advance_listing(listing.get_or_insert_default());
+            is_unfinished = txs.is_none();
+            txs
+        };
+        while let Some(job) = self.blocks.poll_job(&self.chain, &mut pooled) {
             self.outputs.push_back(Output::Job(Job::Blocks(job)));
+        }
+        if is_unfinished {
+            (self.following.listing, self.following.look_at) = (listing, Moment::START);
         }
         while let Some(job) = self.chain.poll_job() {
             self.outputs.push_back(Output::Job(Job::Chain(job)));

@@ -16,6 +16,7 @@ impl Pool {
         let mut linearizer = Linearizer::new(0);
         let mut keys = Vec::new();
         let (mut members, mut inputs, mut fee_sat, mut body_bytes) = (0, 0, 0, 0);
+        let mut clusters = 0;
         for (slot, stored) in self.graph.iter() {
             assert_eq!(self.slot_of(&stored.tx.txid()), Some(slot), "the txid is indexed");
             for outpoint in stored.tx.outpoints() {
@@ -29,13 +30,14 @@ impl Pool {
             if cluster.position_of(slot) == 0 {
                 self.assert_cluster(&cluster, chain, &mut linearizer);
                 members += cluster.members.len();
+                clusters += usize::from(cluster.members.len() > 1);
                 keys.extend(cluster.keys());
             }
         }
         assert_eq!(members, self.len(), "every transaction is in one cluster");
         if self.graph.hidden_len() == 0 {
             assert_eq!(self.lookup.counts(), (self.len(), inputs), "the tables hold nothing else");
-            assert_eq!(self.body_bytes, body_bytes);
+            assert_eq!((self.body_bytes, self.graph.cluster_count()), (body_bytes, clusters));
         } else {
             assert!(self.is_preparing() || self.wants_tidying(), "nothing stays hidden");
         }

@@ -66,6 +66,7 @@ mod reads;
 mod refusal;
 mod restoration;
 mod survey;
+mod template;
 mod tip_change;
 
 pub use admission::{
@@ -78,8 +79,9 @@ pub use graph::TxKey;
 pub use limits::{Defences, Limits};
 pub use passed_over::Witness;
 pub use pool::{Pool, Stats, Totals};
-pub use reads::{Chunk, ChunkCursor, Entry, Template};
+pub use reads::{Chunk, ChunkCursor, Entry};
 pub use refusal::{Reason, Refusal};
 pub use restoration::{MAX_VACANCIES, Vacancies};
-pub use survey::Survey;
+pub use survey::{Listing, Survey};
+pub use template::{Template, TemplateDraft};
 pub use tip_change::{BlockTxs, Reorganization, Returning};

@@ -7,7 +7,7 @@ use std::iter::Peekable;
 
 use crate::Pool;
 use crate::graph::{ChunkKey, Slot, Stage};
-use crate::reads::Skips;
+use crate::template::Skips;
 
 /// The most chunks that are skipped on the way. Only a pool full of large chunks needs more, and a
 /// chunk behind all those is taken to be left out.

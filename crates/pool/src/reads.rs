@@ -1,13 +1,10 @@
 //! Everything that can be asked of the pool without changing it. A key whose transaction has left
 //! gives `None`, or nothing to iterate.
 
-use std::collections::BTreeMap;
-
 use ferro_chain::{OutPoint, Tx, Txid, prefetch};
 use ferro_linearize::{Band, FeeRate, TxSet};
 
 use crate::graph::{ChunkKey, Cluster, Slot};
-use crate::lookup::BATCH_TXS;
 use crate::{Pool, TxKey};
 
 /// One pooled transaction.
@@ -36,19 +33,6 @@ pub struct Chunk<'a> {
 /// gives the chunks that are then behind it. The default is the start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ChunkCursor(Option<ChunkKey>);
-
-/// Transactions for the next block, parents first.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Template {
-    /// The transactions.
-    pub txs: Vec<Tx>,
-    /// The fee of each.
-    pub fees_sat: Vec<u64>,
-    /// Their total fee.
-    pub fee_sat: u64,
-    /// Their total size.
-    pub vbytes: u64,
-}
 
 impl Pool {
     /// The number of pooled transactions.
@@ -99,13 +83,7 @@ impl Pool {
 
     /// A share in every pooled transaction, in no particular order.
     pub fn all_txs(&self) -> Vec<Tx> {
-        let pooled: Vec<&Tx> = self.graph.iter().map(|(_, stored)| &stored.tx).collect();
-        let mut txs = Vec::with_capacity(pooled.len());
-        for batch in pooled.chunks(BATCH_TXS) {
-            prefetch::touch_ids(batch.iter().copied());
-            txs.extend(batch.iter().copied().cloned());
-        }
-        txs
+        self.graph.iter().map(|(_, stored)| stored.tx.clone()).collect()
     }
 
     /// Its pooled ancestors, without itself, parents first.
@@ -165,46 +143,6 @@ impl Pool {
         self.graph.index().histogram().at_depth(depth_vbytes).0
     }
 
-    /// Takes chunks best first, skipping those that do not fit or that depend on one that did not
-    /// (rule 7).
-    pub fn template(&self, max_vbytes: u64) -> Template {
-        let index = self.graph.index();
-        let minimum = self.limits.min_relay_feerate();
-        let mut room_vbytes = max_vbytes;
-        let mut skips = Skips::default();
-        let mut taken = Vec::new();
-        for key in index.iter_after(None) {
-            if room_vbytes < index.least_vbytes() || key.feerate().cmp_rate(minimum).is_lt() {
-                break;
-            }
-            if key.vbytes() > room_vbytes {
-                skips.first.get_or_insert(key);
-            } else if skips.first.is_none() || skips.may_take(&self.graph.cluster(key.slot), key) {
-                room_vbytes -= key.vbytes();
-                taken.push(key);
-            }
-        }
-
-        let slots: Vec<_> =
-            taken.into_iter().flat_map(|key| self.graph.chunk_members(key)).collect();
-        self.gather(&slots)
-    }
-
-    /// Each short loop lets the processor wait for many cache misses at once. Cloning cannot, being
-    /// atomic, so it comes when the sizes have just been read from the same place.
-    fn gather(&self, slots: &[Slot]) -> Template {
-        let mut template = Template::default();
-        template.txs.reserve_exact(slots.len());
-        for batch in slots.chunks(BATCH_TXS) {
-            template.fees_sat.extend(batch.iter().map(|&slot| self.fee_at(slot)));
-            let txs = batch.iter().map(|&slot| self.tx_at(slot));
-            template.vbytes += txs.clone().map(|tx| u64::from(tx.vsize())).sum::<u64>();
-            template.txs.extend(txs.cloned());
-        }
-        template.fee_sat = template.fees_sat.iter().sum();
-        template
-    }
-
     pub(crate) fn entry_at(&self, slot: Slot) -> Entry<'_> {
         let stored = self.graph.payload(slot);
         Entry {
@@ -256,34 +194,5 @@ impl<'a> Chunk<'a> {
 
     fn slots(self) -> impl Iterator<Item = Slot> {
         self.pool.graph.chunk_members(self.key)
-    }
-}
-
-/// What a template has passed over. It records what was taken since, which is far less.
-#[derive(Default)]
-pub(crate) struct Skips {
-    /// Everything ahead of this chunk was taken.
-    first: Option<ChunkKey>,
-    /// The members taken after that, by cluster.
-    taken_later: BTreeMap<u64, TxSet>,
-}
-
-impl Skips {
-    pub(crate) fn after(first: ChunkKey) -> Self {
-        Self { first: Some(first), ..Self::default() }
-    }
-
-    /// Whether the ancestors of this chunk are all in the template. If so, it now counts as taken.
-    pub(crate) fn may_take(&mut self, cluster: &Cluster, key: ChunkKey) -> bool {
-        let chunk = cluster.chunk_at(key.positions().start);
-        let later = self.taken_later.entry(cluster.arrival).or_default();
-        let taken = (cluster.chunks())
-            .take_while(|&early| Some(cluster.key_of(early)) < self.first)
-            .fold(*later | chunk, |all, early| all | early);
-        let is_ready = chunk.iter().all(|at| cluster.members[at].ancestors.is_subset(taken));
-        if is_ready {
-            *later |= chunk;
-        }
-        is_ready
     }
 }

@@ -5,10 +5,22 @@
 //! to each stripe of its cells, and a stripe whose count has moved is copied again. The slice that
 //! leaves no stripe behind is the survey's moment.
 
+use ferro_chain::{Tx, prefetch};
+
 use crate::{Entry, Pool};
 
 /// What one slice copies, at first: a few thousand transactions.
 const STRIPES_PER_SLICE: usize = 64;
+
+/// What one slice of a listing takes: about 30,000 transactions, in a millisecond or two.
+const LISTED_STRIPES_PER_SLICE: usize = 512;
+
+/// Shares in the pooled transactions, for when they need not be of one moment.
+#[derive(Default)]
+pub struct Listing {
+    txs: Vec<Tx>,
+    next_stripe: usize,
+}
 
 /// A copy of something about each pooled transaction, made by [`Pool::survey`].
 pub struct Survey<T> {
@@ -26,6 +38,23 @@ struct Stripe<T> {
 }
 
 impl Pool {
+    /// Does one slice of `listing`. The last slice empties it, and returns every transaction that was
+    /// pooled throughout, with some of those that came or went meanwhile.
+    pub fn advance_listing(&self, listing: &mut Listing) -> Option<Vec<Tx>> {
+        let stripes = self.graph.stripe_versions().len();
+        let end = stripes.min(listing.next_stripe + LISTED_STRIPES_PER_SLICE);
+        if listing.next_stripe == 0 {
+            listing.txs.reserve(self.len() + self.len() / 64);
+        }
+        for number in listing.next_stripe..end {
+            let txs = || self.graph.stripe(number).map(|slot| self.tx_at(slot));
+            prefetch::touch_ids(txs());
+            listing.txs.extend(txs().cloned());
+        }
+        listing.next_stripe = end;
+        (end == stripes).then(|| std::mem::take(listing).txs)
+    }
+
     /// Does one slice of `survey`. Returns whether it now matches the pool exactly.
     ///
     /// `copy` may look at the transaction and its cluster, and at nothing else. Slices double with

@@ -12,8 +12,9 @@ use std::time::Duration;
 
 use ferro_chain::{
     Block, BlockError, BlockHash, BuilderKey, ChainParams, ChainView, Draft, HeaderId,
-    InvalidateError, Script, Tx,
+    InvalidateError, Script,
 };
+use ferro_pool::{Template, TemplateDraft};
 use ferro_relay::Moment;
 
 use api::Source;
@@ -41,6 +42,8 @@ pub(crate) struct Orders {
     queue: VecDeque<Order>,
     stage: Stage,
     refill: Refill,
+    /// Present while the first order's template is being collected.
+    draft: Option<TemplateDraft>,
 }
 
 /// A pool starts empty, and a block made from it would pass over rescues whose deadlines count blocks.
@@ -76,6 +79,7 @@ impl Orders {
             queue: VecDeque::new(),
             stage: Stage::Waiting,
             refill: Refill::NotBegun,
+            draft: None,
         }
     }
 
@@ -118,7 +122,7 @@ impl Node {
         while let Some(reply) = self.advance_first_order(is_behind) {
             self.finish_order(reply);
         }
-        look_at
+        if self.orders.draft.is_some() { Moment::START } else { look_at }
     }
 
     pub(crate) fn handle_assembled(&mut self, block: Result<Arc<Block>, BlockError>) {
@@ -181,6 +185,7 @@ impl Node {
     }
 
     fn start_first_order(&mut self, is_behind: bool) -> Option<Reply> {
+        let draft = self.orders.draft.take();
         let source = match &mut self.orders.queue.front_mut()?.call {
             BlockCall::Invalidate(hash) => {
                 if let Err(error) = self.chain.invalidate(hash) {
@@ -202,7 +207,11 @@ impl Node {
             }
             BlockCall::Generate { payout, txs, .. } => {
                 let (payout, txs) = (payout.clone(), txs.clone());
-                Source::Draft(self.draft(payout, txs))
+                let template = match txs {
+                    Some(txs) => Template { txs, ..Template::default() },
+                    None => self.advance_template(draft.unwrap_or_default())?,
+                };
+                Source::Draft(self.block_of(template, payout))
             }
         };
         let key = self.orders.key.clone()?;
@@ -211,11 +220,14 @@ impl Node {
         None
     }
 
-    fn draft(&mut self, payout: Script, txs: Option<Vec<Tx>>) -> Draft {
-        let (txs, fee_sat) = txs.map(|txs| (txs, 0)).unwrap_or_else(|| {
-            let template = self.pool.template(self.chain.params().template_vbytes());
-            (template.txs, template.fee_sat)
-        });
+    fn advance_template(&mut self, mut draft: TemplateDraft) -> Option<Template> {
+        let template =
+            self.pool.advance_template(&mut draft, self.chain.params().template_vbytes());
+        self.orders.draft = template.is_none().then_some(draft);
+        template
+    }
+
+    fn block_of(&mut self, Template { txs, fee_sat, .. }: Template, payout: Script) -> Draft {
         self.orders.extra_nonce = self.orders.extra_nonce.wrapping_add(1);
         let (unix_s, extra_nonce) = (self.clock.unix_s(), self.orders.extra_nonce);
         Draft { parent: self.chain.tip(), unix_s, txs, fee_sat, payout, extra_nonce }

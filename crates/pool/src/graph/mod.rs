@@ -106,7 +106,9 @@ impl<T> TxGraph<T> {
 
     /// Frees a transaction that is detached or hidden.
     pub fn release(&mut self, slot: Slot) -> T {
-        self.hidden.remove(slot);
+        if self.hidden.remove(slot) {
+            self.free_former_cluster(slot);
+        }
         self.nodes.remove(slot.0).payload
     }
 
@@ -224,6 +226,11 @@ impl<T> TxGraph<T> {
         self.hidden.len()
     }
 
+    /// How many clusters of two or more are stored.
+    pub fn cluster_count(&self) -> usize {
+        self.clusters.len()
+    }
+
     pub fn is_alone(&self, slot: Slot) -> bool {
         self.nodes[slot.0].cluster == ALONE
     }
@@ -282,6 +289,11 @@ impl<T> TxGraph<T> {
     /// any change to a cluster attaches all of its members again.
     pub fn stripe_versions(&self) -> &[u32] {
         self.nodes.stripe_versions()
+    }
+
+    /// That number, for the stripe that holds `slot`.
+    pub fn version_of(&self, slot: Slot) -> u32 {
+        self.nodes.stripe_versions()[slot.0 as usize / slot_set::WORD_SLOTS]
     }
 
     pub fn stripe(&self, number: usize) -> impl Iterator<Item = Slot> {

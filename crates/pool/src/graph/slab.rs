@@ -55,10 +55,8 @@ impl<T> Slab<T> {
         self.cell_mut(index).value.take().expect("the cell is in use")
     }
 
-    /// Frees every cell whose value is doomed. The lowest is used again first.
-    pub fn remove_where(&mut self, is_doomed: impl Fn(&T) -> bool) {
-        let doomed = self.iter().filter(|(_, value)| is_doomed(value)).map(|(index, _)| index);
-        doomed.collect::<Vec<u32>>().into_iter().rev().for_each(|index| _ = self.remove(index));
+    pub fn get(&self, index: u32) -> Option<&T> {
+        self.pages.get(index as usize / PAGE_LEN)?.get(index as usize % PAGE_LEN)?.value.as_ref()
     }
 
     pub fn into_values(self) -> impl Iterator<Item = T> {

@@ -6,6 +6,8 @@
 use std::ops::Bound;
 
 const PAGE_LEN: usize = 128;
+/// A page is searched by sampling one key in this many.
+const STRIDE: usize = 12;
 /// How full a bulk change leaves the pages that it makes, so that the next insertions do not split them.
 const FILLED_LEN: usize = PAGE_LEN * 7 / 8;
 
@@ -20,8 +22,10 @@ pub struct SortedSet<K> {
 impl<K: Ord + Copy> SortedSet<K> {
     /// Returns whether it is new.
     pub fn insert(&mut self, key: K) -> bool {
-        let number = self.page_of(&key);
-        let Err(at) = self.pages[number].binary_search(&key) else { return false };
+        let (number, at) = self.place_of(&key, |other| *other < key);
+        if self.pages[number].get(at) == Some(&key) {
+            return false;
+        }
         if self.pages[number].len() == PAGE_LEN {
             let mut upper = Vec::with_capacity(PAGE_LEN);
             upper.extend(self.pages[number].drain(PAGE_LEN / 2..));
@@ -36,8 +40,10 @@ impl<K: Ord + Copy> SortedSet<K> {
 
     /// Returns whether it was there.
     pub fn remove(&mut self, key: &K) -> bool {
-        let number = self.page_of(key);
-        let Ok(at) = self.pages[number].binary_search(key) else { return false };
+        let (number, at) = self.place_of(key, |other| other < key);
+        if self.pages[number].get(at) != Some(key) {
+            return false;
+        }
         self.pages[number].remove(at);
         self.len -= 1;
         if self.pages[number].is_empty() && self.pages.len() > 1 {
@@ -100,13 +106,16 @@ impl<K: Ord + Copy> SortedSet<K> {
         self.pages.len() * (size_of::<Vec<K>>() + (PAGE_LEN + 1) * size_of::<K>())
     }
 
-    fn page_of(&self, key: &K) -> usize {
-        self.fences.partition_point(|fence| fence <= key)
-    }
-
+    /// The page of `key`, and how many of that page's keys are ahead.
+    ///
+    /// A page is seldom in the cache. Bisection would wait for its lines one after another, while
+    /// these samples are all fetched at once.
     fn place_of(&self, key: &K, is_ahead: impl Fn(&K) -> bool) -> (usize, usize) {
-        let number = self.page_of(key);
-        (number, self.pages[number].partition_point(is_ahead))
+        let number = self.fences.partition_point(|fence| fence <= key);
+        let page = &self.pages[number];
+        let samples = page.chunks_exact(STRIDE).filter(|keys| is_ahead(&keys[STRIDE - 1]));
+        let start = samples.count() * STRIDE;
+        (number, start + page[start..].iter().take(STRIDE).filter(|key| is_ahead(key)).count())
     }
 
     /// Adds a key that is behind all others.

@@ -94,19 +94,27 @@ impl<T> TxGraph<T> {
 
     /// Becomes `successor`: `gone` is hidden, to be released later, and all else appears.
     ///
-    /// This reads the chunks and the clusters once, in the order of memory, and no transaction.
+    /// This reads the index of chunks once, in order, and no transaction.
     pub fn switch(&mut self, successor: Successor, gone: SlotSet) {
         let touched = self.touched.take();
         assert!(touched.is_some_and(|slots| slots.is_empty()), "the successor is up to date");
         let leaving = SlotSet::union([&gone, &successor.planned]);
         let is_leaving = |cluster: &Cluster| leaving.contains(cluster.members[0].slot);
         self.unfinished.retain(|&number| !is_leaving(&self.clusters[number]));
-        self.clusters.remove_where(is_leaving);
         self.index.replace(&leaving, successor.keys);
         for group in successor.groups.into_values() {
+            group.members.into_iter().for_each(|slot| self.free_former_cluster(slot));
             group.clusters.into_iter().for_each(|cluster| self.link(cluster));
         }
         leaving.occupied_words().for_each(|stripe| self.nodes.touch_stripe(stripe));
         self.hidden = gone;
+    }
+
+    /// Frees the cluster that `slot` had before the switch, if `slot` was its first member.
+    pub(super) fn free_former_cluster(&mut self, slot: Slot) {
+        let number = self.nodes[slot.0].cluster;
+        if self.clusters.get(number).is_some_and(|cluster| cluster.members[0].slot == slot) {
+            self.clusters.remove(number);
+        }
     }
 }

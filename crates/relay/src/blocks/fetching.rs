@@ -223,21 +223,22 @@ impl Blocks {
     pub(super) fn plan_matching(
         &mut self,
         chain: &Chain,
-        pooled: impl FnOnce() -> Vec<Tx>,
+        pooled: impl FnOnce() -> Option<Vec<Tx>>,
     ) -> Option<(HeaderId, Matching)> {
         if self.is_matching {
             return None;
         }
-        let (id, IdList { outline, ids, .. }) =
-            self.fetches.iter_mut().find_map(|(id, fetch)| {
-                let Download::Ids(list) = &fetch.download else { return None };
-                let list = list.is_whole().then(|| list.clone())?;
-                fetch.download = Download::Matching(list.clone());
-                Some((*id, list))
-            })?;
+        let (id, download, list) = self.fetches.iter_mut().find_map(|(id, fetch)| {
+            let Download::Ids(list) = &fetch.download else { return None };
+            let list = list.is_whole().then(|| list.clone())?;
+            Some((*id, &mut fetch.download, list))
+        })?;
+        let pooled = pooled()?;
+        *download = Download::Matching(list.clone());
+        let IdList { outline, ids, .. } = list;
         self.is_matching = true;
         let (hasher, rivals) = (self.hasher.clone(), rivals(chain, id));
-        Some((id, Matching { outline, ids, hasher, pooled: pooled(), rivals }))
+        Some((id, Matching { outline, ids, hasher, pooled, rivals }))
     }
 
     pub(super) fn finish_matching(

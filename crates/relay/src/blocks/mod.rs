@@ -165,11 +165,11 @@ impl Blocks {
     }
 
     /// The next piece of long work, if any. `pooled` lists the pool's transactions, and is called
-    /// only when a block is to be matched against them.
+    /// only when a block is to be matched against them. If it has no list yet, poll again.
     pub fn poll_job(
         &mut self,
         chain: &Chain,
-        pooled: impl FnOnce() -> Vec<Tx>,
+        pooled: impl FnOnce() -> Option<Vec<Tx>>,
     ) -> Option<BlockJob> {
         self.jobs.pop_front().or_else(|| {
             let (id, matching) = self.plan_matching(chain, pooled)?;

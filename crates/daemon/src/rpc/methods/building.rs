@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use ferro_chain::{Block, BlockError, ChainView, Script, Tx, Txid};
+use ferro_chain::{Block, BlockError, ChainView, Script, Tip, Tx, Txid};
 use ferro_node::{BlockCall, BlockRefusal, Call, Node, Reply};
+use ferro_pool::TemplateDraft;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use serde_with::skip_serializing_none;
@@ -105,18 +106,42 @@ fn getblocktemplate(args: &Args) -> Result<Plan, RpcError> {
             let new_tip = tokio::time::timeout(LONG_POLL_LIMIT, until_tip_leaves(&backend, id));
             new_tip.await.unwrap_or(Ok(()))?;
         }
-        long_read(&backend, snapshot_template).await
+        let mut draft = Draft::default();
+        loop {
+            let outcome;
+            (draft, outcome) = long_read(&backend, |node| Ok(draft.advance(node))).await?;
+            if let Some(outcome) = outcome {
+                return outcome;
+            }
+        }
     }))
 }
 
-fn snapshot_template(node: &Node) -> Outcome {
-    let (tip, params) = (node.chain().tip(), node.chain().params());
-    let chosen = node.pool().template(params.template_vbytes());
-    let block_vbytes = params.block_vbytes;
-    Answer::later(chosen.txs.len(), move || {
-        let unix_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-        template::describe(chosen, tip, block_vbytes, unix_s)
-    })
+/// A template on its way. It is dropped away from the main loop, since it may share many transactions.
+#[derive(Default)]
+struct Draft {
+    shares: TemplateDraft,
+    tip: Option<Tip>,
+    /// What was collected before the tip moved. Collecting starts again only once.
+    outdated: Option<TemplateDraft>,
+}
+
+impl Draft {
+    fn advance(mut self, node: &Node) -> (Self, Option<Outcome>) {
+        let (tip, params) = (node.chain().tip(), node.chain().params());
+        if self.tip.replace(tip).is_some_and(|last| last != tip) && self.outdated.is_none() {
+            self.outdated = Some(std::mem::take(&mut self.shares));
+        }
+        let chosen = node.pool().advance_template(&mut self.shares, params.template_vbytes());
+        let block_vbytes = params.block_vbytes;
+        let outcome = chosen.map(|chosen| {
+            Answer::later(chosen.txs.len(), move || {
+                let unix_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+                template::describe(chosen, tip, block_vbytes, unix_s)
+            })
+        });
+        (self, outcome)
+    }
 }
 
 struct RawBlock(Vec<u8>);

@@ -171,7 +171,7 @@ impl Node {
         input(blocks, context);
         loop {
             blocks.announce(context.chain.best_block(), context);
-            if let Some(job) = blocks.poll_job(context.chain, || pool.clone()) {
+            if let Some(job) = blocks.poll_job(context.chain, || Some(pool.clone())) {
                 blocks.finish(job.run(), context);
             } else if let Some(job) = context.chain.poll_job() {
                 context.chain.finish_and_move(job.run());
