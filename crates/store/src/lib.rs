@@ -8,6 +8,7 @@
 mod chain;
 mod checksum;
 mod dir;
+mod right_of_way;
 mod saved;
 
 pub use chain::DiskChainStore;
