@@ -8,7 +8,6 @@
 mod chain;
 mod checksum;
 mod dir;
-mod right_of_way;
 mod saved;
 
 pub use chain::DiskChainStore;

@@ -4,10 +4,8 @@ use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::time::Instant;
 
 use crate::checksum::{append_checksum, strip_checksum};
-use crate::right_of_way;
 
 /// How much is gathered for one write. Small enough to stay in the processor's cache.
 const WRITE_BYTES: usize = 256 << 10;
@@ -129,10 +127,8 @@ impl<'a> Appender<'a> {
         if self.buffer.len() >= WRITE_BYTES {
             self.write()?;
             if self.written - self.synced >= SYNC_BYTES {
-                let start = Instant::now();
                 sync(self.file)?;
                 self.synced = self.written;
-                right_of_way::give_way(start.elapsed());
             }
         }
         Ok(())

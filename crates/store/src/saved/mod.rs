@@ -152,8 +152,7 @@ fn commit_group(log: &mut Log, first: Write, writes: &Receiver<Write>) -> u64 {
         }
     }
     let bytes = draft.size() as u64;
-    let result = crate::right_of_way::urgently(|| log.commit(draft))
-        .map_err(|failure| failure.at(log.reader().path()));
+    let result = log.commit(draft).map_err(|failure| failure.at(log.reader().path()));
     group.into_iter().for_each(|done| done(result.clone()));
     bytes
 }
