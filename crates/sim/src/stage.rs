@@ -74,6 +74,7 @@ pub(crate) enum Role {
 pub(crate) struct Submitted {
     pub(crate) host: usize,
     pub(crate) txs: Vec<Tx>,
+    pub(crate) by_courier: bool,
     pub(crate) is_acknowledged: bool,
 }
 
@@ -132,10 +133,18 @@ impl Stage {
     }
 
     pub(crate) fn call_at(&mut self, at: Moment, host: usize, id: CallId, call: Call) {
-        if let (Some(submissions), Call::Submit(Submission { txs, .. })) =
+        if let (Some(submissions), Call::Submit(Submission { txs, by_courier, .. })) =
             (&mut self.submissions, &call)
         {
-            submissions.insert(id, Submitted { host, txs: txs.clone(), is_acknowledged: false });
+            submissions.insert(
+                id,
+                Submitted {
+                    host,
+                    txs: txs.clone(),
+                    by_courier: *by_courier,
+                    is_acknowledged: false,
+                },
+            );
         }
         self.network.world.host_mut(host).call(at, id, call);
     }

@@ -85,7 +85,7 @@ fn emptiest(stage: &Stage, nodes: Range<usize>) -> u64 {
 /// What its own node acknowledged, still pools, and ranks over every floor must be at the builders.
 fn check_delivery(stage: &mut Stage) {
     let network = &stage.network;
-    let is_owed = |Submitted { host, txs, is_acknowledged }: &&Submitted| {
+    let is_owed = |Submitted { host, txs, is_acknowledged, .. }: &&Submitted| {
         let pool = network.world.host(*host).node().map(Node::pool);
         let feerate = |txid| pool.and_then(|pool| pool.chunk_feerate(pool.key_of(&txid)?));
         let pays = |txid| feerate(txid).is_some_and(|it| it.cmp_rate(OVER_EVERY_FLOOR).is_ge());

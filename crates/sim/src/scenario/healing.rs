@@ -50,8 +50,12 @@ impl Script for Healing {
     }
 
     fn finish(&mut self, stage: &mut Stage) {
-        for wait in self.waits.values() {
-            stage.record_time("healed", Role::Rescue, wait.longest.as_secs_f64());
+        for (id, wait) in &self.waits {
+            let took_s = wait.longest.as_secs_f64();
+            stage.record_time("healed", Role::Rescue, took_s);
+            if stage.submissions.as_ref().is_some_and(|all| all[id].by_courier) {
+                stage.record_time("healed by courier", Role::Reported, took_s);
+            }
         }
     }
 }
