@@ -31,5 +31,5 @@ mod waiters;
 pub mod wire;
 
 pub use link::{CloseReason, Contact, Direction, LinkId, NodeId, ParseNameError, Peer, Purpose};
-pub use outbox::{LinkAction, Outbox};
+pub use outbox::{CONNECT_AGAIN, LinkAction, Outbox};
 pub use time::{Clock, Moment};

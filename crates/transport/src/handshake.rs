@@ -5,12 +5,14 @@
 //! dial.
 
 use std::net::{IpAddr, SocketAddr};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ferro_relay::{Contact, NodeId};
-use futures::future::BoxFuture;
+use ferro_relay::{CONNECT_AGAIN, Contact, NodeId};
+use futures::future::{BoxFuture, select};
 use tokio::net::{TcpSocket, TcpStream};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::channel::Channel;
 use crate::noise::Credentials;
@@ -36,7 +38,7 @@ impl Handshaker {
         Box::pin(async move {
             if !one_way.is_zero() {
                 // TCP's own round trip.
-                tokio::time::sleep(2 * one_way).await;
+                sleep(2 * one_way).await;
             }
             let socket = socket::prepare(connect(contact.address, source).await?, meter, one_way)?;
             let (id, channel) = credentials.initiate(socket).await?;
@@ -52,7 +54,24 @@ impl Handshaker {
     }
 }
 
+/// TCP repeats a lost first packet after one second, and then after two more. So while the first try
+/// has no answer, a fresh one is made beside it at each [`CONNECT_AGAIN`].
 async fn connect(address: SocketAddr, source: Option<IpAddr>) -> std::io::Result<TcpStream> {
+    let first = pin!(connect_once(address, source));
+    let later = pin!(async {
+        sleep(CONNECT_AGAIN).await;
+        loop {
+            let again_at = Instant::now() + CONNECT_AGAIN;
+            if let Ok(Ok(stream)) = timeout_at(again_at, connect_once(address, source)).await {
+                return Ok(stream);
+            }
+            sleep_until(again_at).await;
+        }
+    });
+    select(first, later).await.factor_first().0
+}
+
+async fn connect_once(address: SocketAddr, source: Option<IpAddr>) -> std::io::Result<TcpStream> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     let kind = |ip: IpAddr| (ip.is_ipv4(), ip.is_loopback());
     // Binding takes a port out of use for every other connection, so it is not done needlessly.

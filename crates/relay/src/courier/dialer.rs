@@ -62,13 +62,14 @@ impl Dialer {
     }
 
     /// Waits about twice as long as last time. Chance keeps those who lost a builder together from
-    /// coming back together.
+    /// coming back together. The time spent on a dial that failed counts as waiting.
     pub(super) fn handle_down(&mut self, now: Moment, rng: &mut impl Rng) {
         let last =
             if self.is_up && now - self.since >= PROVEN { Duration::ZERO } else { self.wait };
         let longer = (last * 2).clamp(FIRST_WAIT, LONGEST_WAIT_IDLE);
         self.wait = longer.mul_f32(rng.random_range(0.75..=1.0));
-        (self.link, self.is_up, self.since) = (None, false, now);
+        let since = if self.is_up { now } else { self.since };
+        (self.link, self.is_up, self.since) = (None, false, since);
     }
 
     /// A new parcel is worth a dial, whatever happened before.

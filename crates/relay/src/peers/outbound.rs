@@ -184,7 +184,9 @@ impl Peers {
                 *retry = Retry::new(retry.contact);
             } else if peer.direction == Direction::Outbound {
                 let is_eager = retry.failures < EAGER_REDIALS || link.role == Role::Colleague;
-                retry.fail(now, if is_eager { EAGER_WAIT } else { PATIENT_WAIT }, &mut self.rng);
+                // The time spent on a dial that nobody answered counts as waiting.
+                let since = if link.stage == Stage::Up { now } else { link.info.since };
+                retry.fail(since, if is_eager { EAGER_WAIT } else { PATIENT_WAIT }, &mut self.rng);
             }
         }
     }

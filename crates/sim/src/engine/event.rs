@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 
 use ferro_node::{Input, Write};
 use ferro_relay::wire::{Message, WireError};
-use ferro_relay::{LinkId, Moment, NodeId};
+use ferro_relay::{Contact, LinkId, Moment, NodeId};
 
 /// One end of a connection. A restarted process names its links afresh, hence the `life`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,6 +23,8 @@ pub(crate) struct Frame {
 }
 
 pub(crate) enum Event {
+    /// A dial has had no answer, and tries again unless it has run out of time.
+    Redial { from: End, contact: Contact, until: Moment },
     /// A dial has got through its handshake.
     Connect { from: End, expected: NodeId },
     /// The other end took our dial.

@@ -208,6 +208,9 @@ impl Host {
     fn handle(&mut self, event: Event, at: Moment, world: &mut Surroundings<'_>) {
         let costs = &world.atlas.costs;
         match event {
+            Event::Redial { from, contact, until } if self.wire(from).is_some() => {
+                self.dial(from, contact, until, world);
+            }
             Event::Connect { from, expected } => {
                 let is_expected = world.atlas.contacts[self.index()].id == expected;
                 match self.process.as_mut().filter(|_| is_expected).map(Process::new_link) {
@@ -246,7 +249,10 @@ impl Host {
                 }
                 self.feed(*input, costs.turn, world);
             }
-            Event::Reset { .. } | Event::Synced { .. } | Event::Local { .. } => {}
+            Event::Redial { .. }
+            | Event::Reset { .. }
+            | Event::Synced { .. }
+            | Event::Local { .. } => {}
         }
     }
 

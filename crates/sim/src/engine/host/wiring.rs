@@ -5,7 +5,7 @@ use std::time::Duration;
 use ferro_node::Input;
 use ferro_relay::gossip::GossipMessage;
 use ferro_relay::wire::{Lane, MAX_MESSAGE_BYTES, Message, WireError};
-use ferro_relay::{Contact, LinkAction, LinkId, Moment};
+use ferro_relay::{CONNECT_AGAIN, Contact, LinkAction, LinkId, Moment};
 
 use super::siege::Way;
 use super::{Host, Surroundings};
@@ -100,24 +100,33 @@ impl Host {
         self.feed(input, call + costs.kilobyte * frame.bytes / 1000, world);
     }
 
+    /// Sends a dial's first packet, as the transport does until one is answered.
+    pub(super) fn dial(
+        &mut self,
+        from: End,
+        contact: Contact,
+        until: Moment,
+        world: &mut Surroundings<'_>,
+    ) {
+        let host = world.atlas.by_address.get(&contact.address).copied();
+        let again_at = self.now + CONNECT_AGAIN;
+        match host.filter(|&host| world.atlas.can_reach(self.index, host)) {
+            Some(host) => {
+                let at = self.now + world.atlas.one_way(self.index, host) * TCP_TRIPS;
+                self.post(host, at, Event::Connect { from, expected: contact.id }, world);
+            }
+            None if again_at < until => {
+                self.schedule(again_at, Event::Redial { from, contact, until })
+            }
+            None => self.schedule(until.max(self.now), Event::Reset { to: from }),
+        }
+    }
+
     pub(super) fn act(&mut self, action: LinkAction, world: &mut Surroundings<'_>) {
         match action {
             LinkAction::Dial { link, contact } => {
                 self.links.wires.insert(link, Wire { is_outbound: true, ..Wire::default() });
-                let from = self.end(link);
-                let host = world.atlas.by_address.get(&contact.address).copied();
-                match host.filter(|&host| world.atlas.can_reach(self.index, host)) {
-                    Some(host) => {
-                        let trips = world.atlas.one_way(self.index, host) * TCP_TRIPS;
-                        self.post(
-                            host,
-                            self.now + trips,
-                            Event::Connect { from, expected: contact.id },
-                            world,
-                        );
-                    }
-                    None => self.schedule(self.now + DIAL_TIMEOUT, Event::Reset { to: from }),
-                }
+                self.dial(self.end(link), contact, self.now + DIAL_TIMEOUT, world);
             }
             LinkAction::Send { link, message } => {
                 let bytes = message.encoded_len();
