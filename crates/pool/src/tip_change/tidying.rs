@@ -12,10 +12,11 @@ use crate::{AddCause, Pool, RemoveCause};
 
 /// Visiting an entry of a table in order costs about this many times less than finding one.
 const SWEEP_ADVANTAGE: usize = 16;
-/// Tidying one transaction, with telling the node of it, costs about this much linearizing.
+/// Tidying up one confirmed transaction, with telling the node of it, costs about this much linearizing.
 const OPS_PER_TX: u64 = 40;
-/// And evicting a chunk costs about as much as tidying this many.
-const EVICTION_TXS: usize = 2;
+/// What other news costs, in confirmed transactions. It wakes saved packages and orphans.
+const NEWS_TXS: usize = 4;
+const EVICTION_TXS: usize = 8;
 
 /// Why transactions leave. Each has one cause, the first that it was given.
 #[derive(Default)]
@@ -121,8 +122,8 @@ impl Pool {
             || *surplus_vbytes > 0
     }
 
-    /// Finishes the last change of tip, for about `max_txs` transactions: frees and logs those that
-    /// left, logs those that returned, and evicts what is over the cap.
+    /// Finishes the last change of tip, for about the cost of `max_txs` confirmed transactions: frees
+    /// and logs those that left, logs those that returned, and evicts what is over the cap.
     pub fn tidy(&mut self, max_txs: usize) {
         let mut done = 0;
         while done < max_txs && self.wants_tidying() {
@@ -140,7 +141,7 @@ impl Pool {
             } else if !unlogged.is_empty() {
                 let slot = returned.next().expect("all that is unlogged is listed");
                 self.log_return(slot);
-                1
+                NEWS_TXS
             } else {
                 self.evict_surplus()
             };
@@ -178,7 +179,7 @@ impl Pool {
         } else {
             self.release(slot, cause);
         }
-        1 + inputs / 4
+        NEWS_TXS + inputs / 4
     }
 
     /// The highest slot is freed first, so that the lowest is used again first.
