@@ -27,6 +27,8 @@ pub(super) struct Healing {
 struct Wait {
     owed_since: Option<Duration>,
     longest: Duration,
+    /// It went by courier, and was in its node's pool and owed when the faults ended.
+    was_stranded: bool,
 }
 
 impl Script for Healing {
@@ -35,7 +37,7 @@ impl Script for Healing {
         if stage.calm_from.is_none_or(|from| now < from.max(self.next_look)) {
             return;
         }
-        self.next_look = now + LOOK_EVERY;
+        let is_first_look = std::mem::replace(&mut self.next_look, now + LOOK_EVERY).is_zero();
         let submissions = stage.submissions.iter().flatten();
         for (id, submitted) in submissions.filter(|(_, it)| it.is_acknowledged) {
             let has_it = |node: &Node| submitted.txs.iter().all(|tx| holds(node, &tx.txid()));
@@ -43,6 +45,8 @@ impl Script for Healing {
             let is_owed = !has_arrived && is_owed(&stage.network, submitted);
             if has_arrived || is_owed || self.waits.contains_key(id) {
                 let wait = self.waits.entry(*id).or_default();
+                wait.was_stranded |=
+                    is_first_look && is_owed && is_stranded(&stage.network, submitted);
                 wait.longest = wait.longest.max(now - wait.owed_since.unwrap_or(now));
                 wait.owed_since = is_owed.then(|| wait.owed_since.unwrap_or(now));
             }
@@ -50,14 +54,23 @@ impl Script for Healing {
     }
 
     fn finish(&mut self, stage: &mut Stage) {
-        for (id, wait) in &self.waits {
+        for wait in self.waits.values() {
             let took_s = wait.longest.as_secs_f64();
             stage.record_time("healed", Role::Rescue, took_s);
-            if stage.submissions.as_ref().is_some_and(|all| all[id].by_courier) {
-                stage.record_time("healed by courier", Role::Reported, took_s);
+            if wait.was_stranded {
+                stage.record_time(
+                    "healed, of those pooled and sent by courier",
+                    Role::Reported,
+                    took_s,
+                );
             }
         }
     }
+}
+
+fn is_stranded(network: &Network, Submitted { host, txs, by_courier, .. }: &Submitted) -> bool {
+    let is_pooled = |own: &Node| txs.iter().any(|tx| own.pool().contains(&tx.txid()));
+    *by_courier && network.world.host(*host).node().is_some_and(is_pooled)
 }
 
 fn is_owed(network: &Network, Submitted { host, txs, .. }: &Submitted) -> bool {
