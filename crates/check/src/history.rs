@@ -53,7 +53,7 @@ pub(crate) struct Answer {
     pub at_us: u64,
     pub node: usize,
     pub verdict: Verdict,
-    /// Whether the reply was a txid and nothing else, which only `sendrawtransaction` gives.
+    /// Whether it is a lone `sendrawtransaction`'s: one transaction was sent, and a txid came back.
     pub is_bare_txid: bool,
     pub line: Line,
 }
@@ -185,7 +185,8 @@ impl History {
             }
             Event::Answered { at_us, id, node, reply } => {
                 let package = &mut self.packages[place_of(id)?];
-                let is_bare_txid = matches!(reply, Some(Value::String(_)));
+                let is_bare_txid =
+                    package.txids.len() == 1 && matches!(reply, Some(Value::String(_)));
                 let verdict = Verdict::read(reply, &package.txids);
                 package.answers.push(Answer { at_us, node, verdict, is_bare_txid, line });
             }
@@ -220,6 +221,8 @@ fn times(event: &mut Event) -> Vec<&mut u64> {
         | Event::Drained { at_us, .. } => vec![at_us],
         Event::Returned { sighting, absent_us } => vec![&mut sighting.at_us, absent_us],
         Event::Abandoned(it) => vec![&mut it.sent_us, &mut it.at_us],
+        Event::Stale(it) => vec![&mut it.later_sent_us, &mut it.later_saved_us],
+        Event::Paired { refused_us, at_us, .. } => vec![refused_us, at_us],
         Event::Receipts(it) => {
             vec![&mut it.sent_us, &mut it.saved_us, &mut it.asked_us, &mut it.at_us]
         }

@@ -8,7 +8,7 @@ use serde_json::Value;
 
 pub(crate) const STORAGE_FAILED: &str = "storage-failed";
 const ALREADY_CONFIRMED: i64 = -27;
-const CATCHING_UP: i64 = -28;
+pub(crate) const CATCHING_UP: i64 = -28;
 
 /// What a reply amounts to.
 #[derive(Debug)]
@@ -67,8 +67,12 @@ impl Verdict {
     pub fn read(reply: Option<Value>, sent: &[Txid]) -> Self {
         let verdict = match reply {
             None => Some(Self::Silent),
-            Some(Value::String(txid)) => {
-                txid.parse().is_ok_and(|txid| sent == [txid]).then_some(Self::Acknowledged(None))
+            Some(Value::String(txid)) => txid
+                .parse()
+                .is_ok_and(|txid| sent.last() == Some(&txid))
+                .then_some(Self::Acknowledged(None)),
+            Some(reply) if reply["outcome"] == "saved" || reply["outcome"] == "known" => {
+                Some(Self::Acknowledged(None))
             }
             Some(reply) => match reply["code"].as_i64() {
                 Some(ALREADY_CONFIRMED | CATCHING_UP) => Some(Self::Silent),

@@ -29,6 +29,9 @@ pub enum Check {
     Promptness,
     Statuses,
     Expiries,
+    Supersessions,
+    Stamps,
+    Pairings,
     Deadlines,
     Rungs,
     Climbs,
@@ -49,7 +52,7 @@ pub enum Check {
 
 impl Check {
     /// Every check, with the promise that it belongs to and what it counts.
-    pub const ALL: [(Self, &str, &str); 30] = [
+    pub const ALL: [(Self, &str, &str); 33] = [
         (Self::Pools, "1: a pool has no conflicts and no orphans", "pools"),
         (Self::Templates, "1: a template is valid on its tip", "templates"),
         (Self::Replacements, "2: a replacement pays for its bytes", "figures"),
@@ -64,6 +67,9 @@ impl Check {
         (Self::Promptness, "6: and does so as soon as it can", "cycles"),
         (Self::Statuses, "a package's status agrees with the chain", "statuses"),
         (Self::Expiries, "a decided record ends when its time is up", "statuses"),
+        (Self::Supersessions, "a superseded record ends", "lookups"),
+        (Self::Stamps, "a call that meets a later stamp says so", "calls"),
+        (Self::Pairings, "a child finds the parent that was refused", "children"),
         (Self::Deadlines, "a ladder is on top two blocks before it is due", "statuses"),
         (Self::Rungs, "a ladder does not come down", "statuses"),
         (Self::Climbs, "a block that passes a ladder over costs a rung", "statuses"),

@@ -37,6 +37,8 @@ pub enum Kind {
     OneWayPartition,
     /// An eighth of the packets between nodes are lost
     PacketLoss,
+    /// The same, and so is every answer to a dial, so that a node which restarts stays alone
+    NoHandshakes,
 }
 
 impl Kind {
@@ -45,7 +47,12 @@ impl Kind {
     }
 
     fn drops_packets(self) -> bool {
-        matches!(self, Self::Partition | Self::OneWayPartition | Self::PacketLoss)
+        self.is_loss() || matches!(self, Self::Partition | Self::OneWayPartition)
+    }
+
+    /// Whether it harms every link alike, and splits nothing.
+    pub(crate) fn is_loss(self) -> bool {
+        matches!(self, Self::PacketLoss | Self::NoHandshakes)
     }
 
     /// Whether it is done to the links, and so affects every node.
@@ -60,7 +67,8 @@ impl Plan {
         if !self.kinds.iter().all(is_possible) {
             return Err(Error::Plan("to drop packets, run this under `unshare -rn`"));
         }
-        let usual = Kind::value_variants().iter().copied().filter(|kind| *kind != Kind::MassKill);
+        let is_usual = |kind: &Kind| !matches!(kind, Kind::MassKill | Kind::NoHandshakes);
+        let usual = Kind::value_variants().iter().copied().filter(is_usual);
         let usual = usual.filter(is_possible).collect();
         Ok(if self.kinds.is_empty() { usual } else { self.kinds.clone() })
     }

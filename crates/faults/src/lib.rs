@@ -8,11 +8,13 @@
 //! - `observer` follows every node's tip and restarts, and takes pools, templates and blocks.
 //! - `rivals` fights over coins: fee bumps, ladders, double spends and replacement cycles.
 //! - `errands` tries deadlines, abandonment, quotes, comebacks and receipts.
+//! - `copies` tries stamps, imports and pairing.
 //! - `listener` follows every node's events.
 //! - `auditor` asks nodes for what they acknowledged, and drains the network at the end.
 //! - `saboteur` draws the [`Kind`]s of fault, and acts on `processes`, `disks` and `links`.
 
 mod auditor;
+mod copies;
 mod disks;
 mod errands;
 mod kind;
@@ -51,7 +53,7 @@ const LAST_EVENTS: Duration = Duration::from_secs(60);
 /// Which faults to inject.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Plan {
-    /// The faults to draw from [default: all that are possible here, but for mass-kill]
+    /// The faults to draw from [default: all that are possible here, but for mass-kill and no-handshakes]
     #[arg(long, value_name = "KIND", value_delimiter = ',')]
     pub kinds: Vec<Kind>,
     /// How many faults may be in force at once
@@ -159,7 +161,8 @@ async fn record(
             let (duration, seed) = (traffic.profile.duration, traffic.seed);
             tokio::join!(
                 rivals::fight(&witness, duration, seed),
-                errands::run(&witness, duration, seed)
+                errands::run(&witness, duration, seed),
+                copies::run(&witness, duration, seed)
             );
             Ok(())
         },

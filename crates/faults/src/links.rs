@@ -39,6 +39,13 @@ impl Links {
         })
     }
 
+    /// Drops each packet between nodes whose IP identification ends in three zero bits, as that of
+    /// every SYN-ACK does.
+    pub fn lose_an_eighth_and_handshakes(&self) -> io::Result<()> {
+        let nodes = format!("{}/24", address(0));
+        drop_if(&format!("match ip src {nodes} match ip dst {nodes} match u16 0 7 at 4"))
+    }
+
     pub fn heal(&self) -> io::Result<()> {
         run("tc filter del dev lo ingress").map(drop)
     }

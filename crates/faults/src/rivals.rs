@@ -54,6 +54,8 @@ impl Fight {
     /// Numbers from here on are never those of [`fight`].
     pub const FIRST_ERRAND_NUMBER: u32 = COINS_PER_SEED / 8;
     /// Nor, from here on, those of an errand.
+    pub const FIRST_COPY_NUMBER: u32 = COINS_PER_SEED / 16 * 3;
+    /// Nor, from here on, those of any other wallet.
     pub const FIRST_SPARE_NUMBER: u32 = COINS_PER_SEED / 4;
 
     pub fn new(seed: u64, number: u32, home: usize, away: usize) -> Self {

@@ -136,7 +136,7 @@ impl Saboteur {
         let relays = nodes - builders;
         let (of_builders, of_relays) = match kind {
             Kind::MassKill => (builders.div_ceil(10), relays.div_ceil(4)),
-            Kind::PacketLoss => (0, 0),
+            _ if kind.is_loss() => (0, 0),
             Kind::Isolation => (1, 0),
             _ if kind.is_global() => (1, if self.links.is_some() { relays / 2 } else { 0 }),
             _ => return vec![rng.random_range(0..nodes)],
@@ -222,13 +222,14 @@ impl Saboteur {
         let from_us = self.witness.now_us();
         match (links, kind) {
             (Some(links), Kind::PacketLoss) => links.lose_an_eighth()?,
+            (Some(links), Kind::NoHandshakes) => links.lose_an_eighth_and_handshakes()?,
             (Some(links), Kind::OneWayPartition) if rng.random() => links.cut(side, &rest)?,
             (Some(links), Kind::OneWayPartition) => links.cut(&rest, side)?,
             (Some(links), _) => links.cut(side, &rest).and_then(|()| links.cut(&rest, side))?,
             (None, _) => self.set_network_active(side[0], false).await,
         }
         let silence = wait(rng, around(self.plan.silence_ms));
-        if kind == Kind::PacketLoss {
+        if kind.is_loss() {
             silence.await;
         } else {
             // The side that is to be killed in a reorganization must be the one that loses.

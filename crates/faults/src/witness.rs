@@ -179,7 +179,8 @@ impl Witness {
         (after == before).then_some((before, replies))
     }
 
-    async fn reply_to(&self, node: usize, method: &str, params: Value) -> Option<Value> {
+    /// A call's result or error, or none if the node was silent.
+    pub async fn reply_to(&self, node: usize, method: &str, params: Value) -> Option<Value> {
         match self.nodes[node].client.call(method, params).await {
             Ok(result) => Some(result),
             Err(CallError::Rpc(error)) => Some(json!(error)),
@@ -187,7 +188,8 @@ impl Witness {
         }
     }
 
-    fn note_sent(&self, txs: &[Tx]) -> u64 {
+    /// Records a submission that is about to be made, and returns its id.
+    pub fn note_sent(&self, txs: &[Tx]) -> u64 {
         lock(&self.sent).extend(txs.iter().map(Tx::txid));
         let id = self.next_id.fetch_add(1, Ordering::Relaxed);
         let submission = Submission {
@@ -202,7 +204,7 @@ impl Witness {
     }
 
     /// If it is an acknowledgement, audits will ask for the package by the txid `name`.
-    fn note_answer(&self, id: u64, node: usize, name: Txid, reply: Option<Value>) {
+    pub fn note_answer(&self, id: u64, node: usize, name: Txid, reply: Option<Value>) {
         let name = reply.as_ref().is_some_and(is_acknowledgement).then_some(name);
         self.record(Event::Answered { at_us: self.now_us(), id, node, reply });
         self.nodes[node].owed().extend(name);
@@ -236,8 +238,8 @@ impl Node {
     }
 }
 
-fn is_acknowledgement(reply: &Value) -> bool {
-    reply["package_msg"] == "success"
+pub(crate) fn is_acknowledgement(reply: &Value) -> bool {
+    reply["package_msg"] == "success" || reply.is_string() || reply["outcome"].is_string()
 }
 
 pub(crate) fn is_not_found(error: &CallError) -> bool {

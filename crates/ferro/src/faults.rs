@@ -35,6 +35,9 @@ pub struct Args {
     /// Ordinary transactions a second, outside bursts
     #[arg(long, value_name = "TX/S", default_value_t = 3_000)]
     rate: u32,
+    /// Sign the ordinary traffic and its rescues with real ECDSA
+    #[arg(long)]
+    ecdsa: bool,
     /// Decides the traffic and the faults
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -47,9 +50,14 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let Args { dir, watch, seconds, rate, seed, plan, judging, network } = args;
+    let Args { dir, watch, seconds, rate, ecdsa, seed, plan, judging, network } = args;
     let profile = Profile::peak(rate.into(), Duration::from_secs(seconds.into()));
-    let traffic = load::Options { seed, show_progress: true, ..load::Options::new(profile) };
+    let traffic = load::Options {
+        seed,
+        signs_with_ecdsa: ecdsa,
+        show_progress: true,
+        ..load::Options::new(profile)
+    };
     let program = std::env::current_exe()?;
     until_interrupted(async {
         let recording = match watch {

@@ -6,7 +6,7 @@
 use std::collections::{HashMap, HashSet};
 use std::slice;
 
-use bitcoin::Txid;
+use bitcoin::{OutPoint, Txid};
 
 use crate::History;
 use crate::chain::Branch;
@@ -72,11 +72,35 @@ impl<'a> Endings<'a> {
             };
             later.sent_us < at_us
                 && later.answers.iter().any(may_be_saved)
-                && self.supersedes(later, package)
+                && self.supersedes(later, package) != Some(false)
         });
         !is_abandoned
             && !is_superseded
             && !self.history.lost_disk(answer.node, package.sent_us, answer.at_us)
+    }
+
+    /// A package that had surely ended, by `at_us`, every record of this txid that a node may have.
+    /// A transaction with a child is left out, since it is saved with that child too.
+    pub fn superseder(&self, node: usize, txid: &Txid, at_us: u64) -> Option<&'a Package> {
+        let ledger = &self.history.ledger;
+        let mut rivals = ledger.rivals(*txid).flat_map(|rival| self.holding(&rival));
+        let is_spent = |vout| !ledger.spenders(&OutPoint::new(*txid, vout)).is_empty();
+        let ends = |later: &Package, earlier: &Package| {
+            let mut calls = earlier.answers.iter().filter(|it| it.node == node);
+            // A call that got no answer may be stamped at any time after it was sent.
+            calls.all(|it| it.is_acknowledgement() && it.at_us < later.sent_us)
+                && self.supersedes(later, earlier) == Some(true)
+        };
+        rivals.find(|later| {
+            let is_saved = later.acknowledgements().any(|it| {
+                it.node == node
+                    && it.at_us < at_us
+                    && !self.history.lost_disk(node, later.sent_us, it.at_us)
+            });
+            is_saved
+                && self.holding(txid).all(|earlier| ends(later, earlier))
+                && ledger.tx(txid).is_some_and(|tx| !(0..tx.output.len() as u32).any(is_spent))
+        })
     }
 
     /// Whether the record was as old as a node that keeps records for `blocks` lets them grow:
@@ -114,13 +138,14 @@ impl<'a> Endings<'a> {
     /// Whether `later` double-spends `earlier` (every rung, for a ladder), spends no outside coin
     /// that it does not, and pays more in its new transactions than those that it double-spends.
     /// An earlier ladder pays what its cheapest rung does, and a later one what its dearest does.
-    fn supersedes(&self, later: &Package, earlier: &Package) -> bool {
+    /// `None` if it turns on a fee that the history does not show.
+    fn supersedes(&self, later: &Package, earlier: &Package) -> Option<bool> {
         let ledger = &self.history.ledger;
         let (old, mut new) = (self.versions(earlier), self.versions(later));
         if old.iter().any(|version| new.contains(version)) {
-            return false;
+            return Some(false);
         }
-        let Some(new) = new.pop() else { return false };
+        let Some(new) = new.pop() else { return Some(false) };
         let double_spent = |version: &[Txid]| -> Vec<Txid> {
             let is_spent = |txid: &Txid| ledger.rivals(*txid).any(|rival| new.contains(&rival));
             version.iter().copied().filter(is_spent).collect()
@@ -132,9 +157,9 @@ impl<'a> Endings<'a> {
         let added: Vec<_> = new.iter().copied().filter(|txid| !members.contains(txid)).collect();
         let fees_sat =
             ledger.total_fee_sat(&added).zip(ledger.total_fee_sat(&double_spent(&old[0])));
-        old.iter().all(|version| !double_spent(version).is_empty())
-            && inputs.all(|coin| coins.contains(&coin) || is_inside(coin.txid))
-            && fees_sat.is_none_or(|(new_sat, old_sat)| new_sat > old_sat)
+        let is_a_bump = old.iter().all(|version| !double_spent(version).is_empty())
+            && inputs.all(|coin| coins.contains(&coin) || is_inside(coin.txid));
+        if is_a_bump { fees_sat.map(|(new_sat, old_sat)| new_sat > old_sat) } else { Some(false) }
     }
 
     /// The transactions of a package, or of each rung of its ladder, cheapest first.

@@ -1,6 +1,7 @@
 //! The checks, grouped by the evidence that they read.
 
 mod answers;
+mod calls;
 mod contents;
 mod delivery;
 mod endings;
@@ -32,6 +33,7 @@ impl Default for Rules {
 pub fn judge(history: &History, rules: Rules) -> Report {
     let (mut report, outages) = (Report::default(), Outages::new(history));
     answers::judge(history, &outages, &mut report);
+    calls::judge(history, &outages, &mut report);
     contents::judge(history, &mut report);
     saved::judge(history, rules.record_blocks, &mut report);
     wallets::judge(history, &mut report);

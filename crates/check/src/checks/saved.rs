@@ -32,6 +32,10 @@ pub(super) fn judge(history: &History, record_blocks: u32, report: &mut Report) 
                 report.skip(Check::Records);
                 continue;
             };
+            if let Some(later) = endings.superseder(*node, txid, *asked_us) {
+                let problem = status.as_ref().map(|_| format!("node {node} still has {txid}"));
+                report.judge(Check::Supersessions, problem, [&later.line, line]);
+            }
             if let Some(status) = status {
                 displaced.extend((status.state == State::Waiting).then_some(*txid));
                 report.judge(Check::Records, None, []);

@@ -111,7 +111,6 @@ fn judge_receipts(history: &History, receipts: &Receipts, line: &Line, report: &
 /// A wallet that only listens learns all that one that asks does: each status is what the last
 /// event before it implies, or what a later one does, unless the stream says that it missed some.
 fn judge_events(history: &History, lookups: &ByPackage<Lookup<'_>>, report: &mut Report) {
-    let pools_filled = history.pools_filled();
     let (mut heard, mut last_gaps) = (ByPackage::new(), HashMap::new());
     for (event, line) in &history.observations {
         let Event::Heard { at_us, node, event, txids } = event else { continue };
@@ -132,7 +131,7 @@ fn judge_events(history: &History, lookups: &ByPackage<Lookup<'_>>, report: &mut
             let last = heard[..earlier].last();
             let state = lookup.status.map(|status| status.state);
             let mut candidates = last.into_iter().chain(&heard[earlier..]);
-            let is_told = candidates.any(|(_, notice, _)| implies(*notice, state, pools_filled));
+            let is_told = candidates.any(|(_, notice, _)| implies(*notice, state));
             let since_us = last.map_or(lookup.sent_us, |(at_us, ..)| *at_us);
             if !is_told && last_gap_us >= Some(since_us) {
                 report.skip(Check::Events);
@@ -145,10 +144,9 @@ fn judge_events(history: &History, lookups: &ByPackage<Lookup<'_>>, report: &mut
     }
 }
 
-/// Only a full pool saves a package that it does not take: one that beats the going price.
-fn implies(notice: Notice, state: Option<State>, pools_filled: bool) -> bool {
+/// A package that is saved although the pool does not take it must also be told to be `waiting`.
+fn implies(notice: Notice, state: Option<State>) -> bool {
     match notice {
-        Notice::Saved if pools_filled => state.is_some_and(State::is_open),
         Notice::Saved | Notice::Restored => state == Some(State::Pooled),
         Notice::Displaced | Notice::Waiting => state == Some(State::Waiting),
         Notice::Revived | Notice::Climbed => state.is_some_and(State::is_open),

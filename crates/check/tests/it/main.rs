@@ -35,7 +35,7 @@ fn the_honest_story_passes_and_gives_every_check_something_to_judge() {
     let report = wallets::story().judge();
     assert_eq!(report.broken(), [], "{report}");
     assert!(Check::ALL.iter().all(|(check, ..)| report.findings[check].judged > 0), "{report}");
-    assert_eq!((report.totals.acknowledged, report.totals.reorganizations), (6, 1));
+    assert_eq!((report.totals.acknowledged, report.totals.reorganizations), (8, 1));
 }
 
 #[test]

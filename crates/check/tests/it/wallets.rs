@@ -33,6 +33,17 @@ pub fn story() -> Story {
     story.add("abandon", json!({"abandoned": call}));
     story.add("gone", lookup(22, 101, txid, Value::Null));
 
+    let [first, bump] = &[1_000, 2_000].map(|fee_sat| spend(&[genesis(77)], COIN_SAT - fee_sat));
+    story.call("outdone", 2, &[first], json!(first.compute_txid()));
+    story.call("bump", 2, &[bump], json!({"outcome": "saved"}));
+    story.add("superseded", lookup(22, 101, first.compute_txid(), Value::Null));
+    story.set("superseded", "/statuses/node", json!(2));
+    story.set("last", "/block/txids", json!([parent, rungs[1], bump.compute_txid()]));
+    let reply = json!({"code": -40, "data": {"later_stamp": 8}});
+    let stale = json!({"later_sent_us": 5, "later_saved_us": 6, "later_stamp": 8, "node": 1, "reply": reply});
+    story.add("stale call", json!({"stale": stale}));
+    story.add("paired", json!({"paired": {"refused_us": 5, "at_us": 6, "node": 1, "error": null}}));
+
     story.add("listening", heard(0, "missed", &[]));
     story.add("saved", heard(1, "saved", &[story.child, story.victim, parent, txid]));
     story.add("ended", heard(2, "ended", &[txid]));
@@ -202,12 +213,52 @@ fn the_time_that_its_only_node_was_killed_for_is_not_held_against_a_package() {
 }
 
 #[test]
-fn only_a_full_pool_may_acknowledge_a_package_as_waiting() {
+fn a_package_that_is_saved_as_waiting_is_told_to_be_even_by_a_full_pool() {
     let wait = |it: &mut Story| it.set("audit", "/statuses/statuses/0/1/state", json!("waiting"));
-    expect(&[Check::Events], wait);
-    expect(&[], |it| {
+    expect(&[Check::Events], |it| {
         wait(it);
         it.add("", json!({"pool_full": {"at_us": 0, "node": 1}}));
+    });
+    expect(&[], |it| {
+        wait(it);
+        it.add("", heard(1, "waiting", &[it.child]));
+    });
+}
+
+#[test]
+fn a_superseded_record_that_goes_on() {
+    let txid = spend(&[genesis(77)], COIN_SAT - 1_000).compute_txid();
+    let go_on = |it: &mut Story| {
+        it.set(
+            "superseded",
+            STATUS,
+            json!({"state": "waiting", "txids": [txid], "confirmations": 0}),
+        )
+    };
+    expect(&[Check::Supersessions], go_on);
+    expect(&[], |it| {
+        go_on(it);
+        it.add("", disk_lost(2, 0));
+    });
+}
+
+#[test]
+fn a_stale_call_that_is_obeyed_or_told_the_wrong_stamp() {
+    expect(&[Check::Stamps], |it| it.set("stale call", "/stale/reply", Value::Null));
+    expect(&[Check::Stamps], |it| it.set("stale call", "/stale/later_stamp", json!(9)));
+    expect(&[], |it| {
+        it.set("stale call", "/stale/reply", Value::Null);
+        it.add("", disk_lost(1, 0));
+    });
+}
+
+#[test]
+fn a_refused_parent_that_is_forgotten_with_no_restart() {
+    let forget = |it: &mut Story| it.set("paired", "/paired/error", json!(-25));
+    expect(&[Check::Pairings], forget);
+    expect(&[], |it| {
+        forget(it);
+        it.set("paired", "/paired/at_us", json!(22 * SECOND));
     });
 }
 

@@ -29,8 +29,9 @@ fn survive(flags: &str) -> tempfile::TempDir {
     }
 
     let report: Value = serde_json::from_slice(&output.stdout).unwrap();
-    for check in ["pools", "templates", "records", "fates", "events", "health", "survival", "gates"]
-    {
+    let checks =
+        "pools templates records fates events health survival gates supersessions stamps pairings";
+    for check in checks.split(' ') {
         assert!(report["findings"][check]["judged"].as_u64() > Some(0), "{check} saw nothing");
     }
     assert!(run("check", dir.path(), "--untimed").status.success());

@@ -63,6 +63,8 @@ pub struct Options {
     /// Whether faults are being injected. If so, a wallet that meets a full disk turns to the next
     /// node, and no package is given up until well after the last fault.
     pub outlast_faults: bool,
+    /// Whether the traffic is signed with real ECDSA.
+    pub signs_with_ecdsa: bool,
     /// Where to write the history: the [`Setup`], then each [`Event`], as lines of JSON.
     pub history: Option<PathBuf>,
     /// Where to announce each acknowledgement: the node, and the submission's last txid.
@@ -81,6 +83,7 @@ impl Options {
             alone: false,
             mine_at_end: false,
             outlast_faults: false,
+            signs_with_ecdsa: false,
             history: None,
             acknowledgements: None,
             show_progress: false,
@@ -172,7 +175,8 @@ async fn begin(
     let end_coin = first_coin.checked_add(profile.genesis_coins());
     let end_coin =
         end_coin.filter(|end| *end <= FIRST_ATTACKER_COIN).ok_or(LoadError::OutOfCoins)?;
-    let workload = Workload::new(profile, &terrain, first_coin..end_coin, *seed);
+    let workload = Workload::new(profile, &terrain, first_coin..end_coin, *seed)
+        .with_ecdsa(options.signs_with_ecdsa);
 
     let meters = closing::read_meters(&nodes).await;
     let start = Instant::now();
