@@ -132,10 +132,15 @@ mod tests {
 
     impl Flood {
         fn new() -> Self {
+            Self::of(Class::Strangers)
+        }
+
+        fn of(class: Class) -> Self {
             let (schedule, accounts, classes) = Default::default();
             let mut flood = Self { schedule, accounts, classes, now: Moment::START };
             for _ in 0..CROWD {
-                let link = flood.open(Class::Strangers);
+                let link = flood.open(class);
+                flood.accounts[link].set_gossip(class == Class::Gossip);
                 flood.wake(link);
             }
             flood.pass(2 * CROWD);
@@ -200,6 +205,14 @@ mod tests {
             let took = flood.time_to_say(link, 10_000);
             assert!(took <= 2 * 10_000 * CHEAP + Duration::from_millis(2), "{class:?}: {took:?}");
         }
+    }
+
+    #[test]
+    fn a_courier_does_not_wait_a_round_of_gossip_for_each_package() {
+        let mut flood = Flood::of(Class::Gossip);
+        let link = flood.open(Class::Strangers);
+        let took = flood.time_to_say(link, 9_000);
+        assert!(took < 9_000 * CHEAP + 1_000 * DEAR, "{took:?}");
     }
 
     #[test]

@@ -185,6 +185,9 @@ impl Copies {
         self.owed =
             (self.owed + usize::from(std::mem::take(&mut self.is_climb_due))).min(RUNGS - 1);
         self.is_at_rest = true;
+        // Only a holder that is down may have a rung that the builders lack.
+        let shown = (0..pooled.len()).filter(|it| self.is_up(*it)).filter_map(|it| pooled[it]);
+        self.owed = shown.fold(self.owed, usize::max);
         let lowest = pooled[..self.builders].iter().min().copied().flatten();
         let kind = if self.highest > self.allowed {
             "copies of a ladder climb too far"

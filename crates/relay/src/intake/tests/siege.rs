@@ -16,6 +16,8 @@ const RESCUE_EVERY: Duration = Duration::from_millis(50);
 /// When a courier offers again what was not judged.
 const REPEAT_AFTER: Duration = Duration::from_millis(400);
 const CORES: usize = 2;
+/// What every kind of wallet's p99 wait is held to.
+const GOAL: Duration = Duration::from_millis(500);
 /// The attacker names coins from here on. It need not own those that it forges for.
 const COINS: u32 = 1 << 31;
 
@@ -295,16 +297,35 @@ impl Siege {
     }
 }
 
+/// The waits that are known to miss the goal, by attack and kind of wallet.
+fn known_misses(is_full: bool) -> &'static [(Attack, &'static str)] {
+    use Attack::{Loser, Medium, PaidLoser, RichLoser};
+    // Nothing tells an unknown link from the attacker's older ones, until each of those has failed once.
+    match is_full {
+        false => &[],
+        true => &[
+            (Medium, "unknown"),
+            (Loser, "unknown"),
+            (RichLoser, "unknown"),
+            (PaidLoser, "paying"),
+        ],
+    }
+}
+
 #[test]
 fn rescues_get_through_a_siege() {
     let is_full = std::env::var_os("FERRO_SIEGE").is_some();
     let (links, span_s) = if is_full { (15_000, 20) } else { (2_000, 1) };
+    // Even a known miss waits no longer than it takes to verify one job for each hostile link.
+    let round = Duration::from_nanos(32 * SIGNATURE_OPS * NANOS_PER_OP) * links / CORES as u32;
+    let mut misses = Vec::new();
     for attack in Attack::ALL {
-        let [new, paying, unknown] = Siege::run(attack, links, Duration::from_secs(span_s));
-        println!("{attack:?}: {new:.2?} / {paying:.2?} / {unknown:.2?}");
-        assert!(new.max(paying) < Duration::from_millis(500) || is_full, "{attack:?}");
-        // Nothing tells such a link from the attacker's older ones, until each of those has failed once.
-        let each = Duration::from_nanos(32 * SIGNATURE_OPS * NANOS_PER_OP);
-        assert!(unknown < each * links as u32 / CORES as u32, "{attack:?}");
+        let waits = Siege::run(attack, links as usize, Duration::from_secs(span_s));
+        println!("{attack:?}: {waits:.2?}");
+        for (wallet, wait) in ["new", "paying", "unknown"].into_iter().zip(waits) {
+            assert!(wait < round, "{attack:?}, {wallet}");
+            misses.extend((wait >= GOAL).then_some((attack, wallet)));
+        }
     }
+    assert_eq!(misses, known_misses(is_full));
 }
