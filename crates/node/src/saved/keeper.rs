@@ -149,7 +149,7 @@ impl Keeper {
         let was_pooled = cx.is_pooled(&txs);
         let refusal = match was_pooled {
             true => None,
-            false => offer(&txs, record.is_verified, &mut blockers, cx),
+            false => offer(&txs, record.package(rung), record.is_verified, &mut blockers, cx),
         };
         if !self.restores {
             blockers = Blockers::default();
@@ -221,6 +221,11 @@ impl Keeper {
         let entry = &self.records.catalog[slot];
         let conflict = match entry.state {
             State::Conflicted { height } => chain.hash_at(height).map(|hash| (height, hash)),
+            // It has not been judged since the start, so its old note knows best.
+            State::Unjudged if entry.has_note => {
+                let record = self.records.get(slot).ok();
+                record.and_then(|record| self.records.read_note(slot, &record)?.conflict)
+            }
             _ => None,
         };
         let progress = self.ladders.get(slot).map(|climb| climb.progress).unwrap_or_default();

@@ -12,15 +12,18 @@ use super::context::Context;
 
 /// Offers the unconfirmed transactions of a record. Returns the first refusal, and adds to `blockers`
 /// whatever keeps any of them out.
-pub(super) fn offer(
+pub(super) fn offer<'a>(
     txs: &[Tx],
+    members: impl Iterator<Item = &'a Tx>,
     is_verified: bool,
     blockers: &mut Blockers,
     cx: &mut Context<'_>,
 ) -> Option<Refusal> {
     let mut first_refusal = None;
     // Parts that no unconfirmed transaction joins do not wait for each other.
-    for part in connected_parts(txs) {
+    let parts = connected_parts(txs);
+    let is_split = parts.len() > 1;
+    for part in parts {
         if cx.is_pooled(&part) {
             continue;
         }
@@ -30,6 +33,12 @@ pub(super) fn offer(
             offer_in_pieces(&part, is_verified, blockers, cx);
         }
         first_refusal.get_or_insert(refusal);
+    }
+    // Its confirmed members still make the parts one package, and then one part can pay for another.
+    if is_split && first_refusal.is_some() {
+        let confirmed = members.filter(|member| !txs.contains(member));
+        let whole: Vec<Tx> = confirmed.cloned().chain(txs.iter().cloned()).collect();
+        return cx.admit(&whole, is_verified).err().and(first_refusal);
     }
     first_refusal
 }

@@ -136,7 +136,7 @@ impl Draft {
         let all: Vec<Tx> = ladder.parents.iter().chain(&ladder.children).cloned().collect();
         let ancestors = ancestors_kept_out(&all, keeper, cx)?;
         let mut record = ladder_record(&ladder, stamping, &ancestors, cx);
-        let relations = relate(&mut record, stamping, keeper, cx)?;
+        let mut relations = relate(&mut record, stamping, keeper, cx)?;
         let old = repeated(&relations, keeper);
         match old {
             // Some of its rungs may have lost their coins since, so they are not vetted again.
@@ -146,6 +146,8 @@ impl Draft {
                 if let Terms::Ladder { deadline_height, .. } = &mut record.terms {
                     *deadline_height = ladder.deadline_height;
                 }
+                // It may have ancestors that the pool has lost, without which its fees are unknown.
+                relations = relate(&mut record, stamping, keeper, cx)?;
             }
             None => vet_rungs(&mut record, &ladder, &ancestors, cx)?,
         }
