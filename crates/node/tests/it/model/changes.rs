@@ -32,7 +32,9 @@ impl Record {
     /// any effect.
     pub fn take_repeat(&mut self, mut new: Self) -> bool {
         let version = |it: &Self| (it.stamp, it.presence == Presence::Abandoned);
-        let is_later = version(&new) > version(self);
+        // An import without a reply may be of an abandoned record with the same stamp.
+        let is_later =
+            version(&new) > version(self) || !new.is_certain() && new.stamp == self.stamp;
         let is_known = self.is_certain() && !self.is_vague && !self.was_buried;
         if is_known && !is_later && new.is_import {
             return false;
