@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ferro_chain::wallet::Utxo;
-use ferro_chain::{ChainView, Tx};
+use ferro_chain::{BlockHash, ChainView, Tx};
 use ferro_lab::measure::quorum;
 use ferro_node::{Call, CallId, Node, Reply, Submission};
 use ferro_relay::Moment;
@@ -49,6 +49,8 @@ pub(crate) struct Stage {
     next_coin: u32,
     next_audit: Moment,
     next_audited: usize,
+    /// Each node's tip and count of pool changes, when it was last audited.
+    audited: BTreeMap<usize, (BlockHash, u64)>,
 }
 
 /// A package that must reach the builders.
@@ -97,6 +99,7 @@ impl Stage {
             next_coin: FIRST_COIN,
             next_audit: Moment::START,
             next_audited: 0,
+            audited: BTreeMap::new(),
         }
     }
 
@@ -223,9 +226,13 @@ impl Stage {
         self.violations.extend(faults.into_iter().flatten());
     }
 
-    /// Audits one node's pool, and says how many transactions it has.
+    /// Audits one node's pool unless nothing has changed, and says how many transactions that took.
     fn audit(&mut self, index: usize) -> usize {
         let Some(node) = self.network.world.host(index).node() else { return 0 };
+        let state = (node.chain().tip().hash, node.pool().totals().stats.changes);
+        if self.audited.insert(index, state) == Some(state) {
+            return 0;
+        }
         self.violations.extend(fault_of(index, node, self.plan.block_vbytes()));
         node.pool().len()
     }

@@ -25,6 +25,8 @@ const MAX_FILLER_VBYTES: u64 = 90_000;
 /// About half of what a network card carries.
 const FILL_VBYTES_PER_S: f64 = 6e6;
 const FULL_PERCENT: u64 = 97;
+/// What the routine messages of an idle node can keep its network card busy for.
+const USUAL_BACKLOG: Duration = Duration::from_millis(20);
 const PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
@@ -39,7 +41,9 @@ impl Script for FullPools {
         let (builders, everyone) = (0..network.builders, 0..network.nodes);
         fill(stage, relay_vbytes * 103 / 100, RELAYS_SHARE);
         fill(stage, builder_vbytes - relay_vbytes, BUILDERS_SHARE);
-        stage.wait_until(PATIENCE, |stage| emptiest(stage, everyone.clone()) >= FULL_PERCENT);
+        stage.wait_until(PATIENCE, |stage| {
+            emptiest(stage, everyone.clone()) >= FULL_PERCENT && has_drained(stage)
+        });
         let percent = emptiest(stage, everyone);
         stage.figures.insert("emptiest_pool_percent", percent as f64);
         if percent < FULL_PERCENT {
@@ -74,6 +78,12 @@ fn fill(stage: &mut Stage, vbytes: u64, feerates: Range<u64>) {
         stage.submit(nth as usize % stage.network.builders, &[filler.fee_sat(fee_sat).build()]);
         stage.wait(Duration::from_secs_f64(each_vbytes as f64 / FILL_VBYTES_PER_S));
     }
+}
+
+/// Whether the filler is off the wires, so that the first rescues do not queue behind it.
+fn has_drained(Stage { network, .. }: &Stage) -> bool {
+    let soon = network.world.now() + USUAL_BACKLOG;
+    (0..network.nodes).all(|index| network.world.host(index).card_idle_at() <= soon)
 }
 
 /// How full the emptiest of these pools is, in percent.

@@ -113,6 +113,11 @@ impl Host {
         self.usage
     }
 
+    /// When its network card will have sent and received all that is queued.
+    pub fn card_idle_at(&self) -> Moment {
+        self.links.uplink.idle_at().max(self.links.downlink.idle_at())
+    }
+
     /// Its clocks.
     pub fn clock(&self) -> Clock {
         let unix_ms = START_UNIX_MS + self.now.as_micros() / 1000;
