@@ -43,6 +43,7 @@ run: it may lack a saved package, or one that a linked peer holds, only if it wo
   reaches one builder can be late. That hid two planted faults, and made gossip alone look like 8 s
   with one honest peer. Those scenarios now have a block a minute. `reorg` and `everything` need six
   blocks in a short run and still have quick ones, so their gossip figures may be flattered.
+  ([Later](strict-scenarios.md), `everything` lost them.)
 - **Pools were compared with the wrong node.** The first check compared each node with the next by
   number. With full pools, a relay can have room for something that none of its peers had room for.
   We first took that failure for a race and waited longer, which changed nothing. It now compares
