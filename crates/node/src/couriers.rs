@@ -1,7 +1,6 @@
 //! Both ends of the courier: this node's packages going out, and a builder's door.
 
 use ferro_relay::courier::{Courier, CourierMessage, Crier, Door, DoorContext};
-use ferro_relay::intake::Origin;
 use ferro_relay::{Direction, Moment, Peer};
 
 use crate::Node;
@@ -34,17 +33,14 @@ impl Node {
             }
             (Direction::Inbound, CourierMessage::WantArrivals(is_wanted)) => {
                 let Some(crier) = &mut self.crier else { return };
-                if !is_wanted {
-                    return crier.unsubscribe(link);
-                }
                 // Sending a byte takes about as long as one of the intake's operations.
-                let ops = crier.subscribe(link, &mut self.outbox) as u64;
-                return self.intake.charge(
-                    Origin::Courier(link),
-                    ops,
-                    self.clock.now,
-                    &mut self.outbox,
-                );
+                let mut ops = 0;
+                if *is_wanted {
+                    ops = crier.subscribe(link, &mut self.outbox) as u64;
+                } else {
+                    crier.unsubscribe(link);
+                }
+                return self.drive_door(|_, cx| Door::charge(link, ops, cx));
             }
             (Direction::Inbound, _) => {
                 return self.drive_door(|door, cx| door.handle_message(link, message, cx));

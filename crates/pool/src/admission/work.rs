@@ -5,6 +5,9 @@
 
 use std::collections::BTreeMap;
 
+use ferro_chain::Tx;
+use smallvec::SmallVec;
+
 use super::inputs::Resolved;
 use crate::{Pool, Reason, Refusal};
 
@@ -22,6 +25,8 @@ pub const BYTES_PER_HASH_OP: u64 = 16;
 pub const STAGED_TX_OPS: u64 = 10;
 /// Sorting one staged transaction's chunk into both diagrams.
 pub const DIAGRAM_TX_OPS: u64 = 8;
+/// Linearizing one transaction of a usual cluster.
+const SOLVED_TX_OPS: u64 = 12;
 
 /// What a peer's replacement may spend on linearizing what its conflicts leave behind. The rest
 /// keeps the order that it had. That can only make the new diagram look worse, so nothing is ever
@@ -50,6 +55,24 @@ impl Pool {
     /// to charge whoever caused it.
     pub fn metered_ops(&self) -> u64 {
         self.solver.spent_ops + self.checking_ops.get()
+    }
+
+    /// What judging `txs` would now be metered at if it got as far as the feerate diagram, signatures
+    /// apart. It only looks up which clusters they touch. Their bytes say little: 4 kB can name 6,400
+    /// pooled transactions.
+    pub fn judging_ops(&self, txs: &[Tx]) -> u64 {
+        let (mut ops, mut clusters) = (TX_OPS * txs.len() as u64, SmallVec::<[_; 4]>::new());
+        for tx in txs.iter().filter(|tx| !self.contains(&tx.txid())) {
+            ops += COIN_OPS * tx.input_count() as u64 + OUTPUT_OPS * tx.output_count() as u64;
+            let touched =
+                tx.outpoints().flat_map(|it| [self.spender_of(&it), self.slot_of(&it.txid)]);
+            let touched = touched.flatten().map(|slot| self.graph.cluster(slot));
+            clusters.extend(touched.map(|it| (it.arrival, it.members.len() as u64)));
+        }
+        clusters.sort_unstable();
+        clusters.dedup();
+        let staged_txs: u64 = clusters.iter().map(|(_, txs)| txs).sum();
+        ops + (STAGED_TX_OPS + SOLVED_TX_OPS + DIAGRAM_TX_OPS) * staged_txs
     }
 
     pub(super) fn meter(&self, ops: u64) {

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use ferro_chain::{ChainView, Tx, Txid};
-use ferro_pool::{Accepted, Change, Pool, Standing};
+use ferro_pool::{Accepted, Change, Pool, Reason, Refusal, Standing};
 
-use super::watches::Watches;
+use super::watches::{MAX_TXIDS, Watches};
 use super::{Answer, CourierMessage, ParcelId};
 use crate::intake::{Arrival, Intake, Origin, Outcome, Verdict, receiving_ops};
 use crate::parts::{childless, connected_parts};
@@ -102,7 +102,7 @@ impl Door {
             Outcome::Refused { refusal, .. } | Outcome::Invalid(refusal) => {
                 let missing = refusal.missing.iter().map(|outpoint| outpoint.txid);
                 let blockers = refusal.conflicts.iter().copied().chain(missing);
-                let blockers = || blockers.take(super::watches::MAX_TXIDS).collect();
+                let blockers = || blockers.take(MAX_TXIDS).collect();
                 offer.failure.get_or_insert_with(|| (Answer::refused(&refusal), blockers()));
             }
             Outcome::Dropped => {
@@ -146,9 +146,25 @@ impl Door {
         self.stats
     }
 
+    /// Charges a request that has been answered and brought nothing, and `ops` more. Others can shrink a
+    /// sender's share, so it is told when little is left. Its next rescue would wait out any pause.
+    pub fn charge(link: LinkId, ops: u64, cx: &mut DoorContext<'_>) {
+        let origin = Origin::Courier(link);
+        cx.intake.charge(origin, REQUEST_OPS + ops, cx.now, cx.outbox);
+        if let Some(until) = cx.intake.paused_until(origin) {
+            cx.outbox.send(link, CourierMessage::Paused(until - cx.now));
+        } else if let Some(span) = cx.intake.time_to_repay(origin) {
+            cx.outbox.send(link, CourierMessage::SlowDown(span));
+        }
+    }
+
     fn submit(&mut self, link: LinkId, id: ParcelId, txs: &[Tx], cx: &mut DoorContext<'_>) {
+        let childless = childless(txs);
+        if childless.len() > MAX_TXIDS {
+            return self.refuse_oversized(link, id, receiving_ops(txs), cx);
+        }
         self.tokens += 1;
-        let (token, parts, childless) = (self.tokens, connected_parts(txs), childless(txs));
+        let (token, parts) = (self.tokens, connected_parts(txs));
         let offer =
             OpenOffer { id, childless, parts_left: parts.len(), has_added: false, failure: None };
         self.offers.insert(token, offer);
@@ -177,8 +193,18 @@ impl Door {
             _ => return self.postpone(link, id, 0, cx),
         };
         if !has_added {
-            charge(link, TXID_OPS * watched as u64, cx);
+            Self::charge(link, TXID_OPS * watched as u64, cx);
         }
+    }
+
+    /// No package has more childless members than can be watched. Without this bound, each of thousands
+    /// of links could have 512 txids kept, or looked up on the disk, for one request.
+    fn refuse_oversized(&mut self, link: LinkId, id: ParcelId, ops: u64, cx: &mut DoorContext<'_>) {
+        self.stats.refused += 1;
+        let detail = format!("over {MAX_TXIDS} of its transactions have no child");
+        let refusal = Refusal::new(Reason::PackageTooManyTransactions, detail);
+        cx.outbox.send(link, CourierMessage::Receipt(id, Answer::refused(&refusal)));
+        Self::charge(link, ops, cx);
     }
 
     fn answer_ask(
@@ -188,12 +214,15 @@ impl Door {
         txids: Vec<Txid>,
         cx: &mut DoorContext<'_>,
     ) {
-        charge(link, TXID_OPS * txids.len() as u64, cx);
-        if is_held(&txids, cx) {
+        let ops = TXID_OPS * txids.len() as u64;
+        if txids.len() > MAX_TXIDS {
+            return self.refuse_oversized(link, id, ops, cx);
+        } else if is_held(&txids, cx) {
             self.answer_holding(link, id, txids, cx);
         } else {
             cx.outbox.send(link, CourierMessage::Receipt(id, Answer::Lacking));
         }
+        Self::charge(link, ops, cx);
     }
 
     /// A pool never drops a parent and keeps its child, so the childless are all that need watching.
@@ -212,17 +241,12 @@ impl Door {
     fn postpone(&mut self, link: LinkId, id: ParcelId, ops: u64, cx: &mut DoorContext<'_>) {
         self.stats.postponed += 1;
         cx.outbox.send(link, CourierMessage::Receipt(id, Answer::Later));
-        charge(link, ops, cx);
+        Self::charge(link, ops, cx);
     }
 }
 
 fn is_held(txids: &[Txid], cx: &DoorContext<'_>) -> bool {
     txids.iter().all(|txid| cx.pool.contains(txid) || cx.view.confirmed_height(txid).is_some())
-}
-
-/// Charges a request that brought nothing, and `ops` more.
-fn charge(link: LinkId, ops: u64, cx: &mut DoorContext<'_>) {
-    cx.intake.charge(Origin::Courier(link), REQUEST_OPS + ops, cx.now, cx.outbox);
 }
 
 /// Tells the transport what a sender has brought the pool, so that it is read before strangers.

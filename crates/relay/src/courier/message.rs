@@ -1,6 +1,7 @@
 //! The courier's messages and their bytes.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bitcoin::hashes::Hash;
 use ferro_chain::{Tx, Txid};
@@ -20,6 +21,10 @@ const MAX_DETAIL_BYTES: usize = 256;
 /// The name in the `Ask` that stands for `WantPrices` or `WantArrivals`. No parcel has it.
 const NO_PARCEL: ParcelId = ParcelId { priority: Priority(0), serial: u64::MAX };
 
+/// The serials in the `Notice`s that stand for `SlowDown` and `Paused`. No parcel has them.
+const SLOW_DOWN: u64 = u64::MAX;
+const PAUSED: u64 = u64::MAX - 1;
+
 /// A message on a courier link. The builder answers each `Offer` and `Ask` with one `Receipt`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum CourierMessage {
@@ -31,6 +36,11 @@ pub enum CourierMessage {
     Receipt(ParcelId, Answer),
     /// The last answer is out of date: the package was dropped, or what stood in its way has moved.
     Notice(ParcelId),
+    /// The sender has used much of the waste that the builder tolerates. It should send only new parcels
+    /// for this long, in whole milliseconds. It is written as a `Notice`, which an older sender ignores.
+    SlowDown(Duration),
+    /// The sender has used all of it, and will not be read for this long. It too is written as a `Notice`.
+    Paused(Duration),
     /// Please send [`Prices`](Self::Prices) for as long as this link lasts.
     ///
     /// A node ends a link over a kind of message that it does not know. So this is written as an `Ask`
@@ -131,7 +141,14 @@ impl CourierMessage {
                 })
             }
             2 => Ok(Self::Receipt(id, Answer::read(reader)?)),
-            3 => Ok(Self::Notice(id)),
+            3 => {
+                let span = Duration::from_millis(id.priority.0.into());
+                Ok(match id.serial {
+                    SLOW_DOWN => Self::SlowDown(span),
+                    PAUSED => Self::Paused(span),
+                    _ => Self::Notice(id),
+                })
+            }
             _ => Err(WireError::UnknownKind(kind)),
         }
     }
@@ -150,6 +167,8 @@ impl CourierMessage {
             Self::Arrivals(arrivals) => arrivals.write(writer.u8(5)),
             Self::Receipt(id, answer) => answer.write(write_id(writer.u8(2), *id)),
             Self::Notice(id) => write_id(writer.u8(3), *id),
+            Self::SlowDown(span) => write_span(writer.u8(3), *span).varint(SLOW_DOWN),
+            Self::Paused(span) => write_span(writer.u8(3), *span).varint(PAUSED),
             Self::Prices(report) => write_report(writer.u8(4), report),
         };
     }
@@ -157,6 +176,10 @@ impl CourierMessage {
 
 fn write_id<W: Writer>(writer: &mut W, id: ParcelId) -> &mut W {
     writer.u32(id.priority.0).varint(id.serial)
+}
+
+fn write_span<W: Writer>(writer: &mut W, span: Duration) -> &mut W {
+    writer.u32(span.as_millis().try_into().unwrap_or(u32::MAX))
 }
 
 fn write_report<'w, W: Writer>(writer: &'w mut W, report: &Report) -> &'w mut W {

@@ -17,6 +17,7 @@ mod door;
 mod lookout;
 mod message;
 mod parcel;
+mod repeats;
 mod reports;
 mod route;
 mod sender;

@@ -8,6 +8,7 @@ use ferro_pool::Refusal;
 
 use super::dialer::Dialer;
 use super::parcel::{ask_cost_bytes, offer_cost_bytes};
+use super::repeats::Repeats;
 use super::sender::{CourierStats, Parcel};
 use super::{Answer, CourierMessage, ParcelId};
 use crate::budget::Budget;
@@ -25,8 +26,8 @@ const MAX_QUEUED: usize = 4096;
 /// A parcel is offered again at most once in this time. Otherwise a rival's bump loop would make us
 /// send it once every round trip.
 const ROUND: Duration = Duration::from_millis(400);
-/// Repeats stop while questions and refused offers exceed this. It is well under what a door
-/// tolerates unless thousands of other senders waste its time too.
+/// Repeats stop while questions and refused offers exceed this. It bounds what a rival's bump loop
+/// can make us send to a builder that is idle enough to read it all.
 const WASTE_BYTES_PER_S: u64 = 96 << 10;
 const WASTE_BYTES_BURST: u64 = 1 << 20;
 /// How many parcels are asked after when a block arrives. With more, each block takes the next lot.
@@ -47,8 +48,8 @@ pub(super) struct Route {
     resting: BTreeSet<ParcelId>,
     next_round_at: Moment,
     waste: Budget,
-    /// The size of each unanswered request.
-    in_flight: BTreeMap<ParcelId, u64>,
+    pub(super) repeats: Repeats,
+    in_flight: BTreeMap<ParcelId, Request>,
     in_flight_bytes: u64,
     owes_since: Moment,
     /// One bit for each parcel, by its place.
@@ -77,6 +78,14 @@ struct Sweep {
     is_wanted: bool,
 }
 
+/// An offer or a question that has no answer yet.
+#[derive(Clone, Copy, Debug)]
+struct Request {
+    bytes: u64,
+    /// Anything but a parcel's first offer.
+    is_repeat: bool,
+}
+
 #[derive(Clone, Copy)]
 struct Window {
     requests: usize,
@@ -92,6 +101,7 @@ impl Route {
             resting: BTreeSet::new(),
             next_round_at: now,
             waste: Budget::new(WASTE_BYTES_PER_S, WASTE_BYTES_BURST, now),
+            repeats: Repeats::default(),
             in_flight: BTreeMap::new(),
             in_flight_bytes: 0,
             owes_since: now,
@@ -134,20 +144,29 @@ impl Route {
         self.sweep.asks_left = parcel_count.min(ASKS_PER_BLOCK);
     }
 
-    /// Voids every receipt: the builder may have restarted, and it no longer watches for us.
+    /// Voids every receipt: the builder may have restarted, and it no longer watches for us. A parcel
+    /// whose first offer was lost is new again, so that evicting a link does not hold a rescue back.
     pub(super) fn handle_link_down(&mut self) {
         self.holding = Vec::new();
         self.refusals.clear();
         self.again.clear();
         self.resting.clear();
-        self.in_flight.clear();
+        for (id, request) in std::mem::take(&mut self.in_flight) {
+            if !request.is_repeat {
+                self.offer_at_once(id);
+            }
+        }
         self.in_flight_bytes = 0;
+        self.repeats.handle_link_down();
         self.sweep = Sweep { is_wanted: true, ..Sweep::default() };
     }
 
     /// Notes an answer, and returns whether it says something new. One to no request is ignored.
     pub(super) fn handle_receipt(&mut self, id: ParcelId, answer: Answer, at: &Errand<'_>) -> bool {
-        let Some(bytes) = self.in_flight.remove(&id) else { return false };
+        let Some(Request { bytes, is_repeat }) = self.in_flight.remove(&id) else { return false };
+        if is_repeat {
+            self.repeats.note_answer(at.now);
+        }
         self.in_flight_bytes -= bytes;
         self.owes_since = at.now;
         let Some(parcel) = at.parcels.get(&id) else { return false };
@@ -194,12 +213,17 @@ impl Route {
         if !self.in_flight.is_empty() && at.now - self.owes_since >= PATIENCE {
             return at.outbox.close(link, CloseReason::Unwanted("the builder does not answer"));
         }
+        if self.repeats.is_link_stuck(at.now)
+            && (!self.fresh.is_empty() || self.in_flight.values().any(|it| !it.is_repeat))
+        {
+            return at.outbox.close(link, CloseReason::Unwanted("the builder has paused the link"));
+        }
         // A builder that refuses much reads us slowly. The best must not queue behind the rest then.
         let is_in_debt = at.now < self.waste.solvent_at();
         while self.has_room(if is_in_debt { WINDOW_FOR_REPEATS } else { WINDOW })
             && let Some(id) = self.fresh.pop_first()
         {
-            self.offer(link, id, at);
+            self.offer(link, id, false, at);
         }
         if !self.resting.is_empty() && at.now >= self.next_round_at {
             self.next_round_at = at.now + ROUND;
@@ -207,19 +231,22 @@ impl Route {
                 self.sweep.is_wanted |= enqueue(&mut self.again, id);
             }
         }
-        if is_in_debt {
+        if at.now < self.repeats_resume_at() {
             return;
         }
-        while self.has_room(WINDOW_FOR_REPEATS)
+        while self.has_room_for_repeat()
             && let Some(id) = self.again.pop_first()
         {
-            self.offer(link, id, at);
+            self.offer(link, id, true, at);
         }
         for _ in 0..STEPS_PER_SLICE {
-            if !self.sweep.is_on() || !self.has_room(WINDOW_FOR_REPEATS) {
+            if !self.sweep.is_on() || !self.has_room_for_repeat() {
                 break;
             }
             self.step_sweep(link, at);
+        }
+        if !self.has_repeats() {
+            self.repeats.end_run();
         }
     }
 
@@ -227,18 +254,18 @@ impl Route {
         if self.dialer.link().is_none() {
             return Moment::NEVER;
         }
-        let has_repeats = !self.again.is_empty() || self.sweep.is_on();
         let timers = [
             (!self.in_flight.is_empty(), self.owes_since + PATIENCE),
             (!self.resting.is_empty(), self.next_round_at),
-            (has_repeats && self.has_room(WINDOW_FOR_REPEATS), self.waste.solvent_at()),
+            (self.has_repeats() && self.has_room_for_repeat(), self.repeats_resume_at()),
         ];
         timers.iter().filter(|(is_set, _)| *is_set).fold(Moment::NEVER, |min, it| min.min(it.1))
     }
 
-    fn offer(&mut self, link: LinkId, id: ParcelId, at: &mut Errand<'_>) {
+    fn offer(&mut self, link: LinkId, id: ParcelId, is_repeat: bool, at: &mut Errand<'_>) {
         let Some(parcel) = at.parcels.get(&id) else { return };
-        if !self.holds(parcel) && self.begin_request(id, offer_cost_bytes(&parcel.txs), at.now) {
+        let request = Request { bytes: offer_cost_bytes(&parcel.txs), is_repeat };
+        if !self.holds(parcel) && self.begin_request(id, request, at.now) {
             at.stats.offers += 1;
             at.outbox.send(link, CourierMessage::Offer(id, parcel.txs.clone()));
         }
@@ -262,24 +289,40 @@ impl Route {
             return;
         }
         let txids = childless(&parcel.txs);
-        if self.begin_request(id, ask_cost_bytes(&txids), at.now) {
-            self.waste.spend(ask_cost_bytes(&txids), at.now);
+        let request = Request { bytes: ask_cost_bytes(&txids), is_repeat: true };
+        if self.begin_request(id, request, at.now) {
+            self.waste.spend(request.bytes, at.now);
             at.stats.asks += 1;
             at.outbox.send(link, CourierMessage::Ask(id, txids));
         }
     }
 
     /// Returns false if the builder already owes an answer about this parcel.
-    fn begin_request(&mut self, id: ParcelId, bytes: u64, now: Moment) -> bool {
+    fn begin_request(&mut self, id: ParcelId, request: Request, now: Moment) -> bool {
         if self.in_flight.contains_key(&id) {
             return false;
         }
         if self.in_flight.is_empty() {
             self.owes_since = now;
         }
-        self.in_flight.insert(id, bytes);
-        self.in_flight_bytes += bytes;
+        if request.is_repeat {
+            self.repeats.note_request();
+        }
+        self.in_flight.insert(id, request);
+        self.in_flight_bytes += request.bytes;
         true
+    }
+
+    fn has_repeats(&self) -> bool {
+        !self.again.is_empty() || self.sweep.is_on()
+    }
+
+    fn has_room_for_repeat(&self) -> bool {
+        self.has_room(WINDOW_FOR_REPEATS) && self.repeats.has_room()
+    }
+
+    fn repeats_resume_at(&self) -> Moment {
+        self.waste.solvent_at().max(self.repeats.resume_at())
     }
 
     fn has_room(&self, window: Window) -> bool {

@@ -200,6 +200,8 @@ impl Courier {
                 self.stats.notices += 1;
                 self.routes[index].handle_notice(id, self.parcels.get(&id)?);
             }
+            CourierMessage::SlowDown(span) => self.routes[index].repeats.slow_down(span, now),
+            CourierMessage::Paused(span) => self.routes[index].repeats.note_pause(span, now),
             // The node keeps the builders' reports.
             CourierMessage::Prices(_) | CourierMessage::Arrivals(_) => {}
             CourierMessage::Offer(..)

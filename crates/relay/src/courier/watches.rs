@@ -19,7 +19,8 @@ pub(super) const MAX_TXIDS: usize = 64;
 /// The watches that are ended in one slice. One transaction, or one link, may have all of them.
 const WATCHES_PER_SLICE: usize = 256;
 
-/// Each watch fires once. A sender learns of what is not watched when it asks after a block.
+/// Each watch fires once. One on a refusal fires at once if there is no room for it, so that its sender
+/// keeps trying. A sender learns of the loss of what is held and not watched when it asks after a block.
 #[derive(Debug)]
 pub(super) struct Watches {
     hasher: KeyedHasher,
@@ -27,6 +28,8 @@ pub(super) struct Watches {
     by_sender: BTreeMap<LinkId, Sender>,
     /// Links that are gone, and still have watches to end.
     closed: Vec<LinkId>,
+    /// Refused parcels that lost their watch since the last slice.
+    unwatched: Vec<(LinkId, ParcelId)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,15 +42,15 @@ enum Happening {
 
 #[derive(Debug, Default)]
 struct Sender {
-    /// The keys of each parcel.
-    parcels: BTreeMap<ParcelId, Box<[u64]>>,
+    /// The keys of each parcel, and whether it is held.
+    parcels: BTreeMap<ParcelId, (Box<[u64]>, bool)>,
     count: usize,
 }
 
 impl Watches {
     pub(super) fn new(seed: u64) -> Self {
-        let (waiters, by_sender, closed) = Default::default();
-        Self { hasher: KeyedHasher::new(seed), waiters, by_sender, closed }
+        let (waiters, by_sender, closed, unwatched) = Default::default();
+        Self { hasher: KeyedHasher::new(seed), waiters, by_sender, closed, unwatched }
     }
 
     /// Replaces the watch for a parcel: on its own transactions if it `is_held`, and otherwise on
@@ -70,11 +73,12 @@ impl Watches {
         self.waiters.insert((link, id), &keys);
         let sender = self.by_sender.entry(link).or_default();
         sender.count += keys.len();
-        sender.parcels.insert(id, keys);
+        sender.parcels.insert(id, (keys, is_held));
         while self.waiters.len() > MAX_WATCHES
             && let Some(sender) = self.by_sender.get(&link).filter(|it| it.count > WATCHES_ASSURED)
-            && let Some((&worst, _)) = sender.parcels.last_key_value()
+            && let Some((&worst, &(_, is_held))) = sender.parcels.last_key_value()
         {
+            self.unwatched.extend((!is_held).then_some((link, worst)));
             self.remove(link, worst);
         }
         txids.len()
@@ -101,12 +105,12 @@ impl Watches {
     }
 
     pub(super) fn has_work(&self) -> bool {
-        self.waiters.is_stirred() || !self.closed.is_empty()
+        self.waiters.is_stirred() || !self.closed.is_empty() || !self.unwatched.is_empty()
     }
 
     /// Ends a slice of the watches that are over, and returns those whose answer is out of date.
     pub(super) fn fire_some(&mut self) -> Vec<(LinkId, ParcelId)> {
-        let (mut notices, mut ended) = (Vec::new(), 0);
+        let (mut notices, mut ended) = (std::mem::take(&mut self.unwatched), 0);
         while ended < WATCHES_PER_SLICE
             && let Some(((link, id), happening)) = self.waiters.next_woken()
         {
@@ -129,7 +133,7 @@ impl Watches {
     /// Returns how many transactions the parcel watched.
     fn remove(&mut self, link: LinkId, id: ParcelId) -> usize {
         let Some(sender) = self.by_sender.get_mut(&link) else { return 0 };
-        let Some(keys) = sender.parcels.remove(&id) else { return 0 };
+        let Some((keys, _)) = sender.parcels.remove(&id) else { return 0 };
         sender.count -= keys.len();
         if sender.count == 0 {
             self.by_sender.remove(&link);

@@ -10,6 +10,9 @@ use crate::parts::{relatives, spends};
 
 /// The memory of a package's place in a queue or the orphanage, beside its transactions.
 const OVERHEAD_BYTES: usize = 384;
+/// Work on the main loop keeps others waiting this many times as long as the same work in a job. There
+/// is one main loop, and waste gets half of it.
+pub(super) const MAIN_LOOP_WEIGHT: u64 = 4;
 
 /// A package that is queued, being verified, or kept as an orphan.
 #[derive(Clone, Debug)]
@@ -52,6 +55,9 @@ impl Candidate {
                 verifying_ops += checking_ops(signatures, tx);
             }
         }
+        // Gossip links are too few to crowd each other out with packages that only look small.
+        let is_courier = matches!(origin, Origin::Courier(_));
+        let judging_ops = if is_courier { pool.judging_ops(&txs) } else { 0 };
         Self {
             origin,
             token: Some(token),
@@ -59,7 +65,7 @@ impl Candidate {
             priority,
             sent: txs.len(),
             verifying_ops,
-            size_ops: spent_ops + verifying_ops,
+            size_ops: spent_ops + verifying_ops + MAIN_LOOP_WEIGHT * judging_ops,
             spent_ops,
             retry_ops: 0,
             waits: 0,

@@ -113,8 +113,20 @@ impl Meter {
     pub fn standing(&self, origin: Origin) -> Option<Standing> {
         let account @ &Account { class, verifying_ops, served_at, .. } =
             self.accounts.get(&origin)?;
-        let owed_ops = self.ledgers[class as usize].debt_ops(account) + verifying_ops;
+        let ledger = &self.ledgers[class as usize];
+        // A courier that owes more is suspended, unless it ran the debt up before a flood shrank its share.
+        let is_courier = matches!(origin, Origin::Courier(_));
+        let most_ops = if is_courier { ledger.tolerated_ops() } else { u64::MAX };
+        let owed_ops = ledger.debt_ops(account).min(most_ops) + verifying_ops;
         Some(Standing { class, owed_ops, served_at })
+    }
+
+    /// How long its debt will take to be forgiven, if that is over a quarter of what it may owe.
+    pub fn time_to_repay(&self, origin: Origin) -> Option<Duration> {
+        let account = self.accounts.get(&origin)?;
+        let ledger = &self.ledgers[account.class as usize];
+        let debt_ops = ledger.debt_ops(account);
+        (debt_ops > ledger.tolerated_ops() / 4).then(|| ledger.time_to_forgive(debt_ops))
     }
 
     /// How much more it can waste before it is over its share.
@@ -146,8 +158,7 @@ impl Meter {
         account.credit_ops = account.credit_ops.saturating_sub(ops);
         let ledger = account.rebook(origin, &mut self.ledgers, |debt_ops| debt_ops + ops);
         let over_ops = ledger.debt_ops(account).saturating_sub(ledger.tolerated_ops());
-        let micros = over_ops.saturating_mul(1_000_000) / ledger.share_ops_per_s();
-        (micros > 0).then(|| Duration::from_micros(micros))
+        Some(ledger.time_to_forgive(over_ops)).filter(|span| !span.is_zero())
     }
 
     /// Credits a package that added to the pool.
@@ -211,6 +222,10 @@ impl Ledger {
             0 => 0,
             debt => debt.div_ceil(MICRO) as u64,
         }
+    }
+
+    fn time_to_forgive(&self, ops: u64) -> Duration {
+        Duration::from_micros(ops.saturating_mul(1_000_000) / self.share_ops_per_s())
     }
 
     fn share_ops_per_s(&self) -> u64 {

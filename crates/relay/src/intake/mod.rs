@@ -34,7 +34,7 @@ use ferro_linearize::FeeRate;
 use ferro_pool::{Change, Pool, Reason, RemoveCause, SignatureCheck};
 
 pub(crate) use self::candidate::receiving_ops;
-use self::candidate::{Candidate, checking_ops};
+use self::candidate::{Candidate, MAIN_LOOP_WEIGHT, checking_ops};
 use self::meter::{Class, Meter, NANOS_PER_OP, SIGNATURE_OPS};
 use self::orphanage::{Event, Orphanage};
 use self::queue::{Claim, Queue};
@@ -51,6 +51,9 @@ const SLICE_OPS: u64 = 100_000;
 const TURN_OPS: u64 = 150;
 /// The most that a courier's quote may take. It is about half a millisecond.
 const QUOTE_OPS: u64 = 30_000;
+/// While more couriers of its class than this wait, a quote takes no more than its package was ranked
+/// at. Otherwise the smallest packages, which go first, could each cost as much as the largest.
+const CROWD: usize = 64;
 /// The orphans that are woken, and that expire, in one slice.
 const ORPHANS_PER_SLICE: usize = 128;
 
@@ -171,6 +174,16 @@ impl Intake {
             outbox.pause(link, until);
         }
         self.rerank(origin);
+    }
+
+    /// When a courier that is over its share will be read again.
+    pub fn paused_until(&self, origin: Origin) -> Option<Moment> {
+        self.suspended.get(&origin).copied()
+    }
+
+    /// How long an origin should cause no more waste, if it has used much of its share.
+    pub fn time_to_repay(&self, origin: Origin) -> Option<Duration> {
+        self.meter.time_to_repay(origin)
     }
 
     /// Whether an origin's link is up, and has not been closed for an invalid package.
@@ -319,10 +332,7 @@ impl Intake {
             self.drop_candidate(candidate);
             return (TURN_OPS, 0);
         }
-        let quote_ops = match origin {
-            Origin::Courier(_) => self.meter.left_ops(origin).min(QUOTE_OPS),
-            _ => 0,
-        };
+        let quote_ops = self.quote_ops(&candidate);
         let answer = judge::judge(&mut candidate, &self.unpaid, quote_ops, cx);
         let unverified = answer.as_ref().err().filter(|it| it.reason == Reason::Unverified);
         let check = unverified.filter(|_| may_verify).map(|refusal| {
@@ -351,6 +361,16 @@ impl Intake {
         self.meter.note_turn(origin, most_ops, cx.clock.now);
         self.rerank(origin);
         (ops, most_ops)
+    }
+
+    /// The most work that a quote for this package may take. Only couriers get one.
+    fn quote_ops(&self, candidate: &Candidate) -> u64 {
+        let origin @ Origin::Courier(_) = candidate.origin else { return 0 };
+        let is_crowded = self.meter.standing(origin).is_some_and(|standing| {
+            self.queues.iter().any(|queue| queue.waiting(standing.class) > CROWD)
+        });
+        let ranked_ops = if is_crowded { candidate.size_ops / MAIN_LOOP_WEIGHT } else { u64::MAX };
+        self.meter.left_ops(origin).min(QUOTE_OPS).min(ranked_ops)
     }
 
     fn enqueue(&mut self, candidate: Candidate) {

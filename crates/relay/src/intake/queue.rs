@@ -18,8 +18,9 @@ use super::line::Line;
 use super::meter::{Class, Standing};
 use super::turns::Turns;
 
-/// The memory that one class can fill in one queue. Beyond it, the origin with the most queued and
-/// owed loses its worst package, so a flood pushes out only itself.
+/// The memory that one class can fill in one queue. Beyond it, an origin that is suspended loses its
+/// worst package, or else the one with the most queued and owed. So a flood pushes out only itself, and
+/// cannot keep the memory full with packages that are never judged.
 const CLASS_BYTES: usize = 24 << 20;
 /// The same for one origin. It holds the largest window of requests, and bounds the work of
 /// dropping what a closed link had queued.
@@ -80,6 +81,11 @@ impl Queue {
 
     pub fn has_turn(&self) -> bool {
         self.classes.iter().any(ClassQueue::has_turn)
+    }
+
+    /// How many origins of a class wait for a turn.
+    pub fn waiting(&self, class: Class) -> usize {
+        self.classes[class as usize].orders[0].len()
     }
 
     /// Takes the next package. The caller then reports its work, and reranks its origin.
@@ -190,6 +196,7 @@ impl ClassQueue {
         let orders = [standing.owed_ops + size_ops, standing.served_at.as_micros()];
         // Only the order of magnitude counts, so that this key seldom moves.
         let load = (standing.owed_ops + line.bytes() as u64).next_power_of_two();
+        let load = if is_suspended { u64::MAX } else { load };
         let orders = orders.map(|key| (!is_suspended).then_some(key));
         let new = Rank { orders, load: Some(load) };
         let old = std::mem::replace(rank, new);

@@ -244,3 +244,19 @@ fn children_wait_for_their_parents_signatures_and_are_never_orphans() {
     assert!(rig.settle().iter().all(|it| matches!(it.outcome, Outcome::Accepted(_))));
     assert_eq!(rig.pool.len(), 20);
 }
+
+#[test]
+fn paused_couriers_cannot_keep_the_queue_full_against_a_large_rescue() {
+    let mut rig = Rig::new();
+    let junk = [spend([9]).fee_sat(0).pad(10_000).build()];
+    for _ in 0..2_600 {
+        let flooder = rig.open(Purpose::Courier);
+        rig.intake.charge(flooder, 14_000, rig.now, &mut rig.outbox);
+        rig.submit(flooder, &junk, 0);
+    }
+    let (wallet, large) = (rig.open(Purpose::Courier), spend([0]).fee_sat(90_000).pad(40_000));
+    let large = [large.build()];
+    rig.submit(wallet, &large, 0);
+    rig.settle();
+    assert!(rig.holds(&large));
+}

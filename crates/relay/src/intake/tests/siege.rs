@@ -18,6 +18,8 @@ const REPEAT_AFTER: Duration = Duration::from_millis(400);
 const CORES: usize = 2;
 /// The attacker names coins from here on. It need not own those that it forges for.
 const COINS: u32 = 1 << 31;
+/// Each of 100 coins from here on is spent by the root of a full cluster.
+const CLUSTERS: u32 = COINS + 10_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Attack {
@@ -40,10 +42,17 @@ enum Attack {
     Volley,
     /// The same, spread out to come half again as fast as they can be verified.
     Paced,
+    /// A volley of packages that have no signature and few bytes, and so look smaller than a rescue.
+    /// Each conflicts with 100 full clusters, which are copied before its fee is found to be too low.
+    Reach,
+    /// The same with 400 coins that nothing pooled spends.
+    Unsigned,
+    /// The same with one coin, in one full cluster, and a fee that takes many tries to quote for.
+    Quoted,
 }
 
 impl Attack {
-    const ALL: [Self; 9] = [
+    const ALL: [Self; 12] = [
         Self::Small,
         Self::Anchor,
         Self::Medium,
@@ -53,6 +62,9 @@ impl Attack {
         Self::PaidLoser,
         Self::Volley,
         Self::Paced,
+        Self::Reach,
+        Self::Unsigned,
+        Self::Quoted,
     ];
 
     fn package(self, serial: u64, victim_coin: u32) -> Vec<Tx> {
@@ -64,7 +76,15 @@ impl Attack {
             tx.input[inputs as usize - 1] = bad.input[inputs as usize - 1].clone();
             vec![Tx::try_from(&tx).unwrap()]
         };
+        let unsigned = |coins: std::ops::Range<u32>, fee_sat| {
+            let mut tx = spend(coins).fee_sat(fee_sat).build().to_bitcoin();
+            tx.input.iter_mut().for_each(|input| input.witness.clear());
+            vec![Tx::try_from(&tx).unwrap()]
+        };
         match self {
+            Self::Reach => unsigned(CLUSTERS..CLUSTERS + 100, 5_000),
+            Self::Unsigned => unsigned(COINS + 100..COINS + 500, 0),
+            Self::Quoted => unsigned(CLUSTERS..CLUSTERS + 1, 1),
             Self::Small => forged(1),
             Self::Volley | Self::Paced => forged(2),
             Self::Medium => forged(20),
@@ -109,6 +129,9 @@ impl Siege {
     fn run(attack: Attack, links: usize, span: Duration) -> [Duration; 3] {
         let mut rig = Rig::new();
         rig.plant(&[spend([COINS]).fee_sat(50_000_000).build()]);
+        if matches!(attack, Attack::Reach | Attack::Quoted) {
+            (CLUSTERS..CLUSTERS + 100).for_each(|coin| plant_cluster(&mut rig, coin));
+        }
         // The attacker's first links are older than any wallet's.
         let ready: VecDeque<_> = (0..links).map(|_| rig.open(Purpose::Courier)).collect();
         for (&link, coin) in ready.iter().zip(COINS / 4..).filter(|_| attack == Attack::PaidLoser) {
@@ -293,6 +316,15 @@ impl Siege {
     fn spend(&mut self, ops: u64) {
         self.rig.now += Duration::from_nanos(ops * NANOS_PER_OP);
     }
+}
+
+fn plant_cluster(rig: &mut Rig, coin: u32) {
+    let root = spend([coin]).fee_sat(3_000).outputs(63).build();
+    let leaf =
+        |vout| TxBuilder::new([Utxo::of(&root, vout)]).fee_sat(150 + u64::from(vout)).build();
+    let txs: Vec<Tx> = (0..63).map(leaf).chain([root.clone()]).collect();
+    let options = ferro_pool::Options { skip_signatures: true, ..Default::default() };
+    rig.pool.submit(&txs, &rig.view, options).unwrap();
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! One courier and some builders' doors, joined by links that take time and carry real bytes.
 
+mod hostile;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;

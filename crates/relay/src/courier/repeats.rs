@@ -1,0 +1,75 @@
+//! How fast one builder may be asked about parcels, or offered them again.
+//!
+//! Such *repeats* mostly add nothing to its pool, so it counts them as waste, and stops reading a link that
+//! wastes more than its share. Strangers decide how small that share is, and a counterparty or a block
+//! decides when repeats are due. A new rescue must not be stuck behind them. So a run of repeats starts
+//! small, doubles with each round trip, and stops when the builder says so.
+
+use std::time::Duration;
+
+use crate::Moment;
+
+/// The unanswered repeats that a run starts with. They fit the least that any builder tolerates.
+const FIRST_WINDOW: usize = 4;
+/// A builder's word counts for this long at most, since the flood behind it may end at any time.
+const LONGEST_WAIT: Duration = Duration::from_secs(10);
+/// A longer wait to be read is worse than a new link, which starts with no debt.
+const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+
+#[derive(Debug, Default)]
+pub(super) struct Repeats {
+    unanswered: usize,
+    /// How many have been answered since this run began.
+    answered: usize,
+    resume_at: Moment,
+    /// Until when anything that is sent now would wait to be read.
+    unread_until: Moment,
+}
+
+impl Repeats {
+    /// Whether one more may be unanswered.
+    pub(super) fn has_room(&self) -> bool {
+        self.unanswered < FIRST_WINDOW + self.answered
+    }
+
+    /// None is to be sent before this.
+    pub(super) fn resume_at(&self) -> Moment {
+        self.resume_at
+    }
+
+    /// Whether a new parcel would reach the builder sooner on a new link.
+    pub(super) fn is_link_stuck(&self, now: Moment) -> bool {
+        self.unread_until > now + LONGEST_PAUSE
+    }
+
+    pub(super) fn note_request(&mut self) {
+        self.unanswered += 1;
+    }
+
+    pub(super) fn note_answer(&mut self, now: Moment) {
+        self.unanswered -= 1;
+        self.answered += usize::from(now >= self.resume_at);
+    }
+
+    /// There is nothing more to send for now.
+    pub(super) fn end_run(&mut self) {
+        self.answered = 0;
+    }
+
+    pub(super) fn slow_down(&mut self, span: Duration, now: Moment) {
+        self.resume_at = self.resume_at.max(now + span.min(LONGEST_WAIT));
+        self.end_run();
+    }
+
+    /// Each repeat that is still unanswered will bring another such pause.
+    pub(super) fn note_pause(&mut self, span: Duration, now: Moment) {
+        let span = span * (self.unanswered as u32 + 1);
+        self.unread_until = now + span;
+        self.slow_down(span, now);
+    }
+
+    /// The wait outlasts the link, or a parcel that is dear to refuse would have us dial in a loop.
+    pub(super) fn handle_link_down(&mut self) {
+        *self = Self { resume_at: self.resume_at, ..Self::default() };
+    }
+}

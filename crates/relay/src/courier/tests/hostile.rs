@@ -1,0 +1,113 @@
+//! Strangers and counterparties that try to turn a builder's defences against an honest courier.
+
+use super::*;
+use crate::intake::Origin;
+
+const CROWD: std::ops::Range<u64> = 1_000_000..1_015_000;
+
+impl Network {
+    /// Puts 15,000 other couriers deep in the first builder's debt, which shrinks everyone's share.
+    fn flood(&mut self) {
+        let builder = &mut self.builders[0];
+        for link in CROWD.map(LinkId) {
+            builder.open(link, self.now);
+            builder.intake.charge(Origin::Courier(link), 1 << 30, self.now, &mut Outbox::default());
+        }
+    }
+
+    /// Gives the courier parcels that the builder had first, so that its link has no credit.
+    fn send_known(&mut self, count: u32) {
+        for coin in 100..100 + count {
+            self.plant(0, &payment(coin, 1_000));
+            self.send(coin.into(), &payment(coin, 1_000));
+        }
+        self.run_ms(2_000);
+    }
+
+    fn assert_rescue_arrives_within(&mut self, span_ms: u64) {
+        let txs = rescue(10_000, 1);
+        self.send(0, &txs);
+        self.run_ms(span_ms);
+        assert!(self.builders[0].pool.contains(&txs[1].txid()));
+    }
+}
+
+#[test]
+fn a_blocks_questions_do_not_get_a_courier_paused_in_a_flood() {
+    let mut network = Network::new(1, &Settings::default());
+    network.send_known(150);
+    network.flood();
+    network.courier.handle_block();
+    network.run_ms(10_000);
+    network.assert_rescue_arrives_within(50);
+}
+
+#[test]
+fn a_counterpartys_bumps_do_not_get_a_courier_paused_in_a_flood() {
+    let mut network = Network::new(1, &Settings::default());
+    network.send_known(20);
+    network.flood();
+    for bump in 1..=3 {
+        (100..120).for_each(|coin| network.plant(0, &payment(coin, 5_000 * bump)));
+        network.run_ms(5_000);
+    }
+    network.assert_rescue_arrives_within(50);
+}
+
+#[test]
+fn a_rescue_takes_a_new_link_rather_than_wait_out_a_pause() {
+    let mut network = Network::new(1, &Settings::default());
+    let (link, pause) = (network.builders[0].link.unwrap(), Duration::from_secs(30));
+    network.deliver(Packet::ToCourier(link, CourierMessage::Paused(pause)));
+    network.run_ms(1_000);
+    assert_eq!(network.dials, 1);
+    network.assert_rescue_arrives_within(200);
+    assert_eq!(network.dials, 2);
+}
+
+#[test]
+fn a_rescue_that_was_on_an_evicted_link_is_sent_again_at_once() {
+    let mut network = Network::new(1, &Settings::default());
+    let (link, id) = (network.builders[0].link.unwrap(), network.send(0, &rescue(10_000, 1)));
+    network.run_ms(10);
+    network.courier.handle_dismissal(link);
+    network.cut(link);
+    network.run_ms(250);
+    assert_eq!(network.holding(id), 1);
+}
+
+#[test]
+fn a_pin_is_outlasted_though_strangers_hold_every_watch() {
+    let mut network = Network::new(1, &Settings::default());
+    let pins: Vec<Tx> = (0..64).flat_map(|coin| payment(coin, 9_000)).collect();
+    pins.iter().for_each(|pin| network.plant(0, std::slice::from_ref(pin)));
+    let others: Vec<Tx> = (100..164).flat_map(|coin| payment(coin, 1_000)).collect();
+    others.iter().for_each(|tx| network.plant(0, std::slice::from_ref(tx)));
+    let Builder { door, intake, pool, .. } = &mut network.builders[0];
+    let (now, view, outbox) = (network.now, &network.chain, &mut Outbox::default());
+    for serial in 0..3_200 {
+        let ask = CourierMessage::Ask(
+            ParcelId { serial, ..FIRST },
+            others.iter().map(Tx::txid).collect(),
+        );
+        let mut cx = DoorContext { now, intake, pool, view, is_ready: true, outbox };
+        door.handle_message(LinkId(CROWD.start), ask, &mut cx);
+    }
+
+    let ours = TxBuilder::new((0..10).map(Utxo::genesis)).fee_sat(20_000).build();
+    let id = network.send(0, &[ours]);
+    network.run_ms(1_000);
+    assert_eq!(network.holding(id), 0);
+    network.builders[0].pool = Builder::new().pool;
+    network.run_ms(600);
+    assert_eq!(network.holding(id), 1);
+}
+
+#[test]
+fn an_offer_of_more_parts_than_a_package_has_is_not_kept() {
+    let (mut builder, view) = (Builder::new(), MemoryView::new());
+    builder.open(LinkId(1), Moment::START);
+    let offer = CourierMessage::Offer(FIRST, (0..65).flat_map(|it| payment(it, 1_000)).collect());
+    builder.step(Some((LinkId(1), offer)), &view, Moment::START);
+    assert_eq!((builder.door.stats().refused, builder.pool.len()), (1, 0));
+}
