@@ -11,10 +11,12 @@ mod rpc;
 mod stores;
 mod wallet;
 
+pub use network::cost::{Cost, cost_of};
+
 /// Runs one input.
 pub type Target = fn(&[u8]);
 
-const TARGETS: [(&str, Target); 8] = [
+const TARGETS: [(&str, Target); 9] = [
     ("wire", encodings::message),
     ("transaction", encodings::transaction),
     ("block", encodings::block),
@@ -23,6 +25,7 @@ const TARGETS: [(&str, Target); 8] = [
     ("chain_store", stores::chain),
     ("rpc", rpc::run),
     ("network", network::run),
+    ("cost", |input| _ = cost_of(input, &mut || 0)),
 ];
 
 /// The target of this name.

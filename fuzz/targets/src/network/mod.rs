@@ -5,7 +5,9 @@
 //! traffic takes the nodes deep into each protocol, where the fuzzer can then change a message or
 //! put in one of its own.
 
+mod bulk;
 mod clients;
+pub(crate) mod cost;
 mod host;
 mod links;
 mod puppet;

@@ -17,7 +17,7 @@ use super::World;
 use super::host::{PUPPET_BUILDER, contact, secret};
 use crate::choices::Choices;
 
-const SALT: Salt = Salt(0x9e37_79b9_7f4a_7c15);
+pub(super) const SALT: Salt = Salt(0x9e37_79b9_7f4a_7c15);
 
 impl World {
     pub(super) fn connect_stranger(&mut self, index: usize, choices: &mut Choices) {
@@ -153,7 +153,7 @@ impl World {
         })
     }
 
-    fn block_message(&self, choices: &mut Choices) -> BlockMessage {
+    pub(super) fn block_message(&self, choices: &mut Choices) -> BlockMessage {
         let pick =
             |it: &mut Choices| -> &Block { it.pick(&self.blocks).expect("there is genesis") };
         let (block, kind) = (pick(choices), choices.below(10));
@@ -182,7 +182,7 @@ impl World {
         }
     }
 
-    fn gossip_message(&mut self, host: usize, choices: &mut Choices) -> GossipMessage {
+    pub(super) fn gossip_message(&mut self, host: usize, choices: &mut Choices) -> GossipMessage {
         let ids = |txs: Vec<Tx>| txs.iter().map(|tx| SALT.short_id(tx)).collect::<Vec<_>>();
         let mut package = |it: &mut Choices| self.wallet.package(it).into_iter().take(64).collect();
         match choices.below(14) {
@@ -233,7 +233,7 @@ impl World {
         ids.into_iter().map(|id| Offer { feerate, size, id }).collect()
     }
 
-    fn courier_message(&mut self, choices: &mut Choices) -> CourierMessage {
+    pub(super) fn courier_message(&mut self, choices: &mut Choices) -> CourierMessage {
         let id = ParcelId { priority: Priority(choices.number() as u32), serial: choices.number() };
         match choices.below(8) {
             0 => CourierMessage::Notice(id),
@@ -259,7 +259,7 @@ impl World {
     }
 }
 
-fn peer_message(choices: &mut Choices) -> Message {
+pub(super) fn peer_message(choices: &mut Choices) -> Message {
     let farewells = [Farewell::Busy, Farewell::Duplicate, Farewell::Refused];
     match choices.below(6) {
         0 => hello(Purpose::Gossip, choices.flag()),
@@ -271,7 +271,7 @@ fn peer_message(choices: &mut Choices) -> Message {
     }
 }
 
-fn hello(purpose: Purpose, insists: bool) -> Message {
+pub(super) fn hello(purpose: Purpose, insists: bool) -> Message {
     PeerMessage::Hello(Hello { version: VERSION, network: 0, purpose, listen_port: 1, insists })
         .into()
 }
