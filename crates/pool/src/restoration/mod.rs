@@ -25,6 +25,8 @@ use crate::{AddCause, Options, Pool, Reason};
 /// The inputs and gates looked at in one call, so that a block which frees the whole store
 /// does not hold up the node.
 const STEPS_PER_CALL: usize = 512;
+/// The same for the work of judging, which is about 1.5 ms. One input can stage a whole cluster.
+const OPS_PER_CALL: u64 = 100_000;
 
 /// A package may be woken in vain this often, and once more for each time that its credit would pay
 /// to relay an input, the least that it takes to hold a gate. With no limit, one small replacement
@@ -37,8 +39,9 @@ impl Pool {
     /// amount of work: while [`wants_restore`](Self::wants_restore), call again soon.
     pub fn restore(&mut self, chain: &dyn ChainView, unix_s: u64) {
         let options = Options { unix_s, skip_signatures: true, ..Options::default() };
-        let mut steps = 0;
+        let (mut steps, end_ops) = (0, self.metered_ops() + OPS_PER_CALL);
         while steps < STEPS_PER_CALL
+            && self.metered_ops() < end_ops
             && let Some(gate) = self.displaced.next_stirred()
         {
             steps += 1;

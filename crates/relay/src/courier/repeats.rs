@@ -15,6 +15,9 @@ const FIRST_WINDOW: usize = 4;
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
 /// A longer wait to be read is worse than a new link, which starts with no debt.
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+/// A builder that is short of time reads a busy link slowly without saying so. A new parcel waits this
+/// long for the repeats in front of it to be answered.
+const LONGEST_QUEUE: Duration = Duration::from_millis(750);
 
 #[derive(Debug, Default)]
 pub(super) struct Repeats {
@@ -24,6 +27,8 @@ pub(super) struct Repeats {
     resume_at: Moment,
     /// Until when anything that is sent now would wait to be read.
     unread_until: Moment,
+    /// How many are still in front of a new parcel, and when that has waited too long for them.
+    blockage: Option<(usize, Moment)>,
 }
 
 impl Repeats {
@@ -39,7 +44,29 @@ impl Repeats {
 
     /// Whether a new parcel would reach the builder sooner on a new link.
     pub(super) fn is_link_stuck(&self, now: Moment) -> bool {
-        self.unread_until > now + LONGEST_PAUSE
+        self.unread_until > now + LONGEST_PAUSE || self.stuck_at() <= now
+    }
+
+    /// When the link will count as stuck, unless more answers come.
+    pub(super) fn stuck_at(&self) -> Moment {
+        self.blockage.map_or(Moment::NEVER, |(_, at)| at)
+    }
+
+    /// A new parcel has been sent behind whatever is unanswered.
+    pub(super) fn note_new_parcel(&mut self, now: Moment) {
+        if self.unanswered > FIRST_WINDOW {
+            self.blockage.get_or_insert((self.unanswered, now + LONGEST_QUEUE));
+        }
+    }
+
+    /// Its answer can overtake those of repeats, which shows that they are not in its way.
+    pub(super) fn note_new_parcel_answered(&mut self) {
+        self.blockage = None;
+    }
+
+    /// How many are unanswered.
+    pub(super) fn unanswered(&self) -> usize {
+        self.unanswered
     }
 
     pub(super) fn note_request(&mut self) {
@@ -48,6 +75,7 @@ impl Repeats {
 
     pub(super) fn note_answer(&mut self, now: Moment) {
         self.unanswered -= 1;
+        self.blockage = self.blockage.map(|(ahead, at)| (ahead - 1, at)).filter(|it| it.0 > 0);
         self.answered += usize::from(now >= self.resume_at);
     }
 

@@ -166,6 +166,8 @@ impl Route {
         let Some(Request { bytes, is_repeat }) = self.in_flight.remove(&id) else { return false };
         if is_repeat {
             self.repeats.note_answer(at.now);
+        } else {
+            self.repeats.note_new_parcel_answered();
         }
         self.in_flight_bytes -= bytes;
         self.owes_since = at.now;
@@ -213,10 +215,10 @@ impl Route {
         if !self.in_flight.is_empty() && at.now - self.owes_since >= PATIENCE {
             return at.outbox.close(link, CloseReason::Unwanted("the builder does not answer"));
         }
-        if self.repeats.is_link_stuck(at.now)
-            && (!self.fresh.is_empty() || self.in_flight.values().any(|it| !it.is_repeat))
-        {
-            return at.outbox.close(link, CloseReason::Unwanted("the builder has paused the link"));
+        if self.repeats.is_link_stuck(at.now) && self.has_new_parcel() {
+            return at
+                .outbox
+                .close(link, CloseReason::Unwanted("a new parcel is stuck on the link"));
         }
         // A builder that refuses much reads us slowly. The best must not queue behind the rest then.
         let is_in_debt = at.now < self.waste.solvent_at();
@@ -256,6 +258,7 @@ impl Route {
         }
         let timers = [
             (!self.in_flight.is_empty(), self.owes_since + PATIENCE),
+            (self.has_new_parcel(), self.repeats.stuck_at()),
             (!self.resting.is_empty(), self.next_round_at),
             (self.has_repeats() && self.has_room_for_repeat(), self.repeats_resume_at()),
         ];
@@ -307,10 +310,16 @@ impl Route {
         }
         if request.is_repeat {
             self.repeats.note_request();
+        } else {
+            self.repeats.note_new_parcel(now);
         }
         self.in_flight.insert(id, request);
         self.in_flight_bytes += request.bytes;
         true
+    }
+
+    fn has_new_parcel(&self) -> bool {
+        !self.fresh.is_empty() || self.in_flight.len() > self.repeats.unanswered()
     }
 
     fn has_repeats(&self) -> bool {

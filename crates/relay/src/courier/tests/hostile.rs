@@ -66,6 +66,20 @@ fn a_rescue_takes_a_new_link_rather_than_wait_out_a_pause() {
 }
 
 #[test]
+fn a_rescue_takes_a_new_link_rather_than_wait_behind_questions_that_are_not_read() {
+    let mut network = Network::new(1, &Settings::default());
+    network.send_known(150);
+    network.courier.handle_block();
+    network.run_ms(320);
+    network.builders[0].is_frozen = true;
+    let id = network.send(0, &rescue(10_000, 1));
+    network.run_ms(700);
+    network.builders[0].is_frozen = false;
+    network.run_ms(300);
+    assert_eq!((network.holding(id), network.dials), (1, 2));
+}
+
+#[test]
 fn a_rescue_that_was_on_an_evicted_link_is_sent_again_at_once() {
     let mut network = Network::new(1, &Settings::default());
     let (link, id) = (network.builders[0].link.unwrap(), network.send(0, &rescue(10_000, 1)));
