@@ -303,6 +303,6 @@ impl Pool {
             self.store(&mut stage, node, Stored { is_winner, ..stored }, cause);
         }
         self.graph.attach(stage);
-        displaced.into_iter().for_each(|package| self.park(package));
+        self.keep_displaced(displaced);
     }
 }

@@ -27,6 +27,8 @@ use crate::{AddCause, Options, Pool, Reason};
 const STEPS_PER_CALL: usize = 512;
 /// The same for the work of judging, which is about 1.5 ms. One input can stage a whole cluster.
 const OPS_PER_CALL: u64 = 100_000;
+/// Stops one large replacement after another from leaving packages faster than they are stored.
+const MAX_UNPARKED: usize = 16_384;
 
 /// A package may be woken in vain this often, and once more for each time that its credit would pay
 /// to relay an input, the least that it takes to hold a gate. With no limit, one small replacement
@@ -40,18 +42,10 @@ impl Pool {
     pub fn restore(&mut self, chain: &dyn ChainView, unix_s: u64) {
         let options = Options { unix_s, skip_signatures: true, ..Options::default() };
         let (mut steps, end_ops) = (0, self.metered_ops() + OPS_PER_CALL);
-        while steps < STEPS_PER_CALL
-            && self.metered_ops() < end_ops
-            && let Some(gate) = self.displaced.next_stirred()
-        {
+        while steps < STEPS_PER_CALL && self.metered_ops() < end_ops && self.wants_restore() {
             steps += 1;
-            if let Gate::At(txid, Obstacle::Spender(vout)) = gate
-                && let Some(holder) = self.spender_of(&OutPoint { txid, vout })
-            {
-                self.displaced.stir(Gate::At(self.tx_at(holder).txid(), Obstacle::Absent));
-            }
-            let Some(exile) = self.displaced.take_passing(gate, self.level(gate)) else { continue };
-            steps += exile.txs.iter().map(Tx::input_count).sum::<usize>();
+            let Some((exile, gate)) = self.take_woken() else { continue };
+            steps += exile.inputs();
             if self.wall(&exile).is_some() {
                 self.park_again(exile, gate);
                 continue;
@@ -72,7 +66,35 @@ impl Pool {
 
     /// Whether [`restore`](Self::restore) has anything to look at.
     pub fn wants_restore(&self) -> bool {
-        self.displaced.next_stirred().is_some()
+        self.displaced.next_stirred().is_some() || !self.displaced.unparked.is_empty()
+    }
+
+    /// Stores what a replacement has just displaced. Each package is as much work as it and its ancestors
+    /// have inputs, and there can be 6,400. So beyond one call's worth they are left to `restore`.
+    pub(crate) fn keep_displaced(&mut self, exiles: Vec<Exile>) {
+        let mut steps = 0;
+        for exile in exiles {
+            steps += exile.inputs();
+            if steps <= STEPS_PER_CALL || self.displaced.unparked.len() >= MAX_UNPARKED {
+                self.park(exile);
+            } else {
+                self.displaced.unparked.push_back(exile);
+            }
+        }
+    }
+
+    /// Takes a package that may be able to return, with the gate that woke it. One that has no place in the
+    /// store yet has missed whatever happened since it left, as if the tip had changed.
+    fn take_woken(&mut self) -> Option<(Exile, Gate)> {
+        let Some(gate) = self.displaced.next_stirred() else {
+            return Some((self.displaced.unparked.pop_front()?, Gate::Tip));
+        };
+        if let Gate::At(txid, Obstacle::Spender(vout)) = gate
+            && let Some(holder) = self.spender_of(&OutPoint { txid, vout })
+        {
+            self.displaced.stir(Gate::At(self.tx_at(holder).txid(), Obstacle::Absent));
+        }
+        Some((self.displaced.take_passing(gate, self.level(gate))?, gate))
     }
 
     /// The packages to keep of what `stage` is about to displace, and the credit that the newcomers
@@ -130,7 +152,7 @@ impl Pool {
     }
 
     /// Stores `exile` at the gates that keep it out now.
-    pub(crate) fn park(&mut self, exile: Exile) {
+    fn park(&mut self, exile: Exile) {
         let mut waits = match self.wall(&exile) {
             Some(wall) => smallvec![wall],
             None => {

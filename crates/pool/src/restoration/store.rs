@@ -1,7 +1,7 @@
 //! The bounded store of displaced packages, and the queues in which they wait.
 
 use std::cmp::Ordering;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use ferro_chain::{Tx, Txid};
 use smallvec::SmallVec;
@@ -20,6 +20,13 @@ pub struct Exile {
     pub credit_sat: u64,
     /// How often a change in the pool has woken it without letting it in.
     pub vain_wakings: u64,
+}
+
+impl Exile {
+    /// The inputs of them all. Each may be a gate to look at.
+    pub fn inputs(&self) -> usize {
+        self.txs.iter().map(Tx::input_count).sum()
+    }
 }
 
 /// Something that keeps packages out, measured by a level that must fall before they may pass.
@@ -57,6 +64,8 @@ pub struct Displaced {
     queues: BTreeMap<Gate, BTreeSet<(u64, Name)>>,
     /// The gates whose level may have fallen.
     stirred: BTreeSet<Gate>,
+    /// Packages whose gates have yet to be found, oldest first.
+    pub unparked: VecDeque<Exile>,
     tip_level: u64,
     bytes: usize,
     max_bytes: usize,
@@ -85,6 +94,7 @@ impl Displaced {
             by_worth: BTreeSet::new(),
             queues: BTreeMap::new(),
             stirred: BTreeSet::new(),
+            unparked: VecDeque::new(),
             tip_level: u64::MAX,
             bytes: 0,
             max_bytes,

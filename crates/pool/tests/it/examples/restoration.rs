@@ -182,3 +182,16 @@ fn moving_packages_between_two_gates_uses_up_their_credit() {
     rig.accept(&[&pay([coin(LEVER)], 900_000)]);
     assert!(rig.pool.len() > 1);
 }
+
+#[test]
+fn a_large_replacement_leaves_its_victims_to_be_stored_in_slices_and_loses_none() {
+    let mut rig = Rig::new();
+    let mut chain = vec![pay([coin(0)], 1_000)];
+    (1..64).for_each(|at| chain.push(pay([Utxo::of(&chain[at - 1], 0)], 1_000)));
+    rig.accept(&chain.iter().collect::<Vec<_>>());
+    rig.pool.submit(&[pay([coin(0), coin(LEVER)], 70_000)], &rig.chain, QUOTED).unwrap();
+    assert!(rig.pool.totals().displaced_packages < 40);
+    rig.pool.drain_changes();
+    withdraw(&mut rig, 80_000);
+    assert!(chain.iter().all(|tx| rig.holds(tx)));
+}
