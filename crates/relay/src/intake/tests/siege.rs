@@ -5,6 +5,8 @@
 //! 15,000 links for longer, and with `--nocapture` prints how long rescues waited.
 
 use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::LazyLock;
 
 use super::*;
 
@@ -49,10 +51,12 @@ enum Attack {
     Unsigned,
     /// The same with one coin, in one full cluster, and a fee that takes many tries to quote for.
     Quoted,
+    /// The same with as many free coins as still rank it before a rescue.
+    Narrow,
 }
 
 impl Attack {
-    const ALL: [Self; 12] = [
+    const ALL: [Self; 13] = [
         Self::Small,
         Self::Anchor,
         Self::Medium,
@@ -65,6 +69,7 @@ impl Attack {
         Self::Reach,
         Self::Unsigned,
         Self::Quoted,
+        Self::Narrow,
     ];
 
     fn package(self, serial: u64, victim_coin: u32) -> Vec<Tx> {
@@ -76,15 +81,11 @@ impl Attack {
             tx.input[inputs as usize - 1] = bad.input[inputs as usize - 1].clone();
             vec![Tx::try_from(&tx).unwrap()]
         };
-        let unsigned = |coins: std::ops::Range<u32>, fee_sat| {
-            let mut tx = spend(coins).fee_sat(fee_sat).build().to_bitcoin();
-            tx.input.iter_mut().for_each(|input| input.witness.clear());
-            vec![Tx::try_from(&tx).unwrap()]
-        };
         match self {
             Self::Reach => unsigned(CLUSTERS..CLUSTERS + 100, 5_000),
             Self::Unsigned => unsigned(COINS + 100..COINS + 500, 0),
             Self::Quoted => unsigned(CLUSTERS..CLUSTERS + 1, 1),
+            Self::Narrow => unsigned(COINS + 100..COINS + 100 + narrow_coins(), 0),
             Self::Small => forged(1),
             Self::Volley | Self::Paced => forged(2),
             Self::Medium => forged(20),
@@ -316,6 +317,25 @@ impl Siege {
     fn spend(&mut self, ops: u64) {
         self.rig.now += Duration::from_nanos(ops * NANOS_PER_OP);
     }
+}
+
+fn narrow_coins() -> u32 {
+    static COUNT: LazyLock<u32> = LazyLock::new(|| {
+        let size_ops = |txs: Vec<Tx>| {
+            let (origin, target) = (Origin::Courier(LinkId(0)), txs[0].txid());
+            let arrival = Arrival { origin, token: 0, txs: txs.into(), target, priority: 0 };
+            Candidate::new(arrival, &Rig::new().pool).size_ops
+        };
+        let is_before = |count: &u32| size_ops(unsigned(0..*count, 0)) < size_ops(rescue(0).into());
+        (1..).take_while(is_before).last().unwrap()
+    });
+    *COUNT
+}
+
+fn unsigned(coins: Range<u32>, fee_sat: u64) -> Vec<Tx> {
+    let mut tx = spend(coins).fee_sat(fee_sat).build().to_bitcoin();
+    tx.input.iter_mut().for_each(|input| input.witness.clear());
+    vec![Tx::try_from(&tx).unwrap()]
 }
 
 fn plant_cluster(rig: &mut Rig, coin: u32) {
