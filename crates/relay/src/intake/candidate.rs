@@ -10,9 +10,9 @@ use crate::parts::{relatives, spends};
 
 /// The memory of a package's place in a queue or the orphanage, beside its transactions.
 const OVERHEAD_BYTES: usize = 384;
-/// Work on the main loop keeps others waiting this many times as long as the same work in a job. There
-/// is one main loop, and waste gets half of it.
-pub(super) const MAIN_LOOP_WEIGHT: u64 = 4;
+/// Work on the main loop ranks as this many times the same work in a job. Jobs have four threads and
+/// stop halfway through a forgery on average, while waste gets half of the one main loop.
+pub(super) const MAIN_LOOP_WEIGHT: u64 = 16;
 
 /// A package that is queued, being verified, or kept as an orphan.
 #[derive(Clone, Debug)]
