@@ -197,9 +197,9 @@ impl Keeper {
     }
 
     /// Stops offering and showing a record. It stays until blocks end it.
-    pub(super) fn abandon(&mut self, slot: Slot, chain: &dyn ChainView) {
+    pub(super) fn abandon(&mut self, slot: Slot, ending: Ending, chain: &dyn ChainView) {
         if let Ok(record) = self.records.get(slot) {
-            self.emit(slot, &record, EventKind::Ended(Ending::Abandoned));
+            self.emit(slot, &record, EventKind::Ended(ending));
         }
         self.records.catalog.update(slot, |entry| entry.is_abandoned = true);
         self.withdraw(slot);

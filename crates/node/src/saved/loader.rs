@@ -137,7 +137,7 @@ impl Loader<'_> {
     fn finish_chores(self, chain: &dyn ChainView) {
         for slot in self.abandoned {
             if !self.keeper.records.catalog[slot].is_abandoned {
-                self.keeper.abandon(slot, chain);
+                self.keeper.abandon(slot, Ending::Abandoned, chain);
             }
         }
         for slot in self.ended {

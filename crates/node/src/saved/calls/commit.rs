@@ -21,6 +21,7 @@ pub(super) fn commit(
     let Draft { body, note: written, relations, then } = draft;
     let (record, mut note) = (Arc::new(body.record), written);
     let is_submission = matches!(then, Then::Admit(_) | Then::Climb(..));
+    let ending = if matches!(then, Then::Abandon) { Ending::Abandoned } else { Ending::Superseded };
     let reply = match then {
         Then::Admit(tender) => {
             let verdict = cx.submit_tender(&tender).map(|it| it.accepted);
@@ -36,10 +37,11 @@ pub(super) fn commit(
             reply(Ok(cx.submit_tender(&tender).map_err(|refusal| reply(Err(refusal)))?.accepted))
         }
         Then::Abandon => Reply::Abandoned(Ok(())),
+        Then::Import if relations.is_superseded => Reply::Imported(ImportOutcome::Superseded),
         Then::Import => Reply::Imported(ImportOutcome::Saved),
     };
     if let Some(old) = wanted_before.filter(|_| note.is_abandoned) {
-        keeper.abandon(old, cx.chain);
+        keeper.abandon(old, Ending::Abandoned, cx.chain);
     }
     let repeats = relations.repeats.and_then(|old| old.slot(&keeper.records.catalog));
     let slot = keeper.add(entry, &record, note, repeats);
@@ -53,7 +55,7 @@ pub(super) fn commit(
         }
     }
     for old in relations.abandons {
-        old.slot(&keeper.records.catalog).inspect(|old| keeper.abandon(*old, cx.chain));
+        old.slot(&keeper.records.catalog).inspect(|old| keeper.abandon(*old, ending, cx.chain));
     }
     // An import waits for its turn, so that the best of many go first.
     if is_submission {

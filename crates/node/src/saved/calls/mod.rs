@@ -298,6 +298,7 @@ impl Calls {
         let entry = Entry { has_note, ..Entry::new(serial, &draft.body.record, bytes.len()) };
 
         let catalog = &keeper.records.catalog;
+        let ended = ended.chain(&relations.abandons);
         let makes_room = ended.filter_map(|old| old.slot(catalog)).any(|it| catalog[it].is_open());
         if entry.is_wanted() && !draft.note.is_abandoned && !makes_room {
             self.check_quota(&entry, catalog.stats().open_bytes)?;

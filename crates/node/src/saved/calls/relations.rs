@@ -31,7 +31,11 @@ pub(super) struct Handle {
 pub(super) struct Relations {
     /// The record with the same members, whatever its stamp.
     pub repeats: Option<Handle>,
+    /// The packages that it supersedes, which are deleted.
     pub supersedes: Vec<Handle>,
+    /// The records that it ends and that stay on disk, idle: those that it abandons, and the ladders
+    /// that it supersedes. What supersedes a ladder need not supersede what that ladder did, nor an
+    /// earlier ladder that shares a rung with it, so a node that was away could bring those back.
     pub abandons: Vec<Handle>,
     /// Whether a later record supersedes it.
     pub is_superseded: bool,
@@ -130,6 +134,7 @@ impl Relations {
         let rarest = outside.min_by_key(|coin| spenders(*coin).take(CROWD).count());
         let earlier =
             inputs().filter(|coin| rarest.is_none_or(|it| it == *coin)).flat_map(spenders);
+        let earlier = earlier.filter(|(_, it)| it.is_wanted() || it.kind != RecordKind::Ladder);
         let later = coins().flat_map(spenders).filter(|(_, entry)| entry.stamp > record.stamp);
         for slot in earlier.chain(later).map(|(slot, _)| slot).collect::<BTreeSet<Slot>>() {
             let other = records.get(slot)?;
@@ -138,9 +143,10 @@ impl Relations {
                 self.is_superseded = true;
                 self.meet(Some(other.stamp));
             } else if supersedes(new, old, cx.chain) {
-                match other.stamp < record.stamp {
-                    true => self.supersedes.push(handle(slot, records)),
-                    false => self.meet(Some(other.stamp)),
+                match other.kind() {
+                    _ if other.stamp >= record.stamp => self.meet(Some(other.stamp)),
+                    RecordKind::Ladder => self.abandons.push(handle(slot, records)),
+                    _ => self.supersedes.push(handle(slot, records)),
                 }
             }
         }

@@ -221,7 +221,16 @@ fn it_ends_as_a_whole() {
 
     let mut rig = with_ladder(Limits::default(), 50);
     rig.submit(&[&rescue(3_000, 1).1]).unwrap();
-    assert!(rig.state(&rung(4)).is_none() && rig.disk.records().len() == 1);
+    assert!(rig.state(&rung(4)).is_none());
+    // It stays on disk, idle, until blocks end it.
+    rig.settle();
+    rig.restart();
+    rig.settle();
+    assert!(rig.state(&rung(4)).is_none() && rig.pool.contains(&rescue(3_000, 1).1.txid()));
+    rig.mine(&[&rescue(3_000, 1).0, &rescue(3_000, 1).1]);
+    (0..144).for_each(|_| rig.mine(&[]));
+    rig.settle();
+    assert!(rig.is_disk_empty());
 }
 
 #[test]

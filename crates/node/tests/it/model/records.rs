@@ -64,7 +64,8 @@ impl Records {
     }
 
     /// Applies the rule between a new record and every other, in the order of their stamps. An
-    /// import that a later package has already ended is not saved, and so ends nothing itself.
+    /// import that a later package has already ended is not saved, and so ends nothing itself,
+    /// unless it is a ladder.
     fn supersede(&mut self, mut new: Record, at: usize, catalog: &Catalog) {
         let others = (0..self.all.len()).filter(|other| *other != at);
         for other in others.clone() {
@@ -175,6 +176,10 @@ fn outcome(later: &Record, earlier: &Record, catalog: &Catalog) -> Option<Presen
     match supersession::ends(later, earlier, catalog) {
         Some(false) => None,
         _ if !later.is_certain() => Some(later.presence),
+        Some(true) if is_order_known && earlier.climb.is_some() => {
+            // A ladder stays, idle, if it was there.
+            Some(if earlier.is_certain() { Presence::Abandoned } else { earlier.presence })
+        }
         Some(true) if is_order_known => Some(Presence::gone(Cause::Superseded)),
         _ => Some(Presence::Unknown),
     }
