@@ -56,7 +56,7 @@ pub async fn run(config: Config, stopping: CancellationToken) -> io::Result<()> 
     }
     tasks.spawn(repair::run(nodes.clone(), stamps.clone()));
     // Otherwise the first calls would take nodes that have yet to be asked for nodes that are down.
-    let are_known = nodes.until(|all| all.iter().all(|it| it.is_current && it.is_streaming));
+    let are_known = nodes.until(|all| all.iter().all(|it| it.is_complete && it.is_streaming));
     _ = timeout(nodes.silence(), are_known).await;
     tasks.spawn(events::report_gaps(nodes.clone(), events.clone()));
 

@@ -51,6 +51,9 @@ pub struct Standing {
     pub outages: u64,
     /// Whether it has been given all that another node holds, since it last came up.
     pub is_current: bool,
+    /// Whether that was so many nodes that one of them had each package that it may have lost.
+    /// Only then does it mean anything that it lacks one.
+    pub is_complete: bool,
     /// Whether its events are being read.
     pub is_streaming: bool,
     pub work: Work,
@@ -135,6 +138,11 @@ impl Nodes {
         self.count() - self.copies() + 1
     }
 
+    /// So many of a node's fellows must include one that has any package that it has lost, if any has.
+    pub fn sources_needed(&self) -> usize {
+        self.quorum().min(self.count() - 1)
+    }
+
     /// How much longer than the quickest node another is waited for, when it may not be needed.
     pub fn patience(&self) -> Duration {
         self.0.patience
@@ -199,6 +207,7 @@ impl Node {
             if it.is_up {
                 tracing::warn!(node = self.url(), %error, "a node is down");
                 (it.is_up, it.is_current, it.outages) = (false, false, it.outages + 1);
+                it.is_complete = false;
             }
         });
     }

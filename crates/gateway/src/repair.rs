@@ -23,13 +23,15 @@ use crate::stamps::Stamps;
 /// grows by as much again for each `RECORDS_PER_PERIOD`.
 const PERIOD: Duration = Duration::from_millis(500);
 const RECORDS_PER_PERIOD: u64 = 200_000;
-const RECORDS_PER_BUCKET: u64 = 16;
+const RECORDS_PER_BUCKET: u64 = 4;
 const MAX_BUCKETS: u64 = 1 << 16;
 /// The ids in one page of a listing, and so the most that wait for the page after.
 const IDS_PER_PAGE: usize = 20_000;
-/// Records that are fetched together, and share a sync. Few enough not to hold up a rescue.
+/// Records that are fetched together. Each fetch costs the node a walk over its whole index.
+const RECORDS_PER_FETCH: usize = 4_000;
+const FETCHES_AT_ONCE: usize = 3;
+/// Records that are imported together, and share a sync. Few enough not to hold up a rescue.
 const RECORDS_PER_BATCH: usize = 500;
-const BATCHES_AT_ONCE: usize = 3;
 
 #[derive(Deserialize)]
 struct Digests {
@@ -65,9 +67,11 @@ pub async fn run(nodes: Nodes, stamps: Arc<Stamps>) {
             if !standing.is_up || repair.as_ref().is_some_and(|it| !it.is_finished()) {
                 continue;
             }
+            let others = all.iter().filter(|it| it.is_up).count() - 1;
+            let can_complete = !standing.is_complete && others >= nodes.sources_needed();
             // Nodes end records when a block reaches them, so a difference seen once may be nothing.
-            if !standing.is_current || (differs && differed) {
-                let before_stamp = standing.is_current.then_some(before_stamp);
+            if !standing.is_current || can_complete || (differs && differed) {
+                let before_stamp = standing.is_complete.then_some(before_stamp);
                 *repair = Some(tokio::spawn(repair_node(node, before_stamp)));
             } else if !differs {
                 node.update(|it| it.missing = 0);
@@ -91,26 +95,27 @@ async fn survey(nodes: &Nodes, all: &[Standing], before_stamp: u64) -> (u64, boo
     (count, answers.iter().any(|it| it.digests != answers[0].digests))
 }
 
-/// Gives `node` what the others have. If that succeeds with any, the node is current.
+/// Gives `node` what the others have. If that succeeds with any that is trusted, it is current.
 async fn repair_node(node: Node, before_stamp: Option<u64>) {
-    let (outages, mut is_whole) = (node.standing().outages, node.nodes.count() == 1);
-    for source in node.nodes.all().filter(|it| it.index != node.index) {
-        if !source.is_trusted() {
-            continue;
-        }
+    let (outages, mut sources, mut is_current) =
+        (node.standing().outages, 0, node.nodes.count() == 1);
+    // One that is not trusted may still have the only other copy of a package.
+    for source in node.nodes.all().filter(|it| it.index != node.index && it.standing().is_up) {
+        let is_trusted = source.is_trusted();
         match copy_missing(&source, &node, before_stamp).await {
-            Ok(()) => is_whole = true,
+            Ok(()) => (sources, is_current) = (sources + 1, is_current || is_trusted),
             Err(error) => {
-                return tracing::warn!(from = source.url(), to = node.url(), %error, "a repair was cut short");
+                tracing::warn!(from = source.url(), to = node.url(), %error, "a repair was cut short");
             }
         }
     }
     node.update(|it| {
-        if is_whole && it.is_up && it.outages == outages {
+        if is_current && it.is_up && it.outages == outages {
             if !it.is_current {
-                tracing::info!(node = node.url(), "a node has all the saved packages");
+                tracing::info!(node = node.url(), sources, "a node has been refilled");
             }
             (it.is_current, it.missing) = (true, 0);
+            it.is_complete |= sources >= node.nodes.sources_needed();
         }
     });
 }
@@ -149,24 +154,28 @@ async fn copy_missing(from: &Node, to: &Node, before_stamp: Option<u64>) -> Resu
         let ids: Vec<String> =
             page.packages.into_iter().filter(is_missing).map(|it| it.id).collect();
         to.update(|it| it.missing = ids.len() as u64 + unlisted.saturating_sub(held.len() as u64));
-        let batches: Vec<_> =
-            ids.chunks(RECORDS_PER_BATCH).map(|ids| copy_records(from, to, ids)).collect();
-        stream::iter(batches).buffered(BATCHES_AT_ONCE).try_collect::<()>().await?;
+        let fetches: Vec<_> =
+            ids.chunks(RECORDS_PER_FETCH).map(|ids| copy_records(from, to, ids)).collect();
+        stream::iter(fetches).buffered(FETCHES_AT_ONCE).try_collect::<()>().await?;
     }
     Ok(())
 }
 
 async fn copy_records(from: &Node, to: &Node, ids: &[String]) -> Result<(), CallError> {
-    let page: Page = from.ask("listpackages", json!([{"ids": ids, "limit": ids.len()}])).await?;
-    let records = page.packages.into_iter().filter_map(|entry| entry.record);
-    let imports: Vec<Call> = records.map(|hex| Call::new("importpackage", json!([hex]))).collect();
-    for reply in to.send(None, &imports).await? {
-        reply.parse::<Value>()?;
+    // Large records fill a page before its limit does.
+    let mut listing = Some(json!({"ids": ids, "limit": ids.len()}));
+    while let Some(page) = next_page(from, &mut listing).await? {
+        for entries in page.packages.chunks(RECORDS_PER_BATCH) {
+            let import = |entry: &Entry| Call::new("importpackage", json!([entry.record]));
+            for reply in to.send(None, &entries.iter().map(import).collect::<Vec<_>>()).await? {
+                reply.parse::<Value>()?;
+            }
+            to.update(|it| {
+                it.missing = it.missing.saturating_sub(entries.len() as u64);
+                it.repaired += entries.len() as u64;
+            });
+        }
     }
-    to.update(|it| {
-        it.missing = it.missing.saturating_sub(ids.len() as u64);
-        it.repaired += imports.len() as u64;
-    });
     Ok(())
 }
 

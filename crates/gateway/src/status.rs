@@ -14,15 +14,13 @@ use crate::reads::{Reader, Reading, ask, no_node};
 const STATES: [&str; 4] = ["waiting", "pooled", "conflicted", "confirmed"];
 
 pub async fn read(reader: &Reader, call: &Call) -> Outcome {
-    let (shown, standings) = (reader.shown(), reader.nodes.standings());
-    let readings = ask_all(reader, call).await;
-    let (not_found, mut found): (Vec<_>, Vec<_>) =
+    let shown = reader.shown();
+    let (readings, is_sure) = ask_all(reader, call).await;
+    let (mut not_found, mut found): (Vec<_>, Vec<_>) =
         readings.into_iter().partition(Reading::is_not_found);
     if found.is_empty() {
-        // Only a quorum of refilled nodes can know that a package was never acknowledged.
-        let sure = not_found.into_iter().filter(|it| standings[it.node].is_current);
         let doubt = "Too few nodes are up and refilled to tell whether that package is saved";
-        let last = sure.into_iter().nth(reader.nodes.quorum() - 1);
+        let last = not_found.pop().filter(|_| is_sure);
         return last.map_or_else(|| Err(Code::NotReady.because(doubt)), |it| it.outcome);
     }
     found.sort_by_cached_key(|reading| {
@@ -33,23 +31,27 @@ pub async fn read(reader: &Reader, call: &Call) -> Outcome {
     let statuses: Vec<Value> = found.iter().map(status_in).collect();
     let best = found.pop().filter(|best| best.work[0] >= shown).ok_or_else(no_node)?;
     reader.show(best)?;
-    Ok(to_raw_value(&merge(statuses)).expect("it is JSON already"))
+    let mut merged = merge(statuses);
+    merged["may_be_stale"] = (!is_sure).into();
+    Ok(to_raw_value(&merged).expect("it is JSON already"))
 }
 
-/// Waits for a quorum, and a moment longer for the rest.
-async fn ask_all(reader: &Reader, call: &Call) -> Vec<Reading> {
-    let nodes = &reader.nodes;
+/// Waits for a quorum of complete nodes, and a moment longer for the rest. Also returns whether it
+/// had that quorum: only then has some node that answered had every change that was acknowledged.
+async fn ask_all(reader: &Reader, call: &Call) -> (Vec<Reading>, bool) {
+    let (nodes, mut complete) = (&reader.nodes, 0);
+    let standings = nodes.standings();
     let mut asked: FuturesUnordered<_> =
         reader.best_first().into_iter().map(|it| ask(it, call)).collect();
     let (mut readings, mut deadline) = (Vec::new(), Instant::now() + nodes.silence() * 30);
     while let Ok(Some(reading)) = timeout_at(deadline, asked.next()).await {
         let Ok(reading) = reading else { continue };
+        complete += usize::from(standings[reading.node].is_complete);
         readings.push(reading);
-        let wait =
-            if readings.len() >= nodes.quorum() { nodes.head_start() } else { nodes.silence() };
+        let wait = if complete >= nodes.quorum() { nodes.head_start() } else { nodes.silence() };
         deadline = deadline.min(Instant::now() + wait);
     }
-    readings
+    (readings, complete >= nodes.quorum())
 }
 
 fn status_in(reading: &Reading) -> Value {

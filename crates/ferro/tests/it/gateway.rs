@@ -91,6 +91,44 @@ fn a_paused_node_stops_no_call_and_too_few_nodes_are_reported_truthfully() {
 }
 
 #[test]
+fn a_node_that_was_refilled_from_too_few_does_not_say_that_a_package_is_unknown() {
+    let network = network();
+    let (nodes, package) = (&network[1..], rescue(0, 1, 5_000));
+    // The only copy that is left is on a node that is down.
+    nodes[0].accept(&package);
+    nodes[0].kill();
+    let gateway = network.gateway(1.., 2);
+    until("the refills", || (1..3).all(|at| health(&gateway).1["nodes"][at]["refilled"] == true));
+    assert_eq!(gateway.error("getpackagestatus", json!([id(&package[1])])).code, -28);
+    nodes[0].start();
+    until("a sure status", || {
+        let status = gateway.try_call("getpackagestatus", json!([id(&package[1])]));
+        status.is_ok_and(|status| status["may_be_stale"] == false)
+    });
+}
+
+#[test]
+fn a_superseded_ladder_stays_ended_when_its_successor_is_superseded_too() {
+    let network = network();
+    let (nodes, gateway, parent) = (&network[1..], network.gateway(1.., 2), commitment(0));
+    let [first, second, third] = [[2_000, 9_000], [4_000, 7_000], [8_000, 9_000]]
+        .map(|fees_sat| fees_sat.map(|fee_sat| bump(&parent, 1, fee_sat).build()));
+    let submit = |rungs: &[Tx; 2]| {
+        let reply = gateway.call("submitladder", json!([hexes([&parent]), hexes(rungs), 50]));
+        assert_eq!(reply["package_msg"], "success");
+    };
+    submit(&first);
+    until("every copy", || nodes.iter().all(|node| knows(node, &first[0])));
+    nodes[0].kill();
+    // The third shares its top rung with the first, so only the second ends that.
+    [&second, &third].into_iter().for_each(submit);
+    nodes[0].start();
+    until("the refill", || knows(&nodes[0], &third[0]));
+    until_healthy(&gateway);
+    assert!(nodes.iter().all(|node| !knows(node, &first[0]) && !knows(node, &second[0])));
+}
+
+#[test]
 fn a_node_whose_pool_refuses_still_gets_its_copy() {
     let network = Network::start("--nodes 3 --builders 1");
     let (nodes, gateway) = (&network[1..], network.gateway(1.., 2));
