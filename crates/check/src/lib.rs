@@ -7,11 +7,13 @@
 //! was cut off from the builders. Each file in `checks` then holds the nodes' answers to some of
 //! the promises, and the [`Report`] says how much each [`Check`] saw, and quotes the lines that
 //! show a violation. [`Expected`] is a list of failures that are known and not yet fixed.
+//! [`gateway`] is a judge of its own, for the promises of `ferro gateway`.
 
 mod chain;
 mod checks;
 pub mod event;
 mod expected;
+pub mod gateway;
 mod history;
 mod ledger;
 mod outages;

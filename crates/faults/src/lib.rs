@@ -11,10 +11,13 @@
 //! - `listener` follows every node's events.
 //! - `auditor` asks nodes for what they acknowledged, and drains the network at the end.
 //! - `saboteur` draws the [`Kind`]s of fault, and acts on `processes`, `disks` and `links`.
+//!
+//! [`gateway`] is a run of its own, for the promises of `ferro gateway`.
 
 mod auditor;
 mod disks;
 mod errands;
+pub mod gateway;
 mod kind;
 mod links;
 mod listener;

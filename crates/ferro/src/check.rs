@@ -24,7 +24,7 @@ pub struct Args {
 pub struct Judging {
     /// Leave out the promises about time, for a machine too busy to keep them
     #[arg(long)]
-    untimed: bool,
+    pub untimed: bool,
     /// For how many blocks the nodes were set to keep a confirmed or conflicted record
     #[arg(long, value_name = "N", default_value_t = Rules::default().record_blocks)]
     record_blocks: u32,

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use clap::value_parser;
-use ferro_faults::Plan;
+use ferro_faults::{Plan, gateway};
 use ferro_lab::load;
 use ferro_lab::network;
 use ferro_lab::workload::Profile;
@@ -29,6 +29,9 @@ pub struct Args {
     /// Start and break nothing: load and record the network that DIR lists, while others break it
     #[arg(long)]
     watch: bool,
+    /// Test two gateways in front of the last three nodes instead. --rate 0 sends no other traffic
+    #[arg(long)]
+    gateway: bool,
     /// How long the traffic and the faults last. Then blocks are made until all is confirmed
     #[arg(long, value_name = "S", default_value_t = 60, value_parser = value_parser!(u32).range(1..=3_600))]
     seconds: u32,
@@ -41,17 +44,24 @@ pub struct Args {
     #[command(flatten)]
     plan: Plan,
     #[command(flatten)]
+    gateways: gateway::Options,
+    #[command(flatten)]
     judging: Judging,
     #[command(flatten)]
     network: network::Options,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let Args { dir, watch, seconds, rate, seed, plan, judging, network } = args;
+    let Args { dir, watch, gateway, seconds, rate, seed, plan, gateways, judging, network } = args;
     let profile = Profile::peak(rate.into(), Duration::from_secs(seconds.into()));
     let traffic = load::Options { seed, show_progress: true, ..load::Options::new(profile) };
     let program = std::env::current_exe()?;
     until_interrupted(async {
+        if gateway {
+            let faults = (!watch).then_some((&network, &plan));
+            let recording = gateway::run(&program, &dir, faults, traffic, &gateways).await?;
+            return Ok(conclude(recording, judging.untimed));
+        }
         let recording = match watch {
             true => ferro_faults::watch(&dir, traffic).await?,
             false => ferro_faults::inject(&program, &dir, &network, traffic, &plan).await?,
@@ -59,4 +69,15 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         std::fs::write(dir.join("measurements.txt"), format!("{}\n", recording.measurements))?;
         tokio::task::block_in_place(|| judging.conclude(&recording.histories))
     })
+}
+
+fn conclude(
+    gateway::Recording { history, measurements }: gateway::Recording,
+    is_untimed: bool,
+) -> ExitCode {
+    measurements.iter().for_each(|measurements| println!("{measurements}\n"));
+    let report = ferro_check::gateway::judge(&history, gateway::COPIES);
+    println!("{}\n{report}", gateway::summary(&history));
+    let is_in_time = is_untimed || measurements.is_none_or(|it| it.passed());
+    if is_in_time && report.broken().is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

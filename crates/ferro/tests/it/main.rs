@@ -10,6 +10,7 @@ mod faults;
 mod free_relay;
 mod full_split;
 mod gateway;
+mod gateway_faults;
 mod harness;
 mod hosts;
 mod http;

@@ -4,6 +4,7 @@
 //! one that is spread over hosts, each of which calls [`LocalNetwork::start_share`].
 
 mod directory;
+mod gateway;
 mod keeper;
 mod local;
 mod options;
@@ -21,6 +22,7 @@ pub use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 
 pub use self::directory::{Directory, Placement};
+pub use self::gateway::Gateway;
 pub use self::local::LocalNetwork;
 pub use self::options::{Options, on_or_off};
 pub use self::plan::{Layout, Member, Plan};

@@ -2,9 +2,11 @@
 //!
 //! The node has a relay's pool, which holds about a quarter of 900,000 packages, so most of them are
 //! evicted and wait under the floor. Every reply is checked, and so is every record after a kill
-//! and after a backup has been restored.
+//! and after a backup has been restored. `refill` is another run with the same packages.
 
-use std::path::Path;
+mod refill;
+
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use bitcoin::hex::DisplayHex;
@@ -51,6 +53,12 @@ pub struct Options {
     /// Decides sizes and fees
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
+    /// Instead, time how a gateway refills an empty node from two others, during the timed part
+    #[arg(long)]
+    pub refill: bool,
+    /// With --refill: use the last three nodes of this running network, which have saved nothing
+    #[arg(long, requires = "refill")]
+    pub dir: Option<PathBuf>,
 }
 
 /// Why the run has no result.
@@ -76,6 +84,9 @@ pub async fn run(
     options: &Options,
     say: impl Fn(String),
 ) -> Result<(), WatchtowerError> {
+    if options.refill {
+        return refill::run(program, options, say).await;
+    }
     let directory = TempDir::with_prefix("ferro-").map_err(NetworkError::from)?;
     let shape = network::Options {
         nodes: 1,
@@ -144,6 +155,7 @@ struct Tower {
     saved: Vec<Package>,
 }
 
+#[derive(Clone)]
 struct Package {
     txids: [Txid; 2],
     sat_per_vbyte: f64,

@@ -1,0 +1,37 @@
+//! Judges what wallets saw of gateways against what `docs/spec.md` §6 promises.
+//!
+//! The [`history`] is of many small channels. `model` says what must have become of each record,
+//! `channels` holds the replies and the nodes' disks to that, and `streams` judges tips and events.
+
+mod channels;
+pub mod history;
+mod model;
+mod report;
+mod streams;
+
+use std::collections::BTreeMap;
+
+use self::history::{Call, Entry};
+pub use self::report::{Promise, Report};
+
+/// Each channel's calls, in order.
+type Channels<'a> = BTreeMap<u32, Vec<&'a Call>>;
+
+/// Judges `history`, whose gateways acknowledge once `copies` nodes have a submission.
+pub fn judge(history: &[Entry], copies: usize) -> Report {
+    let (mut report, mut channels) = (Report::default(), Channels::new());
+    for entry in history {
+        match entry {
+            Entry::Call(call) => channels.entry(call.channel).or_default().push(call),
+            Entry::Rest { after, took_us, is_reached } => {
+                let tell = || format!("not {} s after {after}", took_us / 1_000_000);
+                report.note(Promise::Rest, *is_reached, tell);
+            }
+            _ => {}
+        }
+    }
+    channels::judge(history, &channels, copies, &mut report);
+    streams::judge_tips(history, &mut report);
+    streams::judge_events(history, &channels, &mut report);
+    report
+}

@@ -1,0 +1,111 @@
+//! One channel's transactions, and the translation between its calls and the history.
+
+use bitcoin::hex::DisplayHex;
+use ferro_chain::wallet::{TxBuilder, Utxo};
+use ferro_chain::{Tx, Txid};
+use ferro_check::gateway::history::{Child, Held, Look, Outcome, Request};
+use ferro_lab::client::{CallError, Client};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+/// The wallet's coins for each channel. A bump from another coin ends no record.
+pub(super) const COINS: u32 = 2;
+/// The fees that a child can pay. Each can replace those before it.
+pub(super) const FEES_SAT: [u64; 8] = [2_000, 3_000, 4_000, 5_000, 6_000, 7_000, 8_000, 9_000];
+/// So far off that no ladder climbs for its deadline.
+const DEADLINE_HEIGHT: u32 = 100_000;
+
+pub(super) struct Channel {
+    pub number: u32,
+    pub parent: Tx,
+    first_coin: u32,
+}
+
+#[derive(Deserialize)]
+struct Page {
+    packages: Vec<Listed>,
+}
+
+#[derive(Deserialize)]
+struct Listed {
+    kind: String,
+    stamp: u64,
+    state: String,
+    txids: Vec<Txid>,
+    children: Option<Vec<Txid>>,
+}
+
+impl Channel {
+    /// Channels take their coins from `base_coin` up.
+    pub fn new(base_coin: u32, number: u32) -> Self {
+        let first_coin = base_coin + number * (COINS + 1);
+        let funding = [Utxo::genesis(first_coin + COINS)];
+        let parent = TxBuilder::new(funding).version(3).fee_sat(0).outputs(2).anchor().build();
+        Self { number, parent, first_coin }
+    }
+
+    pub async fn call(&self, gateway: &Client, request: &Request) -> Outcome {
+        let hex = |tx: &Tx| tx.bytes().to_lower_hex_string();
+        let txid = |name: &Option<Child>| name.map_or(self.parent.txid(), |it| self.tx(it).txid());
+        let (method, params) = match request {
+            Request::Submit(children) => {
+                let children: Vec<_> = children.iter().map(|it| hex(&self.tx(*it))).collect();
+                match &children[..] {
+                    [child] => ("submitpackage", json!([[hex(&self.parent), child]])),
+                    _ => ("submitladder", json!([[hex(&self.parent)], children, DEADLINE_HEIGHT])),
+                }
+            }
+            Request::Abandon(name) => ("abandonpackage", json!([txid(name)])),
+            Request::Status(name) => ("getpackagestatus", json!([txid(name)])),
+        };
+        outcome(request, gateway.call(method, params).await)
+    }
+
+    /// What `node` holds of this channel.
+    pub async fn look(&self, node: &Client) -> Look {
+        let query = json!([{"txid": self.parent.txid()}]);
+        let page: Page = node.call("listpackages", query).await.ok()?;
+        let all = (0..COINS).flat_map(|coin| FEES_SAT.map(|fee_sat| Child { coin, fee_sat }));
+        let all: Vec<(Txid, Child)> = all.map(|child| (self.tx(child).txid(), child)).collect();
+        let child = |txid: &Txid| all.iter().find(|it| it.0 == *txid).map(|it| it.1);
+        let records = page.packages.into_iter().filter(|it| it.kind != "abandonment");
+        let held = records.map(|Listed { stamp, state, txids, children, .. }| {
+            let children = children.unwrap_or(txids).iter().filter_map(child).collect();
+            Held { children, stamp, state }
+        });
+        Some(held.collect())
+    }
+
+    fn tx(&self, Child { coin, fee_sat }: Child) -> Tx {
+        let inputs = [Utxo::anchor_of(&self.parent), Utxo::genesis(self.first_coin + coin)];
+        TxBuilder::new(inputs).version(3).fee_sat(fee_sat).build()
+    }
+}
+
+fn outcome(request: &Request, reply: Result<Value, CallError>) -> Outcome {
+    let is_read = matches!(request, Request::Status(_));
+    let known = match &reply {
+        Ok(result) => match request {
+            Request::Status(_) if result["may_be_stale"] == true => Some(Outcome::Unsure),
+            Request::Status(_) => result["stamp"].as_u64().map(Outcome::Found),
+            Request::Abandon(_) => result.is_null().then_some(Outcome::Done),
+            Request::Submit(_) if result["package_msg"] == "success" => Some(Outcome::Done),
+            Request::Submit(_) => {
+                result["refusal"]["reason"].as_str().map(|it| Outcome::Refused(it.to_owned()))
+            }
+        },
+        Err(CallError::Rpc(error)) => match error.code {
+            -5 if is_read => Some(Outcome::NotFound),
+            -20 if !is_read => (error.data.as_ref().and_then(|data| data["copies"].as_u64()))
+                .map(|copies| Outcome::InDoubt(copies as usize)),
+            // Once one of a ladder's rungs has confirmed, the others are invalid.
+            -8 if !is_read && error.message.contains("bad-txns-inputs-missingorspent") => {
+                Some(Outcome::Refused(error.message.clone()))
+            }
+            -28 => Some(Outcome::NotReady),
+            _ => None,
+        },
+        Err(error) => error.node_is_down().then_some(Outcome::Silence),
+    };
+    known.unwrap_or_else(|| Outcome::Nonsense(format!("{reply:?}")))
+}

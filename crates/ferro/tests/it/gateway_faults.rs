@@ -1,0 +1,47 @@
+//! A short run of two gateways against the model, with late and lost calls and broken nodes.
+
+use std::process::Command;
+
+use ferro_check::gateway::history::{Entry, Held, Outcome};
+use ferro_check::gateway::{Promise, judge};
+
+use crate::harness::FERRO;
+
+const FLAGS: &str = "faults --gateway --nodes 4 --builders 1 --block-interval 0 --rate 0 \
+                     --seconds 10 --wallets 16 --gap-ms 500 --silence-ms 1000 --dir";
+
+/// Whether `promise` is found broken once `tamper` has been at every line of `history`.
+fn catches(history: &[Entry], promise: Promise, tamper: impl Fn(&mut Entry)) -> bool {
+    let mut history = history.to_vec();
+    history.iter_mut().for_each(tamper);
+    judge(&history, 2).broken().contains(&promise)
+}
+
+fn at_the_end(entry: &mut Entry, change: impl Fn(&mut Vec<Held>)) {
+    if let Entry::Final { looks, .. } = entry {
+        looks.iter_mut().flatten().for_each(change);
+    }
+}
+
+#[test]
+fn gateways_keep_their_promises_and_the_judge_would_notice_if_not() {
+    let dir = tempfile::tempdir().unwrap();
+    let output = Command::new(FERRO).args(FLAGS.split(' ')).arg(dir.path()).output().unwrap();
+    let printed = [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
+    assert!(output.status.success(), "ferro {FLAGS} DIR\n{}", printed.concat());
+
+    let text = std::fs::read_to_string(dir.path().join("gateway.jsonl")).unwrap();
+    let history: Vec<Entry> = text.lines().map(|it| serde_json::from_str(it).unwrap()).collect();
+    let report = judge(&history, 2);
+    for (promise, words) in Promise::ALL {
+        assert!(report.judged(promise) > 0, "this was never judged: {words}");
+    }
+    assert!(catches(&history, Promise::Kept, |entry| at_the_end(entry, Vec::clear)));
+    assert!(catches(&history, Promise::Ended, |entry| {
+        at_the_end(entry, |held| held.iter_mut().for_each(|it| it.state = "pooled".into()));
+    }));
+    assert!(catches(&history, Promise::Refusals, |entry| match entry {
+        Entry::Call(call) if call.outcome == Outcome::Done => call.outcome = Outcome::NotReady,
+        _ => {}
+    }));
+}
