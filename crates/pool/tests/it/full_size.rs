@@ -96,3 +96,19 @@ fn sized(coin: Utxo, version: u32, vbytes: u32) -> Tx {
     assert_eq!(tx.vsize(), vbytes);
     tx
 }
+
+#[test]
+fn a_giant_cluster_returns_as_its_best_members() {
+    let mut pool = Pool::new(Limits::default(), Arc::new(StandInVerifier::default()), 1);
+    let parent = TxBuilder::new([Utxo::genesis(0)]).outputs(3_000).fee_sat(1_000_000).build();
+    let child =
+        |vout| TxBuilder::new([Utxo::of(&parent, vout)]).fee_sat(200 + u64::from(vout)).build();
+    let block: Vec<Tx> = std::iter::once(parent.clone()).chain((0..3_000).map(child)).collect();
+    let chain = MemoryView::new();
+    pool.apply_tip_change(&[&block], &[], &chain, 0);
+    pool.assert_invariants(&chain);
+
+    let children = pool.len() - 1;
+    assert!(children > 10 && pool.contains(&parent.txid()));
+    assert!(block.iter().rev().take(children).all(|tx| pool.contains(&tx.txid())));
+}

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ferro_chain::{ChainView, FeeTally, Tx};
-use ferro_pool::{BlockTxs, Reason, RemoveCause};
+use ferro_pool::{BlockTxs, Change, Options, Reason, RemoveCause};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -17,7 +17,9 @@ use super::traffic::Scene;
 const LOWEST_TIP: u32 = 101;
 
 impl Run {
-    pub fn move_tip(&mut self) {
+    /// Moves the chain and the pool, and leaves the pool untidy. Returns the depth, and what was undone
+    /// or pooled.
+    fn switch_tip(&mut self) -> (u32, Vec<Tx>) {
         let rng = &mut self.traffic.rng;
         let depth = *[0, 0, 0, 1, 1, 2, 3, 6].choose(rng).unwrap();
         let depth = depth.min(self.chain.tip().height - LOWEST_TIP);
@@ -44,6 +46,42 @@ impl Run {
         }
         self.chain = next;
         self.pool.commit_tip_change();
+        (depth, candidates)
+    }
+
+    /// Submits while the pool tidies up. The pool may be over its cap then, so the model cannot judge,
+    /// and this ends a history. The promises must hold throughout, and the log must stay in order.
+    pub fn interrupt_tidying(&mut self) {
+        let (_, candidates) = self.switch_tip();
+        let mut logged = self.model.ledger.txids();
+        while self.pool.wants_tidying() {
+            let pooled = self.audit_validity();
+            let package = match candidates.choose(&mut self.traffic.rng).cloned() {
+                Some(tx) if self.traffic.chance(0.3) => vec![tx],
+                _ => self.traffic.package(Scene { chain: &self.chain, pool: &pooled }),
+            };
+            let options = Options::default();
+            let dry_run = self.pool.test(&package, &self.chain, options);
+            assert_eq!(self.pool.submit(&package, &self.chain, options), dry_run);
+            if dry_run.is_ok_and(|accepted| accepted.has_added()) {
+                self.reach("admitted while tidying");
+            }
+            self.pool.assert_invariants(&self.chain);
+            self.pool.tidy(1);
+        }
+        for change in self.pool.drain_changes() {
+            match change {
+                Change::Added { tx, .. } => assert!(logged.insert(tx.txid()), "it came twice"),
+                Change::Removed { tx, .. } => assert!(logged.remove(&tx.txid()), "it never came"),
+            }
+        }
+        assert_eq!(self.audit_validity().txids(), logged);
+        assert!(self.pool.totals().vbytes <= self.model.ceiling_vbytes());
+        self.pool.assert_invariants(&self.chain);
+    }
+
+    pub fn move_tip(&mut self) {
+        let (depth, candidates) = self.switch_tip();
         let at_switch = self.audit_validity();
         while self.pool.wants_tidying() {
             self.pool.tidy(self.traffic.rng.random_range(1..20));

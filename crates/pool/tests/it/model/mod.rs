@@ -90,6 +90,7 @@ const MUST_REACH: &[&str] = &[
     "reorganization overfilled a cluster",
     "changed while the tip was being prepared",
     "the floor stopped at the next block",
+    "admitted while tidying",
     "was due",
     "restored",
     "restored by replacing",
@@ -171,6 +172,7 @@ impl Run {
                 self.offer_a_package();
             }
         }
+        self.interrupt_tidying();
         std::mem::take(&mut self.reached)
     }
 
