@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{MemoryView, StandInVerifier, Tx};
-use ferro_pool::{Limits, Options, Pool, Reason};
+use ferro_pool::{Change, Limits, Options, Pool, Reason};
 
 const GENEROUS_SAT: u64 = 1_000_000;
 
@@ -111,4 +111,35 @@ fn a_giant_cluster_returns_as_its_best_members() {
     let children = pool.len() - 1;
     assert!(children > 10 && pool.contains(&parent.txid()));
     assert!(block.iter().rev().take(children).all(|tx| pool.contains(&tx.txid())));
+}
+
+#[test]
+fn what_a_reorganization_removed_is_logged_as_gone_before_it_comes_again() {
+    let mut pool = Pool::new(Limits::default(), Arc::new(StandInVerifier::default()), 1);
+    let parent = TxBuilder::new([Utxo::genesis(0)]).outputs(64).fee_sat(GENEROUS_SAT).build();
+    let spend = |tx, vout, fee_sat| TxBuilder::new([Utxo::of(tx, vout)]).fee_sat(fee_sat).build();
+    let children = (1..64).map(|vout| spend(&parent, vout, 1_000));
+    let block: Vec<Tx> = std::iter::once(parent.clone()).chain(children).collect();
+    let mut chain = MemoryView::new();
+    chain.connect(&block);
+    let poorest = spend(&parent, 0, 200);
+    pool.submit(std::slice::from_ref(&poorest), &chain, Options::default()).unwrap();
+    pool.drain_changes();
+
+    chain.disconnect();
+    let returning = pool.reorganization(vec![Arc::new(block)], Vec::new()).run(&chain);
+    pool.begin_tip_change(Vec::new(), Some(returning), 0);
+    assert!(pool.prepare_tip_change(&chain, usize::MAX));
+    pool.commit_tip_change();
+    assert!(!pool.contains(&poorest.txid()));
+    pool.submit(&[poorest.clone(), spend(&poorest, 0, 50_000)], &chain, Options::default())
+        .unwrap();
+    pool.tidy(usize::MAX);
+
+    let is_added = |change| match change {
+        Change::Added { tx, .. } => (tx == poorest).then_some(true),
+        Change::Removed { tx, .. } => (tx == poorest).then_some(false),
+    };
+    assert!(pool.drain_changes().into_iter().filter_map(is_added).eq([false, true]));
+    pool.assert_invariants(&chain);
 }
