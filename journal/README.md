@@ -65,6 +65,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Connecting a block](block-connection.md) | The tip moves first and the disk follows, with no undo data. |
 | [Coins](chain-store.md) | A ledger and sorted runs of our own, measured against general stores. |
 | [A new tip](tip-change.md) | Only the pool moves with the tip. The rest catches up in slices, so a rescue does not wait for it. |
+| [Preparing a tip](prepared-tips.md) | The pool works out its next state in slices beside the old tip, and switches in one short step. |
 
 ## The process and its clients
 

@@ -91,3 +91,26 @@ The cost, simulated, for a relay:
 
 Those were run at 781a63b. All 200 seeds of `faults --nodes 16 --seeds 200` pass before and after, and the slowest
 package in any of them took 2.5 s before and 3.0 s after.
+
+## Later: noticing the heal
+
+A dial into a partition waited five seconds for an answer, and the next began up to two seconds later. TCP repeats its
+first packet only after one second and after three. So the transport now starts an unanswered dial afresh every 400 ms,
+and the time that a failed dial took counts as its wait (0fa83df). The simulator does the same. Before that it repeated
+nothing, so the gain below is somewhat more than a real network would see.
+
+    ferro sim splits --nodes 12 --builders 3 --tx-per-s R --seconds 80 --seed S
+
+Seconds from the heal, to within 0.25 ([raw output](../results/tip-change/splits.txt)):
+
+| Rate, seed | Pooled and sent by courier, p99: before | After | The slowest of all: before | After |
+|---|--:|--:|--:|--:|
+| 300, 4 | 2.0 | 0.76 | 2.0 | 1.5 |
+| 300, 6 | 2.3 | 1.0 | 2.5 | 1.3 |
+| 300, 7 | 3.0 | 1.0 | 3.0 | 2.0 |
+| 3,000, 6 | not measured | 1.3 | 9.6 | **9.1** |
+| 3,000, 4 | not measured | not measured | not measured | **8.1** |
+
+**The goals of 0.7 s and 5 s are missed.** A rescue that is still pooled waits for a handshake and a round trip. At peak, one
+that has confirmed on its own side of a tie is as slow as any payment, because only the rival block carries it across, and
+that is 4 s of a link. Sending such rescues by courier as soon as a tie is seen was not built.

@@ -50,4 +50,4 @@ each alternately with the baseline, p99 was 0.186 to 0.224 s before and 0.191 to
 slowest rescue 0.31 to 0.43 s and 0.26 to 0.35.
 
 Slicing the pool's part was not tried. Every read would have to see past transactions that are confirmed
-and not yet gone, for at most 0.01 s of p99 on a quiet machine.
+and not yet gone, for at most 0.01 s of p99 on a quiet machine. It was [done later](prepared-tips.md), in another way.
