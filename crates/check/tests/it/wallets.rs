@@ -236,6 +236,10 @@ fn a_superseded_record_that_goes_on() {
         )
     };
     expect(&[Check::Supersessions], go_on);
+    let mut doctored = story();
+    go_on(&mut doctored);
+    let failures = &doctored.judge().findings[&Check::Supersessions].failures;
+    assert_eq!(Vec::from_iter(failures.keys()), ["supersessions/open"]);
     expect(&[], |it| {
         go_on(it);
         it.add("", disk_lost(2, 0));
