@@ -101,7 +101,7 @@ impl Needs for Lookup<'_> {
         {
             return None;
         }
-        let refused = inventory.find_refused(offered).map(|refused| &refused.relatives);
+        let refused = inventory.refusals.find(offered, self.pool).map(|refused| &refused.relatives);
         match (want.question, refused) {
             (Question::Whole(scope), _) | (Question::Compare(scope, _), None) => {
                 Some(Question::Whole(scope))
@@ -310,14 +310,15 @@ impl Downloads {
                     }
                     Question::Compare(scope, _) | Question::Whole(scope) => {
                         common.stats.completions += 1;
-                        let refused =
-                            common.inventory.find_refused((id, common.neighbours[slot].salt()));
+                        let refused = common
+                            .inventory
+                            .refusals
+                            .find_any((id, common.neighbours[slot].salt()));
                         let known = refused.and_then(|refused| refused.relatives.as_ref());
-                        let have = known.map_or(&[][..], |known| match want.question {
-                            Question::Whole(_) => known.bystanders(),
-                            _ => &known.digests,
+                        let have = known.map_or_else(Vec::new, |known| match want.question {
+                            Question::Whole(_) => known.bystanders(cx.pool),
+                            _ => known.digests.to_vec(),
                         });
-                        let have = have.to_vec();
                         GossipMessage::Complete { id, scope, have }
                     }
                 };

@@ -18,7 +18,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use ferro_chain::{OutPoint, Tx, Txid, Wtxid};
+use ferro_chain::{OutPoint, Tx, Txid};
 use ferro_pool::Pool;
 
 use super::context::{Common, Context};
@@ -63,8 +63,8 @@ pub(super) struct Express {
     /// there, so a bump loop reaches the builders ten times a second and not version by version.
     bumps: Vec<Parcel>,
     coins_of_tick: BTreeSet<OutPoint>,
-    /// What has been carried on without being pooled, since the last block.
-    carried: BTreeSet<Wtxid>,
+    /// The names of the packages that have been carried on without being pooled, since the last block.
+    carried: BTreeSet<u64>,
 }
 
 struct Link {
@@ -173,13 +173,8 @@ impl Express {
         let link = verdict.origin.link().filter(|_| verdict.beats_price);
         let from = link.and_then(|link| common.neighbours.slot_of(link));
         if from.is_some_and(|from| self.goes_on(from, common)) {
-            if self.carried.len() == CARRIED_PACKAGES {
-                self.carried.clear();
-            }
-            if self.carried.insert(verdict.target.wtxid()) {
-                let cargo = Cargo::Unpooled(ending_with(&verdict.target, &verdict.txs));
-                self.queue.push_back(Parcel { cargo, from });
-            }
+            let cargo = Cargo::Unpooled(ending_with(&verdict.target, &verdict.txs));
+            self.queue.push_back(Parcel { cargo, from });
         }
     }
 
@@ -220,7 +215,12 @@ impl Express {
             hops.retain(|slot| Some(*slot) != from);
             sent += 1 + hops.len();
             let (package, listing) = match cargo {
-                Cargo::Unpooled(package) => (package, None),
+                Cargo::Unpooled(package)
+                    if is_own || !self.carried.contains(&name_of(&package)) =>
+                {
+                    (package, None)
+                }
+                Cargo::Unpooled(_) => continue,
                 Cargo::Pooled(txid) => {
                     let Some(key) = cx.pool.key_of(&txid) else { continue };
                     let package = packing::with_relatives(key, Scope::Ancestors, 0, cx.pool);
@@ -240,6 +240,10 @@ impl Express {
                     Some(listing) if listing.sat_per_kvb < sat_per_kvb(cx.block_price) => {}
                     _ if link.can_push(bytes_of(&package), is_own, cx.clock.now) => {
                         link.push(slot, package.clone(), common, cx);
+                        if self.carried.len() == CARRIED_PACKAGES {
+                            self.carried.clear();
+                        }
+                        self.carried.insert(name_of(&package));
                     }
                     _ => {}
                 }
@@ -307,6 +311,12 @@ impl Link {
             common.send(slot, GossipMessage::Express(offers.to_vec()), cx.outbox);
         }
     }
+}
+
+/// Names a package by every member's witness, so that a twin which cannot get through does not stand
+/// in for one that can.
+fn name_of(package: &[Tx]) -> u64 {
+    package.iter().fold(0, |name, tx| name.wrapping_add(Fingerprint::of(tx).digest))
 }
 
 /// At most a package's worth of `txs`, with `target` at the end.

@@ -8,7 +8,7 @@ use ferro_pool::{Change, Pool, RemoveCause, TxKey};
 
 use super::id::{Fingerprint, Salt, ShortId};
 use super::recent::Recents;
-use super::refusals::{Refusals, Refused};
+use super::refusals::Refusals;
 use crate::Moment;
 
 /// By this long after a block even a slow neighbour has it, and has said what its floor has become.
@@ -96,11 +96,6 @@ impl Inventory {
     /// Something pooled with this prefix, whatever its witness.
     pub(super) fn find_prefix(&self, prefix: u32) -> Option<TxKey> {
         self.pooled.find(self.hasher.hash(&prefix), |it| it.0 == prefix).map(|&(_, key)| key)
-    }
-
-    /// The refusal of what is offered under this id, if its reason lasts.
-    pub(super) fn find_refused(&self, offered: (ShortId, Salt)) -> Option<&Refused> {
-        self.refusals.find(offered, |prefix| self.find_prefix(prefix).is_some())
     }
 
     /// Whether the tip took this from our pool, less than [`TIP_SETTLES`] ago.

@@ -1,11 +1,14 @@
 //! Bounds how many bytes a node offers each second, which bounds free relay.
 //!
 //! Junk whose fee will never be paid looks like any other traffic, and can name any feerate. So it
-//! cannot be priced away, and feerate must not decide who waits. Each lane here carries far more than
-//! blocks could ever confirm. Beyond that rate, the packages that wait share it equally by bytes, so a
-//! light one overtakes heavy ones, and a version that is replaced meanwhile is never sent.
+//! cannot be priced away, and feerate alone must not decide who waits. Nor must size alone, or the cheapest
+//! junk could hold up whatever is heavier. Each lane here carries far more than blocks could ever confirm.
+//! Beyond that rate, half of it goes to the best feerates, and the packages that wait share the other half
+//! equally by bytes. To hold a rescue, junk must both outbid it and be no heavier. A version that is
+//! replaced meanwhile is never sent.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ferro_pool::{Pool, TxKey};
 
@@ -27,10 +30,16 @@ pub(super) struct Pacer {
     held: BTreeMap<TxKey, u64>,
 }
 
+type Place = (u64, TxKey);
+
 struct Lane {
     budget: Budget,
-    /// What waits, by the value of `served` at which it will have had its share.
-    queue: BTreeMap<(u64, TxKey), u64>,
+    /// What waits, by the value of `served` at which it will have had its share, with its feerate.
+    queue: BTreeMap<Place, u64>,
+    /// The same, best feerate first.
+    by_feerate: BTreeSet<(Reverse<u64>, Place)>,
+    /// How many more bytes have gone by share than by feerate.
+    lead_bytes: i64,
     /// The bytes that a package which had always been waiting would have been given by now.
     served: u64,
 }
@@ -40,6 +49,8 @@ impl Pacer {
         let lane = |(per_second, burst)| Lane {
             budget: Budget::new(per_second, burst, now),
             queue: BTreeMap::new(),
+            by_feerate: BTreeSet::new(),
+            lead_bytes: 0,
             served: 0,
         };
         Self { lanes: [LIGHT_RATE, HEAVY_RATE].map(lane), held: BTreeMap::new() }
@@ -59,7 +70,9 @@ impl Pacer {
         if lane.queue.is_empty() && lane.budget.try_spend(bytes, now) {
             return Some(listing);
         }
-        lane.queue.insert((lane.served + bytes, listing.key), listing.bytes());
+        let place = (lane.served + bytes, listing.key);
+        lane.queue.insert(place, listing.sat_per_kvb);
+        lane.by_feerate.insert((Reverse(listing.sat_per_kvb), place));
         self.held.insert(listing.key, listing.bytes());
         None
     }
@@ -71,17 +84,23 @@ impl Pacer {
             self.held.retain(|key, _| pool.tx(*key).is_some());
             for lane in &mut self.lanes {
                 lane.queue.retain(|(_, key), _| self.held.contains_key(key));
+                lane.by_feerate.retain(|(_, (_, key))| self.held.contains_key(key));
             }
         }
         for lane in &mut self.lanes {
             while lane.budget.solvent_at() <= now
-                && let Some(((turn, key), bytes)) = lane.queue.pop_first()
+                && let Some((turn, key)) = lane.take_next()
             {
-                self.held.remove(&key);
+                let bytes = self.held.remove(&key).expect("all that is in a lane is held");
                 let listing =
                     Listing::of(key, pool).or_else(|| Listing::without_descendants(key, pool));
                 let Some(listing) = listing else { continue };
-                lane.served = turn;
+                if lane.lead_bytes > 0 {
+                    lane.lead_bytes -= bytes.cast_signed();
+                } else {
+                    lane.lead_bytes += bytes.cast_signed();
+                    lane.served = turn;
+                }
                 lane.budget.spend(bytes, now);
                 due.push(listing);
             }
@@ -90,6 +109,19 @@ impl Pacer {
 
     pub(super) fn is_busy(&self) -> bool {
         !self.held.is_empty()
+    }
+}
+
+impl Lane {
+    fn take_next(&mut self) -> Option<Place> {
+        let place = if self.lead_bytes > 0 {
+            self.by_feerate.first()?.1
+        } else {
+            *self.queue.keys().next()?
+        };
+        let sat_per_kvb = self.queue.remove(&place)?;
+        self.by_feerate.remove(&(Reverse(sat_per_kvb), place));
+        Some(place)
     }
 }
 

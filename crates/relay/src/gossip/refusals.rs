@@ -1,7 +1,8 @@
 //! What the pool has refused, so that it is not downloaded from every neighbour in turn.
 //!
 //! An attacker who knows a package can have it refused first, and then take the reason away. So a
-//! refusal is held against exact bytes, and only for as long as its reason can be seen to last.
+//! refusal is held against exact bytes, and only while every pooled transaction that can have had a part
+//! in it is still there: all members of the clusters that the package conflicts with or spends from.
 
 use std::time::Duration;
 
@@ -10,29 +11,30 @@ use ferro_chain::{Tx, Txid};
 use ferro_pool::{Pool, Reason, Refusal, TxKey};
 use hashbrown::HashTable;
 
-use super::id::{Fingerprint, Salt, ShortId, prefix_of};
+use super::id::{Fingerprint, Salt, ShortId};
 use super::message::{MAX_HAVE, Scope};
 use crate::Moment;
 
 /// The refusals in one generation. This bounds memory under a flood.
 const GENERATION_ENTRIES: usize = 50_000;
-/// The digests in one generation's lists of relatives, likewise.
-const GENERATION_DIGESTS: usize = 500_000;
+/// The digests and keys in one generation's lists, likewise.
+const GENERATION_NAMES: usize = 500_000;
 /// Refusals remembered for one prefix. Without it, thousands of witnesses for a victim's txid
 /// would cover the tag of the real one.
 const REFUSALS_PER_PREFIX: usize = 2;
-/// The conflicts of one refusal that are watched.
-const WATCHED_CONFLICTS: usize = 4;
+/// A refusal that depends on more pooled transactions is not remembered. This bounds the work of
+/// looking up one offer.
+const MAX_WATCHED: usize = 128;
 /// How long a refusal can last if its reason cannot be watched. A full pool can gain room unseen.
 const LONGEST_EPOCH: Duration = Duration::from_secs(8);
 
 /// Why one transaction is not worth fetching.
 pub(super) struct Refused {
     fingerprint: Fingerprint,
-    epoch: u32,
-    /// The prefixes of the pooled transactions in its way, or of the first few.
-    conflicts: [u32; WATCHED_CONFLICTS],
-    conflict_count: u8,
+    /// The epoch that it ends with. It has none if it was outbid, which only a change in `watched` cures.
+    epoch: Option<u32>,
+    /// The clusters that it conflicts with or spends from.
+    watched: Box<[TxKey]>,
     /// Present if relatives could change the verdict.
     pub(super) relatives: Option<Relatives>,
 }
@@ -44,14 +46,15 @@ pub(super) struct Relatives {
     pub(super) scope: Scope,
     /// Its package and its pooled ancestors, and then the bystanders.
     pub(super) digests: Box<[u64]>,
-    first_bystander: u8,
+    /// The pooled members of those clusters that the package does not descend from.
+    bystanders: Box<[TxKey]>,
 }
 
 pub(super) struct Refusals {
     hasher: KeyedHasher,
     /// The newer, then the older.
     generations: [HashTable<Refused>; 2],
-    digests: usize,
+    names: usize,
     /// Counts the events that may have made any refusal out of date.
     epoch: u32,
     epoch_ends: Moment,
@@ -62,7 +65,7 @@ impl Refusals {
         Self {
             hasher,
             generations: Default::default(),
-            digests: 0,
+            names: 0,
             epoch: 0,
             epoch_ends: Moment::START,
         }
@@ -70,7 +73,8 @@ impl Refusals {
 
     /// Remembers a transaction that lost to something which is not known.
     pub(super) fn insert_loser(&mut self, tx: &Tx) {
-        self.insert(Fingerprint::of(tx), &[], None);
+        let (fingerprint, epoch) = (Fingerprint::of(tx), Some(self.epoch));
+        self.insert(Refused { fingerprint, epoch, watched: Box::default(), relatives: None });
     }
 
     /// Remembers the refusal of `target`, which came in `txs`. If it `lacks` relatives, another peer
@@ -91,25 +95,32 @@ impl Refusals {
         if is_too_large || !txs.iter().all(is_needed) {
             return false;
         }
-        let relatives = lacks.map(|scope| Relatives::at_hand(scope, txs, pool));
-        let is_outbid =
-            matches!(refusal.reason, Reason::InsufficientFee | Reason::ReplacementFailed);
-        let conflicts = if is_outbid { &refusal.conflicts[..] } else { &[] };
-        self.insert(Fingerprint::of(target), conflicts, relatives)
+        let parents = txs.iter().flat_map(Tx::outpoints).map(|spent| spent.txid);
+        let Some(watched) = clusters_of(refusal.conflicts.iter().copied().chain(parents), pool)
+        else {
+            return false;
+        };
+        let is_outbid = !refusal.conflicts.is_empty()
+            && matches!(refusal.reason, Reason::InsufficientFee | Reason::ReplacementFailed);
+        self.insert(Refused {
+            fingerprint: Fingerprint::of(target),
+            epoch: (!is_outbid).then_some(self.epoch),
+            watched: watched.into(),
+            relatives: lacks.map(|scope| Relatives::at_hand(scope, txs, pool)),
+        })
     }
 
     /// The refusal of what is offered under this id, if its reason lasts.
-    pub(super) fn find(
-        &self,
-        (id, salt): (ShortId, Salt),
-        is_pooled: impl Fn(u32) -> bool,
-    ) -> Option<&Refused> {
-        let refused = self.locate(id.prefix, |other| salt.shorten(other) == id)?;
-        let count = usize::from(refused.conflict_count);
-        let watches_all = (1..=WATCHED_CONFLICTS).contains(&count);
-        let lasts = (watches_all || refused.epoch == self.epoch)
-            && refused.conflicts.into_iter().take(count).all(is_pooled);
-        lasts.then_some(refused)
+    pub(super) fn find(&self, offered: (ShortId, Salt), pool: &Pool) -> Option<&Refused> {
+        self.find_any(offered).filter(|refused| {
+            refused.epoch.is_none_or(|epoch| epoch == self.epoch)
+                && refused.watched.iter().all(|key| pool.tx(*key).is_some())
+        })
+    }
+
+    /// The same, even if its reason has gone.
+    pub(super) fn find_any(&self, (id, salt): (ShortId, Salt)) -> Option<&Refused> {
+        self.locate(id.prefix, |other| salt.shorten(other) == id)
     }
 
     /// Whether this was refused lately, even if the reason has gone.
@@ -117,7 +128,7 @@ impl Refusals {
         self.locate(fingerprint.prefix, |other| other == fingerprint).is_some()
     }
 
-    /// Ends every refusal but those whose conflicts are all watched.
+    /// Ends every refusal but those for being outbid.
     pub(super) fn doubt_all(&mut self) {
         self.epoch = self.epoch.wrapping_add(1);
     }
@@ -132,7 +143,7 @@ impl Refusals {
     /// Forgets the older generation.
     pub(super) fn age(&mut self) {
         self.generations[1] = std::mem::take(&mut self.generations[0]);
-        self.digests = 0;
+        self.names = 0;
     }
 
     fn locate(&self, prefix: u32, is_it: impl Fn(Fingerprint) -> bool) -> Option<&Refused> {
@@ -140,23 +151,14 @@ impl Refusals {
         self.generations.iter().find_map(|table| table.find(hash, |it| is_it(it.fingerprint)))
     }
 
-    fn insert(
-        &mut self,
-        fingerprint: Fingerprint,
-        conflicts: &[Txid],
-        relatives: Option<Relatives>,
-    ) -> bool {
-        if self.generations[0].len() >= GENERATION_ENTRIES || self.digests >= GENERATION_DIGESTS {
+    fn insert(&mut self, refused: Refused) -> bool {
+        if self.generations[0].len() >= GENERATION_ENTRIES || self.names >= GENERATION_NAMES {
             self.age();
         }
-        self.digests += relatives.as_ref().map_or(0, |it| it.digests.len());
-        let refused = Refused {
-            fingerprint,
-            epoch: self.epoch,
-            conflicts: std::array::from_fn(|at| conflicts.get(at).copied().map_or(0, prefix_of)),
-            conflict_count: conflicts.len().try_into().unwrap_or(u8::MAX),
-            relatives,
-        };
+        let relatives = refused.relatives.as_ref();
+        self.names += refused.watched.len()
+            + relatives.map_or(0, |it| it.digests.len() + it.bystanders.len());
+        let fingerprint = refused.fingerprint;
         let (hasher, table) = (&self.hasher, &mut self.generations[0]);
         let (prefix, hash) = (fingerprint.prefix, hasher.hash(&fingerprint.prefix));
         if let Some(known) = table.find_mut(hash, |it| it.fingerprint == fingerprint) {
@@ -171,35 +173,42 @@ impl Refusals {
     }
 }
 
+/// The members of the clusters of whichever of `txids` are pooled, unless they are too many to watch.
+fn clusters_of(txids: impl Iterator<Item = Txid>, pool: &Pool) -> Option<Vec<TxKey>> {
+    let mut members = Vec::new();
+    for key in txids.filter_map(|txid| pool.key_of(&txid)) {
+        if !members.contains(&key) {
+            members.extend(pool.cluster_of(key));
+        }
+        if members.len() > MAX_WATCHED {
+            return None;
+        }
+    }
+    Some(members)
+}
+
 impl Relatives {
     /// A package and the clusters that it spends from.
     fn at_hand(scope: Scope, txs: &[Tx], pool: &Pool) -> Self {
-        let spent = txs.iter().flat_map(Tx::outpoints).take(MAX_HAVE);
-        let parents: Vec<TxKey> = spent.filter_map(|it| pool.key_of(&it.txid)).collect();
-        let mut keys: Vec<TxKey> = Vec::new();
-        for &parent in &parents {
-            if keys.len() < MAX_HAVE && !keys.contains(&parent) {
-                keys.extend(pool.cluster_of(parent));
-            }
-        }
-        keys.truncate(MAX_HAVE);
+        let spent = || txs.iter().flat_map(Tx::outpoints).take(MAX_HAVE).map(|it| it.txid);
+        let parents: Vec<TxKey> = spent().filter_map(|txid| pool.key_of(&txid)).collect();
         let is_ancestor =
             |key: &TxKey| pool.descendants(*key).chain([*key]).any(|it| parents.contains(&it));
-        let (ancestors, bystanders): (Vec<_>, Vec<_>) = keys.into_iter().partition(is_ancestor);
-        let first_bystander = (txs.len() + ancestors.len()).min(MAX_HAVE) as u8;
-        let pooled = ancestors.into_iter().chain(bystanders).filter_map(|key| pool.tx(key));
+        let members = clusters_of(spent(), pool).into_iter().flatten();
+        let (ancestors, bystanders): (Vec<_>, Vec<_>) = members.partition(is_ancestor);
+        let pooled = ancestors.iter().chain(&bystanders).filter_map(|key| pool.tx(*key));
         let digests = txs.iter().chain(pooled).map(|tx| Fingerprint::of(tx).digest);
-        Self { scope, digests: digests.take(MAX_HAVE).collect(), first_bystander }
+        Self { scope, digests: digests.take(MAX_HAVE).collect(), bystanders: bystanders.into() }
     }
 
-    /// The pooled members of those clusters that the package does not descend from. Nobody need
-    /// send them: without this, each small replacement in a large cluster has every neighbour
-    /// send the whole cluster.
-    pub(super) fn bystanders(&self) -> &[u64] {
+    /// The digests of the bystanders that are still pooled. Nobody need send them: without this, each
+    /// small replacement in a large cluster has every neighbour send the whole cluster.
+    pub(super) fn bystanders(&self, pool: &Pool) -> Vec<u64> {
+        let pooled = self.bystanders.iter().filter_map(|key| pool.tx(*key));
         match self.scope {
-            Scope::Cluster => &self.digests[self.first_bystander.into()..],
+            Scope::Cluster => pooled.take(MAX_HAVE).map(|tx| Fingerprint::of(tx).digest).collect(),
             // An ancestor is missing, and it may descend from any of them.
-            Scope::Ancestors => &[],
+            Scope::Ancestors => Vec::new(),
         }
     }
 }
@@ -226,7 +235,7 @@ mod tests {
 
         let relatives = Relatives::at_hand(Scope::Cluster, &package, &pool);
         assert_eq!(relatives.digests.len(), 4);
-        assert_eq!(relatives.bystanders(), [Fingerprint::of(&uncle).digest]);
-        assert!(Relatives::at_hand(Scope::Ancestors, &package, &pool).bystanders().is_empty());
+        assert_eq!(relatives.bystanders(&pool), [Fingerprint::of(&uncle).digest]);
+        assert!(Relatives::at_hand(Scope::Ancestors, &package, &pool).bystanders(&pool).is_empty());
     }
 }

@@ -2,7 +2,11 @@
 //!
 //! Requests queue for each peer and are answered in slices, packages before lists, so no request
 //! makes a long turn. All work is counted in bytes. What we have offered is free to fetch. The rest
-//! comes from the peer's allowance, and a peer that has used that up waits; nothing is refused.
+//! comes from the peer's allowance, and a peer that has used that up waits.
+//!
+//! Answers go in order, so a rescue waits for all that the same peer asked for before it. The peer keeps
+//! that short by going by the sizes in our offers. Only a request for relatives can bring far more than
+//! was offered, so those have a small allowance of their own, and past it get only the offered chunk.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -28,6 +32,12 @@ const ALLOWANCE_BYTES: (u64, u64) = (4 << 20, 8 << 20);
 /// The same for all strangers together, who take turns when it runs short. Idle links take nothing
 /// from the others, and a new identity gets no more of it.
 const STRANGERS_BYTES: (u64, u64) = (24 << 20, 16 << 20);
+/// What a peer may have us send of relatives beyond the chunks that we offered. Otherwise small children
+/// of a heavy parent that the peer refuses would each have that parent sent again, and block the link.
+const RELATIVES_BYTES: (u64, u64) = (1 << 20, 4 << 20);
+/// Relatives are sent only while this many times their bytes are left of that, so heavy ones never use up
+/// what light ones need.
+const RELATIVES_MARGIN: u64 = 8;
 /// What a peer keeps of the offers that it has not fetched, when we make it new ones.
 const KEPT_CREDIT_BYTES: i64 = 2 << 20;
 /// One slice, which is also one message. It leaves room in that for the heaviest package.
@@ -81,6 +91,7 @@ struct Client {
     /// more than that, and its allowance has not yet covered the rest.
     credit_bytes: i64,
     allowance: Budget,
+    relatives: Budget,
     /// Where in our pool its next page starts.
     cursor: ChunkCursor,
 }
@@ -103,6 +114,7 @@ impl Serving {
             queued_ids: 0,
             credit_bytes: 0,
             allowance: Budget::new(ALLOWANCE_BYTES.0, ALLOWANCE_BYTES.1, now),
+            relatives: Budget::new(RELATIVES_BYTES.0, RELATIVES_BYTES.1, now),
             cursor: ChunkCursor::default(),
         };
         self.clients.insert(slot, client);
@@ -273,6 +285,7 @@ impl Client {
                     let mut package =
                         packing::with_relatives(key, scope, neighbour.floor_sat_per_kvb, pool);
                     package.retain(|tx| !have.contains(&Fingerprint::of(tx).digest));
+                    self.trim_relatives(&mut package, key, pool, cx.clock.now);
                     package
                 }
             });
@@ -281,6 +294,18 @@ impl Client {
         }
         common.send(slot, GossipMessage::Deliver(packages), cx.outbox);
         cost
+    }
+
+    /// Leaves only the members of `key`'s chunk, unless the allowance for relatives covers the others.
+    fn trim_relatives(&mut self, package: &mut Package, key: TxKey, pool: &Pool, now: Moment) {
+        let chunk = packing::whole_chunk(key, pool);
+        let others = package.iter().filter(|tx| !chunk.contains(tx));
+        let bytes: u64 = others.map(|tx| u64::from(tx.size())).sum();
+        if bytes * RELATIVES_MARGIN <= self.relatives.left(now) {
+            self.relatives.spend(bytes, now);
+        } else {
+            package.retain(|tx| chunk.contains(tx));
+        }
     }
 
     fn list(

@@ -5,6 +5,7 @@ mod express;
 mod forks;
 mod honest;
 mod hostile;
+mod jamming;
 mod mesh;
 mod overload;
 mod sync;

@@ -1,0 +1,195 @@
+//! Attacks by someone who has read this code, and who knows the rescue beforehand.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ferro_chain::StandInVerifier;
+use ferro_linearize::FeeRate;
+use ferro_pool::{Limits, Pool};
+use smallvec::smallvec;
+
+use super::hostile::{SALT, announce, with_puppets};
+use super::mesh::Mesh;
+use super::*;
+use crate::gossip::id::prefix_of;
+use crate::gossip::{GossipMessage, MAX_ITEMS, Package};
+
+/// Runs until a member holds `txs`, with `attack` called every 10 ms. Fails if that takes over
+/// `most_ms`, and then says how long it did take.
+fn assert_arrives(
+    mesh: &mut Mesh,
+    (member, txs): (usize, &[&Tx]),
+    most_ms: u64,
+    mut attack: impl FnMut(&mut Mesh),
+) {
+    let took_ms = (10..=30_000).step_by(10).find(|_| {
+        attack(mesh);
+        mesh.run_ms(10);
+        mesh.holds(member, txs)
+    });
+    println!("it took {took_ms:?} ms");
+    assert!(took_ms.is_some_and(|took_ms| took_ms <= most_ms), "it took {took_ms:?} ms");
+}
+
+/// Puppet 2 has member 1 refuse `victim`, and is then cut off, which takes its orphan away.
+fn have_refused(mesh: &mut Mesh, victim: &[&Tx]) {
+    mesh.say(2, 1, GossipMessage::Push(victim.iter().copied().cloned().collect()));
+    assert!(!mesh.holds(1, victim));
+    mesh.say(2, 1, GossipMessage::Open(SALT));
+}
+
+#[test]
+fn a_refusal_does_not_live_on_in_a_transaction_with_its_conflict_s_prefix() {
+    let pin = |fee_sat| TxBuilder::new([0, 1].map(Utxo::genesis)).fee_sat(fee_sat).build();
+    let pins: BTreeMap<u32, u64> =
+        (5_100..100_000).map(|fee_sat| (prefix_of(pin(fee_sat).txid()), fee_sat)).collect();
+    let (pin, decoy) = (200_000..)
+        .map(|fee_sat| payment(1, fee_sat))
+        .find_map(|decoy| Some((pin(*pins.get(&prefix_of(decoy.txid()))?), decoy)))
+        .unwrap();
+    let (mut mesh, victim) = (with_puppets(1), payment(0, 5_000));
+    mesh.submit(1, &[&pin]);
+    have_refused(&mut mesh, &[&victim]);
+    mesh.submit(1, &[&decoy]);
+    mesh.run_ms(1_500);
+    mesh.submit(0, &[&victim]);
+    assert_arrives(&mut mesh, (1, &[&victim]), 300, |_| {});
+}
+
+#[test]
+fn a_refusal_by_a_full_cluster_ends_when_another_member_leaves() {
+    let mut mesh = with_puppets(1);
+    let commitment = TxBuilder::new([Utxo::genesis(0)]).outputs(64).fee_sat(90_000).build();
+    let spend = |vout| [Utxo::of(&commitment, vout), Utxo::genesis(100 + vout)];
+    mesh.submit(1, &[&commitment]);
+    for vout in 1..64 {
+        mesh.submit(1, &[&TxBuilder::new(spend(vout)).fee_sat(6_000 + u64::from(vout)).build()]);
+    }
+    mesh.run_ms(500);
+    let victim = child(&commitment, 0, 5_000);
+    have_refused(&mut mesh, &[&victim]);
+    mesh.submit(1, &[&payment(163, 20_000)]);
+    mesh.run_ms(1_500);
+    mesh.submit(0, &[&victim]);
+    assert_arrives(&mut mesh, (1, &[&victim]), 400, |_| {});
+}
+
+#[test]
+fn small_children_of_a_heavy_parent_that_the_next_node_refuses_do_not_block_the_link() {
+    for (junk_pad, rescue_pad) in [(360_000, 0), (60_000, 100_000)] {
+        let mut mesh = with_puppets(1);
+        let pin_and_feed = |coin| {
+            let heavy = TxBuilder::new([Utxo::genesis(coin)]).outputs(50).witness_pad(junk_pad);
+            let heavy = heavy.fee_sat(20_000_000).build();
+            mesh.submit(1, &[&payment(coin, 20_000_000)]);
+            mesh.submit(0, &[&heavy]);
+            heavy
+        };
+        let heavy: Vec<Tx> = (1..=20).map(pin_and_feed).collect();
+        let parent = TxBuilder::new([Utxo::genesis(0)]).witness_pad(rescue_pad).build();
+        let rescue = [&parent, &child(&parent, 0, 2_000 + rescue_pad as u64)];
+        let mut step = 0;
+        let mut attack = |mesh: &mut Mesh| {
+            step += 1;
+            let junk = child(&heavy[step % 20], step as u32 / 20 % 50, 300 + step as u64);
+            mesh.submit(0, &[&junk]);
+        };
+        for _ in 0..400 {
+            attack(&mut mesh);
+            mesh.run_ms(10);
+        }
+        // The child alone is refused, so that the rescue needs a request for its relatives too.
+        have_refused(&mut mesh, &rescue[1..]);
+        mesh.submit(0, &rescue);
+        assert_arrives(&mut mesh, (1, &rescue), 500, attack);
+    }
+}
+
+#[test]
+fn a_backlog_of_cheap_junk_in_the_pacer_does_not_hold_a_heavier_rescue_that_outbids_it() {
+    let mut mesh = Mesh::line(3);
+    let mut coins = 1..;
+    let mut attack = |mesh: &mut Mesh, count| {
+        for coin in coins.by_ref().take(count) {
+            let junk = TxBuilder::new([Utxo::genesis(coin)]).witness_pad(4_000).fee_sat(1_200);
+            mesh.submit_verified(1, &junk.build());
+        }
+    };
+    attack(&mut mesh, 6_000);
+    mesh.run_ms(200);
+    let parent = TxBuilder::new([Utxo::genesis(0)]).pad(25_000).build();
+    let rescue = [&parent, &child(&parent, 0, 500_000)];
+    mesh.submit(0, &rescue);
+    assert_arrives(&mut mesh, (2, &rescue), 800, |mesh| attack(mesh, 11));
+}
+
+#[test]
+fn a_twin_that_is_too_heavy_to_carry_through_a_floor_does_not_stand_in_for_the_rescue() {
+    let mut mesh = Mesh::with_builders(3, 1);
+    let limits = Limits { max_vbytes: 200_000, ..Limits::default() };
+    mesh.members[1].pool = Pool::new(limits, Arc::new(StandInVerifier::new(0)), 0);
+    for coin in 100..130 {
+        let junk = TxBuilder::new([Utxo::genesis(coin)]).pad(9_000);
+        mesh.submit_verified(1, &junk.fee_sat(u64::from(coin) * 60_000).build());
+    }
+    [(1, 0), (2, 1), (3, 1)].into_iter().for_each(|(from, to)| mesh.link(from, to));
+    mesh.say(3, 1, GossipMessage::Open(SALT));
+    mesh.block_price = FeeRate::new(1, 1);
+    mesh.run_ms(3_000);
+    let parent = || TxBuilder::new([Utxo::genesis(0)]);
+    let rescue = [&parent().build(), &child(&parent().build(), 0, 50_000)];
+    let twin = parent().witness_pad(150_000).build();
+    mesh.say(3, 1, GossipMessage::Push(smallvec![twin, rescue[1].clone()]));
+    mesh.run_ms(100);
+    mesh.express(2, &rescue);
+    assert_arrives(&mut mesh, (0, &rescue), 100, |_| {});
+}
+
+/// This misses the aim of four seconds. The test holds it to the promise.
+#[test]
+fn strangers_that_ask_for_megabytes_do_not_hold_up_a_syncing_inbound_peer_for_ten_seconds() {
+    let mut mesh = Mesh::new(2);
+    let heavy = TxBuilder::new([Utxo::genesis(1)]).witness_pad(390_000).fee_sat(100_000).build();
+    mesh.submit(1, &[&heavy]);
+    (2..2_000).for_each(|coin| mesh.submit(1, &[&payment(coin, 1_000)]));
+    for puppet in 2..122 {
+        mesh.link(puppet, 1);
+        mesh.say(puppet, 1, GossipMessage::Open(SALT));
+    }
+    for (puppet, sent) in std::mem::take(&mut mesh.to_puppets) {
+        if let GossipMessage::Open(salt) = sent {
+            let ids = vec![salt.short_id(&heavy); MAX_ITEMS];
+            mesh.say(puppet, 1, GossipMessage::Fetch { whole_chunks: false, ids });
+        }
+    }
+    mesh.run_ms(10_000);
+    mesh.link(0, 1);
+    mesh.run_ms(2_000);
+    for coin in 3_000..3_020 {
+        let rescue = payment(coin, 5_000);
+        mesh.submit(1, &[&rescue]);
+        assert_arrives(&mut mesh, (0, &[&rescue]), 10_000, |mesh| mesh.to_puppets.clear());
+    }
+}
+
+/// Four such hops miss the aim of two seconds.
+#[test]
+fn a_withholder_with_a_good_record_costs_each_hop_no_more_than_the_bound() {
+    let (mut mesh, rescue) = (Mesh::line(5), payment(0, 5_000));
+    for (member, puppet) in (1..5).flat_map(|member| (10..20).map(move |puppet| (member, puppet))) {
+        let own = payment((member * 100 + puppet) as u32, 5_000);
+        mesh.link(puppet, member);
+        mesh.say(puppet, member, GossipMessage::Open(SALT));
+        mesh.say(puppet, member, announce(SALT.short_id(&own)));
+        mesh.run_ms(400);
+        mesh.say(puppet, member, GossipMessage::Deliver(vec![Package::from_iter([own])]));
+    }
+    mesh.submit(0, &[&rescue]);
+    let mut reached = 0;
+    assert_arrives(&mut mesh, (4, &[&rescue]), 4 * 800, |mesh| {
+        if mesh.holds(reached, &[&rescue]) {
+            reached += 1;
+            (10..20).for_each(|it| mesh.say(it, reached, announce(SALT.short_id(&rescue))));
+        }
+    });
+}
