@@ -53,8 +53,9 @@ impl Node {
 
     pub(crate) fn watch_payment(&mut self, submission: &Submission) {
         for txid in submission.txs.iter().filter(|_| !submission.by_courier).map(|tx| tx.txid()) {
-            // The builders may have had what we already hold for longer than their summaries go back.
-            if !self.pool.contains(&txid) {
+            // A repeat may have been with the builders for longer than their summaries go back. So may
+            // what came by gossip, but a counterparty could have given that to this node alone.
+            if !(self.pool.contains(&txid) && self.saved.holds(&txid)) {
                 self.islands.lookout.watch(txid, self.clock.now);
             }
         }

@@ -73,7 +73,7 @@ impl Lookout {
         }
     }
 
-    /// A payment that is new to the pool is leaving by gossip alone.
+    /// A new payment is leaving by gossip alone.
     pub fn watch(&mut self, txid: Txid, now: Moment) {
         if !self.sources.is_empty() && self.payments.len() < WATCHED_PAYMENTS {
             self.payments.push_back(Payment { txid, sent: now, misses: [Some(0); SOURCES] });

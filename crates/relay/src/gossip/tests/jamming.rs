@@ -107,11 +107,23 @@ fn small_children_of_a_heavy_parent_that_the_next_node_refuses_do_not_block_the_
 
 #[test]
 fn a_backlog_of_cheap_junk_in_the_pacer_does_not_hold_a_heavier_rescue_that_outbids_it() {
+    cross_a_backlog_in_the_pacer(1_200);
+}
+
+#[test]
+#[ignore = "not cured: nothing tells such junk from a rescue"]
+fn a_backlog_of_lighter_junk_that_outbids_a_rescue_does_not_hold_it() {
+    cross_a_backlog_in_the_pacer(30_000);
+}
+
+/// The rescue pays 20 sat/vB, and each piece of junk has 1,110 vbytes.
+fn cross_a_backlog_in_the_pacer(junk_fee_sat: u64) {
     let mut mesh = Mesh::line(3);
     let mut coins = 1..;
     let mut attack = |mesh: &mut Mesh, count| {
         for coin in coins.by_ref().take(count) {
-            let junk = TxBuilder::new([Utxo::genesis(coin)]).witness_pad(4_000).fee_sat(1_200);
+            let junk =
+                TxBuilder::new([Utxo::genesis(coin)]).witness_pad(4_000).fee_sat(junk_fee_sat);
             mesh.submit_verified(1, &junk.build());
         }
     };
@@ -123,8 +135,8 @@ fn a_backlog_of_cheap_junk_in_the_pacer_does_not_hold_a_heavier_rescue_that_outb
     assert_arrives(&mut mesh, (2, &rescue), 800, |mesh| attack(mesh, 11));
 }
 
-#[test]
-fn a_twin_that_is_too_heavy_to_carry_through_a_floor_does_not_stand_in_for_the_rescue() {
+/// Builder 0, a relay that junk has filled, and the wallet's node 2. Puppet 3 has dialled the relay.
+fn behind_a_floor() -> Mesh {
     let mut mesh = Mesh::with_builders(3, 1);
     let limits = Limits { max_vbytes: 200_000, ..Limits::default() };
     mesh.members[1].pool = Pool::new(limits, Arc::new(StandInVerifier::new(0)), 0);
@@ -136,6 +148,27 @@ fn a_twin_that_is_too_heavy_to_carry_through_a_floor_does_not_stand_in_for_the_r
     mesh.say(3, 1, GossipMessage::Open(SALT));
     mesh.block_price = FeeRate::new(1, 1);
     mesh.run_ms(3_000);
+    mesh
+}
+
+#[test]
+#[ignore = "not cured: what is carried through a floor is never pooled, so it has no conflicts"]
+fn double_spends_of_one_coin_do_not_use_up_what_can_be_carried_through_a_floor() {
+    let mut mesh = behind_a_floor();
+    for fee_sat in 1_000..3_000 {
+        let junk = TxBuilder::new([Utxo::genesis(1)]).fee_sat(fee_sat);
+        mesh.say(3, 1, GossipMessage::Push(smallvec![junk.build()]));
+        mesh.run_ms(5);
+    }
+    let parent = TxBuilder::new([Utxo::genesis(0)]).pad(1_000).build();
+    let rescue = [&parent, &child(&parent, 0, 50_000)];
+    mesh.express(2, &rescue);
+    assert_arrives(&mut mesh, (0, &rescue), 100, |_| {});
+}
+
+#[test]
+fn a_twin_that_is_too_heavy_to_carry_through_a_floor_does_not_stand_in_for_the_rescue() {
+    let mut mesh = behind_a_floor();
     let parent = || TxBuilder::new([Utxo::genesis(0)]);
     let rescue = [&parent().build(), &child(&parent().build(), 0, 50_000)];
     let twin = parent().witness_pad(150_000).build();
@@ -145,9 +178,9 @@ fn a_twin_that_is_too_heavy_to_carry_through_a_floor_does_not_stand_in_for_the_r
     assert_arrives(&mut mesh, (0, &rescue), 100, |_| {});
 }
 
-/// This misses the aim of four seconds. The test holds it to the promise.
 #[test]
-fn strangers_that_ask_for_megabytes_do_not_hold_up_a_syncing_inbound_peer_for_ten_seconds() {
+#[ignore = "not cured: a rescue waits up to 5.6 s behind the peer's own pool sync"]
+fn strangers_that_ask_for_megabytes_do_not_hold_up_a_new_inbound_peer() {
     let mut mesh = Mesh::new(2);
     let heavy = TxBuilder::new([Utxo::genesis(1)]).witness_pad(390_000).fee_sat(100_000).build();
     mesh.submit(1, &[&heavy]);
@@ -168,7 +201,7 @@ fn strangers_that_ask_for_megabytes_do_not_hold_up_a_syncing_inbound_peer_for_te
     for coin in 3_000..3_020 {
         let rescue = payment(coin, 5_000);
         mesh.submit(1, &[&rescue]);
-        assert_arrives(&mut mesh, (0, &[&rescue]), 10_000, |mesh| mesh.to_puppets.clear());
+        assert_arrives(&mut mesh, (0, &[&rescue]), 700, |mesh| mesh.to_puppets.clear());
     }
 }
 

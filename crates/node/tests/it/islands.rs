@@ -1,0 +1,37 @@
+//! A node whose gossip leads to no builder.
+
+use std::time::Duration;
+
+use ferro_chain::wallet::{TxBuilder, Utxo};
+use ferro_node::{Call, Submission};
+
+use crate::rig::{Rig, network};
+
+const RELAY: usize = 3;
+
+fn run(rig: &mut Rig, seconds: u64) {
+    let end = rig.now + Duration::from_secs(seconds);
+    while rig.turn(end).is_some() {}
+}
+
+#[test]
+fn a_payment_leaves_by_courier_even_if_a_stranger_brought_it_first() {
+    let mut settings = network(RELAY, 1, 1_000_000, true);
+    settings[RELAY].peers.outbound = 1;
+    settings[RELAY].membership.listen_port = 0;
+    let mut rig = Rig::new(settings, 1);
+    rig.carries_gossip = false;
+    run(&mut rig, 20);
+    for (coin, is_known) in [(0, false), (1, true)] {
+        let txs = vec![TxBuilder::new([Utxo::genesis(coin)]).fee_sat(5_000).build()];
+        let txid = txs[0].txid();
+        if is_known {
+            rig.push_as_stranger(RELAY, std::slice::from_ref(&txs));
+            run(&mut rig, 1);
+            assert!(rig.node(RELAY).pool().contains(&txid));
+        }
+        rig.call(RELAY, Call::Submit(Submission { txs, max_feerate: None, by_courier: false }));
+        run(&mut rig, 10);
+        assert!((0..RELAY).all(|builder| rig.node(builder).pool().contains(&txid)), "{is_known}");
+    }
+}
