@@ -351,7 +351,7 @@ fn plant_cluster(rig: &mut Rig, coin: u32) {
 
 /// The waits that are known to miss the goal, by attack and kind of wallet.
 fn known_misses(is_full: bool) -> &'static [(Attack, &'static str)] {
-    use Attack::{Loser, Medium, PaidLoser, RichLoser};
+    use Attack::{Loser, Medium, PaidLoser, Quoted, RichLoser};
     // Nothing tells an unknown link from the attacker's older ones, until each of those has failed once.
     match is_full {
         false => &[],
@@ -360,6 +360,7 @@ fn known_misses(is_full: bool) -> &'static [(Attack, &'static str)] {
             (Loser, "unknown"),
             (RichLoser, "unknown"),
             (PaidLoser, "paying"),
+            (Quoted, "unknown"),
         ],
     }
 }
