@@ -55,6 +55,11 @@ as long as its own peer usually takes, plus 200 ms. Four hops took 2.04 s, and d
 from 1.030 to 1.042 in `withhold`, and not at all in `peak`. That still misses the aim, and would download twice
 whenever verdicts are slow, so we left it.
 
+One that was known remains too: serving has no total for the uplink. In `ferro sim hostile --nodes 24 --seconds 14
+--tx-per-s 40 --courier off`, rescues take up to **3.7 s** and payments 7.5 s. We guessed that windows which had
+widened in calm traffic were filling the uplink, and let them widen only while half full. That gave 3.6 and 8.3 s,
+so the guess was wrong.
+
 ## What failed
 
 The first of these was run. The others were given up on reading.
@@ -74,5 +79,5 @@ The first of these was run. The others were given up on reading.
 - Junk that blocks passed over bars its coins for 12 blocks in a crowded pool. A counterparty can leave such a
   bar on a shared coin, and the rescue must then outbid a conflict that is gone.
 - A flood of 16,384 transactions a second at the builders, or 2,048 subscriptions at each, blinds the lookout.
-- Serving has no total for the uplink, and each of 120 strangers can overdraw 400 kB at the same moment.
+- Each of 120 strangers can overdraw 400 kB at the same moment.
 - A stranger that claims the highest floor has everything kept and sorted again at each tick, for 6 s after a block.
