@@ -79,7 +79,7 @@ a crash deletes it (seed 1148). We did not read every kind in the tally, and a f
 
 ## On the rewrite
 
-The rewrite lost no acknowledged record and revived no abandoned one in any run. The model found eleven lesser faults in it.
+The rewrite lost no acknowledged record and revived no abandoned one in any run. The model found fourteen lesser faults in it.
 
 | Fault | Cure | Commit |
 |---|---|---|
@@ -94,9 +94,34 @@ The rewrite lost no acknowledged record and revived no abandoned one in any run.
 | Whether double-spending only an ancestor ended a record depended on which of two writes finished first. | It never does. | 3230083 |
 | A holder that resumed, met a rival and then got a block that it had missed, climbed one rung too far (1 in 4,500). | Blocks that it already knew of count from the old rung. | 3230083, ef64660 |
 | A conflict noted at a later block was not noted again when that block was undone. | A reorganization wakes those. | 6ae2c84 |
+| A record in two parts, of which one pays for the other's replacement, stayed out. | It is also offered whole, with its confirmed members. | fb45bcc |
+| A repeated ladder failed to end a record, having lost the ancestor that gave its fee. | The rule is applied to the saved ladder. | fb45bcc |
+| An abandonment that was finished at a start erased the note of a conflict. | The note is kept. | fb45bcc |
 
 Our first cure for the holder reused the ten seconds of grace that a copy's rung has. That swallowed the next block as well,
 and the model said so after 60,000 steps. `cargo test` runs 40,000, so the mistake was on the main branch for three minutes.
+
+## The long runs
+
+[The tallies](../results/saved-model/after.txt) are of simulated time on a busy machine, and [the commands](../docs/testing.md) are the usual ones.
+
+| Commit | Test | Steps | Histories that broke a promise |
+|---|---|--:|---|
+| c219ee1 | one node | 10,000,000 | 0 |
+| 7c8a0a9 | one node | 9,999,672 | 7: the last three faults above, and two errors of the model |
+| 7c8a0a9 | copies | 500,000 | 0 |
+| 82acb12 | one node | 9,999,944 | 1, **not yet fixed** |
+
+In that one (seed 80013) a ladder is acknowledged on its third rung, and comes back from a crash on its sixth, where the fifth would do. The likely
+cause is that its first write holds the rung that its dry run chose, the pool changed during the write, and the correction never reached the disk.
+
+A step takes about 0.2 ms of one core. **A clean run is not the end of the bugs.** Between the first two runs the node's saved packages did not
+change. We added one action, which gave every seed a new history, and three faults appeared, each once in ten million steps. Expect more at that rate,
+and run other seeds (`FERRO_FIRST_SEED`) and not only these.
+
+To see that the model still has teeth, [`tools/break-rules/run Saved`](../tools/break-rules/run) breaks 30 rules in turn
+([the table](../results/saved-model/breaks.md)). It caught 29, and 25 of those within 7,000 steps. It missed a ladder that sleeps through a falling
+price, because prices fell only with blocks. That is the action that we added, and it now catches that one too.
 
 ## Where the model was wrong
 
@@ -106,6 +131,7 @@ less strict:
 - **One input can change the pool many times.** A rival can enter and be outbid before the model looks. So a climb is now
   excused if any package of the step, or any member of one, would have called for it. It is also excused while the pool is over its cap,
   which the model's own pool cannot reproduce.
+- **A block in a crowded step** may come after a ladder's climb and be counted later, so it allows one rung more.
 - **A lighter witness is not always easier to admit.** The heavier one can overfill a cluster, and so become a replacement that
   may use the headroom. The model does not follow which witness the node kept, and demands only what holds for every mix.
 - **Ladders can outbid each other in a long chain,** half a second a link. So the two seconds run from the last change.
