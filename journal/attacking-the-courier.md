@@ -13,17 +13,17 @@ under 15,000 links, from `FERRO_SIEGE=full cargo test -p ferro-relay siege -- --
 
 | Attack | The attacker needs | Before | After | Test |
 |---|---|---|---|---|
-| Shrink everyone's share. After a block the wallet's node asks about its 150 open packages, is paused for each, and its next rescue is behind them. | 5,000 links, no coins | real: over 20 s | 0.06 s | `a_blocks_questions_…` |
-| The same, and a counterparty replaces the 150, so that each is offered again and refused. | those, and its own anchors | real: over 20 s | 0.05 s | `a_counterpartys_bumps_…` |
+| Shrink everyone's share. After a block the wallet's node asks about its 150 open packages, is paused for each, and its next rescue is behind them. | 5,000 links, no coins | real: over 20 s | 0.03 s | `a_blocks_questions_…` |
+| The same, and a counterparty replaces the 150, so that each is offered again and refused. | those, and its own anchors | real: over 20 s | 0.06 s | `a_counterpartys_bumps_…` |
 | Send records that decode to nothing. Nobody is paused, but the link that asks 500 questions is read last. | 12,000 links, 120 MB/s | real, with the fix above: 8.4 s | 0.9 s | `…behind_questions_that_are_not_read` |
-| Send 4 kB with no signature that conflicts with 100 full clusters. It ranks before a rescue, and takes 4 ms. | 5,000 links, any such clusters | real: 15 s; simulated: 34 s | 0.05 s; 0.02 s | `Reach` |
+| Send 4 kB with no signature that conflicts with 100 full clusters. It ranks before a rescue, and takes 4 ms. | 5,000 links, any such clusters | real: 15 s; simulated: 34 s | 0.07 s; 0.02 s | `Reach` |
 | The same with 400 coins that are anyone's. | no coins | simulated: 3.9 s | 0.01 s | `Unsigned` |
 | The same with one coin in a full cluster, and a dear quote. | one cluster | simulated: 1.4 s | 0.01 s | `Quoted` |
 | Fill the queue from paused links, which keep their packages. A 40 kB rescue is the largest, and is dropped. | 2,600 links | dropped | judged | `paused_couriers_cannot_…` |
 | Have a link evicted while a rescue is on it. | 16,000 links, and luck | 60 s before the next dial | 0.25 s | `…on_an_evicted_link_…` |
 | Hold all 200,000 watches. A refusal with over eight conflicts is then not watched. | a few links | until the next block | 0.6 s | `a_pin_is_outlasted_…` |
 | Offer 512 unrelated transactions, so that 16 kB of txids stay for as long as one is queued. | 15,000 links | 240 MB, by reading | refused | `an_offer_of_more_parts_…` † |
-| Replace many long chains. Each victim is stored with all its ancestors, in the same turn. | their fees, really paid | [fuzzer](../docs/fuzzing.md#the-dearest-messages): 20 ms | 2 ms | `a_large_replacement_…` † |
+| Replace many long chains. Each victim is stored with all its ancestors, in the same turn. | their fees, really paid | [fuzzer](../docs/fuzzing.md#the-dearest-messages): 20 to 54 ms | 2 to 4 ms, and 10.6 ms for the largest there can be | `a_large_replacement_…` † |
 
 Two more were mended on reading, with no test: restoration counted inputs and not the clusters that they stage, and
 unsubscribing from arrivals was the one courier's message that was never charged.
@@ -75,5 +75,5 @@ We guessed 4, and were wrong. At 16 it meets the 0.45 s that forged signatures c
 - While over 64 couriers of its class wait, a wallet gets no quote for a pin in a large cluster, and its ladder climbs rung by rung.
 - A new link needs a handshake, and a flood of those was not attacked again.
 - Cold coins, draining the headroom, and the two limits on a peer's witness swap and linearizing are as [the threat model](../docs/threat-model.md#packages) says.
-- With 5,000 to 12,000 links, three of 15 real runs had a turn of 10 to 15 ms of CPU. We did not find out why.
+- With 5,000 to 12,000 links, three of 16 real runs had a turn of 10 to 15 ms of CPU. We did not find out why.
 - 15,000 subscribers to prices delay a report by 7 s, and 2,048 take every place for arrivals.
