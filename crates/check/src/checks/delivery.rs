@@ -6,8 +6,9 @@ use std::collections::HashMap;
 
 use bitcoin::BlockHash;
 
+use super::origins::{Origin, origins};
 use crate::chain::Branch;
-use crate::event::{Event, Measured, Receipts, Sighting};
+use crate::event::{Event, Measured, Receipts};
 use crate::history::{Line, Package};
 use crate::outages::{Holder, Outages};
 use crate::reply::{STORAGE_FAILED, Verdict};
@@ -171,28 +172,6 @@ fn holders(history: &History, outages: &Outages<'_>, package: &Package) -> Vec<H
         holders.push(Holder { node, during_us: since_us..until_us, is_only_node: false });
     }
     holders
-}
-
-/// When a block was first known of, and at which node. During a split that gives its side.
-#[derive(Clone, Copy)]
-struct Origin {
-    at_us: u64,
-    node: usize,
-    /// Whether its builder was asked for it, rather than making it in its turn.
-    is_ordered: bool,
-}
-
-fn origins(history: &History) -> HashMap<&BlockHash, Origin> {
-    let mut origins = HashMap::new();
-    for (event, _) in &history.observations {
-        if let Event::Mined(it) | Event::Tip(it) | Event::Returned { sighting: it, .. } = event {
-            let Sighting { at_us, node, ref hash, .. } = *it;
-            let origin = origins.entry(hash).or_insert(Origin { at_us, node, is_ordered: false });
-            (origin.at_us, origin.node) = (at_us, node).min((origin.at_us, origin.node));
-            origin.is_ordered |= matches!(event, Event::Mined(_));
-        }
-    }
-    origins
 }
 
 /// A builder's pool is empty when it starts, so its ten seconds run from then at the earliest.

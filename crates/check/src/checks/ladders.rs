@@ -1,10 +1,13 @@
 //! Which rung a ladder shows. One too low misses its deadline, and one too high wastes money.
 
-use bitcoin::Txid;
+use std::collections::HashMap;
 
+use bitcoin::{BlockHash, Txid};
+
+use super::origins::{Origin, origins};
 use super::wallets::Lookup;
 use crate::chain::Branch;
-use crate::event::Ladder;
+use crate::event::{Event, Ladder, Notice};
 use crate::history::Line;
 use crate::{Check, History, Report};
 
@@ -12,6 +15,9 @@ pub(super) struct Ladders<'a> {
     history: &'a History,
     /// No pool was seen full and no block was half full, so any rung would have made the next block.
     is_roomy: bool,
+    origins: HashMap<&'a BlockHash, Origin>,
+    /// When a node's events first told that it showed a transaction, as `saved` or as `climbed`.
+    shown_us: HashMap<(usize, Txid), u64>,
 }
 
 /// A status of a ladder that the chain has yet to decide.
@@ -28,7 +34,15 @@ impl<'a> Ladders<'a> {
         };
         let is_roomy = history.chain.blocks().iter().all(|(block, _)| is_spare(&block.txids))
             && !history.pools_filled();
-        Self { history, is_roomy }
+        let mut shown_us = HashMap::new();
+        for (event, _) in &history.observations {
+            if let Event::Heard { at_us, node, event: Notice::Saved | Notice::Climbed, txids } =
+                event
+            {
+                txids.iter().for_each(|txid| _ = shown_us.entry((*node, *txid)).or_insert(*at_us));
+            }
+        }
+        Self { history, is_roomy, origins: origins(history), shown_us }
     }
 
     pub fn judge(&self, ladder: &Ladder, lookups: &[Lookup<'_>], line: &Line, report: &mut Report) {
@@ -81,11 +95,11 @@ impl<'a> Ladders<'a> {
         report.judge(Check::Thrift, (*rung > blocks).then(problem), [line, lookup.line]);
     }
 
-    /// It is as high as at any earlier look, and a rung higher for each block on top of the tip of
+    /// It is as high as at any earlier look, and has climbed for each block on top of the tip of
     /// that look. The exception is a rung that a block, stale or not, may have ruled out by now.
     fn judge_progress(
         &self,
-        Ladder { node, parent, rungs, .. }: &Ladder,
+        ladder @ Ladder { node, parent, rungs, .. }: &Ladder,
         looks: &[Look<'_>],
         now: &Look<'_>,
         branch: &Branch,
@@ -112,9 +126,35 @@ impl<'a> Ladders<'a> {
         let is_passed = |it: &&Look<'_>| it.height < now.height && branch.contains(it.lookup.tip);
         let mut passed = earlier.filter(is_passed).peekable();
         if passed.peek().is_some() {
-            let due =
-                |it: &Look<'_>| (it.rung + (now.height - it.height) as usize).min(rungs.len() - 1);
-            judge(Check::Climbs, passed.find(|it| is_short_of(due(it))), "has got only to rung");
+            let is_behind = |it: &&Look<'_>| is_short_of(self.rung_due(ladder, it, branch));
+            judge(Check::Climbs, passed.find(is_behind), "has got only to rung");
         }
+    }
+
+    /// The least rung at the tip of `branch`, given a look at one of its ancestors. Each block since
+    /// costs a rung, counted from that look's. But a block that some node had shown before this one
+    /// told of that rung cannot have passed it over, and counts from the rung told before the block.
+    fn rung_due(
+        &self,
+        Ladder { node, rungs, .. }: &Ladder,
+        then: &Look<'_>,
+        branch: &Branch,
+    ) -> usize {
+        let shown_us = |rung: usize| self.shown_us.get(&(*node, rungs[rung])).copied();
+        let passed_over = |made_us: u64| {
+            if shown_us(then.rung).is_none_or(|at_us| at_us <= made_us) {
+                return then.rung;
+            }
+            let told = (0..=then.rung).filter(|rung| shown_us(*rung).is_some());
+            let before = told.clone().rfind(|rung| shown_us(*rung) <= Some(made_us));
+            before.or(told.min()).unwrap_or(then.rung)
+        };
+        let seen_us = |height| Some(self.origins.get(branch.hash_at(height)?)?.at_us);
+        let due = (then.height + 1..=branch.height()).fold(0, |due: usize, height| {
+            // A block is older than any on top of it.
+            let made_us = (height..=branch.height()).filter_map(seen_us).min();
+            due.max(passed_over(made_us.unwrap_or(u64::MAX))) + 1
+        });
+        due.min(rungs.len() - 1)
     }
 }

@@ -7,6 +7,7 @@ mod delivery;
 mod endings;
 mod ladders;
 mod nodes;
+mod origins;
 mod saved;
 mod tips;
 mod wallets;

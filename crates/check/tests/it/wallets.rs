@@ -6,7 +6,9 @@ use ferro_check::Check;
 use serde_json::{Value, json};
 
 use crate::expect_of;
-use crate::story::{COIN_SAT, SECOND, Story, accepted, block, disk_lost, genesis, hash, spend};
+use crate::story::{
+    COIN_SAT, SECOND, Story, accepted, block, disk_lost, genesis, hash, spend, tip,
+};
 
 pub fn story() -> Story {
     let mut story = Story::new();
@@ -105,6 +107,47 @@ fn a_ladder_that_stays_put_when_a_block_passes_it_over() {
     expect(&[], |it| {
         stay_put(it);
         it.add("", disk_lost(1, SECOND));
+    });
+}
+
+#[test]
+fn a_block_costs_a_rung_from_the_one_that_was_shown_before_it_was_made() {
+    // The ladder is on rung 0 from 1 s, and on rung 1 from 5 s. Its node gets a block after 6 s.
+    let [parent, low, middle] = ladder_txids();
+    let highest = spend(&[OutPoint::new(parent, 0)], COIN_SAT - 3_000);
+    let climb = |it: &mut Story, block_seen_s: Option<u64>| {
+        it.call("highest", 1, &[&ladder()[0], &highest], Value::Null);
+        it.set("ladder", "/ladder/rungs", json!([low, middle, highest.compute_txid()]));
+        it.set("ladder", "/ladder/deadline", json!(9));
+        it.set("setup", "/terrain/block_vbytes", json!(500));
+        it.set("early", "/statuses/asked_us", json!(6 * SECOND));
+        it.set("early", STATUS, on_rung(1));
+        it.add("first rung", heard(1, "saved", &[low]));
+        it.add("second rung", heard(5, "climbed", &[middle]));
+        block_seen_s.into_iter().for_each(|at_s| it.add("", tip(at_s * SECOND, 2, 101)));
+    };
+    expect(&[], |it| climb(it, Some(4)));
+    expect(&[Check::Climbs], |it| climb(it, Some(5)));
+    expect(&[Check::Climbs], |it| climb(it, None));
+    // Without the events, nothing shows that the block was made first.
+    for event in ["first rung", "second rung"] {
+        expect(&[Check::Climbs], |it| {
+            climb(it, Some(4));
+            it.remove(event);
+        });
+    }
+    // Two such blocks still cost two rungs.
+    expect(&[Check::Climbs], |it| {
+        climb(it, Some(3));
+        it.add("", block(102, 101, 2, &[]));
+        it.add("", tip(4 * SECOND, 2, 102));
+        it.set("due", "/statuses/tip", json!(hash(102)));
+    });
+    // A block that is older than the ladder itself costs its first rung, as any other does.
+    expect(&[Check::Climbs], |it| {
+        climb(it, Some(0));
+        it.remove("second rung");
+        ["early", "due"].into_iter().for_each(|look| it.set(look, STATUS, on_rung(0)));
     });
 }
 
