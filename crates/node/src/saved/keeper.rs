@@ -9,6 +9,7 @@ use std::sync::Arc;
 use ferro_chain::{ChainView, Tx, Txid};
 use ferro_pool::blockers::Blockers;
 use ferro_pool::{Reason, Refusal};
+use ferro_relay::gossip::Package;
 
 use super::agenda::Agenda;
 use super::ancestors::{find_tx, missing_from, pooled_tx};
@@ -30,7 +31,7 @@ use crate::StorageError;
 
 /// The records whose signatures are being verified at once. A million imports must not queue ahead of
 /// every call and every peer.
-const MAX_CHECKS: usize = 32;
+pub(super) const MAX_CHECKS: usize = 32;
 
 /// The records, with all that follows from having them.
 pub(super) struct Keeper {
@@ -39,9 +40,16 @@ pub(super) struct Keeper {
     pub(super) agenda: Agenda,
     pub(super) follower: Follower,
     pub(super) events: Events,
-    pub(super) checks: Checks<Slot>,
+    pub(super) checks: Checks<Checked>,
     /// See [`SavedSettings::restore`](crate::SavedSettings::restore).
     pub(super) restores: bool,
+}
+
+/// Whose signatures are being verified.
+pub(super) enum Checked {
+    Record(Slot),
+    /// A package that keeps this transaction out of another node's pool.
+    Rival(Txid, Package),
 }
 
 /// A record, and how it stands to the chain at this moment.
@@ -256,7 +264,7 @@ impl Keeper {
         let txs: Vec<Tx> = outlook.rungs.iter().flat_map(|rung| rung.unconfirmed.clone()).collect();
         match cx.pool.signature_check(&txs, cx.chain) {
             None => return false,
-            Some(check) if self.checks.len() < MAX_CHECKS => self.checks.push(check, slot),
+            Some(check) if self.checks.len() < MAX_CHECKS => self.checks.push(check, Checked::Record(slot)),
             Some(_) => self.agenda.defer(slot, cx.clock.now),
         }
         true

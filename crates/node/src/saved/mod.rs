@@ -41,6 +41,7 @@ mod offer;
 mod patrol;
 mod record;
 mod records;
+mod rivals;
 mod schedule;
 mod settings;
 mod status;
@@ -59,6 +60,7 @@ use ferro_pool::blockers::Subject;
 use ferro_pool::{Change, Pool, SignatureCheck};
 use ferro_relay::Moment;
 use ferro_relay::courier::{News, ParcelId, Receipts};
+use ferro_relay::gossip::Package;
 
 use crate::{CallId, Output, StorageError, WriteId};
 use agenda::Agenda;
@@ -74,7 +76,7 @@ pub(crate) use context::Context;
 pub use disk::{MemorySaved, SavedReader};
 pub use event::{Ending, Event, EventKind};
 use follower::BlockContents;
-use keeper::Keeper;
+use keeper::{Checked, Keeper};
 pub use ladder::vetting::BadLadder;
 pub use listing::{Digests, LadderPosition, Listed, Listing, Query};
 pub use loader::LoadError;
@@ -165,6 +167,11 @@ impl Saved {
         wakeups::builders_answered(&mut self.keeper, news, receipts, builder_count, cx);
     }
 
+    /// A neighbour says that `rival` keeps a saved transaction out of another node's pool.
+    pub(crate) fn handle_rival(&mut self, loser: Txid, rival: Package, cx: &mut Context<'_>) {
+        rivals::answer(&mut self.keeper, loser, rival, cx);
+    }
+
     /// Does one slice of the work that is due.
     pub(crate) fn handle_timeout(&mut self, cx: &mut Context<'_>) {
         self.calls.handle_timeout(&mut self.keeper, cx.clock.now);
@@ -203,9 +210,12 @@ impl Saved {
     /// The pool has been told what a check found.
     pub(crate) fn handle_verified(&mut self, token: u64, cx: &mut Context<'_>) {
         self.calls.handle_verified(token, &mut self.keeper, cx);
-        let slot = self.keeper.checks.finish(token);
-        if let Some(slot) = slot.filter(|slot| self.keeper.records.catalog.get(*slot).is_some()) {
-            self.schedule.look(slot, &mut self.keeper, cx);
+        match self.keeper.checks.finish(token) {
+            Some(Checked::Record(slot)) if self.keeper.records.catalog.get(slot).is_some() => {
+                self.schedule.look(slot, &mut self.keeper, cx);
+            }
+            Some(Checked::Rival(loser, rival)) => self.handle_rival(loser, rival, cx),
+            _ => {}
         }
     }
 

@@ -2,4 +2,5 @@
 
 mod model;
 mod rig;
+mod rivals;
 mod signatures;

@@ -210,6 +210,12 @@ impl Downloads {
         common.neighbours[slot].stats.wasted_bytes += bytes;
     }
 
+    /// Whether a verdict that has yet to be handled is about a package on the express path.
+    pub(super) fn is_express(&self, verdict: &Verdict) -> bool {
+        let pending = verdict.token.and_then(|token| self.pending.get(token as usize)?.as_ref());
+        pending.is_some_and(|pending| pending.request.want().source == Source::Express)
+    }
+
     pub(super) fn handle_verdict(
         &mut self,
         verdict: Verdict,

@@ -14,6 +14,10 @@
 //! recent blocks is pushed through floors that refuse it, and a relay that only its own floor keeps
 //! from pooling one carries it on all the same. Such a package cannot be offered, so it goes no further
 //! where the allowance is used up, and its wallet's node sends it again after the next block.
+//!
+//! A pin and a package can each keep the other out, and then neither spreads into the other's part of
+//! the network. So a node that refuses a package for a conflict sends the rival back along the
+//! package's trail. Relays do not judge it. The wallet's node does, and a ladder there outbids it.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -28,9 +32,10 @@ use super::message::{GossipMessage, MAX_ITEMS, MAX_PACKAGE_TXS, Offer, Package, 
 use super::neighbour::{MESSAGE_COST_BYTES, Neighbour};
 use super::packing;
 use super::routes::Routes;
-use super::slots::{PerPeer, Slot};
+use super::slots::{PerPeer, Slot, SlotSet};
+use super::trails::{Sender, Trails};
 use crate::budget::Budget;
-use crate::intake::Verdict;
+use crate::intake::{Outcome, Verdict};
 use crate::parts::{childless, connected_parts};
 use crate::wire::MAX_MESSAGE_BYTES;
 use crate::{Direction, Moment};
@@ -65,6 +70,7 @@ pub(super) struct Express {
     coins_of_tick: BTreeSet<OutPoint>,
     /// What has been carried on without being pooled, since the last block.
     carried: BTreeSet<Wtxid>,
+    trails: Trails,
 }
 
 struct Link {
@@ -95,6 +101,7 @@ impl Express {
             bumps: Vec::new(),
             coins_of_tick: BTreeSet::new(),
             carried: BTreeSet::new(),
+            trails: Trails::default(),
         }
     }
 
@@ -183,6 +190,33 @@ impl Express {
         }
     }
 
+    /// If a conflict kept out what a neighbour sent by express, sends the neighbour that conflict.
+    pub(super) fn answer(&mut self, verdict: &Verdict, common: &Common, cx: &mut Context<'_>) {
+        let Outcome::Refused { refusal, .. } = &verdict.outcome else { return };
+        let conflict = refusal.conflicts.first().filter(|_| refusal.reason.is_fee());
+        if let Some(key) = conflict.and_then(|txid| cx.pool.key_of(txid))
+            && let Some(to) = verdict.origin.link().and_then(|it| common.neighbours.slot_of(it))
+        {
+            let rival = packing::with_relatives(key, Scope::Cluster, 0, cx.pool);
+            self.send_rival(to, verdict.target.clone(), rival, common, cx);
+        }
+    }
+
+    /// Passes a rival back along the loser's trail. Returns it if that trail starts at this node.
+    pub(super) fn handle_rival(
+        &mut self,
+        from: Slot,
+        (loser, rival): (Tx, Package),
+        common: &Common,
+        cx: &mut Context<'_>,
+    ) -> Option<(Txid, Package)> {
+        match self.trails.follow_back(loser.txid(), from)? {
+            Sender::Wallet => return Some((loser.txid(), rival)),
+            Sender::Neighbour(to) => self.send_rival(to, loser, rival, common, cx),
+        }
+        None
+    }
+
     pub(super) fn handle_tip_change(&mut self) {
         self.carried.clear();
     }
@@ -219,17 +253,19 @@ impl Express {
             let mut hops = routes.next_hops(if is_own { SPARES.0 } else { SPARES.1 }, common);
             hops.retain(|slot| Some(*slot) != from);
             sent += 1 + hops.len();
-            let (package, listing) = match cargo {
-                Cargo::Unpooled(package) => (package, None),
+            let (txid, package, listing) = match cargo {
+                Cargo::Unpooled(package) => (package[package.len() - 1].txid(), package, None),
                 Cargo::Pooled(txid) => {
                     let Some(key) = cx.pool.key_of(&txid) else { continue };
                     let package = packing::with_relatives(key, Scope::Ancestors, 0, cx.pool);
                     let listing = Listing::with_bytes(key, bytes_of(&package), cx.pool);
                     let Some(listing) = listing else { continue };
-                    (package, Some(listing))
+                    (txid, package, Some(listing))
                 }
             };
+            let mut trail = SlotSet::default();
             for slot in hops {
+                trail.insert(slot);
                 let (link, floor) =
                     (&mut self.links[slot], common.neighbours[slot].floor_sat_per_kvb);
                 match listing {
@@ -244,11 +280,29 @@ impl Express {
                     _ => {}
                 }
             }
+            self.trails.insert(txid, from.map_or(Sender::Wallet, Sender::Neighbour), trail);
         }
         for slot in self.links.slots().iter().filter(|_| sent > 0) {
             if self.links[slot].allowance.left(cx.clock.now) > KEPT_BYTES.1 {
                 self.links[slot].send_offers(slot, common, cx);
             }
+        }
+    }
+
+    /// It counts as a push. If the slot has passed to another peer meanwhile, that one ignores it.
+    fn send_rival(
+        &mut self,
+        to: Slot,
+        loser: Tx,
+        rival: Package,
+        common: &Common,
+        cx: &mut Context<'_>,
+    ) {
+        let bytes = bytes_of(&rival) + 2 * u64::from(loser.size());
+        let fits = self.links.get(to).is_some_and(|link| link.can_push(bytes, false, cx.clock.now));
+        if fits && rival.len() + 2 <= MAX_PACKAGE_TXS {
+            self.links[to].allowance.spend(MESSAGE_COST_BYTES + bytes, cx.clock.now);
+            common.send(to, GossipMessage::Rival { loser, rival }, cx.outbox);
         }
     }
 

@@ -58,6 +58,16 @@ pub enum GossipMessage {
     Deliver(Vec<Package>),
     /// A package that was not asked for.
     Push(Package),
+    /// Answers a package that came by express, and that lost to a conflict.
+    ///
+    /// For the reason given at [`Express`](Self::Express), it is written as a push of the rival followed
+    /// by the loser twice. An earlier version sees that it has the last member, and drops it.
+    Rival {
+        /// The transaction that the refused package was about.
+        loser: Tx,
+        /// The cluster that keeps it out. It has at most 62 members.
+        rival: Package,
+    },
     /// Offers on the express path, which the receiver passes on once it has them, as it would a push.
     ///
     /// A node ends a link over a kind of message that it does not know. So this is written as an
@@ -158,7 +168,15 @@ impl GossipMessage {
                 have: reader.list(MAX_HAVE, Reader::u64)?,
             },
             5 => Self::Deliver(reader.list(MAX_ITEMS, read_package)?),
-            6 => Self::Push(read_package(reader)?),
+            6 => {
+                let package = read_package(reader)?;
+                match &package[..] {
+                    [rival @ .., loser, again] if loser == again => {
+                        Self::Rival { loser: loser.clone(), rival: rival.into() }
+                    }
+                    _ => Self::Push(package),
+                }
+            }
             7 => Self::Sweep {
                 start: one_of(reader, [PageStart::Next, PageStart::Top, PageStart::Peek])?,
                 limit: reader.u16()?,
@@ -190,6 +208,9 @@ impl GossipMessage {
                 .list(have, |writer, digest| writer.u64(*digest)),
             Self::Deliver(packages) => writer.u8(5).list(packages, write_package),
             Self::Push(package) => write_package(writer.u8(6), package),
+            Self::Rival { loser, rival } => {
+                write_package(writer.u8(6), &rival.iter().chain([loser; 2]).cloned().collect())
+            }
             Self::Sweep { start, limit, height } => {
                 writer.u8(7).u8(*start as u8).u16(*limit).u32(*height)
             }

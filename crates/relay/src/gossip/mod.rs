@@ -39,11 +39,12 @@ mod sync;
 #[cfg(test)]
 mod tests;
 mod ticker;
+mod trails;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use ferro_chain::Tx;
+use ferro_chain::{Tx, Txid};
 use ferro_pool::{Change, Pool, TxKey};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
@@ -82,6 +83,8 @@ pub struct Gossip {
     express: Express,
     routes: Routes,
     ticker: Ticker,
+    /// Rivals that have come back for this node's own packages, until the node takes them.
+    rivals: Vec<(Txid, Package)>,
     rng: ChaCha12Rng,
 }
 
@@ -103,6 +106,7 @@ impl Gossip {
             sync: PoolSync::new(),
             express: Express::new(settings.express, is_builder),
             routes: Routes::new(is_builder),
+            rivals: Vec::new(),
             rng,
         }
     }
@@ -161,7 +165,10 @@ impl Gossip {
         cx: &mut Context<'_>,
     ) {
         for verdict in verdicts {
-            self.express.carry(&verdict, &self.common);
+            if self.downloads.is_express(&verdict) {
+                self.express.carry(&verdict, &self.common);
+                self.express.answer(&verdict, &self.common, cx);
+            }
             self.downloads.handle_verdict(verdict, &mut self.common, cx);
         }
         self.work(cx);
@@ -202,6 +209,12 @@ impl Gossip {
     pub fn express(&mut self, package: &[Tx], cx: &mut Context<'_>) {
         self.express.start(package, &mut self.common, cx.pool);
         self.work(cx);
+    }
+
+    /// Takes a transaction that this node sent by [`express`](Self::express), with what a neighbour
+    /// says keeps it out of another pool. Nobody has checked that.
+    pub fn poll_rival(&mut self) -> Option<(Txid, Package)> {
+        self.rivals.pop()
     }
 
     /// Offers local packages by express on one link, unless a stranger opened it.
@@ -322,6 +335,9 @@ impl Gossip {
                 Some(_) if !cx.is_ready => self.sync.note_missed(slot, now),
                 Some(target) => self.downloads.handle_push(slot, (&target, package), common, cx),
             },
+            (_, GossipMessage::Rival { loser, rival }) => {
+                self.rivals.extend(self.express.handle_rival(slot, (loser, rival), common, cx));
+            }
             (_, GossipMessage::Fetch { whole_chunks: whole_chunk, ids }) => {
                 let requests = ids.into_iter().map(|id| PackageRequest::Fetch { id, whole_chunk });
                 self.serving.request_packages(slot, requests, common, cx);
@@ -409,6 +425,9 @@ fn unasked_bytes(message: &GossipMessage) -> u64 {
         GossipMessage::Fetch { ids, .. } if !ids.is_empty() => 0,
         GossipMessage::Complete { .. } | GossipMessage::Page { .. } => 0,
         GossipMessage::Push(package) => MESSAGE_COST_BYTES + bytes_of(package),
+        GossipMessage::Rival { loser, rival } => {
+            MESSAGE_COST_BYTES + bytes_of(rival) + 2 * u64::from(loser.size())
+        }
         _ => MESSAGE_COST_BYTES,
     }
 }

@@ -71,7 +71,7 @@ impl Message {
         matches!(
             self,
             Self::Courier(CourierMessage::Offer(..))
-                | Self::Gossip(GossipMessage::Push(_) | GossipMessage::Express(_))
+                | Self::Gossip(GossipMessage::Push(_) | GossipMessage::Express(_) | GossipMessage::Rival { .. })
         )
     }
 

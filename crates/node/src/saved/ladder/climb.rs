@@ -141,7 +141,7 @@ impl Climb {
 
     /// A rival or the price calls for this rung. A block that was made before it is shown, as one that
     /// is still on its way was, cannot have passed it over.
-    fn outbid(&mut self, rung: u8, cx: &Context<'_>) {
+    pub fn outbid(&mut self, rung: u8, cx: &Context<'_>) {
         if cx.known_height > cx.tip_height() {
             self.raise_ahead_of_blocks(rung, Some(cx.known_height), cx.clock.now);
         } else if rung > self.progress.least {
@@ -150,7 +150,7 @@ impl Climb {
     }
 
     /// The network already has this rung, from another node or by hand. It is no rival.
-    fn follow_copy(&mut self, rung: u8, now: Moment) {
+    pub fn follow_copy(&mut self, rung: u8, now: Moment) {
         self.raise_ahead_of_blocks(rung, None, now);
     }
 

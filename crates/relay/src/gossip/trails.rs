@@ -1,0 +1,49 @@
+//! Where each package on the express path came from and where it went, so that a rival can be sent back.
+
+use std::collections::BTreeMap;
+
+use ferro_chain::Txid;
+
+use super::slots::{Slot, SlotSet};
+
+/// The trails in one generation. This bounds memory under a flood of pushes, and at the links'
+/// allowances a generation still lasts far longer than an answer takes.
+const GENERATION_TRAILS: usize = 8_192;
+
+/// Who is to hear of a rival.
+#[derive(Clone, Copy)]
+pub(super) enum Sender {
+    Wallet,
+    Neighbour(Slot),
+}
+
+#[derive(Default)]
+pub(super) struct Trails {
+    /// The newer, then the older.
+    generations: [BTreeMap<Txid, Trail>; 2],
+}
+
+struct Trail {
+    /// Absent once a neighbour has been answered, since it would ignore a second answer.
+    sender: Option<Sender>,
+    /// The next hops that have not answered. Each may do so once, so none can silence another.
+    hops: SlotSet,
+}
+
+impl Trails {
+    pub(super) fn insert(&mut self, txid: Txid, sender: Sender, hops: SlotSet) {
+        if self.generations[0].len() >= GENERATION_TRAILS {
+            self.generations[1] = std::mem::take(&mut self.generations[0]);
+        }
+        self.generations[0].insert(txid, Trail { sender: Some(sender), hops });
+    }
+
+    /// Who is to hear of the rival that `hop` names for a transaction, if anyone.
+    pub(super) fn follow_back(&mut self, txid: Txid, hop: Slot) -> Option<Sender> {
+        let trail = self.generations.iter_mut().find_map(|trails| trails.get_mut(&txid))?;
+        if !trail.hops.remove(hop) {
+            return None;
+        }
+        trail.sender.take_if(|it| matches!(it, Sender::Neighbour(_))).or(trail.sender)
+    }
+}
