@@ -47,6 +47,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 |---|---|
 | [Submission and return](saved-packages.md) | Disk first and pool second. States are worked out, not stored, and a package wakes when its obstacle goes. |
 | [One look](saved-convergence.md) | One function makes a record what it should be, and all news only says which record. Waiting and settled records live on the disk. |
+| [Model](saved-model.md) | A judge that tries every record and every rung after every step. It finds all the old bugs, and found eleven in the rewrite. |
 | [Stamps](stamps.md) | What a node holds depends on which changes it has had, not on their order. A bump is one write, and an abandonment is a record. |
 | [Lineage](lineage.md) | Sharing ancestors between records saved two fifths of the disk, and gave eight ways to a wrong answer. Each keeps its own copy. |
 | [Store](saved-store.md) | redb, though fjall is faster, because of how each fails. |
@@ -82,6 +83,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | Entry | What was decided |
 |---|---|
 | [Baseline](baseline.md) | The commit that later versions are measured against, and its figures. |
+| [The hostile benchmark](hostile-benchmark.md) | Every attack runs at once, each as a process that knows only the wire. Its baseline is 81c61a1. |
 | [Workload](workload.md) | Arithmetic decides which packages are covered by the promise, so a node cannot excuse itself. |
 | [Rescue time](rescue-time-from-outside.md) | It is observed from outside, with one call to a builder for everything on its way. |
 | [Judging the promises](judging-from-outside.md) | Record what clients saw first, and judge the record afterwards. |
