@@ -10,7 +10,7 @@ use std::sync::Arc;
 use ferro_chain::MemoryStore;
 use ferro_node::{Call, CallId, Disk, Event, Input, Node, Output, Reply, Settings};
 use ferro_relay::courier::CourierMessage;
-use ferro_relay::gossip::GossipMessage;
+use ferro_relay::gossip::{GossipMessage, Package};
 use ferro_relay::wire::Message;
 use ferro_relay::{Clock, Contact, LinkAction, LinkId, Moment};
 
@@ -30,6 +30,8 @@ pub struct Rig {
     /// and the builders' reports.
     pub carries_gossip: bool,
     pub carries_parcels: bool,
+    /// If this is set, every push is answered with the claim that this keeps it out.
+    pub claimed_rival: Option<Package>,
     /// Replies that nobody has taken yet, oldest first.
     pub replies: VecDeque<(CallId, Reply)>,
     inbox: VecDeque<(usize, Input)>,
@@ -69,6 +71,7 @@ impl Rig {
             hosts: settings.into_iter().map(host).collect(),
             carries_gossip: true,
             carries_parcels: true,
+            claimed_rival: None,
             replies: VecDeque::new(),
             inbox: VecDeque::new(),
             links: BTreeMap::new(),
@@ -175,6 +178,12 @@ impl Rig {
         match action {
             LinkAction::Dial { link, contact } => self.dial((host, link), contact),
             LinkAction::Send { link, message } => {
+                if let Message::Gossip(GossipMessage::Push(package)) = &message
+                    && let Some((loser, rival)) = package.last().cloned().zip(self.claimed_rival.clone())
+                {
+                    let answer = GossipMessage::Rival { loser, rival }.into();
+                    self.inbox.push_back((host, Input::Message(link, answer)));
+                }
                 let is_dropped = match &message {
                     Message::Gossip(GossipMessage::Open(_)) => false,
                     Message::Gossip(_) => !self.carries_gossip,

@@ -1,0 +1,83 @@
+//! A ladder at a node without a courier, and a pin that only nodes several links away hold.
+
+use std::time::Duration;
+
+use ferro_chain::Tx;
+use ferro_chain::wallet::{TxBuilder, Utxo};
+use ferro_node::{Call, LadderSubmission};
+
+use crate::rig::{Rig, contact, network};
+
+const BUILDER: usize = 0;
+const WALLET: usize = 3;
+
+fn run(rig: &mut Rig, seconds: u64) {
+    let end = rig.now + Duration::from_secs(seconds);
+    while rig.turn(end).is_some() {}
+}
+
+fn child(parent: &Tx, coin: u32, fee_sat: u64) -> TxBuilder {
+    TxBuilder::new([Utxo::anchor_of(parent), Utxo::genesis(coin)]).version(3).fee_sat(fee_sat)
+}
+
+/// A commitment and its child. No node accepts it in place of a small package with a better feerate.
+fn pin(fee_sat: u64) -> Vec<Tx> {
+    let revoked = commitment(3);
+    let child = child(&revoked, 2, fee_sat).pad(700).ecdsa().build();
+    vec![revoked, child]
+}
+
+fn commitment(outputs: usize) -> Tx {
+    TxBuilder::new([Utxo::genesis(0)]).version(3).outputs(outputs).anchor().ecdsa().build()
+}
+
+/// Gives the builder at one end of a line of nodes a pin, and at once gives the node at the other end a
+/// ladder. Returns the rung in the builder's pool a second later, and the rung in the wallet's.
+fn contest(pin: Vec<Tx>, builder_is_honest: bool) -> [Option<usize>; 2] {
+    let mut settings = network(1, WALLET, 1_000_000, false);
+    for (host, settings) in settings.iter_mut().enumerate() {
+        settings.peers.bootstrap = host.checked_sub(1).map(contact).into_iter().collect();
+        (settings.peers.outbound, settings.peers.rotate_outbound) = (host.min(1), false);
+        // The pin is not announced before the first rung has passed.
+        settings.gossip.tick_ms = 500;
+    }
+    let mut rig = Rig::new(settings, 1);
+    run(&mut rig, 20);
+
+    let parent = commitment(2);
+    let rungs = [16_000, 24_000, 45_000, 90_000].map(|fee| child(&parent, 1, fee).ecdsa().build());
+    if builder_is_honest {
+        rig.push_as_stranger(BUILDER, &[pin]);
+    } else {
+        rig.claimed_rival = Some(pin[..].into());
+    }
+    let (parents, children) = (vec![parent], rungs.to_vec());
+    rig.call(WALLET, Call::Ladder(LadderSubmission { parents, children, deadline_height: 100 }));
+    run(&mut rig, 1);
+    [BUILDER, WALLET]
+        .map(|host| rungs.iter().position(|rung| rig.node(host).pool().contains(&rung.txid())))
+}
+
+#[test]
+fn a_ladder_climbs_just_over_a_pin_that_its_node_would_refuse() {
+    assert_eq!(contest(pin(33_000), true), [Some(2), Some(2)]);
+}
+
+#[test]
+fn a_ladder_does_not_climb_for_a_pin_that_no_rung_replaces() {
+    assert_eq!(contest(pin(100_000), true), [None, Some(0)]);
+}
+
+#[test]
+fn a_ladder_climbs_for_no_rival_that_is_forged_or_harmless() {
+    assert_eq!(contest(pin(33_000), false)[1], Some(2), "the claim reaches the wallet's node");
+
+    let mut forged = pin(33_000);
+    let mut child = forged[1].to_bitcoin();
+    child.input[1].witness = pin(34_000)[1].to_bitcoin().input[1].witness.clone();
+    forged[1] = Tx::try_from(&child).unwrap();
+    assert_eq!(contest(forged, false)[1], Some(0));
+
+    let unrelated = TxBuilder::new([Utxo::genesis(9)]).fee_sat(33_000).build();
+    assert_eq!(contest(vec![unrelated], false)[1], Some(0));
+}
