@@ -172,6 +172,14 @@ impl Downloads {
                 (Question::Compare(scope, _), _) => {
                     (Outcome::Neutral, Some(Question::Whole(scope)))
                 }
+                // Another peer was quicker. In the intake it would only stand in the way of what is new.
+                (Question::Fetch, Some(_))
+                    if self.split(common, cx).1.is_held(slot, &answered.want) =>
+                {
+                    common.stats.duplicate_bodies += package.len() as u64;
+                    common.neighbours[slot].stats.wasted_bytes += bytes_of(&package);
+                    (Outcome::Pooled, None)
+                }
                 (_, Some(target)) => {
                     self.submit(slot, Request::Answered(answered), (&target, package), common, cx);
                     continue;
