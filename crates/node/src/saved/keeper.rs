@@ -264,7 +264,9 @@ impl Keeper {
         let txs: Vec<Tx> = outlook.rungs.iter().flat_map(|rung| rung.unconfirmed.clone()).collect();
         match cx.pool.signature_check(&txs, cx.chain) {
             None => return false,
-            Some(check) if self.checks.len() < MAX_CHECKS => self.checks.push(check, Checked::Record(slot)),
+            Some(check) if self.checks.len() < MAX_CHECKS => {
+                self.checks.push(check, Checked::Record(slot))
+            }
             Some(_) => self.agenda.defer(slot, cx.clock.now),
         }
         true

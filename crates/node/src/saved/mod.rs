@@ -17,6 +17,7 @@
 //! | [`checks`] | Who waits for signatures to be verified. |
 //! | [`keeper`] | One look at one record. |
 //! | [`wakeups`], [`loader`], [`status`], [`listing`] | News from the rest of the node, a start, and reads. |
+//! | [`rivals`] | What a ladder does about a rival that only other nodes hold. |
 //! | [`schedule`] | The background work, a slice at a time. |
 //! | [`calls`] | Submitting, abandoning and importing. |
 //!

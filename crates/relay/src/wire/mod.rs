@@ -71,7 +71,11 @@ impl Message {
         matches!(
             self,
             Self::Courier(CourierMessage::Offer(..))
-                | Self::Gossip(GossipMessage::Push(_) | GossipMessage::Express(_) | GossipMessage::Rival { .. })
+                | Self::Gossip(
+                    GossipMessage::Push(_)
+                        | GossipMessage::Express(_)
+                        | GossipMessage::Rival { .. }
+                )
         )
     }
 

@@ -179,7 +179,8 @@ impl Rig {
             LinkAction::Dial { link, contact } => self.dial((host, link), contact),
             LinkAction::Send { link, message } => {
                 if let Message::Gossip(GossipMessage::Push(package)) = &message
-                    && let Some((loser, rival)) = package.last().cloned().zip(self.claimed_rival.clone())
+                    && let Some((loser, rival)) =
+                        package.last().cloned().zip(self.claimed_rival.clone())
                 {
                     let answer = GossipMessage::Rival { loser, rival }.into();
                     self.inbox.push_back((host, Input::Message(link, answer)));
