@@ -27,9 +27,11 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Vacancies](vacancies.md) | A pool remembers who won, not who lost, and asks for the loser when the winner leaves. |
 | [Request tracker](request-tracker.md) | Each offer has a deadline of its own, so nothing that others send delays it by more than half a second and a tick. |
 | [Express](express.md) | What cannot be pushed free is offered at once, and what beats recent blocks is carried through floors. |
+| [Attacking gossip](attacking-gossip.md) | Six ways to delay a rescue are closed, mostly by filing a note under all that it depends on. Five remain. |
 | [Islands](islands.md) | Builders send everyone a summary of what they received, so a node can check on a payment without naming it. |
 | [One way in](intake.md) | One intake judges every remote package, counts its work, and leaves signatures to jobs. |
 | [Ranking strangers](ranking-strangers.md) | Least debt plus size, by turns with longest unserved. Fees and coins are free to claim. |
+| [Attacking the courier afresh](attacking-the-courier.md) | Others chose when an honest link was paused, and small packages could be dear. Senders are told to hold back, and packages rank by what they touch. |
 | [Courier](courier.md) | A wallet's package also goes straight to the builders, whose receipts drive its ladder. |
 | [Blocks](block-relay.md) | A block is pulled in pages that its header proves, so any peer can take over at any point. |
 | [Ties](ties.md) | A rival branch of equal work is fetched, and what only it has confirmed goes into the pool. |
@@ -64,6 +66,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Connecting a block](block-connection.md) | The tip moves first and the disk follows, with no undo data. |
 | [Coins](chain-store.md) | A ledger and sorted runs of our own, measured against general stores. |
 | [A new tip](tip-change.md) | Only the pool moves with the tip. The rest catches up in slices, so a rescue does not wait for it. |
+| [Preparing a tip](prepared-tips.md) | The pool works out its next state in slices beside the old tip, and switches in one short step. |
 
 ## The process and its clients
 
@@ -90,5 +93,6 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [One excuse](one-excuse.md) | A package's clock stops while a fault cuts it off, and nothing else excuses lateness or a missed deadline. |
 | [Pins](pins.md) | Each attack runs against full blocks, and again with its defence off, where the rescue must fail. |
 | [Simulator](simulator.md) | The real node code runs in windows of time, with the same result on any number of threads. |
+| [Strict scenarios](strict-scenarios.md) | A rescue whose rival confirms has not arrived, contests keep clear of blocks beforehand, and every plant must fail each scenario that claims it. |
 | [Many machines](many-machines.md) | Each host judges its own traffic, and the timed packages follow from the seed, so a large run needs no centre. |
 | [Gossipsub](gossipsub.md) | It is quicker while it has the CPU, at three times ours and five times the bytes, so we keep announcing. |

@@ -32,6 +32,9 @@ pub(super) fn judge(history: &History, record_blocks: u32, report: &mut Report) 
                 report.skip(Check::Records);
                 continue;
             };
+            if let Some(later) = endings.superseder(*node, txid, *asked_us) {
+                judge_supersession(history, later, status.as_ref(), line, report);
+            }
             if let Some(status) = status {
                 displaced.extend((status.state == State::Waiting).then_some(*txid));
                 report.judge(Check::Records, None, []);
@@ -65,6 +68,27 @@ fn untrue_status(history: &History, at: &Branch, txid: &Txid, status: &Status) -
     (!is_true).then(|| {
         format!("{txid} is confirmed {confirmed} and conflicted {conflicted} deep, not {status:?}")
     })
+}
+
+/// `later` has superseded a record, so there must be no status. The failure has a name of its own if
+/// some block had another conflict of that record, which may have come first.
+fn judge_supersession(
+    history: &History,
+    later: &Package,
+    status: Option<&Status>,
+    line: &Line,
+    report: &mut Report,
+) {
+    let Some(Status { txids, .. }) = status else {
+        return report.judge(Check::Supersessions, None, []);
+    };
+    let mut rivals = txids.iter().flat_map(|txid| history.ledger.rivals(*txid));
+    let was_conflicted = rivals.any(|rival| {
+        !later.txids.contains(&rival) && history.chain.holding(&rival).next().is_some()
+    });
+    let cause = if was_conflicted { "conflicted" } else { "open" };
+    let problem = format!("{txids:?} was superseded, and is saved");
+    report.fail(Check::Supersessions, cause, problem, [&later.line, line]);
 }
 
 /// A record may end once what decided it is deep enough, and must end with the next block.

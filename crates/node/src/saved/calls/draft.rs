@@ -136,7 +136,7 @@ impl Draft {
         let all: Vec<Tx> = ladder.parents.iter().chain(&ladder.children).cloned().collect();
         let ancestors = ancestors_kept_out(&all, keeper, cx)?;
         let mut record = ladder_record(&ladder, stamping, &ancestors, cx);
-        let relations = relate(&mut record, stamping, keeper, cx)?;
+        let mut relations = relate(&mut record, stamping, keeper, cx)?;
         let old = repeated(&relations, keeper);
         match old {
             // Some of its rungs may have lost their coins since, so they are not vetted again.
@@ -146,6 +146,8 @@ impl Draft {
                 if let Terms::Ladder { deadline_height, .. } = &mut record.terms {
                     *deadline_height = ladder.deadline_height;
                 }
+                // It may have ancestors that the pool has lost, without which its fees are unknown.
+                relations = relate(&mut record, stamping, keeper, cx)?;
             }
             None => vet_rungs(&mut record, &ladder, &ancestors, cx)?,
         }
@@ -185,7 +187,8 @@ impl Draft {
     fn import(import: Import, keeper: &Keeper, cx: &Context<'_>) -> Result<Self, Stop> {
         let Import { body, mut note } = import;
         let relations = Relations::of(&body.record, &keeper.records, cx)?;
-        note.is_abandoned |= relations.is_abandoned;
+        let is_ladder = body.record.kind() == RecordKind::Ladder;
+        note.is_abandoned |= relations.is_abandoned || (relations.is_superseded && is_ladder);
         let catalog = &keeper.records.catalog;
         if let Some(old) = relations.repeats.and_then(|old| old.slot(catalog))
             && (catalog[old].stamp, catalog[old].is_abandoned)
@@ -193,7 +196,7 @@ impl Draft {
         {
             return Err(Reply::Imported(ImportOutcome::Known).into());
         }
-        if relations.is_superseded {
+        if relations.is_superseded && !is_ladder {
             return Err(Reply::Imported(ImportOutcome::Superseded).into());
         }
         if let Some(climb) = repeated(&relations, keeper).and_then(|old| keeper.ladders.get(old))

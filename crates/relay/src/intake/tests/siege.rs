@@ -5,6 +5,8 @@
 //! 15,000 links for longer, and with `--nocapture` prints how long rescues waited.
 
 use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::LazyLock;
 
 use super::*;
 
@@ -16,8 +18,12 @@ const RESCUE_EVERY: Duration = Duration::from_millis(50);
 /// When a courier offers again what was not judged.
 const REPEAT_AFTER: Duration = Duration::from_millis(400);
 const CORES: usize = 2;
+/// What every kind of wallet's p99 wait is held to.
+const GOAL: Duration = Duration::from_millis(500);
 /// The attacker names coins from here on. It need not own those that it forges for.
 const COINS: u32 = 1 << 31;
+/// Each of 100 coins from here on is spent by the root of a full cluster.
+const CLUSTERS: u32 = COINS + 10_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Attack {
@@ -40,10 +46,19 @@ enum Attack {
     Volley,
     /// The same, spread out to come half again as fast as they can be verified.
     Paced,
+    /// A volley of packages that have no signature and few bytes, and so look smaller than a rescue.
+    /// Each conflicts with 100 full clusters, which are copied before its fee is found to be too low.
+    Reach,
+    /// The same with 400 coins that nothing pooled spends.
+    Unsigned,
+    /// The same with one coin, in one full cluster, and a fee that takes many tries to quote for.
+    Quoted,
+    /// The same with as many free coins as still rank it before a rescue.
+    Narrow,
 }
 
 impl Attack {
-    const ALL: [Self; 9] = [
+    const ALL: [Self; 13] = [
         Self::Small,
         Self::Anchor,
         Self::Medium,
@@ -53,6 +68,10 @@ impl Attack {
         Self::PaidLoser,
         Self::Volley,
         Self::Paced,
+        Self::Reach,
+        Self::Unsigned,
+        Self::Quoted,
+        Self::Narrow,
     ];
 
     fn package(self, serial: u64, victim_coin: u32) -> Vec<Tx> {
@@ -65,6 +84,10 @@ impl Attack {
             vec![Tx::try_from(&tx).unwrap()]
         };
         match self {
+            Self::Reach => unsigned(CLUSTERS..CLUSTERS + 100, 5_000),
+            Self::Unsigned => unsigned(COINS + 100..COINS + 500, 0),
+            Self::Quoted => unsigned(CLUSTERS..CLUSTERS + 1, 1),
+            Self::Narrow => unsigned(COINS + 100..COINS + 100 + narrow_coins(), 0),
             Self::Small => forged(1),
             Self::Volley | Self::Paced => forged(2),
             Self::Medium => forged(20),
@@ -109,6 +132,9 @@ impl Siege {
     fn run(attack: Attack, links: usize, span: Duration) -> [Duration; 3] {
         let mut rig = Rig::new();
         rig.plant(&[spend([COINS]).fee_sat(50_000_000).build()]);
+        if matches!(attack, Attack::Reach | Attack::Quoted) {
+            (CLUSTERS..CLUSTERS + 100).for_each(|coin| plant_cluster(&mut rig, coin));
+        }
         // The attacker's first links are older than any wallet's.
         let ready: VecDeque<_> = (0..links).map(|_| rig.open(Purpose::Courier)).collect();
         for (&link, coin) in ready.iter().zip(COINS / 4..).filter(|_| attack == Attack::PaidLoser) {
@@ -295,16 +321,63 @@ impl Siege {
     }
 }
 
+fn narrow_coins() -> u32 {
+    static COUNT: LazyLock<u32> = LazyLock::new(|| {
+        let size_ops = |txs: Vec<Tx>| {
+            let (origin, target) = (Origin::Courier(LinkId(0)), txs[0].txid());
+            let arrival = Arrival { origin, token: 0, txs: txs.into(), target, priority: 0 };
+            Candidate::new(arrival, &Rig::new().pool).size_ops
+        };
+        let is_before = |count: &u32| size_ops(unsigned(0..*count, 0)) < size_ops(rescue(0).into());
+        (1..).take_while(is_before).last().unwrap()
+    });
+    *COUNT
+}
+
+fn unsigned(coins: Range<u32>, fee_sat: u64) -> Vec<Tx> {
+    let mut tx = spend(coins).fee_sat(fee_sat).build().to_bitcoin();
+    tx.input.iter_mut().for_each(|input| input.witness.clear());
+    vec![Tx::try_from(&tx).unwrap()]
+}
+
+fn plant_cluster(rig: &mut Rig, coin: u32) {
+    let root = spend([coin]).fee_sat(3_000).outputs(63).build();
+    let leaf =
+        |vout| TxBuilder::new([Utxo::of(&root, vout)]).fee_sat(150 + u64::from(vout)).build();
+    let txs: Vec<Tx> = (0..63).map(leaf).chain([root.clone()]).collect();
+    let options = ferro_pool::Options { skip_signatures: true, ..Default::default() };
+    rig.pool.submit(&txs, &rig.view, options).unwrap();
+}
+
+/// The waits that are known to miss the goal, by attack and kind of wallet.
+fn known_misses(is_full: bool) -> &'static [(Attack, &'static str)] {
+    use Attack::{Loser, Medium, PaidLoser, RichLoser};
+    // Nothing tells an unknown link from the attacker's older ones, until each of those has failed once.
+    match is_full {
+        false => &[],
+        true => &[
+            (Medium, "unknown"),
+            (Loser, "unknown"),
+            (RichLoser, "unknown"),
+            (PaidLoser, "paying"),
+        ],
+    }
+}
+
 #[test]
 fn rescues_get_through_a_siege() {
     let is_full = std::env::var_os("FERRO_SIEGE").is_some();
     let (links, span_s) = if is_full { (15_000, 20) } else { (2_000, 1) };
+    // Even a known miss waits no longer than it takes to verify one job for each hostile link.
+    let round = Duration::from_nanos(32 * SIGNATURE_OPS * NANOS_PER_OP) * links / CORES as u32;
+    let mut misses = Vec::new();
     for attack in Attack::ALL {
-        let [new, paying, unknown] = Siege::run(attack, links, Duration::from_secs(span_s));
-        println!("{attack:?}: {new:.2?} / {paying:.2?} / {unknown:.2?}");
-        assert!(new.max(paying) < Duration::from_millis(500) || is_full, "{attack:?}");
-        // Nothing tells such a link from the attacker's older ones, until each of those has failed once.
-        let each = Duration::from_nanos(32 * SIGNATURE_OPS * NANOS_PER_OP);
-        assert!(unknown < each * links as u32 / CORES as u32, "{attack:?}");
+        let waits = Siege::run(attack, links as usize, Duration::from_secs(span_s));
+        println!("{attack:?}: {waits:.2?}");
+        for (wallet, wait) in ["new", "paying", "unknown"].into_iter().zip(waits) {
+            assert!(wait < round, "{attack:?}, {wallet}");
+            misses.extend((wait >= GOAL).then_some((attack, wallet)));
+        }
     }
+    assert_eq!(misses, known_misses(is_full));
 }
