@@ -11,7 +11,6 @@
 //! withhold, because the deadline belongs to the offer and nothing moves it. Windows and queues are
 //! each peer's own, so lies about feerates or sizes and floods of bogus offers stay with the liar.
 //! Only a node that is itself short of CPU adds to the wait, by at most two seconds (see [`GRACE`]).
-//! So does the offer's own peer, by as much, while its answers are slow (see [`Window::lag`]).
 //!
 //! The usual wait is much shorter. A late or useless answer passes the turn to the best of those who
 //! wait, and nobody waits for a peer with a worse record.
@@ -118,8 +117,6 @@ struct Waiting {
     /// Tells the peer from a later one in the same slot.
     link: LinkId,
     want: Want,
-    /// A late answer from another peer does not end its wait before this.
-    lags_until: Moment,
 }
 
 impl Flight {
@@ -132,12 +129,7 @@ impl Flight {
     }
 
     fn end(&self) -> Moment {
-        self.waiting.iter().map(|it| self.end_for(it)).min().unwrap_or(self.until)
-    }
-
-    fn end_for(&self, waiting: &Waiting) -> Moment {
-        let lags_until = if self.asked.is_some() { waiting.lags_until } else { Moment::START };
-        self.until.max(lags_until).min(waiting.want.deadline)
+        self.waiting.iter().map(|it| it.want.deadline).fold(self.until, Moment::min)
     }
 
     /// Makes sure that the flight is looked at by `when`.
@@ -215,13 +207,7 @@ impl Tracker {
         let may_ask = peer.window.has_room() && !peer.queue.outranks(&want);
         if let Some(flight) = self.flights.get_mut(&id.prefix) {
             let record = |slot| self.peers.get(slot).map(|peer| peer.window.record(now));
-            let is_urgent = want.source == Source::Express;
-            let lag = if is_urgent { Duration::ZERO } else { peer.window.lag(now) };
-            let lags_until = if lag.is_zero() { Moment::START } else { now + lag };
-            let want = Want { deadline: want.deadline.min(now + MAX_WAIT + lag), ..want };
-            let waiting = Waiting { slot, link: peer.link, want, lags_until };
-            let end = flight.end_for(&waiting);
-            let is_worth_waiting = self.horizon < end
+            let is_worth_waiting = self.horizon < flight.until.min(want.deadline)
                 && (!may_ask
                     || flight.asked.is_none_or(|(asked, _)| record(asked) <= record(slot)))
                 && flight.waiting.iter().filter(|it| it.slot == slot).count() < WAITING_PER_PEER
@@ -230,9 +216,11 @@ impl Tracker {
                 return;
             }
             if is_worth_waiting || !self.settings.move_on {
-                flight.waiting.push(waiting);
+                let deadline = want.deadline.min(now + MAX_WAIT);
+                let want = Want { deadline, ..want };
+                flight.waiting.push(Waiting { slot, link: peer.link, want });
                 self.peers[slot].waiting += 1;
-                return flight.wake(id.prefix, end, &mut self.timers);
+                return flight.wake(id.prefix, flight.until.min(deadline), &mut self.timers);
             }
         }
         if may_ask {

@@ -32,11 +32,6 @@ const SLACK: Duration = Duration::from_millis(200);
 /// The longest wait for an answer. It covers the world's longest round trip, and no peer can earn
 /// more by being slow on purpose.
 const MAX_PATIENCE: Duration = Duration::from_millis(650);
-/// From a request to its verdict, a peer across the world takes this long when nobody is behind.
-const USUAL_TURNAROUND: Duration = Duration::from_millis(300);
-/// A peer's lag is this many times what it takes beyond that, up to this much. It is forgotten after
-/// as long without a verdict.
-const LAG: (u32, Duration) = (3, Duration::from_secs(2));
 /// Each late answer takes this long to be forgotten, and two at a time are forgiven.
 const STRIKE: Duration = Duration::from_secs(10);
 /// Each useless answer takes this many useful ones to be forgotten.
@@ -49,7 +44,6 @@ const BAD_RECORD: u16 = 64;
 pub(in crate::gossip) struct Answered {
     pub(in crate::gossip) want: Want,
     bytes: u64,
-    asked_at: Moment,
     at: Moment,
 }
 
@@ -89,8 +83,6 @@ pub(super) struct Window {
     usual_answer: Option<Duration>,
     quickest_answer: Option<Duration>,
     is_queueing: bool,
-    /// The running mean of the time from a request to its verdict, and when the last verdict came.
-    turnaround: (Duration, Moment),
     strikes_end: Moment,
     letdowns: u16,
     is_unproven: bool,
@@ -107,7 +99,6 @@ impl Window {
             usual_answer: None,
             quickest_answer: None,
             is_queueing: false,
-            turnaround: (Duration::ZERO, Moment::START),
             strikes_end: Moment::START,
             letdowns: 0,
             is_unproven: is_stranger,
@@ -145,15 +136,6 @@ impl Window {
         self.usual_answer.map_or(MAX_PATIENCE, |usual| (usual + SLACK).min(MAX_PATIENCE))
     }
 
-    /// How much longer than usual its offers wait for other peers. While this peer's own answers are
-    /// slow, because it is behind or we are, a second copy from it would come no sooner than the first,
-    /// and would put us further behind.
-    pub(super) fn lag(&self, now: Moment) -> Duration {
-        let (turnaround, at) = self.turnaround;
-        let excess = turnaround.saturating_sub(USUAL_TURNAROUND);
-        if now - at > LAG.1 { Duration::ZERO } else { (excess * LAG.0).min(LAG.1) }
-    }
-
     /// How long the oldest request has waited.
     pub(super) fn longest_wait(&self, now: Moment) -> Duration {
         self.owed.front().map_or(Duration::ZERO, |(_, sent)| now - *sent)
@@ -184,16 +166,15 @@ impl Window {
     /// Takes the request that the next answer, of this many bytes, is for.
     pub(super) fn answer(&mut self, bytes: u64, now: Moment) -> Option<Answered> {
         let is_sent = self.owed.len() > self.unsent;
-        let (want, asked_at) = self.owed.pop_front_if(|_| is_sent)?;
+        let (want, _) = self.owed.pop_front_if(|_| is_sent)?;
         let bytes = bytes.max(REQUEST_BYTES);
         self.used_bytes = self.used_bytes - offered_bytes(&want) + bytes;
         self.overdue = self.overdue.saturating_sub(1);
-        Some(Answered { want, bytes, asked_at, at: now })
+        Some(Answered { want, bytes, at: now })
     }
 
     pub(super) fn finish(&mut self, answered: &Answered, outcome: Outcome, now: Moment) {
-        let Answered { bytes, asked_at, at, .. } = *answered;
-        self.turnaround = ((self.turnaround.0 * 7 + (now - asked_at)) / 8, now);
+        let Answered { bytes, at, .. } = *answered;
         self.used_bytes -= bytes;
         self.width_bytes = if outcome == Outcome::Premature {
             self.width_bytes.saturating_sub(4 * bytes).max(LEAST_BYTES)
