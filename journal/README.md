@@ -33,6 +33,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Ranking strangers](ranking-strangers.md) | Least debt plus size, by turns with longest unserved. Fees and coins are free to claim. |
 | [Attacking the courier afresh](attacking-the-courier.md) | Others chose when an honest link was paused, and small packages could be dear. Senders are told to hold back, and packages rank by what they touch. |
 | [Courier](courier.md) | A wallet's package also goes straight to the builders, whose receipts drive its ladder. |
+| [Rivals come back](rivals-come-back.md) | A node that refuses an express package sends the conflict back, and a ladder without a courier verifies it and outbids it. |
 | [Blocks](block-relay.md) | A block is pulled in pages that its header proves, so any peer can take over at any point. |
 | [Ties](ties.md) | A rival branch of equal work is fetched, and what only it has confirmed goes into the pool. |
 | [Healing](healing.md) | After a partition the time went to our own sweeps, and to orphans. Ties at peak still have little margin. |
@@ -94,5 +95,6 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Pins](pins.md) | Each attack runs against full blocks, and again with its defence off, where the rescue must fail. |
 | [Simulator](simulator.md) | The real node code runs in windows of time, with the same result on any number of threads. |
 | [Strict scenarios](strict-scenarios.md) | A rescue whose rival confirms has not arrived, contests keep clear of blocks beforehand, and every plant must fail each scenario that claims it. |
+| [The hostile tail](hostile-tail.md) | With blocks the machine runs out of cores and the attacked builders fall behind. Longer waits did not help, and it is not cured. |
 | [Many machines](many-machines.md) | Each host judges its own traffic, and the timed packages follow from the seed, so a large run needs no centre. |
 | [Gossipsub](gossipsub.md) | It is quicker while it has the CPU, at three times ours and five times the bytes, so we keep announcing. |
