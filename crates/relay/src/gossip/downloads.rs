@@ -172,6 +172,14 @@ impl Downloads {
                 (Question::Compare(scope, _), _) => {
                     (Outcome::Neutral, Some(Question::Whole(scope)))
                 }
+                // Another peer was quicker. In the intake it would only stand in the way of what is new.
+                (Question::Fetch, Some(_))
+                    if self.split(common, cx).1.is_held(slot, &answered.want) =>
+                {
+                    common.stats.duplicate_bodies += package.len() as u64;
+                    common.neighbours[slot].stats.wasted_bytes += bytes_of(&package);
+                    (Outcome::Pooled, None)
+                }
                 (_, Some(target)) => {
                     self.submit(slot, Request::Answered(answered), (&target, package), common, cx);
                     continue;
@@ -208,6 +216,12 @@ impl Downloads {
         }
         common.stats.duplicate_bodies += package.len() as u64;
         common.neighbours[slot].stats.wasted_bytes += bytes;
+    }
+
+    /// Whether a verdict that has yet to be handled is about a package on the express path.
+    pub(super) fn is_express(&self, verdict: &Verdict) -> bool {
+        let pending = verdict.token.and_then(|token| self.pending.get(token as usize)?.as_ref());
+        pending.is_some_and(|pending| pending.request.want().source == Source::Express)
     }
 
     pub(super) fn handle_verdict(
