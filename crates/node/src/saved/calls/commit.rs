@@ -5,10 +5,25 @@ use std::sync::Arc;
 use super::draft::{Draft, Then, first_rung};
 use super::request::{ImportOutcome, LadderVerdict};
 use crate::Reply;
-use crate::saved::catalog::Entry;
+use crate::saved::catalog::{Entry, Slot};
 use crate::saved::context::Context;
+use crate::saved::disk::format::{Note, Progress};
 use crate::saved::event::{Ending, EventKind};
 use crate::saved::keeper::Keeper;
+
+/// Brings a ladder's note up to date, and returns whether that changed it. The pool and the tip may
+/// have moved during its write, and a restart must not count from a rung or a height that it never had.
+pub(super) fn revise_note(draft: &mut Draft, keeper: &Keeper, cx: &mut Context<'_>) -> bool {
+    let Then::Climb(ladder, ancestors) = &draft.then else { return false };
+    let mut note = Note { progress: progress_before(draft.repeated(keeper), keeper), ..draft.note };
+    first_rung(&draft.body.record, &mut note, ladder, ancestors, cx);
+    std::mem::replace(&mut draft.note, note) != note
+}
+
+/// Where the ladder that a call repeats stands. A new one was not shown, so no block has passed it over.
+fn progress_before(repeated: Option<Slot>, keeper: &Keeper) -> Progress {
+    repeated.and_then(|old| keeper.ladders.get(old)).map(|climb| climb.progress).unwrap_or_default()
+}
 
 /// Returns the reply. Fails, with the reply, if the pool has changed its mind.
 pub(super) fn commit(
@@ -28,10 +43,7 @@ pub(super) fn commit(
             Reply::Judged(Ok(verdict.map_err(|refusal| Reply::Judged(Err(refusal)))?))
         }
         Then::Climb(ladder, ancestors) => {
-            // The pool and the tip may have moved during the write. A new ladder was not shown yet,
-            // so no block has passed it over.
-            let climb = wanted_before.and_then(|old| keeper.ladders.get(old));
-            note.progress = climb.map(|climb| climb.progress).unwrap_or_default();
+            note.progress = progress_before(wanted_before, keeper);
             let (rung, tender) = first_rung(&record, &mut note, &ladder, &ancestors, cx);
             let reply = |verdict| Reply::Ladder(Ok(LadderVerdict { rung, verdict }));
             reply(Ok(cx.submit_tender(&tender).map_err(|refusal| reply(Err(refusal)))?.accepted))

@@ -25,13 +25,15 @@ use super::disk::format::{Note, Serial};
 use super::keeper::Keeper;
 use super::record::{RecordKind, Stamp};
 use crate::{CallId, Reply, StorageError, WriteId};
-use commit::commit;
+use commit::{commit, revise_note};
 use draft::{Draft, Stamping, Stop, Then, ancestors_kept_out};
 use line::{Line, Ticket};
 use request::{AbandonError, LadderVerdict, Request};
 
 /// How long to leave a failing disk alone.
 const RETRY: Duration = Duration::from_secs(1);
+/// Stops a price that never settles from holding back a ladder. Its note then follows the reply.
+const MAX_REVISIONS: u8 = 8;
 
 /// The calls that have arrived and have not been answered.
 pub(super) struct Calls {
@@ -76,6 +78,8 @@ struct Saving {
     failure: Failure,
     entry: Entry,
     draft: Draft,
+    /// How often its note has been written again. From the first time on, its record is on disk.
+    revisions: u8,
 }
 
 /// A package that the pool refused after its write. The refusal promises that nothing is saved, so it
@@ -196,7 +200,7 @@ impl Calls {
     /// Ends a call whose write is over.
     fn finish(
         &mut self,
-        saving: Box<Saving>,
+        mut saving: Box<Saving>,
         result: Result<(), StorageError>,
         keeper: &mut Keeper,
         cx: &mut Context<'_>,
@@ -212,13 +216,24 @@ impl Calls {
         if let Some(check) = cx.pool.signature_check(&unverified, cx.chain) {
             return self.checks.push(check, Step::Commit(saving));
         }
-        let Saving { id, ticket, failure, entry, draft } = *saving;
+        if result.is_ok()
+            && saving.revisions < MAX_REVISIONS
+            && revise_note(&mut saving.draft, keeper, cx)
+        {
+            (saving.entry.has_note, saving.revisions) = (true, saving.revisions + 1);
+            let note = (saving.entry.serial.note_key(), Some(saving.draft.note.encode()));
+            let write = keeper.records.store.write(vec![note]);
+            return self.pending.push_back((write, Pending::Save(saving)));
+        }
+        let Saving { id, ticket, failure, entry, draft, revisions } = *saving;
         self.writing_bytes -= u64::from(entry.disk_bytes);
         match result.map(|()| commit(entry, draft, keeper, cx)) {
             Ok(Ok(reply)) => self.replies.push_back((id, reply)),
             Ok(Err(reply)) => {
                 self.undo(Undoing { id, reply: *reply, keys: entry.keys().collect() }, keeper)
             }
+            Err(error) if revisions > 0 => self
+                .undo(Undoing { id, reply: failure(error), keys: entry.keys().collect() }, keeper),
             Err(error @ StorageError::InDoubt(_)) => {
                 self.replies.push_back((id, Reply::InDoubt(error)))
             }
@@ -267,7 +282,7 @@ impl Calls {
             let draft = Draft::of(request, stamping, keeper, cx);
             let reply = match draft.and_then(|draft| self.write(draft, keeper)) {
                 Ok((write, entry, draft)) => {
-                    let saving = Saving { id, ticket, failure, entry, draft };
+                    let saving = Saving { id, ticket, failure, entry, draft, revisions: 0 };
                     self.pending.push_back((write, Pending::Save(Box::new(saving))));
                     continue;
                 }
