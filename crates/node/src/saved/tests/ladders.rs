@@ -118,6 +118,19 @@ fn a_block_during_its_write_costs_no_rung_unless_it_brings_the_deadline() {
 }
 
 #[test]
+fn a_block_during_its_write_costs_no_rung_after_a_crash_either() {
+    let mut rig = Rig::new(Limits::default());
+    let (parents, children) = (vec![rescue(0, 1).0], (0..FEES_SAT.len()).map(rung).collect());
+    let call =
+        rig.call(Request::Ladder(LadderSubmission { parents, children, deadline_height: 50 }));
+    rig.reorganize(0, &[vec![]]);
+    rig.sync();
+    assert!(rig.replies.contains_key(&call));
+    rig.restart();
+    assert_eq!(rig.rung(), (0, Pooled));
+}
+
+#[test]
 fn it_says_that_it_was_displaced_while_it_waited_for_a_review() {
     let mut rig = with_ladder(Limits::default(), 50);
     rig.reorganize(0, &[vec![]]);
