@@ -131,7 +131,6 @@ less strict:
 - **One input can change the pool many times.** A rival can enter and be outbid before the model looks. So a climb is now
   excused if any package of the step, or any member of one, would have called for it. It is also excused while the pool is over its cap,
   which the model's own pool cannot reproduce.
-- **A block in a crowded step** may come after a ladder's climb and be counted later, so it allows one rung more.
 - **A lighter witness is not always easier to admit.** The heavier one can overfill a cluster, and so become a replacement that
   may use the headroom. The model does not follow which witness the node kept, and demands only what holds for every mix.
 - **Ladders can outbid each other in a long chain,** half a second a link. So the two seconds run from the last change.

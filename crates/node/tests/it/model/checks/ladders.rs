@@ -100,9 +100,7 @@ impl History {
                 let detail = format!("it showed rung {}, where {index} would do", climb.highest);
                 return Err(self.violation("a ladder overpays", ladder, &detail));
             }
-            // A block of an unclear step may have come after the last climb, and be counted later.
-            let uncounted = if is_clear { 0 } else { span.connected as usize };
-            climb.allowed = climb.allowed.max(climb.highest + uncounted);
+            climb.allowed = climb.allowed.max(climb.highest);
             climb.is_start_unknown &= !ladder.is_certain() || ladder.is_vague;
             self.records.all[at].climb = Some(climb);
         }
