@@ -13,7 +13,8 @@
 //! Relays' pools can be full of junk that no builder will take. So a package that beats the price of
 //! recent blocks is pushed through floors that refuse it, and a relay that only its own floor keeps
 //! from pooling one carries it on all the same. Such a package cannot be offered, so it goes no further
-//! where the allowance is used up, and its wallet's node sends it again after the next block.
+//! where the allowance is used up, and its wallet's node sends it again after the next block. Double
+//! spends of what has been carried get only the top of the allowance, so one coin cannot use it up.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -44,11 +45,14 @@ const AS_FRIEND_BYTES: (u64, u64) = (256 << 10, 1 << 20);
 const MOST_PUSHED_BYTES: u64 = 24 << 10;
 /// What others' pushes leave of a link's allowance, and what their offers leave.
 const KEPT_BYTES: (u64, u64) = (64 << 10, 32 << 10);
+/// What others' double spends of a carried coin leave of it. They are not barred, or a counterparty could
+/// stop a rescue by having its own spend carried first.
+const KEPT_FROM_DOUBLE_SPENDS_BYTES: u64 = 128 << 10;
 /// The spare copies that a wallet's own node sends, and that each relay after it sends.
 const SPARES: (usize, usize) = (7, 1);
 /// The messages and offers made in one turn.
 const SENT_PER_TURN: usize = 512;
-/// The coins that are watched for a bump loop in one tick.
+/// The coins that are watched for a bump loop in one tick, and for double spends until a block.
 const WATCHED_COINS: usize = 16_384;
 /// The unpooled packages that are remembered as carried. Forgetting costs one more push of each.
 const CARRIED_PACKAGES: usize = 16_384;
@@ -65,6 +69,8 @@ pub(super) struct Express {
     coins_of_tick: BTreeSet<OutPoint>,
     /// The names of the packages that have been carried on without being pooled, since the last block.
     carried: BTreeSet<u64>,
+    /// The coins that those spend. Forgetting costs one more push for each.
+    carried_coins: BTreeSet<OutPoint>,
 }
 
 struct Link {
@@ -95,6 +101,7 @@ impl Express {
             bumps: Vec::new(),
             coins_of_tick: BTreeSet::new(),
             carried: BTreeSet::new(),
+            carried_coins: BTreeSet::new(),
         }
     }
 
@@ -180,6 +187,7 @@ impl Express {
 
     pub(super) fn handle_tip_change(&mut self) {
         self.carried.clear();
+        self.carried_coins.clear();
     }
 
     pub(super) fn has_work(&self) -> bool {
@@ -229,6 +237,8 @@ impl Express {
                     (package, Some(listing))
                 }
             };
+            let coins = || package.iter().flat_map(Tx::outpoints);
+            let is_double_spend = !is_own && coins().any(|coin| self.carried_coins.contains(&coin));
             for slot in hops {
                 let (link, floor) =
                     (&mut self.links[slot], common.neighbours[slot].floor_sat_per_kvb);
@@ -238,12 +248,18 @@ impl Express {
                         offered(slot, link.send_pooled(slot, (listing, bytes), is_own, common, cx));
                     }
                     Some(listing) if listing.sat_per_kvb < sat_per_kvb(cx.block_price) => {}
+                    _ if is_double_spend
+                        && link.allowance.left(cx.clock.now) < KEPT_FROM_DOUBLE_SPENDS_BYTES => {}
                     _ if link.can_push(bytes_of(&package), is_own, cx.clock.now) => {
                         link.push(slot, package.clone(), common, cx);
                         if self.carried.len() == CARRIED_PACKAGES {
                             self.carried.clear();
                         }
                         self.carried.insert(name_of(&package));
+                        if self.carried_coins.len() >= WATCHED_COINS {
+                            self.carried_coins.clear();
+                        }
+                        self.carried_coins.extend(coins());
                     }
                     _ => {}
                 }
