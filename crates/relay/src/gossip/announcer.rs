@@ -147,7 +147,7 @@ impl Announcer {
             }
         }
         let everyone = self.told_floors.slots();
-        let listings = self.take_listings(cx.pool, cx.clock.now);
+        let listings = self.take_listings(&mut common.inventory, cx.pool, cx.clock.now);
         let floor_of = |slot| (common.neighbours[slot].floor_sat_per_kvb, slot);
         let mut floors: Vec<(u64, Slot)> = everyone.iter().map(floor_of).collect();
         floors.sort_unstable();
@@ -189,16 +189,25 @@ impl Announcer {
     }
 
     /// All that is to be offered and to whom, best first.
-    fn take_listings(&mut self, pool: &Pool, now: Moment) -> Vec<(Listing, SlotSet)> {
+    fn take_listings(
+        &mut self,
+        inventory: &mut Inventory,
+        pool: &Pool,
+        now: Moment,
+    ) -> Vec<(Listing, SlotSet)> {
         let mut listings = std::mem::take(&mut self.under_floors);
         pool.prefetch_entries(self.backlog.iter().copied());
         let fresh = self.backlog.iter().filter_map(|key| Listing::of(*key, pool));
-        let mut due: Vec<_> = fresh.filter_map(|it| self.pacer.admit(it, pool, now)).collect();
+        let mut admit = |pacer: &mut Pacer, listing: Listing| {
+            let holders = || inventory.recent.touch(listing.fingerprint).known;
+            pacer.admit(listing, holders, pool, now)
+        };
+        let mut due: Vec<_> = fresh.filter_map(|it| admit(&mut self.pacer, it)).collect();
         if self.pacer.is_busy() {
             // A payment must not wait for a heavy child that someone has attached to it.
             let parents = self.backlog.iter().filter(|key| Listing::of(**key, pool).is_none());
             let parents = parents.filter_map(|key| Listing::without_descendants(*key, pool));
-            due.extend(parents.filter_map(|it| self.pacer.admit(it, pool, now)));
+            due.extend(parents.filter_map(|it| admit(&mut self.pacer, it)));
         }
         self.backlog.clear();
         self.pacer.release(pool, now, &mut due);

@@ -1,18 +1,17 @@
 //! Bounds how many bytes a node offers each second, which bounds free relay.
 //!
-//! Junk whose fee will never be paid looks like any other traffic, and can name any feerate. So it
-//! cannot be priced away, and feerate alone must not decide who waits. Nor must size alone, or the cheapest
-//! junk could hold up whatever is heavier. Each lane here carries far more than blocks could ever confirm.
-//! Beyond that rate, half of it goes to the best feerates, and the packages that wait share the other half
-//! equally by bytes. To hold a rescue, junk must both outbid it and be no heavier. A version that is
-//! replaced meanwhile is never sent.
+//! Junk whose fee will never be paid looks like any other traffic, and can name any feerate and size. So
+//! neither may decide alone who waits. Each lane here carries far more than blocks could ever confirm.
+//! Beyond that rate, three orders get a third of it each: equal shares for the packages that wait, equal
+//! shares for the links that they came by, and best feerate first. To hold a rescue, junk must be no heavier,
+//! come by the same link, and outbid it. A version that is replaced meanwhile is never sent.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use ferro_pool::{Pool, TxKey};
 
 use super::listing::Listing;
+use super::slots::{Slot, SlotSet};
 use crate::Moment;
 use crate::budget::Budget;
 
@@ -26,81 +25,105 @@ const HEAVY_RATE: (u64, u64) = (4 << 20, 16 << 20);
 pub(super) struct Pacer {
     /// The light lane, and the heavy one.
     lanes: [Lane; 2],
-    /// The bytes of each package that waits.
-    held: BTreeMap<TxKey, u64>,
 }
 
-type Place = (u64, TxKey);
+/// The orders in which a lane is served.
+const BY_PACKAGE: usize = 0;
+const BY_LINK: usize = 1;
+const BY_FEERATE: usize = 2;
+
+/// The link that a package came by, if any.
+type Source = Option<Slot>;
 
 struct Lane {
     budget: Budget,
-    /// What waits, by the value of `served` at which it will have had its share, with its feerate.
-    queue: BTreeMap<Place, u64>,
-    /// The same, best feerate first.
-    by_feerate: BTreeSet<(Reverse<u64>, Place)>,
-    /// How many more bytes have gone by share than by feerate.
-    lead_bytes: i64,
-    /// The bytes that a package which had always been waiting would have been given by now.
-    served: u64,
+    held: BTreeMap<TxKey, Held>,
+    /// What is held, by its rank in each order.
+    orders: [BTreeSet<(u64, TxKey)>; 3],
+    /// The bytes that have gone in each order.
+    sent_bytes: [u64; 3],
+    /// The bytes that a package, and a link, would have been given by now if it had always been waiting.
+    /// A rank in those orders is the value here at which the package will have had its share.
+    served: [u64; 2],
+    /// How many packages of each source are held, and the rank by link of its last.
+    sources: BTreeMap<Source, (usize, u64)>,
+}
+
+struct Held {
+    bytes: u64,
+    source: Source,
+    ranks: [u64; 3],
 }
 
 impl Pacer {
     pub(super) fn new(now: Moment) -> Self {
         let lane = |(per_second, burst)| Lane {
             budget: Budget::new(per_second, burst, now),
-            queue: BTreeMap::new(),
-            by_feerate: BTreeSet::new(),
-            lead_bytes: 0,
-            served: 0,
+            held: BTreeMap::new(),
+            orders: Default::default(),
+            sent_bytes: [0; 3],
+            served: [0; 2],
+            sources: BTreeMap::new(),
         };
-        Self { lanes: [LIGHT_RATE, HEAVY_RATE].map(lane), held: BTreeMap::new() }
+        Self { lanes: [LIGHT_RATE, HEAVY_RATE].map(lane) }
     }
 
-    /// Returns a new listing if it may be offered now, and otherwise keeps it.
-    pub(super) fn admit(&mut self, listing: Listing, pool: &Pool, now: Moment) -> Option<Listing> {
+    /// Returns a new listing if it may be offered now. Otherwise it is kept, and counted against the least
+    /// busy of its `holders`, so a jammer gains nothing by offering a rescue too.
+    pub(super) fn admit(
+        &mut self,
+        listing: Listing,
+        holders: impl FnOnce() -> SlotSet,
+        pool: &Pool,
+        now: Moment,
+    ) -> Option<Listing> {
         let mut bytes = listing.bytes();
-        if !self.held.is_empty() {
-            if self.held.contains_key(&listing.key) {
+        if self.is_busy() {
+            let held = |key| self.lanes.iter().find_map(|lane| Some(lane.held.get(&key)?.bytes));
+            if held(listing.key).is_some() {
                 return None;
             }
             // Whoever fetches a child gets its ancestors too.
-            bytes += pool.ancestors(listing.key).filter_map(|key| self.held.get(&key)).sum::<u64>();
+            bytes += pool.ancestors(listing.key).filter_map(held).sum::<u64>();
         }
         let lane = &mut self.lanes[usize::from(bytes > LIGHT_BYTES)];
-        if lane.queue.is_empty() && lane.budget.try_spend(bytes, now) {
+        if lane.held.is_empty() && lane.budget.try_spend(bytes, now) {
             return Some(listing);
         }
-        let place = (lane.served + bytes, listing.key);
-        lane.queue.insert(place, listing.sat_per_kvb);
-        lane.by_feerate.insert((Reverse(listing.sat_per_kvb), place));
-        self.held.insert(listing.key, listing.bytes());
+        lane.insert(listing, bytes, holders());
         None
     }
 
     /// Appends the listings whose turn has come.
     pub(super) fn release(&mut self, pool: &Pool, now: Moment, due: &mut Vec<Listing>) {
-        // The pool bounds what waits, once those that have left it are cleared out.
-        if self.held.len() > 2 * pool.len() {
-            self.held.retain(|key, _| pool.tx(*key).is_some());
-            for lane in &mut self.lanes {
-                lane.queue.retain(|(_, key), _| self.held.contains_key(key));
-                lane.by_feerate.retain(|(_, (_, key))| self.held.contains_key(key));
-            }
-        }
         for lane in &mut self.lanes {
+            // The pool bounds what waits, once those that have left it are cleared out.
+            if lane.held.len() > 2 * pool.len() {
+                let gone: Vec<_> =
+                    lane.held.keys().copied().filter(|key| pool.tx(*key).is_none()).collect();
+                for key in gone {
+                    lane.remove(key);
+                }
+            }
             while lane.budget.solvent_at() <= now
-                && let Some((turn, key)) = lane.take_next()
+                && let Some(order) = (0..3).min_by_key(|order| lane.sent_bytes[*order])
+                && let Some(&(rank, key)) = lane.orders[order].first()
             {
-                let bytes = self.held.remove(&key).expect("all that is in a lane is held");
+                let sources = lane.sources.len() as u64;
+                let bytes = lane.remove(key);
                 let listing =
                     Listing::of(key, pool).or_else(|| Listing::without_descendants(key, pool));
                 let Some(listing) = listing else { continue };
-                if lane.lead_bytes > 0 {
-                    lane.lead_bytes -= bytes.cast_signed();
-                } else {
-                    lane.lead_bytes += bytes.cast_signed();
-                    lane.served = turn;
+                match order {
+                    BY_FEERATE => {}
+                    BY_PACKAGE => lane.served[order] = rank,
+                    // If this jumped to the rank, a newcomer would wait for every heavy package there.
+                    _ => {
+                        let served = lane.served[order];
+                        lane.served[order] = rank.clamp(served, served + bytes.div_ceil(sources));
+                    }
                 }
+                lane.sent_bytes[order] += bytes;
                 lane.budget.spend(bytes, now);
                 due.push(listing);
             }
@@ -108,20 +131,38 @@ impl Pacer {
     }
 
     pub(super) fn is_busy(&self) -> bool {
-        !self.held.is_empty()
+        self.lanes.iter().any(|lane| !lane.held.is_empty())
     }
 }
 
 impl Lane {
-    fn take_next(&mut self) -> Option<Place> {
-        let place = if self.lead_bytes > 0 {
-            self.by_feerate.first()?.1
-        } else {
-            *self.queue.keys().next()?
-        };
-        let sat_per_kvb = self.queue.remove(&place)?;
-        self.by_feerate.remove(&(Reverse(sat_per_kvb), place));
-        Some(place)
+    /// Holds a listing that weighs `bytes` with its held ancestors.
+    fn insert(&mut self, listing: Listing, bytes: u64, holders: SlotSet) {
+        let source =
+            holders.iter().min_by_key(|slot| self.sources.get(&Some(*slot)).map(|it| it.1));
+        let (count, last) = self.sources.entry(source).or_default();
+        *count += 1;
+        *last = self.served[BY_LINK].max(*last) + bytes;
+        let ranks = [self.served[BY_PACKAGE] + bytes, *last, u64::MAX - listing.sat_per_kvb];
+        for (order, rank) in self.orders.iter_mut().zip(ranks) {
+            order.insert((rank, listing.key));
+        }
+        self.held.insert(listing.key, Held { bytes: listing.bytes(), source, ranks });
+    }
+
+    /// Returns the package's bytes.
+    fn remove(&mut self, key: TxKey) -> u64 {
+        let Held { bytes, source, ranks } =
+            self.held.remove(&key).expect("all in an order is held");
+        for (order, rank) in self.orders.iter_mut().zip(ranks) {
+            order.remove(&(rank, key));
+        }
+        let (count, _) = self.sources.get_mut(&source).expect("all that is held is counted");
+        *count -= 1;
+        if *count == 0 {
+            self.sources.remove(&source);
+        }
+        bytes
     }
 }
 
@@ -144,7 +185,11 @@ mod tests {
             let tx = [shape.build()];
             pool.submit(&tx, &MemoryView::new(), Options::default()).unwrap();
             let listing = Listing::of(pool.key_of(&tx[0].txid()).unwrap(), pool).unwrap();
-            (pacer.admit(listing, pool, Moment::START).is_some(), listing.key, tx[0].clone())
+            (
+                pacer.admit(listing, SlotSet::default, pool, Moment::START).is_some(),
+                listing.key,
+                tx[0].clone(),
+            )
         };
         let coin = |coin| TxBuilder::new([Utxo::genesis(coin)]);
         let heavy = |at| coin(at).witness_pad(390_000).fee_sat(9_000_000);
