@@ -27,7 +27,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Vacancies](vacancies.md) | A pool remembers who won, not who lost, and asks for the loser when the winner leaves. |
 | [Request tracker](request-tracker.md) | Each offer has a deadline of its own, so nothing that others send delays it by more than half a second and a tick. |
 | [Express](express.md) | What cannot be pushed free is offered at once, and what beats recent blocks is carried through floors. |
-| [Attacking gossip](attacking-gossip.md) | Six ways to delay a rescue are closed, mostly by filing a note under all that it depends on. Five remain. |
+| [Attacking gossip](attacking-gossip.md) | Six ways to delay a rescue are closed, mostly by filing a note under all that it depends on. Two more are narrowed, and three remain. |
 | [Islands](islands.md) | Builders send everyone a summary of what they received, so a node can check on a payment without naming it. |
 | [One way in](intake.md) | One intake judges every remote package, counts its work, and leaves signatures to jobs. |
 | [Ranking strangers](ranking-strangers.md) | Least debt plus size, by turns with longest unserved. Fees and coins are free to claim. |

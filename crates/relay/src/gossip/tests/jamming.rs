@@ -111,7 +111,7 @@ fn a_backlog_of_cheap_junk_in_the_pacer_does_not_hold_a_heavier_rescue_that_outb
 }
 
 #[test]
-#[ignore = "not cured: nothing tells such junk from a rescue"]
+#[ignore = "1.28 s: the pacer lets it pass, but the next node first fetches the burst that outbids it"]
 fn a_backlog_of_lighter_junk_that_outbids_a_rescue_does_not_hold_it() {
     cross_a_backlog_in_the_pacer(30_000);
 }
@@ -135,6 +135,46 @@ fn cross_a_backlog_in_the_pacer(junk_fee_sat: u64) {
     assert_arrives(&mut mesh, (2, &rescue), 800, |mesh| attack(mesh, 11));
 }
 
+#[test]
+fn junk_of_the_rescue_s_size_from_many_links_does_not_hold_it_in_the_pacer() {
+    cross_a_pacer_that_is_fed_by(&[1]);
+}
+
+#[test]
+#[ignore = "not cured: the junk comes by the same link as the rescue"]
+fn junk_that_is_fed_to_two_nodes_in_a_row_does_not_hold_a_rescue_in_the_pacer() {
+    cross_a_pacer_that_is_fed_by(&[0, 1]);
+}
+
+/// Each of `members` is pushed 4.8 MB/s over 100 links, at 30 sat/vB. The rescue pays 20.
+fn cross_a_pacer_that_is_fed_by(members: &[usize]) {
+    let mut mesh = Mesh::line(3);
+    let puppet = |member, at: u32| 10 + 100 * member + at as usize % 100;
+    for (member, at) in members.iter().flat_map(|member| (0..100).map(|at| (*member, at))) {
+        mesh.link(puppet(member, at), member);
+        mesh.say(puppet(member, at), member, GossipMessage::Open(SALT));
+    }
+    let mut step = 0;
+    let mut attack = |mesh: &mut Mesh| {
+        for member in members.iter().chain(members) {
+            step += 1;
+            let junk = TxBuilder::new([Utxo::genesis(step)]).witness_pad(24_000).fee_sat(185_000);
+            let from = puppet(*member, step / members.len() as u32);
+            mesh.say(from, *member, GossipMessage::Push(smallvec![junk.build()]));
+        }
+        mesh.to_puppets.clear();
+    };
+    for _ in 0..250 {
+        (0..3).for_each(|_| attack(&mut mesh));
+        mesh.run_ms(10);
+    }
+    let parent = TxBuilder::new([Utxo::genesis(0)]).pad(25_000).build();
+    let rescue = [&parent, &child(&parent, 0, 500_000)];
+    mesh.drive(0, |gossip, cx| gossip.note_own(&rescue.map(Tx::clone), cx.clock.now));
+    mesh.submit(0, &rescue);
+    assert_arrives(&mut mesh, (2, &rescue), 1_500, attack);
+}
+
 /// Builder 0, a relay that junk has filled, and the wallet's node 2. Puppet 3 has dialled the relay.
 fn behind_a_floor() -> Mesh {
     let mut mesh = Mesh::with_builders(3, 1);
@@ -152,11 +192,20 @@ fn behind_a_floor() -> Mesh {
 }
 
 #[test]
-#[ignore = "not cured: what is carried through a floor is never pooled, so it has no conflicts"]
 fn double_spends_of_one_coin_do_not_use_up_what_can_be_carried_through_a_floor() {
+    cross_a_floor_after_junk(|_| 1);
+}
+
+#[test]
+#[ignore = "not cured: nothing tells such junk from a rescue"]
+fn spends_of_many_coins_do_not_use_up_what_can_be_carried_through_a_floor() {
+    cross_a_floor_after_junk(|fee_sat| fee_sat as u32);
+}
+
+fn cross_a_floor_after_junk(coin: fn(u64) -> u32) {
     let mut mesh = behind_a_floor();
     for fee_sat in 1_000..3_000 {
-        let junk = TxBuilder::new([Utxo::genesis(1)]).fee_sat(fee_sat);
+        let junk = TxBuilder::new([Utxo::genesis(coin(fee_sat))]).fee_sat(fee_sat);
         mesh.say(3, 1, GossipMessage::Push(smallvec![junk.build()]));
         mesh.run_ms(5);
     }
