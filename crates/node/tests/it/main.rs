@@ -3,4 +3,5 @@
 mod islands;
 mod model;
 mod rig;
+mod rivals;
 mod signatures;
