@@ -56,8 +56,11 @@ pub async fn run(config: Config, stopping: CancellationToken) -> io::Result<()> 
     }
     tasks.spawn(repair::run(nodes.clone(), stamps.clone()));
     // Otherwise the first calls would take nodes that have yet to be asked for nodes that are down.
+    let are_enough = nodes.until(|all| all.iter().filter(|it| it.is_up).count() >= config.copies);
+    _ = timeout(nodes.silence(), are_enough).await;
+    // A node that is down, or has much to be given, holds up the first calls no longer than this.
     let are_known = nodes.until(|all| all.iter().all(|it| it.is_complete && it.is_streaming));
-    _ = timeout(nodes.silence(), are_known).await;
+    _ = timeout(nodes.patience(), are_known).await;
     tasks.spawn(events::report_gaps(nodes.clone(), events.clone()));
 
     tracing::info!(address = %config.listen, nodes = nodes.count(), copies = config.copies, "started");
