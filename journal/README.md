@@ -54,6 +54,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Store](saved-store.md) | redb, though fjall is faster, because of how each fails. |
 | [Log](saved-log.md) | A short log in front of redb makes a commit one page and one sync. |
 | [Segments](saved-segments.md) | That log grew to be the whole store: it can be read on a full disk, gives space back, and tells damage from a torn write. |
+| [Checking the gateway](gateway-check.md) | Real gateways against a model: superseding is not transitive, and one source is not a refill. |
 | [Gateway](gateway.md) | Copies on several nodes with no state and no election: count the disks, compare digests, bracket each read. |
 | [Endings](endings.md) | Deleting old records held rescues up for half a second, from the 25th minute on. The benchmark was too short to see it. |
 | [Long runs](long-runs.md) | Why memory kept growing for an hour. Confirmed records are packed by block; waiting ones stay in memory. |
