@@ -6,7 +6,9 @@ use ferro_check::Check;
 use serde_json::{Value, json};
 
 use crate::expect_of;
-use crate::story::{COIN_SAT, SECOND, Story, accepted, block, disk_lost, genesis, hash, spend};
+use crate::story::{
+    COIN_SAT, SECOND, Story, accepted, block, disk_lost, genesis, hash, spend, tip,
+};
 
 pub fn story() -> Story {
     let mut story = Story::new();
@@ -32,6 +34,17 @@ pub fn story() -> Story {
     let call = json!({"sent_us": 99, "at_us": 99, "node": 1, "txid": txid, "ended": true});
     story.add("abandon", json!({"abandoned": call}));
     story.add("gone", lookup(22, 101, txid, Value::Null));
+
+    let [first, bump] = &[1_000, 2_000].map(|fee_sat| spend(&[genesis(77)], COIN_SAT - fee_sat));
+    story.call("outdone", 2, &[first], json!(first.compute_txid()));
+    story.call("bump", 2, &[bump], json!({"outcome": "saved"}));
+    story.add("superseded", lookup(22, 101, first.compute_txid(), Value::Null));
+    story.set("superseded", "/statuses/node", json!(2));
+    story.set("last", "/block/txids", json!([parent, rungs[1], bump.compute_txid()]));
+    let reply = json!({"code": -40, "data": {"later_stamp": 8}});
+    let stale = json!({"later_sent_us": 5, "later_saved_us": 6, "later_stamp": 8, "node": 1, "reply": reply});
+    story.add("stale call", json!({"stale": stale}));
+    story.add("paired", json!({"paired": {"refused_us": 5, "at_us": 6, "node": 1, "error": null}}));
 
     story.add("listening", heard(0, "missed", &[]));
     story.add("saved", heard(1, "saved", &[story.child, story.victim, parent, txid]));
@@ -94,6 +107,47 @@ fn a_ladder_that_stays_put_when_a_block_passes_it_over() {
     expect(&[], |it| {
         stay_put(it);
         it.add("", disk_lost(1, SECOND));
+    });
+}
+
+#[test]
+fn a_block_costs_a_rung_from_the_one_that_was_shown_before_it_was_made() {
+    // The ladder is on rung 0 from 1 s, and on rung 1 from 5 s. Its node gets a block after 6 s.
+    let [parent, low, middle] = ladder_txids();
+    let highest = spend(&[OutPoint::new(parent, 0)], COIN_SAT - 3_000);
+    let climb = |it: &mut Story, block_seen_s: Option<u64>| {
+        it.call("highest", 1, &[&ladder()[0], &highest], Value::Null);
+        it.set("ladder", "/ladder/rungs", json!([low, middle, highest.compute_txid()]));
+        it.set("ladder", "/ladder/deadline", json!(9));
+        it.set("setup", "/terrain/block_vbytes", json!(500));
+        it.set("early", "/statuses/asked_us", json!(6 * SECOND));
+        it.set("early", STATUS, on_rung(1));
+        it.add("first rung", heard(1, "saved", &[low]));
+        it.add("second rung", heard(5, "climbed", &[middle]));
+        block_seen_s.into_iter().for_each(|at_s| it.add("", tip(at_s * SECOND, 2, 101)));
+    };
+    expect(&[], |it| climb(it, Some(4)));
+    expect(&[Check::Climbs], |it| climb(it, Some(5)));
+    expect(&[Check::Climbs], |it| climb(it, None));
+    // Without the events, nothing shows that the block was made first.
+    for event in ["first rung", "second rung"] {
+        expect(&[Check::Climbs], |it| {
+            climb(it, Some(4));
+            it.remove(event);
+        });
+    }
+    // Two such blocks still cost two rungs.
+    expect(&[Check::Climbs], |it| {
+        climb(it, Some(3));
+        it.add("", block(102, 101, 2, &[]));
+        it.add("", tip(4 * SECOND, 2, 102));
+        it.set("due", "/statuses/tip", json!(hash(102)));
+    });
+    // A block that is older than the ladder itself costs its first rung, as any other does.
+    expect(&[Check::Climbs], |it| {
+        climb(it, Some(0));
+        it.remove("second rung");
+        ["early", "due"].into_iter().for_each(|look| it.set(look, STATUS, on_rung(0)));
     });
 }
 
@@ -202,12 +256,56 @@ fn the_time_that_its_only_node_was_killed_for_is_not_held_against_a_package() {
 }
 
 #[test]
-fn only_a_full_pool_may_acknowledge_a_package_as_waiting() {
+fn a_package_that_is_saved_as_waiting_is_told_to_be_even_by_a_full_pool() {
     let wait = |it: &mut Story| it.set("audit", "/statuses/statuses/0/1/state", json!("waiting"));
-    expect(&[Check::Events], wait);
-    expect(&[], |it| {
+    expect(&[Check::Events], |it| {
         wait(it);
         it.add("", json!({"pool_full": {"at_us": 0, "node": 1}}));
+    });
+    expect(&[], |it| {
+        wait(it);
+        it.add("", heard(1, "waiting", &[it.child]));
+    });
+}
+
+#[test]
+fn a_superseded_record_that_goes_on() {
+    let txid = spend(&[genesis(77)], COIN_SAT - 1_000).compute_txid();
+    let go_on = |it: &mut Story| {
+        it.set(
+            "superseded",
+            STATUS,
+            json!({"state": "waiting", "txids": [txid], "confirmations": 0}),
+        )
+    };
+    expect(&[Check::Supersessions], go_on);
+    let mut doctored = story();
+    go_on(&mut doctored);
+    let failures = &doctored.judge().findings[&Check::Supersessions].failures;
+    assert_eq!(Vec::from_iter(failures.keys()), ["supersessions/open"]);
+    expect(&[], |it| {
+        go_on(it);
+        it.add("", disk_lost(2, 0));
+    });
+}
+
+#[test]
+fn a_stale_call_that_is_obeyed_or_told_the_wrong_stamp() {
+    expect(&[Check::Stamps], |it| it.set("stale call", "/stale/reply", Value::Null));
+    expect(&[Check::Stamps], |it| it.set("stale call", "/stale/later_stamp", json!(9)));
+    expect(&[], |it| {
+        it.set("stale call", "/stale/reply", Value::Null);
+        it.add("", disk_lost(1, 0));
+    });
+}
+
+#[test]
+fn a_refused_parent_that_is_forgotten_with_no_restart() {
+    let forget = |it: &mut Story| it.set("paired", "/paired/error", json!(-25));
+    expect(&[Check::Pairings], forget);
+    expect(&[], |it| {
+        forget(it);
+        it.set("paired", "/paired/at_us", json!(22 * SECOND));
     });
 }
 

@@ -101,7 +101,7 @@ impl Needs for Lookup<'_> {
         {
             return None;
         }
-        let refused = inventory.find_refused(offered).map(|refused| &refused.relatives);
+        let refused = inventory.refusals.find(offered, self.pool).map(|refused| &refused.relatives);
         match (want.question, refused) {
             (Question::Whole(scope), _) | (Question::Compare(scope, _), None) => {
                 Some(Question::Whole(scope))
@@ -172,6 +172,14 @@ impl Downloads {
                 (Question::Compare(scope, _), _) => {
                     (Outcome::Neutral, Some(Question::Whole(scope)))
                 }
+                // Another peer was quicker. In the intake it would only stand in the way of what is new.
+                (Question::Fetch, Some(_))
+                    if self.split(common, cx).1.is_held(slot, &answered.want) =>
+                {
+                    common.stats.duplicate_bodies += package.len() as u64;
+                    common.neighbours[slot].stats.wasted_bytes += bytes_of(&package);
+                    (Outcome::Pooled, None)
+                }
                 (_, Some(target)) => {
                     self.submit(slot, Request::Answered(answered), (&target, package), common, cx);
                     continue;
@@ -208,6 +216,12 @@ impl Downloads {
         }
         common.stats.duplicate_bodies += package.len() as u64;
         common.neighbours[slot].stats.wasted_bytes += bytes;
+    }
+
+    /// Whether a verdict that has yet to be handled is about a package on the express path.
+    pub(super) fn is_express(&self, verdict: &Verdict) -> bool {
+        let pending = verdict.token.and_then(|token| self.pending.get(token as usize)?.as_ref());
+        pending.is_some_and(|pending| pending.request.want().source == Source::Express)
     }
 
     pub(super) fn handle_verdict(
@@ -310,14 +324,15 @@ impl Downloads {
                     }
                     Question::Compare(scope, _) | Question::Whole(scope) => {
                         common.stats.completions += 1;
-                        let refused =
-                            common.inventory.find_refused((id, common.neighbours[slot].salt()));
+                        let refused = common
+                            .inventory
+                            .refusals
+                            .find_any((id, common.neighbours[slot].salt()));
                         let known = refused.and_then(|refused| refused.relatives.as_ref());
-                        let have = known.map_or(&[][..], |known| match want.question {
-                            Question::Whole(_) => known.bystanders(),
-                            _ => &known.digests,
+                        let have = known.map_or_else(Vec::new, |known| match want.question {
+                            Question::Whole(_) => known.bystanders(cx.pool),
+                            _ => known.digests.to_vec(),
                         });
-                        let have = have.to_vec();
                         GossipMessage::Complete { id, scope, have }
                     }
                 };

@@ -13,12 +13,17 @@
 //! Relays' pools can be full of junk that no builder will take. So a package that beats the price of
 //! recent blocks is pushed through floors that refuse it, and a relay that only its own floor keeps
 //! from pooling one carries it on all the same. Such a package cannot be offered, so it goes no further
-//! where the allowance is used up, and its wallet's node sends it again after the next block.
+//! where the allowance is used up, and its wallet's node sends it again after the next block. Double
+//! spends of what has been carried get only the top of the allowance, so one coin cannot use it up.
+//!
+//! A pin and a package can each keep the other out, and then neither spreads into the other's part of
+//! the network. So a node that refuses a package for a conflict sends the rival back along the
+//! package's trail. Relays do not judge it. The wallet's node does, and a ladder there outbids it.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use ferro_chain::{OutPoint, Tx, Txid, Wtxid};
+use ferro_chain::{OutPoint, Tx, Txid};
 use ferro_pool::Pool;
 
 use super::context::{Common, Context};
@@ -28,9 +33,10 @@ use super::message::{GossipMessage, MAX_ITEMS, MAX_PACKAGE_TXS, Offer, Package, 
 use super::neighbour::{MESSAGE_COST_BYTES, Neighbour};
 use super::packing;
 use super::routes::Routes;
-use super::slots::{PerPeer, Slot};
+use super::slots::{PerPeer, Slot, SlotSet};
+use super::trails::{Sender, Trails};
 use crate::budget::Budget;
-use crate::intake::Verdict;
+use crate::intake::{Outcome, Verdict};
 use crate::parts::{childless, connected_parts};
 use crate::wire::MAX_MESSAGE_BYTES;
 use crate::{Direction, Moment};
@@ -44,11 +50,14 @@ const AS_FRIEND_BYTES: (u64, u64) = (256 << 10, 1 << 20);
 const MOST_PUSHED_BYTES: u64 = 24 << 10;
 /// What others' pushes leave of a link's allowance, and what their offers leave.
 const KEPT_BYTES: (u64, u64) = (64 << 10, 32 << 10);
+/// What others' double spends of a carried coin leave of it. They are not barred, or a counterparty could
+/// stop a rescue by having its own spend carried first.
+const KEPT_FROM_DOUBLE_SPENDS_BYTES: u64 = 128 << 10;
 /// The spare copies that a wallet's own node sends, and that each relay after it sends.
 const SPARES: (usize, usize) = (7, 1);
 /// The messages and offers made in one turn.
 const SENT_PER_TURN: usize = 512;
-/// The coins that are watched for a bump loop in one tick.
+/// The coins that are watched for a bump loop in one tick, and for double spends until a block.
 const WATCHED_COINS: usize = 16_384;
 /// The unpooled packages that are remembered as carried. Forgetting costs one more push of each.
 const CARRIED_PACKAGES: usize = 16_384;
@@ -63,8 +72,11 @@ pub(super) struct Express {
     /// there, so a bump loop reaches the builders ten times a second and not version by version.
     bumps: Vec<Parcel>,
     coins_of_tick: BTreeSet<OutPoint>,
-    /// What has been carried on without being pooled, since the last block.
-    carried: BTreeSet<Wtxid>,
+    /// The names of the packages that have been carried on without being pooled, since the last block.
+    carried: BTreeSet<u64>,
+    /// The coins that those spend. Forgetting costs one more push for each.
+    carried_coins: BTreeSet<OutPoint>,
+    trails: Trails,
 }
 
 struct Link {
@@ -95,6 +107,8 @@ impl Express {
             bumps: Vec::new(),
             coins_of_tick: BTreeSet::new(),
             carried: BTreeSet::new(),
+            carried_coins: BTreeSet::new(),
+            trails: Trails::default(),
         }
     }
 
@@ -173,18 +187,41 @@ impl Express {
         let link = verdict.origin.link().filter(|_| verdict.beats_price);
         let from = link.and_then(|link| common.neighbours.slot_of(link));
         if from.is_some_and(|from| self.goes_on(from, common)) {
-            if self.carried.len() == CARRIED_PACKAGES {
-                self.carried.clear();
-            }
-            if self.carried.insert(verdict.target.wtxid()) {
-                let cargo = Cargo::Unpooled(ending_with(&verdict.target, &verdict.txs));
-                self.queue.push_back(Parcel { cargo, from });
-            }
+            let cargo = Cargo::Unpooled(ending_with(&verdict.target, &verdict.txs));
+            self.queue.push_back(Parcel { cargo, from });
         }
+    }
+
+    /// If a conflict kept out what a neighbour sent by express, sends the neighbour that conflict.
+    pub(super) fn answer(&mut self, verdict: &Verdict, common: &Common, cx: &mut Context<'_>) {
+        let Outcome::Refused { refusal, .. } = &verdict.outcome else { return };
+        let conflict = refusal.conflicts.first().filter(|_| refusal.reason.is_fee());
+        if let Some(key) = conflict.and_then(|txid| cx.pool.key_of(txid))
+            && let Some(to) = verdict.origin.link().and_then(|it| common.neighbours.slot_of(it))
+        {
+            let rival = packing::with_relatives(key, Scope::Cluster, 0, cx.pool);
+            self.send_rival(to, verdict.target.clone(), rival, common, cx);
+        }
+    }
+
+    /// Passes a rival back along the loser's trail. Returns it if that trail starts at this node.
+    pub(super) fn handle_rival(
+        &mut self,
+        from: Slot,
+        (loser, rival): (Tx, Package),
+        common: &Common,
+        cx: &mut Context<'_>,
+    ) -> Option<(Txid, Package)> {
+        match self.trails.follow_back(loser.txid(), from)? {
+            Sender::Wallet => return Some((loser.txid(), rival)),
+            Sender::Neighbour(to) => self.send_rival(to, loser, rival, common, cx),
+        }
+        None
     }
 
     pub(super) fn handle_tip_change(&mut self) {
         self.carried.clear();
+        self.carried_coins.clear();
     }
 
     pub(super) fn has_work(&self) -> bool {
@@ -219,17 +256,26 @@ impl Express {
             let mut hops = routes.next_hops(if is_own { SPARES.0 } else { SPARES.1 }, common);
             hops.retain(|slot| Some(*slot) != from);
             sent += 1 + hops.len();
-            let (package, listing) = match cargo {
-                Cargo::Unpooled(package) => (package, None),
+            let (txid, package, listing) = match cargo {
+                Cargo::Unpooled(package)
+                    if is_own || !self.carried.contains(&name_of(&package)) =>
+                {
+                    (package[package.len() - 1].txid(), package, None)
+                }
+                Cargo::Unpooled(_) => continue,
                 Cargo::Pooled(txid) => {
                     let Some(key) = cx.pool.key_of(&txid) else { continue };
                     let package = packing::with_relatives(key, Scope::Ancestors, 0, cx.pool);
                     let listing = Listing::with_bytes(key, bytes_of(&package), cx.pool);
                     let Some(listing) = listing else { continue };
-                    (package, Some(listing))
+                    (txid, package, Some(listing))
                 }
             };
+            let coins = || package.iter().flat_map(Tx::outpoints);
+            let is_double_spend = !is_own && coins().any(|coin| self.carried_coins.contains(&coin));
+            let mut trail = SlotSet::default();
             for slot in hops {
+                trail.insert(slot);
                 let (link, floor) =
                     (&mut self.links[slot], common.neighbours[slot].floor_sat_per_kvb);
                 match listing {
@@ -238,17 +284,45 @@ impl Express {
                         offered(slot, link.send_pooled(slot, (listing, bytes), is_own, common, cx));
                     }
                     Some(listing) if listing.sat_per_kvb < sat_per_kvb(cx.block_price) => {}
+                    _ if is_double_spend
+                        && link.allowance.left(cx.clock.now) < KEPT_FROM_DOUBLE_SPENDS_BYTES => {}
                     _ if link.can_push(bytes_of(&package), is_own, cx.clock.now) => {
                         link.push(slot, package.clone(), common, cx);
+                        if self.carried.len() == CARRIED_PACKAGES {
+                            self.carried.clear();
+                        }
+                        self.carried.insert(name_of(&package));
+                        if self.carried_coins.len() >= WATCHED_COINS {
+                            self.carried_coins.clear();
+                        }
+                        self.carried_coins.extend(coins());
                     }
                     _ => {}
                 }
             }
+            self.trails.insert(txid, from.map_or(Sender::Wallet, Sender::Neighbour), trail);
         }
         for slot in self.links.slots().iter().filter(|_| sent > 0) {
             if self.links[slot].allowance.left(cx.clock.now) > KEPT_BYTES.1 {
                 self.links[slot].send_offers(slot, common, cx);
             }
+        }
+    }
+
+    /// It counts as a push. If the slot has passed to another peer meanwhile, that one ignores it.
+    fn send_rival(
+        &mut self,
+        to: Slot,
+        loser: Tx,
+        rival: Package,
+        common: &Common,
+        cx: &mut Context<'_>,
+    ) {
+        let bytes = bytes_of(&rival) + 2 * u64::from(loser.size());
+        let fits = self.links.get(to).is_some_and(|link| link.can_push(bytes, false, cx.clock.now));
+        if fits && rival.len() + 2 <= MAX_PACKAGE_TXS {
+            self.links[to].allowance.spend(MESSAGE_COST_BYTES + bytes, cx.clock.now);
+            common.send(to, GossipMessage::Rival { loser, rival }, cx.outbox);
         }
     }
 
@@ -307,6 +381,12 @@ impl Link {
             common.send(slot, GossipMessage::Express(offers.to_vec()), cx.outbox);
         }
     }
+}
+
+/// Names a package by every member's witness, so that a twin which cannot get through does not stand
+/// in for one that can.
+fn name_of(package: &[Tx]) -> u64 {
+    package.iter().fold(0, |name, tx| name.wrapping_add(Fingerprint::of(tx).digest))
 }
 
 /// At most a package's worth of `txs`, with `target` at the end.
