@@ -187,8 +187,7 @@ impl Draft {
     fn import(import: Import, keeper: &Keeper, cx: &Context<'_>) -> Result<Self, Stop> {
         let Import { body, mut note } = import;
         let relations = Relations::of(&body.record, &keeper.records, cx)?;
-        let is_ladder = body.record.kind() == RecordKind::Ladder;
-        note.is_abandoned |= relations.is_abandoned || (relations.is_superseded && is_ladder);
+        note.is_abandoned |= relations.is_abandoned;
         let catalog = &keeper.records.catalog;
         if let Some(old) = relations.repeats.and_then(|old| old.slot(catalog))
             && (catalog[old].stamp, catalog[old].is_abandoned)
@@ -196,9 +195,10 @@ impl Draft {
         {
             return Err(Reply::Imported(ImportOutcome::Known).into());
         }
-        if relations.is_superseded && !is_ladder {
+        if relations.is_superseded && body.record.kind() != RecordKind::Ladder {
             return Err(Reply::Imported(ImportOutcome::Superseded).into());
         }
+        note.is_abandoned |= relations.is_superseded;
         if let Some(climb) = repeated(&relations, keeper).and_then(|old| keeper.ladders.get(old))
             && climb.progress.least >= note.progress.least
         {
