@@ -110,10 +110,22 @@ and the model said so after 60,000 steps. `cargo test` runs 40,000, so the mista
 | c219ee1 | one node | 10,000,000 | 0 |
 | 7c8a0a9 | one node | 9,999,672 | 7: the last three faults above, and two errors of the model |
 | 7c8a0a9 | copies | 500,000 | 0 |
-| 82acb12 | one node | 9,999,944 | 1, **not yet fixed** |
+| 82acb12 | one node | 9,999,944 | 1: a ladder came back from a crash a rung too high |
+| 4756065 | one node | 9,999,887 | 3: importing a ladder that the node already had could end it |
+| **ae2973f** | **one node** | **10,000,000** | **0** |
+| ae2973f | copies | 500,000 | 0 |
+| ae2973f | one node, from seed 100,000 | 9,999,860 | 3, see below |
 
-In that one (seed 80013) a ladder is acknowledged on its third rung, and comes back from a crash on its sixth, where the fifth would do. The likely
-cause is that its first write holds the rung that its dry run chose, the pool changed during the write, and the correction never reached the disk.
+In the first of those (seed 80013), a block came during the ladder's write. The reply took account of it, but the note on the disk did not until a moment later,
+so a crash in between counted that block against the ladder. The note is now written again before the reply.
+
+The three on fresh seeds are still reported, because we did not want to ease the model again. None loses a record.
+
+- **184047, "overpays".** A stranger's package conflicted with itself, the intake admitted the rival in it, and the ladder outbid that in the same step. The pool's log shows
+  the rival and the refusal of the lower rung, so we read this as the model's mistake.
+- **177439, no rival in the event.** The shown rung was evicted, and the rival that the model means had displaced an ancestor of a *higher* rung. We read this as its mistake too.
+- **134230, a superseded record is there.** We think that it was imported again while the package that ended it was confirmed, and a reorganization then revived both.
+  That would be the [known departure](../docs/spec-notes.md) that only open records supersede each other. We did not trace it further.
 
 A step takes about 0.2 ms of one core. **A clean run is not the end of the bugs.** Between the first two runs the node's saved packages did not
 change. We added one action, which gave every seed a new history, and three faults appeared, each once in ten million steps. Expect more at that rate,
