@@ -63,7 +63,7 @@ from one to another. The scenario moves one link of each to join them. The resul
 
 (`ferro sim one-honest-peer --nodes N --tx-per-s 40`, seed 1, with `--seconds 10`.) Each hop takes an offer, a
 request and a delivery, which is three times the delay. The depth grows with the square root of the size, so at 12,000 nodes we expect the
-delay alone to be over ten seconds. **No protocol can keep promise 3 as it is worded against this attacker**, who holds the wire to builders
+delay alone to be over ten seconds. **We see no way to keep promise 3 as it is worded against this attacker**, who holds the wire to builders
 whose keys are known. We list the failure as expected, and kept the old scenario as `one-honest-relay`, without its two excuses: it is
 the attacker who only runs relays.
 
