@@ -196,6 +196,30 @@ impl Keeper {
         }
     }
 
+    /// Tells clients that a record is saved. That means pooled unless another event follows, so a
+    /// repeat tells again of its refusal, or of what the chain has made of it.
+    pub(super) fn tell_of_saving(&mut self, slot: Slot, record: &Arc<Record>, cx: &Context<'_>) {
+        self.emit(slot, record, EventKind::Saved);
+        let Entry { state, told, .. } = self.records.catalog[slot];
+        if told == Told::Waiting {
+            self.records.catalog.update(slot, |entry| entry.told = Told::Displaced);
+        }
+        if state.settled_height().is_some()
+            && let Ok(judged) = self.with_ancestors(slot, record.clone(), cx)
+        {
+            match judged.outlook.fate() {
+                Fate::Open => {}
+                Fate::Confirmed { height, .. } => {
+                    self.emit(slot, record, EventKind::Confirmed { height })
+                }
+                Fate::Conflicted => {
+                    let (height, by) = self.conflict(&judged, cx.chain);
+                    self.emit(slot, record, EventKind::Conflicted { height, by });
+                }
+            }
+        }
+    }
+
     /// Tells clients that a record is refused, unless they know.
     pub(super) fn tell_of_refusal(&mut self, slot: Slot, record: &Record, refusal: Refusal) {
         if self.records.catalog[slot].told != Told::Waiting {

@@ -8,7 +8,7 @@ use crate::Reply;
 use crate::saved::catalog::{Entry, Slot};
 use crate::saved::context::Context;
 use crate::saved::disk::format::{Note, Progress};
-use crate::saved::event::{Ending, EventKind};
+use crate::saved::event::Ending;
 use crate::saved::keeper::Keeper;
 
 /// Brings a ladder's note up to date, and returns whether that changed it. The pool and the tip may
@@ -60,7 +60,7 @@ pub(super) fn commit(
     if note != written {
         keeper.records.write_note(slot, note);
     }
-    keeper.emit(slot, &record, EventKind::Saved);
+    keeper.tell_of_saving(slot, &record, cx);
     for old in relations.supersedes {
         if let Some(old) = old.slot(&keeper.records.catalog) {
             keeper.end(old, keeper.records.get(old).ok().as_deref(), Ending::Superseded);

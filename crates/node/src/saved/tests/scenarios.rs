@@ -341,6 +341,21 @@ fn a_revived_record_that_is_still_refused_says_so() {
 }
 
 #[test]
+fn a_repeat_does_not_leave_saved_as_the_last_word_on_what_is_not_pooled() {
+    let (mut rig, (parent, child)) = (rig(), rescue(10_000, 1));
+    rig.submit(&[&parent, &child]).unwrap();
+    rig.mine(&[&parent, &child]);
+    rig.submit(&[&parent, &child]).unwrap();
+    assert_eq!(rig.story(), ["saved", "confirmed", "saved", "confirmed"]);
+
+    let mut rig = Rig::new(Limits { max_vbytes: 1_000, ..Limits::default() });
+    assert!(rig.relay(&[&spend(&[coin(9)], 900_000).pad(850).build()]));
+    rig.going_price = Some(FeeRate::new(10, 1));
+    (0..2).for_each(|_| _ = rig.submit(&[&spend(&[coin(0)], 2_000).build()]).unwrap());
+    assert_eq!(rig.story(), ["saved", "waiting", "saved", "waiting"]);
+}
+
+#[test]
 fn a_bump_takes_one_write_and_a_crash_cannot_undo_half_of_it() {
     let (mut rig, (parent, child)) = (rig(), rescue(10_000, 1));
     rig.submit(&[&parent, &child]).unwrap();
