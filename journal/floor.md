@@ -57,6 +57,19 @@ the relay itself, so 0.8 bytes for each byte would be perfect. Memory steps up u
 240 blocks while the number of records stays level. We have not found out why, and the goal was 2%. At this size a pool is under
 1 MiB, so the run says little about memory at full size: `tools/overload FERRO DIR` is the real hour.
 
+We ran that once, at 317f14b: six real nodes, 60 ample blocks and 3,700 tx/s, with the data in memory and on a busy machine.
+
+| One relay, by quarter | Goal | 1 | 2 | 3 | 4 |
+|---|---|--:|--:|--:|--:|
+| Admissions for each transaction | 1.05 | 0.99 | 0.99 | 0.99 | 0.99 |
+| Bytes for each byte | 1.4 | 0.94 | 1.02 | 1.02 | 0.83 |
+| Resident memory, MiB | 2% in the second half | 490 | 527 | 527 | **579** |
+| Saved records on disk, MiB | only those that must be kept | 322 | 473 | 401 | 783 |
+| Waiting records | | 19,817 | 22,950 | 24,189 | 26,731 |
+
+The traffic and the floor level off. **Memory misses its goal**, with 10% in the second half. Packages' records are kept for 144 blocks, so their
+number must grow all hour, but we have not shown that this accounts for the memory, nor for the last jump of the disk.
+
 In a small `ferro bench --scarce --nodes 12 --builders 2 --block-interval 20 --rate 1500`, timed alternately twice, bytes for
 each byte fell from 1.72 to 1.19. **CPU did not fall**: it went from 86 to 100 µs for each transaction, with everything else
 that changed since e160449. We had expected less traffic to mean less CPU. A profile was flat, with 35% on the RPC thread and 39%
