@@ -1,7 +1,7 @@
 # Judging the promises from outside
 
 The node's own tests were written by those who wrote the node, so they share its reading of the
-specification. We wanted a judge that does not. `crates/check` and `crates/faults` were written from
+specification. We wanted a judge that does not. `lab/check` and `lab/faults` were written from
 the documents, and the judge depends on none of our crates. The counts are in
 [docs/reliability.md](../docs/reliability.md); all runs were of real processes.
 
@@ -100,7 +100,7 @@ delay. It took runs with long calms.
 Power cuts, slow disks, wrong clocks and lost machines must be done to machines from outside. Start
 a network on them with `ferro net plan --remote-rpc` and `ferro net host`. On another machine, run
 `ferro net list` and then `ferro faults --watch`. Write what you did in one more `.jsonl` file in that
-directory, in the format of `crates/check/src/event.rs`, and run `ferro check --dir` on it:
+directory, in the format of `lab/check/src/event.rs`, and run `ferro check --dir` on it:
 
     {"unix_us": 1799078752300000}
     {"fault": {"kind": "partition", "nodes": [], "from_us": 72000000, "until_us": 102000000}}

@@ -26,7 +26,7 @@ We measured a rule by adding 15 s to every arrival in a real record, and countin
 The records are those of `--seed 7 --rate 300 --seconds 40 --nodes 5 --kinds kill,restart,empty-disk,pause,old-disk,full-disk` and
 `--seed 1 --rate 500`. In the second, most packages really were cut off for 5 of their 15 s. No rule can test promise 3 during a
 split, which is why each report gives the share of packages that none touched. Both of the review's records are rebuilt in
-`crates/check/tests/it/delivery.rs`, where every doctored package is flagged.
+`lab/check/tests/it/delivery.rs`, where every doctored package is flagged.
 
 The middle rule was our first guess, and it looked obviously right: surely a package is cut off while its node is dead. But the
 load's wallet turns to another node within half a second, so an honest run needs almost none of that excuse and a dishonest one gets
