@@ -23,7 +23,7 @@ under 15,000 links, from `FERRO_SIEGE=full cargo test -p ferro-relay siege -- --
 | Have a link evicted while a rescue is on it. | 16,000 links, and luck | 60 s before the next dial | 0.25 s | `…on_an_evicted_link_…` |
 | Hold all 200,000 watches. A refusal with over eight conflicts is then not watched. | a few links | until the next block | 0.6 s | `a_pin_is_outlasted_…` |
 | Offer 512 unrelated transactions, so that 16 kB of txids stay for as long as one is queued. | 15,000 links | 240 MB, by reading | refused | `an_offer_of_more_parts_…` † |
-| Replace many long chains. Each victim is stored with all its ancestors, in the same turn. | their fees, really paid | [fuzzer](../docs/fuzzing.md#the-dearest-messages): 20 to 54 ms | 2 to 4 ms, and 10.6 ms for the largest there can be | `a_large_replacement_…` † |
+| Replace many long chains. Each victim is stored with all its ancestors, in the same turn. | their fees, really paid | [fuzzer](runs/fuzzing.md#the-dearest-messages): 20 to 54 ms | 2 to 4 ms, and 10.6 ms for the largest there can be | `a_large_replacement_…` † |
 
 Two more were mended on reading, with no test: restoration counted inputs and not the clusters that they stage, and
 unsubscribing from arrivals was the one courier's message that was never charged.

@@ -14,7 +14,7 @@ All figures are of 48 real nodes with 8 builders and world latency, at 3,000 tx/
 | `ferro bench --scarce` | 0.606 | 2.292 | 3.895 | 0 | 115.4 | 1.65 | 100 |
 
 The first three ran on a 32-core machine that did nothing else, alternately with a later version: see
-[performance.md](../docs/performance.md). The scarce run shared its machine with heavy builds, and its
+[performance.md](runs/calm.md). The scarce run shared its machine with heavy builds, and its
 load generator was up to 1.1 s late, so its times are an upper bound and no yardstick.
 
 Our very first attempt ran both at once on a machine with a load of over 200. Rescues took up to 25 s,

@@ -38,7 +38,7 @@ by hand, drew the page in 1.0 s each of three times, and the node used 2% of a c
 
 Not measured: that node had no other builders and no waiting packages. Each waiting row costs a dry
 run for its quote, which hostile conflicts can push to tens of milliseconds
-([pool-performance.md](../docs/pool-performance.md)). A page has eight rows, asked for one at a time.
+([pool-performance.md](runs/pool.md)). A page has eight rows, asked for one at a time.
 
 ## The page opened a hole
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-We ran the [hour's soak](../docs/reliability.md#an-hour-at-peak) to look at memory. It also gave the rescue times of each
+We ran the [hour's soak](runs/faults.md#an-hour-at-peak) to look at memory. It also gave the rescue times of each
 five minutes, and the p99 of those that met no block went from 0.02–0.06 s to 0.3–0.5 s. We nearly put that down to other
 work on the machine, which had begun at just that time. But a second run, started 25 minutes later, turned at its own
 25th minute too.

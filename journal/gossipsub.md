@@ -2,7 +2,7 @@
 
 We had only other people's figures for it: at least 150 µs a message, and 5.2 bytes a byte.
 [`benchmarks/gossipsub`](../benchmarks/gossipsub) runs the real library on our traffic, and
-[docs/throughput.md](../docs/throughput.md#against-gossipsub) has the tables.
+[docs/throughput.md](runs/throughput.md#against-gossipsub) has the tables.
 
 **Making it fair.** It uses our socket and delay code, compiled from the same files, so the links are the
 same. A package is one message, which spares it the problem of parents that travel alone. Messages are

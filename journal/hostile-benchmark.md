@@ -5,7 +5,7 @@ was *never*. Each had a network of its own, with no delay and no other traffic, 
 We needed one command that runs them all against the real load, and its figures from before any defence.
 
 **The baseline is 81c61a1**: the node of e160449, with the finished benchmark. It was built on that commit and merged, and its one
-mend was made there too. [The figures](../docs/benchmark.md#its-figures) are *never* on every path, with over 2,000 of 2,291 rescues late.
+mend was made there too. [The figures](runs/hostile.md) are *never* on every path, with over 2,000 of 2,291 rescues late.
 
 ## Decisions
 

@@ -94,4 +94,4 @@ Only the first was measured.
 
 The first series had bursts of 10,000 tx/s, and on 8 cores the calm runs then ranged from 0.4 to
 1.2 s, which hid every attack. The first reorganization used nearly empty blocks, and so missed 850
-deadlines by itself. Both are reported in [storms.md](../docs/storms.md), beside what followed them.
+deadlines by itself. Both are reported in [storms.md](runs/storms.md), beside what followed them.

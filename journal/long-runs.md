@@ -21,7 +21,7 @@ ten, so two hours' blocks pass in twelve minutes. Fixed costs are not divided, s
 A relay under heaptrack, with the system's allocator, ended 90 blocks with no more on its heap than it had
 had much earlier: about 120 MiB. Its largest items were transactions, the chain's cache, HTTP buffers and the
 saved records. So nothing leaks, and the chain's indexes and redb's cache, which we had suspected, do not grow.
-With `/metrics` read every minute of a real hour (at 5da9fb0; [a later one](../docs/reliability.md#an-hour-at-peak) is much the same), there
+With `/metrics` read every minute of a real hour (at 5da9fb0; [a later one](runs/faults.md#an-hour-at-peak) is much the same), there
 were four causes.
 
 1. **Huge pages.** mimalloc asks for them, which [saves CPU](main-loop.md#the-allocator-mimalloc). The heap

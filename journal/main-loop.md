@@ -68,7 +68,7 @@ delays a push at each relay on its way.
 | 24 | 28.2, 26.3, 25.4 | 0.190; 0.74 |
 
 12 ms saves 5 to 12%. Twice that saves little more, probably because wallets' calls wake the loop anyway.
-[With 48 nodes](../docs/performance.md#step-by-step), a later commit with 12 ms and many fixes was no cheaper than one with 4.
+[With 48 nodes](runs/calm.md#step-by-step), a later commit with 12 ms and many fixes was no cheaper than one with 4.
 
 It has since become 50 ms, and some prefetching has come back: see [cold caches](cold-caches.md).
 

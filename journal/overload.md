@@ -1,7 +1,7 @@
 # Past capacity: put the queue where the best goes first
 
 All figures here are real, from single runs of `ferro throughput` made while the changes were being
-tried. The repeated ones are in [docs/throughput.md](../docs/throughput.md).
+tried. The repeated ones are in [docs/throughput.md](runs/throughput.md).
 
 **We guessed wrong about the limit.** We expected gossip's budgets, sized for 3,000 tx/s, to pause a
 fast peer long before 50,000. The first run passed 50,000 a second from eight feeders with no pause, on

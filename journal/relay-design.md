@@ -60,7 +60,7 @@ large CPU differences mean anything. Bytes are the worst run's.
 | Express, with turns | **0.27** | 1.17 | 18.9 | 1.25 | 1.32 | 1.15 | 1.29 |
 | Express, 200 ms | **0.28** | 0.99 | 19.5 | 1.26 | 1.43 | 1.33 | 1.29 |
 
-libp2p's gossipsub on the same workload is in [`docs/throughput.md`](../docs/throughput.md).
+libp2p's gossipsub on the same workload is in [`docs/throughput.md`](runs/throughput.md).
 
 ## The choice: announce to every link every 100 ms, with the express path
 

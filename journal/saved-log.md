@@ -4,7 +4,7 @@
 
 ## The problem
 
-In the 48-node run of [docs/performance.md](../docs/performance.md), the thread that saves packages took
+In the 48-node run of [docs/performance.md](runs/calm.md), the thread that saves packages took
 1.16 to 1.29 s of a relay's 6.3 to 7.0: 6 µs for each of the network's transactions, where
 [saved-store.md](saved-store.md) had reckoned on under half of that. Most relays get a call only every
 20 ms or more, so nearly every commit is a lone one, and redb rewrites about ten pages for it.
@@ -54,6 +54,6 @@ We do not know what caused the 91 ms; others were writing to that disk. In the 4
 machine the thread fell to 0.47 to 0.53 s, which saves 3.6 µs a transaction. Most of what is left is
 the kernel putting it to sleep and waking it.
 
-The whole process showed less. [Timed against the baseline](../docs/performance.md#step-by-step), the step
+The whole process showed less. [Timed against the baseline](runs/calm.md#step-by-step), the step
 that has the log took a relay's mean from 0.69 of the baseline's CPU to 0.67, which is within the noise.
 The busiest relay fell by a tenth.

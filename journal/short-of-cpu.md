@@ -2,7 +2,7 @@
 
 All figures are real, one run each, on virtual machines of 8 cores with 41 or 48 nodes on each. Their
 speed changes from minute to minute, so only large differences mean anything. The commands are those of
-[docs/scale.md](../docs/scale.md), with `--builder-weight 8 --no-courier-every 5`.
+[docs/scale.md](runs/scale.md), with `--builder-weight 8 --no-courier-every 5`.
 
 ## How we knew
 

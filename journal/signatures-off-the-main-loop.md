@@ -20,7 +20,7 @@ peers for its own backlog: 62,552 timeouts, and 29,297 transactions fetched twic
 The price is judging twice. It does not show: on a quiet machine the main loop spent 8.0 µs on each
 transaction with real signatures, and 8.3 with simulated ones (one run each, at 20,000 and 50,000 a
 second). Cheap signatures skip all of this, after a look at the first byte of each witness.
-[docs/throughput.md](../docs/throughput.md) has the results.
+[docs/throughput.md](runs/throughput.md) has the results.
 
 **Order.** Deliveries are no longer judged in the order of their arrival. The only order that matters
 is parents first, and without it a child would be refused, parked and charged to an honest peer. So a

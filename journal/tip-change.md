@@ -43,7 +43,7 @@ timed by itself.
 
 ## What it gave
 
-In the 48-node run of [docs/performance.md](../docs/performance.md#step-by-step), the relays' median longest turn went from
+In the 48-node run of [docs/performance.md](runs/calm.md#step-by-step), the relays' median longest turn went from
 136 to 180 ms to 68 to 80, and p99 to 0.181 to 0.190 s, in four runs of five. In the fifth everything was
 slower, the turn took 150 ms and p99 was 0.248 s, so the margin depends on the host. Timed again later,
 each alternately with the baseline, p99 was 0.186 to 0.224 s before and 0.191 to 0.197 after, and the

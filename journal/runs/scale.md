@@ -5,8 +5,8 @@ and then in a storm. No package took over 10 s and none missed its deadline (whi
 for rescues within 30 s of the storm's reorganization), but **p99 was 1.1 to 2.7 s,
 against a goal of 1 s**. **The full 12,000 has not been run**: we asked for 256 machines and got none.
 
-[deploy.md](deploy.md) explains the commands and the method, and the merged reports are in
-[`results/scale`](../results/scale). Every figure here is from real processes unless it says
+[deploy.md](../../docs/deploy.md) explains the commands and the method, and the merged reports are in
+[`results/scale`](../../results/scale). Every figure here is from real processes unless it says
 otherwise, and each row is a single run.
 
 The machines were virtual, with 8 cores (AMD EPYC, of uneven speed) and 32 GiB. Their traffic went
@@ -22,7 +22,7 @@ site, so the eight regions are the delays of `--latency world`.
     ferro net load ... --seconds 300 --settle 50                                    # calm
     ferro net load ... --seconds 300 --settle 72 --mass-exit 250 --reorg-at 70      # storm
 
-At e2ea2d5. The three settings [suit crowded hosts](../journal/short-of-cpu.md), and are not the
+At e2ea2d5. The three settings [suit crowded hosts](../short-of-cpu.md), and are not the
 defaults. The large network had 40 builders, and 41 or 48 nodes on each machine. The small one had 9
 builders, and 44 or 45 nodes on each of 9 machines. Both had a block of 30,000,000 vbytes a minute, bursts of 10,000
 tx/s, and 20 rescues a second. The large calm run was cut to 270 s and 48 more, and each storm began on a new network.
@@ -62,9 +62,9 @@ Times are seconds until 95% of the builders hold a package. For rescues they are
   cores and 82% of its memory.
 - `ferro check` found no other broken promise among those that these records let it judge: replies, admissions,
   blocks and tips. Of the large storm's 981,000 ordinary transactions that were counted, 89 were unconfirmed at the end.
-- The large calm run was [first reported](../results/scale/5672-calm.txt) as failing, with 216 nodes on another
+- The large calm run was [first reported](../../results/scale/5672-calm.txt) as failing, with 216 nodes on another
   tip. All had ended on one, though 114 reached it up to 27 s after the run should have ended. That was
-  [a mistake in the merge](../journal/many-machines.md#mistakes-in-the-measuring), and the same records [now pass](../results/scale/5672-calm-merged-again.txt).
+  [a mistake in the merge](../many-machines.md#mistakes-in-the-measuring), and the same records [now pass](../../results/scale/5672-calm-merged-again.txt).
 
 The storms added a mass exit of 250 packages a second, and:
 
@@ -116,7 +116,7 @@ storm, with pins, so it predicts nothing here.
 
 200 nodes on 25 machines of 4 cores, with peak traffic as well, at a commit just before dc335be that had its change.
 That is before the last work on CPU. **All 904,491 closes confirmed by their deadline**, as did 72,133 other rescues.
-But [the run failed](../results/scale/200-exit.txt): two packages were late, and the tips had not settled at its end.
+But [the run failed](../../results/scale/200-exit.txt): two packages were late, and the tips had not settled at its end.
 It also left 5.3% of the acknowledged ordinary traffic undelivered: 491,803 transactions were in no block and at no builder.
 
 | | Count | p50 | p99 | Slowest | Over 10 s |
@@ -127,7 +127,7 @@ It also left 5.3% of the acknowledged ordinary traffic undelivered: 491,803 tran
 
 The 4,010 tx/s that were offered are a third more than the blocks hold, and 3,162 were accepted. Relays' pools were
 full for most of the hour. A relay spent 59 µs and 2.3 bytes a byte, and at most 603 MiB. Clocks were within 64 ms.
-**The cost grew all hour**, because [evicted packages come back after every block](../journal/many-machines.md#an-hour-of-exits),
+**The cost grew all hour**, because [evicted packages come back after every block](../many-machines.md#an-hour-of-exits),
 and both late ones were in the last minute. When the traffic stopped that backlog was mined, and most relays were still a
 block or more behind when their hosts' records ended, up to a minute later.
 
@@ -148,8 +148,8 @@ run the two versions side by side.
 
 ## The runs that went badly
 
-The first three came before the fixes in [one entry of the journal](../journal/many-machines.md), and the last two
-before those in [another](../journal/short-of-cpu.md), which also lists seven shorter trials.
+The first three came before the fixes in [one entry of the journal](../many-machines.md), and the last two
+before those in [another](../short-of-cpu.md), which also lists seven shorter trials.
 
 | Run | Machines | p50 | p99 | Max | Over 10 s |
 |---|--:|--:|--:|--:|--:|

@@ -50,24 +50,4 @@ Waiting for memory. An admission touches the txid table, the table of spent outp
 index, each at a random place; in a profile those three are about half its time. So the figures move
 with the neighbours: the same admission took from 1.5 µs to over 4 µs on a shared machine within one
 hour, and on the idle one above most figures jump between two speeds, half as much again apart. A
-replacement or an eviction does all of that twice. [The journal](../journal/pool-memory.md) has what was tried.
-
-## Method
-
-- **Traffic.** One or two inputs and two outputs; 30% spend one of the last 1,000 payments. Feerates
-  are log-normal, with a median of ten times the floor and none under it. Arrivals to the full pool
-  pay more than the median, and each evicts about one. Replacements double the fee of 10,000 childless
-  payments that paid at least twice the floor.
-- **Each scenario and seed has a fresh process**, with the system allocator. Building and hashing
-  transactions is not timed, and no signature is checked. Our times include draining the change log.
-- **Every answer is checked**: each verdict and fee, the counts after each phase, that a template is
-  valid and leaves out no better chunk, and at the end the pool's whole invariant check. For Kaspa,
-  the verdicts and the counts.
-- **The chain is in memory**, for both. On a node, each confirmed coin that is not a genesis coin adds
-  a read from the store, to an admission and to a reorganization alike.
-- **Linearizing** takes the least of three timings of each graph, by the wall clock.
-- **In a reorganization** a bump arrives before each slice of the idle work that follows it. There was
-  almost none left to do. While the tip changes nothing else can run, so a bump waits for that.
-
-Kaspa ranks transactions one by one, and puts no child in a block with its parent, so it does less
-than a cluster pool. Its templates hold copies of the transactions, where ours hold references.
+replacement or an eviction does all of that twice. [The journal](../pool-memory.md) has what was tried.

@@ -3,23 +3,8 @@
 Everything here ran as real processes over loopback, on 8-core AMD EPYC virtual machines that did nothing
 else, in release builds without LTO unless it is said. Each figure is **the worst of three runs** (`--seed 1` to `3`), and
 the things compared ran alternately. *Before* is 38533b6, run with `--program`. *After* is that with the
-changes described in [journal/overload.md](../journal/overload.md) and
-[journal/signatures-off-the-main-loop.md](../journal/signatures-off-the-main-loop.md), and no others.
-
-## The benchmark
-
-`ferro throughput` starts a node, and surrounds it with scripted peers on encrypted links.
-
-- Eight **feeders** each announce all the traffic, by turns, every 400 ms, and serve it. They keep to
-  their schedule whatever the node does. The traffic has the shapes, sizes and fees of
-  [the calm benchmark](benchmark.md), without bumps, bursts or invalid transactions.
-- Two **sinks** fetch all that the node offers, and compare every byte. A transaction is *passed on*
-  once both have it. They do not sweep, so what they miss never arrives. A sink's turn comes every half
-  second, which is most of the time that a rescue takes to cross the node.
-- A **wallet** submits ten rescues a second, timed until the builder holds them.
-
-No block is made, and the links have no delay. The runs are seconds long, because the pool fills. So these
-are the limits of relay and admission, not of a node that also connects blocks of this size.
+changes described in [journal/overload.md](../overload.md) and
+[journal/signatures-off-the-main-loop.md](../signatures-off-the-main-loop.md), and no others.
 
 ## How much one node passes on
 
@@ -110,7 +95,7 @@ than in the calm benchmark, and ten or twenty of them share all the wallets.
 
 The same machine had been quicker twenty minutes earlier, with ferro at a7b6117. The first pair then cost
 152 and 44 µs, and the last had a p99 of 3.7 and 0.31 s. With only 8 nodes, gossipsub's p99 in bursts was
-0.29 s, and ours 0.15. [Every run](../results/gossipsub.txt) is kept.
+0.29 s, and ours 0.15. [Every run](../../results/gossipsub.txt) is kept.
 
 To see whether ferro itself had slowed, we timed the two commits alternately on an idle machine of 32 cores,
 through seven blocks. A relay cost 53.1, 50.4 and 49.6 µs at a7b6117, and 52.2, 54.1 and 50.3 at 186967a: no
@@ -145,4 +130,4 @@ is exact:
 - Gossipsub's withholders are in the mesh from the start, and are silent. Ours join afterwards, so they hold
   fewer of the links that honest nodes chose, and they announce what they will not deliver.
 
-[journal/gossipsub.md](../journal/gossipsub.md) says what else was not tried.
+[journal/gossipsub.md](../gossipsub.md) says what else was not tried.

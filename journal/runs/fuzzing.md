@@ -1,58 +1,17 @@
-# Fuzzing
+# Runs of the fuzzers
 
-A panic stops a node, so one that a peer or a client can reach is a remote crash. Nine
-coverage-guided targets look for those, and for wrong answers, hangs and unbounded allocation.
-
-    fuzz/run                              # every target, a core each, for a minute
-    fuzz/run network:8 --seconds 600      # one target on eight cores
-    fuzz/run network --replay FILE        # one finding again, with a backtrace
-    fuzz/coverage fuzz/work relay         # the lines reached, and those of `relay` that were not
-    cargo test -p ferro-fuzz              # the corpus, in a few seconds; part of the ordinary suite
-
-It takes stable Rust, a C++ compiler for libFuzzer, and Python. Debug assertions and overflow checks
-are on. An input fails if it takes 20 s, asks for 256 MiB at once, or takes the process past 2 GiB.
-What is found is kept in `fuzz/work`, and the next run goes on from there. To add an input to the
-corpus, append it in hexadecimal to its file in [`fuzz/corpus`](../fuzz/corpus).
-
-## The targets
-
-They are in [`fuzz/targets`](../fuzz/targets/src).
-
-| Target | Input | What must hold |
-|---|---|---|
-| `wire` | Bytes. | What decodes, in any family, encodes to the same bytes. |
-| `transaction` | Bytes. | We and the `bitcoin` crate agree on whether it is one, and on every field and id. A pool then judges it. |
-| `block` | A real block and its outline, damaged. | What still decodes is what its header commits to, by the `bitcoin` crate's checks. |
-| `linearizer` | A graph, an order and a budget. | Up to 11 transactions, no subset beats a chunk. Up to 64, two searches agree. |
-| `saved_store` | Its files after a kill: flipped, zeroed, cut, grown, removed, or with stale sectors. | It is refused as damaged, or has every record and takes more. Only if the note of what was acknowledged is spoiled too may it be an earlier self. |
-| `chain_store` | The same. | Every answer is that of one past commit, or it says that it is damaged and starts over. |
-| `rpc` | HTTP bodies, with real transactions spliced in, sent to a real builder. | The reply is JSON, and never an internal error. |
-| `cost` | A pool, and one kind of message from a stranger, both as large as the rules allow. | Nothing panics. A search of its own finds [the dearest](#the-dearest-messages). |
-| `network` | Up to 150 actions on three whole nodes. | See below. |
-
-Random messages would get no further than the greeting. So in `network` two builders and a relay talk
-honestly, and the fuzzer steps in where they have got to. It drops, repeats and damages their
-messages. It joins as a stranger, or as a third builder with a real key, and gives nearly the right
-answers. It makes the wallets' calls, finishes jobs in any order, fails writes, fills disks, sets the
-clock, and restarts nodes with or without their chains. Then:
-
-- each call gets exactly one reply, and no timer spins;
-- every message that a node sends fits the limit and decodes;
-- no node blames another on a link that the fuzzer left alone;
-- the pool's invariants hold;
-- what was acknowledged is still saved until the node says that it ended, its status agrees with the
-  pool and the chain, and in the end nothing that the pool would take waits for more than 200 ms.
+[Reliability](../../docs/reliability.md#fuzzing) has the targets.
 
 ## The dearest messages
 
 The `cost` target gives a builder up to 127 clusters, and then one message again and again, until 4 kB have been sent or the
-link is ended. It ignores pauses. [`dearest`](../fuzz/targets/examples/dearest.rs) keeps, for each kind of message, the inputs
+link is ended. It ignores pauses. [`dearest`](../../fuzz/targets/examples/dearest.rs) keeps, for each kind of message, the inputs
 with the most CPU time and memory for each byte and with the longest step of the main loop, and goes on changing those.
 
     cargo run --release -p ferro-fuzz --example dearest -- 300 1 results/dearest.hex > found.hex
 
 These come from 32,000 inputs, in 15 minutes on three or four cores of a busy machine. Each figure is the least of four runs, with a
-counting allocator that is slower than the node's, and without encryption. [The inputs are in `results/`](../results/dearest.hex).
+counting allocator that is slower than the node's, and without encryption. [The inputs are in `results/`](../../results/dearest.hex).
 *Paid* means that the pool changed. A figure with † ended its link, and is for the message and a 240-byte handshake together.
 Up to 0.2 ms, and 9 bytes for each byte, is what the node's timers take anyway.
 
@@ -131,7 +90,7 @@ edge of the optimized program begins, which are often failure branches, so it is
 ### An earlier, longer run
 
 One run of `fuzz/run TARGET:CORES --seconds 550` on nine machines of 8 cores took **10.9 CPU-hours**. The code
-was that of a3c29d0, with the fixes that [reading it](../journal/bugs.md#from-preparing-the-fuzzers) had led to. It started from
+was that of a3c29d0, with the fixes that [reading it](../bugs.md#from-preparing-the-fuzzers) had led to. It started from
 the inputs of about two CPU-hours of earlier runs. Edges are the most that one process reached.
 
 | Target | Cores | Inputs | CPU-hours | Edges | Findings |
@@ -153,13 +112,3 @@ findings are in the corpus:
   it made no blocks. This was fixed after the run, and the ten hours were not repeated.
 - **A package seemed to be stuck,** which was the target's mistake. Its obstacle had gone 2 ms before
   the input ended, and its turn was due 98 ms later. The target now looks twice, 200 ms apart.
-
-## What it does not reach
-
-- The handshake and the framing of links, HTTP headers, `/events` and `/metrics`. `rpc` also leaves
-  out `stop`, long polls and `generatetoaddress`, which end or block by design.
-- Size. An input has a few hundred transactions and a few dozen links at most, so the bounds that
-  only a flood meets are left to the [attacks](attacks.md).
-- Damage with a correct checksum, and memory errors inside dependencies: stable Rust has no sanitizers.
-- `network` stops asking after a lost package once the chain is 25 blocks long, or a package has been
-  abandoned. The saved packages' own model test covers both.

@@ -5,53 +5,13 @@ withhold. `ferro attack --help` lists the attackers.
 
 ## Simulated
 
-`ferro sim` runs the production node over virtual time, 100 Mbit/s links with the world's delays, and
-disks that lose what was not synced. CPU is charged from a table of costs. The same commit and seed give the same digest.
-A run fails if a promise is broken, a deadline is missed, or an eligible package takes over ten seconds.
-
-| Scenario | What happens | Blocks |
-|---|---|---|
-| `peak` | Nobody is hostile. | every 10 s |
-| `bumps`, `orphans`, `mischief` | Replacement loops; orphan floods; garbage, forgeries, hard clusters and slow readers. | every 10 s |
-| `reorg` | Six blocks with rescues in them are undone. **Every deadline is extended by 8 blocks**, the length of the hostile branch. | every 2 s |
-| `pins` | Two closes a second are pinned, outbid, displaced and left to come back. | a minute |
-| `withhold` | A fifth of the relays withhold, in four ways. | a minute |
-| `everything` | Full pools, bumps, orphans, withholders, pins and a mass exit. Six earlier blocks are undone a third of the way through. No deadline is extended. | a minute |
-| `hostile` | The same with no exit or reorganization, and with each attack of `bench --hostile` that needs no socket. | a minute |
-| `split-pools` | Junk that only the relays hold fills their pools. | every 10 s |
-| `one-honest-relay` | All but one of the gossip links that a node opens swallow transactions. Couriers and the links between builders work. | a minute |
-| `one-honest-peer` | Those are hostile too. The honest links just join all the nodes. | a minute |
-| `islands`, `shared-island` | Every third relay, or four relays together, have no honest gossip link to the rest. They fail with `--courier off`, as they must. | a minute |
-| `splits`, `faults` | A partition heals in a tie; random faults. Packages are timed once the network has healed. | on request |
-
-**A rescue whose rival confirms has not arrived.** So a contest begins only if it ends ten seconds before the next scheduled block,
-which would rightly confirm a displacer that pays the most. A cycled rescue has three times. The one in the headline runs at each builder
-from when the conflict leaves its pool. The one from the withdrawal's submission is held to the ten seconds too. The whole absence
-includes the 2 s for which the attacker holds its conflict.
-
-Where pools are full, the filler pays at most 1.2 sat/vB, and all that pays over 2.25 must be at the builders ten seconds after the
-traffic ends. When the traffic is thinned, those pools and the blocks shrink with it.
-
-### Planted faults
-
-`--plant` breaks every node on purpose. Each plant must fail every scenario that claims to cover it, in the way that it should, and the
-same run must pass with nothing planted. The tests check that on three seeds; `FERRO_SEEDS=10 cargo test -p ferro-sim plant` checks more.
-
-| Plant | Must fail |
-|---|---|
-| `free-replacement` | `bumps`, `everything`, `hostile` |
-| `patience` | `withhold`, `one-honest-peer`, `one-honest-relay`, `everything` |
-| `lying-disk` | `faults` |
-| `no-restoration` | `pins`, `everything`, `hostile` |
-| `no-courier` | `islands`, `shared-island` |
-
 ### At 1,000 nodes
 
     tools/storms FERRO DIR     # ferro sim SCENARIO --nodes 1000 --seconds 14 --tx-per-s 179 --courier on|off
 
 That is 6% of peak traffic, with 20 rescues a second and 40 builders, and in `everything` the full mass exit of 250 a second.
 These are **one run each**, with seed 1. The node is that of fbc0984, or of 3f23300 for `everything` and `hostile`. Each cell has the figure with the courier, and then
-without. The output is in [`results/storms/`](../results/storms).
+without. The output is in [`results/storms/`](../../results/storms).
 
 | Scenario | Rescue p99 of the worst class, s | Slowest of any, s | Late | Timed | Violations | Downloads of each body |
 |---|--:|--:|--:|--:|--:|--:|
@@ -74,7 +34,7 @@ without. The output is in [`results/storms/`](../results/storms).
 `split-pools` has pools of 2,000,000 vbytes. The slowest are mostly ordinary payments, which go by gossip. In `everything`, the slowest of 16 pinned rescues took 0.18 / 0.23 s.
 The slowest cycled one took 0.01 / 0.01 s, which was 0.81 / 0.73 s from the withdrawal, and its whole absence was 2.07 / 2.16 s.
 
-- **`one-honest-peer` fails**, and is listed in [`tools/expected-storm-failures`](../tools/expected-storm-failures). Its honest links form a
+- **`one-honest-peer` fails**, and is listed in [`tools/expected-storm-failures`](../../tools/expected-storm-failures). Its honest links form a
   tree. Their delay alone is 2.8 to 3.3 s on the longest path, and each hop takes an offer, a request and a delivery. It gets worse with size.
 - **An island's payments take over 8 s** of the ten, since its node first waits to see whether gossip delivers them. In `split-pools` the slowest payments take nearly as long.
 - **`hostile` is harder on a small network**, where the flooded nodes carry more of the traffic. With `--nodes 100`, rescues by courier had a p99 of 4.2 s and a payment
@@ -85,8 +45,8 @@ The slowest cycled one took 0.01 / 0.01 s, which was 0.81 / 0.73 s from the with
 ### Older: at 12,000 nodes
 
 **These are from before gossip, the intake and saved packages were rewritten**, just before 9331ab3 was rebased, and are all in
-[`results/simulated.jsonl`](../results/simulated.jsonl). That file also has runs of `everything` and `one-honest-peer`.
-We have withdrawn those, because [the scenarios were too kind](../journal/strict-scenarios.md).
+[`results/simulated.jsonl`](../../results/simulated.jsonl). That file also has runs of `everything` and `one-honest-peer`.
+We have withdrawn those, because [the scenarios were too kind](../strict-scenarios.md).
 
     ferro sim SCENARIO --nodes 12000 --seconds 14 --seed S --courier on|off
 
@@ -120,7 +80,7 @@ for each transaction are higher than at peak, because the same messages carry fe
 
 This comparison is of the same age.
 `ferro sim peak --nodes 48 --builders 8 --seconds 180 --block-interval 60` is the network and the
-traffic of `ferro bench`. The real figures are those of [performance.md](performance.md).
+traffic of `ferro bench`. The real figures are those of [calm.md](calm.md).
 
 | | Simulated | Real |
 |---|--:|--:|
@@ -142,7 +102,7 @@ the daemon's metering of links is not simulated.
 
 ## On real processes
 
-**Everything in this section was measured at or before e160449, and not repeated.** [`ferro bench --hostile`](benchmark.md) has taken its place.
+**Everything in this section was measured at or before e160449, and not repeated.** [`ferro bench --hostile`](../../docs/benchmark.md) has taken its place.
 
 These are 48 real nodes, 8 of them builders, with world latency and 3,000 tx/s, all on **one 8-core
 machine** together with the load and the attackers. Several machines of one type ran side by side.
@@ -151,7 +111,7 @@ machine** together with the load and the attackers. Several machines of one type
 whenever a block comes, 48 nodes want those 8 cores at once. That alone puts the p99 of a calm run
 at 0.5 to 1.0 s. So the tables also give the p99 of the rescues that met no block. With the usual
 bursts of 10,000 tx/s even a calm run reached 1.17 s, so these runs have none.
-[deploy.md](deploy.md) shows how to give the nodes more machines.
+[deploy.md](../../docs/deploy.md) shows how to give the nodes more machines.
 
 The commands below use:
 
@@ -244,7 +204,7 @@ everything loses its links after 30 s, and is dialled again.
 | gossip | 1.43, 1.38 | 3.49, 2.44 | 4.05, 2.88 | 0 | 1.50, 1.47 |
 
 In these runs a relay that claimed the best route swallowed the express push, so gossip alone was left to
-its ticks. Nodes now send [spare copies](../journal/relay-design.md#later-spare-copies) along other routes.
+its ticks. Nodes now send [spare copies](../relay-design.md#later-spare-copies) along other routes.
 
 ### Everything
 
@@ -253,7 +213,7 @@ its ticks. Nodes now send [spare copies](../journal/relay-design.md#later-spare-
         --attack withhold-route=3 --hostile-outbound 2 --reorg WHICH [--courier off]
 
 Twelve of the 60 nodes withhold. The mass exit is ten times what a block holds, so in all these runs **the deadline is
-extended from 3 blocks to 13** ([why](benchmark.md#what-is-eligible)).
+extended from 3 blocks to 13** ([why](../../docs/benchmark.md#what-is-eligible)).
 
 **On a 32-core machine**, at d2bb46b, with `--reorg raced --pins`, once each. `--pins` adds 54 contested
 closes, whose attacker uses `submitpackage` too. **The pinned and cycled times are too kind**: `--pins` then counted a rescue
@@ -268,7 +228,7 @@ Once more at 32049f9, with the courier off: p99 0.39 s, the slowest 0.65 s, none
 and a slowest template of **147** ms.
 
 The first two each undid 23,700 transactions, with no violation, invalid template or conflict left. The template waited
-for the pool, which then followed a reorganization in one step. It now [prepares in slices](../journal/prepared-tips.md).
+for the pool, which then followed a reorganization in one step. It now [prepares in slices](../prepared-tips.md).
 
 **On the 8-core machine**, without pins. It had 0 to 6% idle at its busiest in every run.
 
@@ -310,12 +270,12 @@ one size. With the same flags, three times each in turn, the mean peak was 153, 
 now cost about the limit, which counts only buffers: each link also has some state of its own.
 
 `conflicts`, `collisions` and `chatter` are in
-[the journal](../journal/hostile-peers.md), before and after the defences that they led to.
+[the journal](../hostile-peers.md), before and after the defences that they led to.
 
 ### A reorganization of ample blocks
 
 `ferro bench --nodes 5 --builders 3 --burst-rate 0 --blocks 7 --reorg scheduled` undoes 975,000 transactions. Once each, on a
-busy machine ([raw output](../results/tip-change)):
+busy machine ([raw output](../../results/tip-change)):
 
 | | e160449 | 50f7a0d |
 |---|--:|--:|
@@ -326,7 +286,7 @@ busy machine ([raw output](../results/tip-change)):
 | Slowest template | 1.9 s | **1.5 s** |
 | A relay's peak memory | 1,609 MiB | **1,263 MiB** |
 
-Nodes go on saving and sending while [the pool prepares](../journal/prepared-tips.md). **Both runs fail the benchmark's gates**, for the
+Nodes go on saving and sending while [the pool prepares](../prepared-tips.md). **Both runs fail the benchmark's gates**, for the
 reason that an earlier, larger run shows.
 
 That was `ferro bench --nodes 12 --builders 4 --blocks 7 --reorg scheduled --attack bumps`, once, with bursts,

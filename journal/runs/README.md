@@ -1,0 +1,15 @@
+# Earlier runs
+
+Measurements of earlier commits, with their commands, as they were written down at the time.
+[Performance](../../docs/performance.md) and [reliability](../../docs/reliability.md) have those of the present code.
+
+| | |
+|---|---|
+| [Hostile](hostile.md) | The main benchmark, before and after the first defences |
+| [Calm](calm.md) | The calm benchmark, step by step |
+| [The pool](pool.md) | The pool alone, and Kaspa's |
+| [Throughput](throughput.md) | The most that one node passes on, overload, and gossipsub |
+| [Storms](storms.md) | Simulated and real attacks, one at a time |
+| [Many machines](scale.md) | Up to 5,672 real nodes, and the exit of 900,000 channels |
+| [Faults](faults.md) | Kills, power cuts and partitions, and an hour at peak |
+| [Fuzzing](fuzzing.md) | What it found, and the dearest message of each kind |

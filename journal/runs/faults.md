@@ -1,0 +1,126 @@
+# Runs under faults
+
+[Reliability](../../docs/reliability.md) has the method.
+
+## At 4c01cf6 and 5fe7569
+
+Twenty-one runs of real nodes in release builds, four at a time on one machine: 13 at `4c01cf6`, and 8 at `5fe7569`, after the one
+fix that those called for. They had 546 faults and 1,377,372 acknowledged submissions. **No acknowledged record was lost, and no package was
+late except while it was cut off.** 1,923 of 22,720 rescues missed their deadline, and **133 of those misses have no excuse**.
+Three runs passed, ten had only `rescues/outrun` or `supersessions/conflicted`, and **eight failed as the last column says**.
+
+| Commit | Seed | Run | Faults | Eligible | Never cut off | Over 10 s, all while cut off | Slowest by its clock, s | Missed deadlines | With no excuse | Other failures |
+|---|--:|---|--:|--:|--:|--:|--:|--:|--:|---|
+| `4c01cf6` | 201 | 3,000 tx/s | 24 | 1,795 | 48% | 0 | 1.1 | 84 | 0 |  |
+| `4c01cf6` | 202 | 3,000 tx/s, scarce | 23 | 1,731 | 59% | 0 | 1.6 | 105 | 0 |  |
+| `4c01cf6` | 203 | 3,000 tx/s, ECDSA | 23 | 1,814 | 44% | 3 | 2.3 | 209 | 0 | `supersessions/open` |
+| `4c01cf6` | 211 | 1,000 tx/s, records end | 22 | 1,762 | 50% | 5 | 0.9 | 51 | 36 | `events` |
+| `4c01cf6` | 212 | 1,000 tx/s, records end, scarce | 24 | 1,729 | 51% | 0 | 1.0 | 69 | 0 | `climbs` |
+| `4c01cf6` | 213 | 1,000 tx/s, records end | 19 | 1,780 | 45% | 0 | 1.1 | 43 | 0 |  |
+| `4c01cf6` | 221 | world, no courier | 34 | 1,790 | 29% | 360 | 1.5 | 390 | 62 | `rescues/restarted-builder` |
+| `4c01cf6` | 222 | world, no courier, scarce | 36 | 1,669 | 46% | 22 | 6.0 | 113 | 0 |  |
+| `4c01cf6` | 231 | tiny pools | 20 | 1,524 | 68% | 0 | 0.7 | 30 | 0 |  |
+| `4c01cf6` | 241 | 259 blocks, untimed | 61 |  |  |  |  |  |  |  |
+| `4c01cf6` | 251 | no handshakes | 28 | 1,732 | 100% | 0 | 0.5 | 0 | 0 |  |
+| `4c01cf6` | 261 | tiny quota, untimed | 11 |  |  |  |  |  |  | `replies` |
+| `4c01cf6` | 272 | ECDSA, scarce | 22 | 1,739 | 45% | 0 | 0.6 | 157 | 1 | `events` |
+| `5fe7569` | 211 | 1,000 tx/s, records end | 22 | 1,762 | 50% | 5 | 0.8 | 68 | 13 |  |
+| `5fe7569` | 272 | ECDSA, scarce | 22 | 1,740 | 45% | 0 | 0.9 | 118 | 0 |  |
+| `5fe7569` | 301 | 3,000 tx/s | 26 | 1,770 | 53% | 1 | 1.2 | 89 | 0 |  |
+| `5fe7569` | 302 | 3,000 tx/s, scarce | 22 | 1,684 | 41% | 0 | 3.2 | 33 | 0 |  |
+| `5fe7569` | 312 | 1,000 tx/s, records end, scarce | 23 | 1,782 | 50% | 95 | 4.1 | 51 | 0 |  |
+| `5fe7569` | 321 | world, no courier | 37 | 1,710 | 41% | 20 | 8.4 | 46 | 21 |  |
+| `5fe7569` | 331 | tiny pools | 26 | 1,588 | 38% | 18 | 8.5 | 167 | 0 | `climbs` |
+| `5fe7569` | 371 | 1,000 tx/s, ECDSA | 21 | 1,766 | 38% | 0 | 3.7 | 100 | 0 | `supersessions/open` |
+
+- `events` was a bug. A repeat of a confirmed package was told as `saved`, which means pooled, with nothing after it. `5fe7569` fixes that.
+- `replies` is what a quota of 400 kB should cause: the judge takes every `storage-failed` without a full disk for a failure, and has no
+  setting for a quota. That run shows only that nothing else broke while 6,778 calls were turned away.
+- The rate is 500 tx/s unless a row says otherwise, but 200 and 300 in the untimed runs. Only seed 241 saw records end after the real 144 blocks.
+
+[`results/faults`](../../results/faults) has every judgement, with its command on the first line, and the runs of earlier commits and
+[earlier forms of the judge](../one-excuse.md). `tools/campaign FERRO DIR FIRST LAST FLAGS` runs a range of seeds: odd ones with
+ample blocks, even ones with scarce. At both commits, two sets of black-box cases and 16 runs of 11 attack scripts
+[all passed](../../results/faults/5fe7569/outside-scripts.txt). They are not in this repository, and one of the attacks only measures.
+[The journal](../reviewing-the-checks.md) has the review of the tests themselves.
+
+## The gateway
+
+Seeds 1 to 20 of the command above, real and on a busy machine, broke no promise in 319,071 calls on 37,626 channels, under 883
+faults of which 134 lost a disk ([raw output](../../results/gateway)).
+They do not rule out [the one way in which an ended ladder can come back](../../docs/watchtower.md#when-a-node-fails).
+[The journal](../gateway-check.md) has what the check found at first, and the planted bugs that it does and does not catch.
+The runs on separate machines are in [watchtower.md](../../docs/watchtower.md#three-nodes-measured).
+
+## On 16 machines
+
+**At `85c5250`, and not repeated since.** Four regions, 90 to 280 ms apart, each had a builder and three relays, of an
+ample network and of a scarce one, so each fault counts for both. In 320 s every region lost power in turn, and twice
+all at once, which drops whatever was not synced. There were also partitions, slow disks, wrong clocks and lost packets.
+
+| Blocks | Faults | Of them power cuts | Acknowledged | Lost | Within 10 s | Slower, but excused by a fault | Broken |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Ample | 67 | 52 | 892,875 | 0 | 8,520 | 1,163 | 0 |
+| Scarce | 67 | 52 | 259,191 | 0 | 8,545 | 874 | 0 |
+
+Faults do cost time: 159 rescues in the ample network and 20 in the scarce missed their deadlines.
+[The journal](../judging-from-outside.md#on-many-machines) has the schedule, and how to repeat it.
+
+## When many nodes die
+
+`ferro faults --nodes 22 --builders 10 --latency world --kinds mass-kill --at-once 1 --gap-ms 8000`
+kills 3 of 12 relays and 1 of 10 builders for 20 s, twice. `--at-once 0` kills nobody. These alternated at `b4cfc0f`,
+on 8 cores of a busy machine, with about 1,200 rescues each. None broke a promise. Times are in seconds.
+
+| Seed | Rescue p99, calm | With the kills | Slowest, calm | With the kills | Restart, median | Slowest |
+|---|--:|--:|--:|--:|--:|--:|
+| 1 | 0.92 | 0.49 | 1.22 | 0.65 | 3.1 | 4.1 |
+| 2 | 0.69 | 0.75 | 1.08 | 0.96 | 1.8 | 3.6 |
+| 3 | 0.95 | 0.44 | 1.19 | 0.64 | 2.1 | 2.4 |
+
+The kills do not show, but **these runs were short of CPU**, and the dead free some. At `6d2de23` all six p99s were
+from 0.18 to 0.23 s. Run straight after these, calm seed 1 took 0.57 s at `bb22780` on the same cores, and 0.19 s at `b4cfc0f` on 16.
+A restart runs until the node's first answer about the chain, from when it takes packages.
+
+## Simulation and fuzzing
+
+At `b4cfc0f`, **all 10,000 seeds** of `ferro sim faults --nodes 16 --seed 50000 --seeds 10000` passed, run in slices of 100.
+So did 600 more, from 61000, at `32049f9`. Each draws its own network, settings and faults, and must end healed, with pools that agree and nothing late. Seed
+52338 had failed before, by [a mistake in that check](../bugs.md#known-for-a-while-and-fixed-last).
+
+[Fuzzing](../../docs/reliability.md#fuzzing) has had over 14 CPU-hours at several commits, with no panic or unbounded allocation. It found one
+call that was never answered, since fixed. Only 0.4 of those hours were at `b4cfc0f`.
+
+## The main benchmark
+
+At `32049f9`, timed alternately with the baseline, three runs of `ferro bench --seed 92` had nothing late and no wrong answer.
+The p99 rescue time was 0.181 s in each, against 1.16 to 1.51 s, and a relay spent 28.7 to 33.8 µs on a transaction, against
+56.8 to 64.0 ([performance](calm.md)).
+
+## An hour at peak
+
+`tools/soak FERRO DIR 60`: one builder and two relays, a block a minute, and every wallet on those two relays, so
+each saves half of the network's traffic. Each run was made once, on four cores of a busy machine. The figures are for
+both relays together. All loads passed, but for the last of the second run, whose network the tool stopped too soon.
+
+| Minute | 10 | 20 | 30 | 40 | 50 | 60 |
+|---|--:|--:|--:|--:|--:|--:|
+| *At peak, which is more than the blocks hold* (`b4cfc0f`) | | | | | | |
+| Memory, MiB | 1,077 | 1,379 | 1,514 | 1,504 | 1,630 | 1,633 |
+| Disk outside the chain, MiB | 1,403 | 2,679 | 3,488 | 3,633 | 3,884 | 4,119 |
+| Thousands of records that wait | 78 | 192 | 236 | 271 | 302 | 338 |
+| Thousands that are settled | 1,185 | 2,536 | 3,236 | 3,260 | 3,262 | 3,264 |
+| *With `--rate 2300`, which they do hold* (`bcb80f8`) | | | | | | |
+| Memory, MiB | 571 | 714 | 793 | 761 | 829 | 812 |
+| Disk outside the chain, MiB | 1,084 | 2,181 | 2,893 | 2,964 | 3,045 | 3,273 |
+| Thousands of records that are settled; none waits | 1,168 | 2,464 | 3,099 | 3,101 | 3,101 | 3,105 |
+
+- **Open files level off**: under 40 at the builder, and at most 635 at a relay, nearly all the load's connections.
+- **Memory levels off if the blocks hold the traffic, and not at peak**, where it rose by 8% in the second half. What a
+  full pool evicts may not be dropped, so **memory and disk have no bound while the overload lasts**.
+- **The disk does not level off in an hour**: it rose by 18% and 13%. A relay's file does not shrink, and holds 900 to 980
+  bytes for each record of the most that it has had. The load moves wallets between the relays every five minutes, so
+  each keeps setting new highs while their sum is flat.
+
+[The journal](../long-runs.md) has what we tried. These runs also showed rescues slowing from minute 25, when
+records begin to end. That is [fixed](../endings.md) in `32049f9`.
