@@ -2,7 +2,7 @@
 
 The simulator's hardest scenarios passed when they should have failed. A rescue now arrives only when the builders hold it,
 `everything` has full pools and a block a minute, and one table says which scenario must catch which planted fault.
-All figures here are simulated. [docs/storms.md](runs/storms.md) has the scenarios as they are now.
+All figures here are simulated. [journal/runs/storms.md](runs/storms.md) has the scenarios as they are now.
 
 ## How we knew
 

@@ -1,6 +1,6 @@
 //! Spreads the main benchmark's traffic with libp2p's gossipsub: one process for each node, on our
 //! sockets with the same delays. The nodes keep no pool and check nothing, so this measures relay
-//! alone. `docs/throughput.md` has the results.
+//! alone. `journal/runs/throughput.md` has the results.
 
 #[path = "../../../crates/transport/src/delay.rs"]
 mod delay;

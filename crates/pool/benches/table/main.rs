@@ -1,6 +1,6 @@
 //! Prints the pool's performance table: `cargo bench -p ferro-pool`.
 //!
-//! Decoding and signatures are left out, and every answer is checked. `docs/pool-performance.md`
+//! Decoding and signatures are left out, and every answer is checked. `docs/benchmark.md`
 //! explains the rows.
 
 mod contest;

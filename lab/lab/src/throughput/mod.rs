@@ -3,7 +3,7 @@
 //! The `traffic` is made first. Then scripted `peers` offer it to every node over real links, on a
 //! schedule that does not wait for the nodes, and fetch it back from the last node. Meanwhile local
 //! `wallets` send rescues. Once the traffic ends, every pool must come to hold all of it that is over
-//! its floor. No block is made. `docs/throughput.md` has the results.
+//! its floor. No block is made. `journal/runs/throughput.md` has the results.
 
 mod peers;
 mod report;

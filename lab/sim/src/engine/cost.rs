@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 /// Processor, disk and network costs. The defaults are rough estimates from profiles and
-/// benchmarks; `docs/storms.md` says how far their sum is from a real node's.
+/// benchmarks; `journal/runs/storms.md` says how far their sum is from a real node's.
 #[derive(Clone, Debug)]
 pub struct Costs {
     /// Waking the main loop, for anything.
