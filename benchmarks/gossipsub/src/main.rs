@@ -13,8 +13,8 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
 use clap::Parser;
-use ferro_lab::measure::{Percentiles, Seconds};
-use ferro_lab::workload::{Profile, Submission, Terrain, Workload};
+use ferro_measure::{Percentiles, Seconds};
+use ferro_workload::{Profile, Submission, Terrain, Workload};
 use node::Record;
 
 #[global_allocator]

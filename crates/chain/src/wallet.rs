@@ -20,6 +20,9 @@ use crate::script::OP_RETURN;
 use crate::spend::simulated_proof;
 use crate::{COIN_SAT, FAUCET_KEY, Script, ScriptKind, Tx, genesis_outpoint};
 
+/// The address of the faucet's key.
+pub const FAUCET_ADDRESS: &str = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080";
+
 /// The witness script with which a [`TxBuilder`] spends P2WSH: pay to `Script::p2wsh` of it.
 pub const WITNESS_SCRIPT: &[u8] = &[0x51];
 

@@ -13,8 +13,8 @@ use anyhow::{Context, Result, ensure};
 use bitcoin::hex::DisplayHex;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{Tx, genesis_outpoint};
-use ferro_lab::client::Client;
-use ferro_lab::network::{LocalNetwork, NodeEntry, Options};
+use ferro_launcher::{LocalNetwork, NodeEntry, Options};
+use ferro_rpc::client::Client;
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 

@@ -5,9 +5,9 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use clap::value_parser;
-use ferro_lab::attack::{self, Kind, Options};
-use ferro_lab::cores;
-use ferro_lab::network::Directory;
+use ferro_attack::{Kind, Options};
+use ferro_launcher::Directory;
+use ferro_launcher::cores;
 
 use crate::interrupt::until_interrupted;
 
@@ -61,7 +61,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         options.follow_stdin();
     }
     until_interrupted(async {
-        let report = attack::run(&Directory::new(&args.dir)?, &options).await?;
+        let report = ferro_attack::run(&Directory::new(&args.dir)?, &options).await?;
         println!("{}", serde_json::to_string(&report)?);
         anyhow::ensure!(report.has_acted(), "the attackers could not act: is the network running?");
         Ok(ExitCode::SUCCESS)

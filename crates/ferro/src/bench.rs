@@ -6,8 +6,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use clap::{ArgAction, value_parser};
-use ferro_lab::load;
-use ferro_lab::network::{self, NodeEntry, Override, ScratchNetwork};
+use ferro_launcher::{NodeEntry, Override, ScratchNetwork};
 use ferro_transport::Latency;
 use tokio::time::{sleep, timeout};
 
@@ -42,7 +41,7 @@ pub struct Args {
     #[arg(long)]
     scarce: bool,
     /// Whether rescues also go straight to the builders
-    #[arg(long, default_value = "on", action = ArgAction::Set, value_parser = network::on_or_off())]
+    #[arg(long, default_value = "on", action = ArgAction::Set, value_parser = ferro_launcher::on_or_off())]
     courier: bool,
     #[command(flatten)]
     traffic: Traffic,
@@ -65,7 +64,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let interval = Duration::from_secs(args.block_interval.into());
-    let options = load::Options {
+    let options = ferro_load::Options {
         alone: args.storms.is_calm(),
         mine_at_end: true,
         history: args.history.clone(),
@@ -95,7 +94,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         let timing = (interval, options.profile.duration);
         let weather = args.storms.gather(&mut network, slots, timing).await?;
 
-        let report = load::run(network.directory(), &options).await?;
+        let report = ferro_load::run(network.directory(), &options).await?;
         let has_weathered = weather.conclude().await?;
         if !report.passed() {
             print_logs(&network);
@@ -104,11 +103,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     })
 }
 
-fn network_shape(args: &Args, tx_per_s: u64) -> network::Options {
+fn network_shape(args: &Args, tx_per_s: u64) -> ferro_launcher::Options {
     let per_interval = |per_minute: u64| per_minute * u64::from(args.block_interval) / 60;
     let block_vbytes = per_interval(if args.scarce { SCARCE_VBYTES } else { AMPLE_VBYTES });
     let scarce_pool = per_interval(SCARCE_POOL_VBYTES * tx_per_s).max(3 * block_vbytes);
-    network::Options {
+    ferro_launcher::Options {
         nodes: args.nodes,
         builders: args.builders,
         block_interval_s: args.block_interval,
@@ -118,7 +117,7 @@ fn network_shape(args: &Args, tx_per_s: u64) -> network::Options {
         latency: Latency::World,
         courier: args.courier,
         overrides: args.overrides.clone(),
-        ..network::Options::default()
+        ..ferro_launcher::Options::default()
     }
 }
 

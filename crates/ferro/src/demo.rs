@@ -13,7 +13,9 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     until_interrupted(async {
-        ferro_lab::demo::run(&std::env::current_exe()?, args.stay).await?;
+        ferro_scenarios::demo::run(&std::env::current_exe()?, args.stay)
+            .await
+            .map_err(anyhow::Error::from_boxed)?;
         Ok(ExitCode::SUCCESS)
     })
 }

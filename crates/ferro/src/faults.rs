@@ -6,9 +6,7 @@ use std::time::Duration;
 
 use clap::value_parser;
 use ferro_faults::{Plan, gateway};
-use ferro_lab::load;
-use ferro_lab::network;
-use ferro_lab::workload::Profile;
+use ferro_workload::Profile;
 
 use crate::check::Judging;
 use crate::interrupt::until_interrupted;
@@ -51,18 +49,18 @@ pub struct Args {
     #[command(flatten)]
     judging: Judging,
     #[command(flatten)]
-    network: network::Options,
+    network: ferro_launcher::Options,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let Args { dir, watch, gateway, seconds, rate, ecdsa, seed, plan, gateways, judging, network } =
         args;
     let profile = Profile::peak(rate.into(), Duration::from_secs(seconds.into()));
-    let traffic = load::Options {
+    let traffic = ferro_load::Options {
         seed,
         signs_with_ecdsa: ecdsa,
         show_progress: true,
-        ..load::Options::new(profile)
+        ..ferro_load::Options::new(profile)
     };
     let program = std::env::current_exe()?;
     until_interrupted(async {

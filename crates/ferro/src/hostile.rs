@@ -5,9 +5,9 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use clap::value_parser;
-use ferro_lab::attack::Kind;
-use ferro_lab::load::hostile::{self, ATTACKS};
-use ferro_lab::{cores, load, network};
+use ferro_attack::Kind;
+use ferro_launcher::cores;
+use ferro_load::hostile::{self, ATTACKS};
 
 use crate::interrupt::until_interrupted;
 use crate::load::Output;
@@ -48,8 +48,8 @@ impl Hostile {
     pub fn run(
         self,
         program: PathBuf,
-        network: network::Options,
-        traffic: load::Options,
+        network: ferro_launcher::Options,
+        traffic: ferro_load::Options,
         output: &Output,
     ) -> anyhow::Result<ExitCode> {
         anyhow::ensure!(

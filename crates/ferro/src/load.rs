@@ -6,9 +6,9 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use clap::value_parser;
-use ferro_lab::load::{self, Options};
-use ferro_lab::network::Directory;
-use ferro_lab::workload::Profile;
+use ferro_launcher::Directory;
+use ferro_load::Options;
+use ferro_workload::Profile;
 use serde::Serialize;
 
 use crate::interrupt::until_interrupted;
@@ -110,7 +110,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let history = args.history.unwrap_or_else(|| args.dir.join("history.jsonl"));
     options.history = (!args.no_history).then_some(history);
     until_interrupted(async {
-        let report = load::run(&Directory::new(&args.dir)?, &options).await?;
+        let report = ferro_load::run(&Directory::new(&args.dir)?, &options).await?;
         args.output.conclude(&report, report.passed())
     })
 }

@@ -7,8 +7,8 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Context;
-use ferro_lab::load::spread::serve_clock;
-use ferro_lab::network::{Directory, Layout, LocalNetwork, Options, Plan};
+use ferro_launcher::{Directory, Layout, LocalNetwork, Options, Plan};
+use ferro_load::spread::serve_clock;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::spread;

@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 use std::process::ExitCode;
 
 use clap::builder::PossibleValuesParser;
-use ferro_lab::scenario::{SCENARIOS, Scenario, TABLE_HEADER};
+use ferro_scenarios::{SCENARIOS, Scenario, TABLE_HEADER};
 use futures_util::{StreamExt, stream};
 
 use crate::interrupt::until_interrupted;

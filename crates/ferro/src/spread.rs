@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use clap::value_parser;
 use ferro_check::{History, Rules};
-use ferro_lab::load::FIRST_COIN;
-use ferro_lab::load::spread::{self, Merged, Script};
-use ferro_lab::network::{Directory, Plan};
+use ferro_launcher::{Directory, Plan};
+use ferro_load::FIRST_COIN;
+use ferro_load::spread::{self, Merged, Script};
 use serde::Serialize;
 
 use crate::interrupt::until_interrupted;

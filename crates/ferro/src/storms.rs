@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use clap::ValueEnum;
-use ferro_lab::attack::reorg::{self, Undone};
-use ferro_lab::attack::{self, Kind, Options, pins};
-use ferro_lab::network::LocalNetwork;
+use ferro_attack::reorg::{self, Undone};
+use ferro_attack::{Kind, Options, pins};
+use ferro_launcher::LocalNetwork;
 use serde::Serialize;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::mpsc::unbounded_channel;
@@ -66,7 +66,7 @@ impl Storms {
             let directory = directory.clone();
             weather.spawn(async move {
                 sleep_until(start + span - options.span).await;
-                let report = attack::run(&directory, &options).await?;
+                let report = ferro_attack::run(&directory, &options).await?;
                 outcome(&report, report.has_acted())
             })?;
         }
@@ -78,7 +78,7 @@ impl Storms {
             );
             let mut hostile = Vec::new();
             while hostile.len() < relays && waiting.recv_many(&mut hostile, relays).await > 0 {}
-            block_in_place(|| attack::besiege(network, &hostile, (each, slots), 1))?;
+            block_in_place(|| ferro_attack::besiege(network, &hostile, (each, slots), 1))?;
         }
         if self.pins {
             let nodes = network.nodes().to_vec();

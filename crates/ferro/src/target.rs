@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
 use ferro_daemon::config::{NodeFile, RpcSection};
-use ferro_lab::network::NodeEntry;
+use ferro_launcher::NodeEntry;
 
 #[derive(Debug, clap::Args)]
 pub struct Target {

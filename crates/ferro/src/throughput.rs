@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use ferro_lab::throughput;
+use ferro_bench::throughput;
 
 use crate::interrupt::until_interrupted;
 

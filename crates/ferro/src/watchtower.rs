@@ -2,8 +2,8 @@
 
 use std::process::ExitCode;
 
-use ferro_lab::watchtower;
-pub use ferro_lab::watchtower::Options as Args;
+use ferro_bench::watchtower;
+pub use ferro_bench::watchtower::Options as Args;
 
 use crate::interrupt::until_interrupted;
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use ferro_check::event::{Abandonment, Event, StaleCall};
-use ferro_lab::client::CallError;
+use ferro_rpc::client::CallError;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ferro_check::event::{Abandonment, Event, Receipts};
-use ferro_lab::client::CallError;
+use ferro_rpc::client::CallError;
 use futures_util::future::join_all;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;

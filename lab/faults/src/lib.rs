@@ -36,10 +36,10 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use ferro_check::event::{Event, Measured};
-use ferro_lab::client::CallError;
-use ferro_lab::load::{self, LoadError};
-use ferro_lab::measure::{Report, Violation};
-use ferro_lab::network::{self, Directory, NetworkError};
+use ferro_launcher::{Directory, NetworkError};
+use ferro_load::LoadError;
+use ferro_measure::{Report, Violation};
+use ferro_rpc::client::CallError;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -103,8 +103,8 @@ pub enum Error {
 pub async fn inject(
     program: &Path,
     dir: &Path,
-    network: &network::Options,
-    traffic: load::Options,
+    network: &ferro_launcher::Options,
+    traffic: ferro_load::Options,
     plan: &Plan,
 ) -> Result<Recording, Error> {
     if network.builders < 2 || network.nodes <= network.builders {
@@ -123,14 +123,14 @@ pub async fn inject(
 }
 
 /// Loads and records the network that `dir` lists. All must be healed when the traffic ends.
-pub async fn watch(dir: &Path, traffic: load::Options) -> Result<Recording, Error> {
+pub async fn watch(dir: &Path, traffic: ferro_load::Options) -> Result<Recording, Error> {
     record(Witness::open(dir).await?, dir, traffic, async { Ok(()) }).await
 }
 
 async fn record(
     witness: Arc<Witness>,
     dir: &Path,
-    mut traffic: load::Options,
+    mut traffic: ferro_load::Options,
     sabotage: impl Future<Output = Result<(), Error>>,
 ) -> Result<Recording, Error> {
     let (acknowledgements, mut inbox) = mpsc::unbounded_channel();
@@ -159,7 +159,7 @@ async fn record(
 
     let directory = Directory::new(dir)?;
     let (measurements, (), ()) = tokio::try_join!(
-        async { Ok(load::run(&directory, &traffic).await?) },
+        async { Ok(ferro_load::run(&directory, &traffic).await?) },
         async {
             let (duration, seed) = (traffic.profile.duration, traffic.seed);
             tokio::join!(

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ferro_chain::Txid;
 use ferro_check::event::{Event, Notice};
-use ferro_lab::client::Events;
+use ferro_rpc::client::Events;
 use serde::Deserialize;
 use tokio::time::{sleep, timeout};
 

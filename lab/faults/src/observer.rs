@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ferro_chain::{BlockHash, Txid};
 use ferro_check::event::{Block, Event, Sighting};
-use ferro_lab::client::{CallError, RpcError};
+use ferro_rpc::client::{CallError, RpcError};
 use serde::Deserialize;
 use serde_json::json;
 use tokio::net::TcpStream;

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use ferro_check::event::Event;
-use ferro_lab::network::{LocalNetwork, Options, Placement, Signal};
+use ferro_launcher::{LocalNetwork, Options, Placement, Signal};
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use tokio::task::block_in_place;
 use tokio::time::sleep;

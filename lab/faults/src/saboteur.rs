@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use ferro_check::event::{Event, Fault};
-use ferro_lab::network::Signal;
+use ferro_launcher::Signal;
 use futures_util::future::{join_all, try_join_all};
 use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};

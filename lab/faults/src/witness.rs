@@ -9,11 +9,11 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use bitcoin::hex::DisplayHex;
+use ferro_chain::wallet::FAUCET_ADDRESS;
 use ferro_chain::{BlockHash, Tx, Txid};
 use ferro_check::event::{Event, Ladder, Setup, Sighting, Submission};
-use ferro_lab::FAUCET_ADDRESS;
-use ferro_lab::client::{CallError, Client, Reply, RpcError};
-use ferro_lab::network::NodeEntry;
+use ferro_launcher::NodeEntry;
+use ferro_rpc::client::{CallError, Client, Reply, RpcError};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::sync::Notify;

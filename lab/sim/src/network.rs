@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ferro_attack::{Aim, Brief, Kind, recruit};
 use ferro_chain::{BlockLibrary, BuilderKey, ChainParams, MemoryStore};
-use ferro_lab::attack::{Aim, Brief, Kind, recruit};
 use ferro_node::{Disk, Node, Settings};
 use ferro_relay::peers::{self, Membership};
 use ferro_relay::{Contact, Direction, Moment, NodeId, Purpose};

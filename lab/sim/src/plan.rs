@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use ferro_lab::network::on_or_off;
-use ferro_lab::workload::Profile;
+use ferro_launcher::on_or_off;
 use ferro_relay::gossip;
+use ferro_workload::Profile;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;

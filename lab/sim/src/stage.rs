@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ferro_chain::wallet::Utxo;
 use ferro_chain::{BlockHash, ChainView, Tx};
-use ferro_lab::measure::quorum;
+use ferro_measure::quorum;
 use ferro_node::{Call, CallId, Node, Reply, Submission};
 use ferro_relay::Moment;
 use rand::SeedableRng;

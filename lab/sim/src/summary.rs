@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use ferro_attack::Tally;
 use ferro_chain::hashing::sha256;
-use ferro_lab::attack::Tally;
-use ferro_lab::measure::{PROMISED_S, Percentiles, Report, Seconds};
+use ferro_measure::{PROMISED_S, Percentiles, Report, Seconds};
 use serde::Serialize;
 
 use crate::Plan;

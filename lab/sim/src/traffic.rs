@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ferro_chain::{BlockHash, ChainView, Tx, Txid};
-use ferro_lab::measure::{self, Answer, Event, Ledger, Percentiles, Report, Setup};
-use ferro_lab::workload::{Profile, Terrain, Workload};
+use ferro_measure::{Answer, Event, Ledger, Percentiles, Report, Setup};
 use ferro_node::{CallId, Node, Reply};
 use ferro_relay::Moment;
+use ferro_workload::{Profile, Terrain, Workload};
 
 use crate::Scenario;
 use crate::engine::{Probe, Usage};
@@ -157,7 +157,7 @@ impl Traffic {
         for (node, (now, before)) in
             now.iter().zip(&self.usage_before).enumerate().take(network.nodes)
         {
-            self.ledger.record(Event::Usage(measure::Usage {
+            self.ledger.record(Event::Usage(ferro_measure::Usage {
                 node,
                 cpu_us: Some((now.cpu - before.cpu).as_micros() as u64),
                 peak_memory_bytes: None,
@@ -202,7 +202,12 @@ impl Traffic {
             let hash = entry.hash();
             let height = entry.height();
             let previous = chain.tree()[entry.parent()].hash();
-            self.ledger.record(Event::Block(measure::Block { hash, previous, height, txids }));
+            self.ledger.record(Event::Block(ferro_measure::Block {
+                hash,
+                previous,
+                height,
+                txids,
+            }));
             id = entry.parent();
         }
     }

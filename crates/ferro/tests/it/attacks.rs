@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::process::{Child, Command, Stdio};
 
 use clap::ValueEnum;
-use ferro_lab::attack::Kind;
-use ferro_lab::attack::reorg::{self, Undone};
-use ferro_lab::load::hostile::ATTACKS;
-use ferro_lab::network::Directory;
+use ferro_attack::Kind;
+use ferro_attack::reorg::{self, Undone};
+use ferro_launcher::Directory;
+use ferro_load::hostile::ATTACKS;
 use serde_json::{Value, json};
 
 use crate::harness::{FERRO, Network, Node, RUNTIME, rescue};

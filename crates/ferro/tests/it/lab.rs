@@ -5,8 +5,8 @@ use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
-use ferro_lab::measure::{Event, Ledger};
-use ferro_lab::network::NodeEntry;
+use ferro_launcher::NodeEntry;
+use ferro_measure::{Event, Ledger};
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 use serde_json::Value;
 

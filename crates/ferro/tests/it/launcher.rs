@@ -3,7 +3,7 @@
 use std::process::{Command, Stdio};
 use std::{fs, thread};
 
-use ferro_lab::network::{LocalNetwork, NodeEntry, Options};
+use ferro_launcher::{LocalNetwork, NodeEntry, Options};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 use tempfile::TempDir;

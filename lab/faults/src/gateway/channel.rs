@@ -4,7 +4,7 @@ use bitcoin::hex::DisplayHex;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{Tx, Txid};
 use ferro_check::gateway::history::{Child, Held, Look, Outcome, Request};
-use ferro_lab::client::{CallError, Client};
+use ferro_rpc::client::{CallError, Client};
 use serde::Deserialize;
 use serde_json::{Value, json};
 

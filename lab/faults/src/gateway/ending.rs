@@ -1,8 +1,8 @@
 //! The end of a run: what every node holds, and then the blocks that end all of it.
 
+use ferro_chain::wallet::FAUCET_ADDRESS;
 use ferro_check::gateway::history::Entry;
-use ferro_lab::FAUCET_ADDRESS;
-use ferro_lab::network::Signal;
+use ferro_launcher::Signal;
 use ferro_rpc::unix_us;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};

@@ -22,9 +22,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use ferro_chain::wallet::FAUCET_ADDRESS;
 use ferro_check::gateway::history::Entry;
-use ferro_lab::network::{self, Directory, Gateway, LocalNetwork, NodeEntry};
-use ferro_lab::{FAUCET_ADDRESS, load, measure};
+use ferro_launcher::{Directory, Gateway, LocalNetwork, NodeEntry};
 use serde_json::Value;
 use tokio::task::{JoinSet, block_in_place};
 use tokio::time::sleep;
@@ -63,7 +63,7 @@ pub struct Recording {
     /// What the wallets saw. It is also in `gateway.jsonl`.
     pub history: Vec<Entry>,
     /// Rescue times, if there was any ordinary traffic.
-    pub measurements: Option<measure::Report>,
+    pub measurements: Option<ferro_measure::Report>,
 }
 
 /// Puts gateways in front of the last three nodes of the network in `dir`. If `faults` are given,
@@ -71,8 +71,8 @@ pub struct Recording {
 pub async fn run(
     program: &Path,
     dir: &Path,
-    faults: Option<(&network::Options, &Plan)>,
-    traffic: load::Options,
+    faults: Option<(&ferro_launcher::Options, &Plan)>,
+    traffic: ferro_load::Options,
     options: &Options,
 ) -> Result<Recording, Error> {
     if faults.is_some_and(|(_, plan)| plan.kinds.iter().any(|kind| !KINDS.contains(kind))) {
@@ -140,7 +140,7 @@ pub async fn run(
 }
 
 /// A gateway answers every call in the end, so a wallet that gave up would hide how long that took.
-fn patient_client(gateway: &Gateway) -> Result<ferro_lab::client::Client, Error> {
+fn patient_client(gateway: &Gateway) -> Result<ferro_rpc::client::Client, Error> {
     Ok(gateway.entry().client()?.with_timeout(Duration::from_secs(120)))
 }
 
@@ -151,8 +151,8 @@ async fn send_traffic(
     dir: &Path,
     entries: &[NodeEntry],
     gateway: &NodeEntry,
-    traffic: &load::Options,
-) -> Result<Option<measure::Report>, Error> {
+    traffic: &ferro_load::Options,
+) -> Result<Option<ferro_measure::Report>, Error> {
     if traffic.profile.tx_per_s == 0.0 {
         while stage.is_on() {
             stage.builder.call::<Value>("generateblock", (FAUCET_ADDRESS, [(); 0])).await?;
@@ -164,8 +164,8 @@ async fn send_traffic(
     let listing = serde_json::to_vec(&listing).map_err(io::Error::from)?;
     fs::write(gateway.datadir.join("nodes.json"), listing)?;
     fs::copy(dir.join("network.toml"), gateway.datadir.join("network.toml"))?;
-    let traffic = load::Options { mine_at_end: true, ..traffic.clone() };
-    Ok(Some(load::run(&Directory::new(&gateway.datadir)?, &traffic).await?))
+    let traffic = ferro_load::Options { mine_at_end: true, ..traffic.clone() };
+    Ok(Some(ferro_load::run(&Directory::new(&gateway.datadir)?, &traffic).await?))
 }
 
 fn write(path: &Path, history: &[Entry]) -> io::Result<()> {

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use ferro_check::gateway::history::Entry;
-use ferro_lab::network::{Gateway, LocalNetwork, Signal};
+use ferro_launcher::{Gateway, LocalNetwork, Signal};
 use ferro_rpc::unix_us;
 use futures_util::future::try_join_all;
 use rand::seq::IndexedRandom;

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use ferro_chain::Txid;
 use ferro_check::gateway::history::Entry;
-use ferro_lab::client::{CallError, Client};
+use ferro_rpc::client::{CallError, Client};
 use ferro_rpc::unix_us;
 use futures_util::future::try_join_all;
 use serde_json::Value;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use ferro_check::gateway::history::{Entry, Outcome};
-use ferro_lab::measure::Percentiles;
+use ferro_measure::Percentiles;
 
 /// A table with one row for each kind of reply, fault and wait in `history`.
 pub fn summary(history: &[Entry]) -> String {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ferro_chain::Txid;
 use ferro_check::gateway::history::{Call, Child, Entry, Request};
-use ferro_lab::client::Events;
+use ferro_rpc::client::Events;
 use ferro_rpc::unix_us;
 use futures_util::future::join_all;
 use rand::seq::IndexedRandom;

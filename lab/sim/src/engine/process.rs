@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ferro_lab::attack::{Attacker, Move};
+use ferro_attack::{Attacker, Move};
 use ferro_node::{Input, MemorySaved, Node, StorageError, Write};
 use ferro_relay::{Clock, Contact, LinkId, Moment};
 

@@ -7,8 +7,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use ferro_chain::wallet::TxBuilder;
-use ferro_lab::measure::PROMISED_S;
 use ferro_linearize::FeeRate;
+use ferro_measure::PROMISED_S;
 use ferro_node::Node;
 
 use super::Script;

@@ -9,8 +9,8 @@ mod sieges;
 mod splits;
 mod storms;
 
-use ferro_lab::attack::Kind;
-use ferro_lab::measure::Violation;
+use ferro_attack::Kind;
+use ferro_measure::Violation;
 use serde::Serialize;
 
 use self::faults::Faults;

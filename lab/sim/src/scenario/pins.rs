@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use ferro_attack::pins::{self, MOVE};
 use ferro_chain::Tx;
-use ferro_lab::attack::pins::{self, MOVE};
-use ferro_lab::measure::{Comeback, Poll, Return};
+use ferro_measure::{Comeback, Poll, Return};
 use rand::seq::IndexedRandom;
 
 use super::Script;

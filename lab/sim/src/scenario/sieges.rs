@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use ferro_attack::pins::Contest;
 use ferro_chain::wallet::TxBuilder;
-use ferro_lab::attack::pins::Contest;
 use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::Script;

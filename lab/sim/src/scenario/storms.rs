@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
+use ferro_attack::Kind;
 use ferro_chain::{ChainView, GENESIS_TXID, Tx};
-use ferro_lab::attack::Kind;
-use ferro_lab::workload::FIRST_ATTACKER_COIN;
 use ferro_node::Node;
+use ferro_workload::FIRST_ATTACKER_COIN;
 
 use super::Script;
 use crate::engine::Probe;

@@ -3,7 +3,7 @@
 mod planted;
 
 use clap::{Parser, ValueEnum};
-use ferro_lab::attack::{Aim, Kind};
+use ferro_attack::{Aim, Kind};
 use ferro_sim::{Plan, Scenario, Summary};
 use rayon::prelude::*;
 

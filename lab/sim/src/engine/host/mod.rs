@@ -6,7 +6,7 @@ mod wiring;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use ferro_lab::attack::Move;
+use ferro_attack::Move;
 use ferro_node::{Call, CallId, Input, Node, Output, Reply};
 use ferro_relay::wire::{MAX_MESSAGE_BYTES, Message, WireError};
 use ferro_relay::{Clock, LinkId, Moment};

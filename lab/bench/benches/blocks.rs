@@ -1,0 +1,211 @@
+//! What a block costs a relay, stage by stage: `cargo bench -p ferro-lab --bench blocks`.
+//!
+//! A minute of the peak workload goes into a pool. A peer then announces a block made from that
+//! pool, and the relay fetches, validates and saves it with the code and the store that a node uses.
+//! Every stage runs on this thread and is timed by its CPU time.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use clap::Parser;
+use cpu_time::ThreadTime;
+use ferro_chain::{
+    Block, BuilderKey, Chain, ChainEvent, ChainParams, ChainStore, ChainView, Draft, MemoryStore,
+    Script, StandInVerifier,
+};
+use ferro_pool::{Limits, Listing, Options, Pool, TemplateDraft};
+use ferro_relay::blocks::{Blocks, Context};
+use ferro_relay::wire::Message;
+use ferro_relay::{Direction, LinkAction, LinkId, Moment, NodeId, Outbox, Peer, Purpose};
+use ferro_store::DiskChainStore;
+use ferro_workload::{FIRST_ATTACKER_COIN, Profile, Terrain, Workload};
+
+const SECRET: [u8; 32] = [1; 32];
+const LINK: LinkId = LinkId(1);
+const INTERVAL: Duration = Duration::from_secs(60);
+
+#[derive(Parser)]
+struct Args {
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    #[arg(long, default_value_t = 4)]
+    blocks: u32,
+    #[arg(long, default_value_t = 30_000_000)]
+    block_vbytes: u64,
+    /// Passed by `cargo bench`.
+    #[arg(long, hide = true)]
+    bench: bool,
+}
+
+/// One end of the link.
+struct End {
+    chain: Chain,
+    blocks: Blocks,
+    outbox: Outbox,
+}
+
+/// The CPU time of each stage of one block: in all, and of its longest piece.
+#[derive(Default)]
+struct Stages(BTreeMap<String, (Duration, Duration)>);
+
+fn main() {
+    let args = Args::parse();
+    let builders = [BuilderKey::public_key(&SECRET)].into();
+    let params = ChainParams { builders, block_vbytes: args.block_vbytes, block_interval_s: 60 };
+    let key = BuilderKey::new(&SECRET, &params).expect("it is listed");
+    let dir = tempfile::tempdir().expect("a scratch directory");
+    let disk = DiskChainStore::open(dir.path()).expect("an empty store");
+    let mut relay = End::new(&params, Arc::new(disk));
+    let limits = Limits { block_vbytes: params.template_vbytes(), ..Limits::default() };
+    let terrain = Terrain {
+        entry_nodes: (0..48).collect(),
+        block_vbytes: args.block_vbytes,
+        block_interval: Some(INTERVAL),
+        pool_vbytes: limits.max_vbytes,
+    };
+    let mut pool = Pool::new(limits, Arc::new(StandInVerifier::new(0)), args.seed);
+    let profile = Profile::peak(3_000.0, INTERVAL * args.blocks);
+    let mut workload = Workload::new(&profile, &terrain, 0..FIRST_ATTACKER_COIN, args.seed);
+
+    for height in 1..=args.blocks {
+        while workload.next_at().is_some_and(|at| at < INTERVAL * height) {
+            let Some(submission) = workload.next() else { break };
+            let verdict = pool.submit(&submission.txs, &relay.chain, Options::default());
+            workload.handle_answer(submission.id, verdict.is_ok());
+            pool.drain_changes();
+        }
+        let (mut stages, pooled) = (Stages::default(), pool.len());
+        let mut draft = TemplateDraft::default();
+        let mut advance = || pool.advance_template(&mut draft, params.template_vbytes());
+        let slice = || stages.time("builder, main loop: template", &mut advance);
+        let template = std::iter::repeat_with(slice).find_map(|it| it).expect("it ends");
+        let (parent, payout) = (relay.chain.tip(), Script::faucet());
+        let (txs, fee_sat) = (template.txs, template.fee_sat);
+        let draft = Draft { parent, unix_s: 0, txs, fee_sat, payout, extra_nonce: 0 };
+        let block =
+            stages.time("builder, job: assemble", || draft.assemble(&key).expect("it fits"));
+        let (tx_count, size) = (block.txs().len(), block.size());
+        block.txs().iter().for_each(|tx| workload.handle_confirmed(&tx.txid()));
+
+        let received_bytes = fetch(&mut relay, &pool, block, &mut stages);
+        connect(&mut relay, &mut pool, &mut stages);
+        assert_eq!(relay.chain.tip().height, height, "the block is valid");
+        println!(
+            "block {height}: {tx_count} of {pooled} pooled, {size} bytes, {received_bytes} received"
+        );
+        for (stage, (time, longest)) in stages.0 {
+            let ms = time.as_secs_f64() * 1e3;
+            let each_us = time.as_secs_f64() * 1e6 / tx_count as f64;
+            let longest_ms = longest.as_secs_f64() * 1e3;
+            println!("  {stage:<32}{ms:>8.1} ms{each_us:>6.2} µs each{longest_ms:>8.1} ms at once");
+        }
+    }
+}
+
+/// Has a peer offer `block`, and returns how many bytes the relay needed.
+fn fetch(relay: &mut End, pool: &Pool, block: Block, stages: &mut Stages) -> usize {
+    let mut peer = End::new(relay.chain.params(), Arc::new(MemoryStore::default()));
+    let tree = relay.chain.tree();
+    for id in tree.path(ferro_chain::HeaderId::GENESIS, relay.chain.tip_id()) {
+        peer.chain.add_header(tree[id].header()).expect("the relay took it");
+    }
+    let id = peer.chain.add_block(Arc::new(block), Vec::new()).expect("it is signed");
+    let now = Moment::START + INTERVAL;
+    peer.drive(now, 0, |blocks, context| blocks.announce(id, context));
+    for end in [&mut peer, &mut *relay] {
+        let (id, address) = (NodeId([0; 32]), ([127, 0, 0, 1], 1).into());
+        let (direction, purpose) = (Direction::Outbound, Purpose::Gossip);
+        let peer = Peer { link: LINK, id, address, direction, purpose, is_builder: false };
+        end.drive(now, 0, |blocks, context| blocks.handle_peer_up(&peer, context));
+    }
+    let (best, mut received_bytes) = (relay.chain.best_block(), 0);
+    while relay.chain.best_block() == best {
+        stages.time("peer: serve", || {
+            peer.receive(now, 0, &mut relay.outbox);
+            while let Some(job) = peer.blocks.poll_job(&peer.chain, || None) {
+                peer.drive(now, 0, |blocks, context| blocks.finish(job.run(), context));
+            }
+        });
+        received_bytes +=
+            stages.time("main loop: messages", || relay.receive(now, pool.len(), &mut peer.outbox));
+        let mut listing = Listing::default();
+        let mut list =
+            || stages.time("main loop: list the pool", || pool.advance_listing(&mut listing));
+        let pooled = || std::iter::repeat_with(&mut list).find_map(|txs| txs);
+        if let Some(job) = relay.blocks.poll_job(&relay.chain, pooled) {
+            let outcome = stages.time("job: match", || job.run());
+            stages.time("main loop: messages", || {
+                relay.drive(now, pool.len(), |blocks, context| blocks.finish(outcome, context))
+            });
+        }
+    }
+    received_bytes
+}
+
+fn connect(relay: &mut End, pool: &mut Pool, stages: &mut Stages) {
+    while relay.chain.needs_tick() {
+        while let Some(job) = relay.chain.poll_job() {
+            let outcome = stages.time(&format!("job: {job:?}"), || job.run());
+            if let Some(ChainEvent::MoveReady(next)) = relay.chain.finish(outcome) {
+                pool.begin_tip_change(vec![next.change().connected[0].clone()], None, 0);
+                let mut prepare = || pool.prepare_tip_change(&*next, 8_192);
+                while !stages.time("main loop: prepare the pool", &mut prepare) {}
+                relay.chain.move_tip(&next);
+                stages.time("main loop: switch", || pool.commit_tip_change());
+                while pool.wants_tidying() {
+                    stages.time("main loop: tidy the pool", || {
+                        pool.tidy(1_024);
+                        pool.drain_changes();
+                    });
+                }
+            }
+        }
+        relay.chain.tick();
+    }
+    while let Some(job) = relay.chain.poll_job() {
+        stages.time(&format!("job: {job:?}"), || job.run());
+    }
+}
+
+impl End {
+    fn new(params: &ChainParams, store: Arc<dyn ChainStore>) -> Self {
+        let verifier = Arc::new(StandInVerifier::new(0));
+        let chain = Chain::open(params.clone(), store, verifier, None).expect("an empty store");
+        Self { blocks: Blocks::new(&chain, 0), chain, outbox: Outbox::default() }
+    }
+
+    fn drive(
+        &mut self,
+        now: Moment,
+        pooled_txs: usize,
+        input: impl FnOnce(&mut Blocks, &mut Context<'_>),
+    ) {
+        let Self { chain, blocks, outbox } = self;
+        input(blocks, &mut Context { chain, pooled_txs, outbox, now });
+    }
+
+    /// Takes all that the other end has sent, and returns its length.
+    fn receive(&mut self, now: Moment, pooled_txs: usize, sent: &mut Outbox) -> usize {
+        let mut bytes = 0;
+        while let Some(LinkAction::Send { message, .. }) = sent.poll() {
+            bytes += message.encoded_len();
+            let Message::Block(message) = message else { continue };
+            self.drive(now, pooled_txs, |blocks, context| {
+                blocks.handle_message(LINK, message, context)
+            });
+        }
+        bytes
+    }
+}
+
+impl Stages {
+    fn time<T>(&mut self, stage: &str, work: impl FnOnce() -> T) -> T {
+        let start = ThreadTime::now();
+        let result = work();
+        let took = start.elapsed();
+        let (total, longest) = self.0.entry(stage.to_owned()).or_default();
+        (*total, *longest) = (*total + took, took.max(*longest));
+        result
+    }
+}

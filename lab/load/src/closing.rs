@@ -1,0 +1,123 @@
+//! The end of a run: the last deadlines, the costs, and where everything ended up.
+
+use std::time::Duration;
+
+use ferro_chain::BlockHash;
+use ferro_chain::wallet::FAUCET_ADDRESS;
+use ferro_launcher::Process;
+use ferro_measure::{Event, Ledger, PROMISED_S, Report, Usage};
+use ferro_rpc::client::CallError;
+use futures_util::future::join_all;
+use serde::Deserialize;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::monitor::MONITOR_PERIOD;
+use super::{Node, Run};
+
+/// How long the nodes get to agree on a tip before they are held to disagree.
+const AGREEMENT_PATIENCE: Duration = Duration::from_secs(30);
+/// A node that takes longer to give its totals is left out of the costs.
+const METER_PATIENCE: Duration = Duration::from_secs(10);
+
+/// A node's running totals.
+#[derive(Clone, Copy)]
+pub(super) struct Meter {
+    cpu_us: Option<u64>,
+    received_bytes: u64,
+}
+
+/// Reads the totals of each node that answers.
+pub(super) async fn read_meters(nodes: &[Node]) -> Vec<Option<Meter>> {
+    #[derive(Deserialize)]
+    struct NetTotals {
+        totalbytesrecv: u64,
+    }
+    let read = async |node: &Node| {
+        let client = node.client.clone().with_timeout(METER_PATIENCE);
+        let totals: NetTotals = node.unless_stopped(client.call("getnettotals", ())).await.ok()?;
+        let cpu_us = node.process.and_then(Process::cpu_us);
+        Some(Meter { cpu_us, received_bytes: totals.totalbytesrecv })
+    };
+    join_all(nodes.iter().map(&read)).await
+}
+
+/// Gives the last submissions their ten seconds and their blocks, then takes stock.
+pub(super) async fn close(run: &Run, mine: bool, start_meters: Vec<Option<Meter>>) -> Report {
+    let promised_by = Instant::now() + Duration::from_secs_f64(PROMISED_S);
+    see_out_deadlines(run, mine).await;
+    sleep_until(promised_by).await;
+
+    // Costs include connecting the last block, and leave out the large reads that follow.
+    await_agreement(run).await;
+    record_usage(run, start_meters).await;
+    for builder in run.running_builders() {
+        _ = record_pool(run, builder).await;
+    }
+    judge(run).await
+}
+
+/// A block may come at any time, so the tips are compared and judged in one step.
+pub(super) async fn judge(run: &Run) -> Report {
+    let polling_gap = run.watchlist().polling_gap();
+    let give_up = Instant::now() + AGREEMENT_PATIENCE;
+    loop {
+        let is_last_try = Instant::now() > give_up;
+        let judge = move |ledger: &Ledger| {
+            (ledger.tips_agree() || is_last_try).then(|| ledger.report(polling_gap))
+        };
+        match run.recorder.read(judge).await {
+            Some(report) => return report,
+            None => sleep(MONITOR_PERIOD).await,
+        }
+    }
+}
+
+/// Waits until each rescue has confirmed or passed its deadline, or until blocks stop coming.
+async fn see_out_deadlines(run: &Run, mine: bool) {
+    let interval = run.setup.terrain.block_interval.unwrap_or_default();
+    let progress = || run.recorder.read(|ledger| (ledger.awaits_blocks(), ledger.tally().blocks));
+    while let (true, blocks) = progress().await {
+        if mine && let Some(builder) = run.running_builders().next() {
+            let client = &run.nodes[builder].client;
+            _ = client.call::<Vec<BlockHash>>("generatetoaddress", (1, FAUCET_ADDRESS)).await;
+        }
+        let give_up = Instant::now() + 3 * interval + AGREEMENT_PATIENCE;
+        while progress().await.1 == blocks {
+            if Instant::now() > give_up {
+                return;
+            }
+            sleep(MONITOR_PERIOD).await;
+        }
+    }
+}
+
+pub(super) async fn await_agreement(run: &Run) {
+    let give_up = Instant::now() + AGREEMENT_PATIENCE;
+    while !run.recorder.read(Ledger::tips_agree).await && Instant::now() < give_up {
+        sleep(MONITOR_PERIOD).await;
+    }
+}
+
+pub(super) async fn record_usage(run: &Run, start_meters: Vec<Option<Meter>>) {
+    let meters = start_meters.into_iter().zip(read_meters(&run.nodes).await);
+    for (node, meters) in meters.enumerate() {
+        let (Some(start), Some(end)) = meters else { continue };
+        run.recorder.record(Event::Usage(Usage {
+            node,
+            cpu_us: start.cpu_us.zip(end.cpu_us).map(|(start, end)| end.saturating_sub(start)),
+            peak_memory_bytes: run.nodes[node].process.and_then(Process::peak_memory_bytes),
+            received_bytes: end.received_bytes.saturating_sub(start.received_bytes),
+        }));
+    }
+}
+
+/// Reads a builder's pool, and then its tip, so that what has just left the pool is accounted for.
+pub(super) async fn record_pool(run: &Run, builder: usize) -> Result<(), CallError> {
+    let node = &run.nodes[builder];
+    let txids = node.unless_stopped(node.client.call("getrawmempool", ())).await?;
+    let asked_us = run.now_us();
+    let tip = node.unless_stopped(node.client.call("getbestblockhash", ())).await?;
+    run.set_tip(builder, asked_us, tip);
+    run.recorder.record(Event::Pool { node: builder, txids });
+    Ok(())
+}

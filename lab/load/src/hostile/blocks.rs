@@ -1,0 +1,87 @@
+//! Has the builders make blocks, and judges the rescues' deadlines by them.
+
+use std::collections::{HashMap, HashSet};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ferro_chain::wallet::FAUCET_ADDRESS;
+use ferro_chain::{BlockHash, Txid};
+use ferro_measure::{Confirmation, Ledger};
+use tokio::time::{sleep, timeout};
+
+use super::cast::Cast;
+use super::rescues::{DEADLINE_BLOCKS, Outcome};
+use crate::Run;
+
+/// For a builder to catch up, make a block, and show it.
+const BLOCK_PATIENCE: Duration = Duration::from_secs(15);
+const POLL_GAP: Duration = Duration::from_millis(50);
+
+/// Asks the builders that nobody attacks, in turn. A victim that missed its turn would only be
+/// passed over by the schedule, and asking makes every run meet its blocks at the same moments.
+pub(super) struct Miner {
+    run: Arc<Run>,
+    builders: Range<usize>,
+    turns: usize,
+}
+
+impl Miner {
+    pub(super) fn new(run: &Arc<Run>, cast: &Cast) -> Self {
+        // The reorganizer is left out, since it has invalidated blocks.
+        let builders = cast.spared_builders.start..cast.reorganizer();
+        Self { run: run.clone(), builders, turns: 0 }
+    }
+
+    /// Makes a block on the longest chain, and returns once it is in the ledger, or cannot be had.
+    pub(super) async fn mine(&mut self) {
+        let builder =
+            &self.run.nodes[self.builders.start + self.turns % self.builders.len()].client;
+        self.turns += 1;
+        let height = self.height().await;
+        let mine = async {
+            while builder.call::<u32>("getblockcount", ()).await.ok()? < height {
+                sleep(POLL_GAP).await;
+            }
+            builder.call::<Vec<BlockHash>>("generatetoaddress", (1, FAUCET_ADDRESS)).await.ok()?;
+            while self.height().await == height {
+                sleep(POLL_GAP).await;
+            }
+            Some(())
+        };
+        _ = timeout(BLOCK_PATIENCE, mine).await;
+    }
+
+    pub(super) async fn height(&self) -> u32 {
+        self.run.recorder.read(Ledger::height).await
+    }
+
+    pub(super) async fn confirmations(&self, txids: HashSet<Txid>) -> HashMap<Txid, Confirmation> {
+        self.run.recorder.read(move |ledger| ledger.confirmations(&txids)).await
+    }
+
+    /// Makes blocks while they could still save a rescue, and returns how many rescues were not
+    /// confirmed by their deadlines, or were undone and have not confirmed again.
+    pub(super) async fn see_out_deadlines(&mut self, outcomes: &[Outcome]) -> usize {
+        let children: HashSet<Txid> = outcomes.iter().flat_map(|it| it.children.clone()).collect();
+        let mut blocks_left = DEADLINE_BLOCKS;
+        loop {
+            let (found, height) = (self.confirmations(children.clone()).await, self.height().await);
+            let (mut missed, mut open) = (0, 0);
+            for Outcome { children, deadline_height, .. } in outcomes {
+                let mut rungs = children.iter().filter_map(|child| found.get(child));
+                let was_in_time = rungs.clone().any(|it| it.first_height <= *deadline_height);
+                match (was_in_time, rungs.any(|it| it.stands)) {
+                    (true, true) => {}
+                    (false, _) if height >= *deadline_height => missed += 1,
+                    _ => open += 1,
+                }
+            }
+            if open == 0 || blocks_left == 0 {
+                return missed + open;
+            }
+            blocks_left -= 1;
+            self.mine().await;
+        }
+    }
+}

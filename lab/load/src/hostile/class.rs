@@ -1,0 +1,106 @@
+//! The classes of rescue, and the paths that each can take.
+
+use std::time::Duration;
+
+use ferro_attack::pins::MOVE;
+use serde::Serialize;
+
+/// What is done to a rescue, on top of the attacks on the builders, which all of them meet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Class {
+    /// Nothing more: its own node only has the storms to bear.
+    Storm,
+    /// Its own node is flooded with identities, bytes, signatures and RPC connections.
+    Flooded,
+    /// The attacker knows its child beforehand, and jams that at a builder.
+    Jammed,
+    /// Its node has one honest link, and is made to clog that with junk.
+    OnePeer,
+    /// It has to outbid a pin that every pool holds.
+    Pinned,
+    /// It is displaced, and must come back by itself when the displacer is withdrawn.
+    Cycled,
+    /// It is a ladder, and must climb over a pin that only the builders hold.
+    Ladder,
+    /// It is sent while six blocks are undone.
+    Reorg,
+    /// It is sent while free junk crosses every link.
+    SplitRelay,
+    /// The relays' pools are full of junk that outbids it.
+    SplitFlush,
+}
+
+/// How a rescue is sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Path {
+    /// By `submitpackage` or `submitladder`, at a node with the usual settings.
+    Courier,
+    /// The same, at a node whose courier is off.
+    Gossip,
+    /// The parent and then the child, by `sendrawtransaction`. The parent pays its own way.
+    Raw,
+}
+
+impl Class {
+    pub(super) const MAIN_PHASE: [Self; 7] = [
+        Self::Storm,
+        Self::Flooded,
+        Self::Jammed,
+        Self::OnePeer,
+        Self::Pinned,
+        Self::Cycled,
+        Self::Ladder,
+    ];
+
+    pub(super) fn label(self) -> &'static str {
+        match self {
+            Self::Storm => "storm",
+            Self::Flooded => "flooded",
+            Self::Jammed => "jammed",
+            Self::OnePeer => "one-peer",
+            Self::Pinned => "pinned",
+            Self::Cycled => "cycled",
+            Self::Ladder => "ladder",
+            Self::Reorg => "reorg",
+            Self::SplitRelay => "split-relay",
+            Self::SplitFlush => "split-flush",
+        }
+    }
+
+    pub(super) fn paths(self) -> &'static [Path] {
+        match self {
+            Self::OnePeer => &[Path::Gossip, Path::Raw],
+            Self::Ladder => &[Path::Courier, Path::Gossip],
+            _ => &Path::ALL,
+        }
+    }
+
+    /// The time between its rescues on one path.
+    pub(super) fn gap(self) -> Duration {
+        Duration::from_millis(match self {
+            Self::Storm | Self::Flooded | Self::Reorg | Self::SplitRelay | Self::SplitFlush => 200,
+            Self::OnePeer | Self::Pinned | Self::Cycled | Self::Ladder => 400,
+            // The jammer can keep up only so many at once.
+            Self::Jammed => 2_000,
+        })
+    }
+
+    /// How long before its clock starts a rival may be in the pools, if it has one.
+    pub(super) fn rival_lead(self) -> Option<Duration> {
+        matches!(self, Self::Jammed | Self::Pinned | Self::Cycled | Self::Ladder).then_some(MOVE)
+    }
+}
+
+impl Path {
+    pub(super) const ALL: [Self; 3] = [Self::Courier, Self::Gossip, Self::Raw];
+
+    pub(super) fn label(self) -> &'static str {
+        match self {
+            Self::Courier => "courier",
+            Self::Gossip => "gossip alone",
+            Self::Raw => "sendrawtransaction",
+        }
+    }
+}

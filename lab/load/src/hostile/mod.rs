@@ -1,0 +1,238 @@
+//! The main benchmark: rescues of every class, with full pools and every known attack at once.
+//!
+//! 1. `cast` starts the network and says who is attacked, and `fill` fills the pools.
+//! 2. The ordinary traffic and the `attackers` start. `rescues` then plays each class by each path,
+//!    `lookout` times them at the builders, and `probe` watches the victims. One full block comes.
+//! 3. With the attacks still on, six blocks are made and undone (`reorganization`).
+//! 4. All of that stops, the costs are read, and the two split attacks have their turn (`splits`).
+//!
+//! Every wait has a limit, so a run ends with a `report` whatever becomes of the nodes.
+
+mod attackers;
+mod blocks;
+mod cast;
+mod channel;
+mod class;
+mod fill;
+mod lookout;
+mod probe;
+mod reorganization;
+mod report;
+mod rescues;
+mod splits;
+mod table;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use ferro_attack::Kind;
+use ferro_launcher::ScratchNetwork;
+use ferro_measure::PROMISED_S;
+use ferro_workload::{Profile, Terrain};
+use futures_util::future::join_all;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use self::attackers::Attackers;
+use self::blocks::Miner;
+use self::cast::Cast;
+use self::class::Class;
+use self::lookout::Lookout;
+use self::probe::Probes;
+pub use self::report::Report;
+use self::report::{Gates, Phases, Row};
+use self::rescues::{BEFORE_BLOCK, Wallets};
+use super::{Begun, LoadError, Run, closing, sender};
+
+/// The attacks of the benchmark, besides pins, cycles and the reorganization.
+pub const ATTACKS: [Kind; 20] = [
+    Kind::Bumps,
+    Kind::BumpsUnderpaying,
+    Kind::BumpsSplit,
+    Kind::Orphans,
+    Kind::Withhold,
+    Kind::WithholdStall,
+    Kind::WithholdGone,
+    Kind::WithholdRoute,
+    Kind::DoorSignatures,
+    Kind::DoorQuotes,
+    Kind::TwinSignatures,
+    Kind::FlightJam,
+    Kind::PushClog,
+    Kind::Identities,
+    Kind::Bytes,
+    Kind::EmptyRecords,
+    Kind::CourierMemory,
+    Kind::RpcSlots,
+    Kind::SplitRelay,
+    Kind::SplitFlush,
+];
+
+/// The attackers' head start on the first rescue, at full size and at the smallest.
+const HEAD_START: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(5)];
+/// In sat/vB: the filler and the attackers' baits can raise no floor this far.
+const HIGHEST_FLOOR: f64 = 10.0;
+/// Attackers with few links get in first. The floods would keep them out as they keep out anyone.
+const FLOODS_FOLLOW: Duration = Duration::from_millis(1_500);
+/// How far into the main phase its block comes, in percent.
+const BLOCK_AT_PERCENT: u32 = 60;
+/// Longer than the traffic and the attacks are ever needed after the main phase.
+const OVERTIME: Duration = Duration::from_secs(120);
+
+/// What to run.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The `ferro` that runs the nodes.
+    pub node_program: PathBuf,
+    /// The `ferro` that runs the attackers, one process for each attack.
+    pub attacker_program: PathBuf,
+    /// The cores that the attackers have to themselves. If there are none, they share everyone's.
+    pub attacker_cores: Vec<usize>,
+    /// The network at full scale. Its blocks are made on request, whatever this says.
+    pub network: ferro_launcher::Options,
+    /// The ordinary traffic. Its duration and its rescues are not used.
+    pub traffic: super::Options,
+    /// For how long rescues are sent in the main phase.
+    pub span: Duration,
+    /// The size of the attacks, the pools and the blocks.
+    pub scale_percent: u32,
+    /// The attacks to run: [`ATTACKS`], for the benchmark.
+    pub attacks: Vec<Kind>,
+    /// Whether six blocks are undone.
+    pub reorganizes: bool,
+}
+
+impl Options {
+    fn scaled(&self, full: u64) -> u64 {
+        (full * u64::from(self.scale_percent)).div_ceil(100)
+    }
+}
+
+/// What the phases share.
+struct Bench<'a> {
+    options: &'a Options,
+    network: &'a ScratchNetwork,
+    cast: &'a Cast,
+    run: Arc<Run>,
+    wallets: Wallets,
+    miner: Miner,
+    phases: Phases,
+}
+
+/// Starts a network, runs the benchmark on it, and cleans up. Dropping the future does that too.
+pub async fn run(options: &Options) -> Result<Report, LoadError> {
+    let mut phases = Phases::begin();
+    let (network, cast) = Cast::assemble(options).await?;
+    phases.end("network");
+    let pools_filled_percent = fill::fill(&network, &cast).await?;
+    phases.end("filling");
+
+    let Begun { run, workload, feedback, mut observers, meters } =
+        begin_traffic(options, &network, &cast).await?;
+    let probes = Probes::start(&run, &network, &cast)?;
+    let mut attackers = Attackers::new(options, &network, &cast);
+    attackers.start(|kind| !is_flood(kind) && !splits::is_split(kind))?;
+    let mut traffic = JoinSet::new();
+    let (sending, workload) = (run.clone(), workload.with_floor(HIGHEST_FLOOR));
+    traffic.spawn(async move { sender::send_all(&sending, workload, feedback).await });
+    sleep(FLOODS_FOLLOW).await;
+    attackers.start(is_flood)?;
+    let lookout = Lookout::start(&run, &mut observers);
+    let wallets = Wallets::new(&run, network.nodes(), &cast, lookout, attackers.informer());
+    let miner = Miner::new(&run, &cast);
+    let mut bench = Bench { options, network: &network, cast: &cast, run, wallets, miner, phases };
+
+    let block_at = bench.main_phase().await;
+    let victims = probes.finish(block_at);
+    let lone_links = cast.lone_links(&network).await;
+    let reorganization = match options.reorganizes {
+        true => Some(reorganization::run(&mut bench).await),
+        false => None,
+    };
+    bench.wallets.await_all().await;
+    bench.run.is_cut_short.store(true, Ordering::Relaxed);
+    let settled = timeout(Duration::from_secs_f64(PROMISED_S), traffic.join_all());
+    _ = tokio::join!(attackers.stop(), settled);
+    let ordinary = take_stock(&bench.run, meters).await;
+    bench.phases.end("costs");
+
+    let splits = splits::run(&mut bench, &mut attackers).await?;
+    let outcomes = bench.wallets.await_all().await.to_vec();
+    let deadlines_missed = bench.miner.see_out_deadlines(&outcomes).await;
+    bench.phases.end("deadlines");
+    let is_dead = |node: &usize| !network.is_running(*node);
+    let dead_nodes = (0..network.nodes().len()).filter(is_dead).count();
+    Ok(Report {
+        is_full_size: cast::is_full_size(options),
+        attacker_cores: options.attacker_cores.len(),
+        signature_extra_hashes: cast.signature_extra_hashes,
+        pools_filled_percent,
+        lone_links,
+        rows: Row::all(outcomes.iter()),
+        rows_before_block: Row::all(outcomes.iter().filter(|it| it.due + BEFORE_BLOCK < block_at)),
+        gates: Gates::new(&outcomes, deadlines_missed, dead_nodes),
+        attacks: attackers.into_reports(),
+        contests_staked_sat: bench.wallets.staked_sat(),
+        reorganization,
+        splits,
+        victims,
+        ordinary,
+        phases: bench.phases,
+    })
+}
+
+impl Bench<'_> {
+    /// Sends the rescues and makes the block, and then gives the last rescues their ten seconds.
+    /// Returns when the block was asked for.
+    async fn main_phase(&mut self) -> Instant {
+        let head_start = HEAD_START[usize::from(self.options.scale_percent < 50)];
+        let (start, span) = (Instant::now() + head_start, self.options.span);
+        let block_at = start + span * BLOCK_AT_PERCENT / 100;
+        for class in Class::MAIN_PHASE {
+            self.wallets.schedule(class, start..start + span, Some(block_at));
+        }
+        sleep_until(block_at).await;
+        self.miner.mine().await;
+        let promised_by = start + span + Duration::from_secs_f64(PROMISED_S);
+        _ = tokio::time::timeout_at(promised_by, self.wallets.await_all()).await;
+        sleep_until(start + span).await;
+        self.phases.end("main");
+        block_at
+    }
+}
+
+fn is_flood(kind: Kind) -> bool {
+    matches!(kind, Kind::Identities | Kind::Bytes | Kind::CourierMemory | Kind::RpcSlots)
+}
+
+async fn begin_traffic(
+    options: &Options,
+    network: &ScratchNetwork,
+    cast: &Cast,
+) -> Result<Begun, LoadError> {
+    let duration = HEAD_START[0] + options.span + OVERTIME;
+    let usual = options.traffic.profile.clone();
+    let profile = Profile { duration, rescues_per_s: 0.0, exits_per_s: 0.0, ..usual };
+    // The blocks are made on request, but wallets price their payments as if one came each minute.
+    let terrain = Terrain {
+        entry_nodes: (options.network.builders..cast.lone).collect(),
+        block_vbytes: cast.block_vbytes,
+        block_interval: Some(Duration::from_secs(60)),
+        pool_vbytes: cast.relay_pool_vbytes,
+    };
+    let traffic = super::Options { profile, alone: false, ..options.traffic.clone() };
+    super::begin(network.directory(), &traffic, terrain).await
+}
+
+/// Reads what the nodes have spent, and where the ordinary traffic ended up.
+async fn take_stock(run: &Run, meters: Vec<Option<closing::Meter>>) -> ferro_measure::Report {
+    let patience = Duration::from_secs(5);
+    _ = timeout(patience, closing::await_agreement(run)).await;
+    closing::record_usage(run, meters).await;
+    let pools = run.running_builders().map(|builder| closing::record_pool(run, builder));
+    _ = timeout(2 * patience, join_all(pools)).await;
+    let polling_gap = run.watchlist().polling_gap();
+    run.recorder.read(move |ledger| ledger.report_under_attack(polling_gap)).await
+}

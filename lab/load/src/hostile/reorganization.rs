@@ -1,0 +1,65 @@
+//! The third storm: six full blocks are undone, with the other attacks still on.
+
+use std::time::Duration;
+
+use ferro_attack::reorg::{Fork, Undone, await_tip};
+use ferro_rpc::client::Client;
+use serde::Serialize;
+use tokio::time::{Instant, timeout};
+
+use super::Bench;
+use super::class::Class;
+
+/// For making both branches, for the old one to get around, and for the network to switch.
+const PREPARATION_PATIENCE: Duration = Duration::from_secs(35);
+const SPREAD_PATIENCE: Duration = Duration::from_secs(10);
+const SWITCH_PATIENCE: Duration = Duration::from_secs(22);
+/// Rescues are sent for this long from when the deciding block is asked for.
+const RESCUES_FOR: Duration = Duration::from_secs(8);
+
+/// What the reorganization did.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Reorganization {
+    /// Whether the deciding block was made.
+    pub has_run: bool,
+    pub undone_txs: u64,
+    /// From then until the builders that nobody attacks had switched.
+    pub switch_s: f64,
+}
+
+pub(super) async fn run(bench: &mut Bench<'_>) -> Reorganization {
+    let mut report = Reorganization { has_run: false, undone_txs: 0, switch_s: f64::INFINITY };
+    let client = |node: usize| bench.run.nodes[node].client.clone();
+    let spared: Vec<Client> = bench.cast.spared_builders.clone().map(client).collect();
+    let relays: Vec<Client> = bench.cast.relays.clone().map(client).collect();
+    let (old, new) = (spared[0].clone(), client(bench.cast.reorganizer()));
+    // From here on the reorganizer is no honest builder, for the timed ordinary traffic either.
+    bench.run.watchlist().set_running(bench.cast.reorganizer(), false, bench.run.now_us());
+    let prepare = async {
+        let rival = std::slice::from_ref(&new);
+        Fork::prepare(bench.network.directory(), [&old, &new], rival, Undone::Emptied).await.ok()
+    };
+    let fork = timeout(PREPARATION_PATIENCE, prepare).await.ok().flatten();
+    // A node that is not on the old branch by then has less to undo, and is not waited for.
+    let spread = async {
+        let tip = old.call("getbestblockhash", ()).await?;
+        await_tip(&[&spared[..spared.len() - 1], &relays].concat(), tip).await
+    };
+    _ = timeout(SPREAD_PATIENCE, spread).await;
+    bench.phases.end("fork");
+    let Some(fork) = fork else { return report };
+
+    let start = Instant::now();
+    bench.wallets.schedule(Class::Reorg, start..start + RESCUES_FOR, None);
+    report.undone_txs = fork.undone_txs;
+    if let Ok(Ok(tip)) = timeout(SWITCH_PATIENCE, fork.decide(&new)).await {
+        let decided = Instant::now();
+        report.has_run = true;
+        if let Ok(Ok(())) = timeout(SWITCH_PATIENCE, await_tip(&spared, tip)).await {
+            report.switch_s = decided.elapsed().as_secs_f64();
+        }
+    }
+    bench.wallets.await_all().await;
+    bench.phases.end("reorg");
+    report
+}

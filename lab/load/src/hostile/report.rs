@@ -1,0 +1,143 @@
+//! The figures of a hostile run. `table` shows them to people, and serde to programs.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ferro_measure::{PROMISED_S, Percentiles};
+use serde::Serialize;
+use tokio::time::Instant;
+
+use super::attackers::AttackReport;
+use super::class::{Class, Path};
+use super::probe::Victim;
+use super::reorganization::Reorganization;
+use super::rescues::Outcome;
+use super::splits::Splits;
+
+/// Pools that were emptier than this at the start do not count as filled.
+const FILLED_PERCENT: f64 = 90.0;
+
+/// Everything that §7 of the specification asks of `ferro bench --hostile`.
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    /// Whether this was the benchmark itself, and not a smaller or partial run.
+    pub(super) is_full_size: bool,
+    pub(super) attacker_cores: usize,
+    /// What the victims added to each check of a simulated signature.
+    pub(super) signature_extra_hashes: u32,
+    /// The emptiest relay's and the emptiest builder's, at the start.
+    pub(super) pools_filled_percent: [f64; 2],
+    /// The honest links of the node that should have one, at the end of the main phase.
+    pub(super) lone_links: Option<usize>,
+    pub(super) rows: Vec<Row>,
+    /// The rescues that were due well before the first full block. All the nodes on one machine
+    /// connect a block at once, so these show better what the attacks alone do.
+    pub(super) rows_before_block: Vec<Row>,
+    pub(super) gates: Gates,
+    pub(super) attacks: Vec<AttackReport>,
+    /// The fees of the pins and the cycles.
+    pub(super) contests_staked_sat: u64,
+    pub(super) reorganization: Option<Reorganization>,
+    pub(super) splits: Splits,
+    pub(super) victims: Vec<Victim>,
+    /// The ordinary traffic and the costs, up to the split attacks.
+    pub(super) ordinary: ferro_measure::Report,
+    pub(super) phases: Phases,
+}
+
+/// The times of one class by one path.
+#[derive(Clone, Debug, Serialize)]
+pub(super) struct Row {
+    pub(super) class: Class,
+    pub(super) path: Path,
+    #[serde(flatten)]
+    pub(super) time: Percentiles,
+    pub(super) late: usize,
+    /// For cycled rescues, the whole time for which they were gone.
+    pub(super) absence: Option<Percentiles>,
+}
+
+/// What must hold before the headline counts.
+#[derive(Clone, Debug, Serialize)]
+pub(super) struct Gates {
+    pub(super) rescues: usize,
+    /// Those that were refused, or took over ten seconds.
+    pub(super) late: usize,
+    pub(super) refusals: BTreeMap<String, usize>,
+    pub(super) deadlines_missed: usize,
+    pub(super) dead_nodes: usize,
+}
+
+/// How many seconds each part of the run took.
+#[derive(Clone, Debug, Serialize)]
+#[serde(transparent)]
+pub(super) struct Phases {
+    pub(super) seconds: Vec<(&'static str, f64)>,
+    #[serde(skip)]
+    last_end: Instant,
+}
+
+impl Report {
+    /// Whether the gates held, every answer was right, and every attack really ran.
+    pub fn passed(&self) -> bool {
+        let Gates { late, deadlines_missed, dead_nodes, .. } = self.gates;
+        let ordinary = self.ordinary.gates.late + self.ordinary.violations.count();
+        late + deadlines_missed + dead_nodes + ordinary == 0 && self.not_run().is_empty()
+    }
+
+    /// The parts of the benchmark that were tried and did not happen.
+    pub(super) fn not_run(&self) -> Vec<String> {
+        let attacks = self.attacks.iter().filter(|it| !it.has_run).map(|it| it.kind.name());
+        let reorganization = self.reorganization.filter(|it| !it.has_run).map(|_| "reorg");
+        let is_filled = self.pools_filled_percent.iter().all(|percent| *percent >= FILLED_PERCENT);
+        let others = reorganization.into_iter().chain((!is_filled).then_some("filling"));
+        attacks.chain(others.map(str::to_owned)).collect()
+    }
+}
+
+impl Row {
+    /// The row with the worst p99 among these paths. Of equals, it has the most late rescues.
+    pub(super) fn worst<'a>(rows: &'a [Self], paths: &[Path]) -> Option<&'a Self> {
+        let rows = rows.iter().filter(|row| paths.contains(&row.path));
+        rows.max_by(|a, b| a.time.p99_s.total_cmp(&b.time.p99_s).then(a.late.cmp(&b.late)))
+    }
+
+    pub(super) fn all<'a>(outcomes: impl Iterator<Item = &'a Outcome> + Clone) -> Vec<Self> {
+        let cells: BTreeSet<_> = outcomes.clone().map(|it| (it.class, it.path)).collect();
+        let row = |(class, path)| {
+            let own = outcomes.clone().filter(|it| (it.class, it.path) == (class, path));
+            let absence: Percentiles = own.clone().filter_map(|it| it.absence_s).collect();
+            Self {
+                class,
+                path,
+                time: own.clone().map(|it| it.time_s).collect(),
+                late: own.filter(|it| it.time_s > PROMISED_S).count(),
+                absence: (absence.count > 0).then_some(absence),
+            }
+        };
+        cells.into_iter().map(row).collect()
+    }
+}
+
+impl Gates {
+    pub(super) fn new(outcomes: &[Outcome], deadlines_missed: usize, dead_nodes: usize) -> Self {
+        let mut refusals = BTreeMap::new();
+        for reason in outcomes.iter().filter_map(|it| it.refusal.clone()) {
+            *refusals.entry(reason).or_default() += 1;
+        }
+        let late = outcomes.iter().filter(|it| it.time_s > PROMISED_S).count();
+        Self { rescues: outcomes.len(), late, refusals, deadlines_missed, dead_nodes }
+    }
+}
+
+impl Phases {
+    pub(super) fn begin() -> Self {
+        Self { seconds: Vec::new(), last_end: Instant::now() }
+    }
+
+    /// Notes the end of a phase, and says so on standard error.
+    pub(super) fn end(&mut self, name: &'static str) {
+        let seconds = std::mem::replace(&mut self.last_end, Instant::now()).elapsed().as_secs_f64();
+        eprintln!("{name}: done after {seconds:.1} s");
+        self.seconds.push((name, seconds));
+    }
+}

@@ -1,0 +1,320 @@
+//! The wallets: each plays one rescue of one class, together with its channel partner's moves.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bitcoin::hex::DisplayHex;
+use ferro_attack::pins::MOVE;
+use ferro_chain::{Tx, Txid};
+use ferro_launcher::NodeEntry;
+use ferro_measure::Ledger;
+use ferro_rpc::client::{CallError, RpcError};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde_json::{Value, json};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::attackers::Informer;
+use super::cast::Cast;
+use super::channel::{Channel, OUTBID_SAT, PIN_SAT};
+use super::class::{Class, Path};
+use super::lookout::{Lookout, PATIENCE};
+use crate::Run;
+use crate::sender::{ALREADY_IN_CHAIN, WALLET_PATIENCE};
+
+/// One block that was already being made, one that a dead builder skips, and the one that counts.
+pub(super) const DEADLINE_BLOCKS: u32 = 3;
+/// A block may rightly confirm a rival that the rescue has had no time to displace. So no contest
+/// starts its clock this soon before a block, or shows its rival until a second after one.
+pub(super) const BEFORE_BLOCK: Duration = Duration::from_secs(5);
+const AFTER_BLOCK: Duration = Duration::from_secs(1);
+/// A pin that is placed at the builders this soon before a ladder is not known to the wallet's node.
+const HIDDEN_PIN_LEAD: Duration = Duration::from_millis(30);
+const TIP_OFF_LEAD: Duration = Duration::from_secs(1);
+
+/// All the rescues of a run.
+pub(super) struct Wallets {
+    shared: Arc<Shared>,
+    rng: ChaCha8Rng,
+    channels: u32,
+    playing: JoinSet<Outcome>,
+    outcomes: Vec<Outcome>,
+}
+
+struct Shared {
+    run: Arc<Run>,
+    nodes: Vec<NodeEntry>,
+    cast: Cast,
+    lookout: Lookout,
+    informer: Informer,
+    /// The fees of the attacker's pins and withdrawals.
+    staked_sat: AtomicU64,
+}
+
+/// How one rescue fared.
+#[derive(Clone, Debug)]
+pub(super) struct Outcome {
+    pub(super) class: Class,
+    pub(super) path: Path,
+    /// When its clock started.
+    pub(super) due: Instant,
+    /// Infinite if it was refused, or did not arrive, as it cannot once a rival has confirmed.
+    pub(super) time_s: f64,
+    /// For a cycled rescue, the whole time for which it was gone.
+    pub(super) absence_s: Option<f64>,
+    pub(super) refusal: Option<String>,
+    /// Any one of these must confirm by the deadline.
+    pub(super) children: Vec<Txid>,
+    pub(super) deadline_height: u32,
+}
+
+/// One rescue that is to be played.
+pub(super) struct Rescue {
+    shared: Arc<Shared>,
+    class: Class,
+    pub(super) path: Path,
+    number: u32,
+    node: usize,
+    /// When its clock starts.
+    due: Instant,
+}
+
+impl Wallets {
+    pub(super) fn new(
+        run: &Arc<Run>,
+        nodes: &[NodeEntry],
+        cast: &Cast,
+        lookout: Lookout,
+        informer: Informer,
+    ) -> Self {
+        let (nodes, cast, staked_sat) = (nodes.to_vec(), cast.clone(), AtomicU64::new(0));
+        Self {
+            rng: ChaCha8Rng::seed_from_u64(run.setup.seed),
+            shared: Arc::new(Shared {
+                run: run.clone(),
+                nodes,
+                cast,
+                lookout,
+                informer,
+                staked_sat,
+            }),
+            channels: 0,
+            playing: JoinSet::new(),
+            outcomes: Vec::new(),
+        }
+    }
+
+    /// Plays a class on each of its paths during `span`, in which a block may come.
+    pub(super) fn schedule(&mut self, class: Class, span: Range<Instant>, block: Option<Instant>) {
+        for &path in class.paths() {
+            for rescue in self.draw(class, path, span.clone()) {
+                let meets_block = class.rival_lead().zip(block).is_some_and(|(lead, block)| {
+                    (block - BEFORE_BLOCK..block + AFTER_BLOCK + lead).contains(&rescue.due)
+                });
+                if !meets_block {
+                    self.play(rescue);
+                }
+            }
+        }
+    }
+
+    /// Rescues at the class's pace, each at a random moment of its own slot.
+    pub(super) fn draw(&mut self, class: Class, path: Path, span: Range<Instant>) -> Vec<Rescue> {
+        let slots = (0..).map(|nth| span.start + class.gap() * nth);
+        let rescue = |(nth, slot): (usize, Instant)| {
+            self.channels += 1;
+            let due = (slot + class.gap().mul_f64(self.rng.random())).min(span.end);
+            let (shared, node) =
+                (self.shared.clone(), self.shared.cast.entry_node(class, path, nth));
+            Rescue { shared, class, path, number: self.channels, node, due }
+        };
+        slots.take_while(|slot| *slot < span.end).enumerate().map(rescue).collect()
+    }
+
+    pub(super) fn play(&mut self, rescue: Rescue) {
+        self.playing.spawn(rescue.play());
+    }
+
+    /// Waits until every rescue so far has arrived or been given up. It can be cancelled.
+    pub(super) async fn await_all(&mut self) -> &[Outcome] {
+        while let Some(outcome) = self.playing.join_next().await {
+            self.outcomes.push(outcome.expect("a rescue does not panic"));
+        }
+        &self.outcomes
+    }
+
+    pub(super) fn staked_sat(&self) -> u64 {
+        self.shared.staked_sat.load(Ordering::Relaxed)
+    }
+}
+
+impl Rescue {
+    /// The transactions of a rescue that has no rival.
+    pub(super) fn uncontested(&self) -> [Tx; 2] {
+        self.channel().rescue()
+    }
+
+    /// Hands over a package by this rescue's path. Returns the reason if the node refuses it.
+    pub(super) async fn submit(&self, txs: &[Tx; 2]) -> Result<(), String> {
+        if self.path != Path::Raw {
+            return self.call("submitpackage", json!([hex_all(txs), 0])).await;
+        }
+        self.call("sendrawtransaction", json!([hex(&txs[0]), 0])).await?;
+        self.call("sendrawtransaction", json!([hex(&txs[1]), 0])).await
+    }
+
+    async fn play(self) -> Outcome {
+        let channel = self.channel();
+        match self.class {
+            Class::Cycled => self.cycled(&channel).await,
+            Class::Ladder => self.ladder(&channel).await,
+            Class::Jammed if self.path == Path::Raw => self.plain(channel.rescue()).await,
+            // A package that is pushed goes round the jam, unless it is heavy or is a replacement.
+            Class::Jammed if self.number.is_multiple_of(2) => self.pinned(&channel).await,
+            Class::Jammed => self.plain(channel.heavy().rescue()).await,
+            Class::Pinned => self.pinned(&channel).await,
+            _ => self.plain(channel.rescue()).await,
+        }
+    }
+
+    async fn plain(&self, txs: [Tx; 2]) -> Outcome {
+        if self.class == Class::Jammed {
+            sleep_until(self.due - TIP_OFF_LEAD).await;
+            self.shared.informer.tip_off(&txs[1]).await;
+        }
+        self.time(&txs[1..], self.submit(&txs)).await
+    }
+
+    async fn pinned(&self, channel: &Channel) -> Outcome {
+        self.attack(self.due - MOVE, self.attacker_node(), &channel.pin());
+        self.shared.staked_sat.fetch_add(PIN_SAT, Ordering::Relaxed);
+        self.plain(channel.rescue_paying(OUTBID_SAT)).await
+    }
+
+    async fn ladder(&self, channel: &Channel) -> Outcome {
+        let ((parent, rungs), pin) = (channel.ladder(), channel.pin());
+        for builder in 0..self.shared.run.setup.builders {
+            self.attack(self.due - HIDDEN_PIN_LEAD, builder, &pin);
+        }
+        self.shared.staked_sat.fetch_add(PIN_SAT, Ordering::Relaxed);
+        // So far off that the deadline itself never makes the ladder climb.
+        let deadline_height = self.shared.run.setup.height + 100;
+        let arguments = json!([[hex(&parent)], hex_all(&rungs), deadline_height]);
+        self.time(&rungs, self.call("submitladder", arguments)).await
+    }
+
+    async fn cycled(&self, channel: &Channel) -> Outcome {
+        let txs = channel.rescue();
+        let ([displacer, withdrawal], fee_sat) = channel.cycle(&txs[0]);
+        self.attack(self.due - MOVE, self.attacker_node(), &[txs[0].clone(), displacer.clone()]);
+        self.attack(self.due, self.attacker_node(), &[withdrawal]);
+        self.shared.staked_sat.fetch_add(fee_sat, Ordering::Relaxed);
+        sleep_until(self.due - 2 * MOVE).await;
+        let comeback = async {
+            sleep_until(self.due - MOVE).await;
+            let packages: [&[Tx]; 2] = [&txs[1..], &[displacer]];
+            let watch = self.shared.lookout.watch(self.number.into(), self.due, &packages);
+            watch.comeback(self.due).await
+        };
+        let (mut outcome, comeback) = self.outcome(&txs[1..], self.submit(&txs), comeback).await;
+        outcome.time_s = comeback.as_ref().map_or(f64::INFINITY, |it| it.after_conflict_s);
+        outcome.absence_s = Some(comeback.map_or(f64::INFINITY, |it| it.absence_s));
+        outcome
+    }
+
+    /// Makes the submission when it is due, and times any of `children` to the builders. A pool
+    /// holds no child without its parent.
+    async fn time(
+        &self,
+        children: &[Tx],
+        submission: impl Future<Output = Result<(), String>>,
+    ) -> Outcome {
+        sleep_until(self.due).await;
+        let packages: Vec<&[Tx]> = children.chunks(1).collect();
+        let watch = self.shared.lookout.watch(self.number.into(), self.due, &packages);
+        let hostile = (self.class == Class::Reorg).then(|| self.shared.cast.reorganizer());
+        let (outcome, time_s) =
+            self.outcome(children, submission, watch.arrival(self.due, hostile)).await;
+        Outcome { time_s: time_s.unwrap_or(f64::INFINITY), ..outcome }
+    }
+
+    /// Runs a submission beside its measurement, which has no result if the node refuses.
+    async fn outcome<T>(
+        &self,
+        children: &[Tx],
+        submission: impl Future<Output = Result<(), String>>,
+        measurement: impl Future<Output = T>,
+    ) -> (Outcome, Option<T>) {
+        let measured = async {
+            tokio::select! {
+                Err(reason) = submission => Err(reason),
+                measured = measurement => Ok(measured),
+            }
+        };
+        let (height, measured) =
+            tokio::join!(self.shared.run.recorder.read(Ledger::height), measured);
+        // The block that decides a reorganization was made without a look at this rescue.
+        let lost_blocks = u32::from(self.class == Class::Reorg);
+        let outcome = Outcome {
+            class: self.class,
+            path: self.path,
+            due: self.due,
+            time_s: f64::INFINITY,
+            absence_s: None,
+            refusal: measured.as_ref().err().cloned(),
+            children: children.iter().map(Tx::txid).collect(),
+            deadline_height: height + lost_blocks + DEADLINE_BLOCKS,
+        };
+        (outcome, measured.ok())
+    }
+
+    /// Calls the wallet's node until it answers, on a new connection, as a wallet that has been idle
+    /// would. It never turns to another node: that would only step out of the attack.
+    async fn call(&self, method: &str, arguments: Value) -> Result<(), String> {
+        let node = self.shared.nodes[self.node].client().map_err(|error| error.to_string())?;
+        loop {
+            match node.call::<Value>(method, &arguments).await {
+                Ok(reply) => {
+                    return reply["refusal"]["reason"].as_str().map_or(Ok(()), |it| Err(it.into()));
+                }
+                Err(CallError::Rpc(RpcError { code: ALREADY_IN_CHAIN, .. })) => return Ok(()),
+                Err(CallError::Rpc(error)) if error.code != RpcError::WARMING_UP => {
+                    let reason = error.data.as_ref().and_then(|data| data["reason"].as_str());
+                    return Err(reason.map_or(error.message.clone(), str::to_owned));
+                }
+                Err(_) => sleep(WALLET_PATIENCE).await,
+            }
+        }
+    }
+
+    /// Has the attacker submit a package at some moment, whatever becomes of it.
+    fn attack(&self, at: Instant, node: usize, txs: &[Tx]) {
+        let (client, txs) = (self.shared.run.nodes[node].client.clone(), hex_all(txs));
+        tokio::spawn(async move {
+            sleep_until(at).await;
+            _ = timeout(PATIENCE, client.call::<Value>("submitpackage", (txs, 0))).await;
+        });
+    }
+
+    /// The attacker's own node, which is never the wallet's.
+    fn attacker_node(&self) -> usize {
+        let cast = &self.shared.cast;
+        let choices = [0, 1].map(|step| cast.relay(self.number as usize + step));
+        choices[usize::from(choices[0] == self.node)]
+    }
+
+    fn channel(&self) -> Channel {
+        Channel::new(self.number, self.path)
+    }
+}
+
+fn hex(tx: &Tx) -> String {
+    tx.bytes().to_lower_hex_string()
+}
+
+fn hex_all(txs: &[Tx]) -> Vec<String> {
+    txs.iter().map(hex).collect()
+}

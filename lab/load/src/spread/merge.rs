@@ -1,0 +1,333 @@
+//! Puts the hosts' records together into the history of the timed packages, and judges it with the
+//! same [`Ledger`] as a run on one machine.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::path::{Path, PathBuf};
+
+use ferro_chain::{BlockHash, Tx, Txid};
+use ferro_launcher::Plan;
+use ferro_measure::{Block, Event, Ledger, Report, Setup, Subtotal, Violation};
+use ferro_workload::Submission;
+use serde::Serialize;
+
+use super::clock::Offset;
+use super::cutoff::Cutoff;
+use super::presence::{Presence, arrival_us};
+use super::record::{self, Entry};
+use super::script::{Rewind, Script};
+use crate::LoadError;
+use crate::recorder::History;
+
+/// The outcome of a run on many hosts.
+#[derive(Clone, Debug, Serialize)]
+pub struct Merged {
+    /// How many hosts the plan has.
+    pub hosts: usize,
+    /// Hosts without a record. Their builders count as running and holding nothing.
+    pub hosts_missing: usize,
+    /// Hosts that were absent for part of the run. Their untimed traffic until then is not counted.
+    pub hosts_interrupted: usize,
+    /// Timed packages that were not sent, or not recorded, since their wallet's host was absent.
+    pub unsent: usize,
+    /// Times that a builder had a package, and ten seconds later did not.
+    pub dropped: usize,
+    /// Transactions that the script's reorganization undid.
+    pub reorganized_txs: usize,
+    /// How well the hosts' clocks agreed.
+    pub clocks: Clocks,
+    /// The figures and the checks.
+    #[serde(flatten)]
+    pub report: Report,
+}
+
+/// The hosts' clocks, against the first host's.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Clocks {
+    /// The largest difference that was found, and corrected.
+    pub largest_offset_ms: f64,
+    /// The most that any host's corrected times can be off, drift included.
+    pub error_ms: f64,
+    /// Comparisons that got no answer, to which that bound does not apply.
+    pub unanswered: usize,
+}
+
+impl Merged {
+    /// Whether every host reported, both gates held and every answer was right.
+    pub fn passed(&self) -> bool {
+        self.hosts_missing == 0 && self.report.passed()
+    }
+}
+
+impl fmt::Display for Merged {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self {
+            hosts, hosts_missing, hosts_interrupted, unsent, dropped, clocks, report, ..
+        } = self;
+        let Clocks { largest_offset_ms, error_ms, unanswered } = clocks;
+        let Setup { nodes, builders, .. } = report.setup;
+        writeln!(f, "Network   {nodes} nodes on {hosts} hosts; {builders} are builders")?;
+        for (count, remark) in [
+            (hosts_missing, "hosts left no record, so the run FAILS"),
+            (hosts_interrupted, "hosts were absent for a time, and lost count of untimed traffic"),
+            (unsent, "timed packages were not sent, since their wallet's host was absent"),
+            (dropped, "times a builder no longer had a package after ten seconds"),
+            (&self.reorganized_txs, "transactions were undone by the reorganization"),
+            (unanswered, "comparisons of clocks got no answer"),
+        ] {
+            if *count > 0 {
+                writeln!(f, "          {count} {remark}")?;
+            }
+        }
+        writeln!(
+            f,
+            "Clocks    up to {largest_offset_ms:.1} ms from the first host's; \
+             within {error_ms:.1} ms once corrected\n"
+        )?;
+        report.write(f, self.passed())
+    }
+}
+
+/// Judges the run of which `records` are the hosts' files, and writes the `history` of its timed
+/// packages as `ferro load` would have, but for blocks that list no other transactions.
+pub fn merge(plan: &Plan, records: &[PathBuf], history: &Path) -> Result<Merged, LoadError> {
+    let mut merger = None;
+    for path in records {
+        let entries = record::read(path)?;
+        let Some(Entry::Began { script, .. }) =
+            entries.iter().find(|it| !matches!(it, Entry::Alive { .. }))
+        else {
+            return Err(bad_record(path, "it is not the record of a run"));
+        };
+        let merger = match &mut merger {
+            None => merger.insert(Merger::new(plan, script)?),
+            Some(merger) => merger,
+        };
+        merger.add(entries).ok_or_else(|| bad_record(path, "it is repeated, or of another run"))?;
+    }
+    merger.ok_or_else(|| bad_record(history, "no records to make it from"))?.finish(history)
+}
+
+fn bad_record(path: &Path, problem: &str) -> LoadError {
+    LoadError::Record { path: path.to_owned(), problem: problem.to_owned() }
+}
+
+struct Merger<'a> {
+    plan: &'a Plan,
+    script: Script,
+    setup: Setup,
+    timed: Vec<Submission>,
+    timed_txids: Vec<Txid>,
+    builders: Vec<Presence>,
+    /// Each with its time, in no order yet.
+    events: Vec<(u64, Event)>,
+    blocks: BTreeMap<BlockHash, Block>,
+    sent: BTreeSet<usize>,
+    subtotals: Vec<Subtotal>,
+    backlog_txs: usize,
+    reorganized_txs: usize,
+    hosts: BTreeSet<usize>,
+    interrupted: BTreeSet<usize>,
+    dropped: usize,
+    clocks: Clocks,
+}
+
+/// A host's stay in the run, from one start of its generator.
+struct Stay {
+    host: usize,
+    alive_us: u64,
+    offset: Option<Offset>,
+    has_ended: bool,
+}
+
+impl<'a> Merger<'a> {
+    fn new(plan: &'a Plan, script: &Script) -> Result<Self, LoadError> {
+        let timed = script.timed(plan)?;
+        Ok(Self {
+            plan,
+            script: script.clone(),
+            setup: Setup { height: u32::MAX, ..script.setup(plan)? },
+            timed_txids: timed.iter().flat_map(|package| &package.txs).map(Tx::txid).collect(),
+            builders: vec![Presence::new(timed.len()); plan.builders()],
+            timed,
+            events: Vec::new(),
+            blocks: BTreeMap::new(),
+            sent: BTreeSet::new(),
+            subtotals: Vec::new(),
+            backlog_txs: 0,
+            reorganized_txs: 0,
+            hosts: BTreeSet::new(),
+            interrupted: BTreeSet::new(),
+            dropped: 0,
+            clocks: Clocks::default(),
+        })
+    }
+
+    /// Takes one host's record, unless it does not fit the plan and the script.
+    fn add(&mut self, entries: Vec<Entry>) -> Option<()> {
+        let mut stay: Option<Stay> = None;
+        for entry in entries {
+            match (entry, &mut stay) {
+                (Entry::Began { host, script, at_us, tip, height }, _) => {
+                    let is_own =
+                        stay.as_ref().map_or(self.hosts.insert(host), |it| it.host == host);
+                    (is_own && host < self.plan.hosts() && script == self.script).then_some(())?;
+                    if at_us > 0 {
+                        self.note_absence(host, stay.map_or(0, |earlier| earlier.alive_us));
+                    }
+                    if height < self.setup.height {
+                        (self.setup.tip, self.setup.height) = (tip, height);
+                    }
+                    stay = Some(Stay { host, alive_us: at_us, offset: None, has_ended: false });
+                }
+                (entry, Some(stay)) => self.add_entry(entry, stay)?,
+                (_, None) => {}
+            }
+        }
+        if let Some(Stay { host, alive_us, has_ended: false, .. }) = stay {
+            self.note_absence(host, alive_us);
+        }
+        Some(())
+    }
+
+    fn add_entry(&mut self, entry: Entry, stay: &mut Stay) -> Option<()> {
+        match entry {
+            Entry::Began { .. } => return None,
+            Entry::Clock(offset) => self.note_clock(offset, stay),
+            Entry::Alive { at_us } => stay.alive_us = at_us,
+            Entry::Call { id, node, sent_us, answered_us, answer, reply } => {
+                let submission = self.timed.get(id as usize)?.clone();
+                let answered = Event::Answered { at_us: answered_us, id, node, answer, reply };
+                self.events.push((sent_us, Event::Sent { at_us: sent_us, submission }));
+                self.events.push((answered_us, answered));
+                self.sent.insert(id as usize);
+            }
+            Entry::Held { builder, packages } => {
+                for (id, after_ms) in packages {
+                    let at_us =
+                        self.timed.get(id as usize)?.scheduled_us + 1_000 * u64::from(after_ms);
+                    self.builders.get_mut(builder)?.set_held(id as usize, Some(at_us));
+                }
+            }
+            Entry::Dropped { builder, id } => {
+                self.timed.get(id as usize)?;
+                self.builders.get_mut(builder)?.set_held(id as usize, None);
+                self.dropped += 1;
+            }
+            Entry::Block { hash, previous, height, coinbase, timed_txs } => {
+                let timed = timed_txs.iter().map(|number| self.timed_txids.get(*number).copied());
+                let txids = [Some(coinbase)].into_iter().chain(timed).collect::<Option<_>>()?;
+                self.blocks.insert(hash, Block { hash, previous, height, txids });
+            }
+            Entry::Event(event) => self.add_event(event),
+            Entry::Reorganized { txs } => self.reorganized_txs = txs,
+            Entry::Backlog { txs } => self.backlog_txs = txs,
+            Entry::Ended(subtotal) => {
+                stay.has_ended = true;
+                self.subtotals.push(subtotal);
+            }
+        }
+        Some(())
+    }
+
+    fn add_event(&mut self, event: Event) {
+        let at_us = match event {
+            Event::Liveness { at_us, node, running } => {
+                self.builders
+                    .get_mut(node)
+                    .into_iter()
+                    .for_each(|it| it.set_running(running, at_us));
+                at_us
+            }
+            Event::Tip { at_us, .. } | Event::PoolFull { at_us, .. } => at_us,
+            _ => u64::MAX,
+        };
+        self.events.push((at_us, event));
+    }
+
+    fn note_absence(&mut self, host: usize, at_us: u64) {
+        self.interrupted.insert(host);
+        for node in self.plan.share(host) {
+            self.add_event(Event::Liveness { at_us, node: node.index, running: false });
+        }
+    }
+
+    fn note_clock(&mut self, offset: Option<Offset>, stay: &mut Stay) {
+        let Clocks { largest_offset_ms, error_ms, unanswered } = &mut self.clocks;
+        let Some(offset) = offset else { return *unanswered += 1 };
+        let drift_us = offset.ahead_us.abs_diff(stay.offset.get_or_insert(offset).ahead_us);
+        *largest_offset_ms = largest_offset_ms.max(offset.ahead_us.unsigned_abs() as f64 / 1e3);
+        *error_ms = error_ms.max(drift_us.saturating_add(offset.give_or_take_us) as f64 / 1e3);
+    }
+
+    fn finish(mut self, history: &Path) -> Result<Merged, LoadError> {
+        let mut ledger = Ledger::new(self.setup.clone());
+        let mut file = History::create(history)?;
+        file.append(&self.setup);
+        for event in self.history() {
+            file.append(&event);
+            ledger.record(event);
+        }
+        file.end()?;
+
+        // What no block had room for may be among the backlog, or have been evicted somewhere.
+        let missing: usize = self.subtotals.iter().map(|it| it.delivery.missing).sum();
+        let filled = self.subtotals.iter().any(|subtotal| subtotal.pools_filled);
+        let gaps = self.subtotals.iter().filter_map(|subtotal| subtotal.polling_gap);
+        let polling_gap = gaps.max_by(|a, b| a.p99_s.total_cmp(&b.p99_s));
+        for mut subtotal in self.subtotals {
+            if filled || missing <= self.backlog_txs {
+                subtotal.violations.0.remove(&Violation::Undelivered);
+            }
+            ledger.add_subtotal(subtotal);
+        }
+        Ok(Merged {
+            hosts: self.plan.hosts(),
+            hosts_missing: self.plan.hosts() - self.hosts.len(),
+            hosts_interrupted: self.interrupted.len(),
+            unsent: self.timed.len() - self.sent.len(),
+            dropped: self.dropped,
+            reorganized_txs: self.reorganized_txs,
+            clocks: self.clocks,
+            report: ledger.report(polling_gap.unwrap_or_else(|| [].into_iter().collect())),
+        })
+    }
+
+    /// Tips must only advance, but the script itself sets the first builder back. So its tips from
+    /// then until it has passed its old height are left out. Any other step back stays in.
+    fn omit_own_rewind(&self, events: &mut Vec<(u64, Event)>) {
+        let mut rewind = Rewind::default();
+        events.retain(|(at_us, event)| {
+            let Event::Tip { node: 0, hash, .. } = event else { return true };
+            let Some(&Block { height, .. }) = self.blocks.get(hash) else { return true };
+            !rewind.explains(height, self.script.may_rewind(*at_us))
+        });
+    }
+
+    /// The events in order, less the blocks that came too late for every host to see.
+    fn history(&mut self) -> Vec<Event> {
+        let mut events = std::mem::take(&mut self.events);
+        events.sort_by_key(|(at_us, _)| *at_us);
+        self.omit_own_rewind(&mut events);
+        let last_us = (self.script.length() - self.script.quiet()).as_micros() as u64;
+        let mut cutoff = Cutoff::new(last_us, self.blocks.values());
+        let mut history = Vec::new();
+        for (at_us, mut event) in events {
+            if let Event::Tip { node, hash: tip, .. } = &mut event {
+                let Some(mut hash) = cutoff.counted_tip(*node, *tip, at_us) else { continue };
+                *tip = hash;
+                let newest = history.len();
+                while let Some(block) = self.blocks.remove(&hash) {
+                    hash = block.previous;
+                    history.insert(newest, Event::Block(block));
+                }
+            }
+            history.push(event);
+        }
+        let arrive = |&id: &usize| {
+            Some(Event::Arrived { at_us: arrival_us(&self.builders, id)?, id: id as u64 })
+        };
+        history.extend(self.sent.iter().filter_map(arrive));
+        history
+    }
+}

@@ -1,0 +1,210 @@
+//! One run, spread over the hosts of a [`Plan`]. They share a start time and a seed, and never
+//! talk to each other, except to compare clocks.
+//!
+//! - `script` is what each host works out for itself: every timed package of the whole run, and
+//!   its own share of the other traffic, which it also judges by itself.
+//! - `observer` notes when a builder on this host first held each timed package.
+//! - `record` is the little that a host writes down, and `merge` makes one report of them all.
+//! - `blocks` has the first builder reorganize the chain, and empty the pools at the end.
+//! - `clock` measures how far this host's clock is from the first host's.
+
+mod blocks;
+mod clock;
+mod cutoff;
+mod merge;
+mod observer;
+mod presence;
+mod record;
+mod script;
+
+use std::collections::HashMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ferro_chain::Txid;
+use ferro_launcher::{Directory, Member, NodeEntry, Plan};
+use ferro_measure::{Answer, Event, Setup, Usage};
+use ferro_workload::Submission;
+use serde_json::value::RawValue;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until};
+
+pub use self::clock::serve_clock;
+pub use self::merge::{Clocks, Merged, merge};
+use self::record::{Entry, Record};
+pub use self::script::Script;
+use super::recorder::Recorder;
+use super::watcher::GIVE_UP_US;
+use super::{LoadError, Node, Run, closing, monitor, sender, starting_tip};
+
+/// The hosts of this many builders write down the blocks, in case some lose power.
+const WITNESSES: usize = 3;
+/// How long a host waits for its nodes to be listed, and for one of them to catch up.
+const START_PATIENCE: Duration = Duration::from_secs(120);
+
+/// Plays `host`'s part in `script` against its nodes in `directory`, and appends what happens to
+/// the file `record`. If the run has begun, as after a power loss, it joins in from now.
+pub async fn run(
+    plan: &Plan,
+    host: usize,
+    directory: &Directory,
+    script: &Script,
+    record: &Path,
+) -> Result<(), LoadError> {
+    let share = plan.share(host);
+    let timed: Arc<[Submission]> = script.timed(plan)?.into();
+    let (nodes, setup) = find_nodes(directory, script.setup(plan)?).await?;
+    let offset = clock::measure(plan.clock_address(0)).await;
+    let start = clock::instant_of(script.start_unix_s, offset).ok_or(LoadError::TooLate)?;
+    let joined = start.elapsed();
+    if joined > script.length() {
+        return Err(LoadError::TooLate);
+    }
+    let workload = script.untimed(plan, host, &timed, joined)?;
+
+    let record = Record::open(record, start)?;
+    let (tip, height, at_us) = (setup.tip, setup.height, joined.as_micros() as u64);
+    record.add(Entry::Began { host, script: script.clone(), at_us, tip, height });
+    record.add(Entry::Clock(offset));
+    let recorder = Recorder::with_tap(setup.clone(), excerpts(&record, &share, &timed));
+    let (run, tips, feedback) = Run::new(start, setup, nodes, recorder);
+    let run = Arc::new(run);
+    if !joined.is_zero() {
+        (0..share.len()).for_each(|node| run.set_running(node, false));
+    }
+
+    sleep_until(start).await;
+    let mut observers = JoinSet::new();
+    (0..share.len()).for_each(|node| _ = observers.spawn(monitor::monitor(run.clone(), node)));
+    observers.spawn(monitor::read_blocks(run.clone(), tips));
+    for (node, builder) in share.iter().enumerate().filter(|(_, node)| node.builder) {
+        let (run, timed, record) = (run.clone(), timed.clone(), record.clone());
+        observers.spawn(observer::observe(run, node, builder.index, timed, record));
+    }
+    let untimed = async {
+        if let Some(workload) = workload {
+            sender::send_all(&run, workload, feedback).await;
+        }
+    };
+    let blocks = async {
+        if share[0].index == 0 { blocks::make(&run, script, &record).await } else { Ok(()) }
+    };
+    let (meters, made_blocks, (), ()) = tokio::join!(
+        closing::read_meters(&run.nodes),
+        blocks,
+        untimed,
+        send_timed(&run, &share, &timed, at_us, &record),
+    );
+
+    sleep_until(start + script.length()).await;
+    closing::await_agreement(&run).await;
+    closing::record_usage(&run, meters).await;
+    let report = closing::judge(&run).await;
+    observers.shutdown().await;
+    record.add(Entry::Clock(clock::measure(plan.clock_address(0)).await));
+    record.add(Entry::Ended(report.subtotal()));
+    record.close().await?;
+    made_blocks.map_err(LoadError::Unreachable)
+}
+
+/// Waits for the host's nodes, and completes `setup` for a ledger of this host's own.
+async fn find_nodes(directory: &Directory, setup: Setup) -> Result<(Vec<Node>, Setup), LoadError> {
+    let find = async || -> Result<_, LoadError> {
+        let entries = NodeEntry::load_all(directory.path())?;
+        let nodes = entries.iter().map(Node::new).collect::<Result<Vec<_>, _>>()?;
+        Ok((starting_tip(&nodes).await?, nodes))
+    };
+    let give_up = Instant::now() + START_PATIENCE;
+    loop {
+        match find().await {
+            Ok((tip, nodes)) => {
+                // Blocks are read from the first node, whether or not it builds them.
+                let (tip, height, builders) = (tip.bestblockhash, tip.blocks, 1);
+                let setup = Setup { nodes: nodes.len(), builders, tip, height, ..setup };
+                return Ok((nodes, setup));
+            }
+            Err(error) if Instant::now() > give_up => return Err(error),
+            Err(_) => sleep(monitor::MONITOR_PERIOD).await,
+        }
+    }
+}
+
+/// Copies into `record` the events that the merged report needs, with the network's numbers for
+/// the nodes in place of the host's.
+fn excerpts(
+    record: &Record,
+    share: &[Member],
+    timed: &[Submission],
+) -> impl FnMut(&Event) + Send + use<> {
+    let (record, share) = (record.clone(), share.to_vec());
+    let is_witness = share[0].builder && share[0].index < WITNESSES;
+    let txs = timed.iter().filter(|_| is_witness).flat_map(|package| &package.txs);
+    let numbers: HashMap<Txid, usize> = txs.map(|tx| tx.txid()).zip(0..).collect();
+    move |event| match event {
+        Event::Block(block) if is_witness && !block.txids.is_empty() => record.add(Entry::Block {
+            hash: block.hash,
+            previous: block.previous,
+            height: block.height,
+            coinbase: block.txids[0],
+            timed_txs: block.txids.iter().filter_map(|txid| numbers.get(txid).copied()).collect(),
+        }),
+        Event::Tip { .. } | Event::Liveness { .. } | Event::PoolFull { .. } | Event::Usage(_) => {
+            let mut event = event.clone();
+            if let Event::Tip { node, .. }
+            | Event::Liveness { node, .. }
+            | Event::PoolFull { node, .. }
+            | Event::Usage(Usage { node, .. }) = &mut event
+            {
+                *node = share[*node].index;
+            }
+            record.add(Entry::Event(event));
+        }
+        _ => {}
+    }
+}
+
+/// Sends the timed packages whose wallets are on this host, from `from_us` on.
+async fn send_timed(
+    run: &Arc<Run>,
+    share: &[Member],
+    timed: &[Submission],
+    from_us: u64,
+    record: &Record,
+) {
+    let mut calls = JoinSet::new();
+    for package in timed.iter().filter(|package| package.scheduled_us >= from_us) {
+        let Some(home) = share.iter().position(|node| node.index == package.entry_node) else {
+            continue;
+        };
+        sleep_until(run.start + Duration::from_micros(package.scheduled_us)).await;
+        let (run, package, share) = (run.clone(), package.clone(), share.to_vec());
+        let record = record.clone();
+        calls.spawn(async move {
+            let sent_us = run.now_us();
+            let (node, answer, reply) = insist(&run, home, &package).await;
+            let (id, node, answered_us) = (package.id, share[node].index, run.now_us());
+            record.add(Entry::Call { id, node, sent_us, answered_us, answer, reply });
+        });
+        while calls.try_join_next().is_some() {}
+    }
+    while calls.join_next().await.is_some() {}
+}
+
+/// Tries the host's nodes until one answers, or it is too late to matter.
+async fn insist(
+    run: &Run,
+    home: usize,
+    package: &Submission,
+) -> (usize, Answer, Option<Box<RawValue>>) {
+    let mut is_retry = false;
+    loop {
+        let node = sender::running_node(run, home);
+        let (answer, reply) = sender::call(run, node, package, is_retry).await;
+        if !matches!(answer, Answer::None(_)) || run.now_us() > package.scheduled_us + GIVE_UP_US {
+            return (node, answer, reply);
+        }
+        is_retry = true;
+        sleep(sender::WALLET_PATIENCE).await;
+    }
+}

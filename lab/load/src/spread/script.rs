@@ -1,0 +1,184 @@
+//! What every host of a run is told, and the traffic that follows from it.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bitcoin::hashes::Hash;
+use ferro_chain::BlockHash;
+use ferro_launcher::Plan;
+use ferro_measure::Setup;
+use ferro_workload::{FIRST_ATTACKER_COIN, Part, Profile, Submission, Terrain, Workload};
+use serde::{Deserialize, Serialize};
+
+use super::blocks::REORG_BLOCKS;
+use crate::LoadError;
+
+/// A reorganization is over, and has reached everyone, within this time of its start.
+const REORG_REACH: Duration = Duration::from_secs(30);
+
+/// A run, as all its hosts must describe it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Script {
+    /// When the traffic starts, by the first host's clock.
+    pub start_unix_s: u64,
+    /// The traffic of all hosts together.
+    pub profile: Profile,
+    /// The workload's seed.
+    pub seed: u64,
+    /// The first genesis coin to spend.
+    pub first_coin: u32,
+    /// How long the run goes on after the traffic, while the pools are emptied into blocks.
+    pub settle: Duration,
+    /// When the first builder begins six blocks that it will then undo.
+    pub reorg_at: Option<Duration>,
+}
+
+impl Script {
+    pub(super) fn length(&self) -> Duration {
+        self.profile.duration + self.settle
+    }
+
+    /// The last part of the run. A block that first shows in it need not have reached everyone.
+    pub(super) fn quiet(&self) -> Duration {
+        self.settle / 4
+    }
+
+    /// Whether the script may have set the first builder back at this time.
+    pub(super) fn may_rewind(&self, at_us: u64) -> bool {
+        let now = Duration::from_micros(at_us);
+        self.reorg_at.is_some_and(|at| (at..at + REORG_REACH).contains(&now))
+    }
+
+    /// The whole run's setup, but for the tip.
+    pub(super) fn setup(&self, plan: &Plan) -> Result<Setup, LoadError> {
+        Ok(Setup {
+            unix_us: self.start_unix_s.saturating_mul(1_000_000),
+            nodes: plan.nodes(),
+            builders: plan.builders(),
+            tip: BlockHash::all_zeros(),
+            height: 0,
+            alone: false,
+            seed: self.seed,
+            first_coin: self.first_coin,
+            profile: self.profile.clone(),
+            terrain: terrain(plan)?,
+        })
+    }
+
+    /// Every timed package, numbered by its place in the list. No answer can change them, so a
+    /// builder's observer knows what to look for without being told.
+    pub(super) fn timed(&self, plan: &Plan) -> Result<Vec<Submission>, LoadError> {
+        let coins = self.coins(plan, None)?;
+        let workload =
+            Workload::part(&self.profile, &terrain(plan)?, coins, self.seed, Part::Timed);
+        let timed = workload.filter(|package| package.eligible || package.class.is_rescue());
+        Ok(timed
+            .zip(0..)
+            .map(|(package, id)| Submission {
+                id,
+                deadline_blocks: self.deadline_blocks(&package),
+                by_gossip: package.is_package() && plan.lacks_courier(package.entry_node),
+                ..package
+            })
+            .collect())
+    }
+
+    /// One host's other traffic from `joined` on, addressed by the nodes' places in its share.
+    pub(super) fn untimed(
+        &self,
+        plan: &Plan,
+        host: usize,
+        timed: &[Submission],
+        joined: Duration,
+    ) -> Result<Option<Workload>, LoadError> {
+        let cold: Vec<_> = timed.iter().filter(|it| it.cold).map(|it| it.entry_node).collect();
+        let is_used = |node| entry_nodes(plan).contains(&node) && !cold.contains(&node);
+        let places = plan.share(host).into_iter().enumerate();
+        let own: Vec<_> = places.filter(|(_, node)| is_used(node.index)).map(|it| it.0).collect();
+        if own.is_empty() {
+            return Ok(None);
+        }
+        let all = entry_nodes(plan).filter(|node| is_used(*node)).count();
+        let part = Part::Untimed { host, share: own.len() as f64 / all as f64, from: joined };
+
+        // An earlier attempt spent under its share of the coins for the time that has passed.
+        let coins = self.coins(plan, Some(host))?;
+        let passed = joined.div_duration_f64(self.profile.duration).min(1.0);
+        let coins = coins.start + (coins.len() as f64 * passed) as u32..coins.end;
+        let terrain = Terrain { entry_nodes: own, ..terrain(plan)? };
+        Ok(Some(Workload::part(&self.profile, &terrain, coins, self.seed, part)))
+    }
+
+    /// A rescue that meets the reorganization is given its blocks on top.
+    fn deadline_blocks(&self, package: &Submission) -> Option<u32> {
+        let due = Duration::from_micros(package.scheduled_us);
+        let meets = self.reorg_at.is_some_and(|at| at.abs_diff(due) < REORG_REACH);
+        package.deadline_blocks.map(|blocks| blocks + if meets { REORG_BLOCKS } else { 0 })
+    }
+
+    /// The coins of one host, or of the timed packages.
+    fn coins(&self, plan: &Plan, host: Option<usize>) -> Result<Range<u32>, LoadError> {
+        let whole = u64::from(self.profile.genesis_coins());
+        let nodes_before = |host| (0..host).map(|host| plan.share(host).len() as u64).sum::<u64>();
+        let per_node = 2 * whole / entry_nodes(plan).len() as u64 + 1_000;
+        let boundary = |host| whole + per_node * nodes_before(host);
+        let range = host.map_or(0..whole, |host| boundary(host)..boundary(host + 1));
+        let coin = |offset| {
+            let coin = u32::try_from(u64::from(self.first_coin) + offset).ok();
+            coin.filter(|coin| *coin <= FIRST_ATTACKER_COIN).ok_or(LoadError::OutOfCoins)
+        };
+        Ok(coin(range.start)?..coin(range.end)?)
+    }
+}
+
+/// Wallets use the relays, if there are any.
+fn entry_nodes(plan: &Plan) -> Range<usize> {
+    plan.builders() % plan.nodes()..plan.nodes()
+}
+
+fn terrain(plan: &Plan) -> Result<Terrain, LoadError> {
+    let network = plan.network_file();
+    let interval = Duration::from_secs(network.block_interval_s.into());
+    Ok(Terrain {
+        entry_nodes: entry_nodes(plan).collect(),
+        block_vbytes: network.block_vbytes,
+        block_interval: Some(interval).filter(|interval| !interval.is_zero()),
+        pool_vbytes: plan.smallest_pool_vbytes()?,
+    })
+}
+
+/// Tells the script's one step back, and the climb that follows, from a builder's other tips.
+#[derive(Default)]
+pub(super) struct Rewind {
+    highest: u32,
+    /// The best height since the step back.
+    regained: Option<u32>,
+}
+
+impl Rewind {
+    /// Takes the height of the builder's next tip.
+    pub(super) fn explains(&mut self, height: u32, is_due: bool) -> bool {
+        let is_own = is_due && height <= self.highest && self.regained < Some(height);
+        if is_own || self.regained.is_some() {
+            self.regained = self.regained.max(Some(height));
+        }
+        self.highest = self.highest.max(height);
+        is_own
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_one_step_back_is_the_scripts_own() {
+        let kept = |heights: &[u32], is_due| {
+            let mut rewind = Rewind::default();
+            heights.iter().copied().filter(|it| !rewind.explains(*it, is_due)).collect::<Vec<_>>()
+        };
+        assert_eq!(kept(&[9, 3, 5, 9, 10], true), [9, 10]);
+        assert_eq!(kept(&[9, 3, 5, 4, 10, 8], true), [9, 4, 10, 8]);
+        assert_eq!(kept(&[9, 3, 10], false), [9, 3, 10]);
+    }
+}
