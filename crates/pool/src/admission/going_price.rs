@@ -83,11 +83,7 @@ impl Pool {
         let package = Package::new(&txs, &self.limits)?;
         let lacks_fee = refusal.reason.is_fee();
         // Over the cap, any refusal may be due to a drain that the second way does not need.
-        let may_differ = refusal.reason == Reason::MempoolMinFee
-            || self.vbytes() > self.limits.max_vbytes
-            || lacks_fee && self.vbytes() + package.vbytes() > self.limits.max_vbytes
-            || lacks_fee && going_price.cmp_rate(self.floor()).is_lt();
-        if !may_differ {
+        if !lacks_fee && self.vbytes() <= self.limits.max_vbytes {
             return Err(refusal);
         }
         let skip_signatures = options.skip_signatures || lacks_fee && options.quote;
