@@ -1,6 +1,6 @@
 //! What must hold of the whole pool after every step.
 
-use ferro_chain::{Tx, Txid};
+use ferro_chain::{ChainView, Tx, Txid};
 use ferro_pool::{Change, FeeRate, RemoveCause};
 use rand::Rng;
 
@@ -103,6 +103,7 @@ impl Run {
     /// Takes the change log, which must lead from what the model holds to what the pool now holds.
     pub fn take_changes(&mut self) -> Vec<Change> {
         let changes = self.pool.drain_changes();
+        self.model.evidence.note_arrivals(&changes, self.chain.tip().height, self.unix_s());
         let mut txs: Vec<Tx> = self.model.ledger.txs().cloned().collect();
         for change in &changes {
             match change {

@@ -7,11 +7,12 @@ use ferro_pool::{BlockTxs, Change, Options, Reason, RemoveCause};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use super::Run;
 use super::audit::removed;
 use super::chain::{Chain, collide, has_dust, spends};
 use super::ledger::{Entry, Ledger, Txids};
+use super::rules::block_chunks;
 use super::traffic::Scene;
+use super::{Role, Run};
 
 /// Reorganizations leave this much of the chain, so that there is always a mature coinbase.
 const LOWEST_TIP: u32 = 101;
@@ -22,7 +23,10 @@ impl Run {
     fn switch_tip(&mut self) -> (u32, Vec<Tx>) {
         let rng = &mut self.traffic.rng;
         let depth = *[0, 0, 0, 1, 1, 2, 3, 6].choose(rng).unwrap();
-        let depth = depth.min(self.chain.tip().height - LOWEST_TIP);
+        // Most of a relay's blocks come from builders who hold nothing of its pool.
+        let is_passed_over = self.role == Role::Relay && rng.random_bool(0.7);
+        let depth =
+            if is_passed_over { 0 } else { depth.min(self.chain.tip().height - LOWEST_TIP) };
         // A shorter branch stands for `invalidateblock`.
         let length = rng.random_range(u32::from(depth == 0)..=depth + 2);
 
@@ -34,6 +38,7 @@ impl Run {
         let upcoming: Vec<_> = (0..3).map(|_| self.traffic.package(scene)).collect();
         let mut candidates = self.candidates(&old);
         candidates.extend(upcoming.iter().flatten().cloned());
+        candidates.retain(|_| !is_passed_over);
         let (bases, new): (Vec<_>, Vec<_>) =
             (0..length).map(|_| (self.chain.clone(), self.mine(&candidates))).unzip();
 
@@ -114,6 +119,10 @@ impl Run {
         }
         self.audit();
         self.restore(true);
+        if self.role == Role::Relay {
+            self.drop_passed_over();
+            self.restore(false);
+        }
     }
 
     /// What is undone and what is pooled, parents first.
@@ -136,7 +145,7 @@ impl Run {
         };
         let returning =
             (!old.is_empty()).then(|| self.pool.reorganization(shared(old), shared(new)).run(next));
-        self.pool.begin_tip_change(shared(new), returning, 0);
+        self.pool.begin_tip_change(shared(new), returning, self.unix_s());
         let steps = *[1, 10, 40, usize::MAX].choose(&mut self.traffic.rng).unwrap();
         let mut submissions = 0..8;
         loop {
@@ -175,9 +184,14 @@ impl Run {
             tally.push(fee_sat, tx.vsize(), parents.map(|(number, _)| number));
             entries.push(Entry { tx: tx.clone(), fee_sat });
         }
-        self.pool.note_block_price(tally.prices(self.model.limits.block_vbytes).price);
+        let (prices, chunks) =
+            (tally.prices(self.model.limits.block_vbytes), block_chunks(&entries));
+        if self.role == Role::Relay {
+            self.witness(prices, &chunks);
+        }
+        self.pool.note_block_price(prices.price);
         let before = self.model.floor;
-        self.model.follow_block(&entries);
+        self.model.follow_block(&chunks);
         if self.model.floor > self.model.min_relay() {
             let has_fallen = self.model.floor < before;
             self.reach(if has_fallen {

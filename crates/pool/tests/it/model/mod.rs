@@ -2,8 +2,9 @@
 //!
 //! `traffic` makes packages and blocks. `rules` says what may happen to each, using `ledger` for
 //! brute-force chunks and `chain` for validity; neither shares code with the pool. `submissions`,
-//! `blocks` and `restoration` each drive one kind of step and compare, and `audit` checks the whole
-//! pool after every step. The limits are tiny, and differ from run to run, so that all are reached.
+//! `blocks`, `passed_over` and `restoration` each drive one kind of step and compare, and `audit`
+//! checks the whole pool after every step. The limits are tiny, and differ from run to run, so that all
+//! are reached.
 //!
 //! `FERRO_EFFORT=N` runs N times as many histories, and `FERRO_SEED` runs one.
 
@@ -11,6 +12,7 @@ mod audit;
 mod blocks;
 mod chain;
 mod ledger;
+mod passed_over;
 mod restoration;
 mod rules;
 mod submissions;
@@ -27,6 +29,7 @@ use rand::{Rng, SeedableRng};
 
 use chain::Chain;
 use ledger::{Ledger, Rate};
+use passed_over::Evidence;
 use restoration::Exiles;
 use rules::Model;
 use traffic::Traffic;
@@ -98,17 +101,42 @@ const MUST_REACH: &[&str] = &[
     "the store was full",
 ];
 
+/// What a relay's histories must reach.
+const RELAY_MUST_REACH: &[&str] = &[
+    "dropped a chunk",
+    "dropped a chunk's descendants",
+    "dropped part of a chunk",
+    "spent barred coins",
+    "a bar expired",
+];
+
 #[test]
 fn the_pool_agrees_with_the_model() {
+    play_histories(Role::Builder, MUST_REACH);
+}
+
+#[test]
+fn so_does_a_pool_that_drops_what_blocks_pass_over() {
+    play_histories(Role::Relay, RELAY_MUST_REACH);
+}
+
+/// Only a relay takes blocks as evidence of junk.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Role {
+    Builder,
+    Relay,
+}
+
+fn play_histories(role: Role, must_reach: &[&str]) {
     let setting = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().expect(name));
     if let Some(seed) = setting("FERRO_SEED") {
-        Run::new(seed).play();
+        Run::new(seed, role).play();
         return;
     }
     let histories = HISTORIES * setting("FERRO_EFFORT").unwrap_or(1);
     let play_share = |share| {
         let seeds = (0..histories).filter(move |seed| seed % THREADS == share);
-        seeds.flat_map(|seed| Run::new(seed).play()).fold(Reached::new(), count)
+        seeds.flat_map(|seed| Run::new(seed, role).play()).fold(Reached::new(), count)
     };
     let reached = std::thread::scope(|scope| {
         let shares: Vec<_> = (0..THREADS).map(|at| scope.spawn(move || play_share(at))).collect();
@@ -116,7 +144,7 @@ fn the_pool_agrees_with_the_model() {
         shares.flatten().fold(Reached::new(), count)
     });
     println!("{reached:#?}");
-    let missed: Vec<_> = MUST_REACH.iter().filter(|&&mark| !reached.contains_key(mark)).collect();
+    let missed: Vec<_> = must_reach.iter().filter(|&&mark| !reached.contains_key(mark)).collect();
     assert!(missed.is_empty(), "never reached: {missed:?}");
 }
 
@@ -131,6 +159,7 @@ fn count(mut reached: Reached, (mark, times): (String, u64)) -> Reached {
 /// One history: the pool, the model, and the world that they share.
 struct Run {
     seed: u64,
+    role: Role,
     step: usize,
     pool: Pool,
     model: Model,
@@ -141,7 +170,7 @@ struct Run {
 }
 
 impl Run {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, role: Role) -> Self {
         let limits = small_limits(&mut SmallRng::seed_from_u64(!seed));
         let mut traffic = Traffic::new(seed, limits.clone());
         let mut chain = Chain::new();
@@ -152,9 +181,16 @@ impl Run {
         let floor = Rate { fee: limits.min_relay_sat_per_vbyte.into(), size: 1 };
         Self {
             seed,
+            role,
             step: 0,
             pool: Pool::new(limits.clone(), Arc::new(StandInVerifier::default()), seed),
-            model: Model { limits, ledger: Ledger::default(), floor, ranking: Vec::new() },
+            model: Model {
+                limits,
+                ledger: Ledger::default(),
+                floor,
+                ranking: Vec::new(),
+                evidence: Evidence::default(),
+            },
             exiles: Exiles::default(),
             chain,
             traffic,
@@ -168,12 +204,19 @@ impl Run {
             self.step = step;
             if self.traffic.rng.random_ratio(1, steps_per_block) {
                 self.move_tip();
+            } else if let Some(package) = self.something_dropped() {
+                self.offer(package);
             } else {
                 self.offer_a_package();
             }
         }
         self.interrupt_tidying();
         std::mem::take(&mut self.reached)
+    }
+
+    /// A step takes a second.
+    fn unix_s(&self) -> u64 {
+        self.step as u64
     }
 
     fn reach(&mut self, mark: &str) {

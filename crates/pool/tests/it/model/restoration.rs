@@ -71,7 +71,7 @@ impl Run {
         while self.pool.wants_restore() {
             calls.next().expect("restoration comes to an end");
             let before = self.pool.totals().stats.restorations;
-            self.pool.restore(&self.chain, 0);
+            self.pool.restore(&self.chain, self.unix_s());
             let changes = self.take_changes();
             if changes.iter().any(|change| matches!(change, Change::Removed { .. })) {
                 due.clear();

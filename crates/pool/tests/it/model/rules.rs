@@ -5,6 +5,7 @@ use ferro_pool::{Limits, Reason};
 
 use super::chain::{Chain, collide, faults_among, has_dust, spends};
 use super::ledger::{Chunk, Entry, Ledger, Rate, Txids, strictly_improves};
+use super::passed_over::Evidence;
 
 #[derive(Clone)]
 pub struct Model {
@@ -14,6 +15,7 @@ pub struct Model {
     /// Every pooled transaction, best first. The specification leaves the order of equal chunks and
     /// the order inside a chunk open, so this is the pool's own, once it has been found optimal.
     pub ranking: Vec<Txid>,
+    pub evidence: Evidence,
 }
 
 /// One answer that the specification allows.
@@ -264,6 +266,10 @@ impl Model {
         if worst.is_some_and(|rate| rate < self.floor) {
             return Some(Reason::MempoolMinFee);
         }
+        if self.is_barred(verdict) {
+            verdict.marks.push("spent barred coins");
+            return Some(Reason::MempoolMinFee);
+        }
         if !verdict.is_replacement() {
             let worst = worst?;
             let outlasts = |chunk: &Chunk| {
@@ -319,23 +325,9 @@ impl Model {
         })
     }
 
-    /// Rule 2: the floor after a block, which is given without its coinbase.
-    pub fn follow_block(&mut self, block: &[Entry]) {
-        let ledger = Ledger(block.iter().map(|entry| (entry.tx.txid(), entry.clone())).collect());
-        let mut chunks = Vec::new();
-        for cluster in ledger.clusters(&ledger.txids()) {
-            let order = block.iter().map(|entry| entry.tx.txid());
-            let mut rest: Vec<_> = order.filter(|txid| cluster.contains(txid)).collect();
-            while let Some(best) = (1..=rest.len()).max_by_key(|&len| ledger.rate(&rest[..len])) {
-                chunks.push(ledger.rate(&rest[..best]));
-                rest.drain(..best);
-            }
-        }
-        let fills = |rate: &&Rate| {
-            let vbytes: i128 = chunks.iter().filter(|it| it >= rate).map(|it| it.size).sum();
-            100 * vbytes >= 95 * i128::from(self.limits.block_vbytes)
-        };
-        let price = chunks.iter().filter(fills).copied().fold(self.min_relay(), Rate::max);
+    /// Rule 2: the floor after a block of these chunks.
+    pub fn follow_block(&mut self, chunks: &[Rate]) {
+        let price = paid_at(chunks, 95, self.limits.block_vbytes).max(self.min_relay());
         self.floor = self.floor.min(price);
     }
 
@@ -390,4 +382,28 @@ impl Verdict {
 
 pub fn txids_of(entries: &[Entry]) -> Txids {
     entries.iter().map(|entry| entry.tx.txid()).collect()
+}
+
+/// The chunks of a block, which is given without its coinbase.
+pub fn block_chunks(block: &[Entry]) -> Vec<Rate> {
+    let ledger = Ledger(block.iter().map(|entry| (entry.tx.txid(), entry.clone())).collect());
+    let mut chunks = Vec::new();
+    for cluster in ledger.clusters(&ledger.txids()) {
+        let order = block.iter().map(|entry| entry.tx.txid());
+        let mut rest: Vec<_> = order.filter(|txid| cluster.contains(txid)).collect();
+        while let Some(best) = (1..=rest.len()).max_by_key(|&len| ledger.rate(&rest[..len])) {
+            chunks.push(ledger.rate(&rest[..best]));
+            rest.drain(..best);
+        }
+    }
+    chunks
+}
+
+/// The highest feerate such that the chunks paying at least that fill `percent` of a block, or zero.
+pub fn paid_at(chunks: &[Rate], percent: i128, block_vbytes: u64) -> Rate {
+    let fills = |rate: &&Rate| {
+        let vbytes: i128 = chunks.iter().filter(|it| it >= rate).map(|it| it.size).sum();
+        100 * vbytes >= percent * i128::from(block_vbytes)
+    };
+    chunks.iter().filter(fills).copied().fold(Rate { fee: 0, size: 1 }, Rate::max)
 }

@@ -9,6 +9,7 @@ use super::Run;
 use super::audit::{added, removed};
 use super::chain::spends;
 use super::ledger::{Rate, Txids};
+use super::passed_over::Evidence;
 use super::rules::{Verdict, txids_of};
 use super::traffic::Scene;
 
@@ -54,6 +55,7 @@ impl Run {
         let going_price = FeeRate::new(self.traffic.rng.random_range(3..60), 3);
         let mut uncapped = self.model.clone();
         uncapped.limits.max_vbytes = u32::MAX.into();
+        uncapped.evidence = Evidence::default();
         uncapped.floor = Rate { fee: going_price.fee.into(), size: going_price.size.into() };
         let mut judge = |txs: &[Tx]| {
             let bid = Bid { txs, ancestors: &[], going_price: Some(going_price) };
@@ -89,7 +91,8 @@ impl Run {
         let verdicts = self.model.judge(package, &self.chain);
         let unquoted = self.pool.test(package, &self.chain, Options::default());
         let before = (self.pool.totals(), self.model.ranking.clone());
-        let answer = self.pool.submit(package, &self.chain, QUOTED);
+        let answer =
+            self.pool.submit(package, &self.chain, Options { unix_s: self.unix_s(), ..QUOTED });
         let changes = self.take_changes();
         assert_eq!(unquoted.as_ref().ok(), answer.as_ref().ok(), "a quote changes no verdict");
 
