@@ -14,7 +14,7 @@ use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 
-use crate::config::Config;
+use crate::config::{Config, DefenceOff};
 use crate::main_loop::{MainLoop, read_clock};
 use crate::pace::Pace;
 use crate::rpc::{self, Auth, EventLog, Gate, Server};
@@ -61,6 +61,9 @@ pub enum StartError {
 /// afterwards: the pool's memory is left for the system to reclaim.
 pub fn run(config: Config) -> Result<(), StartError> {
     logs::start_logs(&config.node.log, config.node.log_json);
+    for DefenceOff { setting, risk } in config.node.defences_off() {
+        warn!(setting, "a defence is switched off: {risk}");
+    }
     let niceness = config.node.job_niceness;
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()

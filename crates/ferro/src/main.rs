@@ -1,26 +1,14 @@
 //! The `ferro` program. Each subcommand has a file of its own, with its `Args` and its `run`.
 
-mod attack;
-mod bench;
-mod check;
 mod completions;
-mod demo;
-mod faults;
 mod gateway;
-mod hostile;
-mod interrupt;
-mod load;
+#[cfg(feature = "lab")]
+mod lab;
 mod net;
 mod node;
 mod packages;
 mod rpc;
-mod scenarios;
-mod sim;
-mod spread;
-mod storms;
 mod target;
-mod throughput;
-mod watchtower;
 
 use std::process::ExitCode;
 
@@ -34,8 +22,6 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Debug, Parser)]
 #[command(name = "ferro", version)]
 enum Command {
-    /// Watch a rescue survive a pin and a replacement cycle, on a small network
-    Demo(demo::Args),
     /// Run one node
     Node(node::Args),
     /// Serve wallets from several nodes, at one address
@@ -48,45 +34,22 @@ enum Command {
     /// Run a network, on this machine or on many
     #[command(subcommand)]
     Net(net::Args),
-    /// Send traffic and rescues to a running network, and measure rescue time
-    Load(load::Args),
-    /// Set hostile peers on a running network
-    Attack(attack::Args),
-    /// Start a network, load it, and clean up. With --hostile, this is the main benchmark
-    Bench(bench::Args),
-    /// Measure how much a node takes from peers and passes on, and what it does past that
-    Throughput(throughput::Args),
-    /// Measure one node that holds a watchtower's 900,000 saved packages
-    Watchtower(watchtower::Args),
-    /// Act out every known attack on a rescue, with and without its defence
-    Scenarios(scenarios::Args),
-    /// Kill, pause, damage and cut off nodes under load, and judge what their clients saw
-    Faults(faults::Args),
-    /// Judge a recorded history against the promises
-    Check(check::Args),
-    /// Simulate a large network, exactly repeatably
-    Sim(sim::Args),
+    #[cfg(feature = "lab")]
+    #[command(flatten)]
+    Lab(Box<lab::Command>),
     /// Print a script that makes a shell complete these commands
     Completions(completions::Args),
 }
 
 fn main() -> ExitCode {
     let outcome = match Command::parse() {
-        Command::Demo(args) => demo::run(args),
         Command::Node(args) => node::run(args),
         Command::Gateway(args) => gateway::run(args),
         Command::Packages(args) => packages::run(args),
         Command::Rpc(args) => rpc::run(args),
         Command::Net(args) => net::run(args),
-        Command::Load(args) => load::run(args),
-        Command::Attack(args) => attack::run(args),
-        Command::Bench(args) => bench::run(args),
-        Command::Throughput(args) => throughput::run(args),
-        Command::Watchtower(args) => watchtower::run(args),
-        Command::Scenarios(args) => scenarios::run(args),
-        Command::Faults(args) => faults::run(args),
-        Command::Check(args) => check::run(args),
-        Command::Sim(args) => sim::run(args),
+        #[cfg(feature = "lab")]
+        Command::Lab(command) => lab::run(*command),
         Command::Completions(args) => completions::run(args),
     };
     outcome.unwrap_or_else(|error| {

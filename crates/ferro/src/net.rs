@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use anyhow::Context;
 use ferro_launcher::{Directory, Layout, LocalNetwork, Options, Plan};
-use ferro_load::spread::serve_clock;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::spread;
+#[cfg(feature = "lab")]
+use crate::lab::spread;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Args {
@@ -45,8 +45,10 @@ pub enum Args {
         stagger_ms: u64,
     },
     /// Send this host's share of a run's traffic, watch its builders, and keep a small record
+    #[cfg(feature = "lab")]
     Load(spread::LoadArgs),
     /// Merge the hosts' records into one report
+    #[cfg(feature = "lab")]
     Merge(spread::MergeArgs),
     /// List all the nodes of a --remote-rpc plan in DIR, so that any machine can load or attack them
     List {
@@ -93,7 +95,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Args::Host { share, stagger_ms } => {
             keep(|| host(&share, Duration::from_millis(stagger_ms)))?;
         }
+        #[cfg(feature = "lab")]
         Args::Load(args) => return spread::load(args),
+        #[cfg(feature = "lab")]
         Args::Merge(args) => return spread::merge(args),
         Args::List { plan, dir } => {
             Plan::load(&plan)?.write_overview(&Directory::new(&dir)?, &current_exe()?)?;
@@ -113,8 +117,8 @@ fn up(dir: &Path, options: &Options) -> anyhow::Result<LocalNetwork> {
 
 fn host(share: &Share, stagger: Duration) -> anyhow::Result<LocalNetwork> {
     let (plan, host) = share.load()?;
-    let address = plan.clock_address(host);
-    serve_clock(address).with_context(|| format!("cannot listen at {address}"))?;
+    #[cfg(feature = "lab")]
+    spread::serve_clock(&plan, host)?;
     let network = LocalNetwork::start_share(&current_exe()?, &share.dir, &plan, host, stagger)?;
     // One node in trouble is no reason to stop the others.
     match network.wait_for_links() {

@@ -45,7 +45,7 @@ pub struct Options {
     #[arg(long, default_value = "on", action = ArgAction::Set)]
     #[arg(value_parser = on_or_off())]
     pub courier: bool,
-    /// A further setting for every node, such as `peers.evict_inbound=false`; may be repeated
+    /// A further setting for every node, such as `peers.max_inbound=20`; may be repeated
     #[arg(long = "set", value_name = "NAME=VALUE")]
     pub overrides: Vec<Override>,
     /// Further settings for single nodes, by their places in the list.

@@ -1,7 +1,7 @@
 //! Benchmarks of one real node. Those of a whole network are in `ferro-load`.
 //!
 //! - [`throughput`] feeds a node as fast as it can take, and faster.
-//! - [`watchtower`] gives a node 900,000 saved packages.
+//! - [`saved`] gives a node a watchtower's 900,000 saved packages.
 
+pub mod saved;
 pub mod throughput;
-pub mod watchtower;

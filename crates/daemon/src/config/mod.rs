@@ -3,6 +3,7 @@
 //! `docs/node.toml` explains every setting. Whatever is wrong is refused here, before the node
 //! touches a port or its data, with the line at fault and what to write instead.
 
+mod defences;
 mod network;
 mod node;
 mod secret;
@@ -16,6 +17,7 @@ use std::sync::Arc;
 use ferro_relay::NodeId;
 use ferro_relay::peers::Membership;
 
+pub use self::defences::DefenceOff;
 pub use self::network::{Builder, NetworkFile};
 pub use self::node::{NodeFile, RpcSection};
 pub use self::secret::Secret;

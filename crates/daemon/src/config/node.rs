@@ -10,6 +10,7 @@ use ferro_relay::peers::{self, MAX_OUTBOUND};
 use ferro_relay::{courier, gossip};
 use serde::Deserialize;
 
+use super::defences::{self, DefenceOff};
 use super::{ConfigError, Override, Source};
 
 /// One node's own settings.
@@ -80,7 +81,16 @@ impl NodeFile {
         self.datadir.join(".cookie")
     }
 
+    /// The defences that these settings switch off.
+    pub fn defences_off(&self) -> Vec<DefenceOff> {
+        defences::switched_off(&self.pool, &self.gossip, &self.peers, &self.saved)
+    }
+
     fn check(&self, source: &Source<'_>) -> Result<(), ConfigError> {
+        for DefenceOff { setting, risk } in self.defences_off() {
+            let problem = format!("switches off a defence, so that {risk}: leave it out");
+            source.require(cfg!(feature = "lab"), setting, &problem)?;
+        }
         source.require_password("rpc.auth", self.rpc.auth.as_deref().unwrap_or("user:password"))?;
         if let Some(wallet_auth) = &self.rpc.wallet_auth {
             source.require_password("rpc.wallet_auth", wallet_auth)?;

@@ -23,11 +23,26 @@ fn the_documented_defaults_are_the_real_ones() {
 
 #[test]
 fn flags_override_the_file() {
-    let flags = ["peers.outbound=3", "rpc.auth=a:b", "pool.defences.restoration=false"];
+    let flags = ["peers.outbound=3", "rpc.auth=a:b"];
     let config = load("[peers]\noutbound = 5\nmax_inbound = 7", &flags).unwrap();
     assert_eq!((config.node.peers.outbound, config.node.peers.max_inbound), (3, 7));
     assert_eq!(config.node.rpc.auth.as_deref(), Some("a:b"));
-    assert!(!config.node.pool.defences.restoration && !config.is_builder());
+    assert!(!config.is_builder());
+}
+
+#[test]
+fn only_a_lab_build_switches_off_a_defence() {
+    assert_eq!(NodeFile::default().defences_off(), []);
+    // An older file may spell out the defaults.
+    assert!(load("[pool.defences]\ntotal_fee = true\n[gossip]\nmove_on = true", &[]).is_ok());
+    let loaded = load("\n[pool.defences]\ntotal_fee = false", &[]);
+    if cfg!(feature = "lab") {
+        assert_eq!(loaded.unwrap().node.defences_off()[0].setting, "pool.defences.total_fee");
+    } else {
+        assert!(
+            loaded.unwrap_err().to_string().contains("line 3: `pool.defences.total_fee` switches")
+        );
+    }
 }
 
 #[test]

@@ -8,8 +8,8 @@ use clap::value_parser;
 use ferro_faults::{Plan, gateway};
 use ferro_workload::Profile;
 
-use crate::check::Judging;
-use crate::interrupt::until_interrupted;
+use super::check::Judging;
+use super::interrupt::until_interrupted;
 
 #[derive(Debug, clap::Args)]
 #[command(mut_arg("nodes", |it| it.default_value("6")))]

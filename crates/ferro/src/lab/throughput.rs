@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use ferro_bench::throughput;
 
-use crate::interrupt::until_interrupted;
+use super::interrupt::until_interrupted;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {

@@ -10,10 +10,10 @@ use ferro_launcher::{NodeEntry, Override, ScratchNetwork};
 use ferro_transport::Latency;
 use tokio::time::{sleep, timeout};
 
-use crate::hostile::Hostile;
-use crate::interrupt::until_interrupted;
-use crate::load::{Output, Traffic};
-use crate::storms::Storms;
+use super::hostile::Hostile;
+use super::interrupt::until_interrupted;
+use super::load::{Output, Traffic};
+use super::storms::Storms;
 
 /// Block sizes, for a block a minute.
 const AMPLE_VBYTES: u64 = 30_000_000;

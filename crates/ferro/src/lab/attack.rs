@@ -9,7 +9,7 @@ use ferro_attack::{Kind, Options};
 use ferro_launcher::Directory;
 use ferro_launcher::cores;
 
-use crate::interrupt::until_interrupted;
+use super::interrupt::until_interrupted;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {

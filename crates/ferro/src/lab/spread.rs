@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
+use anyhow::Context;
 use clap::value_parser;
 use ferro_check::{History, Rules};
 use ferro_launcher::{Directory, Plan};
@@ -12,8 +13,8 @@ use ferro_load::FIRST_COIN;
 use ferro_load::spread::{self, Merged, Script};
 use serde::Serialize;
 
-use crate::interrupt::until_interrupted;
-use crate::load::{Output, Traffic};
+use super::interrupt::until_interrupted;
+use super::load::{Output, Traffic};
 use crate::net::Share;
 
 #[derive(Debug, clap::Args)]
@@ -95,4 +96,10 @@ pub fn merge(args: MergeArgs) -> anyhow::Result<ExitCode> {
     let check = ferro_check::judge(&History::from_files(&[args.history])?, Rules::default());
     let passed = merged.passed() && check.broken().is_empty();
     args.output.conclude(&Verdict { check, merged }, passed)
+}
+
+/// Tells the other hosts the time, so that `ferro net load` can line up their clocks.
+pub fn serve_clock(plan: &Plan, host: usize) -> anyhow::Result<()> {
+    let address = plan.clock_address(host);
+    ferro_load::spread::serve_clock(address).with_context(|| format!("cannot listen at {address}"))
 }

@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use crate::interrupt::until_interrupted;
+use super::interrupt::until_interrupted;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {

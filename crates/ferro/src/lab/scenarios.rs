@@ -7,7 +7,7 @@ use clap::builder::PossibleValuesParser;
 use ferro_scenarios::{SCENARIOS, Scenario, TABLE_HEADER};
 use futures_util::{StreamExt, stream};
 
-use crate::interrupt::until_interrupted;
+use super::interrupt::until_interrupted;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {

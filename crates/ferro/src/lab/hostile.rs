@@ -9,8 +9,8 @@ use ferro_attack::Kind;
 use ferro_launcher::cores;
 use ferro_load::hostile::{self, ATTACKS};
 
-use crate::interrupt::until_interrupted;
-use crate::load::Output;
+use super::interrupt::until_interrupted;
+use super::load::Output;
 
 /// The attackers get one core in this many to themselves, on a machine that has that many.
 const CORES_PER_ATTACKER_CORE: usize = 4;

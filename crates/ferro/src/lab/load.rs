@@ -11,7 +11,7 @@ use ferro_load::Options;
 use ferro_workload::Profile;
 use serde::Serialize;
 
-use crate::interrupt::until_interrupted;
+use super::interrupt::until_interrupted;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {

@@ -1,0 +1,16 @@
+//! `ferro bench-saved`: one node with 900,000 saved packages.
+
+use std::process::ExitCode;
+
+use ferro_bench::saved;
+pub use ferro_bench::saved::Options as Args;
+
+use super::interrupt::until_interrupted;
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let program = std::env::current_exe()?;
+    until_interrupted(async {
+        saved::run(&program, &args, |finding| println!("{finding}")).await?;
+        Ok(ExitCode::SUCCESS)
+    })
+}
