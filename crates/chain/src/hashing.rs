@@ -51,3 +51,54 @@ pub fn sha256(parts: &[&[u8]]) -> [u8; 32] {
 pub fn sha256d(parts: &[&[u8]]) -> [u8; 32] {
     sha256(&[&sha256(parts)])
 }
+
+/// Replaces each two of `nodes` by [`sha256d`] of both.
+///
+/// One hash is three compressions, each waiting for the last. Several are taken through each of those
+/// together, so that the processor overlaps them.
+pub(crate) fn sha256d_pairs(nodes: &mut Vec<[u8; 32]>) {
+    const LANES: usize = 16;
+    const START: [u32; 8] = [
+        0x6a09_e667,
+        0xbb67_ae85,
+        0x3c6e_f372,
+        0xa54f_f53a,
+        0x510e_527f,
+        0x9b05_688c,
+        0x1f83_d9ab,
+        0x5be0_cd19,
+    ];
+    let compress = |state: &mut [u32; 8], block: &[u8]| {
+        sha2::compress256(state, std::slice::from_ref(block.into()));
+    };
+    let (after_pair, mut seconds) = (padding(64), [padding(32); LANES]);
+    let pairs = nodes.len() / 2;
+    for first in (0..pairs).step_by(LANES) {
+        let states = &mut [START; LANES][..LANES.min(pairs - first)];
+        for (state, pair) in states.iter_mut().zip(nodes[2 * first..].chunks_exact(2)) {
+            compress(state, pair.as_flattened());
+        }
+        states.iter_mut().for_each(|state| compress(state, &after_pair));
+        for (state, second) in states.iter_mut().zip(&mut seconds) {
+            second[..32].copy_from_slice(&digest(std::mem::replace(state, START)));
+        }
+        states.iter_mut().zip(&seconds).for_each(|(state, second)| compress(state, second));
+        nodes[first..].iter_mut().zip(states).for_each(|(node, state)| *node = digest(*state));
+    }
+    nodes.truncate(pairs);
+}
+
+/// The last block of a message of `len` bytes, without those bytes.
+fn padding(len: usize) -> [u8; 64] {
+    let mut block = [0; 64];
+    block[len % 64] = 0x80;
+    block[56..].copy_from_slice(&(8 * len as u64).to_be_bytes());
+    block
+}
+
+#[inline]
+fn digest(state: [u32; 8]) -> [u8; 32] {
+    let mut bytes = [0; 32];
+    bytes.copy_from_slice(state.map(u32::to_be_bytes).as_flattened());
+    bytes
+}

@@ -17,6 +17,7 @@ mod block;
 mod coin;
 pub mod hashing;
 mod memory_store;
+mod positions;
 pub mod prefetch;
 pub mod rules;
 mod script;
@@ -36,6 +37,7 @@ pub use block::{
 };
 pub use coin::{COIN_SAT, Coin, GENESIS_TXID, genesis_outpoint};
 pub use memory_store::{BlockLibrary, MemoryStore};
+pub use positions::PositionTable;
 pub use script::{FAUCET_KEY, Script, ScriptKind, dust_threshold_sat};
 pub use spend::{AcceptAllVerifier, SpendError, SpendFault, StandInVerifier, Verifier};
 pub use state::{

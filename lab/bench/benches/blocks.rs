@@ -21,6 +21,10 @@ use ferro_relay::{Direction, LinkAction, LinkId, Moment, NodeId, Outbox, Peer, P
 use ferro_store::DiskChainStore;
 use ferro_workload::{FIRST_ATTACKER_COIN, Profile, Terrain, Workload};
 
+/// The allocator of a node, which decides where transactions lie.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const SECRET: [u8; 32] = [1; 32];
 const LINK: LinkId = LinkId(1);
 const INTERVAL: Duration = Duration::from_secs(60);

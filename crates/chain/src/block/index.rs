@@ -1,75 +1,91 @@
-//! Finds a block's transactions and spends, at about 30 bytes a transaction.
+//! Finds a block's transactions and spends, at about 35 bytes a transaction.
 
 use bitcoin::hashes::Hash;
 use bitcoin::{BlockHash, OutPoint, Txid};
-use hashbrown::HashTable;
-use hashbrown::hash_table::Entry;
 
 use crate::hashing::KeyedHasher;
-use crate::{Tx, prefetch};
+use crate::{PositionTable, Tx, prefetch};
+
+/// Stands for a parent that is not in the block.
+const OUTSIDE: u32 = u32::MAX;
 
 /// Holds positions only: the keys stay in the transactions.
 pub(super) struct BlockIndex {
     /// Keyed by the block's hash, which nobody knows until its transactions are chosen.
     hasher: KeyedHasher,
-    positions: HashTable<u32>,
-    spends: HashTable<Spend>,
+    positions: PositionTable,
+    spends: PositionTable,
+    /// For each input after the coinbase's, the earlier transaction of the block that it spends.
+    parents: Vec<u32>,
     pub(super) has_double_spend: bool,
 }
 
-struct Spend {
-    /// Bits of the outpoint's hash, so that a wrong guess rarely walks a transaction's inputs.
-    check: u32,
-    position: u32,
-}
-
-impl Spend {
-    fn is_of(&self, txs: &[Tx], hash: u64, outpoint: &OutPoint) -> bool {
-        self.check == check(hash)
-            && txs[self.position as usize].outpoints().any(|spent| spent == *outpoint)
-    }
-}
-
 impl BlockIndex {
-    pub(super) fn new(hash: BlockHash, txs: &[Tx]) -> Self {
+    pub(super) fn new(hash: BlockHash, txs: &[Tx], input_count: usize) -> Self {
         let seed = hash.as_byte_array().first_chunk().copied().map_or(0, u64::from_le_bytes);
-        let hasher = KeyedHasher::new(seed);
-        let mut positions = HashTable::with_capacity(txs.len());
-        let mut spends = HashTable::with_capacity(txs.iter().map(Tx::input_count).sum());
-        let mut has_double_spend = false;
-        for (position, tx) in (0..).zip(prefetch::with_bytes(txs)) {
-            positions.insert_unique(hasher.hash(&tx.txid()), position, never_grows);
-            for outpoint in tx.outpoints().filter(|_| position > 0) {
-                let hash = hasher.hash(&outpoint);
-                // A transaction that spends one output twice is caught by `rules::check_tx`.
-                let is_rival =
-                    |spend: &Spend| spend.position != position && spend.is_of(txs, hash, &outpoint);
-                match spends.entry(hash, is_rival, never_grows) {
-                    Entry::Occupied(_) => has_double_spend = true,
-                    Entry::Vacant(slot) => _ = slot.insert(Spend { check: check(hash), position }),
-                }
+        let mut index = Self {
+            hasher: KeyedHasher::new(seed),
+            positions: PositionTable::with_capacity(txs.len()),
+            spends: PositionTable::with_capacity(input_count),
+            parents: Vec::with_capacity(input_count),
+            has_double_spend: false,
+        };
+        // A batch is hashed first, so that its places in the tables arrive together.
+        let (mut hashes, mut fetched) = (Vec::new(), prefetch::with_bytes(txs));
+        for start in (0..).step_by(prefetch::BATCH).take(txs.len().div_ceil(prefetch::BATCH)) {
+            fetched.by_ref().take(prefetch::BATCH).for_each(|tx| index.hash(tx, &mut hashes));
+            let mut hashes = hashes.drain(..);
+            for position in start..(txs.len() as u32).min(start + prefetch::BATCH as u32) {
+                index.add(txs, position, || hashes.next().expect("it was hashed"));
             }
         }
-        Self { hasher, positions, spends, has_double_spend }
+        index
     }
 
     pub(super) fn position(&self, txs: &[Tx], txid: &Txid) -> Option<u32> {
-        let is_match = |position: &u32| txs[*position as usize].txid() == *txid;
-        self.positions.find(self.hasher.hash(txid), is_match).copied()
+        self.positions.find(self.hasher.hash(txid), |at| txs[at as usize].txid() == *txid)
     }
 
     /// The position of the transaction that spends `outpoint`.
     pub(super) fn spender(&self, txs: &[Tx], outpoint: &OutPoint) -> Option<u32> {
-        let hash = self.hasher.hash(outpoint);
-        self.spends.find(hash, |spend| spend.is_of(txs, hash, outpoint)).map(|spend| spend.position)
+        self.spends.find(self.hasher.hash(outpoint), |at| spends(&txs[at as usize], outpoint))
+    }
+
+    pub(super) fn parents(&self) -> impl Iterator<Item = Option<u32>> {
+        self.parents.iter().map(|&parent| (parent != OUTSIDE).then_some(parent))
+    }
+
+    /// Lists the hashes that [`add`](Self::add) takes for `tx`.
+    fn hash(&self, tx: &Tx, hashes: &mut Vec<u64>) {
+        let mut push = |table: &PositionTable, hash| {
+            table.prefetch(hash);
+            hashes.push(hash);
+        };
+        for outpoint in tx.outpoints() {
+            push(&self.positions, self.hasher.hash(&outpoint.txid));
+            push(&self.spends, self.hasher.hash(&outpoint));
+        }
+        push(&self.positions, self.hasher.hash(&tx.txid()));
+    }
+
+    fn add(&mut self, txs: &[Tx], position: u32, mut next_hash: impl FnMut() -> u64) {
+        let tx = &txs[position as usize];
+        for outpoint in tx.outpoints() {
+            let (parent_hash, spend_hash) = (next_hash(), next_hash());
+            if position == 0 {
+                continue;
+            }
+            let is_parent = |at| txs[at as usize].txid() == outpoint.txid;
+            self.parents.push(self.positions.find(parent_hash, is_parent).unwrap_or(OUTSIDE));
+            // A transaction that spends one output twice is caught by `rules::check_tx`.
+            let is_spender = |at| at == position || spends(&txs[at as usize], &outpoint);
+            let rival = self.spends.insert(spend_hash, position, is_spender);
+            self.has_double_spend |= rival.is_some_and(|rival| rival != position);
+        }
+        self.positions.insert(next_hash(), position, |at| txs[at as usize].txid() == tx.txid());
     }
 }
 
-/// The bits between those that choose a bucket and those that the table itself compares.
-fn check(hash: u64) -> u32 {
-    (hash >> 24) as u32
-}
-
-fn never_grows<T>(_: &T) -> u64 {
-    unreachable!("the table was made large enough")
+fn spends(tx: &Tx, outpoint: &OutPoint) -> bool {
+    tx.outpoints().any(|spent| spent == *outpoint)
 }

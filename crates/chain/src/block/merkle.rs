@@ -4,7 +4,7 @@
 //! `[a, b, c, c]`. [`climb`] refuses a sibling that equals the node, so a branch to the last leaf
 //! proves how many leaves there are, and then the root proves the list.
 
-use crate::hashing::sha256d;
+use crate::hashing::{sha256d, sha256d_pairs};
 
 /// A leaf or an inner node.
 pub(super) type Node = [u8; 32];
@@ -24,12 +24,10 @@ pub(super) fn depth(count: u32) -> u32 {
 pub(super) fn rise(nodes: &mut Vec<Node>, levels: u32, mut index: usize, branch: &mut Vec<Node>) {
     for _ in 0..levels {
         branch.extend(nodes.get(index ^ 1));
-        let parents = nodes.len().div_ceil(2);
-        for parent in 0..parents {
-            let left = &nodes[2 * parent];
-            nodes[parent] = join(left, nodes.get(2 * parent + 1).unwrap_or(left));
+        if nodes.len() % 2 == 1 {
+            nodes.extend_from_within(nodes.len() - 1..);
         }
-        nodes.truncate(parents);
+        sha256d_pairs(nodes);
         index /= 2;
     }
 }

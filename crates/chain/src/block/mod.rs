@@ -25,7 +25,7 @@ pub(crate) use outline::MAX_TX_BYTES;
 pub use outline::{MAX_BLOCK_TXS, Outline, PAGE_TXS};
 pub use prices::{BlockPrices, FeeTally};
 
-use crate::{COIN_SAT, Coin, Tx};
+use crate::{COIN_SAT, Coin, Tx, prefetch};
 
 /// A signed header and the transactions that it commits to. It may still break the rules.
 pub struct Block {
@@ -33,6 +33,7 @@ pub struct Block {
     txs: Vec<Tx>,
     size: u64,
     weight: u64,
+    input_count: usize,
     index: OnceLock<BlockIndex>,
 }
 
@@ -51,10 +52,13 @@ impl Block {
     /// Joins pages that have each passed [`Outline::is_page`].
     pub fn from_pages(outline: Arc<Outline>, txs: Vec<Tx>) -> Self {
         let framing = (Header::SIZE + VarInt::from(txs.len()).size()) as u64;
-        let (size, weight) = txs.iter().fold((framing, 4 * framing), |(size, weight), tx| {
-            (size + u64::from(tx.size()), weight + u64::from(tx.weight()))
-        });
-        Self { outline, txs, size, weight, index: OnceLock::new() }
+        let (mut size, mut weight, mut input_count) = (framing, 4 * framing, 0);
+        for tx in prefetch::with_ids(&txs) {
+            size += u64::from(tx.size());
+            weight += u64::from(tx.weight());
+            input_count += tx.input_count();
+        }
+        Self { outline, txs, size, weight, input_count, index: OnceLock::new() }
     }
 
     /// Reads a block in Bitcoin's encoding, and signs it. As in Bitcoin Core's `submitblock`, a
@@ -123,7 +127,7 @@ impl Block {
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = serialize(&(self.header().header(), VarInt::from(self.txs.len())));
         bytes.reserve_exact(self.size as usize - bytes.len());
-        self.txs.iter().for_each(|tx| bytes.extend_from_slice(tx.bytes()));
+        prefetch::with_bytes(&self.txs).for_each(|tx| bytes.extend_from_slice(tx.bytes()));
         bytes
     }
 
@@ -140,6 +144,12 @@ impl Block {
     /// The transaction of the block that spends `outpoint`.
     pub fn spender(&self, outpoint: &OutPoint) -> Option<&Tx> {
         self.txs.get(self.index().spender(&self.txs, outpoint)? as usize)
+    }
+
+    /// For each input after the coinbase's, in order: the position of the transaction that it
+    /// spends, if that is earlier in the block.
+    pub fn parents(&self) -> impl Iterator<Item = Option<u32>> {
+        self.index().parents()
     }
 
     /// The coin that output `vout` of the transaction at `position` becomes at `height`.
@@ -170,7 +180,7 @@ impl Block {
     }
 
     fn index(&self) -> &BlockIndex {
-        self.index.get_or_init(|| BlockIndex::new(self.hash(), &self.txs))
+        self.index.get_or_init(|| BlockIndex::new(self.hash(), &self.txs, self.input_count))
     }
 }
 

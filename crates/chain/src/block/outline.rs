@@ -7,7 +7,7 @@ use bitcoin::hashes::Hash;
 
 use super::merkle::{self, Node};
 use super::{BlockError, SignedHeader};
-use crate::Tx;
+use crate::{Tx, prefetch};
 
 /// Transactions in a page: the leaves under one node, eight levels up the merkle tree.
 pub const PAGE_TXS: u32 = 1 << PAGE_LEVELS;
@@ -198,16 +198,19 @@ impl WtxidTree {
         if rest.len() >= MAX_BLOCK_TXS as usize {
             return Err(BlockError::Size);
         }
-        if let Some(tx) = rest.iter().find(|tx| tx.size() > MAX_TX_BYTES) {
+        let mut oversized = None;
+        let wtxids = prefetch::with_ids(rest).map(|tx| {
+            oversized = oversized.or((tx.size() > MAX_TX_BYTES).then_some(tx));
+            tx.wtxid().to_byte_array()
+        });
+        let (tx_count, mut last_branch) = (rest.len() as u32 + 1, Vec::new());
+        let leaves = std::iter::once(first_leaf).chain(wtxids);
+        let pages = page_nodes(leaves, tx_count, rest.len(), &mut last_branch);
+        if let Some(tx) = oversized {
             return Err(BlockError::OversizedTransaction(tx.txid()));
         }
-        let wtxids = rest.iter().map(|tx| tx.wtxid().to_byte_array());
-        let mut nodes: Vec<Node> = std::iter::once(first_leaf).chain(wtxids).collect();
-        let (tx_count, last_leaf) = (nodes.len() as u32, nodes[rest.len()]);
-        let (lower, mut last_branch) = (page_levels(tx_count), Vec::new());
-        merkle::rise(&mut nodes, lower, rest.len(), &mut last_branch);
-        let pages = nodes.clone();
-        let upper = merkle::depth(tx_count) - lower;
+        let last_leaf = rest.last().map_or(first_leaf, |tx| tx.wtxid().to_byte_array());
+        let (mut nodes, upper) = (pages.clone(), merkle::depth(tx_count) - page_levels(tx_count));
         merkle::rise(&mut nodes, upper, pages.len() - 1, &mut last_branch);
         Ok(Self { root: nodes[0], tx_count, last_leaf, last_branch, pages })
     }
@@ -215,10 +218,31 @@ impl WtxidTree {
 
 /// The root of the txids of `txs`, and the branch to it from the first.
 pub(super) fn txid_tree(txs: &[Tx]) -> (Node, Vec<Node>) {
-    let mut nodes: Vec<Node> = txs.iter().map(|tx| tx.txid().to_byte_array()).collect();
-    let mut branch = Vec::new();
-    merkle::rise(&mut nodes, merkle::depth(txs.len() as u32), 0, &mut branch);
+    let (count, mut branch) = (txs.len() as u32, Vec::new());
+    let txids = prefetch::with_ids(txs).map(|tx| tx.txid().to_byte_array());
+    let mut nodes = page_nodes(txids, count, 0, &mut branch);
+    merkle::rise(&mut nodes, merkle::depth(count) - page_levels(count), 0, &mut branch);
     (nodes[0], branch)
+}
+
+/// The node above each page of `count` leaves. Adds to `branch` the way up to its own from leaf
+/// `index`. A page at a time stays in the cache, and a whole level would not.
+fn page_nodes(
+    mut leaves: impl Iterator<Item = Node>,
+    count: u32,
+    index: usize,
+    branch: &mut Vec<Node>,
+) -> Vec<Node> {
+    let (page_txs, mut nodes, mut unwanted) = (PAGE_TXS as usize, Vec::new(), Vec::new());
+    let page_node = |page| {
+        nodes.clear();
+        unwanted.clear();
+        nodes.extend(leaves.by_ref().take(page_txs));
+        let branch = if page == index / page_txs { &mut *branch } else { &mut unwanted };
+        merkle::rise(&mut nodes, page_levels(count), index % page_txs, branch);
+        nodes[0]
+    };
+    (0..count.div_ceil(PAGE_TXS) as usize).map(page_node).collect()
 }
 
 fn page_levels(tx_count: u32) -> u32 {

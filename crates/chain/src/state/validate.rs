@@ -51,12 +51,12 @@ impl Validator<'_> {
         let mut fee_sat: u64 = 0;
         let mut spent = SmallVec::<[Coin; 4]>::new();
         let (mut tally, mut parents) = (FeeTally::default(), SmallVec::<[u32; 4]>::new());
+        let mut earlier = block.parents();
         for (position, tx) in (0..).zip(prefetch::with_bytes(block.txs())).skip(1) {
             check_alone(tx)?;
             spent.clear();
-            for outpoint in tx.outpoints() {
-                let coin = match block.position(&outpoint.txid) {
-                    Some(parent) if parent >= position => None,
+            for (outpoint, parent) in tx.outpoints().zip(&mut earlier) {
+                let coin = match parent {
                     Some(parent) => {
                         // The tally leaves out the coinbase, whose spender is refused below.
                         parents.extend(parent.checked_sub(1));
@@ -66,7 +66,7 @@ impl Validator<'_> {
                 };
                 spent.push(coin.ok_or_else(|| BlockError::MissingInput(tx.txid()))?);
             }
-            let is_verified = verified.get(position as usize) == Some(&true);
+            let is_verified = verified.get(position) == Some(&true);
             let tx_fee_sat = self.check_spends(tx, &spent, is_verified)?;
             fee_sat = fee_sat.saturating_add(tx_fee_sat);
             tally.push(tx_fee_sat, tx.vsize(), parents.drain(..));

@@ -226,6 +226,12 @@ impl Tx {
         }
     }
 
+    /// Where its allocation starts, found without reading it.
+    #[inline]
+    pub(crate) fn address(&self) -> *const u8 {
+        self.0.heap_ptr().cast()
+    }
+
     #[inline]
     fn bare_inputs(&self) -> impl ExactSizeIterator<Item = Input<'_>> + Clone {
         let mut reader = self.reader_at(self.layout().inputs_at);

@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use ferro_chain::hashing::KeyedHasher;
-use ferro_chain::{BlockReader, Outline, PAGE_TXS, Tx, prefetch};
-use hashbrown::HashTable;
+use ferro_chain::{BlockReader, Outline, PAGE_TXS, PositionTable, Tx, prefetch};
 
 use super::short_id::ShortId;
 
@@ -53,15 +52,13 @@ impl Matches {
 }
 
 impl Matching {
-    pub(super) fn run(self) -> Matches {
+    pub(super) fn run(mut self) -> Matches {
         let positions = self.index();
         let mut found = Matches::none(&self.outline);
-        let mut missing = found.slots.len() - 1;
-        for tx in prefetch::with_ids(&self.pooled) {
-            if let Some(position) = self.place(&positions, &mut found, tx) {
-                found.verified[position] = true;
-                missing -= 1;
-            }
+        let pooled = std::mem::take(&mut self.pooled);
+        let mut missing = found.slots.len() - 1 - self.place(&positions, &mut found, pooled);
+        for (is_verified, slot) in found.verified.iter_mut().zip(&found.slots).skip(1) {
+            *is_verified = slot.is_some();
         }
         for rival in &self.rivals {
             for start in (0..rival.tx_count()).step_by(PAGE_TXS as usize) {
@@ -69,15 +66,14 @@ impl Matching {
                     break;
                 }
                 // What cannot be read is downloaded instead.
-                for tx in &rival.transactions(start..start + PAGE_TXS).unwrap_or_default() {
-                    missing -= usize::from(self.place(&positions, &mut found, tx).is_some());
-                }
+                let txs = rival.transactions(start..start + PAGE_TXS).unwrap_or_default();
+                missing -= self.place(&positions, &mut found, txs);
             }
         }
         for page in 0..self.outline.page_count() {
             let slots = found.page(&self.outline, page);
-            let is_full = slots.iter().all(Option::is_some);
-            if is_full && !self.outline.is_page(page, slots.iter().flatten()) {
+            let txs = prefetch::ahead(slots, |slot| slot.iter().for_each(prefetch::ids)).flatten();
+            if slots.iter().all(Option::is_some) && !self.outline.is_page(page, txs) {
                 found.clear_page(&self.outline, page);
             }
         }
@@ -85,24 +81,43 @@ impl Matching {
     }
 
     /// Finds positions by short id. Of equal ids only the first is kept.
-    fn index(&self) -> HashTable<u32> {
-        let mut positions = HashTable::with_capacity(self.ids.len());
-        let rehash = |position: &u32| self.hasher.hash(&self.ids[*position as usize]);
-        for (position, id) in (0..).zip(self.ids.iter()).skip(1) {
-            let is_same = |other: &u32| self.ids[*other as usize] == *id;
-            positions.entry(self.hasher.hash(id), is_same, rehash).or_insert(position);
+    fn index(&self) -> PositionTable {
+        let mut positions = PositionTable::with_capacity(self.ids.len());
+        let hashes: Vec<u64> = self.ids.iter().map(|id| self.hasher.hash(id)).collect();
+        for (position, id) in self.ids.iter().enumerate().skip(1) {
+            hashes.get(position + prefetch::BATCH).inspect(|hash| positions.prefetch(**hash));
+            positions.insert(hashes[position], position as u32, |at| self.ids[at as usize] == *id);
         }
         positions
     }
 
-    /// Puts `tx` in the empty slot that has its short id, if there is one.
-    fn place(&self, positions: &HashTable<u32>, found: &mut Matches, tx: &Tx) -> Option<usize> {
-        let id = ShortId::new(&self.outline.hash(), tx);
-        let is_same = |position: &u32| self.ids[*position as usize] == id;
-        let position = *positions.find(self.hasher.hash(&id), is_same)? as usize;
-        let slot = &mut found.slots[position];
-        slot.is_none().then(|| *slot = Some(tx.clone()))?;
-        Some(position)
+    /// Moves each of `txs` to the empty slot that has its short id, and counts those that had one.
+    ///
+    /// That is three cache misses in a row, so a batch is taken through them one at a time.
+    fn place(&self, positions: &PositionTable, found: &mut Matches, txs: Vec<Tx>) -> usize {
+        let (block, mut txs, mut placed) = (self.outline.hash(), txs.into_iter(), 0);
+        let mut batch = Vec::with_capacity(prefetch::BATCH);
+        while txs.len() > 0 {
+            for at in 0..prefetch::BATCH.min(txs.len()) {
+                txs.as_slice().get(at + prefetch::BATCH).map(prefetch::ids);
+                let id = ShortId::new(&block, &txs.as_slice()[at]);
+                let hash = self.hasher.hash(&id);
+                positions.prefetch(hash);
+                batch.push((id, hash));
+            }
+            for likely in batch.iter().filter_map(|(_, hash)| positions.find(*hash, |_| true)) {
+                prefetch::start_of(&self.ids[likely as usize]);
+                prefetch::start_of(&found.slots[likely as usize]);
+            }
+            for ((id, hash), tx) in batch.drain(..).zip(&mut txs) {
+                let position = positions.find(hash, |at| self.ids[at as usize] == id);
+                if let Some(slot @ None) = position.map(|at| &mut found.slots[at as usize]) {
+                    *slot = Some(tx);
+                    placed += 1;
+                }
+            }
+        }
+        placed
     }
 }
 
