@@ -91,7 +91,7 @@ async fn serve(config: Config, verifiers: Handle) -> Result<(), StartError> {
     let builders = config.network.builders.iter().map(|builder| builder.id).collect();
     let mut transport = Transport::new(
         &identity,
-        ferro_transport::Config { latency, source, builders, ..Default::default() },
+        ferro_transport::Config { latency, source, builders, compact: true, ..Default::default() },
     );
     let listening = transport.listen(address);
     let address =

@@ -26,6 +26,8 @@ thread_local! {
 pub(crate) struct Channel {
     socket: Box<dyn Socket>,
     noise: TransportState,
+    /// Whether both ends said in the handshake that they read compact transactions.
+    pub(crate) is_compact: bool,
     /// The start of a record whose end has not arrived.
     unopened: Frames,
     /// The end of a record that the socket has not taken yet.
@@ -33,8 +35,8 @@ pub(crate) struct Channel {
 }
 
 impl Channel {
-    pub(crate) fn new(socket: Box<dyn Socket>, noise: TransportState) -> Self {
-        Self { socket, noise, unopened: Frames::default(), unsent: Frames::default() }
+    pub(crate) fn new(socket: Box<dyn Socket>, noise: TransportState, is_compact: bool) -> Self {
+        Self { socket, noise, is_compact, unopened: Frames::default(), unsent: Frames::default() }
     }
 
     /// Reads from the socket once, and shows `take` what is in each record that is then whole. It
@@ -147,7 +149,7 @@ mod tests {
         let dialled = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let [ours, theirs] = [dialled, listener.accept().await.unwrap().0]
             .map(|stream| prepare(stream, Default::default(), Duration::ZERO).unwrap());
-        let credentials = Credentials::new(&Identity::from_secret([1; 32]));
+        let credentials = Credentials::new(&Identity::from_secret([1; 32]), true);
         let (a, b) = tokio::join!(credentials.initiate(ours), credentials.respond(theirs));
         (a.unwrap().1, b.unwrap().1)
     }

@@ -14,6 +14,8 @@ pub struct Config {
     pub latency: Latency,
     /// The address to dial from, on a host that has several.
     pub source: Option<IpAddr>,
+    /// Whether transactions are sent in their compact form, where the other end agrees.
+    pub compact: bool,
     /// How long a connection may take to prove who it is. Stops sockets that say nothing.
     pub handshake_timeout: Duration,
     /// The identities of the builders, whose links never wait behind strangers.
@@ -32,6 +34,7 @@ impl Default for Config {
         Self {
             latency: Latency::None,
             source: None,
+            compact: false,
             handshake_timeout: Duration::from_secs(5),
             builders: Vec::new(),
             max_handshakes: 1024,

@@ -1,6 +1,6 @@
 //! From an address, or an accepted socket, to an encrypted channel with a known peer.
 //!
-//! Both ends know what they will speak, so nothing is negotiated. The dialler's first message
+//! No round trip is spent on negotiation. The dialler's first message
 //! leaves right behind the last of Noise's three, and arrives two and a half round trips after the
 //! dial.
 
@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use crate::channel::Channel;
 use crate::noise::Credentials;
 use crate::socket::{self, Meter};
-use crate::{Identity, LinkError};
+use crate::{Config, Identity, LinkError};
 
 /// A handshake under way.
 pub(crate) type Handshake = BoxFuture<'static, Result<(NodeId, Channel), LinkError>>;
@@ -29,8 +29,9 @@ pub(crate) struct Handshaker {
 }
 
 impl Handshaker {
-    pub(crate) fn new(identity: &Identity, source: Option<IpAddr>) -> Self {
-        Self { credentials: Arc::new(Credentials::new(identity)), source }
+    pub(crate) fn new(identity: &Identity, config: &Config) -> Self {
+        let credentials = Arc::new(Credentials::new(identity, config.compact));
+        Self { credentials, source: config.source }
     }
 
     pub(crate) fn dial(&self, contact: Contact, meter: Arc<Meter>, one_way: Duration) -> Handshake {

@@ -52,6 +52,13 @@ impl Lanes {
         &mut self.outgoing[lane as usize]
     }
 
+    /// Queues a message in its lane.
+    pub(crate) fn send(&mut self, message: &Message) {
+        let encode =
+            if self.channel.is_compact { Message::encode_compact } else { Message::encode };
+        self.queue(message.lane()).append(|frames| frames.push(|bytes| encode(message, bytes)));
+    }
+
     /// Bytes queued, or read and not yet taken.
     pub(crate) fn buffered_bytes(&self) -> usize {
         let incoming = self.incoming.iter().map(|frames| frames.waiting().len());

@@ -29,6 +29,7 @@ const KEY_BYTES: usize = 32;
 pub(crate) struct Credentials {
     key: X25519,
     proof: Vec<u8>,
+    speaks_compact: bool,
 }
 
 /// libp2p's `NoiseHandshakePayload`.
@@ -38,18 +39,22 @@ struct Proof {
     identity: Vec<u8>,
     #[prost(bytes = "vec", tag = "2")]
     signature: Vec<u8>,
+    /// Our own addition, which others skip: the sender reads compact transactions.
+    #[prost(bool, tag = "15")]
+    speaks_compact: bool,
 }
 
 impl Credentials {
-    pub(crate) fn new(identity: &Identity) -> Self {
+    pub(crate) fn new(identity: &Identity, speaks_compact: bool) -> Self {
         let (mut secret, mut key) = ([0; KEY_BYTES], X25519::default());
         getrandom::fill(&mut secret).expect("the system has randomness");
         key.set(&secret);
         let keypair = identity.keypair();
         let signed = [SIGNATURE_DOMAIN, key.pubkey()].concat();
         let signature = keypair.sign(&signed).expect("ed25519 always signs");
-        let proof = Proof { identity: keypair.public().encode_protobuf(), signature };
-        Self { key, proof: proof.encode_to_vec() }
+        let proof =
+            Proof { identity: keypair.public().encode_protobuf(), signature, speaks_compact };
+        Self { key, proof: proof.encode_to_vec(), speaks_compact }
     }
 
     /// Shakes hands as the dialler, and says who answered.
@@ -59,9 +64,10 @@ impl Credentials {
     ) -> Result<(NodeId, Channel), LinkError> {
         let mut noise = Box::new(self.builder()?.build_initiator()?);
         send(&mut socket, &mut noise, &[]).await?;
-        let id = identify(&mut noise, &receive(&mut socket).await?)?;
+        let (id, speaks_compact) = identify(&mut noise, &receive(&mut socket).await?)?;
         send(&mut socket, &mut noise, &self.proof).await?;
-        Ok((id, Channel::new(socket, noise.into_transport_mode()?)))
+        let is_compact = speaks_compact && self.speaks_compact;
+        Ok((id, Channel::new(socket, noise.into_transport_mode()?, is_compact)))
     }
 
     /// Shakes hands with a caller, and says who it is.
@@ -73,8 +79,9 @@ impl Credentials {
         let mut noise = Box::new(self.builder()?.build_responder()?);
         noise.read_message(&first, &mut [])?;
         send(&mut socket, &mut noise, &self.proof).await?;
-        let id = identify(&mut noise, &receive(&mut socket).await?)?;
-        Ok((id, Channel::new(socket, noise.into_transport_mode()?)))
+        let (id, speaks_compact) = identify(&mut noise, &receive(&mut socket).await?)?;
+        let is_compact = speaks_compact && self.speaks_compact;
+        Ok((id, Channel::new(socket, noise.into_transport_mode()?, is_compact)))
     }
 
     fn builder(&self) -> Result<Builder<'_>, snow::Error> {
@@ -108,15 +115,17 @@ async fn receive(socket: &mut Box<dyn Socket>) -> Result<Vec<u8>, LinkError> {
     Ok(message)
 }
 
-/// Takes the message that carries the peer's static key, and checks whose key that is.
-fn identify(noise: &mut HandshakeState, message: &[u8]) -> Result<NodeId, LinkError> {
+/// Takes the message that carries the peer's static key, and checks whose key that is. Also says
+/// whether the peer reads compact transactions.
+fn identify(noise: &mut HandshakeState, message: &[u8]) -> Result<(NodeId, bool), LinkError> {
     let mut payload = [0; MAX_MESSAGE_BYTES];
     let len = noise.read_message(message, &mut payload)?;
     let proven = || {
         let proof = Proof::decode(&payload[..len]).ok()?;
         let key = PublicKey::try_decode_protobuf(&proof.identity).ok()?.try_into_ed25519().ok()?;
         let signed = [SIGNATURE_DOMAIN, noise.get_remote_static()?].concat();
-        key.verify(&signed, &proof.signature).then(|| NodeId(key.to_bytes()))
+        key.verify(&signed, &proof.signature)
+            .then(|| (NodeId(key.to_bytes()), proof.speaks_compact))
     };
     proven().ok_or(LinkError::WrongIdentity)
 }

@@ -17,6 +17,7 @@ use crate::account::Account;
 use crate::callers::Callers;
 use crate::frames::Frames;
 use crate::handshake::{Handshake, Handshaker};
+use crate::lanes::Lanes;
 use crate::link::{Link, Step};
 use crate::listener::Listener;
 use crate::memory::Memory;
@@ -77,7 +78,7 @@ impl Transport {
         Self {
             id: identity.id(),
             started: Instant::now(),
-            handshaker: Handshaker::new(identity, config.source),
+            handshaker: Handshaker::new(identity, &config),
             listener: None,
             links: FxHashMap::default(),
             ready: ReadyLinks::default(),
@@ -146,17 +147,18 @@ impl Transport {
         if message.is_express() {
             self.links.entry(link).and_modify(|link| link.has_express = true);
         }
-        self.queue(link, message.lane(), |frames| frames.push(|bytes| message.encode(bytes)));
+        self.queue(link, |lanes| lanes.send(message));
     }
 
     /// Queues any bytes as a frame. This is for attacking nodes in tests.
     pub fn send_frame(&mut self, link: LinkId, lane: Lane, body: &[u8]) {
-        self.queue(link, lane, |frames| frames.push(|bytes| bytes.extend_from_slice(body)));
+        let write = |frames: &mut Frames| frames.push(|bytes| bytes.extend_from_slice(body));
+        self.queue(link, |lanes| lanes.queue(lane).append(write));
     }
 
     /// Queues bytes without framing them, so that an attacker can lie about a frame's length.
     pub fn send_unframed(&mut self, link: LinkId, lane: Lane, bytes: &[u8]) {
-        self.queue(link, lane, |frames| frames.extend(bytes));
+        self.queue(link, |lanes| lanes.queue(lane).append(|frames| frames.extend(bytes)));
     }
 
     /// Writes what has been queued since the last call, as far as that is quick. The rest follows
@@ -305,10 +307,10 @@ impl Transport {
         self.links.insert(id, Box::new(Link::new(end, meter, handshake, deadline, account, waker)));
     }
 
-    fn queue(&mut self, id: LinkId, lane: Lane, write: impl FnOnce(&mut Frames)) {
+    fn queue(&mut self, id: LinkId, write: impl FnOnce(&mut Lanes)) {
         let Some(link) = self.links.get_mut(&id) else { return };
         let Some(lanes) = link.lanes() else { return };
-        lanes.queue(lane).append(write);
+        write(lanes);
         if !std::mem::replace(&mut link.is_unflushed, true) {
             self.unflushed.push(id);
         }

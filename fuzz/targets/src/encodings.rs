@@ -13,13 +13,19 @@ use ferro_relay::wire::Message;
 use crate::choices::Choices;
 use crate::wallet::Wallet;
 
-/// A message has one encoding.
+/// A message has one plain encoding, and its compact one says the same.
 pub(crate) fn message(bytes: &[u8]) {
     let Ok(message) = Message::decode(bytes) else { return };
     let mut encoded = Vec::new();
     message.encode(&mut encoded);
-    assert_eq!(encoded, bytes, "{message:?}");
-    assert_eq!(message.encoded_len(), bytes.len());
+    let was_plain = bytes[0] < 0x80;
+    assert!(!was_plain || encoded == bytes, "{message:?}");
+    assert_eq!(message.encoded_len(), encoded.len());
+    let mut compact = Vec::new();
+    message.encode_compact(&mut compact);
+    for form in [encoded, compact] {
+        assert_eq!(Message::decode(&form).as_ref(), Ok(&message));
+    }
 }
 
 /// We read what the `bitcoin` crate reads, but for a transaction without inputs. Then a pool

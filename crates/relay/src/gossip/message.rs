@@ -266,5 +266,5 @@ fn read_package(reader: &mut Reader<'_>) -> Result<Package, WireError> {
 
 fn write_package<'w, W: Writer>(writer: &'w mut W, package: &Package) -> &'w mut W {
     writer.u8(package.len() as u8);
-    package.iter().fold(writer, |writer, tx| writer.bytes(tx.bytes()))
+    package.iter().fold(writer, Writer::tx)
 }

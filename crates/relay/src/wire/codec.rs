@@ -3,6 +3,8 @@
 use bitcoin::hashes::Hash;
 use ferro_chain::{Tx, Txid};
 
+use super::compact::Expander;
+
 /// Why some bytes are not a message.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum WireError {
@@ -32,12 +34,22 @@ pub enum WireError {
 #[derive(Debug)]
 pub struct Reader<'a> {
     rest: &'a [u8],
+    /// Present if the message's transactions are compact.
+    expander: Option<Box<Expander>>,
 }
 
 impl<'a> Reader<'a> {
     /// Starts at the first byte.
     pub fn new(bytes: &'a [u8]) -> Self {
-        Self { rest: bytes }
+        Self { rest: bytes, expander: None }
+    }
+
+    pub(super) fn expect_compact(&mut self) {
+        self.expander = Some(Box::default());
+    }
+
+    pub(super) fn rest(&self) -> &'a [u8] {
+        self.rest
     }
 
     /// The next `len` bytes.
@@ -98,8 +110,14 @@ impl<'a> Reader<'a> {
         Err(WireError::Invalid("varint"))
     }
 
-    /// A transaction in Bitcoin's encoding, which needs no length.
+    /// A transaction, which needs no length. It is in Bitcoin's encoding, unless the message is compact.
     pub fn tx(&mut self) -> Result<Tx, WireError> {
+        if let Some(expander) = &mut self.expander {
+            let mut reader = Reader::new(self.rest);
+            let tx = expander.tx(&mut reader)?;
+            self.rest = reader.rest;
+            return Ok(tx);
+        }
         let (tx, len) = Tx::decode_prefix(self.rest).or(Err(WireError::Invalid("transaction")))?;
         self.rest = &self.rest[len..];
         Ok(tx)
@@ -201,6 +219,7 @@ pub trait Writer: Sized {
 }
 
 impl Writer for Vec<u8> {
+    #[inline]
     fn bytes(&mut self, bytes: &[u8]) -> &mut Self {
         self.extend_from_slice(bytes);
         self

@@ -3,9 +3,12 @@
 //! A message starts with one byte for its family and one for its kind. The transport frames it.
 
 mod codec;
+mod compact;
 
 pub use codec::{Reader, WireError, Writer};
 
+use self::codec::ByteCounter;
+use self::compact::Compactor;
 use crate::blocks::BlockMessage;
 use crate::courier::CourierMessage;
 use crate::gossip::GossipMessage;
@@ -17,6 +20,9 @@ pub const VERSION: u16 = 1;
 /// No message is longer. This holds the heaviest package, and bounds what one frame can make a
 /// node buffer.
 pub const MAX_MESSAGE_BYTES: usize = 512 * 1024;
+
+/// Added to the family of a message whose transactions are compact.
+const COMPACT: u8 = 0x80;
 
 /// Anything that one node says to another.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,12 +41,16 @@ impl Message {
     /// Reads a message that takes up all of `bytes`.
     pub fn decode(bytes: &[u8]) -> Result<Self, WireError> {
         let mut reader = Reader::new(bytes);
-        let message = match reader.u8()? {
+        let family = reader.u8()?;
+        if family & COMPACT != 0 {
+            reader.expect_compact();
+        }
+        let message = match family & !COMPACT {
             0 => Self::Peer(PeerMessage::read(&mut reader)?),
             1 => Self::Gossip(GossipMessage::read(&mut reader)?),
             2 => Self::Block(BlockMessage::read(&mut reader)?),
             3 => Self::Courier(CourierMessage::read(&mut reader)?),
-            family => return Err(WireError::UnknownKind(family)),
+            _ => return Err(WireError::UnknownKind(family)),
         };
         reader.finish()?;
         Ok(message)
@@ -53,8 +63,26 @@ impl Message {
 
     /// How many bytes [`encode`](Self::encode) would append.
     pub fn encoded_len(&self) -> usize {
-        let mut counter = codec::ByteCounter(0);
+        let mut counter = ByteCounter(0);
         self.write(&mut counter);
+        counter.0
+    }
+
+    /// As [`encode`](Self::encode), in fewer bytes, for a peer that has said that it can read them.
+    pub fn encode_compact(&self, bytes: &mut Vec<u8>) {
+        let start = bytes.len();
+        self.write_compact(bytes);
+        // A few odd scripts take a byte more.
+        if bytes.len() - start > MAX_MESSAGE_BYTES {
+            bytes.truncate(start);
+            self.encode(bytes);
+        }
+    }
+
+    /// The length of the compact form.
+    pub fn compact_len(&self) -> usize {
+        let mut counter = ByteCounter(0);
+        self.write_compact(&mut counter);
         counter.0
     }
 
@@ -77,6 +105,14 @@ impl Message {
                         | GossipMessage::Rival { .. }
                 )
         )
+    }
+
+    fn write_compact(&self, writer: &mut impl Writer) {
+        match self {
+            Self::Gossip(message) => message.write(Compactor::new(writer).u8(COMPACT | 1)),
+            Self::Courier(message) => message.write(Compactor::new(writer).u8(COMPACT | 3)),
+            Self::Peer(_) | Self::Block(_) => self.write(writer),
+        }
     }
 
     fn write(&self, writer: &mut impl Writer) {

@@ -2,6 +2,8 @@
 
 use std::time::Instant;
 
+use ferro_chain::wallet::{TxBuilder, Utxo};
+use ferro_relay::gossip::GossipMessage;
 use ferro_relay::wire::Lane;
 use ferro_transport::{Latency, LinkError};
 
@@ -74,4 +76,20 @@ async fn world_latency_delays_the_dial_and_both_directions() {
     };
     cross(&mut a, at_a, &mut b).await;
     cross(&mut b, at_b, &mut a).await;
+}
+
+#[tokio::test]
+async fn transactions_are_compact_only_if_both_ends_offer_it() {
+    let tx = TxBuilder::new([Utxo::genesis(1)]).build();
+    let message = Message::from(GossipMessage::Deliver(vec![[tx].into_iter().collect(); 100]));
+    for offers in [[true, true], [true, false], [false, true]] {
+        let config = |compact| Config { compact, ..Config::default() };
+        let (mut a, mut b) = (End::new(1, config(offers[0])), End::new(2, config(offers[1])));
+        let (link, _) = a.link(&mut b).await;
+        a.transport.send(link, &message);
+        let got = b.next_beside(&mut a).await;
+        assert!(matches!(got, Event::Message { message: got, .. } if got == message));
+        let is_shorter = b.transport.total_traffic().received_bytes < message.encoded_len() as u64;
+        assert_eq!(is_shorter, offers == [true, true]);
+    }
 }

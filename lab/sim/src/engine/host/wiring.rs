@@ -135,6 +135,7 @@ impl Host {
                     "host {} sent {bytes} bytes at once",
                     self.index
                 );
+                let bytes = message.compact_len();
                 self.send(link, Ok(message), bytes, world);
             }
             // Simulated links do not compete for the main loop as real ones do.
