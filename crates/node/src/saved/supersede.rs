@@ -1,64 +1,93 @@
 //! When a later record ends an earlier one (`docs/spec.md` §4).
 //!
-//! The rule looks at the two records and the chain, never at the pool, so every node that has both
-//! comes to the same answer. Evicting is not enough, and nor is a double spend. If the later one
-//! spends a coin that the earlier does not, it can be cycled out through that coin, and then the
-//! earlier must still be there to come back.
+//! The rule looks only at what the two calls submitted. Neither the pool nor the state of the chain
+//! has a say, so every node that has both comes to the same answer, whenever and in whatever order
+//! they arrive. Evicting is not enough, and nor is a double spend. If the later one spends a coin that
+//! the earlier does not, it can be cycled out through that coin, and then the earlier must still be
+//! there to come back.
 
-use ferro_chain::{ChainView, OutPoint, Tx};
+use std::collections::BTreeSet;
 
-use super::fate::{Fate, Outlook};
+use ferro_chain::{OutPoint, Tx, Txid};
+
+use super::ancestors::parents;
 use super::record::Record;
-
-/// A record, with what the chain says about it.
-#[derive(Clone, Copy)]
-pub(super) struct Party<'a> {
-    pub(super) record: &'a Record,
-    pub(super) outlook: &'a Outlook,
-}
 
 /// Whether `later` ends `earlier`, if its stamp is the higher. A later ladder counts at its dearest
 /// rung, and an earlier one at its cheapest.
-pub(super) fn supersedes(later: Party<'_>, earlier: Party<'_>, chain: &dyn ChainView) -> bool {
-    if later.outlook.fate() != Fate::Open || earlier.outlook.fate() != Fate::Open {
-        return false;
-    }
-    let is_new = |tx: &&Tx| earlier.record.find(&tx.txid()).is_none();
-    let new: Vec<&Tx> = later.dearest_members().filter(is_new).collect();
-    let coins: Vec<OutPoint> = new.iter().flat_map(|tx| tx.outpoints()).collect();
+///
+/// The coins that both sides spend add the same to both fees, so their values are not needed.
+/// `value_sat` is asked only for a coin that `later` leaves out, and that neither record creates.
+pub(super) fn supersedes(
+    later: &Record,
+    earlier: &Record,
+    value_sat: impl Fn(&OutPoint) -> Option<u64>,
+) -> bool {
+    let new = new_members(later, earlier);
+    let coins = coins_of(new.iter().copied());
     let is_double_spent = |tx: &&Tx| tx.outpoints().any(|coin| coins.contains(&coin));
-    let rungs = &earlier.outlook.rungs;
     // To double-spend only an ancestor is not enough: that may be somebody else's payment.
-    let is_beaten = |rung: usize| earlier.record.package(rung).any(|tx| is_double_spent(&tx));
-    if !(0..rungs.len()).all(is_beaten) {
+    let is_beaten = |rung: usize| earlier.package(rung).any(|tx| is_double_spent(&tx));
+    if !(0..earlier.rung_count()).all(is_beaten) {
         return false;
     }
-    let is_covered = |coin: &OutPoint| {
-        !later.is_outside(coin)
-            || earlier.record.package(0).flat_map(Tx::outpoints).any(|it| it == *coin)
+    let old: Vec<&Tx> = earlier.package(0).filter(is_double_spent).collect();
+    let old_coins = coins_of(old.iter().copied());
+    let is_covered = |coin: &OutPoint| old_coins.contains(coin) || !is_outside(coin, later);
+    let value_sat = |coin: &OutPoint| match later.find(&coin.txid).or(earlier.find(&coin.txid)) {
+        Some(parent) => Some(parent.output(coin.vout)?.value_sat),
+        None => value_sat(coin),
     };
-    let old = rungs[0].unconfirmed.iter().filter(is_double_spent);
-    let fees_sat = later.fees_sat(new.iter().copied(), chain).zip(earlier.fees_sat(old, chain));
-    coins.iter().all(is_covered) && fees_sat.is_some_and(|(new_sat, old_sat)| new_sat > old_sat)
+    let fee_sat = |txs: &[&Tx], own: &BTreeSet<OutPoint>, others: &BTreeSet<OutPoint>| {
+        let inputs = own.difference(others).map(|coin| value_sat(coin).map(i128::from));
+        let outputs = txs.iter().flat_map(|tx| tx.outputs()).map(|it| i128::from(it.value_sat));
+        Some(inputs.sum::<Option<i128>>()? - outputs.sum::<i128>())
+    };
+    coins.iter().all(is_covered)
+        && fee_sat(&new, &coins, &old_coins)
+            .zip(fee_sat(&old, &old_coins, &coins))
+            .is_some_and(|(new_sat, old_sat)| new_sat > old_sat)
 }
 
-impl<'a> Party<'a> {
-    /// The unconfirmed members of its dearest rung.
-    pub(super) fn dearest_members(self) -> impl Iterator<Item = &'a Tx> {
-        let unconfirmed = &self.outlook.rungs[self.dearest()].unconfirmed;
-        self.record.package(self.dearest()).filter(|tx| unconfirmed.contains(tx))
-    }
+/// Coins of which every record that `later` supersedes spends at least one. Where one coin can stand
+/// for several, it is the one with the least `crowd`: in a bump loop with fresh coins, the contested
+/// coin would lead to every earlier bump.
+pub(super) fn telling_coins(later: &Record, crowd: impl Fn(OutPoint) -> usize) -> Vec<OutPoint> {
+    let outside = |tx: &Tx| -> Vec<OutPoint> {
+        tx.outpoints().filter(|coin| is_outside(coin, later)).collect()
+    };
+    // The child of a new member is new too, so its outside coins are all the earlier record's.
+    let told_by_a_child: BTreeSet<Txid> =
+        dearest(later).filter(|tx| !outside(tx).is_empty()).flat_map(parents).collect();
+    let coins = |tx: &Tx| match outside(tx).into_iter().min_by_key(|coin| crowd(*coin)) {
+        Some(rarest) => vec![rarest],
+        None => tx.outpoints().collect(),
+    };
+    dearest(later).filter(|tx| !told_by_a_child.contains(&tx.txid())).flat_map(coins).collect()
+}
 
-    /// Whether no member of its dearest rung creates `coin`.
-    pub(super) fn is_outside(self, coin: &OutPoint) -> bool {
-        self.record.package(self.dearest()).all(|tx| tx.txid() != coin.txid)
+/// The members of `later` that `earlier` neither has nor descends from.
+fn new_members<'a>(later: &'a Record, earlier: &Record) -> Vec<&'a Tx> {
+    let mut new: Vec<&Tx> = dearest(later).collect();
+    let mut shared: Vec<Txid> =
+        earlier.names().chain(earlier.submitted_txs().flat_map(parents)).collect();
+    while let Some(txid) = shared.pop() {
+        if let Some(at) = new.iter().position(|tx| tx.txid() == txid) {
+            shared.extend(parents(new.swap_remove(at)));
+        }
     }
+    new
+}
 
-    fn dearest(self) -> usize {
-        self.record.rung_count() - 1
-    }
+fn dearest(record: &Record) -> impl Iterator<Item = &Tx> {
+    record.package(record.rung_count() - 1)
+}
 
-    fn fees_sat(self, mut txs: impl Iterator<Item = &'a Tx>, chain: &dyn ChainView) -> Option<u64> {
-        txs.try_fold(0, |sum, tx| self.record.fee_sat(tx, chain)?.checked_add(sum))
-    }
+/// Whether no member of the dearest rung of `record` creates `coin`.
+fn is_outside(coin: &OutPoint, record: &Record) -> bool {
+    dearest(record).all(|tx| tx.txid() != coin.txid)
+}
+
+fn coins_of<'a>(txs: impl Iterator<Item = &'a Tx>) -> BTreeSet<OutPoint> {
+    txs.flat_map(Tx::outpoints).collect()
 }

@@ -146,7 +146,7 @@ impl Draft {
                 if let Terms::Ladder { deadline_height, .. } = &mut record.terms {
                     *deadline_height = ladder.deadline_height;
                 }
-                // It may have ancestors that the pool has lost, without which its fees are unknown.
+                // It may have ancestors that the pool has lost, and with them the values of coins.
                 relations = relate(&mut record, stamping, keeper, cx)?;
             }
             None => vet_rungs(&mut record, &ladder, &ancestors, cx)?,
@@ -186,7 +186,7 @@ impl Draft {
 
     fn import(import: Import, keeper: &Keeper, cx: &Context<'_>) -> Result<Self, Stop> {
         let Import { body, mut note } = import;
-        let relations = Relations::of(&body.record, &keeper.records, cx)?;
+        let relations = Relations::of(&body.record, keeper, cx)?;
         note.is_abandoned |= relations.is_abandoned;
         let catalog = &keeper.records.catalog;
         if let Some(old) = relations.repeats.and_then(|old| old.slot(catalog))
@@ -269,7 +269,7 @@ fn relate(
     cx: &Context<'_>,
 ) -> Result<Relations, Stop> {
     loop {
-        let relations = Relations::of(record, &keeper.records, cx)?;
+        let relations = Relations::of(record, keeper, cx)?;
         match (relations.later_stamp, stamping) {
             (None, _) => return Ok(relations),
             (Some(Stamp(later)), Stamping::Own(_)) if later < u64::MAX => {

@@ -28,6 +28,7 @@ use crate::{CallId, Reply, StorageError, WriteId};
 use commit::{commit, revise_note};
 use draft::{Draft, Stamping, Stop, Then, ancestors_kept_out};
 use line::{Line, Ticket};
+use relations::Handle;
 use request::{AbandonError, LadderVerdict, Request};
 
 /// How long to leave a failing disk alone.
@@ -306,15 +307,17 @@ impl Calls {
     ) -> Result<(WriteId, Entry, Draft), Stop> {
         let relations = &draft.relations;
         let ended = relations.repeats.iter().chain(&relations.supersedes);
-        draft.body.ends = ended.clone().map(|old| old.serial).collect();
+        draft.body.ends = ended.map(|old| old.serial).collect();
         draft.body.abandons = relations.abandons.iter().map(|old| old.serial).collect();
         let (serial, bytes) = (self.next_serial, draft.body.encode());
         let has_note = draft.note != Note::default();
         let entry = Entry { has_note, ..Entry::new(serial, &draft.body.record, bytes.len()) };
 
         let catalog = &keeper.records.catalog;
-        let ended = ended.chain(&relations.abandons);
-        let makes_room = ended.filter_map(|old| old.slot(catalog)).any(|it| catalog[it].is_open());
+        let entry_of = |old: &Handle| old.slot(catalog).map(|slot| catalog[slot]);
+        let mut beaten = relations.supersedes.iter().chain(&relations.abandons);
+        let makes_room = beaten.any(|old| entry_of(old).is_some_and(|it| it.is_wanted()))
+            || relations.repeats.and_then(|old| entry_of(&old)).is_some_and(|it| it.is_open());
         if entry.is_wanted() && !draft.note.is_abandoned && !makes_room {
             self.check_quota(&entry, catalog.stats().open_bytes)?;
         }

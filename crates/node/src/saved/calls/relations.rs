@@ -4,17 +4,19 @@
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
-use ferro_chain::{OutPoint, Tx};
+use ferro_chain::{Coin, GENESIS_TXID, OutPoint, Tx};
 use ferro_pool::blockers::Subject;
 
 use crate::StorageError;
+use crate::saved::ancestors::pooled_tx;
 use crate::saved::catalog::{Catalog, Entry, Slot};
 use crate::saved::context::Context;
 use crate::saved::disk::format::Serial;
-use crate::saved::fate::Outlook;
+use crate::saved::follower::Follower;
+use crate::saved::keeper::Keeper;
 use crate::saved::record::{Record, RecordKind, Stamp};
 use crate::saved::records::Records;
-use crate::saved::supersede::{Party, supersedes};
+use crate::saved::supersede::{supersedes, telling_coins};
 
 /// A coin that this many records spend is not worth counting further.
 const CROWD: usize = 8;
@@ -53,14 +55,14 @@ impl Handle {
 }
 
 impl Relations {
-    pub fn of(record: &Record, records: &Records, cx: &Context<'_>) -> Result<Self, StorageError> {
-        let mut relations = Self::default();
+    pub fn of(record: &Record, keeper: &Keeper, cx: &Context<'_>) -> Result<Self, StorageError> {
+        let (mut relations, records) = (Self::default(), &keeper.records);
         relations.find_repeat(record, records)?;
         if record.kind() == RecordKind::Abandonment {
             relations.find_holders(record, records)?;
         } else {
             relations.find_abandonments(record, records)?;
-            relations.find_rivals(record, records, cx)?;
+            relations.find_rivals(record, keeper, cx)?;
         }
         Ok(relations)
     }
@@ -108,41 +110,30 @@ impl Relations {
     fn find_rivals(
         &mut self,
         record: &Record,
-        records: &Records,
+        keeper: &Keeper,
         cx: &Context<'_>,
     ) -> Result<(), StorageError> {
-        let catalog = &records.catalog;
+        let records = &keeper.records;
         let spenders = |coin: OutPoint| {
-            let is_rival = |it: &Entry| {
-                it.kind != RecordKind::Abandonment && it.state.settled_height().is_none()
-            };
-            catalog.find(Subject::Coin(coin)).filter(move |(_, entry)| is_rival(entry))
+            let filed = records.catalog.find(Subject::Coin(coin));
+            filed.filter(|(_, entry)| entry.kind != RecordKind::Abandonment)
         };
-        let coins = || record.all_txs().flat_map(Tx::outpoints);
-        // Nearly always nobody else spends the coins of its members, and the chain need not be asked.
-        if record.submitted_txs().flat_map(Tx::outpoints).all(|it| spenders(it).next().is_none())
-            && coins().flat_map(spenders).all(|(_, entry)| entry.stamp <= record.stamp)
-        {
+        let all_spenders = || record.submitted_txs().flat_map(Tx::outpoints).flat_map(spenders);
+        // Nearly always nobody else spends its coins.
+        if all_spenders().next().is_none() {
             return Ok(());
         }
-        let outlook = Outlook::of(record, cx.pool, cx.chain);
-        let new = Party { record, outlook: &outlook };
-        // Whatever it supersedes spends all of its outside coins, so the rarest of them finds those.
-        // In a bump loop with fresh coins, the contested one would find every earlier bump.
-        let inputs = || new.dearest_members().flat_map(Tx::outpoints);
-        let outside = inputs().filter(|coin| new.is_outside(coin));
-        let rarest = outside.min_by_key(|coin| spenders(*coin).take(CROWD).count());
-        let earlier =
-            inputs().filter(|coin| rarest.is_none_or(|it| it == *coin)).flat_map(spenders);
+        let coins = telling_coins(record, |coin| spenders(coin).take(CROWD).count());
+        let earlier = coins.into_iter().flat_map(spenders);
         let earlier = earlier.filter(|(_, it)| it.is_wanted() || it.kind != RecordKind::Ladder);
-        let later = coins().flat_map(spenders).filter(|(_, entry)| entry.stamp > record.stamp);
+        let later = all_spenders().filter(|(_, entry)| entry.stamp > record.stamp);
+        let value_sat = |coin: &OutPoint| value_sat(coin, &keeper.follower, cx);
         for slot in earlier.chain(later).map(|(slot, _)| slot).collect::<BTreeSet<Slot>>() {
             let other = records.get(slot)?;
-            let old = Party { record: &other, outlook: &Outlook::of(&other, cx.pool, cx.chain) };
-            if other.stamp > record.stamp && supersedes(old, new, cx.chain) {
+            if other.stamp > record.stamp && supersedes(&other, record, value_sat) {
                 self.is_superseded = true;
                 self.meet(Some(other.stamp));
-            } else if supersedes(new, old, cx.chain) {
+            } else if supersedes(record, &other, value_sat) {
                 match other.kind() {
                     _ if other.stamp >= record.stamp => self.meet(Some(other.stamp)),
                     RecordKind::Ladder => self.abandons.push(handle(slot, records)),
@@ -160,4 +151,15 @@ impl Relations {
 
 fn handle(slot: Slot, records: &Records) -> Handle {
     Handle { slot, serial: records.catalog[slot].serial }
+}
+
+/// What a coin is worth, spent or not, if its transaction can still be found.
+fn value_sat(coin: &OutPoint, follower: &Follower, cx: &Context<'_>) -> Option<u64> {
+    let genesis = (coin.txid == *GENESIS_TXID).then(Coin::genesis);
+    genesis.or_else(|| cx.chain.coin(coin)).map(|coin| coin.value_sat).or_else(|| {
+        let parent = pooled_tx(cx.pool, &coin.txid)
+            .or_else(|| follower.undone_tx(&coin.txid))
+            .or_else(|| cx.chain.confirmed_tx(&coin.txid, 0))?;
+        Some(parent.output(coin.vout)?.value_sat)
+    })
 }

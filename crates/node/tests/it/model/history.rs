@@ -108,6 +108,7 @@ impl History {
         (rig.carries_gossip, rig.carries_parcels) = (false, false);
         let mut history = Self {
             tip: rig.node(MINER).chain().tip(),
+            records: Records { is_pruned: setup.is_pruned, ..Records::default() },
             setup,
             rng: SmallRng::seed_from_u64(seed),
             rig,
@@ -116,7 +117,6 @@ impl History {
             blocks: BlockTree::default(),
             ledger: Ledger::default(),
             miner_ledger: Ledger::default(),
-            records: Records::default(),
             unanswered: BTreeMap::new(),
             refused_payments: BTreeMap::new(),
             backups: Vec::new(),

@@ -13,6 +13,8 @@ pub struct Records {
     pub all: Vec<Record>,
     /// Each abandonment, as a record of the one transaction that it names.
     pub abandonments: Vec<Record>,
+    /// Whether the node deletes old blocks.
+    pub is_pruned: bool,
 }
 
 impl Records {
@@ -69,13 +71,13 @@ impl Records {
     fn supersede(&mut self, mut new: Record, at: usize, catalog: &Catalog) {
         let others = (0..self.all.len()).filter(|other| *other != at);
         for other in others.clone() {
-            if let Some(outcome) = outcome(&self.all[other], &new, catalog) {
+            if let Some(outcome) = outcome(&self.all[other], &new, catalog, self.is_pruned) {
                 self.all[at].end(outcome);
                 new.end(outcome);
             }
         }
         for other in others {
-            if let Some(outcome) = outcome(&new, &self.all[other], catalog) {
+            if let Some(outcome) = outcome(&new, &self.all[other], catalog, self.is_pruned) {
                 self.all[other].end(outcome);
             }
         }
@@ -168,12 +170,17 @@ impl Records {
 }
 
 /// What becomes of `earlier` because of `later`, if anything.
-fn outcome(later: &Record, earlier: &Record, catalog: &Catalog) -> Option<Presence> {
+fn outcome(
+    later: &Record,
+    earlier: &Record,
+    catalog: &Catalog,
+    is_pruned: bool,
+) -> Option<Presence> {
     let is_order_known = !later.is_vague && !earlier.is_vague;
     if later.is_gone() || earlier.is_gone() || later.stamp <= earlier.stamp && is_order_known {
         return None;
     }
-    match supersession::ends(later, earlier, catalog) {
+    match supersession::ends(later, earlier, catalog, is_pruned) {
         Some(false) => None,
         _ if !later.is_certain() => Some(later.presence),
         Some(true) if is_order_known && earlier.climb.is_some() => {

@@ -23,11 +23,14 @@ impl History {
         Ok(())
     }
 
-    /// Whether the pool has changed just once, to take a transaction that double-spends the record.
+    /// Whether the pool has changed just once, to take a transaction that double-spends the rung that
+    /// the record showed. A rival of another rung has displaced nothing of it.
     fn has_met_rival(&self, record: &Record) -> bool {
         let [before, after] = &self.span.pools[..] else { return false };
         let was_pooled = |tx: &&Tx| before.txs.iter().any(|it| it.txid() == tx.txid());
-        let mut pooled = record.rungs.iter().flat_map(|rung| &rung.unconfirmed).filter(was_pooled);
+        let shown =
+            record.rungs.iter().filter(|rung| was_pooled(&rung.child()) || record.climb.is_none());
+        let mut pooled = shown.flat_map(|rung| &rung.unconfirmed).filter(was_pooled);
         pooled.any(|tx| after.txs.iter().any(|rival| conflict(tx, rival)))
     }
 

@@ -40,9 +40,9 @@ impl History {
         let others = self.open_records().filter(|it| it.name != record.name);
         let least_bytes: u64 = others.chain([record]).map(|it| self.least_bytes(it)).sum();
         let is_repeat = self.open_records().any(|it| it.name == record.name);
-        let may_end = |old| supersession::ends(record, old, &self.catalog) != Some(false);
+        let may_end = |old| self.ends(record, old) != Some(false);
         let is_exempt =
-            is_repeat || record.fate() != Fate::Open || self.open_records().any(may_end);
+            is_repeat || record.fate() != Fate::Open || self.saved_records().any(may_end);
         if least_bytes > self.quota_bytes(record) && !is_exempt {
             return Err(self.violation("a record is saved beyond the quota", record, ""));
         }
@@ -53,10 +53,8 @@ impl History {
         if !self.has_disk_recovered() {
             return Ok(());
         }
-        let ends = |old: &Record| {
-            old.stamp < record.stamp && supersession::ends(record, old, &self.catalog) == Some(true)
-        };
-        if self.open_records().any(ends) {
+        let ends = |old: &Record| old.stamp < record.stamp && self.ends(record, old) == Some(true);
+        if self.saved_records().any(ends) {
             return Err(self.violation("a bump is refused for the quota", record, ""));
         }
         let most_bytes: u64 =
@@ -67,9 +65,17 @@ impl History {
         Ok(())
     }
 
+    fn ends(&self, later: &Record, earlier: &Record) -> Option<bool> {
+        supersession::ends(later, earlier, &self.catalog, self.setup.is_pruned)
+    }
+
+    fn saved_records(&self) -> impl Iterator<Item = &Record> {
+        self.records.live().filter(|it| it.presence == Presence::Saved)
+    }
+
     fn open_records(&self) -> impl Iterator<Item = &Record> {
         let is_open = |it: &&Record| it.fate() == Fate::Open || it.has_lost_ancestor();
-        self.records.live().filter(|it| it.presence == Presence::Saved).filter(is_open)
+        self.saved_records().filter(is_open)
     }
 
     /// The last quarter is kept for packages and ladders.

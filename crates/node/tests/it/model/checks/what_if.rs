@@ -20,7 +20,8 @@ impl History {
         let arrivals = self.span.arrivals.iter().filter(|txs| !txs.iter().any(is_higher));
         let arrivals: Vec<&[Tx]> = arrivals.map(Vec::as_slice).collect();
         // A peer's package that is refused whole may still get in as one member with its ancestors.
-        let pieces: Vec<&[Tx]> = arrivals.iter().flat_map(|txs| txs.chunks(1)).collect();
+        let pieces: Vec<Vec<Tx>> = arrivals.iter().flat_map(|txs| pieces_of(txs)).collect();
+        let pieces: Vec<&[Tx]> = pieces.iter().map(Vec::as_slice).collect();
         let suffices = |at: usize| {
             let Snapshot { txs, floor, going_price } = &pools[at];
             let price = if self.setup.is_relay { *going_price } else { *floor };
@@ -78,6 +79,14 @@ impl History {
         pool.apply_tip_change(&[&txs], &[], self.node().chain(), 0);
         pool
     }
+}
+
+/// Each member alone, and with its parents as they were sent. Their witnesses can decide a replacement.
+fn pieces_of(txs: &[Tx]) -> impl Iterator<Item = Vec<Tx>> {
+    txs.iter().flat_map(|tx| {
+        let parents = txs.iter().filter(|it| tx.outpoints().any(|coin| coin.txid == it.txid()));
+        [vec![tx.clone()], parents.chain([tx]).cloned().collect()]
+    })
 }
 
 /// Whether every chunk that holds a member of the package has at least this feerate.
