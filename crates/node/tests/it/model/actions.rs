@@ -22,6 +22,10 @@ pub enum Action {
     /// `submitpackage`.
     Package,
     Ladder,
+    /// A stranger's child pays for a parent, and a wallet leaves a ladder on another of its outputs.
+    SponsoredLadder,
+    /// A stranger takes such a child away again, by the coin that paid for it.
+    Unsponsor,
     /// A watchtower saves many unrelated transactions, each paying more than the last.
     Batch,
     /// A wallet submits an earlier package again, or one rung of a ladder.
@@ -66,6 +70,8 @@ impl Action {
         (Self::Payment, 60),
         (Self::Package, 80),
         (Self::Ladder, 60),
+        (Self::SponsoredLadder, 15),
+        (Self::Unsponsor, 20),
         (Self::Batch, 4),
         (Self::Repeat, 30),
         (Self::Bump, 50),
@@ -124,6 +130,11 @@ impl History {
             Action::Ladder => {
                 let (parents, children) = self.maker().ladder();
                 self.submit_ladder(parents, children);
+            }
+            Action::SponsoredLadder => self.sponsored_ladder(),
+            Action::Unsponsor => {
+                let retreat = self.sponsors.pop().map(|sponsor| self.maker().retreat(&sponsor));
+                self.push(retreat.map(|tx| vec![tx]));
             }
             Action::Batch => {
                 for index in 0..self.rng.random_range(5..50) {
@@ -219,6 +230,14 @@ impl History {
                 self.submit(txs, is_payment);
             }
         }
+    }
+
+    fn sponsored_ladder(&mut self) {
+        let (parent, sponsor) = self.maker().sponsored_parent();
+        self.sponsors.push(sponsor.clone());
+        self.push([vec![parent.clone(), sponsor]]);
+        let (parents, children) = self.maker().ladder_on(parent);
+        self.submit_ladder(parents, children);
     }
 
     fn flood(&mut self) -> Vec<Vec<Tx>> {

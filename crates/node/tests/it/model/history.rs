@@ -39,6 +39,8 @@ pub struct History {
     /// The payments that were refused for their fee since the node started, and when.
     pub refused_payments: BTreeMap<Txid, (Tx, Moment)>,
     pub backups: Vec<Backup>,
+    /// The strangers' children that pay for the parents of ladders.
+    pub sponsors: Vec<Tx>,
     /// Where the model has each record that the node has listed.
     pub places: BTreeMap<PackageId, usize>,
     pub blocks_connected: usize,
@@ -120,6 +122,7 @@ impl History {
             unanswered: BTreeMap::new(),
             refused_payments: BTreeMap::new(),
             backups: Vec::new(),
+            sponsors: Vec::new(),
             places: BTreeMap::new(),
             blocks_connected: 0,
             span: Span::default(),

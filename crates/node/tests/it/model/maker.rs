@@ -80,6 +80,25 @@ impl Maker<'_> {
     pub fn ladder(&mut self) -> (Vec<Tx>, Vec<Tx>) {
         let earlier = self.earlier_tx().filter(|_| self.rng.random_bool(0.3));
         let parent = earlier.unwrap_or_else(|| self.parent());
+        self.ladder_on(parent)
+    }
+
+    /// A large parent with no fee, and a child that pays for it from a coin of its own.
+    pub fn sponsored_parent(&mut self) -> (Tx, Tx) {
+        let builder = TxBuilder::new([self.fresh_coin()]).outputs(6);
+        let parent = self.catalog.add(builder.pad(self.rng.random_range(100..700)), 0);
+        let builder = TxBuilder::new([self.output_of(&parent), self.fresh_coin()]);
+        let fee_sat = 4.0 * self.feerate() * f64::from(parent.vsize() + builder.vsize());
+        (parent, self.catalog.add(builder, fee_sat as u64))
+    }
+
+    /// Replaces `sponsor`, and spends nothing of its parent.
+    pub fn retreat(&mut self, sponsor: &Tx) -> Tx {
+        let coin = self.catalog.utxo(sponsor.outpoints().last().expect("it has an input"));
+        self.catalog.add(TxBuilder::new([coin]), self.catalog.fee_sat(sponsor) + 5_000)
+    }
+
+    pub fn ladder_on(&mut self, parent: Tx) -> (Vec<Tx>, Vec<Tx>) {
         let version = self.child_version(&parent);
         let (mut contested, mut wallet) = (self.output_of(&parent), self.fresh_coin());
         let are_siblings = self.rng.random_bool(0.04);
