@@ -26,9 +26,10 @@ use crate::{CallId, Job, Node, Output, Reply};
 /// A builder does not sign a client's block that is dated further ahead than this.
 const MAX_FUTURE_S: u32 = 2 * 60 * 60;
 
-/// The longest that a builder which has just started waits for its pool to refill. A peer that never
-/// answers can delay one block by this much.
-const MAX_REFILL_WAIT: Duration = Duration::from_secs(2);
+/// The longest that a builder which has just started waits for its pool to refill: a second each for
+/// a lost peer to dial it again, to greet it across the world, and to list and send its best packages.
+/// A peer that never answers can delay one block by this much.
+const MAX_REFILL_WAIT: Duration = Duration::from_secs(3);
 /// How often it looks meanwhile.
 const REFILL_LOOK: Duration = Duration::from_millis(20);
 
@@ -143,7 +144,9 @@ impl Node {
             Refill::Until(until) => until,
             Refill::NotBegun | Refill::Over => return Moment::NEVER,
         };
-        let is_over = until.min(self.gossip.best_of_pools_due()) <= now;
+        // While a peer is missing, those that have answered may be cut off, or have just started too.
+        let has_all = !self.peers.is_missing_peers() && self.gossip.best_of_pools_due() <= now;
+        let is_over = has_all || until <= now;
         self.orders.refill = if is_over { Refill::Over } else { Refill::Until(until) };
         if is_over { Moment::NEVER } else { now + REFILL_LOOK }
     }

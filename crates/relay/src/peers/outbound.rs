@@ -107,6 +107,13 @@ impl Peers {
         self.dialer.next_look = Moment::START;
     }
 
+    /// Whether a dial for gossip is unanswered, or a peer that the node keeps trying has no link.
+    pub fn is_missing_peers(&self) -> bool {
+        let mut standing = self.dialer.colleagues.iter().chain(&self.dialer.lost);
+        standing.any(|retry| self.links.gossip_with(retry.contact.id).is_none())
+            || self.links.gossip().any(|link| link.stage != Stage::Up)
+    }
+
     /// Dials whoever is missing and due, and decides when to look again.
     pub(super) fn dial_missing(&mut self, out: &mut Outbox, now: Moment) {
         let standing = self.dialer.colleagues.iter().chain(&self.dialer.lost);
