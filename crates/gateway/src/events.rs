@@ -85,6 +85,8 @@ async fn read_stream(node: &Node, events: &Events) -> Result<(), CallError> {
     let mut was_trusted = false;
     loop {
         let (_, mut event): (_, Value) = stream.next().await?;
+        // Nodes get a block at different moments, and that must not make two events of one.
+        event.as_object_mut().map(|fields| fields.remove("ahead_of"));
         // A node that is being refilled tells old news.
         let is_trusted = node.is_trusted();
         let mut echoes = events.echoes.lock().expect("nothing panics while it holds this");

@@ -5,7 +5,7 @@ use ferro_linearize::FeeRate;
 use ferro_relay::LinkId;
 use ferro_relay::courier::{ParcelId, Receipts};
 
-use crate::saved::{Context, Effect, Request, Saved};
+use crate::saved::{Coming, Context, Effect, Request, Saved};
 use crate::{
     Builders, CallId, Digests, Listing, Node, PackageState, PackageStatus, Reply, SavedStats,
     Stamp, StorageError,
@@ -52,7 +52,7 @@ impl Node {
     ) -> T {
         let mut cx = Context {
             is_ready: self.is_ready(),
-            known_height: self.chain.tree()[self.chain.best_header()].height(),
+            coming: self.coming_block(),
             is_builder: self.is_builder(),
             going_price: self.going_price(),
             pool: &mut self.pool,
@@ -128,6 +128,15 @@ impl Node {
             let packages = self.saved.best_packages(OFFERED_TO_NEW_PEERS);
             self.drive_gossip(|gossip, context| gossip.offer_first(link, &packages, context));
         }
+    }
+
+    fn coming_block(&self) -> Option<Coming> {
+        let (tree, tip, best) = (self.chain.tree(), self.chain.tip_id(), self.chain.best_header());
+        (tree[best].height() > tree[tip].height()).then(|| Coming {
+            height: tree[best].height(),
+            hash: tree[best].hash(),
+            extends_tip: tree.leads_to(tip, best),
+        })
     }
 
     /// The courier is off or cold, or the builders cannot be dialled.

@@ -79,7 +79,15 @@ pub enum Event {
     /// A node's word on who holds a package, and theirs.
     Receipts(Receipts),
     /// A node's `/events` told of a package that this file sent, or said that it had missed some.
-    Heard { at_us: u64, node: usize, event: Notice, txids: Vec<Txid> },
+    /// If it named a block as `ahead_of`, that block had been made by then: a hash cannot be guessed.
+    Heard {
+        at_us: u64,
+        node: usize,
+        event: Notice,
+        txids: Vec<Txid>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        ahead_of: Option<BlockHash>,
+    },
     /// Whether a package was `allowed` for one sat less than its quote, and for the quote itself.
     Quote { node: usize, shortfall_sat: u64, allowed: [bool; 2] },
     /// After a replacement cycle, the most polls in a row that found its victim `waiting` at its own

@@ -55,6 +55,8 @@ pub(crate) struct Answer {
     pub verdict: Verdict,
     /// Whether it is a lone `sendrawtransaction`'s: one transaction was sent, and a txid came back.
     pub is_bare_txid: bool,
+    /// Whether it is a JSON-RPC error, as the refusals of `sendrawtransaction` are.
+    pub is_error: bool,
     pub line: Line,
 }
 
@@ -187,8 +189,9 @@ impl History {
                 let package = &mut self.packages[place_of(id)?];
                 let is_bare_txid =
                     package.txids.len() == 1 && matches!(reply, Some(Value::String(_)));
+                let is_error = reply.as_ref().is_some_and(|it| it["code"].is_i64());
                 let verdict = Verdict::read(reply, &package.txids);
-                package.answers.push(Answer { at_us, node, verdict, is_bare_txid, line });
+                package.answers.push(Answer { at_us, node, verdict, is_bare_txid, is_error, line });
             }
             Event::Arrived { at_us, id } => self.packages[place_of(id)?].arrived_us = Some(at_us),
             Event::Block(block) => {

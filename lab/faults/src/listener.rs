@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use ferro_chain::Txid;
+use ferro_chain::{BlockHash, Txid};
 use ferro_check::event::{Event, Notice};
 use ferro_rpc::client::Events;
 use serde::Deserialize;
@@ -21,6 +21,7 @@ struct Data {
     event: Notice,
     #[serde(default)]
     txids: Vec<Txid>,
+    ahead_of: Option<BlockHash>,
 }
 
 /// Records what a node tells of the witness's own packages. Returns when, after the last lookup of
@@ -32,7 +33,13 @@ pub(crate) async fn listen(witness: Arc<Witness>, node: usize) {
         if let Ok(stream) = witness.nodes[node].client.events(last_id).await {
             if last_id.is_none() {
                 let (at_us, event) = (witness.now_us(), Notice::Missed);
-                witness.record(Event::Heard { at_us, node, event, txids: Vec::new() });
+                witness.record(Event::Heard {
+                    at_us,
+                    node,
+                    event,
+                    txids: Vec::new(),
+                    ahead_of: None,
+                });
             }
             if read(&witness, node, stream, &mut last_id).await && was_over {
                 return;
@@ -51,10 +58,10 @@ async fn read(
 ) -> bool {
     loop {
         let Ok(next) = timeout(SILENCE, stream.next::<Data>()).await else { return true };
-        let Ok((id, Data { event, txids })) = next else { return false };
+        let Ok((id, Data { event, txids, ahead_of })) = next else { return false };
         *last_id = id.or(*last_id);
         if event == Notice::Missed || txids.iter().any(|txid| lock(&witness.sent).contains(txid)) {
-            witness.record(Event::Heard { at_us: witness.now_us(), node, event, txids });
+            witness.record(Event::Heard { at_us: witness.now_us(), node, event, txids, ahead_of });
         }
     }
 }

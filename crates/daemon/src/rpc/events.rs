@@ -41,7 +41,8 @@ fn describe(event: &Event) -> Value {
         EventKind::Waiting(refusal) => json!({"refusal": Refusal::from(&**refusal)}),
         EventKind::Confirmed { height } => json!({"height": height}),
         EventKind::Conflicted { height, by } => json!({"height": height, "by": raw(by)}),
-        EventKind::Climbed { rung } => json!({"rung": rung}),
+        EventKind::Climbed { rung, ahead_of: None } => json!({"rung": rung}),
+        EventKind::Climbed { rung, ahead_of } => json!({"rung": rung, "ahead_of": ahead_of}),
         EventKind::BuilderRefused(builder, refusal) => {
             json!({"builder": builder.to_string(), "refusal": Refusal::from(&**refusal)})
         }

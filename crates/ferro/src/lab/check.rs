@@ -28,6 +28,10 @@ pub struct Judging {
     /// For how many blocks the nodes were set to keep a confirmed or conflicted record
     #[arg(long, value_name = "N", default_value_t = Rules::default().record_blocks)]
     record_blocks: u32,
+    /// The quota that the nodes were given for open records. It explains a `storage-failed` only if
+    /// the records that were open at that node can have filled it
+    #[arg(long, value_name = "BYTES")]
+    quota_bytes: Option<u64>,
     /// A list of known failures, such as tools/expected-failures. They are reported as ever, but
     /// only the others decide the exit status
     #[arg(long, value_name = "FILE", value_parser = read_expected)]
@@ -40,7 +44,8 @@ pub struct Judging {
 impl Judging {
     /// Prints the report, and fails if a promise was broken in a way that is not expected.
     pub fn conclude(&self, histories: &[PathBuf]) -> anyhow::Result<ExitCode> {
-        let rules = Rules { timed: !self.untimed, record_blocks: self.record_blocks };
+        let Self { untimed, record_blocks, quota_bytes, .. } = *self;
+        let rules = Rules { timed: !untimed, record_blocks, quota_bytes };
         let report = ferro_check::judge(&History::from_files(histories)?, rules);
         anyhow::ensure!(!report.is_empty(), "the history holds nothing to judge");
         let text = if self.json { serde_json::to_string(&report)? } else { report.to_string() };

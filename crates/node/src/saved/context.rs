@@ -1,6 +1,6 @@
 //! What saved packages see of the rest of the node. Every verdict of the pool comes through here.
 
-use ferro_chain::{ChainView, Tx};
+use ferro_chain::{BlockHash, ChainView, Tx};
 use ferro_linearize::FeeRate;
 use ferro_pool::{Accepted, Bid, BidAccepted, Options, Pool, Refusal};
 use ferro_relay::Clock;
@@ -12,12 +12,21 @@ pub(crate) struct Context<'a> {
     pub(crate) clock: Clock,
     /// Whether the node has caught up with the chain.
     pub(crate) is_ready: bool,
-    /// The height of the best block that it knows of, which may still be on its way.
-    pub(crate) known_height: u32,
+    /// The best block that it knows of, if that is above the tip and so still on its way.
+    pub(crate) coming: Option<Coming>,
     /// Whether this pool's template is a builder's. A relay's says nothing about the next block.
     pub(crate) is_builder: bool,
     /// The least feerate that the builders take.
     pub(crate) going_price: FeeRate,
+}
+
+/// A block whose header has arrived.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Coming {
+    pub(crate) height: u32,
+    pub(crate) hash: BlockHash,
+    /// If not, it is on another branch.
+    pub(crate) extends_tip: bool,
 }
 
 /// A client's package, as the pool is to judge it.

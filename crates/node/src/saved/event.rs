@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ferro_chain::{Tx, Txid};
+use ferro_chain::{BlockHash, Tx, Txid};
 use ferro_pool::Refusal;
 use ferro_relay::NodeId;
 
@@ -56,6 +56,9 @@ pub enum EventKind {
     Climbed {
         /// Which of the ladder's children it has, counted from 0.
         rung: usize,
+        /// A block that was already on its way. Neither that block nor its ancestors can have passed
+        /// this rung over, so they count from the rung before.
+        ahead_of: Option<BlockHash>,
     },
     /// At least 95% of the builders that the courier can dial say that they hold it.
     Delivered,

@@ -169,7 +169,8 @@ impl Keeper {
         }
         self.agenda.wait(slot, &blockers, cx.clock.now);
         if has_climbed {
-            self.emit(slot, &record, EventKind::Climbed { rung });
+            let ahead_of = self.ladders.get(slot).and_then(|climb| climb.ahead_of());
+            self.emit(slot, &record, EventKind::Climbed { rung, ahead_of });
             self.records.catalog.update(slot, |entry| entry.told = Told::Nothing);
         }
         // It can be out with no refusal, if its admission evicted an older member. The pool's log
@@ -414,7 +415,7 @@ impl Keeper {
         cx: &mut Context<'_>,
     ) -> Blockers {
         let Some(mut climb) = self.ladders.get(slot) else { return Blockers::default() };
-        climb.catch_up(record, cx.pool, cx.tip_height(), cx.clock.now);
+        climb.catch_up(record, cx);
         let choice = choose(outlook, climb.least(), cx);
         climb.show(choice.rung, cx);
         self.set_climb(slot, climb, choice.alarm, cx.chain);

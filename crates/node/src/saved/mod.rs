@@ -73,7 +73,7 @@ pub use calls::request::{
 };
 pub use catalog::SavedStats;
 use checks::{Checks, Owner};
-pub(crate) use context::Context;
+pub(crate) use context::{Coming, Context};
 pub use disk::{MemorySaved, SavedReader};
 pub use event::{Ending, Event, EventKind};
 use follower::BlockContents;

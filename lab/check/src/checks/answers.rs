@@ -4,12 +4,13 @@ use std::collections::HashMap;
 
 use bitcoin::Txid;
 
+use super::quota::Quota;
 use crate::event::{Event, Measured};
 use crate::history::Line;
 use crate::ledger::Ledger;
 use crate::outages::Outages;
 use crate::reply::{Figures, Refusal, Replacement, STORAGE_FAILED, Verdict};
-use crate::{Check, History, Report};
+use crate::{Check, History, Report, Rules};
 
 const REASONS: [&str; 25] = [
     "package-too-many-transactions",
@@ -39,8 +40,9 @@ const REASONS: [&str; 25] = [
     STORAGE_FAILED,
 ];
 
-pub(super) fn judge(history: &History, outages: &Outages<'_>, report: &mut Report) {
+pub(super) fn judge(history: &History, outages: &Outages<'_>, rules: Rules, report: &mut Report) {
     let ledger = &history.ledger;
+    let quota = rules.quota_bytes.map(|bytes| Quota::new(history, bytes, rules.record_blocks));
     for package in &history.packages {
         for answer in &package.answers {
             let evidence = [&package.line, &answer.line];
@@ -52,7 +54,12 @@ pub(super) fn judge(history: &History, outages: &Outages<'_>, report: &mut Repor
                     let has_room =
                         || outages.full_disk(answer.node, package.sent_us, answer.at_us).is_none();
                     if refusal.reason == STORAGE_FAILED && has_room() {
-                        Some(format!("node {} could not write, with no fault", answer.node))
+                        match &quota {
+                            Some(quota) => quota.objection(package, answer),
+                            None => {
+                                Some(format!("node {} could not write, with no fault", answer.node))
+                            }
+                        }
                     } else {
                         untrue_refusal(ledger, &package.txids, refusal)
                     }

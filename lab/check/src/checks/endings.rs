@@ -139,7 +139,7 @@ impl<'a> Endings<'a> {
     /// that it does not, and pays more in its new transactions than those that it double-spends.
     /// An earlier ladder pays what its cheapest rung does, and a later one what its dearest does.
     /// `None` if it turns on a fee that the history does not show.
-    fn supersedes(&self, later: &Package, earlier: &Package) -> Option<bool> {
+    pub fn supersedes(&self, later: &Package, earlier: &Package) -> Option<bool> {
         let ledger = &self.history.ledger;
         let (old, mut new) = (self.versions(earlier), self.versions(later));
         if old.iter().any(|version| new.contains(version)) {

@@ -17,7 +17,14 @@ pub(super) struct Ladders<'a> {
     is_roomy: bool,
     origins: HashMap<&'a BlockHash, Origin>,
     /// When a node's events first told that it showed a transaction, as `saved` or as `climbed`.
-    shown_us: HashMap<(usize, Txid), u64>,
+    shown: HashMap<(usize, Txid), Shown>,
+}
+
+#[derive(Clone, Copy)]
+struct Shown {
+    at_us: u64,
+    /// A block that the event named, and that was therefore made before it.
+    ahead_of: Option<BlockHash>,
 }
 
 /// A status of a ladder that the chain has yet to decide.
@@ -34,15 +41,16 @@ impl<'a> Ladders<'a> {
         };
         let is_roomy = history.chain.blocks().iter().all(|(block, _)| is_spare(&block.txids))
             && !history.pools_filled();
-        let mut shown_us = HashMap::new();
+        let mut shown = HashMap::new();
         for (event, _) in &history.observations {
-            if let Event::Heard { at_us, node, event: Notice::Saved | Notice::Climbed, txids } =
-                event
+            if let Event::Heard { at_us, node, event, ref txids, ahead_of } = *event
+                && matches!(event, Notice::Saved | Notice::Climbed)
             {
-                txids.iter().for_each(|txid| _ = shown_us.entry((*node, *txid)).or_insert(*at_us));
+                let first = Shown { at_us, ahead_of };
+                txids.iter().for_each(|txid| _ = shown.entry((node, *txid)).or_insert(first));
             }
         }
-        Self { history, is_roomy, origins: origins(history), shown_us }
+        Self { history, is_roomy, origins: origins(history), shown }
     }
 
     pub fn judge(&self, ladder: &Ladder, lookups: &[Lookup<'_>], line: &Line, report: &mut Report) {
@@ -132,28 +140,36 @@ impl<'a> Ladders<'a> {
     }
 
     /// The least rung at the tip of `branch`, given a look at one of its ancestors. Each block since
-    /// costs a rung, counted from that look's. But a block that some node had shown before this one
-    /// told of that rung cannot have passed it over, and counts from the rung told before the block.
+    /// costs a rung, counted from that look's. But a block that is proved to be older than that rung
+    /// cannot have passed it over, and counts from the rung told before the block. It is proof if some
+    /// node had shown the block before this one told of the rung, or if this one named it as it did.
     fn rung_due(
         &self,
         Ladder { node, rungs, .. }: &Ladder,
         then: &Look<'_>,
         branch: &Branch,
     ) -> usize {
-        let shown_us = |rung: usize| self.shown_us.get(&(*node, rungs[rung])).copied();
+        let shown = |rung: usize| self.shown.get(&(*node, rungs[rung]));
+        let told = || (0..=then.rung).filter_map(|rung| Some((rung, shown(rung)?)));
         let passed_over = |made_us: u64| {
-            if shown_us(then.rung).is_none_or(|at_us| at_us <= made_us) {
+            if shown(then.rung).is_none_or(|it| it.at_us <= made_us) {
                 return then.rung;
             }
-            let told = (0..=then.rung).filter(|rung| shown_us(*rung).is_some());
-            let before = told.clone().rfind(|rung| shown_us(*rung) <= Some(made_us));
-            before.or(told.min()).unwrap_or(then.rung)
+            let before = told().rfind(|(_, it)| it.at_us <= made_us);
+            before.or(told().next()).map_or(then.rung, |(rung, _)| rung)
         };
         let seen_us = |height| Some(self.origins.get(branch.hash_at(height)?)?.at_us);
+        let named_us = |height| {
+            let naming = told().filter(move |(_, it)| {
+                let named = it.ahead_of.and_then(|hash| self.history.chain.branch(&hash));
+                named.is_some_and(|named| named.hash_at(height) == branch.hash_at(height))
+            });
+            naming.map(|(_, it)| it.at_us.saturating_sub(1))
+        };
         let due = (then.height + 1..=branch.height()).fold(0, |due: usize, height| {
             // A block is older than any on top of it.
-            let made_us = (height..=branch.height()).filter_map(seen_us).min();
-            due.max(passed_over(made_us.unwrap_or(u64::MAX))) + 1
+            let made_us = (height..=branch.height()).filter_map(seen_us).chain(named_us(height));
+            due.max(passed_over(made_us.min().unwrap_or(u64::MAX))) + 1
         });
         due.min(rungs.len() - 1)
     }

@@ -8,6 +8,7 @@ mod endings;
 mod ladders;
 mod nodes;
 mod origins;
+mod quota;
 mod saved;
 mod tips;
 mod wallets;
@@ -22,18 +23,20 @@ pub struct Rules {
     pub timed: bool,
     /// For how many blocks the nodes were set to keep a record that the chain has decided.
     pub record_blocks: u32,
+    /// The quota that the nodes were given for open records, if it is small enough to be reached.
+    pub quota_bytes: Option<u64>,
 }
 
 impl Default for Rules {
     fn default() -> Self {
-        Self { timed: true, record_blocks: 144 }
+        Self { timed: true, record_blocks: 144, quota_bytes: None }
     }
 }
 
 /// Holds a history to every promise.
 pub fn judge(history: &History, rules: Rules) -> Report {
     let (mut report, outages) = (Report::default(), Outages::new(history));
-    answers::judge(history, &outages, &mut report);
+    answers::judge(history, &outages, rules, &mut report);
     calls::judge(history, &outages, &mut report);
     contents::judge(history, &mut report);
     saved::judge(history, rules.record_blocks, &mut report);

@@ -113,7 +113,7 @@ fn judge_receipts(history: &History, receipts: &Receipts, line: &Line, report: &
 fn judge_events(history: &History, lookups: &ByPackage<Lookup<'_>>, report: &mut Report) {
     let (mut heard, mut last_gaps) = (ByPackage::new(), HashMap::new());
     for (event, line) in &history.observations {
-        let Event::Heard { at_us, node, event, txids } = event else { continue };
+        let Event::Heard { at_us, node, event, txids, .. } = event else { continue };
         let last_gap_us = last_gaps.entry(*node).or_insert(None);
         match event {
             Notice::Missed => *last_gap_us = Some(*at_us),

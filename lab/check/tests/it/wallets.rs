@@ -129,6 +129,15 @@ fn a_block_costs_a_rung_from_the_one_that_was_shown_before_it_was_made() {
     expect(&[], |it| climb(it, Some(4)));
     expect(&[Check::Climbs], |it| climb(it, Some(5)));
     expect(&[Check::Climbs], |it| climb(it, None));
+    // A node that names the block as it climbs has proved as much. To name another proves nothing.
+    for (named, broken) in [(101, &[][..]), (1, &[Check::Climbs]), (99, &[Check::Climbs])] {
+        expect(broken, |it| {
+            climb(it, None);
+            let mut event = heard(5, "climbed", &[middle]);
+            event["heard"]["ahead_of"] = json!(hash(named));
+            it.set("second rung", "", event);
+        });
+    }
     // Without the events, nothing shows that the block was made first.
     for event in ["first rung", "second rung"] {
         expect(&[Check::Climbs], |it| {

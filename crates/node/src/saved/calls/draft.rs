@@ -243,7 +243,7 @@ pub(super) fn first_rung(
         Fate::Confirmed { rung: confirmed, .. } => rung = confirmed,
         Fate::Conflicted => {}
         Fate::Open => {
-            climb.catch_up(record, cx.pool, cx.tip_height(), cx.clock.now);
+            climb.catch_up(record, cx);
             let choice = choose(&outlook, climb.least(), cx);
             if choice.is_acceptable {
                 rung = choice.rung;

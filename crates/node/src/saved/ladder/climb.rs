@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use ferro_pool::{Pool, Refusal};
+use ferro_chain::BlockHash;
+use ferro_pool::Refusal;
 use ferro_relay::Moment;
 use ferro_relay::courier::Receipts;
 
-use crate::saved::context::Context;
+use crate::saved::context::{Coming, Context};
 use crate::saved::disk::format::Progress;
 use crate::saved::record::Record;
 
@@ -33,8 +34,8 @@ pub(in crate::saved) struct Climb {
 struct EarlierRung {
     rung: u8,
     until: Moment,
-    /// The last such block, if it is known.
-    last_height: Option<u32>,
+    /// The height and hash of the last such block, if it is known.
+    last: Option<(u32, BlockHash)>,
 }
 
 impl Climb {
@@ -56,16 +57,22 @@ impl Climb {
         usize::from(self.top) + 1
     }
 
+    /// The block that was already made, and is still on its way, when it came to its rung.
+    pub fn ahead_of(&self) -> Option<BlockHash> {
+        Some(self.earlier?.last?.1)
+    }
+
     pub fn is_on_top(&self) -> bool {
         self.progress.shown == self.top
     }
 
     /// Takes account of the blocks since the last look, the deadline, and its own rungs in the pool.
-    pub fn catch_up(&mut self, record: &Record, pool: &Pool, tip_height: u32, now: Moment) {
+    pub fn catch_up(&mut self, record: &Record, cx: &Context<'_>) {
+        let (pool, tip_height, now) = (&*cx.pool, cx.tip_height(), cx.clock.now);
         let counted_height = self.progress.counted_height.replace(tip_height);
         let passed = counted_height.map_or(0, |height| tip_height.saturating_sub(height));
         let passed = u8::try_from(passed).unwrap_or(u8::MAX);
-        self.earlier.take_if(|it| it.until <= now);
+        self.earlier.take_if(|it| it.until <= now || passed > 0 && it.is_on_other_branch(cx));
         let reached = match &mut self.earlier {
             Some(EarlierRung { rung, .. }) => {
                 *rung = rung.saturating_add(passed);
@@ -74,7 +81,7 @@ impl Climb {
             None => self.progress.shown.saturating_add(passed),
         };
         self.raise(reached);
-        self.earlier.take_if(|it| it.last_height.is_some_and(|height| height <= tip_height));
+        self.earlier.take_if(|it| it.last.is_some_and(|(height, _)| height <= tip_height));
         if tip_height.saturating_add(BLOCKS_ON_TOP) >= self.deadline_height {
             self.raise(self.top);
         }
@@ -142,8 +149,8 @@ impl Climb {
     /// A rival or the price calls for this rung. A block that was made before it is shown, as one that
     /// is still on its way was, cannot have passed it over.
     pub fn outbid(&mut self, rung: u8, cx: &Context<'_>) {
-        if cx.known_height > cx.tip_height() {
-            self.raise_ahead_of_blocks(rung, Some(cx.known_height), cx.clock.now);
+        if let Some(Coming { height, hash, .. }) = cx.coming {
+            self.raise_ahead_of_blocks(rung, Some((height, hash)), cx.clock.now);
         } else if rung > self.progress.least {
             (self.progress.least, self.earlier) = (rung, None);
         }
@@ -154,14 +161,13 @@ impl Climb {
         self.raise_ahead_of_blocks(rung, None, now);
     }
 
-    fn raise_ahead_of_blocks(&mut self, rung: u8, last_height: Option<u32>, now: Moment) {
+    fn raise_ahead_of_blocks(&mut self, rung: u8, last: Option<(u32, BlockHash)>, now: Moment) {
         if rung > self.progress.least {
             let earlier = self.earlier.filter(|it| now < it.until);
             self.earlier = Some(EarlierRung {
                 rung: earlier.map_or(self.progress.least, |it| it.rung),
                 until: now + COPY_GRACE,
-                last_height: last_height
-                    .filter(|_| earlier.is_none_or(|it| it.last_height.is_some())),
+                last: last.filter(|_| earlier.is_none_or(|it| it.last.is_some())),
             });
             self.progress.least = rung;
         }
@@ -175,5 +181,15 @@ impl Climb {
     fn lone_reach(&mut self, tip_height: u32) -> u8 {
         self.lone_reach.take_if(|(_, height)| *height != tip_height);
         self.lone_reach.get_or_insert(((self.progress.shown + self.top).div_ceil(2), tip_height)).0
+    }
+}
+
+impl EarlierRung {
+    /// Whether the chain has grown by other blocks than those that were known to be on their way.
+    fn is_on_other_branch(&self, cx: &Context<'_>) -> bool {
+        self.last.is_some_and(|(height, hash)| match cx.chain.hash_at(height) {
+            Some(connected) => connected != hash,
+            None => cx.coming.is_none_or(|it| !it.extends_tip),
+        })
     }
 }

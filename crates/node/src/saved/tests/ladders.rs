@@ -316,7 +316,11 @@ fn a_rung_that_the_floor_refuses_is_shown_when_the_going_price_falls_to_it() {
     rig.settle();
     rig.going_price = Some(FeeRate::new(50, 1));
     rig.settle();
-    assert!(rig.events.iter().any(|it| it.kind == crate::EventKind::Climbed { rung: 2 }));
+    assert!(
+        rig.events
+            .iter()
+            .any(|it| it.kind == crate::EventKind::Climbed { rung: 2, ahead_of: None })
+    );
 }
 
 #[test]
@@ -328,4 +332,24 @@ fn a_lower_rung_is_shown_until_the_top_one_is_acceptable() {
     assert!(rig.relay(&[&spend(&[coin(3)], 60_000).build()]));
     rig.settle();
     assert!(rig.pool.contains(&children[1].txid()));
+}
+
+#[test]
+fn only_the_block_that_was_on_its_way_counts_from_the_rung_before() {
+    let other = spend(&[coin(9)], 500).build();
+    for (block, due) in [(&[][..], 2), (&[&other], 3)] {
+        let mut rig = with_ladder(Limits::default(), 50);
+        let mut ahead = rig.chain.clone();
+        ahead.connect(&[]);
+        let hash = ahead.tip().hash;
+        rig.coming = Some(Coming { height: 1, hash, extends_tip: true });
+        assert!(rig.relay(&[&rescue(10_000, 2).1]));
+        assert_eq!(rig.rung(), (2, Pooled));
+        let climbed = crate::EventKind::Climbed { rung: 2, ahead_of: Some(hash) };
+        assert!(rig.events.iter().any(|it| it.kind == climbed));
+
+        rig.coming = None;
+        rig.mine(block);
+        assert_eq!(rig.rung(), (due, Pooled));
+    }
 }

@@ -17,8 +17,8 @@ use ferro_pool::{Accepted, FeeRate, Limits, Options, Pool, Refusal};
 use ferro_relay::{Clock, Moment};
 
 use super::{
-    BlockContents, Context, Event, MemorySaved, PackageState, PackageStatus, Request, Saved,
-    SavedSettings, Stamp, Submission,
+    BlockContents, Coming, Context, Event, MemorySaved, PackageState, PackageStatus, Request,
+    Saved, SavedSettings, Stamp, Submission,
 };
 use crate::{CallId, Output, Reply, StorageError, Write};
 
@@ -31,6 +31,7 @@ struct Rig {
     settings: SavedSettings,
     /// Present if it plays a relay, which goes by this price and not by its own template.
     going_price: Option<FeeRate>,
+    coming: Option<Coming>,
     disk: Arc<MemorySaved>,
     is_disk_full: bool,
     writes: VecDeque<Write>,
@@ -52,6 +53,7 @@ impl Rig {
             now: Moment::START,
             settings,
             going_price: None,
+            coming: None,
             disk,
             is_disk_full: false,
             writes: VecDeque::new(),
@@ -77,7 +79,7 @@ impl Rig {
             chain: &self.chain,
             clock,
             is_ready: true,
-            known_height: 0,
+            coming: self.coming,
         };
         let result = act(&mut self.saved, &mut cx);
         for change in self.pool.drain_changes() {

@@ -129,6 +129,32 @@ fn only_a_bump_without_new_coins_ends_a_record() {
 }
 
 #[test]
+fn a_bump_ends_a_conflicted_record_and_takes_its_place_after_a_reorganization() {
+    let (mut rig, old) = (rig(), spend(&[coin(1), coin(2)], 1_000).build());
+    rig.submit(&[&old]).unwrap();
+    rig.mine(&[&spend(&[coin(2)], 500).build()]);
+    assert_eq!(rig.state(&old), Some(Conflicted));
+    let bump = spend(&[coin(1)], 2_000).build();
+    rig.submit(&[&bump]).unwrap();
+    rig.reorganize(1, &[vec![], vec![]]);
+    rig.restart();
+    rig.settle();
+    assert_eq!((rig.state(&old), rig.state(&bump)), (None, Some(Pooled)));
+}
+
+#[test]
+fn a_bump_ends_a_record_whose_parent_has_just_left_the_chain() {
+    let (mut rig, parent) = (rig(), spend(&[coin(1)], 1_000).outputs(2).build());
+    rig.mine(&[&parent]);
+    let coins = [Utxo::of(&parent, 0), Utxo::of(&parent, 1)];
+    let (old, bump) = (spend(&coins, 1_000).build(), spend(&coins[..1], 2_000).build());
+    rig.submit(&[&old]).unwrap();
+    rig.reorganize(1, &[vec![], vec![]]);
+    rig.submit(&[&bump]).unwrap();
+    assert_eq!((rig.state(&old), rig.state(&bump)), (None, Some(Pooled)));
+}
+
+#[test]
 fn a_package_from_a_peer_is_saved_with_its_ancestors_and_a_good_witness() {
     let (mut rig, (parent, child)) = (rig(), rescue(10_000, 1));
     assert!(rig.relay(&[&parent, &child]));
