@@ -52,6 +52,14 @@ pub fn start_of<T>(value: &T) {
     lines(std::ptr::from_ref(value).cast(), 1);
 }
 
+/// Asks for all of a small `value`, wherever in a line it starts.
+#[inline]
+pub fn all_of<T>(value: &T) {
+    let start = std::ptr::from_ref(value).cast::<u8>();
+    lines(start, size_of::<T>().div_ceil(CACHE_LINE_BYTES));
+    lines(start.wrapping_add(size_of::<T>().saturating_sub(1)), 1);
+}
+
 #[inline]
 fn lines(start: *const u8, count: usize) {
     for line in 0..count {

@@ -51,25 +51,31 @@ impl Validator<'_> {
         let mut fee_sat: u64 = 0;
         let mut spent = SmallVec::<[Coin; 4]>::new();
         let (mut tally, mut parents) = (FeeTally::default(), SmallVec::<[u32; 4]>::new());
-        let mut earlier = block.parents();
-        for (position, tx) in (0..).zip(prefetch::with_bytes(block.txs())).skip(1) {
-            check_alone(tx)?;
-            spent.clear();
-            for (outpoint, parent) in tx.outpoints().zip(&mut earlier) {
-                let coin = match parent {
-                    Some(parent) => {
-                        // The tally leaves out the coinbase, whose spender is refused below.
-                        parents.extend(parent.checked_sub(1));
-                        block.coin(parent, outpoint.vout, self.tip.height + 1)
-                    }
-                    None => self.coins.coin(&outpoint).map_err(Failure::Store)?,
-                };
-                spent.push(coin.ok_or_else(|| BlockError::MissingInput(tx.txid()))?);
+        let (mut fetched, mut earlier) = (prefetch::with_bytes(&block.txs()[1..]), block.parents());
+        let (mut inputs, mut older) = (Vec::new(), Vec::new());
+        let mut is_verified = verified.iter().skip(1).copied();
+        for batch in block.txs()[1..].chunks(prefetch::BATCH) {
+            let outpoints = fetched.by_ref().take(batch.len()).flat_map(Tx::outpoints);
+            inputs.extend(outpoints.zip(&mut earlier));
+            older.extend(inputs.iter().filter(|(_, parent)| parent.is_none()).map(|input| input.0));
+            self.coins.store.prefetch(older.drain(..).as_slice());
+            let mut inputs = inputs.drain(..);
+            for tx in batch {
+                check_alone(tx)?;
+                spent.clear();
+                for (outpoint, parent) in inputs.by_ref().take(tx.input_count()) {
+                    let coin = match parent {
+                        Some(parent) => block.coin(parent, outpoint.vout, self.tip.height + 1),
+                        None => self.coins.coin(&outpoint).map_err(Failure::Store)?,
+                    };
+                    // The tally leaves out the coinbase, whose spender is refused below.
+                    parents.extend(parent.and_then(|parent| parent.checked_sub(1)));
+                    spent.push(coin.ok_or_else(|| BlockError::MissingInput(tx.txid()))?);
+                }
+                let tx_fee_sat = self.check_spends(tx, &spent, is_verified.next() == Some(true))?;
+                fee_sat = fee_sat.saturating_add(tx_fee_sat);
+                tally.push(tx_fee_sat, tx.vsize(), parents.drain(..));
             }
-            let is_verified = verified.get(position) == Some(&true);
-            let tx_fee_sat = self.check_spends(tx, &spent, is_verified)?;
-            fee_sat = fee_sat.saturating_add(tx_fee_sat);
-            tally.push(tx_fee_sat, tx.vsize(), parents.drain(..));
         }
         self.check_coinbase(block.outline().coinbase(), fee_sat)?;
         Ok(tally.prices(self.block_vbytes))

@@ -82,6 +82,14 @@ impl Tx {
         &self.0.slice[..self.layout().size as usize]
     }
 
+    /// [`bytes`](Self::bytes) in three: all that is before the first output, the outputs, and the rest.
+    #[inline]
+    pub fn split_around_outputs(&self) -> [&[u8]; 3] {
+        let (rest, after) = self.bytes().split_at(self.layout().witnesses_at as usize);
+        let (before, outputs) = rest.split_at(self.layout().outputs_at as usize);
+        [before, outputs, after]
+    }
+
     /// The length of [`bytes`](Self::bytes).
     #[inline]
     pub fn size(&self) -> u32 {

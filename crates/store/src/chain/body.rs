@@ -1,33 +1,51 @@
-//! One block in one file.
+//! One block in one file, but for the outputs that the ledger has.
 //!
-//! The file is the checksummed number of transactions, a table of offsets, and then checksummed *parts*: the
-//! outline, and the transactions in small groups. The offsets have no checksum of their own, because a
-//! wrong one makes a part fail its own.
+//! The file is the checksummed number of transactions, a table of offsets, and then checksummed
+//! *parts*: the outline, and the transactions in small groups. The offsets have no checksum of their
+//! own, because a wrong one makes a part fail its own.
+//!
+//! A group lists its pages in the ledger. Then each transaction follows as two pieces, which were
+//! before and after its outputs. One with no second piece is whole: the ledger shortens what can
+//! never be spent, and has nothing of a block that was stored without being connected.
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
-use std::iter::once;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use ferro_chain::{Block, BlockHash, Outline, Tx};
+use ferro_chain::{Block, BlockHash, Outline, Tx, prefetch};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::file::{self, Appender, Fault, Fields};
+use super::ledger::{self, Extent};
 use crate::checksum::CHECKSUM_BYTES;
 
 /// A peer that asks for one transaction costs a read of about 5 KB.
-const GROUP_TXS: u32 = 16;
+pub const GROUP_TXS: u32 = 16;
 const COUNT_BYTES: usize = 4 + CHECKSUM_BYTES;
+/// Part of the count's checksum. Older versions had none, and their groups are plain transactions.
+const FORMAT: u64 = 1;
 const DAMAGE: &str = "a block fails its checksum";
+const UNDECODABLE: Fault = Fault::Damaged("a block's transaction does not decode");
 
 /// An open block file.
 pub struct Body {
     file: File,
+    len: u64,
     /// Ties each part to this block.
     place: u64,
     tx_count: u32,
+    is_first_format: bool,
+}
+
+/// Writes the groups of a block, in order.
+pub struct BodyWriter<'a> {
+    out: Appender<'a>,
+    place: u64,
+    /// The start of the file: the count, and the offsets so far.
+    head: Vec<u8>,
+    parts: u64,
 }
 
 impl Body {
@@ -35,31 +53,36 @@ impl Body {
         format!("{hash}.block")
     }
 
-    /// Writes and syncs the file of `block` in `dir`, and returns its length.
-    pub fn write(dir: &Path, block: &Block) -> io::Result<u64> {
+    /// Writes and syncs the file of `block` in `dir`, and returns its length. `fill` adds the groups.
+    pub fn write(
+        dir: &Path,
+        block: &Block,
+        fill: impl FnOnce(&mut BodyWriter) -> Result<(), Fault>,
+    ) -> Result<u64, Fault> {
         let file = file::create(&dir.join(Self::name(&block.hash())))?;
-        let mut out = Appender::new(&file, 0);
-        let place = xxh3_64(block.hash().as_ref());
-        let (outline, groups) = (block.outline().encode(), block.txs().chunks(GROUP_TXS as usize));
-        out.append_checksummed(!place, |bytes| {
-            bytes.extend(block.outline().tx_count().to_le_bytes())
-        })?;
+        let (place, tx_count) = (xxh3_64(block.hash().as_ref()), block.outline().tx_count());
+        let head_bytes = COUNT_BYTES as u64 + 8 * (u64::from(tx_count.div_ceil(GROUP_TXS)) + 2);
+        let mut head = tx_count.to_le_bytes().to_vec();
+        crate::checksum::append_checksum(&mut head, 0, !place ^ FORMAT);
+        head.extend(head_bytes.to_le_bytes());
+        let mut writer =
+            BodyWriter { out: Appender::new(&file, head_bytes), place, head, parts: 0 };
+        writer.add_part(|bytes| bytes.extend(block.outline().encode()))?;
+        fill(&mut writer)?;
+        assert_eq!(writer.head.len() as u64, head_bytes, "every group is written");
+        Ok(writer.out.finish_with_head(&writer.head)?)
+    }
 
-        let mut offset = out.offset() + 8 * (groups.len() as u64 + 2);
-        out.raw(&offset.to_le_bytes());
-        let group_lens = groups.clone().map(|txs| txs.iter().map(|tx| tx.bytes().len()).sum());
-        for len in once(outline.len()).chain(group_lens) {
-            offset += (len + CHECKSUM_BYTES) as u64;
-            out.raw(&offset.to_le_bytes());
-        }
-
-        out.append_checksummed(place, |bytes| bytes.extend(outline))?;
-        for (part, txs) in (1..).zip(groups) {
-            out.append_checksummed(place ^ part, |bytes| {
-                txs.iter().for_each(|tx| bytes.extend(tx.bytes()))
-            })?;
-        }
-        out.finish()
+    /// The same, for a block of which the ledger has nothing.
+    pub fn write_whole(dir: &Path, block: &Block) -> Result<u64, Fault> {
+        Self::write(dir, block, |writer| {
+            let mut fetched = prefetch::with_bytes(block.txs());
+            for group in block.txs().chunks(GROUP_TXS as usize) {
+                fetched.by_ref().take(group.len()).for_each(drop);
+                writer.add_group(group, &[])?;
+            }
+            Ok(())
+        })
     }
 
     /// The block's file in `dir`, if it has one.
@@ -70,18 +93,20 @@ impl Body {
         };
         let (place, mut checksummed) = (xxh3_64(hash.as_ref()), [0; COUNT_BYTES]);
         file.read_exact_at(&mut checksummed, 0)?;
-        let tx_count = Fields::strip_checksum(&checksummed, !place, DAMAGE)?.u32()?;
-        Ok(Some(Self { file, place, tx_count }))
+        let count = Fields::strip_checksum(&checksummed, !place ^ FORMAT, DAMAGE);
+        let is_first_format = count.is_err();
+        let tx_count = count.or(Fields::strip_checksum(&checksummed, !place, DAMAGE))?.u32()?;
+        Ok(Some(Self { len: file.metadata()?.len(), file, place, tx_count, is_first_format }))
     }
 
     pub fn outline(&self) -> Result<Outline, Fault> {
         let mut bytes = Vec::new();
         let part = self.read_part(0, &self.offsets(0..1)?, &mut bytes)?;
-        Outline::decode(part).map_err(|_| Fault::Damaged("a block's outline does not decode"))
+        Outline::decode(part.0).map_err(|_| Fault::Damaged("a block's outline does not decode"))
     }
 
     /// The transactions at `indexes`, as far as the block has them.
-    pub fn transactions(&self, indexes: Range<u32>) -> Result<Vec<Tx>, Fault> {
+    pub fn transactions(&self, ledger: &File, indexes: Range<u32>) -> Result<Vec<Tx>, Fault> {
         let indexes = indexes.start..indexes.end.min(self.tx_count);
         if indexes.is_empty() {
             return Ok(Vec::new());
@@ -90,17 +115,12 @@ impl Body {
         let offsets = self.offsets(groups.start + 1..groups.end + 1)?;
         let (mut txs, mut bytes) = (Vec::with_capacity(indexes.len()), Vec::new());
         for (group, bounds) in groups.zip(offsets.windows(2)) {
-            let mut rest = self.read_part(group + 1, bounds, &mut bytes)?;
-            for index in group * GROUP_TXS..indexes.end.min((group + 1) * GROUP_TXS) {
-                let undecodable = |_| Fault::Damaged("a block's transaction does not decode");
-                let len = if index < indexes.start {
-                    Tx::prefix_len(rest).map_err(undecodable)?
-                } else {
-                    let (tx, len) = Tx::decode_prefix(rest).map_err(undecodable)?;
-                    txs.push(tx);
-                    len
-                };
-                rest = &rest[len..];
+            let part = self.read_part(group + 1, bounds, &mut bytes)?;
+            let members = group * GROUP_TXS..indexes.end.min((group + 1) * GROUP_TXS);
+            if self.is_first_format {
+                decode_plain(part, members, indexes.start, &mut txs)?;
+            } else {
+                decode_group(part, ledger, members, indexes.start, &mut txs)?;
             }
         }
         Ok(txs)
@@ -112,7 +132,7 @@ impl Body {
         self.file.read_exact_at(&mut bytes, COUNT_BYTES as u64 + 8 * u64::from(parts.start))?;
         let offsets: Vec<u64> =
             bytes.as_chunks().0.iter().map(|at| u64::from_le_bytes(*at)).collect();
-        if !offsets.is_sorted() || offsets[parts.len()] > self.file.metadata()?.len() {
+        if !offsets.is_sorted() || offsets[parts.len()] > self.len {
             return Err(Fault::Damaged(DAMAGE));
         }
         Ok(offsets)
@@ -123,9 +143,80 @@ impl Body {
         part: u32,
         bounds: &[u64],
         bytes: &'a mut Vec<u8>,
-    ) -> Result<&'a [u8], Fault> {
+    ) -> Result<Fields<'a>, Fault> {
         bytes.resize((bounds[1] - bounds[0]) as usize, 0);
         self.file.read_exact_at(bytes, bounds[0])?;
-        Ok(Fields::strip_checksum(bytes, self.place ^ u64::from(part), DAMAGE)?.0)
+        Fields::strip_checksum(bytes, self.place ^ u64::from(part), DAMAGE)
     }
+}
+
+impl BodyWriter<'_> {
+    /// Adds the next group. `pages` hold exactly its records, or are none.
+    pub fn add_group(&mut self, txs: &[Tx], pages: &[Extent]) -> io::Result<()> {
+        self.add_part(|bytes| {
+            file::append_count(bytes, pages.len());
+            bytes.extend(pages.iter().flat_map(|extent| extent.0.to_le_bytes()));
+            for tx in txs {
+                let is_cut = !pages.is_empty() && ledger::is_verbatim(tx);
+                let [before, _, after] =
+                    if is_cut { tx.split_around_outputs() } else { [tx.bytes(), &[], &[]] };
+                file::append_sized(bytes, before);
+                file::append_sized(bytes, after);
+            }
+        })
+    }
+
+    fn add_part(&mut self, fill: impl FnOnce(&mut Vec<u8>)) -> io::Result<()> {
+        self.out.append_checksummed(self.place ^ self.parts, fill)?;
+        self.parts += 1;
+        self.head.extend(self.out.offset().to_le_bytes());
+        Ok(())
+    }
+}
+
+/// Adds to `txs` those of the group's `members` that are at `start` or later.
+fn decode_group(
+    mut part: Fields,
+    ledger: &File,
+    members: Range<u32>,
+    start: u32,
+    txs: &mut Vec<Tx>,
+) -> Result<(), Fault> {
+    let pages = (0..part.count()?).map(|_| part.u64().map(Extent));
+    let pages = pages.collect::<Result<Vec<_>, _>>()?;
+    // The outputs of all the members in a row, and the length of each one's.
+    let (mut outputs, mut lens) = (Vec::new(), [0; GROUP_TXS as usize]);
+    ledger::read_outputs(ledger, &pages, |index, bytes| {
+        if members.contains(&index) && index >= start {
+            outputs.extend_from_slice(bytes);
+            lens[(index - members.start) as usize] += bytes.len();
+        }
+    })?;
+    let (mut outputs, mut joined) = (Fields(&outputs), Vec::new());
+    for (index, len) in members.zip(lens) {
+        let (before, outputs, after) = (part.sized()?, outputs.bytes(len)?, part.sized()?);
+        if index >= start {
+            let pieces = if after.is_empty() { &[before][..] } else { &[before, outputs, after] };
+            joined.clear();
+            pieces.iter().for_each(|piece| joined.extend_from_slice(piece));
+            txs.push(Tx::decode(&joined).map_err(|_| UNDECODABLE)?);
+        }
+    }
+    Ok(())
+}
+
+/// The same, for a group in the first format.
+fn decode_plain(
+    mut part: Fields,
+    members: Range<u32>,
+    start: u32,
+    txs: &mut Vec<Tx>,
+) -> Result<(), Fault> {
+    for index in members {
+        let bytes = part.bytes(Tx::prefix_len(part.0).map_err(|_| UNDECODABLE)?)?;
+        if index >= start {
+            txs.push(Tx::decode(bytes).map_err(|_| UNDECODABLE)?);
+        }
+    }
+    Ok(())
 }

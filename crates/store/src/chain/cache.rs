@@ -6,7 +6,7 @@
 
 use std::sync::{Mutex, MutexGuard};
 
-use ferro_chain::{Coin, OutPoint};
+use ferro_chain::{OutPoint, PositionTable, StoredOutput, prefetch};
 use hashbrown::HashTable;
 
 use super::lock;
@@ -17,9 +17,10 @@ const SHARDS: usize = 64;
 /// With the next two, holds the cache to 25 MiB however many coins peers ask about. Together the
 /// shards have room for about a block of outputs. Later ones are read each time.
 const SHARD_OUTPUTS: usize = 2_560;
+const GROWTH_OUTPUTS: usize = SHARD_OUTPUTS / 4;
 /// A full shard forgets its words: many coins share each, so the busy ones are soon back.
 const SHARD_WORDS: usize = 3_584;
-/// Standard scripts are no longer, and a [`Coin`] holds this much without allocating.
+/// Standard scripts are no longer, and a coin holds this much without allocating.
 const MAX_SCRIPT_BYTES: usize = 34;
 
 /// Outputs and words, under keys that are already well mixed.
@@ -27,10 +28,9 @@ pub struct Cache([Mutex<Shard>; SHARDS]);
 
 #[derive(Default)]
 struct Shard {
-    /// Each with its flag.
-    outputs: Vec<(OutPoint, Coin, u64)>,
-    /// Keys, and positions in `outputs`.
-    positions: HashTable<(u32, u32)>,
+    outputs: Vec<(OutPoint, StoredOutput, u64)>,
+    /// Of `outputs`, once there are any.
+    positions: Option<PositionTable>,
     words: HashTable<Entry>,
 }
 
@@ -39,26 +39,38 @@ impl Cache {
         Self(std::array::from_fn(|_| Mutex::default()))
     }
 
-    pub fn output(&self, key: u64, outpoint: &OutPoint) -> Option<(Coin, u64)> {
-        let shard = self.shard(key);
-        let (_, at) = shard
-            .positions
-            .find(widen(key as u32), |(_, at)| shard.outputs[*at as usize].0 == *outpoint)?;
-        let (_, coin, flag) = &shard.outputs[*at as usize];
-        Some((coin.clone(), *flag))
+    /// An output, with its flag.
+    pub fn output(&self, key: u64, outpoint: &OutPoint) -> Option<(StoredOutput, u64)> {
+        let Shard { outputs, positions, .. } = &*self.shard(key);
+        let at = positions.as_ref()?.find(key, |at| outputs[at as usize].0 == *outpoint)?;
+        let (_, output, flag) = &outputs[at as usize];
+        Some((output.clone(), *flag))
     }
 
-    pub fn add_output(&self, key: u64, outpoint: &OutPoint, coin: &Coin, flag: u64) {
-        let mut shard = self.shard(key);
-        let at = shard.outputs.len();
-        if at < SHARD_OUTPUTS && coin.script.len() <= MAX_SCRIPT_BYTES {
-            shard.outputs.reserve_exact(SHARD_OUTPUTS - at);
-            shard.outputs.push((*outpoint, coin.clone(), flag));
-            shard.positions.insert_unique(
-                widen(key as u32),
-                (key as u32, at as u32),
-                |(key, _)| widen(*key),
-            );
+    pub fn add_output(&self, key: u64, outpoint: &OutPoint, output: &StoredOutput, flag: u64) {
+        let Shard { outputs, positions, .. } = &mut *self.shard(key);
+        let at = outputs.len();
+        if at < SHARD_OUTPUTS && output.coin.script.len() <= MAX_SCRIPT_BYTES {
+            if at == outputs.capacity() {
+                outputs.reserve_exact(GROWTH_OUTPUTS);
+            }
+            outputs.push((*outpoint, output.clone(), flag));
+            let table =
+                positions.get_or_insert_with(|| PositionTable::with_capacity(SHARD_OUTPUTS));
+            table.insert(key, at as u32, |_| false);
+        }
+    }
+
+    /// Finding an output is two cache misses in a row. Each is started for all `keys` at once.
+    pub fn prefetch(&self, keys: &[u64]) {
+        for &key in keys {
+            self.shard(key).positions.iter().for_each(|table| table.prefetch(key));
+        }
+        for &key in keys {
+            let Shard { outputs, positions, .. } = &*self.shard(key);
+            if let Some(at) = positions.as_ref().and_then(|table| table.find(key, |_| true)) {
+                prefetch::all_of(&outputs[at as usize]);
+            }
         }
     }
 
@@ -77,9 +89,4 @@ impl Cache {
     fn shard(&self, key: u64) -> MutexGuard<'_, Shard> {
         lock(&self.0[(key >> 32) as usize % SHARDS])
     }
-}
-
-/// A table takes its bucket from the bottom of a hash and its tag from the top.
-fn widen(key: u32) -> u64 {
-    u64::from(key) << 32 | u64::from(key)
 }

@@ -1,12 +1,13 @@
-//! Turns a commit's steps into ledger records and index entries.
+//! Turns a commit's steps into ledger pages and index entries.
 
-use ferro_chain::{Direction, GENESIS_TXID, OutPoint, Place, Step, Tx, prefetch};
-use hashbrown::HashTable;
-use hashbrown::hash_table::Entry as Slot;
+use std::io;
 
+use ferro_chain::{Block, GENESIS_TXID, OutPoint, Place, Tx, Txid, prefetch};
+
+use super::body::GROUP_TXS;
 use super::file::{Appender, Fault};
-use super::index::{Index, WORD_MARK};
-use super::ledger::{self, Flags, RECORD_OUTPUTS, Record};
+use super::index::{Index, WORD_FLAGS, WORD_MARK};
+use super::ledger::{self, Extent, Flags, PageWriter, RECORD_OUTPUTS};
 use super::run::Entry;
 
 const MISSING: Fault = Fault::Damaged("a confirmed transaction is missing");
@@ -18,106 +19,131 @@ pub struct Changes<'a> {
     first_new_flag: u64,
     next_flags: Flags,
     pointers: Vec<Entry>,
-    words: HashTable<Entry>,
-    /// The transactions that these steps connected, by the key of their first pointer.
-    connected: HashTable<(u64, &'a Tx, Flags)>,
+    /// Each change of a flag, in order: the flag's number, above a bit with its new value.
+    marks: Vec<u64>,
+    /// The blocks that these steps have connected and not undone, with each transaction's flags.
+    connected: Vec<(&'a Block, Vec<Flags>)>,
 }
 
 impl<'a> Changes<'a> {
-    /// Appends the records of `steps` to `ledger`. Returns the entries of a new run in order, and the
-    /// flags that follow those that were used.
-    pub fn of(
-        steps: &'a [Step],
-        base: &'a Index,
-        next_flags: Flags,
+    pub fn new(base: &'a Index, next_flags: Flags) -> Self {
+        let (pointers, marks, connected) = Default::default();
+        Self { base, first_new_flag: next_flags.0, next_flags, pointers, marks, connected }
+    }
+
+    /// Appends the records of `block` to `ledger`. Each group of its transactions is shown to `visit`
+    /// with its pages, while it is still in the processor's cache.
+    pub fn connect(
+        &mut self,
+        (block, height): (&'a Block, u32),
         ledger: &mut Appender,
-    ) -> Result<(Vec<Entry>, Flags), Fault> {
-        let connects = steps.iter().filter(|step| step.direction == Direction::Connect);
-        let tx_count: usize = connects.map(|step| step.block.txs().len()).sum();
-        let mut changes = Self {
-            base,
-            first_new_flag: next_flags.0,
-            next_flags,
-            pointers: Vec::with_capacity(tx_count + tx_count / 4),
-            words: HashTable::new(),
-            connected: HashTable::with_capacity(tx_count),
-        };
-        for Step { direction, height, block } in steps {
-            match direction {
-                Direction::Connect => {
-                    (0..).zip(prefetch::with_bytes(block.txs())).try_for_each(|(index, tx)| {
-                        changes.connect(tx, Place { height: *height, index }, ledger)
-                    })?
+        mut visit: impl FnMut(&[Tx], &[Extent]) -> io::Result<()>,
+    ) -> Result<(), Fault> {
+        let txs = block.txs();
+        self.pointers.reserve(txs.len() + txs.len() / 8);
+        self.marks.reserve(2 * txs.len());
+        let (mut fetched, mut parents) = ((0..).zip(prefetch::with_bytes(txs)), block.parents());
+        let (mut page, mut pages, mut keys) = (PageWriter::default(), Vec::new(), Vec::new());
+        let (mut flags, mut older) = (Vec::<Flags>::with_capacity(txs.len()), Vec::new());
+        for group in txs.chunks(GROUP_TXS as usize) {
+            for (at, (index, tx)) in fetched.by_ref().take(group.len()).enumerate() {
+                for (outpoint, parent) in tx.outpoints().filter(|_| index > 0).zip(&mut parents) {
+                    match parent {
+                        Some(parent) => {
+                            self.mark(flags[parent as usize].spent(outpoint.vout), true)
+                        }
+                        None => older.push(outpoint),
+                    }
                 }
-                Direction::Disconnect => {
-                    block.txs().iter().rev().try_for_each(|tx| changes.disconnect(tx))?;
+                let (secret, records) = (self.base.secret, ledger::record_count(tx));
+                for number in 0..records {
+                    keys.push(secret.pointer_key(&tx.txid(), number * RECORD_OUTPUTS));
+                    let is_last = at + 1 == group.len() && number + 1 == records;
+                    if page.add(secret, tx, number, Place { height, index }, self.next_flags)
+                        || is_last
+                    {
+                        let extent = page.finish(ledger)?;
+                        self.pointers
+                            .extend(keys.drain(..).map(|key| Entry { key, value: extent.0 }));
+                        pages.push(extent);
+                    }
                 }
+                flags.push(self.next_flags);
+                self.next_flags = self.next_flags.after(tx);
+            }
+            visit(group, &pages)?;
+            pages.clear();
+            if older.len() >= prefetch::BATCH {
+                self.mark_spent(older.drain(..).as_slice(), true)?;
             }
         }
-        let mut entries = changes.pointers;
-        entries.extend(changes.words);
+        self.mark_spent(&older, true)?;
+        self.connected.push((block, flags));
+        Ok(())
+    }
+
+    /// Undoes `block`, which is the tip.
+    pub fn disconnect(&mut self, block: &Block) -> Result<(), Fault> {
+        let mut spent = Vec::new();
+        for tx in prefetch::with_bytes(block.txs()) {
+            let flags = match self.new_flags_of(&tx.txid()) {
+                Some(flags) => flags,
+                None => self.base.find(&tx.txid(), 0)?.ok_or(MISSING)?.flags,
+            };
+            for number in 0..ledger::record_count(tx) {
+                self.mark(flags.disconnected(number * RECORD_OUTPUTS), true);
+            }
+            spent.extend(tx.outpoints().filter(|_| !tx.is_coinbase()));
+        }
+        // What the block made no longer counts, spent or not.
+        let mut parents = block.parents();
+        spent.retain(|_| parents.next().flatten().is_none());
+        self.connected.pop();
+        spent.chunks(prefetch::BATCH).try_for_each(|batch| self.mark_spent(batch, false))
+    }
+
+    /// The entries of a new run in order, and the flags that follow those that were used.
+    pub fn finish(mut self) -> Result<(Vec<Entry>, Flags), Fault> {
+        let mut entries = self.pointers;
+        let word_of = |mark: &u64| (mark >> 1) / WORD_FLAGS;
+        self.marks.sort_by_key(word_of);
+        for marks in self.marks.chunk_by(|one, other| word_of(one) == word_of(other)) {
+            let first_flag = word_of(&marks[0]) * WORD_FLAGS;
+            let (key, _) = self.base.secret.word_key(first_flag);
+            let is_all_new = first_flag >= self.first_new_flag;
+            let mut value = if is_all_new { WORD_MARK } else { self.base.word(key)? };
+            for mark in marks {
+                let shift = (mark >> 1) - first_flag;
+                value = value & !(1 << shift) | (mark & 1) << shift;
+            }
+            entries.push(Entry { key, value });
+        }
         entries.sort_unstable_by_key(|entry| entry.key);
-        Ok((entries, changes.next_flags))
+        Ok((entries, self.next_flags))
     }
 
-    fn connect(&mut self, tx: &'a Tx, place: Place, ledger: &mut Appender) -> Result<(), Fault> {
-        self.set_spent(tx, true)?;
-        let flags = self.next_flags;
-        self.next_flags = flags.after(tx);
-        for number in 0..ledger::record_count(tx) {
-            let key = self.base.secret.pointer_key(&tx.txid(), number * RECORD_OUTPUTS);
-            let extent = Record::write(ledger, tx, number, place, flags)?;
-            self.pointers.push(Entry { key, value: extent.0 });
-            if number == 0 {
-                self.connected.insert_unique(key, (key, tx, flags), |(key, ..)| *key);
-            }
+    /// Marks outputs of earlier blocks.
+    fn mark_spent(&mut self, outpoints: &[OutPoint], is_spent: bool) -> Result<(), Fault> {
+        self.base.prefetch(outpoints);
+        for outpoint @ OutPoint { txid, vout } in outpoints {
+            let flag = if *txid == *GENESIS_TXID {
+                ledger::genesis_flag(*vout)
+            } else if let Some(flags) = self.new_flags_of(txid) {
+                flags.spent(*vout)
+            } else {
+                self.base.output(outpoint)?.ok_or(MISSING)?.1
+            };
+            self.mark(flag, is_spent);
         }
         Ok(())
     }
 
-    fn disconnect(&mut self, tx: &Tx) -> Result<(), Fault> {
-        let txid = tx.txid();
-        let key = self.base.secret.pointer_key(&txid, 0);
-        let flags = match self.connected.find_entry(key, |(_, other, _)| other.txid() == txid) {
-            Ok(entry) => entry.remove().0.2,
-            Err(_) => self.base.record(&txid, 0)?.ok_or(MISSING)?.flags,
-        };
-        for number in 0..ledger::record_count(tx) {
-            self.set(flags.disconnected(number * RECORD_OUTPUTS), true)?;
-        }
-        self.set_spent(tx, false)
+    fn new_flags_of(&self, txid: &Txid) -> Option<Flags> {
+        let mut newest_first = self.connected.iter().rev();
+        newest_first.find_map(|(block, flags)| Some(flags[block.position(txid)? as usize]))
     }
 
-    /// Marks what `tx` spends.
-    fn set_spent(&mut self, tx: &Tx, is_spent: bool) -> Result<(), Fault> {
-        for outpoint in tx.outpoints().filter(|outpoint| !outpoint.is_null()) {
-            self.set(self.spent_flag(&outpoint)?, is_spent)?;
-        }
-        Ok(())
-    }
-
-    fn spent_flag(&self, &OutPoint { txid, vout }: &OutPoint) -> Result<u64, Fault> {
-        if txid == *GENESIS_TXID {
-            return Ok(ledger::genesis_flag(vout));
-        }
-        let key = self.base.secret.pointer_key(&txid, 0);
-        match self.connected.find(key, |(other, tx, _)| *other == key && tx.txid() == txid) {
-            Some((.., flags)) => Ok(flags.spent(vout)),
-            None => Ok(self.base.output(&OutPoint { txid, vout })?.ok_or(MISSING)?.1),
-        }
-    }
-
-    fn set(&mut self, flag: u64, is_set: bool) -> Result<(), Fault> {
-        let (key, bit) = self.base.secret.word_key(flag);
-        let word = match self.words.entry(key, |word| word.key == key, |word| word.key) {
-            Slot::Occupied(slot) => slot.into_mut(),
-            Slot::Vacant(slot) => {
-                let is_all_new = flag - u64::from(bit.trailing_zeros()) >= self.first_new_flag;
-                let value = if is_all_new { WORD_MARK } else { self.base.word(key)? };
-                slot.insert(Entry { key, value }).into_mut()
-            }
-        };
-        word.value = if is_set { word.value | bit } else { word.value & !bit };
-        Ok(())
+    fn mark(&mut self, flag: u64, is_set: bool) {
+        self.marks.push(flag << 1 | u64::from(is_set));
     }
 }

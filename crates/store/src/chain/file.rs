@@ -12,6 +12,7 @@ const WRITE_BYTES: usize = 256 << 10;
 /// How much is written between syncs. A whole block flushed at once would fill the disk's queue, and
 /// a saved package's sync would wait behind it.
 const SYNC_BYTES: u64 = 1 << 20;
+const TOO_SHORT: Fault = Fault::Damaged("a record is too short");
 
 /// Why the store could not go on.
 #[derive(Debug, thiserror::Error)]
@@ -47,11 +48,30 @@ impl<'a> Fields<'a> {
     }
 
     pub fn bytes(&mut self, len: usize) -> Result<&'a [u8], Fault> {
-        self.0.split_off(..len).ok_or(Fault::Damaged("a record is too short"))
+        self.0.split_off(..len).ok_or(TOO_SHORT)
     }
 
     pub fn array<const N: usize>(&mut self) -> Result<[u8; N], Fault> {
-        self.bytes(N).map(|bytes| std::array::from_fn(|at| bytes[at]))
+        let (array, rest) = self.0.split_first_chunk().ok_or(TOO_SHORT)?;
+        self.0 = rest;
+        Ok(*array)
+    }
+
+    /// What [`append_count`] wrote.
+    #[inline]
+    pub fn count(&mut self) -> Result<usize, Fault> {
+        Ok(match self.array()? {
+            [0xfd] => u16::from_le_bytes(self.array()?).into(),
+            [0xfe] => self.u32()? as usize,
+            [count] => count.into(),
+        })
+    }
+
+    /// What [`append_sized`] wrote.
+    #[inline]
+    pub fn sized(&mut self) -> Result<&'a [u8], Fault> {
+        let len = self.count()?;
+        self.bytes(len)
     }
 
     pub fn u32(&mut self) -> Result<u32, Fault> {
@@ -61,6 +81,23 @@ impl<'a> Fields<'a> {
     pub fn u64(&mut self) -> Result<u64, Fault> {
         self.array().map(u64::from_le_bytes)
     }
+}
+
+/// Appends a number under 2³² as Bitcoin's CompactSize.
+#[inline]
+pub fn append_count(out: &mut Vec<u8>, count: usize) {
+    match count {
+        ..0xfd => out.push(count as u8),
+        0xfd..=0xffff => out.extend([0xfd].into_iter().chain((count as u16).to_le_bytes())),
+        _ => out.extend([0xfe].into_iter().chain((count as u32).to_le_bytes())),
+    }
+}
+
+/// Appends `bytes` behind their length, as Bitcoin encodes a script.
+#[inline]
+pub fn append_sized(out: &mut Vec<u8>, bytes: &[u8]) {
+    append_count(out, bytes.len());
+    out.extend_from_slice(bytes);
 }
 
 /// Opens a file to read and write, and creates it if need be.
@@ -140,6 +177,15 @@ impl<'a> Appender<'a> {
             self.write()?;
             sync(self.file)?;
         }
+        Ok(self.written)
+    }
+
+    /// The same, after writing `head` at the start of the file, where room was left for it.
+    pub fn finish_with_head(mut self, head: &[u8]) -> io::Result<u64> {
+        self.write()?;
+        may_fail()?;
+        self.file.write_all_at(head, 0)?;
+        sync(self.file)?;
         Ok(self.written)
     }
 

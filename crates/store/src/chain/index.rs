@@ -1,6 +1,6 @@
 //! What readers see: the runs as of one commit, and the ledger that they point into.
 //!
-//! An entry is one of two kinds. A *pointer* leads from a hash of a txid to a ledger record; hashes
+//! An entry is one of two kinds. A *pointer* leads from a hash of a txid to a ledger page; hashes
 //! may collide and transactions may be connected twice, so a key can have several, and each is
 //! checked against the ledger. A *word* holds 63 flags, under a key that is its alone; the newest
 //! one counts, and a word that was never written is zero.
@@ -8,17 +8,17 @@
 use std::fs::File;
 use std::sync::Arc;
 
-use ferro_chain::{Coin, GENESIS_TXID, OutPoint, Txid};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use ferro_chain::{Coin, GENESIS_TXID, OutPoint, StoredOutput, Txid};
+use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 
 use super::cache::Cache;
 use super::file::Fault;
-use super::ledger::{self, Extent, RECORD_OUTPUTS, Record};
+use super::ledger::{self, Extent, Found, RECORD_OUTPUTS};
 use super::run::Run;
 
 /// Set in the value of a word, and clear in that of a pointer.
 pub const WORD_MARK: u64 = 1 << 63;
-const WORD_FLAGS: u64 = 63;
+pub const WORD_FLAGS: u64 = 63;
 
 /// Makes keys. Peers choose txids and genesis coins, so without a secret they could aim them all at
 /// one page of a run, and make it spill over hundreds.
@@ -29,6 +29,17 @@ impl Secret {
     /// The key of the pointers to the record that holds output `vout` of `txid`.
     pub fn pointer_key(self, txid: &Txid, vout: u32) -> u64 {
         xxh3_64_with_seed(txid.as_ref(), self.0 ^ u64::from(vout / RECORD_OUTPUTS))
+    }
+
+    /// What stands for `txid` in the ledger. To be taken for another, a txid must share this with it,
+    /// and also a pointer's key or a page. Nobody without the secret can search for such a pair.
+    pub fn record_name(self, txid: &Txid) -> [u8; 12] {
+        let hash = xxh3_128_with_seed(txid.as_ref(), !self.0).to_le_bytes();
+        std::array::from_fn(|at| hash[at])
+    }
+
+    fn cache_key(self, &OutPoint { txid, vout }: &OutPoint) -> u64 {
+        xxh3_64_with_seed(txid.as_ref(), self.0 ^ u64::from(vout))
     }
 
     /// The key of the word that holds `flag`, and the flag's bit in it.
@@ -44,7 +55,7 @@ impl Secret {
 /// The coins as of one commit. It never changes.
 pub struct Index {
     pub secret: Secret,
-    ledger: Arc<File>,
+    pub ledger: Arc<File>,
     /// Oldest first.
     runs: Vec<Arc<Run>>,
     cache: Cache,
@@ -56,29 +67,42 @@ impl Index {
     }
 
     /// An output of the active chain, spent or not, and the flag that says which.
-    pub fn output(&self, outpoint: &OutPoint) -> Result<Option<(Coin, u64)>, Fault> {
+    pub fn output(&self, outpoint: &OutPoint) -> Result<Option<(StoredOutput, u64)>, Fault> {
         let OutPoint { txid, vout } = outpoint;
+        let with_flag =
+            |coin, flag| self.is_set(flag).map(|is_spent| (StoredOutput { coin, is_spent }, flag));
         if *txid == *GENESIS_TXID {
-            return Ok(Some((Coin::genesis(), ledger::genesis_flag(*vout))));
+            return with_flag(Coin::genesis(), ledger::genesis_flag(*vout)).map(Some);
         }
-        let key = self.secret.pointer_key(txid, *vout) ^ u64::from(vout % RECORD_OUTPUTS);
+        let key = self.secret.cache_key(outpoint);
         if let Some(cached) = self.cache.output(key, outpoint) {
             return Ok(Some(cached));
         }
-        let found = self.record(txid, *vout)?.and_then(|record| record.output(*vout));
-        Ok(found.inspect(|(coin, flag)| self.cache.add_output(key, outpoint, coin, *flag)))
+        let Some(Found { coin: Some(coin), flags, .. }) = self.find(txid, *vout)? else {
+            return Ok(None);
+        };
+        let (output, flag) = with_flag(coin, flags.spent(*vout))?;
+        self.cache.add_output(key, outpoint, &output, flag);
+        Ok(Some((output, flag)))
     }
 
-    /// The record of the active chain that would hold output `vout` of `txid`.
-    pub fn record(&self, txid: &Txid, vout: u32) -> Result<Option<Record>, Fault> {
-        self.find(self.secret.pointer_key(txid, vout), |value| {
+    /// Asks the processor for what the cache has of `outpoints`.
+    pub fn prefetch(&self, outpoints: &[OutPoint]) {
+        let stored = outpoints.iter().filter(|outpoint| outpoint.txid != *GENESIS_TXID);
+        let keys: Vec<u64> = stored.map(|outpoint| self.secret.cache_key(outpoint)).collect();
+        self.cache.prefetch(&keys);
+    }
+
+    /// What the active chain has of `txid`, in the record that would hold output `vout`.
+    pub fn find(&self, txid: &Txid, vout: u32) -> Result<Option<Found>, Fault> {
+        self.search(self.secret.pointer_key(txid, vout), |value| {
             if value & WORD_MARK != 0 {
                 return Ok(None);
             }
-            let record = Record::read(&self.ledger, Extent(value))?;
-            let counts =
-                record.covers(txid, vout) && !self.is_set(record.flags.disconnected(vout))?;
-            Ok(counts.then_some(record))
+            match ledger::find(&self.ledger, Extent(value), self.secret, (txid, vout))? {
+                Some(found) if !self.is_set(found.flags.disconnected(vout))? => Ok(Some(found)),
+                _ => Ok(None),
+            }
         })
     }
 
@@ -92,13 +116,13 @@ impl Index {
         if let Some(cached) = self.cache.word(key) {
             return Ok(cached);
         }
-        let word = self.find(key, |value| Ok((value & WORD_MARK != 0).then_some(value)))?;
+        let word = self.search(key, |value| Ok((value & WORD_MARK != 0).then_some(value)))?;
         let word = word.unwrap_or(WORD_MARK);
         self.cache.add_word(key, word);
         Ok(word)
     }
 
-    fn find<T>(
+    fn search<T>(
         &self,
         key: u64,
         mut judge: impl FnMut(u64) -> Result<Option<T>, Fault>,

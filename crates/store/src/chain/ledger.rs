@@ -1,10 +1,12 @@
-//! Every transaction that was ever connected, as much as is needed once its block is pruned.
+//! The outputs of every transaction that was ever connected, which outlast its block's file.
 //!
-//! A record holds a txid, its place, and up to [`RECORD_OUTPUTS`] outputs, so that one output of a
-//! huge transaction is cheap to read. Records never change. What does change is kept as flags in
-//! the index, which are numbered in the ledger's order: each record has one that says its block was
-//! disconnected, and then one for each output that says it is spent. A transaction that is
-//! connected again gets new records and new flags.
+//! A *record* holds up to [`RECORD_OUTPUTS`] outputs of one transaction, so that one output of a huge
+//! transaction is cheap to read. Neighbouring records share a *page*: one checksum, and one header
+//! from which their places and flags are counted.
+//!
+//! Records never change. What does change is kept as flags in the index, which are numbered in the
+//! ledger's order: each record has one that says its block was disconnected, and then one for each
+//! output that says it is spent. A transaction that is connected again gets new records and new flags.
 
 use std::fs::File;
 use std::io;
@@ -12,15 +14,21 @@ use std::os::unix::fs::FileExt;
 
 use ferro_chain::{Coin, Output, Place, Tx, Txid};
 
-use super::file::{Appender, Fault, Fields};
+use super::file::{self, Appender, Fault, Fields};
+use super::index::Secret;
 
 pub const FILE: &str = "ledger";
-/// Scripts are at most 10,000 bytes, so a record's length fits in an [`Extent`].
+/// Scripts are at most 10,000 bytes, so a page's length fits in an [`Extent`].
 pub const RECORD_OUTPUTS: u32 = 16;
 /// The flags before this one are the genesis coins'.
 pub const FIRST_FLAG: u64 = 1 << 32;
-/// Stands in for the length of a script that can never be spent, and is left out.
-const UNSPENDABLE: u16 = u16::MAX;
+/// A page takes no more records once it is this long. Finding a coin reads one page.
+const FULL_PAGE_BYTES: usize = 768;
+/// Marks the count of outputs in a record that is not its transaction's first.
+const CONTINUES: u8 = 0x80;
+/// Stands in for a script that can never be spent: `OP_RETURN` alone.
+const UNSPENDABLE: &[u8] = &[0x6a];
+const DAMAGE: &str = "the ledger fails its checksum";
 
 /// The flag that says genesis coin `vout` is spent.
 pub fn genesis_flag(vout: u32) -> u64 {
@@ -30,6 +38,11 @@ pub fn genesis_flag(vout: u32) -> u64 {
 /// How many records `tx` takes.
 pub fn record_count(tx: &Tx) -> u32 {
     (tx.output_count() as u32).div_ceil(RECORD_OUTPUTS).max(1)
+}
+
+/// Whether the records of `tx` have its outputs byte for byte.
+pub fn is_verbatim(tx: &Tx) -> bool {
+    !tx.outputs().any(|output| output.is_unspendable())
 }
 
 /// A transaction's flags, given by the first.
@@ -53,7 +66,7 @@ impl Flags {
     }
 }
 
-/// Where a record is, in 63 bits: 45 of offset and 18 of length.
+/// Where a page is, in 63 bits: 45 of offset and 18 of length.
 #[derive(Clone, Copy, Debug)]
 pub struct Extent(pub u64);
 
@@ -74,74 +87,177 @@ impl Extent {
     }
 }
 
-/// One record, read and checked.
-pub struct Record {
-    txid: [u8; 32],
-    number: u32,
+/// What the ledger says of one outpoint.
+pub struct Found {
     pub place: Place,
     pub flags: Flags,
-    outputs: Vec<u8>,
+    /// Absent if the transaction has no such output, or it can never be spent.
+    pub coin: Option<Coin>,
 }
 
-impl Record {
-    /// Appends record `number` of `tx`.
-    pub fn write(
-        out: &mut Appender,
+/// Looks for output `vout` of `txid` in the page at `extent`.
+pub fn find(
+    ledger: &File,
+    extent: Extent,
+    secret: Secret,
+    (txid, vout): (&Txid, u32),
+) -> Result<Option<Found>, Fault> {
+    let mut checksummed = vec![0; extent.len()];
+    ledger.read_exact_at(&mut checksummed, extent.offset())?;
+    let Ok(mut page) = Page::open(&checksummed, extent) else {
+        return find_in_first_format(&checksummed, extent, txid, vout);
+    };
+    let name = secret.record_name(txid);
+    while let Some(record) = page.next_record()? {
+        if record.name == name && page.number == vout / RECORD_OUTPUTS {
+            let mut outputs = Fields(record.outputs);
+            let output = std::iter::from_fn(|| read_output(&mut outputs).ok())
+                .nth((vout % RECORD_OUTPUTS) as usize);
+            return Ok(Some(Found::new(page.place, page.flags, output)));
+        }
+    }
+    Ok(None)
+}
+
+/// Shows `visit` each record of `pages`, which follow each other in the ledger: the position of its
+/// transaction, and its outputs in Bitcoin's encoding.
+pub fn read_outputs(
+    ledger: &File,
+    pages: &[Extent],
+    mut visit: impl FnMut(u32, &[u8]),
+) -> Result<(), Fault> {
+    let Some(first) = pages.first() else { return Ok(()) };
+    let mut bytes = vec![0; pages.iter().map(|extent| extent.len()).sum()];
+    ledger.read_exact_at(&mut bytes, first.offset())?;
+    let mut unread = Fields(&bytes);
+    for extent in pages {
+        let mut page = Page::open(unread.bytes(extent.len())?, *extent)?;
+        while let Some(record) = page.next_record()? {
+            visit(page.place.index, record.outputs);
+        }
+    }
+    Ok(())
+}
+
+/// Gathers the records of consecutive transactions into a page.
+#[derive(Default)]
+pub struct PageWriter(Vec<u8>);
+
+impl PageWriter {
+    /// Adds record `number` of `tx`, and returns whether the page is now full.
+    pub fn add(
+        &mut self,
+        secret: Secret,
         tx: &Tx,
         number: u32,
         place: Place,
         flags: Flags,
-    ) -> io::Result<Extent> {
-        let offset = out.offset();
-        out.append_checksummed(offset, |bytes| {
-            bytes.extend_from_slice(tx.txid().as_ref());
-            for field in [number, place.height, place.index] {
-                bytes.extend_from_slice(&field.to_le_bytes());
+    ) -> bool {
+        let bytes = &mut self.0;
+        if bytes.is_empty() {
+            bytes.extend([number, place.height, place.index].map(u32::to_le_bytes).as_flattened());
+            bytes.extend(flags.0.to_le_bytes());
+        }
+        let first = number * RECORD_OUTPUTS;
+        let count = RECORD_OUTPUTS.min(tx.output_count() as u32 - first);
+        bytes.extend(secret.record_name(&tx.txid()));
+        bytes.push(count as u8 | if number > 0 { CONTINUES } else { 0 });
+        if record_count(tx) == 1 && is_verbatim(tx) {
+            bytes.extend_from_slice(tx.split_around_outputs()[1]);
+        } else {
+            for output in (first..first + count).filter_map(|vout| tx.output(vout)) {
+                let script = if output.is_unspendable() { UNSPENDABLE } else { output.script };
+                bytes.extend(output.value_sat.to_le_bytes());
+                file::append_sized(bytes, script);
             }
-            bytes.extend_from_slice(&flags.0.to_le_bytes());
-            let vouts = number * RECORD_OUTPUTS..(number + 1) * RECORD_OUTPUTS;
-            for output in vouts.map_while(|vout| tx.output(vout)) {
-                let script = Some(output.script).filter(|_| !output.is_unspendable());
-                let script_len = script.map_or(UNSPENDABLE, |script| script.len() as u16);
-                bytes.extend_from_slice(&output.value_sat.to_le_bytes());
-                bytes.extend_from_slice(&script_len.to_le_bytes());
-                bytes.extend_from_slice(script.unwrap_or_default());
+        }
+        bytes.len() >= FULL_PAGE_BYTES
+    }
+
+    /// Appends the page to the ledger, and starts another.
+    pub fn finish(&mut self, ledger: &mut Appender) -> io::Result<Extent> {
+        let offset = ledger.offset();
+        ledger.append_checksummed(!offset, |bytes| bytes.append(&mut self.0))?;
+        Ok(Extent::new(offset, ledger.offset() - offset))
+    }
+}
+
+/// A checked page. The fields describe the record that was read last.
+struct Page<'a> {
+    unread: Fields<'a>,
+    number: u32,
+    place: Place,
+    flags: Flags,
+    /// The flag after that record's, once there is one.
+    next_flag: Option<u64>,
+}
+
+struct Record<'a> {
+    name: [u8; 12],
+    outputs: &'a [u8],
+}
+
+impl<'a> Page<'a> {
+    fn open(checksummed: &'a [u8], extent: Extent) -> Result<Self, Fault> {
+        let mut fields = Fields::strip_checksum(checksummed, !extent.offset(), DAMAGE)?;
+        let number = fields.u32()?;
+        let place = Place { height: fields.u32()?, index: fields.u32()? };
+        let flags = Flags(fields.u64()?);
+        Ok(Self { unread: fields, number, place, flags, next_flag: None })
+    }
+
+    fn next_record(&mut self) -> Result<Option<Record<'a>>, Fault> {
+        if self.unread.0.is_empty() {
+            return Ok(None);
+        }
+        let (name, [marked_count]) = (self.unread.array()?, self.unread.array()?);
+        match self.next_flag {
+            None => {}
+            Some(_) if marked_count & CONTINUES != 0 => self.number += 1,
+            Some(flag) => {
+                self.place.index += 1;
+                (self.number, self.flags) = (0, Flags(flag));
             }
-        })?;
-        Ok(Extent::new(offset, out.offset() - offset))
+        }
+        let (count, start) = (marked_count & !CONTINUES, self.unread.0);
+        let own_flag = self.flags.disconnected(self.number * RECORD_OUTPUTS);
+        self.next_flag = Some(own_flag + 1 + u64::from(count));
+        (0..count).try_for_each(|_| read_output(&mut self.unread).map(drop))?;
+        Ok(Some(Record { name, outputs: &start[..start.len() - self.unread.0.len()] }))
     }
+}
 
-    pub fn read(ledger: &File, extent: Extent) -> Result<Self, Fault> {
-        let mut checksummed = vec![0; extent.len()];
-        ledger.read_exact_at(&mut checksummed, extent.offset())?;
-        let mut fields =
-            Fields::strip_checksum(&checksummed, extent.offset(), "the ledger fails its checksum")?;
-        Ok(Self {
-            txid: fields.array()?,
-            number: fields.u32()?,
-            place: Place { height: fields.u32()?, index: fields.u32()? },
-            flags: Flags(fields.u64()?),
-            outputs: fields.0.to_vec(),
-        })
+impl Found {
+    fn new(place: Place, flags: Flags, output: Option<Output>) -> Self {
+        let output = output.filter(|output| !output.is_unspendable());
+        Self { place, flags, coin: output.map(|it| Coin::new(it, place.height, place.index == 0)) }
     }
+}
 
-    /// Whether this is the record that would hold output `vout` of `txid`.
-    pub fn covers(&self, txid: &Txid, vout: u32) -> bool {
-        self.txid == *AsRef::<[u8; 32]>::as_ref(txid) && self.number == vout / RECORD_OUTPUTS
-    }
+fn read_output<'a>(fields: &mut Fields<'a>) -> Result<Output<'a>, Fault> {
+    Ok(Output { value_sat: fields.u64()?, script: fields.sized()? })
+}
 
-    /// Output `vout` and its flag, unless it is absent or unspendable.
-    pub fn output(&self, vout: u32) -> Option<(Coin, u64)> {
-        let mut fields = Fields(&self.outputs);
-        let mut outputs = std::iter::from_fn(|| {
-            let value_sat = fields.u64().ok()?;
-            Some(match u16::from_le_bytes(fields.array().ok()?) {
-                UNSPENDABLE => None,
-                len => Some(Output { value_sat, script: fields.bytes(len.into()).ok()? }),
-            })
-        });
-        let output = outputs.nth((vout % RECORD_OUTPUTS) as usize)??;
-        let coin = Coin::new(output, self.place.height, self.place.index == 0);
-        Some((coin, self.flags.spent(vout)))
+/// Older versions wrote each record by itself, with its whole txid.
+fn find_in_first_format(
+    checksummed: &[u8],
+    extent: Extent,
+    txid: &Txid,
+    vout: u32,
+) -> Result<Option<Found>, Fault> {
+    let mut fields = Fields::strip_checksum(checksummed, extent.offset(), DAMAGE)?;
+    if fields.bytes(32)? != &txid[..] || fields.u32()? != vout / RECORD_OUTPUTS {
+        return Ok(None);
     }
+    let place = Place { height: fields.u32()?, index: fields.u32()? };
+    let flags = Flags(fields.u64()?);
+    let mut outputs = std::iter::from_fn(|| {
+        let value_sat = fields.u64().ok()?;
+        let script = match u16::from_le_bytes(fields.array().ok()?) {
+            u16::MAX => UNSPENDABLE,
+            len => fields.bytes(len.into()).ok()?,
+        };
+        Some(Output { value_sat, script })
+    });
+    Ok(Some(Found::new(place, flags, outputs.nth((vout % RECORD_OUTPUTS) as usize))))
 }

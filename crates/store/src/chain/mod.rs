@@ -4,12 +4,13 @@
 //! general store. This one leans on two facts. An output never changes, except for one bit that says
 //! whether it is spent. And a txid need not be kept in order, only found.
 //!
-//! - [`ledger`] is an append-only file of every transaction's txid, place and outputs. It gives
+//! - [`ledger`] is an append-only file of every transaction's name, place and outputs. It gives
 //!   each output the number of a *flag*. Genesis coins have flags too, and nothing else.
 //! - [`index`] maps a hash of a txid to its place in the ledger, and holds the flags, 63 to a word.
 //!   It is a few immutable [`run`]s of 16-byte entries, each searched with one read. A commit adds
 //!   a run, and [`merge`] joins them in the background.
-//! - [`body`] keeps each block in a file of its own, so pruning deletes a file.
+//! - [`body`] keeps the rest of each block in a file of its own, so every byte is written once, and
+//!   pruning deletes a file.
 //! - [`log`] has one record for each commit: its headers, and which of the above count. It is
 //!   written last, so it makes the commit atomic.
 //!
@@ -90,12 +91,6 @@ impl DiskChainStore {
         lock(&self.index).clone()
     }
 
-    fn read_output(&self, outpoint: &OutPoint) -> Result<Option<StoredOutput>, Fault> {
-        let index = self.index();
-        let Some((coin, flag)) = index.output(outpoint)? else { return Ok(None) };
-        Ok(Some(StoredOutput { coin, is_spent: index.is_set(flag)? }))
-    }
-
     fn body(&self, hash: &BlockHash) -> Result<Arc<Body>, StoreError> {
         if let Some((_, body)) = lock(&self.bodies).iter().find(|(open, _)| open == hash) {
             return Ok(body.clone());
@@ -129,12 +124,17 @@ impl ChainStore for DiskChainStore {
     }
 
     fn output(&self, outpoint: &OutPoint) -> Result<Option<StoredOutput>, StoreError> {
-        self.read_output(outpoint).map_err(|fault| self.report(fault))
+        let found = self.index().output(outpoint).map_err(|fault| self.report(fault))?;
+        Ok(found.map(|(output, _)| output))
+    }
+
+    fn prefetch(&self, outpoints: &[OutPoint]) {
+        self.index().prefetch(outpoints);
     }
 
     fn locate(&self, txid: &Txid) -> Result<Option<Place>, StoreError> {
-        let record = self.index().record(txid, 0).map_err(|fault| self.report(fault))?;
-        Ok(record.map(|record| record.place))
+        let found = self.index().find(txid, 0).map_err(|fault| self.report(fault))?;
+        Ok(found.map(|found| found.place))
     }
 
     fn outline(&self, hash: &BlockHash) -> Result<Arc<Outline>, StoreError> {
@@ -142,7 +142,9 @@ impl ChainStore for DiskChainStore {
     }
 
     fn transactions(&self, hash: &BlockHash, indexes: Range<u32>) -> Result<Vec<Tx>, StoreError> {
-        self.body(hash)?.transactions(indexes).map_err(|fault| self.report(fault))
+        self.body(hash)?
+            .transactions(&self.index().ledger, indexes)
+            .map_err(|fault| self.report(fault))
     }
 
     fn commit(&self, commit: &Commit) -> Result<(), StoreError> {

@@ -6,7 +6,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use ferro_chain::{BlockHash, Commit, StoredChain};
+use ferro_chain::{BlockHash, Commit, Direction, Step, StoredChain};
 
 use super::body::Body;
 use super::changes::Changes;
@@ -125,16 +125,31 @@ impl Writer {
     /// Writes everything that the log record will name, and then the record.
     fn write(&mut self, commit: &Commit) -> Result<(), Fault> {
         let created = self.unfinished.insert(Vec::new());
-        let mut bodies = Vec::new();
-        for block in commit.blocks.iter().filter(|block| !self.bodies.contains_key(&block.hash())) {
-            created.push(Body::name(&block.hash()));
-            bodies.push((block.hash(), Body::write(&self.dir, block)?));
-        }
-        bodies.extend(commit.pruned.iter().map(|hash| (*hash, 0)));
+        let mut unwritten: BTreeMap<_, _> =
+            commit.blocks.iter().map(|it| (it.hash(), it)).collect();
+        unwritten.retain(|hash, _| !self.bodies.contains_key(hash));
+        created.extend(unwritten.keys().map(Body::name));
 
         let mut ledger = Appender::new(&self.ledger, self.ledger_bytes);
-        let (entries, next_flags) =
-            Changes::of(&commit.steps, &self.index, self.next_flags, &mut ledger)?;
+        let (mut changes, mut bodies) = (Changes::new(&self.index, self.next_flags), Vec::new());
+        for Step { direction, height, block } in &commit.steps {
+            if *direction == Direction::Disconnect {
+                changes.disconnect(block)?;
+            } else if unwritten.remove(&block.hash()).is_none() {
+                changes.connect((block, *height), &mut ledger, |_, _| Ok(()))?;
+            } else {
+                let len = Body::write(&self.dir, block, |body| {
+                    let add_group = |txs: &_, pages: &_| body.add_group(txs, pages);
+                    changes.connect((block, *height), &mut ledger, add_group)
+                })?;
+                bodies.push((block.hash(), len));
+            }
+        }
+        for (hash, block) in unwritten {
+            bodies.push((hash, Body::write_whole(&self.dir, block)?));
+        }
+        bodies.extend(commit.pruned.iter().map(|hash| (*hash, 0)));
+        let (entries, next_flags) = changes.finish()?;
         let ledger_bytes = ledger.finish()?;
         let mut runs = self.runs.clone();
         if !entries.is_empty() {

@@ -189,3 +189,33 @@ fn runs_stay_few_and_pruned_blocks_go() {
     assert_eq!(others.len(), 2 + fixture.history.unpruned_blocks());
     fixture.check();
 }
+
+/// The files are two commits of this history, from when each record and each body stood alone.
+#[test]
+fn a_store_in_the_first_format_is_read_and_carried_on() {
+    let mut fixture = Fixture::new(11, 2);
+    drop(fixture.store);
+    fixture.dir = tempfile::tempdir().unwrap();
+    let files = Path::new(env!("CARGO_MANIFEST_DIR")).join("src/chain/tests/first-format");
+    for entry in fs::read_dir(files).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), fixture.dir.path().join(entry.file_name())).unwrap();
+    }
+    fixture.store = DiskChainStore::open(fixture.dir.path()).unwrap();
+    for _ in 0..10 {
+        fixture.check();
+        fixture.advance();
+    }
+}
+
+#[test]
+fn a_block_that_is_stored_before_it_is_connected_reads_the_same() {
+    let mut fixture = Fixture::new(12, 2);
+    for _ in 0..10 {
+        let (commit, tip) = (fixture.history.next_commit(), fixture.model.load().unwrap().tip);
+        let (headers, steps, pruned) = Default::default();
+        let blocks = commit.blocks.clone();
+        fixture.commit(&Commit { headers, blocks, steps, pruned, tip: tip.unwrap() }).unwrap();
+        fixture.commit(&commit).unwrap();
+        fixture.check();
+    }
+}
