@@ -93,6 +93,11 @@ impl Announcer {
             || !self.stranded.is_empty()
     }
 
+    /// Whether the pool is taking in more than links can carry.
+    pub(super) fn is_flooded(&self) -> bool {
+        !self.calm.debt().is_zero() || self.pacer.is_busy()
+    }
+
     pub(super) fn handle_pool_change(&mut self, change: &Change, inventory: &mut Inventory) {
         match *change {
             // Whoever saw the old branch has its transactions already.
@@ -220,7 +225,7 @@ impl Announcer {
     fn take_own(&mut self, common: &Common, cx: &Context<'_>) -> Vec<Announcement> {
         while self.own.pop_front_if(|(_, when)| cx.clock.now - *when > OWN.0).is_some() {}
         let mut announcements = Vec::new();
-        if !self.calm.debt().is_zero() || self.pacer.is_busy() {
+        if self.is_flooded() {
             self.own.retain(|(txid, _)| {
                 let Some(key) = cx.pool.key_of(txid) else { return true };
                 announcements.extend(Listing::without_descendants(key, cx.pool).map(|listing| {

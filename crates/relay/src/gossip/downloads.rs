@@ -74,6 +74,8 @@ impl Lookup<'_> {
             !recent.is_displaced
         });
         let is_held = is_recent || inventory.find_pooled(offered, self.pool).is_some();
+        self.common.neighbours[slot].stats.needless +=
+            u64::from(is_held && want.source == Source::Fresh);
         self.to_pass_on.extend((is_held && want.source == Source::Express).then_some((id, slot)));
         is_held
     }
@@ -156,46 +158,29 @@ impl Downloads {
         common: &mut Common,
         cx: &mut Context<'_>,
     ) -> Result<(), &'static str> {
-        let (now, salt) = (cx.clock.now, common.neighbours[slot].salt());
-        self.tracker.time_answers(slot, now);
-        for package in packages {
-            let answered = self.tracker.answer(slot, bytes_of(&package), now);
+        self.tracker.time_answers(slot, cx.clock.now);
+        packages.into_iter().try_for_each(|package| {
+            let answered = self.tracker.answer(slot, bytes_of(&package), cx.clock.now);
             let answered = answered.ok_or("a delivery that was not asked for")?;
-            let Want { offer, question, .. } = answered.want;
-            common.stats.bodies += package.len() as u64;
-            // A peer may take a request for relatives to mean only those. Its orphan then follows them.
-            let relative = package.last().filter(|_| question != Question::Fetch);
-            let target =
-                package.iter().find(|tx| salt.short_id(tx) == offer.id).or(relative).cloned();
-            let result = match (question, target) {
-                (Question::Compare(..), _) if package.is_empty() => (Outcome::Neutral, None),
-                (Question::Compare(scope, _), _) => {
-                    (Outcome::Neutral, Some(Question::Whole(scope)))
-                }
-                // Another peer was quicker. In the intake it would only stand in the way of what is new.
-                (Question::Fetch, Some(_))
-                    if self.split(common, cx).1.is_held(slot, &answered.want) =>
-                {
-                    common.stats.duplicate_bodies += package.len() as u64;
-                    common.neighbours[slot].stats.wasted_bytes += bytes_of(&package);
-                    (Outcome::Pooled, None)
-                }
-                (_, Some(target)) => {
-                    self.submit(slot, Request::Answered(answered), (&target, package), common, cx);
-                    continue;
-                }
-                (_, None) => {
-                    common.stats.gone += 1;
-                    (Outcome::Useless, None)
-                }
-            };
-            let (tracker, mut lookup) = self.split(common, cx);
-            tracker.finish(slot, answered, result, &mut lookup, now);
-            if result.0 == Outcome::Useless && !package.is_empty() {
-                return Err("a delivery without the transaction asked for");
+            self.handle_answer(slot, (answered, package), common, cx)
+        })
+    }
+
+    /// Each package counts as the answer to a request for its offer.
+    pub(super) fn handle_eager(
+        &mut self,
+        slot: Slot,
+        packages: Vec<(Offer, Package)>,
+        common: &mut Common,
+        cx: &mut Context<'_>,
+    ) -> Result<(), &'static str> {
+        packages.into_iter().try_for_each(|(offer, package)| {
+            if package.is_empty() {
+                return Err("an empty eager package");
             }
-        }
-        Ok(())
+            let answered = self.tracker.take_eager(slot, offer, bytes_of(&package), cx.clock.now);
+            self.handle_answer(slot, (answered, package), common, cx)
+        })
     }
 
     /// A push is judged beside the requests, and makes no offer wait.
@@ -251,6 +236,7 @@ impl Downloads {
                     self.note_refused((slot, want), &verdict, (refusal, *lacks), common, cx);
                 if result.0 != Outcome::Neutral {
                     *common.stats.refusals.entry(refusal.reason.as_str()).or_default() += 1;
+                    common.neighbours[slot].stats.needless += 1;
                     common.neighbours[slot].stats.wasted_bytes += bytes_of(&verdict.txs);
                 }
                 result
@@ -348,6 +334,46 @@ impl Downloads {
     /// Takes what came by express and is pooled, each with its sender.
     pub(super) fn take_express(&mut self) -> impl Iterator<Item = (ShortId, Slot)> {
         self.to_pass_on.drain(..)
+    }
+
+    fn handle_answer(
+        &mut self,
+        slot: Slot,
+        (answered, package): (Answered, Package),
+        common: &mut Common,
+        cx: &mut Context<'_>,
+    ) -> Result<(), &'static str> {
+        let (Want { offer, question, .. }, salt) = (answered.want, common.neighbours[slot].salt());
+        common.stats.bodies += package.len() as u64;
+        // A peer may take a request for relatives to mean only those. Its orphan then follows them.
+        let relative = package.last().filter(|_| question != Question::Fetch);
+        let target = package.iter().find(|tx| salt.short_id(tx) == offer.id).or(relative).cloned();
+        let result = match (question, target) {
+            (Question::Compare(..), _) if package.is_empty() => (Outcome::Neutral, None),
+            (Question::Compare(scope, _), _) => (Outcome::Neutral, Some(Question::Whole(scope))),
+            // Another peer was quicker. In the intake it would only stand in the way of what is new.
+            (Question::Fetch, Some(_))
+                if self.split(common, cx).1.is_held(slot, &answered.want) =>
+            {
+                common.stats.duplicate_bodies += package.len() as u64;
+                common.neighbours[slot].stats.wasted_bytes += bytes_of(&package);
+                (Outcome::Pooled, None)
+            }
+            (_, Some(target)) => {
+                self.submit(slot, Request::Answered(answered), (&target, package), common, cx);
+                return Ok(());
+            }
+            (_, None) => {
+                common.stats.gone += 1;
+                (Outcome::Useless, None)
+            }
+        };
+        let (tracker, mut lookup) = self.split(common, cx);
+        tracker.finish(slot, answered, result, &mut lookup, cx.clock.now);
+        if result.0 == Outcome::Useless && !package.is_empty() {
+            return Err("a delivery without the transaction asked for");
+        }
+        Ok(())
     }
 
     fn submit(

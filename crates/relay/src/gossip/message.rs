@@ -19,6 +19,9 @@ pub(super) const MAX_HAVE: usize = 128;
 const EXPRESS_MARK: Offer =
     Offer { id: ShortId { prefix: 0, tag: 0 }, feerate: Magnitude(0), size: Magnitude(0) };
 
+/// The id of the one offer in an announcement that is a [`GossipMessage::Invite`].
+const INVITE_MARK: ShortId = ShortId { prefix: 0, tag: 1 };
+
 /// A message of gossip.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum GossipMessage {
@@ -56,6 +59,13 @@ pub enum GossipMessage {
     },
     /// Answers the oldest requests, in order. An empty package says that there is nothing to send.
     Deliver(Vec<Package>),
+    /// The receiver may send this many more bytes of [`Eager`](Self::Eager) packages. Zero withdraws
+    /// all earlier invitations.
+    ///
+    /// It is written as an offer that pays nothing, which an earlier version ignores.
+    Invite(Magnitude),
+    /// Packages that the sender has just accepted, each with the offer that would have brought it.
+    Eager(Vec<(Offer, Package)>),
     /// A package that was not asked for.
     Push(Package),
     /// Answers a package that came by express, and that lost to a conflict.
@@ -157,6 +167,14 @@ impl GossipMessage {
                 (false, offers) if offers.first() == Some(&EXPRESS_MARK) => {
                     Self::Express(offers[1..].to_vec())
                 }
+                (false, offers)
+                    if matches!(
+                        offers[..],
+                        [Offer { id: INVITE_MARK, feerate: Magnitude(0), .. }]
+                    ) =>
+                {
+                    Self::Invite(offers[0].size)
+                }
                 (again, offers) => Self::Announce { again, offers },
             },
             3 => {
@@ -191,6 +209,10 @@ impl GossipMessage {
             11 => Self::Vacant(reader.list(MAX_VACANCIES, |reader| {
                 Ok(OutPoint { txid: reader.txid()?, vout: reader.u32()? })
             })?),
+            12 => Self::Eager(
+                reader
+                    .list(MAX_ITEMS, |reader| Ok((read_offer(reader)?, read_package(reader)?)))?,
+            ),
             kind => return Err(WireError::UnknownKind(kind)),
         })
     }
@@ -207,6 +229,13 @@ impl GossipMessage {
                 .flag(*scope == Scope::Cluster)
                 .list(have, |writer, digest| writer.u64(*digest)),
             Self::Deliver(packages) => writer.u8(5).list(packages, write_package),
+            &Self::Invite(size) => {
+                let offer = Offer { id: INVITE_MARK, feerate: Magnitude(0), size };
+                writer.u8(2).flag(false).list(&[offer], write_offer)
+            }
+            Self::Eager(packages) => writer.u8(12).list(packages, |writer, (offer, package)| {
+                write_package(write_offer(writer, offer), package)
+            }),
             Self::Push(package) => write_package(writer.u8(6), package),
             Self::Rival { loser, rival } => {
                 write_package(writer.u8(6), &rival.iter().chain([loser; 2]).cloned().collect())

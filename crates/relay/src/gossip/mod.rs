@@ -1,12 +1,13 @@
 //! Spreads packages from pool to pool.
 //!
-//! [`Gossip`] only routes events to five parts, each of which keeps its own state:
+//! [`Gossip`] only routes events to parts, each of which keeps its own state:
 //!
 //! | Part | What it does |
 //! |---|---|
 //! | `announcer` | Offers what the pool accepted, in eight bytes each, once a tick and best first. |
 //! | `pacer` | Holds those offers to a rate, so that junk cannot cross every link at any speed. |
 //! | `downloads` | Asks for what is offered, and hands it to the intake. Its request tracker (`requests`) chooses the peer, and bounds how long others can delay an offer. |
+//! | `eager` | Skips the tick, the offer and the request on a link whose offers are all needed. |
 //! | `serving` | Answers requests, in metered slices. A transaction goes with the ancestors that the peer lacks. |
 //! | `sync` | Pages through the neighbours' pools, to find whatever was missed. |
 //! | `express` | Takes a wallet's package along the `routes` to the builders, without waiting for ticks. |
@@ -19,6 +20,7 @@
 mod announcer;
 mod context;
 mod downloads;
+mod eager;
 mod express;
 mod id;
 mod inventory;
@@ -53,6 +55,7 @@ use self::announcer::Announcer;
 use self::context::Common;
 pub use self::context::Context;
 use self::downloads::Downloads;
+use self::eager::Eager;
 use self::express::Express;
 use self::id::prefix_of;
 pub use self::id::{Magnitude, Salt, ShortId};
@@ -78,6 +81,7 @@ pub struct Gossip {
     common: Common,
     announcer: Announcer,
     downloads: Downloads,
+    eager: Eager,
     serving: Serving,
     sync: PoolSync,
     express: Express,
@@ -102,6 +106,7 @@ impl Gossip {
             },
             announcer: Announcer::new(now),
             downloads: Downloads::new(&settings, rng.random()),
+            eager: Eager::new(now),
             serving: Serving::new(now),
             sync: PoolSync::new(),
             express: Express::new(settings.express, is_builder),
@@ -121,6 +126,7 @@ impl Gossip {
         cx.outbox.send(peer.link, GossipMessage::Open(salt));
         self.announcer.add_peer(slot, &self.common, cx);
         self.downloads.add_peer(slot, peer.link, neighbour.is_stranger());
+        self.eager.add_peer(slot);
         self.serving.add_peer(slot, neighbour.is_stranger(), now);
         self.sync.add_peer(slot, now);
         self.express.add_peer(slot, neighbour, now);
@@ -133,6 +139,7 @@ impl Gossip {
         self.common.neighbours.remove(slot);
         self.announcer.remove_peer(slot);
         self.downloads.remove_peer(slot);
+        self.eager.remove_peer(slot);
         self.serving.remove_peer(slot);
         self.sync.remove_peer(slot);
         self.express.remove_peer(slot);
@@ -182,6 +189,7 @@ impl Gossip {
     /// Follows one change of the pool, whatever caused it.
     pub fn handle_pool_change(&mut self, change: &Change, now: Moment) {
         self.announcer.handle_pool_change(change, &mut self.common.inventory);
+        self.eager.handle_pool_change(change);
         self.common.inventory.handle_pool_change(change);
         self.ticker.wake(now);
     }
@@ -245,7 +253,8 @@ impl Gossip {
     /// When [`handle_timeout`](Self::handle_timeout) is next wanted.
     pub fn poll_timeout(&self) -> Moment {
         let has_work = self.downloads.has_work() || self.express.has_work();
-        if has_work { Moment::START } else { self.ticker.next.min(self.serving.poll_timeout()) }
+        let due = self.serving.poll_timeout().min(self.eager.poll_timeout());
+        if has_work { Moment::START } else { self.ticker.next.min(due) }
     }
 
     /// When the next announcements go out.
@@ -255,6 +264,9 @@ impl Gossip {
 
     /// Does a slice of what is due.
     pub fn handle_timeout(&mut self, cx: &mut Context<'_>) {
+        if cx.clock.now >= self.eager.poll_timeout().min(self.ticker.next) {
+            self.eager.send(self.announcer.is_flooded(), &mut self.common, cx);
+        }
         if cx.clock.now >= self.ticker.next {
             self.tick(cx);
         }
@@ -307,28 +319,28 @@ impl Gossip {
                 self.routes.handle_claim(slot, Route { millis, hops });
             }
             (_, GossipMessage::Announce { again, offers }) => {
-                self.take_offers(
-                    slot,
-                    &offers,
-                    if again { Source::Again } else { Source::Fresh },
-                    cx,
-                );
+                let source = if again { Source::Again } else { Source::Fresh };
+                self.take_offers(slot, &offers, source, cx);
             }
             (_, GossipMessage::Express(offers)) => {
                 self.take_offers(slot, &offers, Source::Express, cx)
             }
             (_, GossipMessage::Page { end, offers }) => {
-                self.sync.handle_page(
-                    slot,
-                    (end, offers.is_empty()),
-                    common,
-                    &mut self.rng,
-                    now,
-                )?;
+                let page = (end, offers.is_empty());
+                self.sync.handle_page(slot, page, common, &mut self.rng, now)?;
                 self.take_offers(slot, &offers, Source::Sync, cx);
             }
             (_, GossipMessage::Deliver(packages)) => {
                 self.downloads.handle_deliveries(slot, packages, common, cx)?;
+            }
+            (_, GossipMessage::Invite(bytes)) => self.eager.handle_invitation(slot, bytes.value()),
+            (_, GossipMessage::Eager(packages)) => {
+                self.eager.admit(slot, packages.iter().map(|(_, it)| bytes_of(it)).sum())?;
+                if cx.is_ready {
+                    self.downloads.handle_eager(slot, packages, common, cx)?;
+                } else {
+                    self.sync.note_missed(slot, now);
+                }
             }
             (_, GossipMessage::Push(package)) => match package.last().cloned() {
                 None => return Err("an empty push"),
@@ -347,12 +359,8 @@ impl Gossip {
                 self.serving.request_packages(slot, [request].into_iter(), common, cx);
             }
             (_, GossipMessage::Sweep { start, limit, height }) => {
-                self.serving.request_list(
-                    slot,
-                    ListRequest::Page { start, limit, height },
-                    common,
-                    cx,
-                );
+                let request = ListRequest::Page { start, limit, height };
+                self.serving.request_list(slot, request, common, cx);
             }
             (_, GossipMessage::Vacant(coins)) => {
                 self.serving.request_list(slot, ListRequest::Spenders(coins), common, cx);
@@ -397,6 +405,7 @@ impl Gossip {
         common.stats.offers_shed += offers_shed;
         overflowed.iter().for_each(|slot| self.sync.note_missed(slot, now));
 
+        self.eager.tick(tracker, common, cx);
         self.express.tick(common, cx);
         self.announcer.tick(common, cx, |slot, bytes| self.serving.credit(slot, bytes));
         self.sync.ask_about_vacancies(common, cx);
@@ -422,6 +431,7 @@ impl Gossip {
 fn unasked_bytes(message: &GossipMessage) -> u64 {
     match message {
         GossipMessage::Deliver(packages) if !packages.is_empty() => 0,
+        GossipMessage::Eager(packages) if !packages.is_empty() => 0,
         GossipMessage::Fetch { ids, .. } if !ids.is_empty() => 0,
         GossipMessage::Complete { .. } | GossipMessage::Page { .. } => 0,
         GossipMessage::Push(package) => MESSAGE_COST_BYTES + bytes_of(package),

@@ -34,6 +34,8 @@ pub struct GossipStats {
 pub struct PeerStats {
     /// Transactions that it was the first to bring.
     pub accepted: u64,
+    /// Its new offers of what we had or got elsewhere, and its packages that were refused.
+    pub needless: u64,
     /// The bytes of its transactions that were refused, or already pooled.
     pub wasted_bytes: u64,
     /// Requests that it did not answer in time.

@@ -101,6 +101,7 @@ impl Message {
             Self::Courier(CourierMessage::Offer(..))
                 | Self::Gossip(
                     GossipMessage::Push(_)
+                        | GossipMessage::Eager(_)
                         | GossipMessage::Express(_)
                         | GossipMessage::Rival { .. }
                 )

@@ -30,8 +30,8 @@ use smallvec::SmallVec;
 
 use self::want::Queue;
 pub(super) use self::want::{Question, Source, Want};
-use self::window::Window;
 pub(super) use self::window::{Answered, Outcome, REQUEST_BYTES};
+use self::window::{Record, Window};
 use super::id::{Magnitude, ShortId};
 use super::message::{MAX_ITEMS, Offer};
 use super::settings::Settings;
@@ -280,6 +280,20 @@ impl Tracker {
         Some(answered)
     }
 
+    /// As [`answer`](Self::answer), for a package that came with its offer.
+    pub(super) fn take_eager(
+        &mut self,
+        slot: Slot,
+        offer: Offer,
+        bytes: u64,
+        now: Moment,
+    ) -> Answered {
+        let asked = Some((slot, offer.id));
+        let flight = || Flight { asked, until: Moment::NEVER, ..Flight::new() };
+        self.flights.entry(offer.id.prefix).or_insert_with(flight);
+        self.peers[slot].window.hold_room(Want::new(offer, Source::Fresh), bytes, now)
+    }
+
     /// Frees an answer's room in the window. If the peer is to be asked a further question, that has
     /// the first turn. Then those who waited go on.
     pub(super) fn finish(
@@ -402,6 +416,15 @@ impl Tracker {
 
     pub(super) fn is_prompt(&self, slot: Slot, now: Moment) -> bool {
         self.peers[slot].window.is_prompt(now)
+    }
+
+    pub(super) fn has_bad_record(&self, slot: Slot, now: Moment) -> bool {
+        self.peers[slot].window.record(now) == Record::Bad
+    }
+
+    /// How much more could be asked of a peer at once, beside all that it has offered.
+    pub(super) fn room_bytes(&self, slot: Slot) -> u64 {
+        if self.has_queue(slot) { 0 } else { self.peers[slot].window.room_bytes() }
     }
 
     pub(super) fn is_overfull(&self, slot: Slot) -> bool {

@@ -106,7 +106,11 @@ impl Window {
     }
 
     pub(super) fn has_room(&self) -> bool {
-        self.overdue == 0 && self.used_bytes < self.width_bytes
+        self.room_bytes() > 0
+    }
+
+    pub(super) fn room_bytes(&self) -> u64 {
+        if self.overdue == 0 { self.width_bytes.saturating_sub(self.used_bytes) } else { 0 }
     }
 
     /// Whether it has delivered far more than it offered, and that still awaits its verdict.
@@ -167,10 +171,16 @@ impl Window {
     pub(super) fn answer(&mut self, bytes: u64, now: Moment) -> Option<Answered> {
         let is_sent = self.owed.len() > self.unsent;
         let (want, _) = self.owed.pop_front_if(|_| is_sent)?;
-        let bytes = bytes.max(REQUEST_BYTES);
-        self.used_bytes = self.used_bytes - offered_bytes(&want) + bytes;
+        self.used_bytes -= offered_bytes(&want);
         self.overdue = self.overdue.saturating_sub(1);
-        Some(Answered { want, bytes, at: now })
+        Some(self.hold_room(want, bytes, now))
+    }
+
+    /// A package has come, and keeps its room until it is [finished](Self::finish).
+    pub(super) fn hold_room(&mut self, want: Want, bytes: u64, now: Moment) -> Answered {
+        let bytes = bytes.max(REQUEST_BYTES);
+        self.used_bytes += bytes;
+        Answered { want, bytes, at: now }
     }
 
     pub(super) fn finish(&mut self, answered: &Answered, outcome: Outcome, now: Moment) {

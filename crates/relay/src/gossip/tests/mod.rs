@@ -1,6 +1,7 @@
 //! Gossip between real pools. No test here runs long enough for a routine pool sync to rescue it.
 
 mod censorship;
+mod eager;
 mod express;
 mod forks;
 mod honest;

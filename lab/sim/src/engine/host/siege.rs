@@ -71,8 +71,12 @@ impl Host {
         let Some(siege) = &self.siege else { return false };
         let Some(wire) = self.links.wires.get(&link) else { return false };
         let Some(remote) = wire.remote.map(|end| end.host as usize) else { return false };
-        let is_package =
-            matches!(message, Message::Gossip(GossipMessage::Deliver(_) | GossipMessage::Push(_)));
+        let is_package = matches!(
+            message,
+            Message::Gossip(
+                GossipMessage::Deliver(_) | GossipMessage::Eager(_) | GossipMessage::Push(_)
+            )
+        );
         match siege {
             Siege::OneHonest { peer, spared_builders } => {
                 let is_spared = remote < *spared_builders

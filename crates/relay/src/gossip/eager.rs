@@ -1,0 +1,186 @@
+//! Eager relay, on the links that a node depends on.
+//!
+//! An offer saves bytes only if it is sometimes declined. Where an attacker holds most links, the honest
+//! ones form long paths on which none ever is, and each hop pays a tick and a round trip for nothing. So
+//! a node that needs nearly all that a neighbour offers *invites* it to send packages unasked. They then
+//! leave as soon as the neighbour's pool has them, and a hop costs only its link's delay.
+//!
+//! An invitation is for so many bytes, and is renewed only while the neighbour's request window has room.
+//! Without one the neighbour offers as usual. So junk cannot pile up in a link ahead of a rescue, and a
+//! node that is behind goes back to taking the best first.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use ferro_pool::{AddCause, Change, TxKey};
+
+use super::context::{Common, Context};
+use super::id::Magnitude;
+use super::listing::Listing;
+use super::message::{GossipMessage, MAX_ITEMS, Offer, Package, bytes_of};
+use super::packing;
+use super::requests::Tracker;
+use super::slots::{PerPeer, Slot, SlotSet};
+use super::stats::PeerStats;
+use crate::{Direction, Moment};
+
+/// What a needless offer adds to our doubt of a link. Each transaction that the link is the first to bring
+/// takes one off, so under a sixteenth of what comes eagerly can be waste.
+const NEEDLESS: u64 = 16;
+/// The doubt under which a link is invited, that of a new link, and the most.
+const DOUBT: (u64, u64, u64) = (32, 64, 256);
+/// A link that carries little would take long to prove itself. So while more of the peers that we chose are
+/// failing us than delivering, every doubt falls by this much at each tick, and a new link's is no bar.
+const BESIEGED: (u64, u64) = (1, DOUBT.1);
+/// The most that can be invited and not yet sent, whatever a peer says.
+const MOST_INVITED_BYTES: u64 = 2 << 20;
+/// The heaviest package that goes eagerly, and the size at which a message is full.
+const MESSAGE_BYTES: u64 = 64 << 10;
+/// The least time between eager messages on a link, so that heavy traffic still moves in batches.
+const GAP: Duration = Duration::from_millis(10);
+
+pub(super) struct Eager {
+    links: PerPeer<Link>,
+    /// The neighbours that have invited us.
+    hosts: SlotSet,
+    /// What the pool has accepted while there were any, and is yet to be sent.
+    fresh: VecDeque<TxKey>,
+    next_send: Moment,
+}
+
+#[derive(Default)]
+struct Link {
+    /// What we may still send it.
+    credit_bytes: u64,
+    /// What we have invited it to send, and what it may: a withdrawal takes time to arrive.
+    invited_bytes: u64,
+    allowed_bytes: u64,
+    doubt: u64,
+    reviewed: PeerStats,
+}
+
+impl Eager {
+    pub(super) fn new(now: Moment) -> Self {
+        let (links, hosts, fresh) = Default::default();
+        Self { links, hosts, fresh, next_send: now }
+    }
+
+    pub(super) fn add_peer(&mut self, slot: Slot) {
+        self.links.insert(slot, Link { doubt: DOUBT.1, ..Link::default() });
+    }
+
+    pub(super) fn remove_peer(&mut self, slot: Slot) {
+        self.links.remove(slot);
+        self.hosts.remove(slot);
+    }
+
+    /// Renews or withdraws our invitations.
+    pub(super) fn tick(&mut self, tracker: &Tracker, common: &Common, cx: &mut Context<'_>) {
+        let chosen = common.neighbours.select(|it| it.direction == Direction::Outbound);
+        let vote = |slot| match tracker.has_bad_record(slot, cx.clock.now) {
+            true => -1,
+            false => i32::from(common.neighbours[slot].stats.accepted > 0),
+        };
+        let is_besieged = chosen.iter().map(vote).sum::<i32>() < 0;
+        let (fading, bar) = if is_besieged { BESIEGED } else { (0, DOUBT.0) };
+        for slot in self.links.slots().iter() {
+            let (link, stats) = (&mut self.links[slot], common.neighbours[slot].stats);
+            let last = std::mem::replace(&mut link.reviewed, stats);
+            let doubt = link.doubt + NEEDLESS * (stats.needless - last.needless);
+            link.doubt = doubt.saturating_sub(stats.accepted - last.accepted + fading).min(DOUBT.2);
+            let room_bytes = tracker.room_bytes(slot) / 2;
+            let bytes = if link.doubt >= bar && link.invited_bytes > 0 {
+                link.invited_bytes = 0;
+                Magnitude(0)
+            } else if link.doubt < bar && link.invited_bytes < room_bytes * 3 / 4 {
+                Magnitude::of(room_bytes - link.invited_bytes)
+            } else {
+                continue;
+            };
+            link.invited_bytes += bytes.value();
+            link.allowed_bytes = (link.allowed_bytes + bytes.value()).min(2 * MOST_INVITED_BYTES);
+            common.send(slot, GossipMessage::Invite(bytes), cx.outbox);
+        }
+    }
+
+    /// Counts what a neighbour has sent eagerly against our invitations.
+    pub(super) fn admit(&mut self, slot: Slot, bytes: u64) -> Result<(), &'static str> {
+        let link = &mut self.links[slot];
+        link.invited_bytes = link.invited_bytes.saturating_sub(bytes);
+        link.allowed_bytes =
+            link.allowed_bytes.checked_sub(bytes).ok_or("more than was invited")?;
+        Ok(())
+    }
+
+    pub(super) fn handle_invitation(&mut self, slot: Slot, bytes: u64) {
+        let credit = &mut self.links[slot].credit_bytes;
+        if bytes == 0 {
+            *credit = 0;
+            self.hosts.remove(slot);
+        } else {
+            *credit = (*credit + bytes).min(MOST_INVITED_BYTES);
+            self.hosts.insert(slot);
+        }
+    }
+
+    pub(super) fn handle_pool_change(&mut self, change: &Change) {
+        if let Change::Added { key, cause, .. } = *change
+            && cause != AddCause::Returned
+            && !self.hosts.is_empty()
+            && self.fresh.len() < MAX_ITEMS
+        {
+            self.fresh.push_back(key);
+        }
+    }
+
+    pub(super) fn poll_timeout(&self) -> Moment {
+        if self.fresh.is_empty() { Moment::NEVER } else { self.next_send }
+    }
+
+    /// Sends a slice of what is fresh. Whatever does not go is left to the announcer, and so is
+    /// everything during a flood.
+    pub(super) fn send(&mut self, is_flood: bool, common: &mut Common, cx: &mut Context<'_>) {
+        if is_flood {
+            return self.fresh.clear();
+        }
+        let count = self.fresh.len().min(MAX_ITEMS / self.hosts.len().max(1) as usize);
+        let with_most_bytes = |listing: Listing| {
+            let keys = cx.pool.ancestors(listing.key).chain([listing.key]);
+            (listing, keys.filter_map(|key| cx.pool.tx(key)).map(|tx| u64::from(tx.size())).sum())
+        };
+        let listings = self.fresh.drain(..count).filter_map(|key| Listing::of(key, cx.pool));
+        let listings: Vec<(Listing, u64)> = listings.map(with_most_bytes).collect();
+        if self.fresh.is_empty() {
+            self.next_send = cx.clock.now + GAP;
+        }
+        for slot in self.hosts.iter() {
+            let (credit, neighbour) =
+                (&mut self.links[slot].credit_bytes, &common.neighbours[slot]);
+            let recents = &mut common.inventory.recent;
+            let (mut packages, mut sent_bytes) = (Vec::<(Offer, Package)>::new(), 0);
+            for &(listing, most_bytes) in &listings {
+                let recent = recents.touch(listing.fingerprint);
+                if recent.again
+                    || recent.known.contains(slot)
+                    || listing.sat_per_kvb < neighbour.floor_sat_per_kvb
+                    || most_bytes > MESSAGE_BYTES.min(*credit)
+                {
+                    continue;
+                }
+                recent.known.insert(slot);
+                let package = packing::with_unknown_ancestors(listing.key, slot, recents, cx.pool);
+                *credit -= bytes_of(&package);
+                sent_bytes += bytes_of(&package);
+                packages.push((listing.offer(neighbour.our_salt), package));
+                if sent_bytes >= MESSAGE_BYTES {
+                    sent_bytes = 0;
+                    let full = std::mem::take(&mut packages);
+                    cx.outbox.send(neighbour.link, GossipMessage::Eager(full));
+                }
+            }
+            if !packages.is_empty() {
+                cx.outbox.send(neighbour.link, GossipMessage::Eager(packages));
+            }
+        }
+    }
+}

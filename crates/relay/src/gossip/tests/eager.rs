@@ -1,0 +1,72 @@
+//! A link that a node depends on skips the tick, the offer and the request, and no other link does.
+
+use smallvec::smallvec;
+
+use super::hostile::{SALT, announce, with_puppets};
+use super::mesh::Mesh;
+use super::*;
+use crate::CloseReason;
+use crate::gossip::{GossipMessage, Magnitude, Offer, ShortId};
+
+/// Each of `members` is given a payment every 20 ms, for two seconds.
+fn run_traffic(mesh: &mut Mesh, members: &[usize], first_coin: u32) {
+    let mut coins = first_coin..;
+    for _ in 0..100 {
+        for (member, coin) in members.iter().zip(&mut coins) {
+            mesh.submit(*member, &[&payment(coin, 1_000)]);
+        }
+        mesh.run_ms(20);
+    }
+    mesh.run_ms(1_500);
+}
+
+fn assert_crosses_in_the_links_delay(mesh: &mut Mesh, hops: usize) {
+    let parent = payment(0, 0);
+    let rescue = [&parent, &child(&parent, 0, 2_000)];
+    mesh.submit(0, &rescue);
+    mesh.run_ms(hops as u64 * 33);
+    assert!(mesh.holds(hops, &rescue));
+}
+
+#[test]
+fn a_path_that_carries_everything_costs_only_its_delay_and_no_second_copy() {
+    let mut mesh = Mesh::line(8);
+    run_traffic(&mut mesh, &[0], 1);
+    assert_crosses_in_the_links_delay(&mut mesh, 7);
+    assert!(mesh.members[1..].iter().all(|member| member.gossip.stats().bodies == 102));
+}
+
+#[test]
+fn a_node_whose_chosen_peers_withhold_invites_a_link_that_has_carried_nothing() {
+    let mut mesh = Mesh::line(4);
+    for (member, puppet) in (1..4).flat_map(|member| (10..17).map(move |it| (member, it))) {
+        mesh.link(member, puppet);
+        mesh.say(puppet, member, GossipMessage::Open(SALT));
+        mesh.say(puppet, member, announce(ShortId { prefix: puppet as u32, tag: 0 }));
+    }
+    mesh.run_ms(1_000);
+    assert_crosses_in_the_links_delay(&mut mesh, 3);
+}
+
+#[test]
+fn invitations_end_when_there_is_a_choice_of_links() {
+    let mut mesh = Mesh::line(4);
+    run_traffic(&mut mesh, &[0, 1, 2, 3], 0);
+    [(0, 2), (0, 3), (1, 3)].into_iter().for_each(|(from, to)| mesh.link(from, to));
+    run_traffic(&mut mesh, &[0, 1, 2, 3], 1_000);
+    let copies = |mesh: &Mesh| -> u64 {
+        mesh.members.iter().map(|member| member.gossip.stats().duplicate_bodies).sum()
+    };
+    let before = copies(&mesh);
+    run_traffic(&mut mesh, &[0, 1, 2, 3], 2_000);
+    assert_eq!(copies(&mesh), before);
+    assert!(mesh.closed.is_empty() && mesh.paused.is_empty());
+}
+
+#[test]
+fn a_package_that_was_not_invited_ends_the_link() {
+    let (mut mesh, tx) = (with_puppets(1), payment(0, 5_000));
+    let offer = Offer { id: SALT.short_id(&tx), feerate: Magnitude(90), size: Magnitude(50) };
+    mesh.say(2, 1, GossipMessage::Eager(vec![(offer, smallvec![tx])]));
+    assert!(matches!(mesh.closed[..], [(1, 2, CloseReason::Misbehaved(_))]));
+}
