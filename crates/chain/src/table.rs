@@ -4,12 +4,10 @@
 //! begin as one small table, split once into many shards, and from then on double a shard at a time.
 
 use std::hash::Hash;
-use std::hint::black_box;
 
 use hashbrown::HashTable;
 
 use crate::hashing::KeyedHasher;
-use crate::prefetch::BATCH;
 
 /// How many entries the first table holds before it splits.
 const SPLIT_LEN: usize = 3_584;
@@ -53,18 +51,6 @@ impl<T> ShardedTable<T> {
         self.shards[self.shard_of(hash)].iter_hash(hash)
     }
 
-    /// Brings the places of these hashes into the cache, by reading any `field` of what is there.
-    /// [`prefetch`](crate::prefetch) says why.
-    pub fn prefetch(&self, hashes: impl Iterator<Item = u64>, field: impl Fn(&T) -> u32) {
-        let mut hashes = hashes.peekable();
-        let mut batch = [0; BATCH];
-        while hashes.peek().is_some() {
-            let len = batch.iter_mut().zip(&mut hashes).map(|(place, hash)| *place = hash).count();
-            let entries = batch[..len].iter().filter_map(|hash| self.find(*hash, |_| true));
-            black_box(entries.fold(0, |sum, entry| sum ^ field(entry)));
-        }
-    }
-
     /// Adds an entry without looking for an equal one. `rehash` gives the hash of any entry.
     #[inline]
     pub fn insert_unique(&mut self, hash: u64, entry: T, rehash: impl Fn(&T) -> u64) -> &mut T {
@@ -89,22 +75,6 @@ impl<T> ShardedTable<T> {
     pub fn retain(&mut self, mut keep: impl FnMut(&mut T) -> bool) {
         self.shards.iter_mut().for_each(|shard| shard.retain(&mut keep));
         self.len = self.shards.iter().map(HashTable::len).sum();
-    }
-
-    /// Does [`retain`](Self::retain) for one shard, and returns how many entries that had, or `None`
-    /// once all have had their turn. `cursor` starts at 0. The table may change between calls.
-    pub fn retain_next(
-        &mut self,
-        cursor: &mut usize,
-        keep: impl FnMut(&mut T) -> bool,
-    ) -> Option<usize> {
-        let is_last = *cursor >= self.shards.len() - 1;
-        let shard = self.shards.get_mut(*cursor)?;
-        let visited = shard.len();
-        shard.retain(keep);
-        self.len -= visited - shard.len();
-        *cursor = if is_last { SHARDS } else { *cursor + 1 };
-        Some(visited)
     }
 
     /// Removes every entry and frees the memory.

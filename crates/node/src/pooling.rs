@@ -67,8 +67,7 @@ impl Node {
         for batch in changes.chunks(prefetch::BATCH) {
             let txs =
                 batch.iter().map(|(Change::Added { tx, .. } | Change::Removed { tx, .. })| tx);
-            prefetch::touch_ids(txs.clone());
-            self.gossip.prefetch_changes(txs);
+            prefetch::touch_ids(txs);
             for change in batch {
                 self.gossip.handle_pool_change(change, self.clock.now);
                 self.intake.handle_pool_change(change);

@@ -50,6 +50,23 @@ impl Pool {
         Some(self.graph.key(self.slot_of(txid)?))
     }
 
+    /// The pooled transactions whose txids start with `prefix`: four bytes in wire order, read as little-endian.
+    pub fn with_prefix(&self, prefix: u32) -> impl Iterator<Item = (TxKey, &Tx)> {
+        let slots = self.lookup.with_prefix(&self.graph, prefix);
+        slots.map(|slot| (self.graph.key(slot), self.tx_at(slot)))
+    }
+
+    /// Warms the cache for that question, without waiting.
+    pub fn prefetch_prefix(&self, prefix: u32) {
+        self.lookup.prefetch_prefix(prefix);
+    }
+
+    /// Warms the cache for judging `tx`, without waiting.
+    pub fn prefetch_for(&self, tx: &Tx) {
+        self.lookup.prefetch(tx);
+        self.lookup.prefetch_parents(tx);
+    }
+
     /// Whether a transaction with this txid is pooled.
     pub fn contains(&self, txid: &Txid) -> bool {
         self.slot_of(txid).is_some()

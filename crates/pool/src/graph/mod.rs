@@ -47,8 +47,18 @@ impl TxKey {
 pub struct Slot(u32);
 
 impl Slot {
+    /// How many bits its number takes. A pool that used them all would need over 100 GB.
+    pub const BITS: u32 = 28;
     /// Stands in for a transaction that is staged but not stored.
     const NONE: Self = Self(u32::MAX);
+
+    pub fn from_number(number: u32) -> Self {
+        Self(number)
+    }
+
+    pub fn number(self) -> u32 {
+        self.0
+    }
 }
 
 /// Transactions, each carrying a `T` that the graph never looks at.
@@ -94,7 +104,10 @@ impl<T> TxGraph<T> {
     pub fn allocate(&mut self, payload: T, feerate: FeeRate) -> Slot {
         self.arrivals += 1;
         let FeeRate { fee, size } = feerate;
-        Slot(self.nodes.insert(Node { payload, fee, size, cluster: ALONE, arrival: self.arrivals }))
+        let node = Node { payload, fee, size, cluster: ALONE, arrival: self.arrivals };
+        let number = self.nodes.insert(node);
+        assert!((number + 1) >> Slot::BITS == 0, "memory runs out before the slots do");
+        Slot(number)
     }
 
     /// Stores a transaction that is to appear with the graph's successor.
@@ -192,6 +205,11 @@ impl<T> TxGraph<T> {
     /// A member of some cluster that is not known to be optimal.
     pub fn any_unfinished(&self) -> Option<Slot> {
         self.unfinished.first().map(|&number| self.clusters[number].members[0].slot)
+    }
+
+    /// Asks for what is stored in `slot`, and does not wait for it.
+    pub fn prefetch(&self, slot: Slot) {
+        self.nodes.prefetch(slot.0);
     }
 
     pub fn payload(&self, slot: Slot) -> &T {

@@ -2,6 +2,8 @@
 
 use std::ops::{Index, IndexMut};
 
+use ferro_chain::prefetch;
+
 use super::slot_set::WORD_SLOTS;
 
 /// Growth copies at most one page, so it never stalls.
@@ -57,6 +59,11 @@ impl<T> Slab<T> {
 
     pub fn get(&self, index: u32) -> Option<&T> {
         self.pages.get(index as usize / PAGE_LEN)?.get(index as usize % PAGE_LEN)?.value.as_ref()
+    }
+
+    pub fn prefetch(&self, index: u32) {
+        let page = self.pages.get(index as usize / PAGE_LEN);
+        page.and_then(|page| page.get(index as usize % PAGE_LEN)).map(prefetch::all_of);
     }
 
     pub fn into_values(self) -> impl Iterator<Item = T> {

@@ -17,6 +17,7 @@ use ferro_pool::{Accepted, Pool, Refusal, Standing};
 
 use super::context::{Common, Context};
 use super::id::{Fingerprint, Magnitude, ShortId, prefix_of};
+use super::inventory::find_pooled;
 use super::message::{GossipMessage, MAX_ITEMS, Offer, Package, Scope, bytes_of};
 use super::requests::{Answered, MAX_WAIT, Needs, Outcome, Question, Source, Tracker, Want};
 use super::settings::Settings;
@@ -73,7 +74,7 @@ impl Lookup<'_> {
             recent.known.insert(slot);
             !recent.is_displaced
         });
-        let is_held = is_recent || inventory.find_pooled(offered, self.pool).is_some();
+        let is_held = is_recent || find_pooled(offered, self.pool).is_some();
         self.common.neighbours[slot].stats.needless +=
             u64::from(is_held && want.source == Source::Fresh);
         self.to_pass_on.extend((is_held && want.source == Source::Express).then_some((id, slot)));
@@ -87,7 +88,7 @@ impl Needs for Lookup<'_> {
     }
 
     fn prefetch(&self, prefixes: impl Iterator<Item = u32>) {
-        self.common.inventory.prefetch(prefixes);
+        self.common.inventory.prefetch(prefixes, self.pool);
     }
 
     fn question(&mut self, slot: Slot, want: &Want) -> Option<Question> {

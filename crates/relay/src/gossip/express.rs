@@ -28,6 +28,7 @@ use ferro_pool::Pool;
 
 use super::context::{Common, Context};
 use super::id::{Fingerprint, ShortId, sat_per_kvb};
+use super::inventory::find_pooled;
 use super::listing::Listing;
 use super::message::{GossipMessage, MAX_ITEMS, MAX_PACKAGE_TXS, Offer, Package, Scope, bytes_of};
 use super::neighbour::{MESSAGE_COST_BYTES, Neighbour};
@@ -162,8 +163,8 @@ impl Express {
     /// Queues what a neighbour sent by express, or the twin of it that we hold, unless we have passed
     /// that on before.
     pub(super) fn pass_on(&mut self, id: ShortId, from: Slot, common: &mut Common, pool: &Pool) {
-        let key = common.inventory.find_pooled((id, common.neighbours[from].salt()), pool);
-        let key = key.or_else(|| common.inventory.find_prefix(id.prefix));
+        let key = find_pooled((id, common.neighbours[from].salt()), pool);
+        let key = key.or_else(|| Some(pool.with_prefix(id.prefix).next()?.0));
         let tx = key.and_then(|key| pool.tx(key)).filter(|_| self.goes_on(from, common));
         let Some(tx) = tx else { return };
         // What is no longer recent has reached the builders by gossip.

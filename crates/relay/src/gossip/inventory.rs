@@ -1,9 +1,8 @@
-//! What this node holds, has lately accepted, and has refused, all found by prefix.
+//! What this node has lately accepted, refused and seen confirmed. Like the pool, all is found by prefix.
 
 use std::time::Duration;
 
 use ferro_chain::hashing::KeyedHasher;
-use ferro_chain::table::ShardedTable;
 use ferro_pool::{Change, Pool, RemoveCause, TxKey};
 
 use super::id::{Fingerprint, Salt, ShortId};
@@ -17,8 +16,6 @@ pub(super) const TIP_SETTLES: Duration = Duration::from_secs(6);
 const CONFIRMED_ENTRIES: usize = 1 << 18;
 
 pub(super) struct Inventory {
-    hasher: KeyedHasher,
-    pooled: ShardedTable<(u32, TxKey)>,
     pub(super) recent: Recents,
     pub(super) refusals: Refusals,
     /// What has just left the pool for a block. A neighbour that lacks the block may offer it again,
@@ -33,10 +30,8 @@ impl Inventory {
     pub(super) fn new(seed: u64, now: Moment) -> Self {
         let hasher = KeyedHasher::new(seed);
         Self {
-            pooled: ShardedTable::new(),
             recent: Recents::new(hasher.clone(), now),
-            refusals: Refusals::new(hasher.clone()),
-            hasher,
+            refusals: Refusals::new(hasher),
             confirmed: Vec::new(),
             is_confirmed_sorted: true,
             tip_changed: now,
@@ -44,25 +39,16 @@ impl Inventory {
     }
 
     pub(super) fn handle_pool_change(&mut self, change: &Change) {
-        let (Change::Added { tx, .. } | Change::Removed { tx, .. }) = change;
-        let (fingerprint, hasher) = (Fingerprint::of(tx), &self.hasher);
-        let hash = hasher.hash(&fingerprint.prefix);
-        match *change {
-            Change::Added { key, .. } => {
-                self.pooled.insert_unique(hash, (fingerprint.prefix, key), |it| hasher.hash(&it.0));
-            }
-            Change::Removed { key, cause, .. } => {
-                self.pooled.remove(hash, |entry| entry.1 == key);
-                if cause != RemoveCause::Confirmed {
-                    self.recent.find(fingerprint).into_iter().for_each(|it| it.is_displaced = true);
-                } else if self.confirmed.len() < CONFIRMED_ENTRIES {
-                    self.confirmed.push(fingerprint);
-                    self.is_confirmed_sorted = false;
-                }
-                if cause == RemoveCause::Replaced {
-                    self.refusals.insert_loser(tx);
-                }
-            }
+        let Change::Removed { tx, cause, .. } = change else { return };
+        let fingerprint = Fingerprint::of(tx);
+        if *cause != RemoveCause::Confirmed {
+            self.recent.find(fingerprint).into_iter().for_each(|it| it.is_displaced = true);
+        } else if self.confirmed.len() < CONFIRMED_ENTRIES {
+            self.confirmed.push(fingerprint);
+            self.is_confirmed_sorted = false;
+        }
+        if *cause == RemoveCause::Replaced {
+            self.refusals.insert_loser(tx);
         }
     }
 
@@ -86,18 +72,6 @@ impl Inventory {
         now - self.tip_changed
     }
 
-    pub(super) fn find_pooled(&self, (id, salt): (ShortId, Salt), pool: &Pool) -> Option<TxKey> {
-        let is_it = |&(prefix, key): &(u32, TxKey)| {
-            prefix == id.prefix && pool.tx(key).is_some_and(|tx| salt.short_id(tx) == id)
-        };
-        self.pooled.find(self.hasher.hash(&id.prefix), is_it).map(|&(_, key)| key)
-    }
-
-    /// Something pooled with this prefix, whatever its witness.
-    pub(super) fn find_prefix(&self, prefix: u32) -> Option<TxKey> {
-        self.pooled.find(self.hasher.hash(&prefix), |it| it.0 == prefix).map(|&(_, key)| key)
-    }
-
     /// Whether the tip took this from our pool, less than [`TIP_SETTLES`] ago.
     pub(super) fn has_just_confirmed(&mut self, (id, salt): (ShortId, Salt)) -> bool {
         if !std::mem::replace(&mut self.is_confirmed_sorted, true) {
@@ -110,17 +84,12 @@ impl Inventory {
     }
 
     /// Warms the cache for looking up a message's offers, a table at a time, so that the misses overlap.
-    pub(super) fn prefetch(&self, prefixes: impl Iterator<Item = u32>) {
-        self.prefetch_pooled(self.recent.prefetch(prefixes).into_iter());
+    pub(super) fn prefetch(&self, prefixes: impl Iterator<Item = u32>, pool: &Pool) {
+        self.recent.prefetch(prefixes).into_iter().for_each(|it| pool.prefetch_prefix(it));
     }
+}
 
-    /// Warms the cache for adding, finding or removing pooled transactions with these prefixes.
-    pub(super) fn prefetch_pooled(&self, prefixes: impl Iterator<Item = u32>) {
-        self.pooled.prefetch(prefixes.map(|prefix| self.hasher.hash(&prefix)), |it| it.0);
-    }
-
-    #[cfg(test)]
-    pub(super) fn assert_invariants(&self, pool: &Pool) {
-        assert_eq!(self.pooled.len(), pool.len(), "the inventory has lost step with the pool");
-    }
+/// The pooled transaction that has this id under this salt.
+pub(super) fn find_pooled((id, salt): (ShortId, Salt), pool: &Pool) -> Option<TxKey> {
+    pool.with_prefix(id.prefix).find(|(_, tx)| salt.short_id(tx) == id).map(|(key, _)| key)
 }

@@ -57,7 +57,6 @@ pub use self::context::Context;
 use self::downloads::Downloads;
 use self::eager::Eager;
 use self::express::Express;
-use self::id::prefix_of;
 pub use self::id::{Magnitude, Salt, ShortId};
 use self::inventory::Inventory;
 use self::message::bytes_of;
@@ -179,11 +178,6 @@ impl Gossip {
             self.downloads.handle_verdict(verdict, &mut self.common, cx);
         }
         self.work(cx);
-    }
-
-    /// Warms the cache for following changes to these transactions.
-    pub fn prefetch_changes<'a>(&self, txs: impl Iterator<Item = &'a Tx>) {
-        self.common.inventory.prefetch_pooled(txs.map(|tx| prefix_of(tx.txid())));
     }
 
     /// Follows one change of the pool, whatever caused it.
@@ -419,8 +413,7 @@ impl Gossip {
     }
 
     #[cfg(test)]
-    fn assert_invariants(&self, pool: &Pool) {
-        self.common.inventory.assert_invariants(pool);
+    fn assert_invariants(&self) {
         self.downloads.assert_invariants();
         self.serving.assert_invariants();
     }

@@ -16,6 +16,7 @@ use ferro_pool::{ChunkCursor, Pool, TxKey};
 
 use super::context::{Common, Context};
 use super::id::{Fingerprint, ShortId};
+use super::inventory::find_pooled;
 use super::listing::{Listing, is_relayable};
 use super::message::{
     GossipMessage, MAX_ITEMS, Offer, Package, PageEnd, PageStart, Scope, bytes_of,
@@ -264,15 +265,14 @@ impl Client {
         let Common { neighbours, inventory, .. } = common;
         let (neighbour, pool) = (&neighbours[slot], &*cx.pool);
         let most = self.packages.len().min(MAX_ITEMS);
-        inventory.prefetch_pooled(self.packages.iter().take(256).map(|it| it.id().prefix));
+        self.packages.iter().take(256).for_each(|it| pool.prefetch_prefix(it.id().prefix));
         let (mut packages, mut cost) = (Vec::with_capacity(most), 0);
         while cost < SLICE_BYTES && packages.len() < most {
             let request = self.packages.pop_front().expect("there were that many");
             self.queued_ids -= request.ids();
             let may_relay =
                 |key: &TxKey| pool.chunk_feerate(*key).is_some_and(|it| is_relayable(it, pool));
-            let key =
-                inventory.find_pooled((request.id(), neighbour.our_salt), pool).filter(may_relay);
+            let key = find_pooled((request.id(), neighbour.our_salt), pool).filter(may_relay);
             let package = key.map_or_else(Package::new, |key| match request {
                 PackageRequest::Fetch { whole_chunk: true, .. } => packing::whole_chunk(key, pool),
                 PackageRequest::Fetch { .. } => {

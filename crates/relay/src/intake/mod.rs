@@ -144,6 +144,8 @@ impl Intake {
 
     /// Queues a package. It gets exactly one [`Verdict`] with its token.
     pub fn submit(&mut self, arrival: Arrival, pool: &Pool) {
+        // Its turn is nearly always a few microseconds away. A long package is not worth the lines.
+        arrival.txs.iter().take(2).for_each(|tx| pool.prefetch_for(tx));
         self.enqueue(Candidate::new(arrival, pool));
     }
 

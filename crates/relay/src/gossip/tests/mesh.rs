@@ -211,7 +211,7 @@ impl Mesh {
                 }
             }
         }
-        self.members.iter().for_each(|member| member.gossip.assert_invariants(&member.pool));
+        self.members.iter().for_each(|member| member.gossip.assert_invariants());
     }
 
     /// Does what a node does around each call into gossip, and gives the intake one slice.

@@ -1,0 +1,207 @@
+//! Finding pooled transactions by txid, by the start of a txid, and by what they spend.
+//!
+//! The tables hold no keys. An entry is one word: 24 bits of keyed hash, a *tag* of 12, and a slot. A hit
+//! is confirmed against the transaction's own bytes, which the caller is about to read anyway.
+//!
+//! | Table | What is hashed | The tag |
+//! |---|---|---|
+//! | txids | the first four bytes, which are all that gossip offers | a keyed hash of the rest |
+//! | spends | the outpoint | the number of the input |
+//!
+//! Anyone can grind txids that start alike. Their tags then keep a search by txid from reading them.
+//! The tables hold the graph's hidden transactions too, which only the lookups called `any` find.
+
+mod table;
+
+use std::ops::RangeInclusive;
+
+use ferro_chain::hashing::KeyedHasher;
+use ferro_chain::{OutPoint, Tx, Txid, prefetch};
+
+use crate::graph::{Slot, SlotSet, TxGraph};
+use crate::pool::Stored;
+use table::{OrderedTable, PLACE_BITS};
+
+/// Few enough transactions that what one pass over them loads is still cached for the next.
+pub const BATCH_TXS: usize = 256;
+
+const TAG_BITS: u32 = u64::BITS - PLACE_BITS - Slot::BITS;
+const TAGS: u32 = 1 << TAG_BITS;
+/// A transaction with more inputs is rare, and the first of its lines would be gone before their turn.
+const PREFETCHED_INPUTS: usize = 8;
+
+pub struct Lookup {
+    hasher: KeyedHasher,
+    txids: OrderedTable,
+    spends: OrderedTable,
+}
+
+/// The next shard of each table that a sweep has yet to visit.
+#[derive(Default)]
+pub struct SweepCursor {
+    txids: usize,
+    spends: usize,
+}
+
+/// An entry without its slot, and perhaps without its tag.
+#[derive(Clone, Copy)]
+struct Key(u64);
+
+impl Lookup {
+    pub fn new(seed: u64) -> Self {
+        let hasher = KeyedHasher::new(seed);
+        Self { hasher, txids: OrderedTable::new(), spends: OrderedTable::new() }
+    }
+
+    pub fn slot_of(&self, graph: &TxGraph<Stored>, txid: &Txid) -> Option<Slot> {
+        self.candidates(self.txid_key(txid))
+            .find(|&slot| !graph.is_hidden(slot) && graph.payload(slot).tx.txid() == *txid)
+    }
+
+    pub fn any_slot_of(&self, graph: &TxGraph<Stored>, txid: &Txid) -> Option<Slot> {
+        self.candidates(self.txid_key(txid)).find(|&slot| graph.payload(slot).tx.txid() == *txid)
+    }
+
+    /// [`slot_of`](Self::slot_of) for a batch. One lookup is a chain of three cache misses; taken a
+    /// link at a time, the processor waits for many at once.
+    pub fn slots_of(&self, graph: &TxGraph<Stored>, txs: &[Tx]) -> Vec<Option<Slot>> {
+        let keys: Vec<_> = prefetch::with_ids(txs).map(|tx| self.txid_key(&tx.txid())).collect();
+        keys.iter().for_each(|key| self.txids.prefetch(key.0));
+        let guess = |&key: &Key| self.candidates(key).find(|&slot| !graph.is_hidden(slot));
+        let guesses: Vec<_> = keys.iter().map(guess).collect();
+        guesses.iter().flatten().for_each(|&slot| graph.prefetch(slot));
+        let confirm = |(guess, tx): (Option<Slot>, &Tx)| {
+            let is_right = graph.payload(guess?).tx.txid() == tx.txid();
+            if is_right { guess } else { self.slot_of(graph, &tx.txid()) }
+        };
+        guesses.into_iter().zip(txs).map(confirm).collect()
+    }
+
+    /// The transactions whose txids start with `prefix`.
+    pub fn with_prefix(&self, graph: &TxGraph<Stored>, prefix: u32) -> impl Iterator<Item = Slot> {
+        let slots = self.txids.range(self.place(&prefix).with_any_tag()).map(slot_in);
+        slots.filter(move |&slot| {
+            !graph.is_hidden(slot) && prefix_of(&graph.payload(slot).tx.txid()) == prefix
+        })
+    }
+
+    pub fn spender(&self, graph: &TxGraph<Stored>, outpoint: &OutPoint) -> Option<Slot> {
+        self.spenders(graph, outpoint).find(|&slot| !graph.is_hidden(slot))
+    }
+
+    pub fn any_spender(&self, graph: &TxGraph<Stored>, outpoint: &OutPoint) -> Option<Slot> {
+        self.spenders(graph, outpoint).next()
+    }
+
+    /// Asks for the place of a txid that starts with `prefix`, and does not wait for it.
+    pub fn prefetch_prefix(&self, prefix: u32) {
+        self.txids.prefetch(self.place(&prefix).0);
+    }
+
+    /// The same, for the places of `tx` in both tables.
+    pub fn prefetch(&self, tx: &Tx) {
+        self.prefetch_prefix(prefix_of(&tx.txid()));
+        let outpoints = tx.outpoints().take(PREFETCHED_INPUTS);
+        outpoints.for_each(|outpoint| self.spends.prefetch(self.place(&outpoint).0));
+    }
+
+    /// The same, for the places of its parents.
+    pub fn prefetch_parents(&self, tx: &Tx) {
+        let outpoints = tx.outpoints().take(PREFETCHED_INPUTS);
+        outpoints.for_each(|outpoint| self.prefetch_prefix(prefix_of(&outpoint.txid)));
+    }
+
+    pub fn insert(&mut self, tx: &Tx, slot: Slot) {
+        self.txids.insert(self.txid_key(&tx.txid()).entry(slot));
+        for (input, outpoint) in (0..).zip(tx.outpoints()) {
+            self.spends.insert(self.place(&outpoint).with_tag(input).entry(slot));
+        }
+    }
+
+    pub fn remove(&mut self, tx: &Tx, slot: Slot) {
+        self.prefetch(tx);
+        self.txids.remove(self.txid_key(&tx.txid()).entry(slot));
+        for (input, outpoint) in (0..).zip(tx.outpoints()) {
+            self.spends.remove(self.place(&outpoint).with_tag(input).entry(slot));
+        }
+    }
+
+    /// Removes `slots` from one more shard. Returns the entries visited, and whether the sweep is over.
+    ///
+    /// Looking up each entry of a large table misses the cache every time. For a large share of it,
+    /// it is cheaper to walk the table in the order of memory.
+    pub fn sweep(&mut self, cursor: &mut SweepCursor, slots: &SlotSet) -> (usize, bool) {
+        let keep = |entry| !slots.contains(slot_in(entry));
+        let visited = (self.txids.retain_next(&mut cursor.txids, keep))
+            .or_else(|| self.spends.retain_next(&mut cursor.spends, keep));
+        (visited.unwrap_or(0), visited.is_none())
+    }
+
+    /// [`remove`](Self::remove), a link at a time.
+    pub fn remove_batch(&mut self, graph: &TxGraph<Stored>, slots: &[Slot]) {
+        slots.iter().for_each(|&slot| self.prefetch(&graph.payload(slot).tx));
+        slots.iter().for_each(|&slot| self.remove(&graph.payload(slot).tx, slot));
+    }
+
+    /// A hasher for other tables, whose key is as secret as this one's.
+    pub fn scratch_hasher(&self) -> KeyedHasher {
+        KeyedHasher::new(self.hasher.hash("scratch"))
+    }
+
+    /// How many transactions and how many inputs it holds.
+    pub fn counts(&self) -> (usize, usize) {
+        (self.txids.len(), self.spends.len())
+    }
+
+    pub fn allocated_bytes(&self) -> usize {
+        self.txids.allocated_bytes() + self.spends.allocated_bytes()
+    }
+
+    fn candidates(&self, key: Key) -> impl Iterator<Item = Slot> {
+        self.txids.range(key.with_any_slot()).map(slot_in)
+    }
+
+    fn spenders(&self, graph: &TxGraph<Stored>, outpoint: &OutPoint) -> impl Iterator<Item = Slot> {
+        let spends_it = move |&entry: &u64| {
+            let tx = &graph.payload(slot_in(entry)).tx;
+            let tag = (entry >> Slot::BITS) as u32 % TAGS;
+            let mut inputs = (tag..tx.input_count() as u32).step_by(TAGS as usize);
+            inputs.any(|input| tx.outpoint(input) == Some(*outpoint))
+        };
+        self.spends.range(self.place(outpoint).with_any_tag()).filter(spends_it).map(slot_in)
+    }
+
+    fn txid_key(&self, txid: &Txid) -> Key {
+        self.place(&prefix_of(txid)).with_tag(self.hasher.hash(txid) as u32)
+    }
+
+    fn place(&self, key: &impl std::hash::Hash) -> Key {
+        Key(self.hasher.hash(key) & !(u64::MAX >> PLACE_BITS))
+    }
+}
+
+impl Key {
+    fn with_tag(self, tag: u32) -> Self {
+        Self(self.0 | u64::from(tag % TAGS) << Slot::BITS)
+    }
+
+    fn entry(self, slot: Slot) -> u64 {
+        self.0 | u64::from(slot.number())
+    }
+
+    fn with_any_tag(self) -> RangeInclusive<u64> {
+        self.0..=self.0 | u64::MAX >> PLACE_BITS
+    }
+
+    fn with_any_slot(self) -> RangeInclusive<u64> {
+        self.0..=self.0 | ((1 << Slot::BITS) - 1)
+    }
+}
+
+fn slot_in(entry: u64) -> Slot {
+    Slot::from_number(entry as u32 % (1 << Slot::BITS))
+}
+
+fn prefix_of(txid: &Txid) -> u32 {
+    u32::from_le_bytes([txid[0], txid[1], txid[2], txid[3]])
+}
