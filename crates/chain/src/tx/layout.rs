@@ -35,13 +35,13 @@ pub enum DecodeError {
     SuperfluousWitness,
 }
 
-/// Offsets and counts within one transaction's bytes.
+/// Offsets and counts within one transaction's bytes, unless they can be read off its start.
+///
+/// With it a transaction's header is 96 bytes, so the commonest payment, of one input and two outputs,
+/// just fits an allocation of 320. The next size that allocators offer is 384.
 pub(super) struct Layout {
     pub size: u32,
-    pub input_count: u32,
     pub output_count: u32,
-    /// The first input, after the count.
-    pub inputs_at: u32,
     /// The first output, after the count.
     pub outputs_at: u32,
     /// The end of the outputs.
@@ -68,7 +68,6 @@ impl Layout {
         if input_count == 0 {
             return Err(DecodeError::NoInputs);
         }
-        let inputs_at = offset(&reader);
         for _ in 0..input_count {
             reader.input()?;
         }
@@ -94,7 +93,7 @@ impl Layout {
         }
         reader.u32()?;
         let size = offset(&reader);
-        Ok(Self { size, input_count, output_count, inputs_at, outputs_at, witnesses_at })
+        Ok(Self { size, output_count, outputs_at, witnesses_at })
     }
 
     #[inline]
@@ -155,7 +154,7 @@ impl<'a> Reader<'a> {
 
     /// Bitcoin's CompactSize. Nothing is allocated on its word.
     #[inline]
-    fn count(&mut self) -> Result<u32, DecodeError> {
+    pub fn count(&mut self) -> Result<u32, DecodeError> {
         let (count, least) = match self.array()? {
             [0xfd] => (u64::from(u16::from_le_bytes(self.array()?)), 0xfd),
             [0xfe] => (u64::from(self.u32()?), 1 << 16),

@@ -140,7 +140,7 @@ impl Tx {
     /// The number of inputs: at least one.
     #[inline]
     pub fn input_count(&self) -> usize {
-        self.layout().input_count as usize
+        self.start_of_inputs().0 as usize
     }
 
     /// The number of outputs.
@@ -171,7 +171,8 @@ impl Tx {
     #[inline]
     pub fn outpoint(&self, index: u32) -> Option<OutPoint> {
         const BARE_INPUT_BYTES: u32 = 41;
-        let Layout { input_count, output_count, inputs_at, outputs_at, .. } = *self.layout();
+        let Layout { output_count, outputs_at, .. } = *self.layout();
+        let (input_count, inputs_at) = self.start_of_inputs();
         let inputs_end = outputs_at - bitcoin::VarInt::from(output_count).size() as u32;
         if index >= input_count || inputs_end - inputs_at != input_count * BARE_INPUT_BYTES {
             return self.outpoints().nth(index as usize);
@@ -242,8 +243,16 @@ impl Tx {
 
     #[inline]
     fn bare_inputs(&self) -> impl ExactSizeIterator<Item = Input<'_>> + Clone {
-        let mut reader = self.reader_at(self.layout().inputs_at);
-        (0..self.layout().input_count).map(move |_| reader.input().expect(CHECKED))
+        let (input_count, inputs_at) = self.start_of_inputs();
+        let mut reader = self.reader_at(inputs_at);
+        (0..input_count).map(move |_| reader.input().expect(CHECKED))
+    }
+
+    /// The number of inputs, and the offset of the first.
+    #[inline]
+    fn start_of_inputs(&self) -> (u32, u32) {
+        let mut reader = self.reader_at(if self.has_witness() { 6 } else { 4 });
+        (reader.count().expect(CHECKED), (self.0.slice.len() - reader.0.len()) as u32)
     }
 
     #[inline]
