@@ -12,18 +12,44 @@ pub const BATCH: usize = 32;
 const DISTANCE: usize = 16;
 const CACHE_LINE_BYTES: usize = 64;
 /// Covers a transaction's count of shares, its ids and its sizes.
-const ID_LINES: usize = 2;
-/// Covers an ordinary transaction. In a longer one, the processor's own prefetcher catches on.
-const BYTE_LINES: usize = 7;
+const ID_BYTES: usize = 104;
+/// Further into a long transaction, the processor's own prefetcher has caught on.
+const LEADING_BYTES: usize = 1_024;
 
 /// Each of `txs`, with its ids and sizes in the cache.
 pub fn with_ids(txs: &[Tx]) -> impl ExactSizeIterator<Item = &Tx> {
     ahead(txs, ids)
 }
 
-/// Each of `txs`, with its inputs and outputs in the cache too.
+/// Each of `txs`, with all but its witnesses in the cache.
+pub fn without_witnesses(txs: &[Tx]) -> impl ExactSizeIterator<Item = &Tx> {
+    ids_and_then(txs, |tx| {
+        let [before, outputs, after] = tx.split_around_outputs();
+        leading(&tx.bytes()[..before.len() + outputs.len()]);
+        after.last().map(start_of);
+    })
+}
+
+/// Each of `txs`, with its bytes in the cache.
 pub fn with_bytes(txs: &[Tx]) -> impl ExactSizeIterator<Item = &Tx> {
-    ahead(txs, |tx| lines(tx.address(), BYTE_LINES))
+    ids_and_then(txs, |tx| leading(tx.bytes()))
+}
+
+/// Drops `txs`, whose counts of shares are each a cache miss.
+pub fn drop_all(txs: Vec<Tx>) {
+    let mut txs = txs.into_iter();
+    while txs.next().is_some() {
+        txs.as_slice().get(DISTANCE).map(ids);
+    }
+}
+
+/// What to ask for depends on a transaction's sizes, so those are asked for earlier still.
+fn ids_and_then(txs: &[Tx], ask: impl Fn(&Tx)) -> impl ExactSizeIterator<Item = &Tx> {
+    txs.iter().take(2 * DISTANCE).for_each(ids);
+    ahead(txs, ask).enumerate().map(|(at, tx)| {
+        txs.get(at + 2 * DISTANCE).map(ids);
+        tx
+    })
 }
 
 /// Each of `items`, a while after `ask` was called for it.
@@ -43,7 +69,7 @@ pub fn touch_ids<'a>(batch: impl IntoIterator<Item = &'a Tx>) {
 /// Asks for the ids and sizes of `tx`, and does not wait for them.
 #[inline]
 pub fn ids(tx: &Tx) {
-    lines(tx.address(), ID_LINES);
+    span(tx.address(), ID_BYTES);
 }
 
 /// Asks for the start of `value`, and does not wait for it.
@@ -52,12 +78,20 @@ pub fn start_of<T>(value: &T) {
     lines(std::ptr::from_ref(value).cast(), 1);
 }
 
-/// Asks for all of a small `value`, wherever in a line it starts.
+/// Asks for all of a small `value`.
 #[inline]
 pub fn all_of<T>(value: &T) {
-    let start = std::ptr::from_ref(value).cast::<u8>();
-    lines(start, size_of::<T>().div_ceil(CACHE_LINE_BYTES));
-    lines(start.wrapping_add(size_of::<T>().saturating_sub(1)), 1);
+    span(std::ptr::from_ref(value).cast(), size_of::<T>());
+}
+
+#[inline]
+fn leading(bytes: &[u8]) {
+    span(bytes.as_ptr(), bytes.len().min(LEADING_BYTES));
+}
+
+#[inline]
+fn span(start: *const u8, len: usize) {
+    lines(start, (start.addr() % CACHE_LINE_BYTES + len).div_ceil(CACHE_LINE_BYTES));
 }
 
 #[inline]

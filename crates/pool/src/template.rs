@@ -5,9 +5,8 @@
 //! shares in slices beforehand, and the choice is then made at one moment, as if there were no draft.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::hint::black_box;
 
-use ferro_chain::Tx;
+use ferro_chain::{Tx, prefetch};
 use ferro_linearize::TxSet;
 
 use crate::Pool;
@@ -61,9 +60,8 @@ impl Pool {
             draft.chunks.reserve(txs);
             draft.members.reserve(txs);
         }
-        let mut slots = Vec::new();
+        let first = draft.chunks.len();
         for key in index.iter_after(draft.chunks.back().map(|&(key, _)| key)) {
-            slots.extend(self.graph.chunk_members(key));
             draft.chunks.push_back((key, self.graph.version_of(key.slot)));
             draft.vbytes += key.vbytes();
             if draft.vbytes >= end_vbytes {
@@ -71,7 +69,14 @@ impl Pool {
             }
         }
         draft.vbytes = draft.vbytes.max(end_vbytes);
-        draft.members.extend(self.shares(&slots));
+        let keys: Vec<_> = draft.chunks.range(first..).map(|&(key, _)| key).collect();
+        for batch in keys.chunks(BATCH_TXS) {
+            batch.iter().for_each(|key| self.graph.prefetch(key.slot));
+            batch.iter().for_each(|key| self.graph.prefetch_cluster(key.slot));
+            let slots: Vec<_> =
+                batch.iter().flat_map(|key| self.graph.chunk_members(*key)).collect();
+            draft.members.extend(self.shares(&slots));
+        }
         None
     }
 
@@ -122,12 +127,11 @@ impl Pool {
         max_vbytes - room_vbytes
     }
 
-    /// Touching a batch lets the processor wait for many cache misses at once. Cloning cannot, being
-    /// atomic, so it comes afterwards.
+    /// Asking for a batch lets the processor wait for many cache misses at once.
     fn shares(&self, slots: &[Slot]) -> impl Iterator<Item = (Tx, u64)> {
         let touch = |batch: &&[Slot]| {
-            black_box(batch.iter().map(|&slot| self.fee_at(slot)).sum::<u64>());
-            black_box(batch.iter().map(|&slot| u64::from(self.tx_at(slot).size())).sum::<u64>());
+            batch.iter().for_each(|&slot| self.graph.prefetch(slot));
+            batch.iter().for_each(|&slot| prefetch::ids(self.tx_at(slot)));
         };
         let touched = slots.chunks(BATCH_TXS).inspect(touch).flatten();
         touched.map(|&slot| (self.tx_at(slot).clone(), self.fee_at(slot)))

@@ -31,7 +31,7 @@ impl BlockIndex {
             has_double_spend: false,
         };
         // A batch is hashed first, so that its places in the tables arrive together.
-        let (mut hashes, mut fetched) = (Vec::new(), prefetch::with_bytes(txs));
+        let (mut hashes, mut fetched) = (Vec::new(), prefetch::without_witnesses(txs));
         for start in (0..).step_by(prefetch::BATCH).take(txs.len().div_ceil(prefetch::BATCH)) {
             fetched.by_ref().take(prefetch::BATCH).for_each(|tx| index.hash(tx, &mut hashes));
             let mut hashes = hashes.drain(..);

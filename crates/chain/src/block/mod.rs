@@ -184,6 +184,12 @@ impl Block {
     }
 }
 
+impl Drop for Block {
+    fn drop(&mut self) {
+        prefetch::drop_all(std::mem::take(&mut self.txs));
+    }
+}
+
 impl fmt::Debug for Block {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "Block({}, {} transactions)", self.hash(), self.txs.len())

@@ -1,5 +1,7 @@
 //! What space in a block cost (`docs/spec.md` §3, rule 2).
 
+use std::num::NonZeroU32;
+
 use ferro_linearize::{Band, FeeRate, Histogram};
 
 /// The share of the size limit at which a block's price is read. A builder can put what it likes in
@@ -49,6 +51,11 @@ impl BlockPrices {
 }
 
 impl FeeTally {
+    /// A tally with room for this many transactions.
+    pub fn with_capacity(txs: usize) -> Self {
+        Self { feerates: Vec::with_capacity(txs), leaders: Vec::with_capacity(txs) }
+    }
+
     /// Adds the next transaction. `parents` are those that it spends, numbered from 0 as added.
     pub fn push(&mut self, fee_sat: u64, vsize: u32, parents: impl IntoIterator<Item = u32>) {
         let number = self.leaders.len() as u32;
@@ -81,19 +88,20 @@ impl FeeTally {
 
     /// Chunks each cluster in the order of the block.
     fn into_chunks(mut self) -> Vec<FeeRate> {
-        // Each cluster's chunks form a stack. A chunk is kept in the place of its last member.
+        // Each cluster's chunks form a stack. A chunk is kept in the place of its last member,
+        // and named by the place after that.
         let count = self.feerates.len();
-        let (mut tops, mut below) = (vec![None::<u32>; count], vec![None; count]);
+        let (mut tops, mut below) = (vec![None::<NonZeroU32>; count], vec![None; count]);
         for number in 0..count {
             let top = &mut tops[self.cluster_of(number as u32)];
-            while let Some(last) = top.map(|last| last as usize)
+            while let Some(last) = top.map(|last| last.get() as usize - 1)
                 && self.feerates[number].cmp_rate(self.feerates[last]).is_gt()
             {
                 let absorbed = std::mem::take(&mut self.feerates[last]);
                 self.feerates[number] += absorbed;
                 *top = below[last];
             }
-            below[number] = top.replace(number as u32);
+            below[number] = top.replace(NonZeroU32::MIN.saturating_add(number as u32));
         }
         self.feerates.retain(|chunk| chunk.size > 0);
         self.feerates

@@ -14,13 +14,24 @@ pub(super) struct Coins {
     pub(super) store: Arc<dyn ChainStore>,
     /// Oldest first.
     pub(super) unsaved: Vec<Step>,
+    /// The store's last step, for a moment more. Whoever follows a block asks about all of it, and
+    /// memory answers several times faster than the store.
+    pub(super) just_saved: Option<Step>,
 }
 
 impl Coins {
+    pub(super) fn new(store: Arc<dyn ChainStore>) -> Self {
+        Self { store, unsaved: Vec::new(), just_saved: None }
+    }
+
+    fn newest_first(&self) -> impl Iterator<Item = &Step> {
+        self.unsaved.iter().rev().chain(&self.just_saved)
+    }
+
     /// The coin at `outpoint`, if it is confirmed and unspent.
     pub(super) fn coin(&self, outpoint: &OutPoint) -> Result<Option<Coin>, StoreError> {
         let mut is_restored = false;
-        for Step { direction, height, block } in self.unsaved.iter().rev() {
+        for Step { direction, height, block } in self.newest_first() {
             if !is_restored && block.spends(outpoint) {
                 if *direction == Direction::Connect {
                     return Ok(None);
@@ -39,7 +50,7 @@ impl Coins {
 
     /// Where `txid` is, if it is confirmed.
     pub(super) fn locate(&self, txid: &Txid) -> Result<Option<Place>, StoreError> {
-        for Step { direction, height, block } in self.unsaved.iter().rev() {
+        for Step { direction, height, block } in self.newest_first() {
             if let Some(index) = block.position(txid) {
                 let place = Place { height: *height, index };
                 return Ok((*direction == Direction::Connect).then_some(place));
@@ -62,7 +73,7 @@ impl History {
     }
 
     fn output(&self, outpoint: &OutPoint) -> Option<Coin> {
-        for Step { direction, height, block } in self.0.unsaved.iter().rev() {
+        for Step { direction, height, block } in self.0.newest_first() {
             if let Some(position) = block.position(&outpoint.txid) {
                 let coin = block.coin(position, outpoint.vout, *height);
                 return coin.filter(|_| *direction == Direction::Connect);

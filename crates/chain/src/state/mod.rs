@@ -135,7 +135,7 @@ impl Chain {
             active,
             best: tip,
             best_header: tip,
-            coins: Coins { store, unsaved: Vec::new() },
+            coins: Coins::new(store),
             held: BTreeMap::new(),
             released: Vec::new(),
             mover: Worker::Idle,
@@ -239,6 +239,7 @@ impl Chain {
                 *worker = Worker::Idle;
             }
         }
+        self.coins.just_saved = None;
         self.held.values_mut().for_each(|body| body.age_ticks += 1);
         self.released.iter_mut().for_each(|(_, ticks)| *ticks += 1);
         self.release_bodies();
@@ -247,6 +248,7 @@ impl Chain {
     /// Whether [`tick`](Self::tick) has anything to do.
     pub fn needs_tick(&self) -> bool {
         !self.held.is_empty()
+            || self.coins.just_saved.is_some()
             || !self.released.is_empty()
             || [self.mover, self.saving.worker].contains(&Worker::Resting)
     }

@@ -137,8 +137,10 @@ impl Chain {
         for id in std::mem::take(&mut self.saving.bodies) {
             self.held.entry(id).and_modify(|body| body.is_saved = true);
         }
-        let saved = self.coins.unsaved.drain(..self.saving.steps).map(|step| step.block);
-        saved.for_each(|block| release(&mut self.released, block));
+        for step in self.coins.unsaved.drain(..self.saving.steps) {
+            release(&mut self.released, step.block.clone());
+            self.coins.just_saved = Some(step);
+        }
         self.release_bodies();
         Ok(())
     }

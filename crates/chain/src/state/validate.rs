@@ -50,8 +50,10 @@ impl Validator<'_> {
         }
         let mut fee_sat: u64 = 0;
         let mut spent = SmallVec::<[Coin; 4]>::new();
-        let (mut tally, mut parents) = (FeeTally::default(), SmallVec::<[u32; 4]>::new());
-        let (mut fetched, mut earlier) = (prefetch::with_bytes(&block.txs()[1..]), block.parents());
+        let (mut tally, mut parents) =
+            (FeeTally::with_capacity(block.txs().len()), SmallVec::<[u32; 4]>::new());
+        let (mut fetched, mut earlier) =
+            (prefetch::without_witnesses(&block.txs()[1..]), block.parents());
         let (mut inputs, mut older) = (Vec::new(), Vec::new());
         let mut is_verified = verified.iter().skip(1).copied();
         for batch in block.txs()[1..].chunks(prefetch::BATCH) {

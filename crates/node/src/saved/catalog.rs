@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::{Index, Range};
 
+use ferro_chain::prefetch;
 use ferro_pool::blockers::{Subject, TagIndex};
 use ferro_relay::courier::Priority;
 
@@ -205,6 +206,19 @@ impl Catalog {
     /// The records that are filed under `subject`, and now and then another.
     pub(super) fn find(&self, subject: Subject) -> impl Iterator<Item = (Slot, &Entry)> {
         self.index.find(subject).filter_map(|slot| Some((slot, self.get(slot)?)))
+    }
+
+    /// Shows `visit` what [`find`](Self::find) gives for each of many `subjects`, at less cost.
+    pub(super) fn find_all(
+        &self,
+        subjects: impl Iterator<Item = Subject>,
+        mut visit: impl FnMut(Slot, &Entry),
+    ) {
+        let slots = self.index.find_all(subjects);
+        let ask = |slot: &Slot| prefetch::all_of(&self.entries[slot.0 as usize]);
+        for &slot in prefetch::ahead(&slots, ask) {
+            self.get(slot).into_iter().for_each(|entry| visit(slot, entry));
+        }
     }
 
     /// How many slots there are, in use or not.

@@ -80,18 +80,18 @@ impl Follower {
         while let Some(reading) = self.unread.front_mut().filter(|_| txs_left > 0) {
             let unread = &reading.block.txs()[reading.position..];
             let count = unread.len().min(txs_left);
-            for tx in prefetch::with_bytes(&unread[..count]) {
+            let subjects = prefetch::without_witnesses(&unread[..count]).flat_map(|tx| {
                 // An undone transaction also concerns the records that spend from it.
                 let outputs = if reading.is_undone { tx.output_count() as u32 } else { 0 };
                 let coins =
                     tx.outpoints().chain((0..outputs).map(|it| OutPoint::new(tx.txid(), it)));
-                let subjects = coins.map(Subject::Coin).chain([Subject::Tx(tx.txid())]);
-                for (slot, entry) in subjects.flat_map(|subject| catalog.find(subject)) {
-                    if reading.is_undone || entry.state.settled_height().is_none() {
-                        wake(slot);
-                    }
+                coins.map(Subject::Coin).chain([Subject::Tx(tx.txid())])
+            });
+            catalog.find_all(subjects, |slot, entry| {
+                if reading.is_undone || entry.state.settled_height().is_none() {
+                    wake(slot);
                 }
-            }
+            });
             (txs_left, reading.position) = (txs_left - count, reading.position + count);
             if count == unread.len() {
                 self.unread.pop_front();

@@ -50,13 +50,25 @@ impl<V: Copy + Eq> TagIndex<V> {
 
     /// The values that are filed under `subject`, and now and then another.
     pub fn find(&self, subject: Subject) -> impl Iterator<Item = V> + use<'_, V> {
-        let tag = self.tag(subject);
-        self.table.candidates(tag.spread()).filter(move |entry| entry.0 == tag).map(|entry| entry.1)
+        self.filed_under(self.tag(subject))
+    }
+
+    /// What [`find`](Self::find) gives for each of `subjects`. All are hashed first: in a loop that
+    /// does nothing but search, the cache misses overlap.
+    pub fn find_all(&self, subjects: impl Iterator<Item = Subject>) -> Vec<V> {
+        let (mut tags, mut found) = (Vec::new(), Vec::new());
+        subjects.for_each(|subject| tags.push(self.tag(subject)));
+        tags.into_iter().for_each(|tag| found.extend(self.filed_under(tag)));
+        found
     }
 
     /// Whether nothing is filed.
     pub fn is_empty(&self) -> bool {
         self.table.is_empty()
+    }
+
+    fn filed_under(&self, tag: Tag) -> impl Iterator<Item = V> + use<'_, V> {
+        self.table.candidates(tag.spread()).filter(move |entry| entry.0 == tag).map(|entry| entry.1)
     }
 
     fn tag(&self, subject: Subject) -> Tag {

@@ -212,6 +212,11 @@ impl<T> TxGraph<T> {
         self.nodes.prefetch(slot.0);
     }
 
+    /// Asks for the cluster that `slot` has, or had before it was hidden.
+    pub fn prefetch_cluster(&self, slot: Slot) {
+        self.nodes.get(slot.0).into_iter().for_each(|node| self.clusters.prefetch(node.cluster));
+    }
+
     pub fn payload(&self, slot: Slot) -> &T {
         &self.nodes[slot.0].payload
     }

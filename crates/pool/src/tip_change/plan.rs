@@ -48,6 +48,8 @@ pub(crate) struct Plan {
     /// Parents first. Those from `next_returning` on have yet to be planned.
     returning: Vec<Slot>,
     next_returning: usize,
+    /// What leaves and has relatives. Relatives mostly lie together, so these are taken in order of slot.
+    leaving_clusters: SlotSet,
     /// A member of each pooled cluster that may need a plan.
     to_plan: VecDeque<Slot>,
     /// The same, for those that have changed since the start. They may change again, so they are last.
@@ -85,6 +87,7 @@ impl Plan {
             unchecked: SlotSet::default(),
             returning: Vec::new(),
             next_returning: 0,
+            leaving_clusters: SlotSet::default(),
             to_plan: VecDeque::new(),
             to_replan: VecDeque::new(),
             late_slices: 0,
@@ -107,7 +110,7 @@ impl Plan {
         loop {
             spent += if let Some(steps) = self.read(pool, next) {
                 steps
-            } else if let Some(slot) = self.next_to_plan() {
+            } else if let Some(slot) = self.next_to_plan(pool) {
                 self.plan_around(pool, slot, next)
             } else if let Some(slot) = self.to_replan.pop_front() {
                 is_late = true;
@@ -197,11 +200,16 @@ impl Plan {
     fn doom(&mut self, pool: &Pool, slot: Slot, cause: RemoveCause) {
         self.fates.insert(slot, cause);
         if !pool.graph.is_alone(slot) {
-            self.to_plan.push_back(slot);
+            self.leaving_clusters.insert(slot);
         }
     }
 
-    fn next_to_plan(&mut self) -> Option<Slot> {
+    fn next_to_plan(&mut self, pool: &Pool) -> Option<Slot> {
+        if self.to_plan.is_empty() {
+            self.to_plan.extend(std::iter::from_fn(|| self.leaving_clusters.pop()).take(BATCH_TXS));
+            self.to_plan.iter().for_each(|&slot| pool.graph.prefetch(slot));
+            self.to_plan.iter().for_each(|&slot| pool.graph.prefetch_cluster(slot));
+        }
         let returning = self.returning.get(self.next_returning).copied();
         self.next_returning += usize::from(returning.is_some());
         returning.or_else(|| self.to_plan.pop_front())

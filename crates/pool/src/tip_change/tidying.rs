@@ -1,9 +1,7 @@
 //! What is left to do once the pool is on its new tip. None of it changes a verdict or a template,
 //! except that a pool which is far over its cap takes a moment to come down to it.
 
-use std::hint::black_box;
-
-use ferro_chain::Txid;
+use ferro_chain::{Txid, prefetch};
 use ferro_linearize::FeeRate;
 
 use crate::graph::{Slot, SlotSet};
@@ -186,7 +184,11 @@ impl Pool {
     fn free_confirmed(&mut self, max_txs: usize) -> usize {
         let confirmed = &mut self.leftovers.fates.confirmed;
         let batch: Vec<Slot> = std::iter::from_fn(|| confirmed.pop()).take(max_txs).collect();
-        black_box(batch.iter().map(|&slot| self.tx_at(slot).allocated_bytes()).sum::<usize>());
+        batch.iter().for_each(|&slot| self.graph.prefetch(slot));
+        for &slot in &batch {
+            prefetch::ids(self.tx_at(slot));
+            self.graph.prefetch_cluster(slot);
+        }
         if !self.leftovers.is_swept {
             self.lookup.remove_batch(&self.graph, &batch);
         }
