@@ -41,7 +41,7 @@ impl FeeJudge<'_> {
     /// Applies the rules in the order of the specification. On success the stage is solved.
     pub fn check(&mut self, proposal: &mut Proposal) -> Result<(), Underpaid> {
         proposal.stage.solve_new(self.solver);
-        let feerate = worst_new_chunk(proposal);
+        let feerate = worst_new_chunk(proposal).expect("a proposal has a newcomer");
         let underpaid = |reason| Err(Underpaid { reason, feerate });
         if feerate.cmp_rate(self.limits.min_relay_feerate()).is_lt() {
             return underpaid(Reason::MinRelayFee);
@@ -117,6 +117,8 @@ impl FeeJudge<'_> {
         let mut too_little = self.unpaid_sat(proposal).saturating_sub(1);
         let most_sat = most_sat.unwrap_or(MAX_SHORTFALL_SAT);
         let offered = proposal.stage.nodes()[payer].feerate;
+        let guess_sat =
+            self.under_floor_sat(proposal).filter(|&it| too_little < it && it < most_sat);
         let mut is_enough = |extra_sat: u64| {
             if self.solver.spent_ops >= end_ops {
                 return Err(OutOfBudget);
@@ -124,11 +126,18 @@ impl FeeJudge<'_> {
             proposal.stage.set_feerate(payer, offered + FeeRate::new(extra_sat.cast_signed(), 0));
             Ok(self.check(proposal).is_ok())
         };
-        if !is_enough(most_sat)? {
-            return Ok(None);
-        }
-        // The rule on total fees is usually the one that decides, so look near it first.
+        // The floor or the rule on total fees usually decides, so look near those first.
         let mut enough = most_sat;
+        match guess_sat {
+            Some(guess_sat) if is_enough(guess_sat)? => {
+                if guess_sat - 1 == too_little || !is_enough(guess_sat - 1)? {
+                    return Ok(Some(guess_sat));
+                }
+                enough = guess_sat - 1;
+            }
+            _ if !is_enough(most_sat)? => return Ok(None),
+            _ => too_little = guess_sat.unwrap_or(too_little),
+        }
         let mut stride = 1_u64;
         while enough - too_little > 1 {
             let probe = too_little + stride.min((enough - too_little) / 2);
@@ -140,6 +149,13 @@ impl FeeJudge<'_> {
             }
         }
         Ok(Some(enough))
+    }
+
+    /// What the worst new chunk lacks to reach the floor, if the proposal has been checked.
+    fn under_floor_sat(&self, proposal: &Proposal) -> Option<u64> {
+        let (chunk, floor) = (worst_new_chunk(proposal)?, self.outlook.floor);
+        let due = u128::try_from(floor.fee).ok()? * u128::from(chunk.size);
+        u64::try_from(due.div_ceil(floor.size.into())).ok()?.checked_sub(chunk.fee.cast_unsigned())
     }
 
     /// Says what `underpaid` means, with the numbers.
@@ -203,10 +219,9 @@ pub fn new_fee_sat(proposal: &Proposal) -> u64 {
     newcomers.iter().map(|node| node.feerate.fee.cast_unsigned()).sum()
 }
 
-fn worst_new_chunk(proposal: &Proposal) -> FeeRate {
+fn worst_new_chunk(proposal: &Proposal) -> Option<FeeRate> {
     (proposal.stage.chunks())
         .filter(|chunk| chunk.nodes.iter().any(|&node| node >= proposal.first_new))
         .map(|chunk| chunk.feerate)
         .min_by(|a, b| a.cmp_rate(*b))
-        .expect("a proposal has a newcomer")
 }
