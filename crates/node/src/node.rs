@@ -121,7 +121,6 @@ impl Node {
             chain,
             following: Following::NEW,
             orders,
-            pairing: Pairing::new(settings.courier.every_transaction),
             held_calls: VecDeque::new(),
             saved,
             courier: Courier::new(&settings.courier, builders, seeds.random(), clock.now),
@@ -132,6 +131,7 @@ impl Node {
             crier,
             islands: Islands::new(lookout),
             going,
+            pairing: Pairing::new(settings.courier.every_transaction, seeds.random()),
         };
         node.follow();
         Ok(node)

@@ -4,9 +4,10 @@
 //! input. So what was refused for fee alone is remembered, and a later call that spends it becomes a
 //! package with it. The rest of the node sees only that package, and the caller only its own part.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use ferro_chain::table::ShardedMap;
 use ferro_chain::{ChainView, Tx, Txid};
 use ferro_linearize::MAX_TXS;
 use ferro_pool::{Accepted, Refusal};
@@ -18,17 +19,18 @@ const REMEMBER_FOR: Duration = Duration::from_secs(600);
 /// Bounds the memory that a client can take by sending what it knows will be refused. The oldest
 /// goes first, and a child follows its parent within moments.
 const MAX_BYTES: usize = 8 << 20;
-/// About what a remembered transaction takes in the two maps.
-const ENTRY_BYTES: usize = 160;
+/// About what a remembered transaction takes in the map and the queue.
+const ENTRY_BYTES: usize = 128;
 
 /// Remembers refused parents, and adds them to the calls that spend them.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Pairing {
     /// Whether every lone transaction goes by courier, paired or not.
     couriers_all: bool,
-    /// Each refused transaction, with when it was last refused.
-    refused: BTreeMap<Txid, (Tx, Moment)>,
-    by_age: BTreeSet<(Moment, Txid)>,
+    /// Each refused transaction, with how many of the `refusals` are its own.
+    refused: ShardedMap<Txid, (Tx, u32)>,
+    /// Oldest first.
+    refusals: VecDeque<(Moment, Tx)>,
     bytes: usize,
     /// The calls whose replies matter here. The RPC server bounds how many are open.
     open: BTreeMap<CallId, OpenCall>,
@@ -43,8 +45,9 @@ struct OpenCall {
 }
 
 impl Pairing {
-    pub fn new(couriers_all: bool) -> Self {
-        Self { couriers_all, ..Self::default() }
+    pub fn new(couriers_all: bool, seed: u64) -> Self {
+        let (refusals, bytes, open) = Default::default();
+        Self { couriers_all, refused: ShardedMap::new(seed), refusals, bytes, open }
     }
 
     /// Adds to `call` the remembered transactions that it spends.
@@ -112,27 +115,22 @@ impl Pairing {
     }
 
     fn remember(&mut self, tx: Tx, now: Moment) {
-        let txid = tx.txid();
-        self.forget(txid);
         self.bytes += tx.allocated_bytes() + ENTRY_BYTES;
-        self.refused.insert(txid, (tx, now));
-        self.by_age.insert((now, txid));
+        let (latest, count) = self.refused.get_or_insert_with(tx.txid(), || (tx.clone(), 0));
+        (*latest, *count) = (tx.clone(), *count + 1);
+        self.refusals.push_back((now, tx));
         self.forget_while(|_, bytes| bytes > MAX_BYTES);
     }
 
     /// Forgets the oldest for as long as `is_due` holds of its time and of the memory in use.
     fn forget_while(&mut self, is_due: impl Fn(Moment, usize) -> bool) {
-        while let Some(&(oldest, txid)) = self.by_age.first()
-            && is_due(oldest, self.bytes)
-        {
-            self.forget(txid);
-        }
-    }
-
-    fn forget(&mut self, txid: Txid) {
-        if let Some((tx, at)) = self.refused.remove(&txid) {
+        while let Some((_, tx)) = self.refusals.pop_front_if(|(at, _)| is_due(*at, self.bytes)) {
             self.bytes -= tx.allocated_bytes() + ENTRY_BYTES;
-            self.by_age.remove(&(at, txid));
+            let (_, count) = self.refused.get_mut(&tx.txid()).expect("each refusal is counted");
+            *count -= 1;
+            if *count == 0 {
+                self.refused.remove(&tx.txid());
+            }
         }
     }
 }
@@ -176,7 +174,7 @@ mod tests {
         let cases =
             [(Reason::MinRelayFee, 600, 2), (Reason::MinRelayFee, 601, 1), (Reason::Dust, 0, 1)];
         for (reason, later_s, size) in cases {
-            let mut pairing = Pairing::default();
+            let mut pairing = Pairing::new(false, 1);
             assert!(!refuse(&mut pairing, &parent, reason, 0).by_courier);
             let asked = refuse(&mut pairing, &child_of(&parent), Reason::Dust, later_s);
             assert_eq!((asked.txs.len(), asked.by_courier), (size, size > 1));
@@ -185,7 +183,7 @@ mod tests {
 
     #[test]
     fn a_chain_of_refusals_comes_together_parents_first() {
-        let mut pairing = Pairing::default();
+        let mut pairing = Pairing::new(false, 1);
         let mut chain = vec![TxBuilder::new([Utxo::genesis(0)]).build()];
         for at_s in [0, 500, 1_000] {
             let last = chain.last().unwrap();
@@ -196,7 +194,7 @@ mod tests {
 
     #[test]
     fn memory_is_bounded_and_the_newest_stays() {
-        let mut pairing = Pairing::default();
+        let mut pairing = Pairing::new(false, 1);
         let large = |coin| TxBuilder::new([Utxo::genesis(coin)]).pad(90_000).build();
         for coin in 0..200 {
             refuse(&mut pairing, &large(coin), Reason::MinRelayFee, coin.into());
