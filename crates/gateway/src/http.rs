@@ -6,7 +6,7 @@ use axum::extract::{Query, Request, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{get, post};
+use axum::routing::get;
 use axum::{Json, Router};
 use ferro_rpc::envelope::{Body, Replies};
 use ferro_rpc::error::{Code, RpcError};
@@ -30,7 +30,7 @@ const CHANGES_AT_ONCE: usize = 256;
 /// Neighbouring reads are made side by side.
 const READS_AT_ONCE: usize = 16;
 
-struct Gateway {
+pub struct Gateway {
     writer: Writer,
     reader: Reader,
     events: Arc<Events>,
@@ -39,29 +39,31 @@ struct Gateway {
     stopping: CancellationToken,
 }
 
-pub fn routes(
+pub fn gateway(
     nodes: Nodes,
     stamps: Arc<Stamps>,
     events: Arc<Events>,
     stopping: CancellationToken,
-) -> Router {
-    let gateway = Gateway {
+) -> Arc<Gateway> {
+    Arc::new(Gateway {
         writer: Writer { nodes: nodes.clone(), stamps },
         reader: Reader::new(nodes),
         events,
         changes: Changes::new(),
         requests: Requests::new(MAX_REQUEST_BYTES),
         stopping,
-    };
+    })
+}
+
+pub fn routes(gateway: Arc<Gateway>) -> Router {
     Router::new()
-        .route("/", post(call))
         .route("/events", get(stream))
         .route("/health", get(health))
         .route("/metrics", get(metrics))
-        .with_state(Arc::new(gateway))
+        .with_state(gateway)
 }
 
-async fn call(State(gateway): State<Arc<Gateway>>, request: Request) -> Response {
+pub async fn call(gateway: Arc<Gateway>, request: Request) -> Response {
     let (bytes, _room) = match gateway.requests.read(request).await {
         Ok(read) => read,
         Err(rejection) => return rejection.into_response(),

@@ -64,8 +64,10 @@ pub async fn run(config: Config, stopping: CancellationToken) -> io::Result<()> 
     tasks.spawn(events::report_gaps(nodes.clone(), events.clone()));
 
     tracing::info!(address = %config.listen, nodes = nodes.count(), copies = config.copies, "started");
-    let routes = http::routes(nodes, stamps, events, stopping.clone());
-    server::serve::<()>(TcpListener::from_std(listener)?, gate, routes, stopping).await;
+    let gateway = http::gateway(nodes, stamps, events, stopping.clone());
+    let routes = http::routes(gateway.clone());
+    let call = move |(), _, request| http::call(gateway.clone(), request);
+    server::serve(TcpListener::from_std(listener)?, gate, call, routes, stopping).await;
     tracing::info!("stopped");
     Ok(())
 }

@@ -27,7 +27,7 @@ impl fmt::Debug for Auth {
     }
 }
 
-/// What a client's password lets it do. Each request that gave one has this as an extension.
+/// What a client's password lets it do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
     /// Anything.

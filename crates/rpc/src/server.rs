@@ -8,11 +8,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::body::Body;
 use axum::extract::Request;
 use axum::http::header::{AUTHORIZATION, CONNECTION, WWW_AUTHENTICATE};
-use axum::http::{HeaderValue, StatusCode};
+use axum::http::{HeaderMap, HeaderValue, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
+use futures_util::FutureExt;
 use futures_util::future::select;
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -24,7 +27,7 @@ use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::auth::Gate;
+use crate::auth::{Gate, Role};
 use crate::strangers::{Caller, MAX_STRANGERS, Strangers};
 
 /// Stops clients from using up the file descriptors that peers and the disk need. Strangers come on
@@ -52,23 +55,34 @@ pub fn bind(address: SocketAddr) -> io::Result<std::net::TcpListener> {
     socket.listen(MAX_CONNECTIONS as u32)?.into_std()
 }
 
-/// Serves `routes` until `stopping` is cancelled. Each connection gets a `C` of its own, and each of
-/// its requests a clone of that as an extension.
-pub async fn serve<C: Clone + Default + Send + Sync + 'static>(
+/// Serves clients until `stopping` is cancelled. `POST /` goes straight to `call`, with a `C` that is
+/// the connection's own, and all else to `routes`.
+pub async fn serve<C, F>(
     listener: TcpListener,
     gate: Gate,
+    call: impl Fn(C, Role, Request) -> F + Clone + Send + 'static,
     routes: Router,
     stopping: CancellationToken,
-) {
+) where
+    C: Clone + Default + Send + 'static,
+    F: Future<Output = Response> + Send + 'static,
+{
     let (routes, gate) = (TowerToHyperService::new(routes), Arc::new(gate));
-    let respond = move |caller: &Caller, mut request: Request<_>| {
-        let response = admit(&gate, caller, &mut request).then(|| routes.call(request));
+    let respond = move |caller: &Caller, context: &C, request: Request<Incoming>| {
+        let (method, path) = (request.method(), request.uri().path());
+        let role = admit(&gate, caller, request.headers());
+        // `/health` is open, because the probes that ask it rarely carry credentials, and it shows
+        // nothing private.
+        let response = match role {
+            Some(role) if method == Method::POST && path == "/" => {
+                call(context.clone(), role, request.map(Body::new)).boxed()
+            }
+            None if path != "/health" => turn_away().boxed(),
+            _ => routes.call(request).map(|Ok(response)| response).boxed(),
+        };
         let is_stranger = !caller.is_admitted();
         async move {
-            let Ok(mut response) = match response {
-                Some(response) => response.await,
-                None => Ok(turn_away().await),
-            };
+            let mut response = response.await;
             if is_stranger {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
@@ -98,10 +112,7 @@ pub async fn serve<C: Clone + Default + Send + Sync + 'static>(
             stream.set_nodelay(true).ok();
             let caller = Arc::new(strangers.enter(address));
             let (respond, context, asker) = (respond.clone(), C::default(), caller.clone());
-            let service = service_fn(move |mut request: Request<_>| {
-                request.extensions_mut().insert(context.clone());
-                respond(&asker, request)
-            });
+            let service = service_fn(move |request| respond(&asker, &context, request));
             let connection = http.serve_connection(TokioIo::new(stream), service);
             let connection = connections.watch(connection);
             // The connection is polled first, so a request that has arrived always counts.
@@ -115,16 +126,10 @@ pub async fn serve<C: Clone + Default + Send + Sync + 'static>(
     timeout(SHUTDOWN_GRACE, connections.shutdown()).await.ok();
 }
 
-/// Decided from the head alone, so that a stranger's body is never read. `/health` is open,
-/// because the probes that ask it rarely carry credentials, and it shows nothing private.
-fn admit<B>(gate: &Gate, caller: &Caller, request: &mut Request<B>) -> bool {
+/// Decided from the head alone, so that a stranger's body is never read.
+fn admit(gate: &Gate, caller: &Caller, headers: &HeaderMap) -> Option<Role> {
     caller.note_request();
-    let role = request.headers().get(AUTHORIZATION).and_then(|value| gate.role(value.as_bytes()));
-    if let Some(role) = role {
-        caller.admit();
-        request.extensions_mut().insert(role);
-    }
-    role.is_some() || request.uri().path() == "/health"
+    gate.role(headers.get(AUTHORIZATION)?.as_bytes()).inspect(|_| caller.admit())
 }
 
 async fn turn_away() -> Response {

@@ -4,11 +4,11 @@ use std::mem;
 
 use axum::Router;
 use axum::body::Bytes;
-use axum::extract::{Extension, Request, State};
+use axum::extract::Request;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{get, post};
+use axum::routing::get;
 use ferro_node::Stamp;
 use ferro_rpc::auth::Role;
 use ferro_rpc::{CLOCK_HEADER, STAMP_HEADER, unix_us};
@@ -21,7 +21,6 @@ const LARGE_REPLY_BYTES: usize = 1 << 20;
 
 pub(super) fn routes(backend: Backend) -> Router {
     Router::new()
-        .route("/", post(call))
         .route("/events", get(events::stream))
         .route("/health", get(health::report))
         .route("/metrics", get(metrics::scrape))
@@ -29,10 +28,10 @@ pub(super) fn routes(backend: Backend) -> Router {
         .with_state(backend)
 }
 
-async fn call(
-    State(backend): State<Backend>,
-    Extension(rhythm): Extension<Rhythm>,
-    Extension(role): Extension<Role>,
+pub(super) async fn call(
+    backend: Backend,
+    rhythm: Rhythm,
+    role: Role,
     request: Request,
 ) -> Response {
     // The upper bound leaves room to count on from any stamp.

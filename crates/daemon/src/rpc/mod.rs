@@ -112,8 +112,10 @@ impl Server {
             tokio::net::TcpListener::from_std(listener)?
         };
         let thread = thread::Builder::new().name("rpc".into()).spawn(move || {
-            let (stopping, routes) = (backend.stopping.clone(), http::routes(backend));
-            runtime.block_on(server::serve::<company::Rhythm>(listener, gate, routes, stopping));
+            let (stopping, routes) = (backend.stopping.clone(), http::routes(backend.clone()));
+            let call =
+                move |rhythm, role, request| http::call(backend.clone(), rhythm, role, request);
+            runtime.block_on(server::serve(listener, gate, call, routes, stopping));
             runtime.shutdown_background();
         })?;
         Ok(Self { stopping, thread: Some(thread) })
