@@ -1,11 +1,12 @@
 //! How other threads reach the main loop.
 
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread::{self, Thread};
+use std::time::Duration;
 
 use ferro_node::{Call, Input, Node, Reply};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::Instant;
 
 use crate::Gauges;
 
@@ -16,9 +17,17 @@ use crate::Gauges;
 #[derive(Clone, Debug)]
 pub struct NodeHandle {
     requests: mpsc::UnboundedSender<Request>,
+    patient: mpsc::UnboundedSender<Request>,
     /// Parked while it lets messages gather.
     main_thread: Thread,
-    next_tick: Arc<Mutex<Instant>>,
+    turn_gap_us: Arc<AtomicU64>,
+}
+
+/// The main loop's ends of the queues.
+pub(crate) struct Requests {
+    pub(crate) prompt: mpsc::UnboundedReceiver<Request>,
+    /// Those that wait for the end of a rest.
+    pub(crate) patient: mpsc::UnboundedReceiver<Request>,
 }
 
 /// The node stopped before it answered.
@@ -38,10 +47,10 @@ type Reader = Box<dyn FnOnce(&Node, Gauges<'_>) + Send>;
 
 impl NodeHandle {
     /// Must be called on the main loop's thread.
-    pub(crate) fn new() -> (Self, mpsc::UnboundedReceiver<Request>) {
-        let (requests, receiver) = mpsc::unbounded_channel();
-        let next_tick = Arc::new(Mutex::new(Instant::now()));
-        (Self { requests, main_thread: thread::current(), next_tick }, receiver)
+    pub(crate) fn new() -> (Self, Requests) {
+        let [(requests, prompt), (patient, later)] = [(); 2].map(|()| mpsc::unbounded_channel());
+        let (main_thread, turn_gap_us) = (thread::current(), Arc::default());
+        (Self { requests, patient, main_thread, turn_gap_us }, Requests { prompt, patient: later })
     }
 
     /// Looks at the node between two inputs. The main loop waits, so take only a cheap snapshot.
@@ -70,8 +79,22 @@ impl NodeHandle {
 
     /// Asks the node to change something. It does so even if the future is dropped.
     pub fn call(&self, call: Call) -> impl Future<Output = Result<Reply, Stopped>> + use<> {
+        self.call_when(call, false)
+    }
+
+    /// As [`call`](Self::call). One that `may_wait` does not wake a resting node, and later requests
+    /// can overtake it.
+    pub(crate) fn call_when(
+        &self,
+        call: Call,
+        may_wait: bool,
+    ) -> impl Future<Output = Result<Reply, Stopped>> + use<> {
         let (answer, answered) = oneshot::channel();
-        self.request(Request::Call(call, answer));
+        if may_wait {
+            drop(self.patient.send(Request::Call(call, answer)));
+        } else {
+            self.request(Request::Call(call, answer));
+        }
         async { answered.await.map_err(|_| Stopped) }
     }
 
@@ -80,13 +103,13 @@ impl NodeHandle {
         self.request(Request::Stop);
     }
 
-    /// When gossip will next announce what is new, as of the last turn.
-    pub(crate) fn next_tick(&self) -> Instant {
-        *self.next_tick.lock().unwrap_or_else(PoisonError::into_inner)
+    /// The longest that a call which may wait will do so, as of the last rest.
+    pub(crate) fn turn_gap(&self) -> Duration {
+        Duration::from_micros(self.turn_gap_us.load(Relaxed))
     }
 
-    pub(crate) fn set_next_tick(&self, tick: Instant) {
-        *self.next_tick.lock().unwrap_or_else(PoisonError::into_inner) = tick;
+    pub(crate) fn set_turn_gap(&self, gap: Duration) {
+        self.turn_gap_us.store(gap.as_micros() as u64, Relaxed);
     }
 
     /// If the main loop is gone the request is dropped, which is how its caller learns so.

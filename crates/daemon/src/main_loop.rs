@@ -4,8 +4,8 @@
 //! fires the node's timer if it is due, and only then writes to the sockets. So all that a turn
 //! says to one peer leaves in one write, and a busy node makes fewer system calls for each message
 //! than an idle one. Waking up costs more still, and so does starting on a few messages with a cold
-//! cache. So a relay then *rests* for as long as its [`Pace`] allows: it serves other threads at once, but lets
-//! whatever its peers send gather for the next turn.
+//! cache. So the node then *rests* for as long as its [`Pace`] allows. It still serves its timer, other
+//! threads and couriers at once, but lets gossip and lone payments gather for the next turn.
 
 use std::collections::HashMap;
 use std::future::poll_fn;
@@ -18,17 +18,18 @@ use std::time::{Duration, SystemTime};
 use cpu_time::ThreadTime;
 use ferro_chain::StoreError;
 use ferro_node::{CallId, Input, Node, Output, Reply, Write};
+use ferro_relay::wire::Message;
 use ferro_relay::{Clock, LinkAction, Moment};
 use ferro_transport::{Event, Transport};
 use tokio::runtime::Handle;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
 use tokio::task::coop::unconstrained;
 use tokio::task::spawn_blocking;
 use tokio::time::{Sleep, sleep};
 use tracing::debug;
 
 use crate::NodeHandle;
-use crate::handle::Request;
+use crate::handle::{Request, Requests};
 use crate::pace::Pace;
 use crate::rpc::EventLog;
 use crate::storage::Storage;
@@ -42,7 +43,7 @@ pub(crate) struct MainLoop {
     storage: Storage,
     events: EventLog,
     handle: NodeHandle,
-    requests: mpsc::UnboundedReceiver<Request>,
+    requests: Requests,
     callers: HashMap<CallId, oneshot::Sender<Reply>>,
     calls_made: u64,
     /// Kept back while more calls are ready, so that all of them share a sync.
@@ -50,6 +51,10 @@ pub(crate) struct MainLoop {
     /// What the timer is set for.
     alarm: Moment,
     pace: Pace,
+    /// When the turn before the present rest began, if the node is resting.
+    resting_since: Option<Moment>,
+    /// Whether anything has come since the last rest. If not, there is nothing to rest from.
+    has_worked: bool,
     /// Threads for urgent jobs, which must not wait behind blocks.
     verifiers: Handle,
     turns: TurnTimes,
@@ -93,7 +98,7 @@ impl MainLoop {
         transport: Transport,
         storage: Storage,
         events: EventLog,
-        (handle, requests): (NodeHandle, mpsc::UnboundedReceiver<Request>),
+        (handle, requests): (NodeHandle, Requests),
         pace: Pace,
         verifiers: Handle,
     ) -> Self {
@@ -109,6 +114,8 @@ impl MainLoop {
             writes: Vec::new(),
             alarm: Moment::START,
             pace,
+            resting_since: None,
+            has_worked: false,
             verifiers,
             turns: TurnTimes::default(),
             cpu_clock: ThreadTime::now(),
@@ -136,14 +143,25 @@ impl MainLoop {
 
     fn poll_turn(&mut self, cx: &mut Context<'_>, mut timer: Pin<&mut Sleep>) -> Poll<()> {
         let started = self.transport.now();
+        if self.rest_ends() <= started {
+            self.resting_since = None;
+            self.transport.end_rest();
+        }
         let ControlFlow::Continue(has_more) = self.take_inputs(cx, started + TURN) else {
             return Poll::Ready(());
         };
         self.end_turn(started);
-        if !has_more && self.rest(self.pace.next_turn(started)).is_break() {
+        let is_done = !has_more
+            && !self.transport.has_work()
+            && self.node.poll_timeout() > self.transport.now();
+        if is_done && self.resting_since.is_none() && std::mem::take(&mut self.has_worked) {
+            self.start_rest(started);
+        }
+        if is_done && !self.pace.is_builder && self.park().is_break() {
             return Poll::Ready(());
         }
-        let (now, due) = (self.transport.now(), self.node.poll_timeout());
+        let due = self.node.poll_timeout().min(self.transport.release_express());
+        let (now, due) = (self.transport.now(), due.min(self.rest_ends()));
         if due > now && (due != self.alarm || timer.is_elapsed()) {
             self.alarm = due;
             timer.as_mut().reset(self.transport.instant(due));
@@ -154,44 +172,74 @@ impl MainLoop {
         Poll::Pending
     }
 
+    fn start_rest(&mut self, since: Moment) {
+        let gap = self.pace.gap(since);
+        self.handle.set_turn_gap(gap);
+        if !gap.is_zero() && !self.transport.is_dialling() {
+            self.resting_since = Some(since);
+            self.transport.start_rest();
+        }
+    }
+
+    /// When the present rest ends, if there is one. Gossip's tick should find all that has come, and a
+    /// dial may be a cold courier's.
+    fn rest_ends(&self) -> Moment {
+        match self.resting_since {
+            None => Moment::NEVER,
+            Some(_) if self.transport.is_dialling() => Moment::START,
+            Some(since) => (since + self.pace.gap(since)).min(self.node.gossip().next_tick()),
+        }
+    }
+
     fn end_turn(&mut self, started: Moment) {
         if self.node.poll_timeout() <= self.transport.now() {
             self.feed(Input::Timer);
         }
         self.start_writes();
         self.transport.flush();
-        self.handle.set_next_tick(self.transport.instant(self.node.gossip().next_tick()));
         let cpu_before = std::mem::replace(&mut self.cpu_clock, ThreadTime::now());
         self.turns
             .record(self.transport.now() - started, self.cpu_clock.duration_since(cpu_before));
     }
 
-    /// Leaves the links unread until `until`, unless the node's timer or a dial cannot wait that
-    /// long. Breaks if the node must stop.
-    fn rest(&mut self, until: Moment) -> ControlFlow<()> {
+    /// Spends a relay's rest where no socket can wake it. Breaks if the node must stop.
+    fn park(&mut self) -> ControlFlow<()> {
         loop {
-            let (now, until) = (self.transport.now(), until.min(self.node.poll_timeout()));
-            if now >= until || self.transport.has_work() || self.transport.is_dialling() {
+            let (now, until) = (self.transport.now(), self.rest_ends());
+            if until == Moment::NEVER || now >= until || self.transport.has_work() {
                 return ControlFlow::Continue(());
             }
-            if let Ok(request) = self.requests.try_recv() {
+            let mut has_request = false;
+            while self.transport.now() < now + TURN
+                && let Ok(request) = self.requests.prompt.try_recv()
+            {
                 self.handle_request(request)?;
-                while self.transport.now() < now + TURN
-                    && let Ok(request) = self.requests.try_recv()
-                {
-                    self.handle_request(request)?;
-                }
+                has_request = true;
+            }
+            let due = self.node.poll_timeout();
+            if has_request || due <= now {
                 self.end_turn(now);
             } else {
-                let until = until.min(self.transport.release_express());
-                // Blocking is the point: no socket can wake a parked thread, and any request does.
-                thread::park_timeout(until - now);
+                // Blocking is the point. Any prompt request ends it.
+                thread::park_timeout(until.min(due).min(self.transport.release_express()) - now);
             }
         }
     }
 
     /// Breaks if the node must stop, and otherwise says whether inputs may be left.
     fn take_inputs(&mut self, cx: &mut Context<'_>, until: Moment) -> ControlFlow<(), bool> {
+        // These go first, so that they are synced while the links are read, and make the tick.
+        let halfway = self.transport.now() + TURN / 2;
+        while self.resting_since.is_none()
+            && let Poll::Ready(Some(request)) = self.requests.patient.poll_recv(cx)
+        {
+            self.handle_request(request)?;
+            self.has_worked = true;
+            if self.transport.now() >= halfway {
+                break;
+            }
+        }
+        self.start_writes();
         loop {
             let (started, mut is_idle) = (self.transport.now(), true);
             if let Poll::Ready(event) = self.transport.poll_event(cx) {
@@ -202,7 +250,7 @@ impl MainLoop {
             // One message can be hundreds of transactions, so the two share time and not inputs.
             let mut now = self.transport.now();
             let share_ends = now + (now - started);
-            while let Poll::Ready(Some(request)) = self.requests.poll_recv(cx) {
+            while let Poll::Ready(Some(request)) = self.requests.prompt.poll_recv(cx) {
                 self.handle_request(request)?;
                 (now, is_idle) = (self.transport.now(), false);
                 if now >= share_ends {
@@ -210,8 +258,11 @@ impl MainLoop {
                 }
             }
             self.start_writes();
+            self.has_worked |= !is_idle;
             if is_idle || now >= until {
-                return ControlFlow::Continue(!is_idle);
+                let has_payments =
+                    self.resting_since.is_none() && !self.requests.patient.is_empty();
+                return ControlFlow::Continue(!is_idle || has_payments);
             }
         }
     }
@@ -271,6 +322,9 @@ impl MainLoop {
                 Output::Link(action) => {
                     if let LinkAction::Close { link, reason } = &action {
                         debug!(link = link.0, ?reason, "link closed");
+                    }
+                    if let LinkAction::Send { message: message @ Message::Block(_), .. } = &action {
+                        self.pace.note(message, self.transport.now());
                     }
                     self.transport.apply(action);
                 }

@@ -108,9 +108,8 @@ async fn serve(config: Config, verifiers: Handle) -> Result<(), StartError> {
     let rpc = start_rpc(&config, &handle, &events)?;
 
     info!(id = %identity.id(), %address, is_builder = config.is_builder(), "started");
-    // Couriers arrive at builders, and those must not wait.
-    let gather_ms = if config.is_builder() { 0 } else { config.node.gather_ms };
-    let pace = Pace::new(Duration::from_millis(gather_ms.into()), config.node.courier.enabled);
+    let gather = Duration::from_millis(config.node.gather_ms.into());
+    let pace = Pace::new(gather, config.is_builder(), config.node.courier.enabled);
     let mut main_loop =
         MainLoop::new(node, transport, storage, events, (handle, requests), pace, verifiers);
     main_loop.run().await;
@@ -145,8 +144,7 @@ fn start_rpc(config: &Config, node: &NodeHandle, events: &EventLog) -> Result<Se
         .iter()
         .fold(Gate::new(&auth)?, |gate, it| gate.with_wallets(it));
     let block_vbytes = config.is_builder().then_some(config.network.block_vbytes);
-    let payment_gap = Duration::from_millis(config.node.rpc.gather_ms.into());
-    Ok(Server::start(listener, gate, node.clone(), events.clone(), block_vbytes, payment_gap)?)
+    Ok(Server::start(listener, gate, node.clone(), events.clone(), block_vbytes)?)
 }
 
 fn handle_signals(handle: &NodeHandle) -> io::Result<()> {

@@ -63,7 +63,9 @@ pub(crate) struct Link {
     pub(crate) position: Option<Position>,
     /// Whether it is on the transport's list of links to flush.
     pub(crate) is_unflushed: bool,
-    /// Whether that is for an express message.
+    /// Whether that is the list for the end of the rest.
+    pub(crate) is_put_off: bool,
+    /// Whether it has an express message to flush.
     pub(crate) has_express: bool,
     has_spoken: bool,
     handshake_turns: u8,
@@ -114,6 +116,7 @@ impl Link {
             account,
             position: None,
             is_unflushed: false,
+            is_put_off: false,
             has_express: false,
             has_spoken: false,
             handshake_turns: 0,
@@ -147,6 +150,7 @@ impl Link {
             && let Ok(Message::Peer(PeerMessage::Hello(hello))) = message
         {
             self.account.set_gossip(hello.purpose == Purpose::Gossip);
+            self.waker.set_gossip(hello.purpose == Purpose::Gossip);
         }
         waker.wake();
         Poll::Ready(Ok(step))

@@ -1,7 +1,8 @@
 //! Which links can make progress.
 //!
 //! Each link has a waker of its own, which puts it on one list. So a wake-up costs the same with ten
-//! thousand idle links as with ten.
+//! thousand idle links as with ten. While the transport rests, gossip links go on a second list, and wake
+//! nobody.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -19,15 +20,26 @@ struct Woken {
     links: VecDeque<LinkId>,
     /// The transport's task, while it waits for a link.
     sleeper: Option<Waker>,
+    /// The gossip links that were woken during the present rest, if there is one.
+    gathered: Option<Vec<LinkId>>,
 }
 
 impl ReadyLinks {
     /// The waker of a new link, which starts out woken.
     pub(crate) fn waker(&self, link: LinkId) -> Arc<LinkWaker> {
-        let (woken, is_woken) = (Arc::clone(&self.0), AtomicBool::new(false));
-        let waker = Arc::new(LinkWaker { link, is_woken, woken });
+        let (woken, (is_woken, is_gossip)) = (Arc::clone(&self.0), Default::default());
+        let waker = Arc::new(LinkWaker { link, is_woken, is_gossip, woken });
         waker.wake_by_ref();
         waker
+    }
+
+    pub(crate) fn start_rest(&self) {
+        lock(&self.0).gathered.get_or_insert_default();
+    }
+
+    pub(crate) fn end_rest(&self) {
+        let Woken { links, gathered, .. } = &mut *lock(&self.0);
+        links.extend(gathered.take().into_iter().flatten());
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -55,6 +67,7 @@ impl ReadyLinks {
 pub(crate) struct LinkWaker {
     link: LinkId,
     is_woken: AtomicBool,
+    is_gossip: AtomicBool,
     woken: Arc<Mutex<Woken>>,
 }
 
@@ -62,6 +75,10 @@ impl LinkWaker {
     /// The link is being served: the next wake-up lists it again.
     pub(crate) fn reset(&self) {
         self.is_woken.store(false, Relaxed);
+    }
+
+    pub(crate) fn set_gossip(&self, is_gossip: bool) {
+        self.is_gossip.store(is_gossip, Relaxed);
     }
 }
 
@@ -75,6 +92,9 @@ impl Wake for LinkWaker {
             return;
         }
         let mut woken = lock(&self.woken);
+        if let Some(gathered) = woken.gathered.as_mut().filter(|_| self.is_gossip.load(Relaxed)) {
+            return gathered.push(self.link);
+        }
         woken.links.push_back(self.link);
         let sleeper = woken.sleeper.take();
         drop(woken);

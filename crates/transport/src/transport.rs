@@ -63,6 +63,8 @@ pub struct Transport {
     /// The inbound links that were closed last, oldest first.
     lingering: VecDeque<LinkId>,
     unflushed: Vec<LinkId>,
+    /// During a rest, the links with nothing to write that cannot wait for its end.
+    put_off: Option<Vec<LinkId>>,
     /// When the pretended delays of express messages end. None is further off than the longest.
     departures: BTreeSet<(Moment, LinkId)>,
     /// Ends to report, at most one for each link.
@@ -89,6 +91,7 @@ impl Transport {
             dials: FxHashSet::default(),
             lingering: VecDeque::new(),
             unflushed: Vec::new(),
+            put_off: None,
             departures: BTreeSet::new(),
             failures: VecDeque::new(),
             memory: Memory::new(config.max_total_bytes),
@@ -147,18 +150,18 @@ impl Transport {
         if message.is_express() {
             self.links.entry(link).and_modify(|link| link.has_express = true);
         }
-        self.queue(link, |lanes| lanes.send(message));
+        self.queue(link, message.can_wait(), |lanes| lanes.send(message));
     }
 
     /// Queues any bytes as a frame. This is for attacking nodes in tests.
     pub fn send_frame(&mut self, link: LinkId, lane: Lane, body: &[u8]) {
         let write = |frames: &mut Frames| frames.push(|bytes| bytes.extend_from_slice(body));
-        self.queue(link, |lanes| lanes.queue(lane).append(write));
+        self.queue(link, false, |lanes| lanes.queue(lane).append(write));
     }
 
     /// Queues bytes without framing them, so that an attacker can lie about a frame's length.
     pub fn send_unframed(&mut self, link: LinkId, lane: Lane, bytes: &[u8]) {
-        self.queue(link, |lanes| lanes.queue(lane).append(|frames| frames.extend(bytes)));
+        self.queue(link, false, |lanes| lanes.queue(lane).append(|frames| frames.extend(bytes)));
     }
 
     /// Writes what has been queued since the last call, as far as that is quick. The rest follows
@@ -183,6 +186,19 @@ impl Transport {
             let time = self.charge(id, class);
             inbound_time += if class == Class::Chosen { Duration::ZERO } else { time };
         }
+    }
+
+    /// Until [`end_rest`](Self::end_rest), gossip links are not read, and what
+    /// [can wait](Message::can_wait) is not written. Couriers and handshakes are served as ever.
+    pub fn start_rest(&mut self) {
+        self.ready.start_rest();
+        self.put_off.get_or_insert_default();
+    }
+
+    /// Lets all that has gathered go on.
+    pub fn end_rest(&mut self) {
+        self.ready.end_rest();
+        self.unflushed.extend(self.put_off.take().into_iter().flatten());
     }
 
     /// Reads nothing from a link for a while.
@@ -307,12 +323,14 @@ impl Transport {
         self.links.insert(id, Box::new(Link::new(end, meter, handshake, deadline, account, waker)));
     }
 
-    fn queue(&mut self, id: LinkId, write: impl FnOnce(&mut Lanes)) {
+    fn queue(&mut self, id: LinkId, can_wait: bool, write: impl FnOnce(&mut Lanes)) {
         let Some(link) = self.links.get_mut(&id) else { return };
         let Some(lanes) = link.lanes() else { return };
         write(lanes);
-        if !std::mem::replace(&mut link.is_unflushed, true) {
-            self.unflushed.push(id);
+        let put_off = self.put_off.as_mut().filter(|_| can_wait);
+        if !link.is_unflushed || link.is_put_off && put_off.is_none() {
+            (link.is_unflushed, link.is_put_off) = (true, put_off.is_some());
+            put_off.unwrap_or(&mut self.unflushed).push(id);
         }
         self.recount(id);
     }

@@ -29,7 +29,7 @@ pub struct NodeFile {
     pub log: String,
     /// Whether each event is logged as a line of JSON.
     pub log_json: bool,
-    /// How long a relay lets its peers' messages gather before it wakes for them.
+    /// How long a node lets gossip and lone payments gather before it wakes for them.
     pub gather_ms: u8,
     /// How far the threads that validate and save blocks give way to others, as in `nice`.
     pub job_niceness: u8,
@@ -59,8 +59,6 @@ pub struct RpcSection {
     pub auth: Option<String>,
     /// A second `user:password`, which cannot stop the node, move its tip or change its links.
     pub wallet_auth: Option<String>,
-    /// How long a payment may wait for other clients' payments, to share their work.
-    pub gather_ms: u8,
 }
 
 impl NodeFile {
@@ -136,11 +134,6 @@ impl Default for NodeFile {
 
 impl Default for RpcSection {
     fn default() -> Self {
-        Self {
-            listen: (Ipv4Addr::LOCALHOST, 18_643).into(),
-            auth: None,
-            wallet_auth: None,
-            gather_ms: 20,
-        }
+        Self { listen: (Ipv4Addr::LOCALHOST, 18_643).into(), auth: None, wallet_auth: None }
     }
 }

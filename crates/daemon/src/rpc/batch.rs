@@ -29,7 +29,7 @@ const CALLS_PER_TRIP: usize = 256;
 /// Stops a batch of large reads from exhausting memory. Calls after this point are not run.
 const MAX_REPLY_BYTES: usize = 512 << 20;
 
-/// Returns the HTTP status and body. If `may_wait`, a lone payment waits a moment for others.
+/// Returns the HTTP status and body. If `may_wait`, a lone payment can wait for the node's next turn.
 /// The first call has `stamp`, and each of the others one more than the call before it.
 pub(super) async fn run(
     backend: &Backend,
@@ -44,11 +44,9 @@ pub(super) async fn run(
     };
     let is_lone_payment =
         matches!(&plans[..], [Plan::Submit(call, _)] if Lane::of(call) == Lane::Payments);
-    let _caller = if is_lone_payment && may_wait {
-        Some(backend.company.join(backend.node.next_tick()).await)
-    } else {
-        None
-    };
+    let caller =
+        (is_lone_payment && may_wait).then(|| backend.company.join(backend.node.turn_gap()));
+    let waits = caller.as_ref().is_some_and(|caller| caller.waits);
     let mut plans = plans.into_iter().peekable();
     while let Some(first) = plans.next() {
         let outcomes = match first {
@@ -57,7 +55,7 @@ pub(super) async fn run(
             }
             Plan::Read(read) => read_together(backend, read, &mut plans).await,
             Plan::Submit(call, finish) => {
-                submit_together(backend, (call, finish), &mut plans).await
+                submit_together(backend, (call, finish), &mut plans, waits).await
             }
             Plan::Task(task) => vec![task(backend.clone()).await],
         };
@@ -119,6 +117,7 @@ async fn submit_together(
     backend: &Backend,
     (call, finish): (ferro_node::Call, Finish),
     plans: &mut Plans,
+    may_wait: bool,
 ) -> Vec<Outcome> {
     let started = Instant::now();
     let lane = Lane::of(&call);
@@ -130,8 +129,10 @@ async fn submit_together(
         calls.push((call, finish));
     }
     let _places = backend.admission.enter(lane, calls.len()).await;
-    let pending: Vec<_> =
-        calls.into_iter().map(|(call, finish)| (backend.node.call(call), finish)).collect();
+    let pending: Vec<_> = calls
+        .into_iter()
+        .map(|(call, finish)| (backend.node.call_when(call, may_wait), finish))
+        .collect();
     let mut outcomes = Vec::with_capacity(pending.len());
     // The last is answered last. Waiting for it first spares the main loop waking this thread for each.
     for (reply, finish) in pending.into_iter().rev() {

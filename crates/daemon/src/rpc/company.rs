@@ -1,52 +1,41 @@
-//! Lets lone payments that come close together go in together.
+//! Decides whether a lone payment waits for the main loop's next turn.
 //!
 //! A payment by itself wakes three threads, finds each one's caches cold, and pays for a whole sync.
-//! So when wallets send at the same time, one group leaves for the node in each short gap. Nobody
-//! waits for company that cannot come: a group also leaves once it has as many as have lately been
-//! calling at once. And a connection whose [`Rhythm`] shows that it sends one call after another
-//! joins no group at all, since every wait would hold up all the rest of its work.
-//!
-//! A payment travels only at gossip's next tick, so a group leaves in time for that. The wait delays
-//! the reply, and not the payment.
+//! One that waits shares all of that with the other payments of the turn, and travels no later,
+//! since gossip speaks only at its ticks. But a client that sends one call after another would be
+//! held to one in each turn. So payments wait only while that is seen to bring them company: while
+//! some come long after the last replies, which such clients do not. And a connection whose
+//! [`Rhythm`] shows that it is such a client never waits.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use tokio::sync::Notify;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
-/// A group of this many has little more to share, so it never waits.
-const FULL_GROUP: usize = 16;
-/// A group that leaves this long before a tick is nearly always synced by then.
-const TICK_LEAD: Duration = Duration::from_millis(8);
-/// How long the largest number of callers is remembered.
-const CROWD_MEMORY: Duration = Duration::from_secs(1);
+/// A payment that joins others late in a rest lets payments wait for this many more turns, up to a limit.
+const TURNS_EARNED: (u32, u32) = (3, 10);
+/// Where nobody waits, nobody is seen to come late. So when calls overlap, waiting is tried for this
+/// many turns, once in this many.
+const TRIAL_TURNS: (u32, u32) = (2, 40);
 /// A call that comes this soon after the connection's last reply may have been waiting for it.
 const PROMPT: Duration = Duration::from_millis(5);
 /// So many of those in a row are no chance.
 const PROMPT_CALLS: u8 = 4;
 
-pub(super) struct Company {
-    gap: Duration,
-    state: Mutex<State>,
-    departure: Notify,
-    /// Each caller holds a clone until it has its reply.
-    callers: Arc<()>,
-}
+pub(super) struct Company(Mutex<State>);
 
 struct State {
-    /// When the last group left.
-    departed: Instant,
-    /// Who has come since. One that hung up still counts, which only makes the group leave sooner.
-    waiting: usize,
-    last_arrival: Instant,
-    /// The most callers at once lately, and when that was.
-    crowd: (usize, Instant),
+    /// The payments that have no reply yet.
+    callers: usize,
+    last_reply: Instant,
+    waits_until: Instant,
+    next_trial: Instant,
 }
 
 /// Counts as a caller until it is dropped.
-pub(super) struct Caller {
-    _count: Arc<()>,
+pub(super) struct Caller<'a> {
+    company: &'a Company,
+    pub(super) waits: bool,
 }
 
 /// When one connection last had a reply, and how many of its calls in a row were prompt.
@@ -54,52 +43,30 @@ pub(super) struct Caller {
 pub(super) struct Rhythm(Arc<Mutex<(Option<Instant>, u8)>>);
 
 impl Company {
-    pub(super) fn new(gap: Duration) -> Self {
+    pub(super) fn new() -> Self {
         let now = Instant::now();
-        let state =
-            Mutex::new(State { departed: now, waiting: 0, last_arrival: now, crowd: (0, now) });
-        Self { gap, state, departure: Notify::new(), callers: Arc::default() }
+        Self(Mutex::new(State { callers: 0, last_reply: now, waits_until: now, next_trial: now }))
     }
 
-    /// Waits for the next group to leave, which is never longer than the gap.
-    pub(super) async fn join(&self, next_tick: Instant) -> Caller {
-        let caller = Caller { _count: Arc::clone(&self.callers) };
-        let departure = self.departure.notified();
-        if let Some(due) = self.arrive(next_tick) {
-            if timeout_at(due, departure).await.is_ok() {
-                return caller;
-            }
-            self.note_timeout();
+    /// Notes a payment, at a node whose turns are `gap` apart.
+    pub(super) fn join(&self, gap: Duration) -> Caller<'_> {
+        let (now, mut state) = (Instant::now(), lock(&self.0));
+        if state.callers > 0 && now - state.last_reply > gap * 3 / 5 {
+            let earned = state.waits_until.max(now) + gap * TURNS_EARNED.0;
+            state.waits_until = earned.min(now + gap * TURNS_EARNED.1);
+        } else if state.callers > 0 && now >= state.next_trial {
+            state.waits_until = state.waits_until.max(now + gap * TRIAL_TURNS.0);
+            state.next_trial = now + gap * TRIAL_TURNS.1;
         }
-        self.depart();
-        caller
+        state.callers += 1;
+        Caller { company: self, waits: now < state.waits_until }
     }
+}
 
-    /// When the group is due to leave, unless that is now.
-    fn arrive(&self, next_tick: Instant) -> Option<Instant> {
-        let (now, callers) = (Instant::now(), Arc::strong_count(&self.callers) - 1);
-        let mut state = lock(&self.state);
-        if callers >= state.crowd.0 || now >= state.crowd.1 + CROWD_MEMORY {
-            state.crowd = (callers, now);
-        }
-        (state.waiting, state.last_arrival) = (state.waiting + 1, now);
-        let due = (state.departed + self.gap).min(next_tick.checked_sub(TICK_LEAD)?);
-        (now < due && state.waiting < state.crowd.0.min(FULL_GROUP)).then_some(due)
-    }
-
-    /// Clients that wait for their replies come back early in the gap. If nobody came later, they are
-    /// all there is, and must not go on waiting for callers who have gone.
-    fn note_timeout(&self) {
-        let mut state = lock(&self.state);
-        if state.last_arrival.elapsed() > self.gap / 2 {
-            state.crowd.0 = state.waiting;
-        }
-    }
-
-    fn depart(&self) {
-        let mut state = lock(&self.state);
-        (state.departed, state.waiting) = (Instant::now(), 0);
-        self.departure.notify_waiters();
+impl Drop for Caller<'_> {
+    fn drop(&mut self) {
+        let mut state = lock(&self.company.0);
+        (state.callers, state.last_reply) = (state.callers - 1, Instant::now());
     }
 }
 
@@ -124,23 +91,23 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 #[cfg(test)]
 mod tests {
     use futures_util::future::{join, join_all};
-    use tokio::time::sleep;
+    use tokio::time::{sleep, sleep_until};
 
     use super::*;
 
-    const GAP: Duration = Duration::from_millis(20);
+    const GAP: Duration = Duration::from_millis(50);
     const SYNC: Duration = Duration::from_millis(2);
 
-    fn far_tick() -> Instant {
-        Instant::now() + 10 * GAP
-    }
-
-    /// Sends payments one after another. Returns how long they waited for company.
-    async fn client(company: &Company, payments: usize) -> Duration {
+    /// Sends payments one after another to a node whose first turn was at `started`. Returns how
+    /// long they waited for turns.
+    async fn client(company: &Company, started: Instant, payments: usize) -> Duration {
         let mut waited = Duration::ZERO;
         for _ in 0..payments {
-            let arrived = Instant::now();
-            let _caller = company.join(far_tick()).await;
+            let (arrived, caller) = (Instant::now(), company.join(GAP));
+            if caller.waits {
+                let turns = started.elapsed().div_duration_f64(GAP).ceil();
+                sleep_until(started + GAP * turns as u32).await;
+            }
             waited += arrived.elapsed();
             sleep(SYNC).await;
         }
@@ -148,56 +115,35 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn clients_that_wait_for_their_replies_are_not_held_to_the_gap() {
-        for count in [1, 2, 5, FULL_GROUP, FULL_GROUP + 1, 100] {
-            let company = Company::new(GAP);
-            let waits = join_all((0..count).map(|_| client(&company, 200))).await;
-            let most = if count == 1 { Duration::ZERO } else { 200 * SYNC + GAP };
+    async fn clients_that_wait_for_their_replies_are_not_held_to_the_turns() {
+        for count in [1, 2, 5, 100] {
+            let (company, started) = (Company::new(), Instant::now());
+            let waits = join_all((0..count).map(|_| client(&company, started, 5_000))).await;
+            let most = if count == 1 { Duration::ZERO } else { 5_000 * SYNC / 10 };
             assert!(waits.iter().all(|waited| *waited <= most), "{count} clients: {waits:?}");
         }
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_passing_stranger_costs_a_client_two_gaps_at_most() {
-        let company = Company::new(GAP);
+    async fn a_passing_stranger_costs_a_client_three_gaps_at_most() {
+        let (company, started) = (Company::new(), Instant::now());
         let stranger = async {
             sleep(5 * SYNC / 2).await;
-            client(&company, 1).await
+            client(&company, started, 1).await
         };
-        assert!(join(client(&company, 200), stranger).await.0 <= 2 * GAP);
+        assert!(join(client(&company, started, 200), stranger).await.0 <= 3 * GAP);
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_stream_of_payments_leaves_in_groups_and_none_waits_past_the_gap() {
-        let (company, started) = (&Company::new(GAP), Instant::now());
+    async fn a_stream_of_payments_goes_in_with_the_turns() {
+        let (company, started) = (&Company::new(), Instant::now());
         let payment = async |number| {
             sleep(SYNC / 2 * number).await;
-            let waited = client(company, 1).await;
-            assert!(waited <= GAP);
-            started + SYNC / 2 * number + waited
+            started + SYNC / 2 * number + client(company, started, 1).await
         };
         let mut departures = join_all((0..1_000).map(payment)).await;
         departures.dedup();
-        assert!(departures.len() < 100, "{} groups", departures.len());
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_group_leaves_in_time_for_the_tick() {
-        let (company, started) = (Company::new(GAP), Instant::now());
-        drop(join_all((0..4).map(|_| company.join(far_tick()))).await);
-        let left = Instant::now();
-        drop(company.join(left + TICK_LEAD + SYNC).await);
-        drop(company.join(started).await);
-        assert_eq!(left.elapsed(), SYNC);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_caller_who_hangs_up_strands_nobody() {
-        let company = Company::new(GAP);
-        drop(join_all((0..4).map(|_| company.join(far_tick()))).await);
-        let hangs_up = tokio::time::timeout(SYNC, company.join(far_tick()));
-        let (hung_up, waited) = join(hangs_up, client(&company, 1)).await;
-        assert!(hung_up.is_err() && waited <= GAP);
+        assert!(departures.len() < 25, "{} groups", departures.len());
     }
 
     #[tokio::test(start_paused = true)]

@@ -33,7 +33,7 @@ use std::io;
 use std::net::TcpListener;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use ferro_rpc::requests::{MAX_REQUEST_BYTES, Requests};
 use ferro_rpc::{auth, envelope, error, server};
@@ -78,14 +78,13 @@ struct Shared {
 
 impl Server {
     /// Serves `node` on `listener`. A builder gives `block_vbytes`, so that requests may be large
-    /// enough to hold a block. Payments that come close together go in at most `payment_gap` apart.
+    /// enough to hold a block.
     pub fn start(
         listener: TcpListener,
         gate: Gate,
         node: NodeHandle,
         events: EventLog,
         block_vbytes: Option<u64>,
-        payment_gap: Duration,
     ) -> io::Result<Self> {
         // A vbyte is at most four bytes, and a byte is two hex digits.
         let block_digits = block_vbytes.map_or(0, |vbytes| 8 * vbytes as usize);
@@ -94,7 +93,7 @@ impl Server {
             node,
             events,
             admission: admission::Admission::new(),
-            company: company::Company::new(payment_gap),
+            company: company::Company::new(),
             submissions: metrics::Submissions::new(),
             long_reads: Mutex::default(),
             health_reads: Mutex::default(),

@@ -10,7 +10,7 @@ pub use codec::{Reader, WireError, Writer};
 use self::codec::ByteCounter;
 use self::compact::Compactor;
 use crate::blocks::BlockMessage;
-use crate::courier::CourierMessage;
+use crate::courier::{Answer, CourierMessage};
 use crate::gossip::GossipMessage;
 use crate::peers::PeerMessage;
 
@@ -106,6 +106,11 @@ impl Message {
                         | GossipMessage::Rival { .. }
                 )
         )
+    }
+
+    /// Whether nobody acts on it, so that it may wait some milliseconds to share a write.
+    pub fn can_wait(&self) -> bool {
+        matches!(self, Self::Courier(CourierMessage::Receipt(_, Answer::Holding)))
     }
 
     fn write_compact(&self, writer: &mut impl Writer) {
