@@ -39,6 +39,8 @@ pub struct Arrivals {
     salt: u64,
     /// In rising order, unless there were too many to list.
     hashes: Option<Vec<u32>>,
+    /// The gaps between them, as they travel. Hundreds of subscribers get the same bytes.
+    gaps: Vec<u8>,
 }
 
 impl Arrivals {
@@ -46,7 +48,15 @@ impl Arrivals {
         let hash = |name: &u64| hash(*name, salt, names.len());
         let mut hashes: Vec<u32> = names.iter().map(hash).collect();
         hashes.sort_unstable();
-        Self { salt, hashes: (names.len() <= MAX_TXS).then_some(hashes) }
+        Self::of_hashes(salt, (names.len() <= MAX_TXS).then_some(hashes))
+    }
+
+    fn of_hashes(salt: u64, hashes: Option<Vec<u32>>) -> Self {
+        let (mut gaps, mut last) = (Vec::new(), 0);
+        for hash in hashes.iter().flatten() {
+            gaps.varint((hash - std::mem::replace(&mut last, *hash)).into());
+        }
+        Self { salt, hashes, gaps }
     }
 
     /// Whether this may be among them.
@@ -65,16 +75,13 @@ impl Arrivals {
         })?;
         match (is_listed, hashes.is_empty()) {
             (false, false) => Err(WireError::Invalid("summary")),
-            _ => Ok(Self { salt, hashes: is_listed.then_some(hashes) }),
+            _ => Ok(Self::of_hashes(salt, is_listed.then_some(hashes))),
         }
     }
 
     pub(super) fn write<'w, W: Writer>(&self, writer: &'w mut W) -> &'w mut W {
-        let (hashes, mut last) = (self.hashes.as_deref().unwrap_or_default(), 0);
-        writer.u64(self.salt).flag(self.hashes.is_some()).varint(hashes.len() as u64);
-        hashes.iter().fold(writer, |writer, hash| {
-            writer.varint((hash - std::mem::replace(&mut last, *hash)).into())
-        })
+        let count = self.hashes.as_ref().map_or(0, Vec::len);
+        writer.u64(self.salt).flag(self.hashes.is_some()).varint(count as u64).bytes(&self.gaps)
     }
 }
 

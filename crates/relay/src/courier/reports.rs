@@ -18,6 +18,9 @@ const REPORTS_PER_LOOK: usize = 200;
 /// A change of price by less than one part in this many waits for [`SMALL_CHANGE_DELAY`].
 const SMALL_CHANGE_PARTS: i128 = 16;
 const SMALL_CHANGE_DELAY: Duration = Duration::from_secs(2);
+/// With thousands of subscribers it waits this long for each, so that a calm market does not keep the
+/// builder sending at its limit.
+const SMALL_CHANGE_DELAY_EACH: Duration = Duration::from_millis(1);
 
 /// What a builder says about its pool.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -101,12 +104,14 @@ impl Reporter {
         self.next_look_at = now + LOOK_INTERVAL;
         let report = Report::of(pool);
         if self.rest.is_none() {
+            let delay =
+                SMALL_CHANGE_DELAY.max(SMALL_CHANGE_DELAY_EACH * self.subscribers.len() as u32);
             match self.last_round {
                 Some((sent, _)) if sent == report => {
                     self.settled_changes = Some(pool.totals().stats.changes);
                     return;
                 }
-                Some((sent, at)) if report.is_near(sent) && now - at < SMALL_CHANGE_DELAY => return,
+                Some((sent, at)) if report.is_near(sent) && now - at < delay => return,
                 _ => self.last_round = Some((report, now)),
             }
         }

@@ -24,7 +24,9 @@ const WATCHES_PER_SLICE: usize = 256;
 #[derive(Debug)]
 pub(super) struct Watches {
     hasher: KeyedHasher,
-    waiters: Waiters<(LinkId, ParcelId), Happening>,
+    /// For refused parcels, and for held ones. The first are few, and every new transaction is looked
+    /// up among them.
+    waiters: [Waiters<(LinkId, ParcelId), Happening>; 2],
     by_sender: BTreeMap<LinkId, Sender>,
     /// Links that are gone, and still have watches to end.
     closed: Vec<LinkId>,
@@ -68,13 +70,12 @@ impl Watches {
         if txids.is_empty() {
             return 0;
         }
-        let keys: Box<[u64]> =
-            txids.iter().map(|txid| self.hasher.hash(&(txid, is_held))).collect();
-        self.waiters.insert((link, id), &keys);
+        let keys: Box<[u64]> = txids.iter().map(|txid| self.hasher.hash(txid)).collect();
+        self.waiters[usize::from(is_held)].insert((link, id), &keys);
         let sender = self.by_sender.entry(link).or_default();
         sender.count += keys.len();
         sender.parcels.insert(id, (keys, is_held));
-        while self.waiters.len() > MAX_WATCHES
+        while self.waiters.iter().map(Waiters::len).sum::<usize>() > MAX_WATCHES
             && let Some(sender) = self.by_sender.get(&link).filter(|it| it.count > WATCHES_ASSURED)
             && let Some((&worst, &(_, is_held))) = sender.parcels.last_key_value()
         {
@@ -86,7 +87,7 @@ impl Watches {
 
     pub(super) fn handle_change(&mut self, change: &Change) {
         let (tx, if_held) = match change {
-            _ if self.waiters.is_empty() => return,
+            _ if self.waiters.iter().all(Waiters::is_empty) => return,
             Change::Added { tx, .. } => (tx, None),
             Change::Removed { cause: RemoveCause::WitnessSwapped, .. } => return,
             Change::Removed { tx, cause: RemoveCause::Confirmed, .. } => {
@@ -94,9 +95,10 @@ impl Watches {
             }
             Change::Removed { tx, .. } => (tx, Some(Happening::News)),
         };
-        self.waiters.stir(self.hasher.hash(&(tx.txid(), false)), Happening::News);
+        let ([refused, held], key) = (&mut self.waiters, self.hasher.hash(&tx.txid()));
+        refused.stir(key, Happening::News);
         if let Some(happening) = if_held {
-            self.waiters.stir(self.hasher.hash(&(tx.txid(), true)), happening);
+            held.stir(key, happening);
         }
     }
 
@@ -105,14 +107,17 @@ impl Watches {
     }
 
     pub(super) fn has_work(&self) -> bool {
-        self.waiters.is_stirred() || !self.closed.is_empty() || !self.unwatched.is_empty()
+        self.waiters.iter().any(Waiters::is_stirred)
+            || !self.closed.is_empty()
+            || !self.unwatched.is_empty()
     }
 
     /// Ends a slice of the watches that are over, and returns those whose answer is out of date.
     pub(super) fn fire_some(&mut self) -> Vec<(LinkId, ParcelId)> {
         let (mut notices, mut ended) = (std::mem::take(&mut self.unwatched), 0);
         while ended < WATCHES_PER_SLICE
-            && let Some(((link, id), happening)) = self.waiters.next_woken()
+            && let Some(((link, id), happening)) =
+                self.waiters.iter_mut().find_map(Waiters::next_woken)
         {
             // The others of several transactions are no longer watched, so the sender must ask again.
             let count = self.remove(link, id);
@@ -133,12 +138,12 @@ impl Watches {
     /// Returns how many transactions the parcel watched.
     fn remove(&mut self, link: LinkId, id: ParcelId) -> usize {
         let Some(sender) = self.by_sender.get_mut(&link) else { return 0 };
-        let Some((keys, _)) = sender.parcels.remove(&id) else { return 0 };
+        let Some((keys, is_held)) = sender.parcels.remove(&id) else { return 0 };
         sender.count -= keys.len();
         if sender.count == 0 {
             self.by_sender.remove(&link);
         }
-        self.waiters.remove((link, id), &keys);
+        self.waiters[usize::from(is_held)].remove((link, id), &keys);
         keys.len()
     }
 }
