@@ -73,13 +73,14 @@ fn main() {
     let mut workload = Workload::new(&profile, &terrain, 0..FIRST_ATTACKER_COIN, args.seed);
 
     for height in 1..=args.blocks {
+        let (mut stages, reads) = (Stages::default(), read_calls());
         while workload.next_at().is_some_and(|at| at < INTERVAL * height) {
             let Some(submission) = workload.next() else { break };
             let verdict = pool.submit(&submission.txs, &relay.chain, Options::default());
             workload.handle_answer(submission.id, verdict.is_ok());
             pool.drain_changes();
         }
-        let (mut stages, pooled) = (Stages::default(), pool.len());
+        let (pooled, admission_reads) = (pool.len(), read_calls() - reads);
         let mut draft = TemplateDraft::default();
         let mut advance = || pool.advance_template(&mut draft, params.template_vbytes());
         let slice = || stages.time("builder, main loop: template", &mut advance);
@@ -97,6 +98,10 @@ fn main() {
         assert_eq!(relay.chain.tip().height, height, "the block is valid");
         println!(
             "block {height}: {tx_count} of {pooled} pooled, {size} bytes, {received_bytes} received"
+        );
+        let block_reads = read_calls() - reads - admission_reads;
+        println!(
+            "  the store was read {admission_reads} times before it, and {block_reads} for it"
         );
         for (stage, (time, longest)) in stages.0 {
             let ms = time.as_secs_f64() * 1e3;
@@ -170,6 +175,12 @@ fn connect(relay: &mut End, pool: &mut Pool, stages: &mut Stages) {
     while let Some(job) = relay.chain.poll_job() {
         stages.time(&format!("job: {job:?}"), || job.run());
     }
+}
+
+/// How often this process has read a file, by Linux's count.
+fn read_calls() -> u64 {
+    let counters = std::fs::read_to_string("/proc/self/io").unwrap_or_default();
+    counters.lines().find_map(|line| line.strip_prefix("syscr: ")?.parse().ok()).unwrap_or(0)
 }
 
 impl End {

@@ -1,8 +1,9 @@
-//! What has been read since the last commit.
+//! What has lately been read.
 //!
 //! A coin is asked for three times: when its spender enters the pool, when the block is validated,
 //! and when that block is committed. Usually no other commit comes between, so only the first needs
-//! the disk. Each commit starts a new cache, so nothing here is ever stale.
+//! the disk. Each commit starts a new cache, so nothing here is ever stale. It takes over the words,
+//! of which a commit knows exactly which have changed.
 
 use std::sync::{Mutex, MutexGuard};
 
@@ -37,6 +38,15 @@ struct Shard {
 impl Cache {
     pub fn new() -> Self {
         Self(std::array::from_fn(|_| Mutex::default()))
+    }
+
+    /// The cache for after a commit that wrote these words.
+    pub fn after(&self, written: &[Entry]) -> Self {
+        let shard =
+            |at: usize| Shard { words: lock(&self.0[at]).words.clone(), ..Shard::default() };
+        let next = Self(std::array::from_fn(|at| Mutex::new(shard(at))));
+        written.iter().for_each(|word| next.set_word(word.key, word.value));
+        next
     }
 
     /// An output, with its flag.
@@ -78,12 +88,12 @@ impl Cache {
         self.shard(key).words.find(key, |word| word.key == key).map(|word| word.value)
     }
 
-    pub fn add_word(&self, key: u64, value: u64) {
+    pub fn set_word(&self, key: u64, value: u64) {
         let words = &mut self.shard(key).words;
         if words.len() == SHARD_WORDS {
             words.clear();
         }
-        words.insert_unique(key, Entry { key, value }, |word| word.key);
+        words.entry(key, |word| word.key == key, |word| word.key).insert(Entry { key, value });
     }
 
     fn shard(&self, key: u64) -> MutexGuard<'_, Shard> {

@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 use super::cache::Cache;
 use super::file::Fault;
 use super::ledger::{self, Extent, Found, RECORD_OUTPUTS};
-use super::run::Run;
+use super::run::{Entry, Run};
 
 /// Set in the value of a word, and clear in that of a pointer.
 pub const WORD_MARK: u64 = 1 << 63;
@@ -64,6 +64,11 @@ pub struct Index {
 impl Index {
     pub fn new(secret: Secret, ledger: Arc<File>, runs: Vec<Arc<Run>>) -> Self {
         Self { secret, ledger, runs, cache: Cache::new() }
+    }
+
+    /// The index after a commit that wrote `words`, and left these runs.
+    pub fn after(&self, words: &[Entry], runs: Vec<Arc<Run>>) -> Self {
+        Self { ledger: self.ledger.clone(), runs, cache: self.cache.after(words), ..*self }
     }
 
     /// An output of the active chain, spent or not, and the flag that says which.
@@ -118,7 +123,7 @@ impl Index {
         }
         let word = self.search(key, |value| Ok((value & WORD_MARK != 0).then_some(value)))?;
         let word = word.unwrap_or(WORD_MARK);
-        self.cache.add_word(key, word);
+        self.cache.set_word(key, word);
         Ok(word)
     }
 

@@ -15,13 +15,14 @@
 //!   written last, so it makes the commit atomic.
 //!
 //! Nothing that a reader can reach is ever overwritten, so readers never wait for the disk on a
-//! writer's behalf. Every byte that is read is under a checksum. Apart from a bounded [`cache`],
-//! what stays in memory is the kernel's page cache.
+//! writer's behalf. Every byte that is read is under a checksum. Apart from a bounded [`cache`]
+//! and the [`filter`]s of the newest runs, what stays in memory is the kernel's page cache.
 
 mod body;
 mod cache;
 mod changes;
 mod file;
+mod filter;
 mod index;
 mod ledger;
 mod log;

@@ -1,7 +1,7 @@
 //! An immutable file of entries, sorted by keys that are spread evenly.
 //!
 //! Because the keys are even, a key says which page to read, and a run needs nothing in memory: no
-//! tree above the pages and no filter. Pages are left a little room. One that fills up spills into
+//! tree above the pages. Pages are left a little room. One that fills up spills into
 //! the next, which costs about one lookup in fifty a second read.
 
 use std::fs::{self, File};
@@ -10,12 +10,16 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use super::file::{self, Appender, Fault, Fields};
+use super::filter::Filter;
 use crate::checksum::CHECKSUM_BYTES;
 
 const PAGE_BYTES: usize = 1_024;
 /// With a count and a checksum, this many fill a page.
 const PAGE_ENTRIES: usize = (PAGE_BYTES - 8 - CHECKSUM_BYTES) / 16;
 const MEAN_PAGE_ENTRIES: u64 = 54;
+/// A run of up to about ten full blocks has a filter. Every lookup passes the newest runs first, and
+/// they are the smallest, so all filters together stay under 6 MiB however long the chain is.
+const MAX_FILTERED_ENTRIES: u64 = 2 << 20;
 /// How many pages a scan reads at once.
 const SCAN_PAGES: u64 = 64;
 
@@ -52,10 +56,11 @@ impl Shape {
 }
 
 /// An open run.
-#[derive(Debug)]
 pub struct Run {
     file: File,
     pub shape: Shape,
+    /// It is made while the run is written. A run from before a restart does without.
+    filter: Option<Filter>,
 }
 
 impl Run {
@@ -64,7 +69,7 @@ impl Run {
     }
 
     pub fn open(dir: &Path, shape: Shape) -> io::Result<Self> {
-        Ok(Self { file: File::open(dir.join(Self::name(shape.id)))?, shape })
+        Ok(Self { file: File::open(dir.join(Self::name(shape.id)))?, shape, filter: None })
     }
 
     /// Writes and syncs run `id` from at most `bound` sorted entries. A failure leaves no file.
@@ -76,10 +81,17 @@ impl Run {
     ) -> Result<Self, Fault> {
         let path = dir.join(Self::name(id));
         let shape = Shape { id, home_pages: bound / MEAN_PAGE_ENTRIES + 1, ..Shape::default() };
+        let mut filter = (bound <= MAX_FILTERED_ENTRIES).then(|| Filter::new(bound));
+        let entries = entries.inspect(|entry| {
+            if let (Some(filter), Ok(entry)) = (&mut filter, entry) {
+                filter.insert(entry.key);
+            }
+        });
         let written = file::create(&path)
             .map_err(Fault::from)
-            .and_then(|file| write_pages(&file, shape, entries).map(|shape| Self { file, shape }));
-        written.inspect_err(|_| _ = fs::remove_file(path))
+            .and_then(|file| Ok((write_pages(&file, shape, entries)?, file)));
+        let (shape, file) = written.inspect_err(|_| _ = fs::remove_file(path))?;
+        Ok(Self { file, shape, filter })
     }
 
     /// The first answer that `judge` gives to a value of `key`.
@@ -88,6 +100,9 @@ impl Run {
         key: u64,
         mut judge: impl FnMut(u64) -> Result<Option<T>, Fault>,
     ) -> Result<Option<T>, Fault> {
+        if self.filter.as_ref().is_some_and(|filter| !filter.may_contain(key)) {
+            return Ok(None);
+        }
         let mut checksummed = [0; PAGE_BYTES];
         for page in self.shape.home_page(key)..self.shape.pages {
             self.file.read_exact_at(&mut checksummed, page * PAGE_BYTES as u64)?;

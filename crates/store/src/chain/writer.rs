@@ -11,7 +11,7 @@ use ferro_chain::{BlockHash, Commit, Direction, Step, StoredChain};
 use super::body::Body;
 use super::changes::Changes;
 use super::file::{self, Appender, Fault};
-use super::index::{Index, Secret};
+use super::index::{Index, Secret, WORD_MARK};
 use super::ledger::{self, Flags};
 use super::log::{self, LogRecord};
 use super::merge::Merge;
@@ -114,8 +114,6 @@ impl Writer {
             let _ = self.clear_unfinished();
             return Err(fault);
         }
-        self.index =
-            Arc::new(Index::new(self.index.secret, self.ledger.clone(), self.runs.clone()));
         self.superseded.extend(commit.pruned.iter().map(Body::name));
         remove_files(&self.dir, self.superseded.drain(..));
         self.start_merge();
@@ -151,6 +149,8 @@ impl Writer {
         bodies.extend(commit.pruned.iter().map(|hash| (*hash, 0)));
         let (entries, next_flags) = changes.finish()?;
         let ledger_bytes = ledger.finish()?;
+        let words: Vec<_> =
+            entries.iter().filter(|it| it.value & WORD_MARK != 0).copied().collect();
         let mut runs = self.runs.clone();
         if !entries.is_empty() {
             let (id, count) = (self.next_run_id, entries.len() as u64);
@@ -171,6 +171,7 @@ impl Writer {
         };
         self.log_bytes = record.append(&self.log, self.log_bytes)?;
         update_bodies(&mut self.bodies, &record);
+        self.index = Arc::new(self.index.after(&words, runs.clone()));
         (self.ledger_bytes, self.next_flags, self.runs) = (ledger_bytes, next_flags, runs);
         self.unfinished = None;
         Ok(())
