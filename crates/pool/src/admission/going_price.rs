@@ -55,16 +55,20 @@ impl Pool {
         self.judge_bid(bid, chain, options, Self::test)
     }
 
-    /// Whether a package would be accepted if this pool had no cap, and `price` for its floor.
+    /// What a package's new members pay together, if it would be accepted were there no cap, and `price`
+    /// for the floor.
     pub fn test_at_price(
         &mut self,
         txs: &[Tx],
         price: FeeRate,
         chain: &dyn ChainView,
         options: Options,
-    ) -> Result<(), Refusal> {
+    ) -> Result<FeeRate, Refusal> {
         let package = Package::new(txs, &self.limits)?;
-        self.judge(&package, chain, options, Outlook::uncapped(self.vbytes(), price)).map(drop)
+        let plan = self.judge(&package, chain, options, Outlook::uncapped(self.vbytes(), price))?;
+        let newcomers = plan.resolved.newcomers.iter();
+        let fee_sat: u64 = newcomers.clone().map(|it| it.fee_sat).sum();
+        Ok(FeeRate::new(fee_sat.cast_signed(), newcomers.map(|it| it.tx.vsize()).sum()))
     }
 
     fn judge_bid(

@@ -4,9 +4,8 @@
 //! before the tick is never mentioned.
 //!
 //! An attacker can feed a node junk that seems to pay well, that its neighbours refuse, and that is
-//! more than a link can carry. A neighbour cannot tell the junk from a rescue until it has downloaded
-//! it. So during a flood this node's own transactions are also offered at the head of the queue, though
-//! only to peers that it chose and for builders, since that shows which they are.
+//! more than a link can carry. During such a flood the pacer ranks every offer. This node's own transactions
+//! are also put first, though only for peers that it chose and for builders, since that shows which they are.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
@@ -16,8 +15,8 @@ use ferro_chain::{Tx, Txid};
 use ferro_pool::{AddCause, Change, Chunk, Pool, RemoveCause, TxKey};
 
 use super::context::{Common, Context};
-use super::id::{Fingerprint, prefix_of, sat_per_kvb};
-use super::inventory::{Inventory, TIP_SETTLES};
+use super::id::{Fingerprint, Magnitude, prefix_of, sat_per_kvb};
+use super::inventory::{Inventory, TIP_SETTLES, find_pooled};
 use super::listing::Listing;
 use super::message::{GossipMessage, MAX_ITEMS, Offer};
 use super::pacer::Pacer;
@@ -36,6 +35,8 @@ const OWN: (Duration, usize) = (Duration::from_secs(2), 1_024);
 /// What the pool must accept to count as a flood, each second and at once. It is what the longest link
 /// can carry, and more than the bursts of peak traffic.
 const FLOOD_BYTES: (u64, u64) = (5 << 20, 2 << 20);
+/// A flood is over at most this long after it has stopped and the pacer is empty.
+const FLOOD_LINGERS: Duration = Duration::from_secs(8);
 
 pub(super) struct Announcer {
     /// What the pool has accepted since the last tick.
@@ -52,6 +53,8 @@ pub(super) struct Announcer {
     told_floors: PerPeer<u64>,
     /// In debt during a flood, and until the neighbours have had time to work through it.
     calm: Budget,
+    /// What the backlog is to cost it.
+    fresh_bytes: u64,
     /// What local wallets have just submitted, and when.
     own: VecDeque<(Txid, Moment)>,
 }
@@ -74,6 +77,7 @@ impl Announcer {
             own: VecDeque::new(),
             told_floors: PerPeer::default(),
             calm: Budget::new(FLOOD_BYTES.0, FLOOD_BYTES.1, now),
+            fresh_bytes: 0,
         }
     }
 
@@ -93,11 +97,6 @@ impl Announcer {
             || !self.stranded.is_empty()
     }
 
-    /// Whether the pool is taking in more than links can carry.
-    pub(super) fn is_flooded(&self) -> bool {
-        !self.calm.debt().is_zero() || self.pacer.is_busy()
-    }
-
     pub(super) fn handle_pool_change(&mut self, change: &Change, inventory: &mut Inventory) {
         match *change {
             // Whoever saw the old branch has its transactions already.
@@ -106,6 +105,7 @@ impl Announcer {
             Change::Added { key, ref tx, cause } => {
                 let again =
                     cause == AddCause::Restored || inventory.refusals.contains(Fingerprint::of(tx));
+                self.fresh_bytes += if again { 0 } else { REQUEST_BYTES.max(tx.size().into()) };
                 self.queue(key, tx, again, inventory);
             }
             Change::Removed { ref tx, .. } => {
@@ -152,7 +152,11 @@ impl Announcer {
             }
         }
         let everyone = self.told_floors.slots();
-        let listings = self.take_listings(&mut common.inventory, cx.pool, cx.clock.now);
+        let fresh_bytes = std::mem::take(&mut self.fresh_bytes);
+        self.calm
+            .spend(if self.calm.debt() < FLOOD_LINGERS { fresh_bytes } else { 0 }, cx.clock.now);
+        common.is_flood = !self.calm.debt().is_zero() || self.pacer.is_busy();
+        let listings = self.take_listings(common, cx.pool, cx.clock.now);
         let floor_of = |slot| (common.neighbours[slot].floor_sat_per_kvb, slot);
         let mut floors: Vec<(u64, Slot)> = everyone.iter().map(floor_of).collect();
         floors.sort_unstable();
@@ -174,8 +178,6 @@ impl Announcer {
             let inventory = &mut common.inventory;
             announcements.extend(choose_audience(listing, to & interested, inventory, cx.pool));
         }
-        let fresh = announcements.iter().filter(|it| !it.again);
-        self.calm.spend(fresh.map(|it| it.listing.bytes().max(REQUEST_BYTES)).sum(), cx.clock.now);
         announcements.splice(..0, self.take_own(common, cx));
         for slot in everyone.iter() {
             self.tell_floor(slot, common, cx);
@@ -196,17 +198,14 @@ impl Announcer {
     /// All that is to be offered and to whom, best first.
     fn take_listings(
         &mut self,
-        inventory: &mut Inventory,
+        common: &mut Common,
         pool: &Pool,
         now: Moment,
     ) -> Vec<(Listing, SlotSet)> {
         let mut listings = std::mem::take(&mut self.under_floors);
         pool.prefetch_entries(self.backlog.iter().copied());
         let fresh = self.backlog.iter().filter_map(|key| Listing::of(*key, pool));
-        let mut admit = |pacer: &mut Pacer, listing: Listing| {
-            let holders = || inventory.recent.touch(listing.fingerprint).known;
-            pacer.admit(listing, holders, pool, now)
-        };
+        let admit = |pacer: &mut Pacer, listing| pacer.admit(listing, common.is_flood, pool, now);
         let mut due: Vec<_> = fresh.filter_map(|it| admit(&mut self.pacer, it)).collect();
         if self.pacer.is_busy() {
             // A payment must not wait for a heavy child that someone has attached to it.
@@ -215,6 +214,17 @@ impl Announcer {
             due.extend(parents.filter_map(|it| admit(&mut self.pacer, it)));
         }
         self.backlog.clear();
+        for slot in common.neighbours.slots().iter() {
+            let neighbour = &mut common.neighbours[slot];
+            for offer in neighbour.vouched.iter().filter(|_| common.is_flood) {
+                let key = find_pooled((offer.id, neighbour.salt()), pool);
+                key.inspect(|key| self.pacer.vouch(*key, (Some(slot), offer.feerate)));
+            }
+            neighbour.vouched.clear();
+        }
+        for key in self.own.iter().filter(|_| common.is_flood).filter_map(|it| pool.key_of(&it.0)) {
+            self.pacer.vouch(key, (None, Magnitude(0)));
+        }
         self.pacer.release(pool, now, &mut due);
         listings.extend(due.into_iter().map(|listing| (listing, self.told_floors.slots())));
         listings.sort_by_key(|(listing, _)| Reverse(listing.sat_per_kvb));
@@ -225,7 +235,7 @@ impl Announcer {
     fn take_own(&mut self, common: &Common, cx: &Context<'_>) -> Vec<Announcement> {
         while self.own.pop_front_if(|(_, when)| cx.clock.now - *when > OWN.0).is_some() {}
         let mut announcements = Vec::new();
-        if self.is_flooded() {
+        if common.is_flood {
             self.own.retain(|(txid, _)| {
                 let Some(key) = cx.pool.key_of(txid) else { return true };
                 announcements.extend(Listing::without_descendants(key, cx.pool).map(|listing| {

@@ -37,6 +37,8 @@ pub struct Context<'a> {
 pub(super) struct Common {
     pub(super) neighbours: Neighbours,
     pub(super) inventory: Inventory,
+    /// As of the last tick, the pool is taking in more than links can carry.
+    pub(super) is_flood: bool,
     pub(super) stats: GossipStats,
 }
 

@@ -77,6 +77,9 @@ impl Lookup<'_> {
         let is_held = is_recent || find_pooled(offered, self.pool).is_some();
         self.common.neighbours[slot].stats.needless +=
             u64::from(is_held && want.source == Source::Fresh);
+        if is_held && self.common.is_flood && want.source != Source::Express {
+            self.common.neighbours[slot].vouch(want.offer);
+        }
         self.to_pass_on.extend((is_held && want.source == Source::Express).then_some((id, slot)));
         is_held
     }
@@ -257,7 +260,7 @@ impl Downloads {
             (Some(Request::Answered(answered)), _) => {
                 tracker.finish(slot, answered, result, &mut lookup, now);
             }
-            (Some(Request::Pushed(want)), (_, Some(question))) if !verdict.beats_price => {
+            (Some(Request::Pushed(want)), (_, Some(question))) if verdict.bid.is_none() => {
                 // What it pays is not known, and it must not get ahead of the peer's real offers.
                 let offer = Offer { feerate: lookup.floor(), ..want.offer };
                 tracker.pursue(
@@ -433,6 +436,10 @@ impl Downloads {
             } else {
                 common.inventory.refusals.insert_loser(tx);
             }
+        }
+        if let Some(Want { offer, source, .. }) = want {
+            let feerate = if source == Source::Express { Magnitude(0) } else { offer.feerate };
+            common.neighbours[slot].vouch(Offer { feerate, ..offer });
         }
         let express = want.filter(|want| want.source == Source::Express);
         self.to_pass_on.extend(express.map(|want| (want.offer.id, slot)));

@@ -139,8 +139,8 @@ impl Eager {
 
     /// Sends a slice of what is fresh. Whatever does not go is left to the announcer, and so is
     /// everything during a flood.
-    pub(super) fn send(&mut self, is_flood: bool, common: &mut Common, cx: &mut Context<'_>) {
-        if is_flood {
+    pub(super) fn send(&mut self, common: &mut Common, cx: &mut Context<'_>) {
+        if common.is_flood {
             return self.fresh.clear();
         }
         let count = self.fresh.len().min(MAX_ITEMS / self.hosts.len().max(1) as usize);

@@ -7,14 +7,14 @@
 //! **It cannot be skipped.** A node passes each package on once, whatever its size, and even if it
 //! already had it by another way. **It cannot be clogged.** Pushes on a link stay within what the
 //! receiver reads without charge. Beyond that a package is offered at once instead, which costs one
-//! round trip and puts it in the receiver's queue, where the best goes first. Part of each link's
-//! allowance is kept for this node's own packages.
+//! round trip and an eighth as much of the allowance. The more bytes are ahead of a package in the
+//! [`Crowd`], the more of the allowance it must leave, so junk never takes what a rescue needs. Part is
+//! kept for this node's own packages.
 //!
 //! Relays' pools can be full of junk that no builder will take. So a package that beats the price of
 //! recent blocks is pushed through floors that refuse it, and a relay that only its own floor keeps
 //! from pooling one carries it on all the same. Such a package cannot be offered, so it goes no further
-//! where the allowance is used up, and its wallet's node sends it again after the next block. Double
-//! spends of what has been carried get only the top of the allowance, so one coin cannot use it up.
+//! where it cannot be pushed, and its wallet's node sends it again after the next block.
 //!
 //! A pin and a package can each keep the other out, and then neither spreads into the other's part of
 //! the network. So a node that refuses a package for a conflict sends the rival back along the
@@ -27,6 +27,7 @@ use ferro_chain::{OutPoint, Tx, Txid};
 use ferro_pool::Pool;
 
 use super::context::{Common, Context};
+use super::crowd::{Crowd, rank};
 use super::id::{Fingerprint, ShortId, sat_per_kvb};
 use super::inventory::find_pooled;
 use super::listing::Listing;
@@ -51,17 +52,16 @@ const AS_FRIEND_BYTES: (u64, u64) = (256 << 10, 1 << 20);
 const MOST_PUSHED_BYTES: u64 = 24 << 10;
 /// What others' pushes leave of a link's allowance, and what their offers leave.
 const KEPT_BYTES: (u64, u64) = (64 << 10, 32 << 10);
-/// What others' double spends of a carried coin leave of it. They are not barred, or a counterparty could
-/// stop a rescue by having its own spend carried first.
-const KEPT_FROM_DOUBLE_SPENDS_BYTES: u64 = 128 << 10;
+/// They also leave their own bytes, and this many times those that are ahead of them, up to this much.
+const YIELDED: (u64, u64) = (8, 96 << 10);
+/// An offer costs this many times less than a push. That bounds free relay by express.
+const OFFER_DISCOUNT: u64 = 8;
 /// The spare copies that a wallet's own node sends, and that each relay after it sends.
 const SPARES: (usize, usize) = (7, 1);
 /// The messages and offers made in one turn.
 const SENT_PER_TURN: usize = 512;
 /// The coins that are watched for a bump loop in one tick, and for double spends until a block.
 const WATCHED_COINS: usize = 16_384;
-/// The unpooled packages that are remembered as carried. Forgetting costs one more push of each.
-const CARRIED_PACKAGES: usize = 16_384;
 
 pub(super) struct Express {
     is_enabled: bool,
@@ -75,8 +75,10 @@ pub(super) struct Express {
     coins_of_tick: BTreeSet<OutPoint>,
     /// The names of the packages that have been carried on without being pooled, since the last block.
     carried: BTreeSet<u64>,
-    /// The coins that those spend. Forgetting costs one more push for each.
+    /// The coins that those spend. Double spends of them rank last, so one coin cannot make a crowd. They are
+    /// not barred, or a counterparty could stop a rescue by having its own spend carried first.
     carried_coins: BTreeSet<OutPoint>,
+    crowd: Crowd,
     trails: Trails,
 }
 
@@ -94,12 +96,20 @@ struct Parcel {
 
 enum Cargo {
     Pooled(Txid),
-    /// With the transaction that it is about at the end.
-    Unpooled(Package),
+    /// With the transaction that it is about at the end, and its feerate in sat/kvB.
+    Unpooled(Package, u64),
+}
+
+/// What a parcel asks of a link's allowance.
+#[derive(Clone, Copy)]
+struct Demand {
+    bytes: u64,
+    /// Its wait in the crowd, unless it is our own.
+    wait_bytes: Option<u64>,
 }
 
 impl Express {
-    pub(super) fn new(is_enabled: bool, is_builder: bool) -> Self {
+    pub(super) fn new(is_enabled: bool, is_builder: bool, now: Moment) -> Self {
         Self {
             is_enabled,
             is_builder,
@@ -109,6 +119,7 @@ impl Express {
             coins_of_tick: BTreeSet::new(),
             carried: BTreeSet::new(),
             carried_coins: BTreeSet::new(),
+            crowd: Crowd::new(now),
             trails: Trails::default(),
         }
     }
@@ -130,7 +141,7 @@ impl Express {
             let leaves = childless(part);
             for tx in part.iter().filter(|tx| leaves.contains(&tx.txid())) {
                 if !pool.contains(&tx.txid()) {
-                    let cargo = Cargo::Unpooled(ending_with(tx, part));
+                    let cargo = Cargo::Unpooled(ending_with(tx, part), u64::MAX);
                     self.queue.push_front(Parcel { cargo, from: None });
                     break;
                 }
@@ -185,11 +196,13 @@ impl Express {
 
     /// Queues what a neighbour sent by express, if only our floor or cap kept it out of the pool.
     pub(super) fn carry(&mut self, verdict: &Verdict, common: &Common) {
-        let link = verdict.origin.link().filter(|_| verdict.beats_price);
-        let from = link.and_then(|link| common.neighbours.slot_of(link));
-        if from.is_some_and(|from| self.goes_on(from, common)) {
-            let cargo = Cargo::Unpooled(ending_with(&verdict.target, &verdict.txs));
-            self.queue.push_back(Parcel { cargo, from });
+        let from = verdict.origin.link().and_then(|link| common.neighbours.slot_of(link));
+        if let Some(feerate) =
+            verdict.bid.filter(|_| from.is_some_and(|it| self.goes_on(it, common)))
+        {
+            let package = ending_with(&verdict.target, &verdict.txs);
+            self.queue
+                .push_back(Parcel { cargo: Cargo::Unpooled(package, sat_per_kvb(feerate)), from });
         }
     }
 
@@ -253,53 +266,46 @@ impl Express {
         while sent < SENT_PER_TURN
             && let Some(Parcel { cargo, from }) = self.queue.pop_front()
         {
-            let is_own = from.is_none();
-            let mut hops = routes.next_hops(if is_own { SPARES.0 } else { SPARES.1 }, common);
+            let mut hops =
+                routes.next_hops(if from.is_none() { SPARES.0 } else { SPARES.1 }, common);
             hops.retain(|slot| Some(*slot) != from);
             sent += 1 + hops.len();
-            let (txid, package, listing) = match cargo {
-                Cargo::Unpooled(package)
-                    if is_own || !self.carried.contains(&name_of(&package)) =>
+            let (txid, package, listing, pays) = match cargo {
+                Cargo::Unpooled(package, _)
+                    if from.is_some() && self.carried.contains(&name_of(&package)) =>
                 {
-                    (package[package.len() - 1].txid(), package, None)
+                    continue;
                 }
-                Cargo::Unpooled(_) => continue,
+                Cargo::Unpooled(package, pays) => {
+                    (package[package.len() - 1].txid(), package, None, pays)
+                }
                 Cargo::Pooled(txid) => {
                     let Some(key) = cx.pool.key_of(&txid) else { continue };
                     let package = packing::with_relatives(key, Scope::Ancestors, 0, cx.pool);
                     let listing = Listing::with_bytes(key, bytes_of(&package), cx.pool);
                     let Some(listing) = listing else { continue };
-                    (txid, package, Some(listing))
+                    (txid, package, Some(listing), listing.sat_per_kvb)
                 }
             };
-            let coins = || package.iter().flat_map(Tx::outpoints);
-            let is_double_spend = !is_own && coins().any(|coin| self.carried_coins.contains(&coin));
-            let mut trail = SlotSet::default();
+            let demand = self.weigh(&package, pays, from, cx.clock.now);
+            let (mut trail, mut is_carried) = (SlotSet::default(), false);
             for slot in hops {
                 trail.insert(slot);
-                let (link, floor) =
-                    (&mut self.links[slot], common.neighbours[slot].floor_sat_per_kvb);
+                let link = &mut self.links[slot];
                 match listing {
-                    Some(listing) if listing.sat_per_kvb >= floor => {
-                        let bytes = bytes_of(&package);
-                        offered(slot, link.send_pooled(slot, (listing, bytes), is_own, common, cx));
+                    Some(listing) if pays >= common.neighbours[slot].floor_sat_per_kvb => {
+                        offered(slot, link.send_pooled(slot, (listing, demand), common, cx));
                     }
-                    Some(listing) if listing.sat_per_kvb < sat_per_kvb(cx.block_price) => {}
-                    _ if is_double_spend
-                        && link.allowance.left(cx.clock.now) < KEPT_FROM_DOUBLE_SPENDS_BYTES => {}
-                    _ if link.can_push(bytes_of(&package), is_own, cx.clock.now) => {
+                    Some(_) if pays < sat_per_kvb(cx.block_price) => {}
+                    _ if link.can_push(demand, cx.clock.now) => {
                         link.push(slot, package.clone(), common, cx);
-                        if self.carried.len() == CARRIED_PACKAGES {
-                            self.carried.clear();
-                        }
-                        self.carried.insert(name_of(&package));
-                        if self.carried_coins.len() >= WATCHED_COINS {
-                            self.carried_coins.clear();
-                        }
-                        self.carried_coins.extend(coins());
+                        is_carried = true;
                     }
                     _ => {}
                 }
+            }
+            if is_carried {
+                self.note_carried(&package);
             }
             self.trails.insert(txid, from.map_or(Sender::Wallet, Sender::Neighbour), trail);
         }
@@ -308,6 +314,33 @@ impl Express {
                 self.links[slot].send_offers(slot, common, cx);
             }
         }
+    }
+
+    /// Finds a package's place in the crowd.
+    fn weigh(
+        &mut self,
+        package: &[Tx],
+        sat_per_kvb: u64,
+        from: Option<Slot>,
+        now: Moment,
+    ) -> Demand {
+        let bytes = bytes_of(package);
+        let wait_bytes = from.map(|_| {
+            if package.iter().flat_map(Tx::outpoints).any(|it| self.carried_coins.contains(&it)) {
+                return bytes + YIELDED.1;
+            }
+            let wait_bytes = self.crowd.join(sat_per_kvb, bytes, now);
+            self.crowd.vouch((from, None), bytes, wait_bytes)
+        });
+        Demand { bytes, wait_bytes }
+    }
+
+    fn note_carried(&mut self, package: &[Tx]) {
+        if self.carried_coins.len() >= WATCHED_COINS || self.carried.len() >= WATCHED_COINS {
+            self.handle_tip_change();
+        }
+        self.carried.insert(name_of(package));
+        self.carried_coins.extend(package.iter().flat_map(Tx::outpoints));
     }
 
     /// It counts as a push. If the slot has passed to another peer meanwhile, that one ignores it.
@@ -320,7 +353,8 @@ impl Express {
         cx: &mut Context<'_>,
     ) {
         let bytes = bytes_of(&rival) + 2 * u64::from(loser.size());
-        let fits = self.links.get(to).is_some_and(|link| link.can_push(bytes, false, cx.clock.now));
+        let demand = Demand { bytes, wait_bytes: Some(0) };
+        let fits = self.links.get(to).is_some_and(|link| link.can_push(demand, cx.clock.now));
         if fits && rival.len() + 2 <= MAX_PACKAGE_TXS {
             self.links[to].allowance.spend(MESSAGE_COST_BYTES + bytes, cx.clock.now);
             common.send(to, GossipMessage::Rival { loser, rival }, cx.outbox);
@@ -334,19 +368,23 @@ impl Express {
 }
 
 impl Link {
-    /// The heavier a package of others, the more it must leave, so that a light one still fits.
-    fn can_push(&self, bytes: u64, is_own: bool, now: Moment) -> bool {
-        let left = if is_own { 0 } else { KEPT_BYTES.0 + bytes.min(MOST_PUSHED_BYTES) };
-        bytes + left <= self.allowance.left(now) && bytes < MAX_MESSAGE_BYTES as u64 - 8
+    fn can_push(&self, demand: Demand, now: Moment) -> bool {
+        demand.bytes < MAX_MESSAGE_BYTES as u64 - 8 && self.can_pay(demand, (1, KEPT_BYTES.0), now)
     }
 
-    /// Pushes or offers a transaction that weighs `bytes` with its ancestors. Returns the bytes that
-    /// it offered.
+    fn can_pay(&self, demand: Demand, (discount, kept_bytes): (u64, u64), now: Moment) -> bool {
+        let yielded = |wait: u64| {
+            demand.bytes.min(MOST_PUSHED_BYTES) + YIELDED.0 * wait.saturating_sub(demand.bytes)
+        };
+        let left = demand.wait_bytes.map(|it| kept_bytes + YIELDED.1.min(yielded(it) / discount));
+        demand.bytes / discount + left.unwrap_or(0) <= self.allowance.left(now)
+    }
+
+    /// Pushes or offers a transaction, or leaves it to the announcer. Returns the bytes that it offered.
     fn send_pooled(
         &mut self,
         slot: Slot,
-        (listing, bytes): (Listing, u64),
-        is_own: bool,
+        (listing, demand @ Demand { bytes, wait_bytes }): (Listing, Demand),
         common: &mut Common,
         cx: &mut Context<'_>,
     ) -> u64 {
@@ -354,17 +392,26 @@ impl Link {
         let known = &mut recents.touch(listing.fingerprint).known;
         if !known.contains(slot)
             && bytes <= MOST_PUSHED_BYTES
-            && self.can_push(bytes, is_own, cx.clock.now)
+            && self.can_push(demand, cx.clock.now)
         {
             known.insert(slot);
             let package = packing::with_unknown_ancestors(listing.key, slot, recents, cx.pool);
             self.push(slot, package, common, cx);
             return 0;
         }
-        let listing = if is_own { listing.put_first() } else { listing };
+        let listing = match wait_bytes {
+            None => listing.put_first(),
+            Some(_) if !self.can_pay(demand, (OFFER_DISCOUNT, KEPT_BYTES.1), cx.clock.now) => {
+                return 0;
+            }
+            Some(wait_bytes) => {
+                self.allowance.spend(bytes / OFFER_DISCOUNT, cx.clock.now);
+                listing.ranked(rank(wait_bytes))
+            }
+        };
         self.offers.push(listing.offer(common.neighbours[slot].our_salt));
         common.stats.pushes += 1;
-        if is_own {
+        if wait_bytes.is_none() {
             self.send_offers(slot, common, cx);
         }
         bytes

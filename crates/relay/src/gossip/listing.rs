@@ -59,9 +59,14 @@ impl Listing {
         }
     }
 
-    /// The same listing at 65,536 times its feerate, for the head of the receiver's queue.
+    /// The same listing with a [rank](super::crowd::rank) in place of its feerate.
+    pub(super) fn ranked(self, rank: Magnitude) -> Self {
+        Self { feerate: rank, ..self }
+    }
+
+    /// The same listing for the very head of the receiver's queue.
     pub(super) fn put_first(self) -> Self {
-        Self { feerate: Magnitude(self.feerate.0.saturating_add(128)), ..self }
+        self.ranked(Magnitude::MAX)
     }
 
     pub(super) fn bytes(&self) -> u64 {

@@ -6,6 +6,7 @@
 //! |---|---|
 //! | `announcer` | Offers what the pool accepted, in eight bytes each, once a tick and best first. |
 //! | `pacer` | Holds those offers to a rate, so that junk cannot cross every link at any speed. |
+//! | `crowd` | Ranks packages when there are too many, for the pacer, for express and for the next node. |
 //! | `downloads` | Asks for what is offered, and hands it to the intake. Its request tracker (`requests`) chooses the peer, and bounds how long others can delay an offer. |
 //! | `eager` | Skips the tick, the offer and the request on a link whose offers are all needed. |
 //! | `serving` | Answers requests, in metered slices. A transaction goes with the ancestors that the peer lacks. |
@@ -19,6 +20,7 @@
 
 mod announcer;
 mod context;
+mod crowd;
 mod downloads;
 mod eager;
 mod express;
@@ -101,6 +103,7 @@ impl Gossip {
             common: Common {
                 neighbours: Neighbours::new(now),
                 inventory: Inventory::new(rng.random(), now),
+                is_flood: false,
                 stats: GossipStats::default(),
             },
             announcer: Announcer::new(now),
@@ -108,7 +111,7 @@ impl Gossip {
             eager: Eager::new(now),
             serving: Serving::new(now),
             sync: PoolSync::new(),
-            express: Express::new(settings.express, is_builder),
+            express: Express::new(settings.express, is_builder, now),
             routes: Routes::new(is_builder),
             rivals: Vec::new(),
             rng,
@@ -259,7 +262,7 @@ impl Gossip {
     /// Does a slice of what is due.
     pub fn handle_timeout(&mut self, cx: &mut Context<'_>) {
         if cx.clock.now >= self.eager.poll_timeout().min(self.ticker.next) {
-            self.eager.send(self.announcer.is_flooded(), &mut self.common, cx);
+            self.eager.send(&mut self.common, cx);
         }
         if cx.clock.now >= self.ticker.next {
             self.tick(cx);

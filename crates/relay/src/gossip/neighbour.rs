@@ -5,6 +5,7 @@ use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use super::id::Salt;
+use super::message::Offer;
 use super::slots::{MAX_NEIGHBOURS, PerPeer, Slot, SlotSet};
 use super::stats::PeerStats;
 use crate::budget::Budget;
@@ -21,6 +22,8 @@ const SHARED_UNASKED_BYTES: (u64, u64) = (1 << 20, 8 << 20);
 /// What any message is charged, so that a flood of empty ones is paid for too. Its offers are not
 /// charged, because an attacker can give an honest peer any number of transactions to offer.
 pub(super) const MESSAGE_COST_BYTES: u64 = 64;
+/// The offers of one peer that the pacer hears of in a tick. They come best first.
+const VOUCHED_OFFERS: usize = 512;
 
 /// One peer on a gossip link.
 pub(super) struct Neighbour {
@@ -33,6 +36,8 @@ pub(super) struct Neighbour {
     pub(super) their_salt: Option<Salt>,
     pub(super) floor_sat_per_kvb: u64,
     pub(super) stats: PeerStats,
+    /// Its offers that we have come to hold since the last tick, for the pacer.
+    pub(super) vouched: Vec<Offer>,
     unasked: Budget,
 }
 
@@ -40,6 +45,10 @@ impl Neighbour {
     /// Whether anyone could have opened this link: we did not choose it, and it is no builder.
     pub(super) fn is_stranger(&self) -> bool {
         self.direction == Direction::Inbound && !self.is_builder
+    }
+
+    pub(super) fn vouch(&mut self, offer: Offer) {
+        self.vouched.extend((self.vouched.len() < VOUCHED_OFFERS).then_some(offer));
     }
 
     /// The salt of its offers.
@@ -75,6 +84,7 @@ impl Neighbours {
             their_salt: None,
             floor_sat_per_kvb: 0,
             stats: PeerStats::default(),
+            vouched: Vec::new(),
             unasked: Budget::new(UNASKED_BYTES.0, UNASKED_BYTES.1, now),
         };
         if neighbour.is_stranger() {

@@ -1,17 +1,18 @@
 //! Bounds how many bytes a node offers each second, which bounds free relay.
 //!
-//! Junk whose fee will never be paid looks like any other traffic, and can name any feerate and size. So
-//! neither may decide alone who waits. Each lane here carries far more than blocks could ever confirm.
-//! Beyond that rate, three orders get a third of it each: equal shares for the packages that wait, equal
-//! shares for the links that they came by, and best feerate first. To hold a rescue, junk must be no heavier,
-//! come by the same link, and outbid it. A version that is replaced meanwhile is never sent.
+//! Each lane here carries far more than blocks could ever confirm. Beyond that rate offers wait, and go
+//! in the order of the [`Crowd`]. It is offers that wait, and never answers, because those go in order and
+//! would hold up all that was asked for after them. A version that is replaced meanwhile is never sent.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use ferro_pool::{Pool, TxKey};
 
+use super::crowd::{Crowd, claimed_wait, rank};
+use super::id::Magnitude;
 use super::listing::Listing;
-use super::slots::{Slot, SlotSet};
+use super::slots::Slot;
 use crate::Moment;
 use crate::budget::Budget;
 
@@ -27,59 +28,53 @@ pub(super) struct Pacer {
     lanes: [Lane; 2],
 }
 
-/// The orders in which a lane is served.
-const BY_PACKAGE: usize = 0;
-const BY_LINK: usize = 1;
-const BY_FEERATE: usize = 2;
-
-/// The link that a package came by, if any.
-type Source = Option<Slot>;
-
 struct Lane {
     budget: Budget,
+    /// How many times faster it is than the slowest lane.
+    speed: u64,
+    crowd: Crowd,
     held: BTreeMap<TxKey, Held>,
-    /// What is held, by its rank in each order.
-    orders: [BTreeSet<(u64, TxKey)>; 3],
-    /// The bytes that have gone in each order.
-    sent_bytes: [u64; 3],
-    /// The bytes that a package, and a link, would have been given by now if it had always been waiting.
-    /// A rank in those orders is the value here at which the package will have had its share.
-    served: [u64; 2],
-    /// How many packages of each source are held, and the rank by link of its last.
-    sources: BTreeMap<Source, (usize, u64)>,
+    line: BTreeSet<(Place, TxKey)>,
+    arrivals: u64,
 }
 
+/// A rank, and the order of arrival.
+type Place = (Reverse<Magnitude>, u64);
+
+#[derive(Clone, Copy)]
 struct Held {
+    own_bytes: u64,
+    /// With its held ancestors.
     bytes: u64,
-    source: Source,
-    ranks: [u64; 3],
+    wait_bytes: u64,
+    arrival: u64,
 }
 
 impl Pacer {
     pub(super) fn new(now: Moment) -> Self {
         let lane = |(per_second, burst)| Lane {
             budget: Budget::new(per_second, burst, now),
+            speed: per_second / HEAVY_RATE.0,
+            crowd: Crowd::new(now),
             held: BTreeMap::new(),
-            orders: Default::default(),
-            sent_bytes: [0; 3],
-            served: [0; 2],
-            sources: BTreeMap::new(),
+            line: BTreeSet::new(),
+            arrivals: 0,
         };
         Self { lanes: [LIGHT_RATE, HEAVY_RATE].map(lane) }
     }
 
-    /// Returns a new listing if it may be offered now. Otherwise it is kept, and counted against the least
-    /// busy of its `holders`, so a jammer gains nothing by offering a rescue too.
+    /// Returns a new listing if it may be offered as it is. Otherwise it is ranked, and kept.
     pub(super) fn admit(
         &mut self,
         listing: Listing,
-        holders: impl FnOnce() -> SlotSet,
+        is_flood: bool,
         pool: &Pool,
         now: Moment,
     ) -> Option<Listing> {
         let mut bytes = listing.bytes();
         if self.is_busy() {
-            let held = |key| self.lanes.iter().find_map(|lane| Some(lane.held.get(&key)?.bytes));
+            let held =
+                |key| self.lanes.iter().find_map(|lane| Some(lane.held.get(&key)?.own_bytes));
             if held(listing.key).is_some() {
                 return None;
             }
@@ -87,11 +82,26 @@ impl Pacer {
             bytes += pool.ancestors(listing.key).filter_map(held).sum::<u64>();
         }
         let lane = &mut self.lanes[usize::from(bytes > LIGHT_BYTES)];
-        if lane.held.is_empty() && lane.budget.try_spend(bytes, now) {
+        if !is_flood && lane.held.is_empty() && lane.budget.try_spend(bytes, now) {
             return Some(listing);
         }
-        lane.insert(listing, bytes, holders());
+        let wait_bytes = lane.crowd.join(listing.sat_per_kvb, bytes, now);
+        lane.arrivals += 1;
+        let (own_bytes, arrival) = (listing.bytes(), lane.arrivals);
+        lane.insert(listing.key, Held { own_bytes, bytes, wait_bytes, arrival });
         None
+    }
+
+    /// A neighbour, or a local wallet, has brought or offered a transaction. If that is held, it may move up.
+    /// So a jammer gains nothing by being the first to bring a rescue.
+    pub(super) fn vouch(&mut self, key: TxKey, (from, feerate): (Option<Slot>, Magnitude)) {
+        for lane in &mut self.lanes {
+            if let Some(held) = lane.remove(key) {
+                let voucher = (from, claimed_wait(feerate).map(|wait| wait * lane.speed));
+                let wait_bytes = lane.crowd.vouch(voucher, held.bytes, held.wait_bytes);
+                lane.insert(key, Held { wait_bytes, ..held });
+            }
+        }
     }
 
     /// Appends the listings whose turn has come.
@@ -99,33 +109,18 @@ impl Pacer {
         for lane in &mut self.lanes {
             // The pool bounds what waits, once those that have left it are cleared out.
             if lane.held.len() > 2 * pool.len() {
-                let gone: Vec<_> =
-                    lane.held.keys().copied().filter(|key| pool.tx(*key).is_none()).collect();
-                for key in gone {
-                    lane.remove(key);
-                }
+                lane.held.retain(|key, _| pool.tx(*key).is_some());
+                lane.line.retain(|(_, key)| pool.tx(*key).is_some());
             }
             while lane.budget.solvent_at() <= now
-                && let Some(order) = (0..3).min_by_key(|order| lane.sent_bytes[*order])
-                && let Some(&(rank, key)) = lane.orders[order].first()
+                && let Some(((Reverse(rank), _), key)) = lane.line.pop_first()
             {
-                let sources = lane.sources.len() as u64;
-                let bytes = lane.remove(key);
+                let held = lane.held.remove(&key).expect("all in the line is held");
                 let listing =
                     Listing::of(key, pool).or_else(|| Listing::without_descendants(key, pool));
                 let Some(listing) = listing else { continue };
-                match order {
-                    BY_FEERATE => {}
-                    BY_PACKAGE => lane.served[order] = rank,
-                    // If this jumped to the rank, a newcomer would wait for every heavy package there.
-                    _ => {
-                        let served = lane.served[order];
-                        lane.served[order] = rank.clamp(served, served + bytes.div_ceil(sources));
-                    }
-                }
-                lane.sent_bytes[order] += bytes;
-                lane.budget.spend(bytes, now);
-                due.push(listing);
+                lane.budget.spend(held.bytes.max(listing.bytes()), now);
+                due.push(listing.ranked(rank));
             }
         }
     }
@@ -136,33 +131,19 @@ impl Pacer {
 }
 
 impl Lane {
-    /// Holds a listing that weighs `bytes` with its held ancestors.
-    fn insert(&mut self, listing: Listing, bytes: u64, holders: SlotSet) {
-        let source =
-            holders.iter().min_by_key(|slot| self.sources.get(&Some(*slot)).map(|it| it.1));
-        let (count, last) = self.sources.entry(source).or_default();
-        *count += 1;
-        *last = self.served[BY_LINK].max(*last) + bytes;
-        let ranks = [self.served[BY_PACKAGE] + bytes, *last, u64::MAX - listing.sat_per_kvb];
-        for (order, rank) in self.orders.iter_mut().zip(ranks) {
-            order.insert((rank, listing.key));
-        }
-        self.held.insert(listing.key, Held { bytes: listing.bytes(), source, ranks });
+    fn place(&self, held: Held) -> Place {
+        (Reverse(rank(held.wait_bytes / self.speed)), held.arrival)
     }
 
-    /// Returns the package's bytes.
-    fn remove(&mut self, key: TxKey) -> u64 {
-        let Held { bytes, source, ranks } =
-            self.held.remove(&key).expect("all in an order is held");
-        for (order, rank) in self.orders.iter_mut().zip(ranks) {
-            order.remove(&(rank, key));
-        }
-        let (count, _) = self.sources.get_mut(&source).expect("all that is held is counted");
-        *count -= 1;
-        if *count == 0 {
-            self.sources.remove(&source);
-        }
-        bytes
+    fn insert(&mut self, key: TxKey, held: Held) {
+        self.line.insert((self.place(held), key));
+        self.held.insert(key, held);
+    }
+
+    fn remove(&mut self, key: TxKey) -> Option<Held> {
+        let held = self.held.remove(&key)?;
+        self.line.remove(&(self.place(held), key));
+        Some(held)
     }
 }
 
@@ -185,11 +166,7 @@ mod tests {
             let tx = [shape.build()];
             pool.submit(&tx, &MemoryView::new(), Options::default()).unwrap();
             let listing = Listing::of(pool.key_of(&tx[0].txid()).unwrap(), pool).unwrap();
-            (
-                pacer.admit(listing, SlotSet::default, pool, Moment::START).is_some(),
-                listing.key,
-                tx[0].clone(),
-            )
+            (pacer.admit(listing, false, pool, Moment::START).is_some(), listing.key, tx[0].clone())
         };
         let coin = |coin| TxBuilder::new([Utxo::genesis(coin)]);
         let heavy = |at| coin(at).witness_pad(390_000).fee_sat(9_000_000);

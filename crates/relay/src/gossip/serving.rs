@@ -7,6 +7,8 @@
 //! Answers go in order, so a rescue waits for all that the same peer asked for before it. The peer keeps
 //! that short by going by the sizes in our offers. Only a request for relatives can bring far more than
 //! was offered, so those have a small allowance of their own, and past it get only the offered chunk.
+//! And what a stranger asks for in a pool sync never waits for other strangers: it is answered with
+//! nothing, and offered again when its turn has come and paid for it.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -70,8 +72,14 @@ pub(super) enum PackageRequest {
 
 /// A request that gets offers.
 pub(super) enum ListRequest {
-    Page { start: PageStart, limit: u16, height: u32 },
+    Page {
+        start: PageStart,
+        limit: u16,
+        height: u32,
+    },
     Spenders(Vec<OutPoint>),
+    /// What it asked for in a pool sync, when there was nothing left for strangers.
+    Deferred(VecDeque<ShortId>),
 }
 
 pub(super) struct Serving {
@@ -182,42 +190,52 @@ impl Serving {
         if now < self.due {
             return;
         }
-        let can_pay = |slot: &Slot| self.clients[*slot].has_credit() || self.is_allowed(*slot, now);
-        let slot = self.line.iter().position(can_pay).and_then(|at| self.line.remove(at));
-        self.due = if self.line.is_empty() { Moment::NEVER } else { now + RECHECK };
-        if let Some(slot) = slot {
+        let can_go = |slot: &&Slot| self.goes_free(**slot, now) || self.is_allowed(**slot, now);
+        if let Some(&slot) = self.line.iter().find(can_go) {
             self.serve_slice(slot, common, cx);
-            self.due = if self.line.is_empty() { Moment::NEVER } else { Moment::START };
+        } else {
+            self.due = if self.line.is_empty() { Moment::NEVER } else { now + RECHECK };
         }
     }
 
     /// Serves new requests at once, unless that takes from strangers who have waited.
     fn serve_newcomer(&mut self, slot: Slot, common: &mut Common, cx: &mut Context<'_>) {
-        let client = &self.clients[slot];
-        let is_next = !client.is_stranger || self.line.iter().all(|other| *other == slot);
-        if client.has_credit() || is_next && self.is_allowed(slot, cx.clock.now) {
-            self.line.retain(|other| *other != slot);
-            self.serve_slice(slot, common, cx);
-        } else if client.queued_ids > 0 && !self.line.contains(&slot) {
+        let (client, now) = (&self.clients[slot], cx.clock.now);
+        if client.queued_ids == 0 {
+            return;
+        } else if !self.line.contains(&slot) {
             self.line.push_back(slot);
         }
-        if !self.line.is_empty() {
-            self.due = Moment::START;
+        self.due = Moment::START;
+        let is_next = !client.is_stranger || self.line.len() == 1;
+        if self.goes_free(slot, now) || is_next && self.is_allowed(slot, now) {
+            self.serve_slice(slot, common, cx);
         }
+    }
+
+    /// Whether the peer's next request takes nothing from any allowance.
+    fn goes_free(&self, slot: Slot, now: Moment) -> bool {
+        let client = &self.clients[slot];
+        client.packages.front().is_some_and(|request| {
+            client.credit_bytes > 0 || request.is_sync() && self.is_short(slot, now)
+        })
+    }
+
+    fn is_short(&self, slot: Slot, now: Moment) -> bool {
+        self.clients[slot].is_stranger && self.strangers.left(now) == 0
     }
 
     fn is_allowed(&self, slot: Slot, now: Moment) -> bool {
-        let client = &self.clients[slot];
-        client.allowance.left(now) > 0 && (!client.is_stranger || self.strangers.left(now) > 0)
+        self.clients[slot].allowance.left(now) > 0 && !self.is_short(slot, now)
     }
 
-    /// Serves a peer that is not in the line, and puts it at the back if it has more to come.
+    /// Serves a peer that is in the line. It keeps its place only if it still waits for an allowance.
     fn serve_slice(&mut self, slot: Slot, common: &mut Common, cx: &mut Context<'_>) {
-        let is_allowed = self.is_allowed(slot, cx.clock.now);
-        let (client, now) = (&mut self.clients[slot], cx.clock.now);
-        let mut cost = 0;
+        let now = cx.clock.now;
+        let (is_allowed, is_short) = (self.is_allowed(slot, now), self.is_short(slot, now));
+        let (client, mut cost) = (&mut self.clients[slot], 0);
         if !client.packages.is_empty() {
-            client.credit_bytes -= client.deliver(slot, common, cx).cast_signed();
+            client.credit_bytes -= client.deliver(slot, is_short, common, cx).cast_signed();
             if is_allowed && client.credit_bytes < 0 {
                 cost = std::mem::take(&mut client.credit_bytes).unsigned_abs();
             }
@@ -230,11 +248,14 @@ impl Serving {
         }
         client.allowance.spend(cost, now);
         self.strangers.spend(if client.is_stranger { cost } else { 0 }, now);
-        if client.queued_ids > 0 {
-            self.line.push_back(slot);
-            common.stats.pauses +=
-                u64::from(!self.clients[slot].has_credit() && !self.is_allowed(slot, now));
+        let has_more = client.queued_ids > 0;
+        if is_allowed || !has_more {
+            self.line.retain(|other| *other != slot);
+            self.line.extend(has_more.then_some(slot));
         }
+        let is_stuck = has_more && !self.goes_free(slot, now) && !self.is_allowed(slot, now);
+        common.stats.pauses += u64::from(is_stuck);
+        self.due = if self.line.is_empty() { Moment::NEVER } else { Moment::START };
     }
 
     #[cfg(test)]
@@ -256,19 +277,30 @@ impl Serving {
 }
 
 impl Client {
-    fn has_credit(&self) -> bool {
-        self.credit_bytes > 0 && !self.packages.is_empty()
-    }
-
-    /// Sends one message of packages, and returns its cost.
-    fn deliver(&mut self, slot: Slot, common: &mut Common, cx: &mut Context<'_>) -> u64 {
+    /// Sends one message of packages, and returns its cost. If it `defers`, a pool sync gets none.
+    fn deliver(
+        &mut self,
+        slot: Slot,
+        defers: bool,
+        common: &mut Common,
+        cx: &mut Context<'_>,
+    ) -> u64 {
         let Common { neighbours, inventory, .. } = common;
         let (neighbour, pool) = (&neighbours[slot], &*cx.pool);
         let most = self.packages.len().min(MAX_ITEMS);
         self.packages.iter().take(256).for_each(|it| pool.prefetch_prefix(it.id().prefix));
         let (mut packages, mut cost) = (Vec::with_capacity(most), 0);
-        while cost < SLICE_BYTES && packages.len() < most {
-            let request = self.packages.pop_front().expect("there were that many");
+        let (mut deferred, has_credit) = (VecDeque::new(), self.credit_bytes > 0);
+        let can_go = |request: &mut PackageRequest| !defers || has_credit || request.is_sync();
+        while cost < SLICE_BYTES
+            && packages.len() < most
+            && let Some(request) = self.packages.pop_front_if(can_go)
+        {
+            if defers && request.is_sync() {
+                deferred.push_back(request.id());
+                packages.push(Package::new());
+                continue;
+            }
             self.queued_ids -= request.ids();
             let may_relay =
                 |key: &TxKey| pool.chunk_feerate(*key).is_some_and(|it| is_relayable(it, pool));
@@ -292,8 +324,18 @@ impl Client {
             cost += bytes_of(&package).max(LOOKUP_COST_BYTES);
             packages.push(package);
         }
+        self.defer(deferred);
         common.send(slot, GossipMessage::Deliver(packages), cx.outbox);
         cost
+    }
+
+    /// These go before its next page, so a pool sync gets no further meanwhile.
+    fn defer(&mut self, mut ids: VecDeque<ShortId>) {
+        match self.lists.front_mut() {
+            Some(ListRequest::Deferred(earlier)) => earlier.append(&mut ids),
+            _ if ids.is_empty() => {}
+            _ => self.lists.push_front(ListRequest::Deferred(ids)),
+        }
     }
 
     /// Leaves only the members of `key`'s chunk, unless the allowance for relatives covers the others.
@@ -321,6 +363,13 @@ impl Client {
                 let offers = std::mem::take(&mut list.offers);
                 return (!offers.is_empty())
                     .then_some(GossipMessage::Announce { again: true, offers });
+            }
+            ListRequest::Deferred(mut ids) => {
+                self.credit_bytes += list.add_paid(&mut ids).cast_signed();
+                self.queued_ids += ids.len();
+                self.defer(ids);
+                let offers = std::mem::take(&mut list.offers);
+                return Some(GossipMessage::Announce { again: false, offers });
             }
             ListRequest::Page { height, .. } if height != our_height => PageEnd::OtherTip,
             ListRequest::Page { start: PageStart::Next, .. }
@@ -350,6 +399,10 @@ impl PackageRequest {
         }
     }
 
+    fn is_sync(&self) -> bool {
+        matches!(self, Self::Fetch { whole_chunk: true, .. })
+    }
+
     /// The memory that it takes, counted in plain requests.
     fn ids(&self) -> usize {
         match self {
@@ -364,6 +417,7 @@ impl ListRequest {
         match self {
             Self::Page { .. } => 2,
             Self::Spenders(coins) => 2 + 2 * coins.len(),
+            Self::Deferred(ids) => ids.len(),
         }
     }
 }
@@ -396,6 +450,20 @@ impl<'a> List<'a> {
             cursor = chunk.cursor();
         }
         None
+    }
+
+    /// Adds a slice from the front of `ids`, and counts its bytes as a cost. Returns those bytes.
+    fn add_paid(&mut self, ids: &mut VecDeque<ShortId>) -> u64 {
+        let salt = self.neighbour.our_salt;
+        while self.cost_bytes < SLICE_BYTES
+            && let Some(id) = ids.pop_front()
+        {
+            let key = find_pooled((id, salt), self.pool);
+            let offer = key.and_then(|key| Listing::of(key, self.pool)).map(|it| it.offer(salt));
+            self.cost_bytes += LOOKUP_COST_BYTES + offer.as_ref().map_or(0, Offer::most_bytes);
+            self.offers.extend(offer);
+        }
+        self.cost_bytes
     }
 
     /// Adds the clusters that spend these coins, or that they come from.

@@ -38,7 +38,7 @@ pub(super) struct Candidate {
     pub is_remainder: bool,
     /// What it is tested at if only the pool's floor or cap keeps it out, and whether it passed.
     pub price: Option<FeeRate>,
-    pub beats_price: bool,
+    pub bid: Option<FeeRate>,
 }
 
 impl Candidate {
@@ -71,7 +71,7 @@ impl Candidate {
             waits: 0,
             is_remainder: false,
             price: None,
-            beats_price: false,
+            bid: None,
             txs,
         }
     }
@@ -107,8 +107,8 @@ impl Candidate {
     }
 
     pub fn into_verdict(self, outcome: Outcome) -> Verdict {
-        let Self { origin, token, txs, target, spent_ops: cost_ops, beats_price, .. } = self;
-        Verdict { origin, token, txs, target, outcome, cost_ops, beats_price }
+        let Self { origin, token, txs, target, spent_ops: cost_ops, bid, .. } = self;
+        Verdict { origin, token, txs, target, outcome, cost_ops, bid }
     }
 }
 

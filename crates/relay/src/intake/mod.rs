@@ -149,7 +149,7 @@ impl Intake {
         self.enqueue(Candidate::new(arrival, pool));
     }
 
-    /// As [`submit`](Self::submit), and the verdict also says whether it [beats](Verdict::beats_price)
+    /// As [`submit`](Self::submit), and the verdict also says whether it [beats](Verdict::bid)
     /// `price`.
     pub fn submit_bid(&mut self, arrival: Arrival, price: FeeRate, pool: &Pool) {
         self.enqueue(Candidate { price: Some(price), ..Candidate::new(arrival, pool) });

@@ -90,7 +90,7 @@ impl Intake {
         let retry = |candidate| Candidate {
             token: None,
             price: None,
-            beats_price: false,
+            bid: None,
             spent_ops: 0,
             retry_ops,
             ..candidate

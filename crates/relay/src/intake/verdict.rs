@@ -1,6 +1,7 @@
 //! What goes into the intake, and what comes out.
 
 use ferro_chain::{Tx, Txid};
+use ferro_linearize::FeeRate;
 use ferro_pool::{Accepted, Refusal};
 use smallvec::SmallVec;
 
@@ -61,9 +62,9 @@ pub struct Verdict {
     pub outcome: Outcome,
     /// All the work that it took, signatures included, in operations of about 15 ns.
     pub cost_ops: u64,
-    /// It is valid and beats the price that came with it, and only this pool's floor or cap keeps it
-    /// out. See [`Intake::submit_bid`](super::Intake::submit_bid).
-    pub beats_price: bool,
+    /// Its feerate, if it is valid and beats the price that came with it, and only this pool's floor or cap
+    /// keeps it out. See [`Intake::submit_bid`](super::Intake::submit_bid).
+    pub bid: Option<FeeRate>,
 }
 
 /// The kinds of [`Verdict`].

@@ -12,7 +12,7 @@ use super::hostile::{SALT, announce, with_puppets};
 use super::mesh::Mesh;
 use super::*;
 use crate::gossip::id::prefix_of;
-use crate::gossip::{GossipMessage, MAX_ITEMS, Package};
+use crate::gossip::{GossipMessage, MAX_ITEMS, Magnitude, Offer, Package};
 
 /// Runs until a member holds `txs`, with `attack` called every 10 ms. Fails if that takes over
 /// `most_ms`, and then says how long it did take.
@@ -111,7 +111,6 @@ fn a_backlog_of_cheap_junk_in_the_pacer_does_not_hold_a_heavier_rescue_that_outb
 }
 
 #[test]
-#[ignore = "1.28 s: the pacer lets it pass, but the next node first fetches the burst that outbids it"]
 fn a_backlog_of_lighter_junk_that_outbids_a_rescue_does_not_hold_it() {
     cross_a_backlog_in_the_pacer(30_000);
 }
@@ -141,7 +140,6 @@ fn junk_of_the_rescue_s_size_from_many_links_does_not_hold_it_in_the_pacer() {
 }
 
 #[test]
-#[ignore = "not cured: the junk comes by the same link as the rescue"]
 fn junk_that_is_fed_to_two_nodes_in_a_row_does_not_hold_a_rescue_in_the_pacer() {
     cross_a_pacer_that_is_fed_by(&[0, 1]);
 }
@@ -197,7 +195,6 @@ fn double_spends_of_one_coin_do_not_use_up_what_can_be_carried_through_a_floor()
 }
 
 #[test]
-#[ignore = "not cured: nothing tells such junk from a rescue"]
 fn spends_of_many_coins_do_not_use_up_what_can_be_carried_through_a_floor() {
     cross_a_floor_after_junk(|fee_sat| fee_sat as u32);
 }
@@ -228,7 +225,6 @@ fn a_twin_that_is_too_heavy_to_carry_through_a_floor_does_not_stand_in_for_the_r
 }
 
 #[test]
-#[ignore = "not cured: a rescue waits up to 5.6 s behind the peer's own pool sync"]
 fn strangers_that_ask_for_megabytes_do_not_hold_up_a_new_inbound_peer() {
     let mut mesh = Mesh::new(2);
     let heavy = TxBuilder::new([Utxo::genesis(1)]).witness_pad(390_000).fee_sat(100_000).build();
@@ -274,4 +270,135 @@ fn a_withholder_with_a_good_record_costs_each_hop_no_more_than_the_bound() {
             (10..20).for_each(|it| mesh.say(it, reached, announce(SALT.short_id(&rescue))));
         }
     });
+}
+
+#[test]
+fn a_pool_sync_that_strangers_have_put_off_still_brings_everything() {
+    let mut mesh = Mesh::new(2);
+    let heavy = TxBuilder::new([Utxo::genesis(1)]).witness_pad(90_000).fee_sat(100_000).build();
+    mesh.submit(1, &[&heavy]);
+    for coin in 2..1_000 {
+        let parent = payment(coin, 0);
+        mesh.submit(1, &[&parent, &child(&parent, 0, 1_000)]);
+    }
+    for puppet in 2..122 {
+        mesh.link(puppet, 1);
+        mesh.say(puppet, 1, GossipMessage::Open(SALT));
+    }
+    for (puppet, sent) in std::mem::take(&mut mesh.to_puppets) {
+        if let GossipMessage::Open(salt) = sent {
+            let ids = vec![salt.short_id(&heavy); MAX_ITEMS];
+            mesh.say(puppet, 1, GossipMessage::Fetch { whole_chunks: false, ids });
+        }
+    }
+    mesh.run_ms(10_000);
+    mesh.link(0, 1);
+    // A fair share of what strangers are served is 200 kB a second.
+    mesh.run_ms(12_000);
+    assert_eq!(mesh.members[0].gossip.stats().completions, 0);
+    assert_eq!(mesh.members[0].pool.len(), mesh.members[1].pool.len());
+}
+
+#[test]
+fn junk_that_outbids_a_rescue_on_its_link_does_not_hold_it_at_later_hops() {
+    let mut mesh = Mesh::line(5);
+    let puppet = |member, at: u32| 10 + 20 * member + at as usize % 20;
+    for (member, at) in (0..4).flat_map(|member| (0..20).map(move |at| (member, at))) {
+        mesh.link(puppet(member, at), member);
+        mesh.say(puppet(member, at), member, GossipMessage::Open(SALT));
+    }
+    let mut step = 0;
+    let mut attack = |mesh: &mut Mesh| {
+        for member in [0, 0, 1, 1, 2, 2, 3, 3] {
+            step += 1;
+            let junk = TxBuilder::new([Utxo::genesis(step)]).witness_pad(24_000).fee_sat(185_000);
+            let from = puppet(member, step / 8 * 2 + step % 2);
+            mesh.say(from, member, GossipMessage::Push(smallvec![junk.build()]));
+        }
+        mesh.to_puppets.clear();
+    };
+    for _ in 0..600 {
+        attack(&mut mesh);
+        mesh.run_ms(10);
+    }
+    let parent = TxBuilder::new([Utxo::genesis(0)]).pad(25_000).build();
+    let rescue = [&parent, &child(&parent, 0, 500_000)];
+    mesh.submit(0, &rescue);
+    assert_arrives(&mut mesh, (4, &rescue), 1_500, attack);
+}
+
+#[test]
+fn spends_of_many_coins_do_not_stop_a_rescue_that_outbids_them_on_their_own_link() {
+    let mut mesh = behind_a_floor();
+    for coin in 1_000..3_000 {
+        let junk = TxBuilder::new([Utxo::genesis(coin)]).fee_sat(1_000);
+        mesh.say(3, 1, GossipMessage::Push(smallvec![junk.build()]));
+        mesh.run_ms(5);
+    }
+    let parent = TxBuilder::new([Utxo::genesis(0)]).pad(1_000).build();
+    let rescue = [&parent, &child(&parent, 0, 50_000)];
+    mesh.say(3, 1, GossipMessage::Push(rescue.into_iter().cloned().collect()));
+    assert_arrives(&mut mesh, (0, &rescue), 100, |_| {});
+}
+
+#[test]
+fn express_carries_no_more_junk_than_the_pacer_and_its_own_allowance() {
+    let mut mesh = Mesh::with_builders(2, 1);
+    [(1, 0), (2, 1)].into_iter().for_each(|(from, to)| mesh.link(from, to));
+    mesh.say(2, 1, GossipMessage::Open(SALT));
+    mesh.run_ms(3_000);
+    for coin in 0..1_000 {
+        let junk = TxBuilder::new([Utxo::genesis(coin)]).witness_pad(100_000).fee_sat(900_000);
+        mesh.say(2, 1, GossipMessage::Push(smallvec![junk.build()]));
+        mesh.run_ms(4);
+    }
+    // The pacer's burst of 16 MiB and four seconds at 4 MiB, and 2 MiB by express.
+    let bytes = mesh.members[0].gossip.stats().bodies * 100_000;
+    assert!(bytes < 34 << 20, "{bytes}");
+}
+
+#[test]
+fn strangers_that_claim_every_rank_hold_a_rescue_at_one_relay_for_a_second() {
+    cross_relays_whose_strangers_claim_ranks(&[1], 1_200);
+}
+
+/// With two relays in a row the rescue waits for as long as the flood lasts: see `journal/crowds.md`.
+///
+/// Each of `members` has 100 strangers. Eighty offer it 4.8 MB/s. Just before the rescue, each stranger
+/// offers one more piece under each of the best ranks. The junk is as heavy as the rescue, and outbids it.
+fn cross_relays_whose_strangers_claim_ranks(members: &[usize], most_ms: u64) {
+    let mut mesh = Mesh::line(4);
+    let puppet = |member, at: u32| 10 + 100 * member + at as usize;
+    for (member, at) in members.iter().flat_map(|member| (0..100).map(|at| (*member, at))) {
+        mesh.link(puppet(member, at), member);
+        mesh.say(puppet(member, at), member, GossipMessage::Open(SALT));
+    }
+    let mut coins = 1..;
+    let mut feed = |mesh: &mut Mesh, at: u32, feerate: u8| {
+        for (member, coin) in members.iter().zip(&mut coins) {
+            let junk = TxBuilder::new([Utxo::genesis(coin)]).witness_pad(24_000).fee_sat(185_000);
+            let (junk, from) = (junk.build(), puppet(*member, at));
+            let (id, size) = (SALT.short_id(&junk), Magnitude::of(24_000));
+            let offers = vec![Offer { id, feerate: Magnitude(feerate), size }];
+            mesh.say(from, *member, GossipMessage::Announce { again: false, offers });
+            mesh.say(from, *member, GossipMessage::Deliver(vec![smallvec![junk]]));
+        }
+        mesh.to_puppets.clear();
+    };
+    for step in 0..1_600 {
+        feed(&mut mesh, step % 80, 100);
+        mesh.run_ms(if step < 800 { 2 } else { 5 });
+    }
+    for (feerate, at) in (0..5).flat_map(|class| (0..100).map(move |at| (223 + 8 * class, at))) {
+        feed(&mut mesh, at, feerate);
+        mesh.run_ms(u64::from(at % 10 == 0));
+    }
+    let parent = TxBuilder::new([Utxo::genesis(0)]).pad(25_000).build();
+    let rescue = [&parent, &child(&parent, 0, 500_000)];
+    mesh.submit(0, &rescue);
+    let mut turns = (0..80).cycle();
+    assert_arrives(&mut mesh, (3, &rescue), most_ms, |mesh| {
+        turns.by_ref().take(2).for_each(|at| feed(mesh, at, 100));
+    });
+    assert!(mesh.closed.is_empty());
 }
