@@ -81,16 +81,23 @@ impl Node {
 
     fn switch_to(&mut self, next: &NextTip) {
         let change = next.change();
+        let usual_price = self.usual_price();
         self.chain.move_tip(next);
         self.follow_prices(change);
+        let vbytes_before = self.pool.totals().vbytes;
         self.pool.commit_tip_change();
+        let is_reorganization = !change.disconnected.is_empty();
+        if is_reorganization
+            && self.pool.totals().vbytes > self.pool.limits().max_vbytes.max(vbytes_before)
+        {
+            self.going.hold(usual_price, change.disconnected.len());
+        }
         self.pool.tidy(TIDY_TXS);
         self.drop_passed_over();
         let shared = |blocks: &[Arc<Block>]| blocks.iter().map(|it| it.clone() as _).collect();
         self.drive_saved(|saved, cx| {
             saved.handle_tip_change(shared(&change.disconnected), shared(&change.connected), cx);
         });
-        let is_reorganization = !change.disconnected.is_empty();
         self.intake.handle_tip_change();
         self.forks.handle_tip_change(is_reorganization);
         self.drive_gossip(|gossip, context| gossip.handle_tip_change(is_reorganization, context));

@@ -19,7 +19,7 @@ impl Node {
     /// What the pool and the going price alone say to a package, signatures apart. Unlike
     /// [`Call::Test`](crate::Call::Test), it adds no ancestors and lets nothing else in the node run.
     pub fn dry_run(&mut self, txs: &[Tx]) -> Result<BidAccepted, Refusal> {
-        let going_price = (!self.is_builder()).then(|| self.going_price());
+        let going_price = (!self.is_builder()).then(|| self.saving_price());
         let bid = Bid { txs, ancestors: &[], going_price };
         self.pool.test_bid(
             bid,

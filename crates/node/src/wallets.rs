@@ -55,6 +55,7 @@ impl Node {
             coming: self.coming_block(),
             is_builder: self.is_builder(),
             going_price: self.going_price(),
+            saving_price: self.saving_price(),
             pool: &mut self.pool,
             chain: &self.chain,
             clock: self.clock,

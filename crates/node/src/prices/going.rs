@@ -19,6 +19,8 @@ pub(crate) struct GoingPrice {
     /// The lower median of `reports`.
     reported: Option<Report>,
     recent_block_price: FeeRate,
+    /// The price from before a reorganization that overfilled the pool, and the blocks that it is held for.
+    held: Option<(FeeRate, usize)>,
 }
 
 #[derive(Debug)]
@@ -31,8 +33,8 @@ struct Heard {
 impl GoingPrice {
     /// `blocks` are those of the active chain, newest first.
     pub fn new(minimum: FeeRate, blocks: impl Iterator<Item = BlockPrices>) -> Self {
-        let mut going =
-            Self { minimum, reports: BTreeMap::new(), reported: None, recent_block_price: minimum };
+        let (reports, reported, held) = Default::default();
+        let mut going = Self { minimum, reports, reported, recent_block_price: minimum, held };
         going.handle_tip_change(0, blocks);
         going
     }
@@ -40,6 +42,22 @@ impl GoingPrice {
     /// The going price, for a node that is no builder.
     pub fn price(&self) -> FeeRate {
         self.reported.map_or(self.recent_block_price, |report| report.next_block)
+    }
+
+    /// The least that a relay saves and sends on although its pool is too full. That is the going price,
+    /// or one that is [held](Self::hold) and that the builders' pools still take.
+    pub fn saving_price(&self) -> FeeRate {
+        let builders_floor = self.reported.map_or(self.minimum, |report| report.floor);
+        self.held.map_or(self.price(), |(held, _)| self.price().lower(held.higher(builders_floor)))
+    }
+
+    /// Goes on saving what pays `price` until `blocks` more have joined the chain.
+    ///
+    /// A deep reorganization raises every price at a stroke, after wallets have chosen their fees. What
+    /// returns then outbids their packages for the next block, but must not keep them from the builders.
+    pub fn hold(&mut self, price: FeeRate, blocks: usize) {
+        let (earlier_price, blocks_left) = self.held.unwrap_or((price, 0));
+        self.held = Some((price.lower(earlier_price), blocks.max(blocks_left)));
     }
 
     /// The lower medians of what builders have reported since the block before last.
@@ -69,6 +87,8 @@ impl GoingPrice {
         // Blocks that a new chain does not have yet count as having had room.
         let prices = blocks.map(|block| block.price).chain(std::iter::repeat(self.minimum));
         self.recent_block_price = self.lower_median(prices.take(RECENT_BLOCKS));
+        let still_held = self.held.filter(|(_, blocks_left)| *blocks_left > connected);
+        self.held = still_held.map(|(price, blocks_left)| (price, blocks_left - connected));
         self.reports.retain(|_, heard| {
             heard.age_blocks += connected;
             heard.age_blocks < 2
@@ -132,6 +152,20 @@ mod tests {
             (0..5).for_each(|_| hear(&mut going, 2, lie));
             assert_eq!(going.price(), rate(20));
         }
+    }
+
+    #[test]
+    fn a_held_price_lasts_for_its_blocks_and_is_never_under_the_builders_floor() {
+        let mut going = GoingPrice::new(rate(1), blocks(&[]));
+        hear(&mut going, 0, 20);
+        going.hold(rate(3), 2);
+        assert_eq!((going.price(), going.saving_price()), (rate(20), rate(3)));
+        going.handle_tip_change(1, blocks(&[20]));
+        let report = Report { floor: rate(5), next_block: rate(20), backlog: Default::default() };
+        going.handle_report(NodeId([0; 32]), report);
+        assert_eq!(going.saving_price(), rate(5));
+        going.handle_tip_change(1, blocks(&[20, 20]));
+        assert_eq!(going.saving_price(), rate(20));
     }
 
     #[test]

@@ -21,6 +21,17 @@ impl Node {
         if self.is_builder() { self.pool.next_block_price() } else { self.going.price() }
     }
 
+    /// The least feerate at which a wallet's package is saved and sent on, if only this pool's floor or
+    /// cap keeps it out. It is the going price, except after a reorganization that overfilled the pool.
+    pub fn saving_price(&self) -> FeeRate {
+        if self.is_builder() { self.going_price() } else { self.going.saving_price() }
+    }
+
+    /// A feerate that this node takes from a wallet, and that has lately got into blocks.
+    pub(crate) fn usual_price(&self) -> FeeRate {
+        self.pool.entry_price().lower(self.saving_price()).higher(self.recent_block_price())
+    }
+
     /// The feerate that should get a small package confirmed within `target_blocks`, from 1 up.
     pub fn estimate_feerate(&self, target_blocks: usize, confidence: Confidence) -> FeeRate {
         let report =

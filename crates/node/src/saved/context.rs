@@ -16,8 +16,10 @@ pub(crate) struct Context<'a> {
     pub(crate) coming: Option<Coming>,
     /// Whether this pool's template is a builder's. A relay's says nothing about the next block.
     pub(crate) is_builder: bool,
-    /// The least feerate that the builders take.
+    /// The least feerate that the builders take for their next block.
     pub(crate) going_price: FeeRate,
+    /// The least at which a relay saves what its own floor refuses. It is never above the going price.
+    pub(crate) saving_price: FeeRate,
 }
 
 /// A block whose header has arrived.
@@ -75,9 +77,8 @@ impl Context<'_> {
         self.chain.tip().height
     }
 
-    /// The price at which a relay saves what its own floor refuses.
     fn second_way(&self) -> Option<FeeRate> {
-        (!self.is_builder).then_some(self.going_price)
+        (!self.is_builder).then_some(self.saving_price)
     }
 
     fn terms_of<'t>(&self, tender: &'t Tender) -> (Bid<'t>, Options) {

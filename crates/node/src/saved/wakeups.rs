@@ -74,7 +74,7 @@ pub(super) fn tip_followed(keeper: &mut Keeper, cx: &Context<'_>) {
     let pooled = cache.best_pooled().take(REOFFERS_PER_BLOCK);
     let mut effects: Vec<Effect> = pooled.map(|it| Effect::Remind(it.txs.clone())).collect();
     for (slot, shown) in cache.best_waiting().take(REOFFERS_PER_BLOCK) {
-        let beats_price = shown.record.priority_of(shown.rung) >= Priority::from(cx.going_price);
+        let beats_price = shown.record.priority_of(shown.rung) >= Priority::from(cx.saving_price);
         if catalog[slot].is_under_floor && beats_price {
             effects.push(Effect::Push(shown.txs.clone()));
         }

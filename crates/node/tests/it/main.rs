@@ -2,6 +2,7 @@
 
 mod islands;
 mod model;
+mod reorganizations;
 mod rig;
 mod rivals;
 mod signatures;

@@ -75,6 +75,7 @@ impl Rig {
         let mut cx = Context {
             is_builder: self.going_price.is_none(),
             going_price: self.going_price.unwrap_or(self.pool.next_block_price()),
+            saving_price: self.going_price.unwrap_or(self.pool.next_block_price()),
             pool: &mut self.pool,
             chain: &self.chain,
             clock,

@@ -1,0 +1,66 @@
+//! What a reorganization gives back does not keep a wallet's package from the builders.
+
+use std::time::Duration;
+
+use ferro_chain::wallet::{TxBuilder, Utxo};
+use ferro_chain::{ChainView, Script, Tx};
+use ferro_node::{BlockCall, Call, Reply, Submission};
+
+use crate::rig::{Rig, network};
+
+const BUILDER: usize = 0;
+const RELAY: usize = 1;
+
+fn run(rig: &mut Rig) {
+    let end = rig.now + Duration::from_secs(5);
+    while rig.turn(end).is_some() {}
+}
+
+fn call(rig: &mut Rig, host: usize, call: Call) -> Reply {
+    rig.call(host, call);
+    run(rig);
+    rig.replies.pop_back().expect("the call is answered").1
+}
+
+fn payment(coin: u32, fee_sat: u64) -> Tx {
+    TxBuilder::new([Utxo::genesis(coin)]).fee_sat(fee_sat).build()
+}
+
+fn make_block(rig: &mut Rig, txs: Vec<Tx>) {
+    let block = BlockCall::Generate { payout: Script::faucet(), txs: Some(txs), submit: true };
+    assert!(matches!(call(rig, BUILDER, Call::Block(block)), Reply::Block(Ok(_))));
+}
+
+/// Whether the relay acknowledges a cheap payment. If so, the builder must get it.
+fn takes(rig: &mut Rig, coin: u32) -> bool {
+    let tx = payment(coin, 1_000);
+    let submission = Submission { txs: vec![tx.clone()], max_feerate: None, by_courier: true };
+    let is_taken = matches!(call(rig, RELAY, Call::Submit(submission)), Reply::Judged(Ok(_)));
+    assert_eq!(rig.node(BUILDER).pool().contains(&tx.txid()), is_taken);
+    is_taken
+}
+
+#[test]
+fn a_relay_that_undone_blocks_overfill_goes_on_sending_what_it_took_before() {
+    let mut settings = network(1, 1, 2_000, true);
+    settings[RELAY].pool.max_vbytes = 2_500;
+    let mut rig = Rig::new(settings, 1);
+    run(&mut rig);
+    for block in 0..3 {
+        make_block(&mut rig, (0..12).map(|at| payment(12 * block + at, 10_000)).collect());
+    }
+    assert!(takes(&mut rig, 100));
+
+    let first = rig.node(BUILDER).chain().hash_at(1).unwrap();
+    call(&mut rig, BUILDER, Call::Block(BlockCall::Invalidate(first)));
+    (0..4).for_each(|_| make_block(&mut rig, Vec::new()));
+    let relay = rig.node(RELAY);
+    assert_eq!(relay.chain().tip().height, 4);
+    assert!(relay.pool().floor().cmp_rate(relay.saving_price()).is_gt());
+    assert!(relay.going_price().cmp_rate(relay.saving_price()).is_gt());
+    assert!(takes(&mut rig, 101));
+
+    // A backlog that outlasts as many blocks as were undone is the market's.
+    (0..3).for_each(|_| make_block(&mut rig, Vec::new()));
+    assert!(!takes(&mut rig, 102));
+}
