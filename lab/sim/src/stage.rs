@@ -77,6 +77,8 @@ pub(crate) struct Submitted {
     pub(crate) host: usize,
     pub(crate) txs: Vec<Tx>,
     pub(crate) by_courier: bool,
+    /// Whether it is one of the workload's rescues.
+    pub(crate) is_rescue: bool,
     pub(crate) is_acknowledged: bool,
 }
 
@@ -145,6 +147,7 @@ impl Stage {
                     host,
                     txs: txs.clone(),
                     by_courier: *by_courier,
+                    is_rescue: false,
                     is_acknowledged: false,
                 },
             );

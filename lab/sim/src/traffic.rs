@@ -92,7 +92,11 @@ impl Traffic {
             }
             let at = self.start + Duration::from_micros(submission.scheduled_us);
             let call = stage::submission(&submission.txs);
-            stage.call_at(at, submission.entry_node, CallId(submission.id), call);
+            let id = CallId(submission.id);
+            stage.call_at(at, submission.entry_node, id, call);
+            if let Some(submitted) = stage.submissions.as_mut().and_then(|all| all.get_mut(&id)) {
+                submitted.is_rescue = submission.class.is_rescue();
+            }
             self.ledger.record(Event::Sent { at_us: submission.scheduled_us, submission });
         }
     }

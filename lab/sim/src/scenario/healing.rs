@@ -21,6 +21,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 pub(super) struct Healing {
     next_look: Duration,
     waits: BTreeMap<CallId, Wait>,
+    /// The rescues that have been owed since the faults ended. These are looked for at every step.
+    rescues: Vec<CallId>,
 }
 
 #[derive(Default)]
@@ -34,6 +36,7 @@ struct Wait {
 impl Script for Healing {
     fn step(&mut self, stage: &mut Stage) {
         let now = stage.elapsed();
+        self.time_rescues(stage);
         if stage.calm_from.is_none_or(|from| now < from.max(self.next_look)) {
             return;
         }
@@ -43,6 +46,7 @@ impl Script for Healing {
             let has_it = |node: &Node| submitted.txs.iter().all(|tx| holds(node, &tx.txid()));
             let has_arrived = have_arrived(&stage.network, has_it);
             let is_owed = !has_arrived && is_owed(&stage.network, submitted);
+            self.rescues.extend((is_first_look && is_owed && submitted.is_rescue).then_some(*id));
             if has_arrived || is_owed || self.waits.contains_key(id) {
                 let wait = self.waits.entry(*id).or_default();
                 wait.was_stranded |=
@@ -64,6 +68,20 @@ impl Script for Healing {
                     took_s,
                 );
             }
+        }
+    }
+}
+
+impl Healing {
+    fn time_rescues(&mut self, stage: &mut Stage) {
+        let (Some(from), Some(submissions)) = (stage.calm_from, &stage.submissions) else { return };
+        let is_over = |id: &mut CallId| {
+            let has_it = |node: &Node| submissions[id].txs.iter().all(|tx| holds(node, &tx.txid()));
+            have_arrived(&stage.network, has_it) || self.waits[id].owed_since.is_none()
+        };
+        let took_s = stage.elapsed().saturating_sub(from).as_secs_f64();
+        for _ in 0..self.rescues.extract_if(.., is_over).count() {
+            stage.record_time("healed, rescues that were waiting", Role::Reported, took_s);
         }
     }
 }
