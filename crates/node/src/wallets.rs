@@ -110,6 +110,7 @@ impl Node {
                 Effect::Resume(id, txs) => self.courier.resume(id, txs),
                 Effect::Retry(id) => self.courier.retry(id),
                 Effect::Forget(id) => self.courier.forget(id),
+                Effect::Confirmed(id) => self.courier.handle_confirmed(id, self.clock.now),
                 Effect::Remind(txs) => {
                     self.gossip.remind(txs.iter().filter_map(|tx| self.pool.key_of(&tx.txid())));
                 }

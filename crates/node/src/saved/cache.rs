@@ -36,6 +36,8 @@ pub(crate) enum Effect {
     Retry(ParcelId),
     /// Stop looking after this package.
     Forget(ParcelId),
+    /// The same, once it has reached the builders that may be on another branch.
+    Confirmed(ParcelId),
     /// A block has come, so ask the builders about the packages that it left.
     Audit,
 }
@@ -119,6 +121,12 @@ impl Cache {
     pub(super) fn release(&mut self, rank: Rank) {
         let parcel = self.take(rank).and_then(|held| held.parcel);
         self.effects.extend(parcel.map(Effect::Forget));
+    }
+
+    /// Lets go of a record that has confirmed, if it is here.
+    pub(super) fn release_confirmed(&mut self, rank: Rank) {
+        let parcel = self.take(rank).and_then(|held| held.parcel);
+        self.effects.extend(parcel.map(Effect::Confirmed));
     }
 
     /// Takes the new contents of a record, if it is here. Its next look counts their size.

@@ -366,7 +366,11 @@ impl Keeper {
             self.records.catalog.update(slot, |entry| entry.state = state);
             let rank = self.records.catalog.rank(slot);
             self.agenda.remove(rank);
-            self.records.cache.release(rank);
+            if confirmed_rung.is_some() && is_same_rung {
+                self.records.cache.release_confirmed(rank);
+            } else {
+                self.records.cache.release(rank);
+            }
             if let Some(mut climb) = self.ladders.get(slot) {
                 climb.settle(confirmed_rung);
                 self.set_climb(slot, climb, None, chain);

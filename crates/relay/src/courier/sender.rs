@@ -1,6 +1,6 @@
 //! The sending end: the node's parcels, and its routes to the builders.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,6 +18,11 @@ use crate::parts::childless;
 use crate::wire::MAX_MESSAGE_BYTES;
 use crate::{CloseReason, Contact, LinkId, Moment, NodeId, Outbox};
 
+/// How long a parcel that has confirmed is kept for a builder that has not answered.
+const CONFIRMED_KEPT_FOR: Duration = Duration::from_secs(300);
+/// Bounds those parcels while a builder is dead: about 4,000 rescues. The oldest go first.
+const CONFIRMED_BYTES: u64 = 4 << 20;
+
 /// Carries one node's packages to the builders, and keeps their answers.
 #[derive(Debug)]
 pub struct Courier {
@@ -26,6 +31,9 @@ pub struct Courier {
     routes: Vec<Route>,
     parcels: BTreeMap<ParcelId, Parcel>,
     free_places: Vec<usize>,
+    /// The parcels that have confirmed and are still kept, oldest first, with when each goes.
+    confirmed: VecDeque<(ParcelId, Moment)>,
+    confirmed_bytes: u64,
     warm_for: Duration,
     /// Present while links are kept without any parcel.
     warm_until: Option<Moment>,
@@ -83,6 +91,8 @@ impl Courier {
             routes: Vec::new(),
             parcels: BTreeMap::new(),
             free_places: Vec::new(),
+            confirmed: VecDeque::new(),
+            confirmed_bytes: 0,
             warm_for,
             warm_until: settings.warm_from_start.then_some(now + warm_for),
             is_active: true,
@@ -127,6 +137,18 @@ impl Courier {
         if self.parcels.is_empty() {
             self.next_timeout = Moment::START;
         }
+    }
+
+    /// A parcel is in our chain, and its owner is done with it. A builder that has not answered may be
+    /// cut off on a branch of its own, where the parcel would else wait its turn in our whole block.
+    pub fn handle_confirmed(&mut self, id: ParcelId, now: Moment) {
+        let Some(parcel) = self.parcels.get(&id) else { return };
+        if self.routes.iter().all(|route| route.holds(parcel) || route.refusal(id).is_some()) {
+            return self.forget(id);
+        }
+        self.confirmed_bytes += offer_cost_bytes(&parcel.txs);
+        self.confirmed.push_back((id, now + CONFIRMED_KEPT_FOR));
+        self.drop_confirmed(now);
     }
 
     /// A wallet is using the node, so open links stay open. Closed ones are not dialled: that would
@@ -227,6 +249,7 @@ impl Courier {
         }
         self.warm_until.take_if(|until| *until <= now);
         self.next_timeout = self.warm_until.unwrap_or(Moment::NEVER);
+        self.drop_confirmed(now);
         self.open_routes(now);
         for index in 0..self.routes.len() {
             self.drive(index, outbox, now);
@@ -281,6 +304,20 @@ impl Courier {
             None => self.free_places.pop().unwrap_or(unused),
         };
         self.parcels.insert(id, Parcel { txs, place });
+    }
+
+    /// Forgets the oldest confirmed parcels, for as long as they are delivered, too old or too many.
+    fn drop_confirmed(&mut self, now: Moment) {
+        while let Some(&(id, until)) = self.confirmed.front() {
+            let is_owed = self.holding(id) < self.routes.len();
+            if is_owed && now < until && self.confirmed_bytes <= CONFIRMED_BYTES {
+                self.next_timeout = self.next_timeout.min(until);
+                return;
+            }
+            self.confirmed_bytes -= offer_cost_bytes(&self.parcels[&id].txs);
+            self.confirmed.pop_front();
+            self.forget(id);
+        }
     }
 
     fn open_routes(&mut self, now: Moment) {

@@ -242,6 +242,26 @@ fn a_parcel_takes_one_way_and_its_receipts_a_round_trip() {
 }
 
 #[test]
+fn a_confirmed_parcel_is_kept_for_a_builder_that_was_cut_off_but_not_for_ever() {
+    let mut network = Network::new(3, &Settings::default());
+    for (coin, cut_off_ms, arrives) in [(0, 60_000, true), (1, 400_000, false)] {
+        network.builders[2].is_frozen = true;
+        let txs = payment(coin, 1_000);
+        let id = network.send(coin.into(), &txs);
+        network.run_ms(100);
+        network.courier.handle_confirmed(id, network.now);
+        network.run_ms(cut_off_ms);
+        network.restart(2);
+        network.run_ms(3_000);
+        assert_eq!(network.builders[2].pool.contains(&txs[0].txid()), arrives);
+    }
+    let id = network.send(2, &payment(2, 1_000));
+    network.run_ms(100);
+    network.courier.handle_confirmed(id, network.now);
+    assert_eq!(network.holding(id), 0);
+}
+
+#[test]
 fn a_pin_that_only_one_builder_sees_is_reported_and_outlasted() {
     let mut network = Network::new(3, &Settings::default());
     let (ours, pin) = (rescue(10_000, 1), rescue(11_000, 2));
