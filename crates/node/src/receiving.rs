@@ -27,7 +27,8 @@ impl Node {
         let mut verdicts = self.intake.take_verdicts();
         for verdict in verdicts.extract_if(.., |it| !matches!(it.origin, Origin::Gossip(_))) {
             if verdict.origin == Origin::Fork {
-                self.forks.handle_verdict(&verdict, &mut self.intake, &self.pool);
+                let keep_quiet = |txid| self.gossip.keep_quiet(txid);
+                self.forks.handle_verdict(&verdict, &mut self.intake, &self.pool, keep_quiet);
             } else {
                 self.drive_door(|door, cx| door.handle_verdict(verdict, cx));
             }
@@ -39,6 +40,9 @@ impl Node {
 
     pub(crate) fn follow_forks(&mut self) {
         self.outputs.extend(self.forks.poll_job().map(|job| Output::Job(Job::Fork(job))));
+        while let Some(tip) = self.forks.poll_untold() {
+            self.drive_gossip(|gossip, context| gossip.tell_of_branch(tip, context));
+        }
         if let Some(links) = self.forks.poll_adopted() {
             self.gossip.handle_adopted(&links, self.clock.now);
         }

@@ -42,7 +42,7 @@ impl Fetch {
     ///
     /// That is one peer, so that only a withholder who is chosen can delay the block. But a body
     /// that is mostly new would be held to one window for each round trip, so then our other
-    /// outbound peers take what the first has no room for.
+    /// outbound peers, and builders, take what the first has no room for.
     fn choose_sources<'a>(
         &mut self,
         mut able: Vec<(LinkId, &'a mut Neighbour)>,
@@ -59,8 +59,7 @@ impl Fetch {
         }
         let is_shared = self.download.is_bulky();
         able.retain(|(link, peer)| {
-            *link == source
-                || (is_shared && peer.direction == Direction::Outbound && peer.strikes == 0)
+*link == source || (is_shared && !peer.is_stranger() && peer.strikes == 0)
         });
         able
     }

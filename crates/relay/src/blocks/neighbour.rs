@@ -27,6 +27,7 @@ const MAX_TIE_DEPTH: u32 = 24;
 
 pub(super) struct Neighbour {
     pub(super) direction: Direction,
+    pub(super) is_builder: bool,
     /// The last tip that it announced, among those that we could place in the tree.
     pub(super) claim: Option<HeaderId>,
     highest_claim: u32,
@@ -68,6 +69,7 @@ impl Neighbour {
     pub(super) fn new(peer: &Peer, now: Moment) -> Self {
         Self {
             direction: peer.direction,
+            is_builder: peer.is_builder,
             claim: None,
             highest_claim: 0,
             old_tips: Budget::new(OLD_TIPS.0, OLD_TIPS.1, now),
@@ -111,6 +113,11 @@ impl Neighbour {
     pub(super) fn has(&self, block: HeaderId, chain: &Chain) -> bool {
         chain.tree()[block].height() > self.pruned_height
             && self.claim.is_some_and(|claim| chain.tree().leads_to(block, claim))
+    }
+
+    /// Whether anyone could have become this peer, only to sit on our requests.
+    pub(super) fn is_stranger(&self) -> bool {
+        self.direction == Direction::Inbound && !self.is_builder
     }
 
     pub(super) fn is_usable(&self, now: Moment) -> bool {

@@ -2,7 +2,11 @@
 //!
 //! What has confirmed on one side is in no pool there, so nobody would offer it to the builders of
 //! the other. Instead each node takes it from the other side's blocks, which `blocks` fetches, and
-//! submits it to the [`Intake`] like any remote package. From there it spreads as usual.
+//! submits it to the [`Intake`] like any remote package. The best spread from there as usual.
+//!
+//! The bulk of a large branch is not announced, as what a reorganization returns is not: neighbours
+//! that are fetching the same blocks would get it twice, over links that are full. Afterwards they are
+//! told which branch it was, and any that lacks it syncs with our pool.
 //!
 //! The other side does the same with our blocks, and then offers us what we have confirmed. A
 //! roster of our own side lets gossip ignore that.
@@ -13,7 +17,8 @@ mod reading;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use ferro_chain::{BlockReader, Chain, HeaderId, Tx};
+use bitcoin::hashes::Hash;
+use ferro_chain::{BlockHash, BlockReader, Chain, HeaderId, Tx, Txid};
 use ferro_pool::{Pool, Standing};
 
 use self::backlog::Backlog;
@@ -25,6 +30,9 @@ use crate::intake::{Arrival, Intake, Origin, Outcome, Verdict};
 /// One job reads this much of a block, and none starts while as much is waiting. So a deep fork of
 /// full blocks takes no more memory than a shallow one.
 const TXS_PER_JOB: u32 = 8_192;
+/// This many of the transactions that one fork adds to the pool are announced: a second or so of peak
+/// traffic, and so all of them when two builders have merely made a block at once.
+const ANNOUNCED_TXS: u64 = 4_096;
 
 /// One node's dealings with equal-work forks.
 #[derive(Default)]
@@ -35,6 +43,8 @@ pub struct Forks {
     /// What our side has confirmed.
     roster: Option<Arc<Roster>>,
     adopted: u64,
+    /// The tips of branches that the pool has taken unannounced, until the neighbours are told.
+    untold: Vec<BlockHash>,
 }
 
 /// The work that the present tip's rivals call for.
@@ -56,6 +66,12 @@ struct Progress {
     /// Since the peers were last synced: whether anything was found, and whether a block became whole.
     has_found: bool,
     has_whole_block: bool,
+    /// The tips of the other sides whose blocks have all come, and how many of them have been told of.
+    whole_tips: Vec<BlockHash>,
+    told_tips: usize,
+    /// What this fork has added to the pool, and whether any of that is neither announced nor told of.
+    adopted: u64,
+    has_untold: bool,
 }
 
 impl Forks {
@@ -74,6 +90,9 @@ impl Forks {
         for rival in tied.iter().map(|(_, rival)| *rival).collect::<BTreeSet<_>>() {
             let fork = tree.fork(chain.tip_id(), rival);
             progress.list_ours(fork, chain);
+            if tree[rival].is_complete() && !progress.whole_tips.contains(&tree[rival].hash()) {
+                progress.whole_tips.push(tree[rival].hash());
+            }
             for id in tree.path(fork, rival) {
                 if !tree[id].is_complete() {
                     progress.queue_start(id, arrived(id));
@@ -115,11 +134,25 @@ impl Forks {
         self.submit_more(intake, pool);
     }
 
-    /// Takes a verdict whose origin is [`Origin::Fork`].
-    pub fn handle_verdict(&mut self, verdict: &Verdict, intake: &mut Intake, pool: &Pool) {
+    /// Takes a verdict whose origin is [`Origin::Fork`]. Shows `keep_quiet` what is not to be announced.
+    pub fn handle_verdict(
+        &mut self,
+        verdict: &Verdict,
+        intake: &mut Intake,
+        pool: &Pool,
+        mut keep_quiet: impl FnMut(Txid),
+    ) {
         if let Outcome::Accepted(accepted) = &verdict.outcome {
-            let added = accepted.members.iter().filter(|it| it.standing == Standing::Added);
-            self.adopted += added.count() as u64;
+            let is_bulk = self.progress.adopted >= ANNOUNCED_TXS;
+            let members = verdict.txs.iter().zip(&accepted.members);
+            for (tx, _) in members.filter(|(_, member)| member.standing == Standing::Added) {
+                self.adopted += 1;
+                self.progress.adopted += 1;
+                if is_bulk {
+                    self.progress.has_untold = true;
+                    keep_quiet(tx.txid());
+                }
+            }
         }
         if verdict.token == Some(self.round) {
             self.progress.backlog.finish(&verdict.target.txid());
@@ -133,8 +166,28 @@ impl Forks {
         if is_reorganization || self.progress.lowest_listed.is_none() {
             self.roster = None;
         }
+        self.untold.extend(self.progress.has_untold.then(BlockHash::all_zeros));
         self.round += 1;
         self.progress = Progress::default();
+    }
+
+    /// The tip of a branch whose transactions have entered the pool unannounced. It is all zeros if the
+    /// fork ended halfway, so that no neighbour can think that it has them.
+    pub fn poll_untold(&mut self) -> Option<BlockHash> {
+        let progress = &mut self.progress;
+        if progress.has_untold && progress.is_idle() {
+            let tips = &progress.whole_tips[progress.told_tips..];
+            if !tips.is_empty() || progress.awaited.is_empty() {
+                self.untold.extend(tips.iter().copied().chain(tips.is_empty().then(BlockHash::all_zeros)));
+                (progress.told_tips, progress.has_untold) = (progress.whole_tips.len(), false);
+            }
+        }
+        self.untold.pop()
+    }
+
+    /// The tips of the other sides whose blocks are all here.
+    pub fn whole_tips(&self) -> &[BlockHash] {
+        &self.progress.whole_tips
     }
 
     /// The peers whose pools should be synced, once their blocks have been judged. What they built on

@@ -48,7 +48,7 @@ mod trails;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ferro_chain::{Tx, Txid};
+use ferro_chain::{BlockHash, Tx, Txid};
 use ferro_pool::{Change, Pool, TxKey};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
@@ -209,6 +209,16 @@ impl Gossip {
         self.ticker.wake(now);
     }
 
+    /// A transaction that has just entered the pool is not to be announced.
+    pub fn keep_quiet(&mut self, txid: Txid) {
+        self.announcer.keep_quiet(txid);
+    }
+
+    /// Tells the neighbours that the branch of `tip` has entered the pool unannounced.
+    pub fn tell_of_branch(&mut self, tip: BlockHash, cx: &mut Context<'_>) {
+        self.sync.tell_of_branch(sync::digest(tip), &self.common, cx);
+    }
+
     /// Sends a local package toward the builders, who will see roughly where it came from. It comes
     /// with its unconfirmed ancestors, and need not be in the pool.
     pub fn express(&mut self, package: &[Tx], cx: &mut Context<'_>) {
@@ -362,7 +372,7 @@ impl Gossip {
             (_, GossipMessage::Vacant(coins)) => {
                 self.serving.request_list(slot, ListRequest::Spenders(coins), common, cx);
             }
-            (_, GossipMessage::Undone { tip }) => self.sync.handle_undone(slot, tip, now),
+            (_, GossipMessage::Undone { tip }) => self.sync.handle_undone(slot, tip, cx),
         }
         self.ticker.wake(now);
         Ok(())

@@ -15,6 +15,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bitcoin::hashes::Hash;
+use ferro_chain::BlockHash;
 use rand::Rng;
 
 use super::context::{Common, Context};
@@ -148,18 +149,24 @@ impl PoolSync {
         cx: &mut Context<'_>,
     ) {
         // A tip from before a restart is not remembered, and no neighbour will recognize 0.
-        let tip = self.tips.front().copied().unwrap_or(0);
-        for slot in self.peers.slots().iter().filter(|_| is_reorganization) {
-            common.send(slot, GossipMessage::Undone { tip }, cx.outbox);
+        if is_reorganization {
+            self.tell_of_branch(self.tips.front().copied().unwrap_or(0), common, cx);
         }
-        let [a, b, c, d, e, f, g, h, ..] = cx.view.tip().hash.to_byte_array();
         self.tips.truncate(REMEMBERED_TIPS - 1);
-        self.tips.push_front(u64::from_le_bytes([a, b, c, d, e, f, g, h]));
+        self.tips.push_front(digest(cx.view.tip().hash));
     }
 
-    pub(super) fn handle_undone(&mut self, slot: Slot, tip: u64, now: Moment) {
-        if !self.tips.contains(&tip) {
-            self.note_missed(slot, now);
+    /// Tells the neighbours that the branch of `tip` has entered the pool unannounced.
+    pub(super) fn tell_of_branch(&self, tip: u64, common: &Common, cx: &mut Context<'_>) {
+        for slot in self.peers.slots().iter() {
+            common.send(slot, GossipMessage::Undone { tip }, cx.outbox);
+        }
+    }
+
+    pub(super) fn handle_undone(&mut self, slot: Slot, tip: u64, cx: &Context<'_>) {
+        let is_adopted = cx.forks.whole_tips().iter().any(|whole| digest(*whole) == tip);
+        if !self.tips.contains(&tip) && !is_adopted {
+            self.note_missed(slot, cx.clock.now);
         }
     }
 
@@ -255,6 +262,12 @@ impl PoolSync {
             }
         }
     }
+}
+
+/// How a tip is named in [`GossipMessage::Undone`].
+pub(super) fn digest(tip: BlockHash) -> u64 {
+    let [a, b, c, d, e, f, g, h, ..] = tip.to_byte_array();
+    u64::from_le_bytes([a, b, c, d, e, f, g, h])
 }
 
 /// Whether offers of what the latest block took from our pool will be recognized for a while yet, so
