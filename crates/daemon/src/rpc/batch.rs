@@ -20,6 +20,7 @@ use super::envelope::{Body, Replies, Request};
 use super::error::{Code, RpcError};
 use super::methods::OPERATORS_ONLY;
 use super::plan::{Finish, Outcome, Plan, Read};
+use super::reply::{Draft, Reply};
 use super::{Backend, table};
 
 /// A larger body is decoded on a worker thread, so that it holds up no other connection.
@@ -37,7 +38,7 @@ pub(super) async fn run(
     role: Role,
     stamp: Option<Stamp>,
     may_wait: bool,
-) -> (StatusCode, Vec<u8>) {
+) -> (StatusCode, Reply) {
     let (mut replies, plans) = match body.len() {
         ..=INLINE_BODY_BYTES => decode(&body, role, stamp),
         _ => on_worker(move || decode(&body, role, stamp)).await,
@@ -61,9 +62,9 @@ pub(super) async fn run(
         };
         for outcome in outcomes {
             if outcome.as_ref().is_ok_and(|answer| answer.is_slow) {
-                replies = on_worker(move || add(replies, outcome)).await;
+                replies = on_worker(move || replies.with(outcome)).await;
             } else {
-                replies = add(replies, outcome);
+                replies = replies.with(outcome);
             }
         }
         tokio::task::consume_budget().await;
@@ -71,7 +72,7 @@ pub(super) async fn run(
     replies.finish()
 }
 
-fn decode(body: &[u8], role: Role, stamp: Option<Stamp>) -> (Replies, Vec<Plan>) {
+fn decode(body: &[u8], role: Role, stamp: Option<Stamp>) -> (Draft, Vec<Plan>) {
     let Body { is_batch, calls } = Body::parse(body);
     let (envelopes, plans): (Vec<_>, _) = calls
         .into_iter()
@@ -82,7 +83,7 @@ fn decode(body: &[u8], role: Role, stamp: Option<Stamp>) -> (Replies, Vec<Plan>)
             (envelope, plan.unwrap_or_else(|error| Plan::settled(Err(error))))
         })
         .unzip();
-    (Replies::new(is_batch, envelopes), plans)
+    (Draft::new(Replies::new(is_batch, envelopes)), plans)
 }
 
 fn plan(request: Request, role: Role, stamp: Option<Stamp>) -> Result<Plan, RpcError> {
@@ -144,11 +145,6 @@ async fn submit_together(
     outcomes
 }
 
-async fn on_worker<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+pub(super) async fn on_worker<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     spawn_blocking(work).await.expect("workers outlive the tasks that wait for them")
-}
-
-fn add(mut replies: Replies, outcome: Outcome) -> Replies {
-    replies.push(|json| (outcome?.write)(json));
-    replies
 }

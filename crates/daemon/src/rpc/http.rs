@@ -1,9 +1,6 @@
 //! The node's routes, and the way of a call in and out.
 
-use std::mem;
-
 use axum::Router;
-use axum::body::Bytes;
 use axum::extract::Request;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderValue, StatusCode};
@@ -12,12 +9,9 @@ use axum::routing::get;
 use ferro_node::Stamp;
 use ferro_rpc::auth::Role;
 use ferro_rpc::{CLOCK_HEADER, STAMP_HEADER, unix_us};
-use tokio::runtime::Handle;
 
 use super::company::Rhythm;
 use super::{Backend, batch, dashboard, events, health, metrics};
-
-const LARGE_REPLY_BYTES: usize = 1 << 20;
 
 pub(super) fn routes(backend: Backend) -> Router {
     Router::new()
@@ -47,30 +41,8 @@ pub(super) async fn call(
         Ok(read) => read,
         Err(rejection) => return rejection.into_response(),
     };
-    let (status, json) = batch::run(&backend, body, role, stamp, rhythm.note_call()).await;
+    let (status, reply) = batch::run(&backend, body, role, stamp, rhythm.note_call()).await;
     rhythm.note_reply();
     let clock = [(CLOCK_HEADER, HeaderValue::from(unix_us()))];
-    (status, [(CONTENT_TYPE, "application/json")], clock, Bytes::from_owner(Sent(json)))
-        .into_response()
-}
-
-/// A reply's bytes. Handing a large buffer back to the system takes long enough to hold up every
-/// other connection, so a worker does that.
-struct Sent(Vec<u8>);
-
-impl AsRef<[u8]> for Sent {
-    fn as_ref(&self) -> &[u8] {
-        &self.0
-    }
-}
-
-impl Drop for Sent {
-    fn drop(&mut self) {
-        if self.0.len() > LARGE_REPLY_BYTES
-            && let Ok(runtime) = Handle::try_current()
-        {
-            let bytes = mem::take(&mut self.0);
-            runtime.spawn_blocking(|| drop(bytes));
-        }
-    }
+    (status, [(CONTENT_TYPE, "application/json")], clock, reply).into_response()
 }

@@ -8,7 +8,7 @@
 //! 3. `table` finds each call's method, which decodes its `args` into a `plan`;
 //! 4. `batch` carries the plans out, as `company` and `admission` let it. This is the only step on
 //!    the main loop, which copies a snapshot or makes a change, and nothing else;
-//! 5. the `json` shapes write the answer.
+//! 5. the `json` shapes write the answer, and `reply` sends it.
 //!
 //! All other steps run on this module's own thread, or on its workers if they are long. So a large
 //! request or reply costs other clients nothing but the snapshot, and a snapshot of the whole pool
@@ -27,6 +27,7 @@ mod json;
 mod methods;
 mod metrics;
 mod plan;
+mod reply;
 mod table;
 
 use std::io;

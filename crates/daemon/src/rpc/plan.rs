@@ -13,6 +13,7 @@ use serde::Serialize;
 
 use super::Backend;
 use super::error::{Code, RpcError};
+use super::reply::Insert;
 use crate::Gauges;
 
 /// An answer with more items than this is written on a worker thread. Handing it over costs about
@@ -132,7 +133,7 @@ pub(super) fn unexpected(reply: &Reply) -> RpcError {
     Code::Internal.because(format!("The node replied {reply:?}"))
 }
 
-type Write = Box<dyn FnOnce(&mut Vec<u8>) -> Result<(), RpcError> + Send>;
+type Write = Box<dyn FnOnce(&mut Vec<u8>) -> Result<Option<Insert>, RpcError> + Send>;
 
 /// A result that is not JSON yet.
 pub(super) struct Answer {
@@ -154,8 +155,17 @@ impl Answer {
     ) -> Outcome {
         let write = move |out: &mut Vec<u8>| {
             serde_json::to_writer(out, &make()?)
-                .map_err(|why| Code::Internal.because(why.to_string()))
+                .map_err(|why| Code::Internal.because(why.to_string()))?;
+            Ok(None)
         };
+        Self::written(items, write)
+    }
+
+    /// The same for a result that writes its own JSON, and may leave a long part for later.
+    pub fn written(
+        items: usize,
+        write: impl FnOnce(&mut Vec<u8>) -> Result<Option<Insert>, RpcError> + Send + 'static,
+    ) -> Outcome {
         Ok(Self { is_slow: items > INLINE_ITEMS, write: Box::new(write) })
     }
 

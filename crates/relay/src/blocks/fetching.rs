@@ -59,7 +59,7 @@ impl Fetch {
         }
         let is_shared = self.download.is_bulky();
         able.retain(|(link, peer)| {
-*link == source || (is_shared && !peer.is_stranger() && peer.strikes == 0)
+            *link == source || (is_shared && !peer.is_stranger() && peer.strikes == 0)
         });
         able
     }

@@ -178,7 +178,8 @@ impl Forks {
         if progress.has_untold && progress.is_idle() {
             let tips = &progress.whole_tips[progress.told_tips..];
             if !tips.is_empty() || progress.awaited.is_empty() {
-                self.untold.extend(tips.iter().copied().chain(tips.is_empty().then(BlockHash::all_zeros)));
+                self.untold
+                    .extend(tips.iter().copied().chain(tips.is_empty().then(BlockHash::all_zeros)));
                 (progress.told_tips, progress.has_untold) = (progress.whole_tips.len(), false);
             }
         }

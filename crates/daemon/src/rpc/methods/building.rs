@@ -135,9 +135,9 @@ impl Draft {
         let chosen = node.pool().advance_template(&mut self.shares, params.template_vbytes());
         let block_vbytes = params.block_vbytes;
         let outcome = chosen.map(|chosen| {
-            Answer::later(chosen.txs.len(), move || {
+            Answer::written(chosen.txs.len(), move |out| {
                 let unix_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-                template::describe(chosen, tip, block_vbytes, unix_s)
+                template::write(chosen, tip, block_vbytes, unix_s, out).map(Some)
             })
         });
         (self, outcome)

@@ -1,0 +1,110 @@
+//! The body of a reply, whose longest parts are written while it is being sent.
+//!
+//! A full template is 130 MB of JSON. In one buffer, most of its time went on fresh pages, and the
+//! client could not begin to read until the end.
+
+use std::convert::Infallible;
+use std::mem;
+
+use axum::body::{Body, Bytes};
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_LENGTH;
+use axum::response::{IntoResponse, Response};
+use futures_util::future::ready;
+use futures_util::{FutureExt, StreamExt, stream};
+use tokio::runtime::Handle;
+
+use super::batch::on_worker;
+use super::envelope::Replies;
+use super::plan::Outcome;
+
+const LARGE_REPLY_BYTES: usize = 1 << 20;
+/// The pieces of one reply that are being written at once. It leaves a worker for other calls.
+const PIECES_AHEAD: usize = 3;
+
+/// Writes about a megabyte.
+pub(super) type Piece = Box<dyn FnOnce() -> Vec<u8> + Send>;
+
+/// Text that belongs at position `at` of the JSON, and is not written yet.
+pub(in crate::rpc) struct Insert {
+    pub at: usize,
+    /// What the pieces will come to, exactly.
+    pub bytes: usize,
+    pub pieces: Vec<Piece>,
+}
+
+/// The answers so far.
+pub(super) struct Draft {
+    replies: Replies,
+    inserts: Vec<Insert>,
+}
+
+/// All the answers.
+pub(super) struct Reply {
+    json: Vec<u8>,
+    inserts: Vec<Insert>,
+}
+
+impl Draft {
+    pub fn new(replies: Replies) -> Self {
+        Self { replies, inserts: Vec::new() }
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.replies.size_bytes() + bytes_of(&self.inserts)
+    }
+
+    /// Answers the next call.
+    pub fn with(mut self, outcome: Outcome) -> Self {
+        self.replies.push(|json| (outcome?.write)(json).map(|insert| self.inserts.extend(insert)));
+        self
+    }
+
+    pub fn finish(self) -> (StatusCode, Reply) {
+        let (status, json) = self.replies.finish();
+        (status, Reply { json, inserts: self.inserts })
+    }
+}
+
+impl IntoResponse for Reply {
+    fn into_response(self) -> Response {
+        let length = [(CONTENT_LENGTH, self.json.len() + bytes_of(&self.inserts))];
+        let json = Bytes::from_owner(Sent(self.json));
+        if self.inserts.is_empty() {
+            return Body::from(json).into_response();
+        }
+        let (mut parts, mut sent) = (Vec::new(), 0);
+        for Insert { at, pieces, .. } in self.inserts {
+            parts.push(ready(json.slice(mem::replace(&mut sent, at)..at)).boxed());
+            parts.extend(pieces.into_iter().map(|piece| on_worker(piece).map(Bytes::from).boxed()));
+        }
+        parts.push(ready(json.slice(sent..)).boxed());
+        let parts = stream::iter(parts).buffered(PIECES_AHEAD).map(Ok::<_, Infallible>);
+        (length, Body::from_stream(parts)).into_response()
+    }
+}
+
+fn bytes_of(inserts: &[Insert]) -> usize {
+    inserts.iter().map(|insert| insert.bytes).sum()
+}
+
+/// A reply's bytes. Handing a large buffer back to the system takes long enough to hold up every
+/// other connection, so a worker does that.
+struct Sent(Vec<u8>);
+
+impl AsRef<[u8]> for Sent {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl Drop for Sent {
+    fn drop(&mut self) {
+        if self.0.len() > LARGE_REPLY_BYTES
+            && let Ok(runtime) = Handle::try_current()
+        {
+            let bytes = mem::take(&mut self.0);
+            runtime.spawn_blocking(|| drop(bytes));
+        }
+    }
+}
