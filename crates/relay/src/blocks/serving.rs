@@ -8,7 +8,7 @@ use ferro_chain::{BlockHash, BlockReader, Chain, HeaderId, SignedHeader, StoreEr
 use super::message::{
     BlockMessage, BlockRequest, BlockResponse, FULL_RESPONSE_BYTES, MAX_HEADERS, batch_range,
 };
-use super::neighbour::WINDOW;
+use super::neighbour::{Neighbour, WINDOW};
 use super::short_id::ShortId;
 use super::{BlockJob, Blocks, Context, Misbehaviour, Work};
 use crate::wire::Message;
@@ -18,6 +18,11 @@ use crate::{Direction, LinkId, Moment};
 const PEER_BYTES_PER_S: u64 = 32 << 20;
 /// What all inbound peers together may, however many links an attacker opens.
 const INBOUND_BYTES_PER_S: u64 = 96 << 20;
+/// What a relay on the other side of a tie may, while a builder there is fetching too. Only builders
+/// need our branch in a hurry. A full window is still answered within the relay's patience.
+const YIELDING_BYTES_PER_S: u64 = 640 << 10;
+/// A builder counts as fetching for this long after each request.
+const BUILDER_FETCHES_FOR: Duration = Duration::from_millis(700);
 /// Unused allowance is kept for this long.
 const BURST: Duration = Duration::from_millis(100);
 /// What any answer counts as, so that tiny ones are not free.
@@ -40,6 +45,8 @@ pub(super) struct Client {
     /// Whether a job has its oldest requests.
     is_waiting: bool,
     pace: Pace,
+    /// Until when it counts as fetching.
+    fetches_until: Moment,
 }
 
 /// The moment from which a rate allows more.
@@ -123,10 +130,16 @@ impl Blocks {
         answers: Vec<Answer>,
         context: &mut Context<'_>,
     ) {
+        let is_rival = |peer: &Neighbour| peer.tied_block(context.chain).is_some();
+        let mut builders = self.neighbours.values().filter(|peer| peer.is_builder);
+        let is_urgent = builders.any(|it| it.client.fetches_until > context.now && is_rival(it));
         let Some(neighbour) = self.neighbours.get_mut(&link) else { return };
+        let yields = is_urgent && !neighbour.is_builder && is_rival(neighbour);
+        let bytes_per_s = if yields { YIELDING_BYTES_PER_S } else { PEER_BYTES_PER_S };
         neighbour.client.is_waiting = false;
+        neighbour.client.fetches_until = context.now + BUILDER_FETCHES_FOR;
         for Answer { message, cost_bytes } in answers {
-            neighbour.client.pace.charge(cost_bytes, PEER_BYTES_PER_S, context.now);
+            neighbour.client.pace.charge(cost_bytes, bytes_per_s, context.now);
             if neighbour.direction == Direction::Inbound {
                 self.inbound_pace.charge(cost_bytes, INBOUND_BYTES_PER_S, context.now);
             }
