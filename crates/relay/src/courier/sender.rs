@@ -20,8 +20,8 @@ use crate::{CloseReason, Contact, LinkId, Moment, NodeId, Outbox};
 
 /// How long a parcel that has confirmed is kept for a builder that has not answered.
 const CONFIRMED_KEPT_FOR: Duration = Duration::from_secs(300);
-/// Bounds those parcels while a builder is dead: about 4,000 rescues. The oldest go first.
-const CONFIRMED_BYTES: u64 = 4 << 20;
+/// Bounds those parcels while a builder is dead: about 20,000 rescues. The oldest go first.
+const CONFIRMED_BYTES: u64 = 16 << 20;
 
 /// Carries one node's packages to the builders, and keeps their answers.
 #[derive(Debug)]
