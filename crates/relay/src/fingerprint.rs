@@ -4,7 +4,7 @@ use bitcoin::hashes::Hash;
 use ferro_chain::{Tx, Txid};
 
 /// A transaction's name inside one node: enough to work out its id on any link.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Fingerprint {
     /// The first four bytes of the txid.
     pub(crate) prefix: u32,

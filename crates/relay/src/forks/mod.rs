@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bitcoin::hashes::Hash;
-use ferro_chain::{BlockHash, BlockReader, Chain, HeaderId, Tx, Txid};
+use ferro_chain::{BlockHash, BlockReader, Chain, HeaderId, Tx};
 use ferro_pool::{Pool, Standing};
 
 use self::backlog::Backlog;
@@ -54,6 +54,7 @@ struct Progress {
     links: Vec<LinkId>,
     /// Those of them whose blocks have not all come.
     awaited: Vec<LinkId>,
+    awaited_tips: Vec<BlockHash>,
     /// The lowest of our blocks that the roster has or is about to have.
     lowest_listed: Option<HeaderId>,
     unlisted: Vec<BlockReader>,
@@ -85,7 +86,8 @@ impl Forks {
     ) {
         let (progress, tree) = (&mut self.progress, chain.tree());
         let awaited = tied.iter().filter(|(_, rival)| !tree[*rival].is_complete());
-        progress.awaited = awaited.map(|(link, _)| *link).collect();
+        (progress.awaited, progress.awaited_tips) =
+            awaited.map(|(link, rival)| (*link, tree[*rival].hash())).unzip();
         progress.links = tied.iter().map(|(link, _)| *link).collect();
         for rival in tied.iter().map(|(_, rival)| *rival).collect::<BTreeSet<_>>() {
             let fork = tree.fork(chain.tip_id(), rival);
@@ -140,7 +142,7 @@ impl Forks {
         verdict: &Verdict,
         intake: &mut Intake,
         pool: &Pool,
-        mut keep_quiet: impl FnMut(Txid),
+        mut keep_quiet: impl FnMut(&Tx),
     ) {
         if let Outcome::Accepted(accepted) = &verdict.outcome {
             let is_bulk = self.progress.adopted >= ANNOUNCED_TXS;
@@ -150,7 +152,7 @@ impl Forks {
                 self.progress.adopted += 1;
                 if is_bulk {
                     self.progress.has_untold = true;
-                    keep_quiet(tx.txid());
+                    keep_quiet(tx);
                 }
             }
         }
@@ -186,6 +188,11 @@ impl Forks {
         self.untold.pop()
     }
 
+    /// The tips of the other sides whose blocks are on their way.
+    pub fn awaited_tips(&self) -> &[BlockHash] {
+        &self.progress.awaited_tips
+    }
+
     /// The tips of the other sides whose blocks are all here.
     pub fn whole_tips(&self) -> &[BlockHash] {
         &self.progress.whole_tips
@@ -195,7 +202,8 @@ impl Forks {
     /// those blocks may have reached us too early.
     pub fn poll_adopted(&mut self) -> Option<Vec<LinkId>> {
         let progress = &mut self.progress;
-        (progress.has_found && progress.has_whole_block && progress.is_idle()).then(|| {
+        let is_done = progress.has_whole_block && progress.awaited.is_empty() && progress.is_idle();
+        (progress.has_found && is_done).then(|| {
             (progress.has_found, progress.has_whole_block) = (false, false);
             progress.links.clone()
         })

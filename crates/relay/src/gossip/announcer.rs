@@ -8,7 +8,7 @@
 //! are also put first, though only for peers that it chose and for builders, since that shows which they are.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use ferro_chain::{Tx, Txid};
@@ -41,8 +41,6 @@ const FLOOD_LINGERS: Duration = Duration::from_secs(8);
 pub(super) struct Announcer {
     /// What the pool has accepted since the last tick.
     backlog: Vec<TxKey>,
-    /// What it has accepted in this turn, and is not to be announced.
-    quiet: BTreeSet<Txid>,
     pacer: Pacer,
     /// What was under some neighbours' floors just after a block, which is about to lower them, and
     /// which neighbours.
@@ -72,7 +70,6 @@ impl Announcer {
     pub(super) fn new(now: Moment) -> Self {
         Self {
             backlog: Vec::new(),
-            quiet: BTreeSet::new(),
             pacer: Pacer::new(now),
             under_floors: Vec::new(),
             stranded: Vec::new(),
@@ -105,7 +102,7 @@ impl Announcer {
             // Whoever saw the old branch has its transactions already.
             Change::Added { cause: AddCause::Returned, .. }
             | Change::Removed { cause: RemoveCause::Confirmed, .. } => {}
-            Change::Added { ref tx, .. } if self.quiet.remove(&tx.txid()) => {}
+            Change::Added { ref tx, .. } if inventory.quiet.contains(&Fingerprint::of(tx)) => {}
             Change::Added { key, ref tx, cause } => {
                 let again =
                     cause == AddCause::Restored || inventory.refusals.contains(Fingerprint::of(tx));
@@ -118,10 +115,6 @@ impl Announcer {
                 self.stranded.extend(parents.filter(has_rider));
             }
         }
-    }
-
-    pub(super) fn keep_quiet(&mut self, txid: Txid) {
-        self.quiet.insert(txid);
     }
 
     pub(super) fn handle_tip_change(&mut self) {

@@ -30,7 +30,7 @@ use crate::{LinkId, Moment};
 const PARENT_WAIT: Duration = Duration::from_millis(200);
 /// The premature offers that are kept for one peer. This bounds what it gains by claiming a branch
 /// that it withholds.
-const PREMATURE_WANTS: usize = 4_096;
+const PREMATURE_WANTS: usize = 32_768;
 
 pub(super) struct Downloads {
     pub(super) tracker: Tracker,
@@ -284,7 +284,6 @@ impl Downloads {
             if !self.premature[slot].is_empty()
                 && !forks.awaits_branch_of(common.neighbours[slot].link)
             {
-                self.tracker.reopen(slot);
                 for want in std::mem::take(&mut self.premature[slot]) {
                     self.tracker.enqueue(slot, want.asking(Question::Whole(Scope::Ancestors)));
                 }
@@ -468,10 +467,11 @@ impl Downloads {
         let Some(missing) = refusal.missing.first() else {
             return (Outcome::Useless, scope.map(compare));
         };
-        if cx.forks.awaits_branch_of(common.neighbours[slot].link) {
-            let wants = &mut self.premature[slot];
-            wants.extend((wants.len() < PREMATURE_WANTS).then_some(want));
-            return (Outcome::Premature, scope.map(compare));
+        if cx.forks.awaits_branch_of(common.neighbours[slot].link)
+            && self.premature[slot].len() < PREMATURE_WANTS
+        {
+            self.premature[slot].push(want);
+            return (Outcome::Neutral, None);
         }
         // The intake tries an orphan again by itself when the parent is pooled.
         if let Some(has_come) = self.tracker.has_come(prefix_of(missing.txid))

@@ -1,5 +1,6 @@
 //! What this node has lately accepted, refused and seen confirmed. Like the pool, all is found by prefix.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ferro_chain::hashing::KeyedHasher;
@@ -18,6 +19,9 @@ const CONFIRMED_ENTRIES: usize = 1 << 18;
 pub(super) struct Inventory {
     pub(super) recent: Recents,
     pub(super) refusals: Refusals,
+    /// What the pool has taken from a rival branch, and is neither announced nor listed until the
+    /// neighbours have been told of that branch.
+    pub(super) quiet: BTreeSet<Fingerprint>,
     /// What has just left the pool for a block. A neighbour that lacks the block may offer it again,
     /// and a page of a pool sync may have crossed the block. That is rare and a block is large, so
     /// the list is only sorted when it is first searched.
@@ -32,6 +36,7 @@ impl Inventory {
         Self {
             recent: Recents::new(hasher.clone(), now),
             refusals: Refusals::new(hasher),
+            quiet: BTreeSet::new(),
             confirmed: Vec::new(),
             is_confirmed_sorted: true,
             tip_changed: now,

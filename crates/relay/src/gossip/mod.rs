@@ -210,12 +210,13 @@ impl Gossip {
     }
 
     /// A transaction that has just entered the pool is not to be announced.
-    pub fn keep_quiet(&mut self, txid: Txid) {
-        self.announcer.keep_quiet(txid);
+    pub fn keep_quiet(&mut self, tx: &Tx) {
+        self.common.inventory.quiet.insert(id::Fingerprint::of(tx));
     }
 
     /// Tells the neighbours that the branch of `tip` has entered the pool unannounced.
     pub fn tell_of_branch(&mut self, tip: BlockHash, cx: &mut Context<'_>) {
+        self.common.inventory.quiet.clear();
         self.sync.tell_of_branch(sync::digest(tip), &self.common, cx);
     }
 

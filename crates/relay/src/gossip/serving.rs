@@ -241,7 +241,7 @@ impl Serving {
             }
         } else if let Some(request) = client.lists.pop_front() {
             client.queued_ids -= request.ids();
-            let mut list = List::new(&common.neighbours[slot], cx.pool);
+            let mut list = List::new(&common.neighbours[slot], cx.pool, &common.inventory.quiet);
             let answer = client.list(request, &mut list, cx.view.tip().height, now);
             cost = list.cost_bytes;
             answer.into_iter().for_each(|answer| common.send(slot, answer, cx.outbox));
@@ -426,13 +426,14 @@ impl ListRequest {
 struct List<'a> {
     neighbour: &'a Neighbour,
     pool: &'a Pool,
+    quiet: &'a BTreeSet<Fingerprint>,
     offers: Vec<Offer>,
     cost_bytes: u64,
 }
 
 impl<'a> List<'a> {
-    fn new(neighbour: &'a Neighbour, pool: &'a Pool) -> Self {
-        Self { neighbour, pool, offers: Vec::new(), cost_bytes: LISTING_COST_BYTES }
+    fn new(neighbour: &'a Neighbour, pool: &'a Pool, quiet: &'a BTreeSet<Fingerprint>) -> Self {
+        Self { neighbour, pool, quiet, offers: Vec::new(), cost_bytes: LISTING_COST_BYTES }
     }
 
     /// Adds the best chunks after `cursor`. Returns where the next page starts, if there is one.
@@ -442,6 +443,10 @@ impl<'a> List<'a> {
             self.add_chunk(chunk);
             if self.offers.len() == before {
                 break;
+            }
+            let is_quiet = |it: ferro_pool::Entry| self.quiet.contains(&Fingerprint::of(it.tx));
+            if !self.quiet.is_empty() && chunk.entries().all(is_quiet) {
+                self.offers.truncate(before);
             }
             if self.offers.len() > limit || self.cost_bytes > LIST_BYTES {
                 self.offers.truncate(before);

@@ -47,6 +47,9 @@ const REMEMBERED_TIPS: usize = 32;
 /// The question about cheaper coins waits this long. By then the neighbours have usually dropped the
 /// conflict too, and do not answer with it. It also keeps a loop of cycles to two questions a second.
 const VACANCY_DELAY: Duration = Duration::from_millis(500);
+/// How long a branch that a neighbour has pooled may take to arrive as blocks, if it is on its way.
+/// That is all that a peer gains by serving it slowly.
+const BRANCH_WAIT: Duration = Duration::from_secs(4);
 
 pub(super) struct PoolSync {
     peers: PerPeer<Progress>,
@@ -76,6 +79,8 @@ struct Progress {
     is_wanted: bool,
     /// The next page is the top of the pool, whatever else is under way.
     peeks_next: bool,
+    /// The branches that the peer has pooled and we are still fetching, and when we give up on each.
+    awaited_branches: Vec<(u64, Moment)>,
 }
 
 impl Progress {
@@ -111,6 +116,7 @@ impl PoolSync {
             is_running: false,
             is_wanted: true,
             peeks_next: false,
+            awaited_branches: Vec::new(),
         };
         self.peers.insert(slot, progress);
     }
@@ -121,6 +127,7 @@ impl PoolSync {
 
     pub(super) fn is_busy(&self) -> bool {
         self.vacancies_due < Moment::NEVER
+            || self.peers.values().any(|peer| !peer.awaited_branches.is_empty())
             || self.peers.values().any(|peer| peer.is_full() && peer.owed.is_empty())
     }
 
@@ -164,14 +171,28 @@ impl PoolSync {
     }
 
     pub(super) fn handle_undone(&mut self, slot: Slot, tip: u64, cx: &Context<'_>) {
-        let is_adopted = cx.forks.whole_tips().iter().any(|whole| digest(*whole) == tip);
-        if !self.tips.contains(&tip) && !is_adopted {
+        self.check_branch(slot, (tip, cx.clock.now + BRANCH_WAIT), cx);
+    }
+
+    /// Syncs with a peer that has pooled the branch of `tip`, unless we have it or soon will.
+    fn check_branch(&mut self, slot: Slot, (tip, until): (u64, Moment), cx: &Context<'_>) {
+        let is_among = |tips: &[BlockHash]| tips.iter().any(|it| digest(*it) == tip);
+        if self.tips.contains(&tip) || is_among(cx.forks.whole_tips()) {
+            return;
+        }
+        let awaited = &mut self.peers[slot].awaited_branches;
+        if !is_among(cx.forks.awaited_tips()) || cx.clock.now >= until {
             self.note_missed(slot, cx.clock.now);
+        } else if awaited.iter().all(|(other, _)| *other != tip) {
+            awaited.push((tip, until));
         }
     }
 
     /// Asks a peer for its next pages, if they are due.
     pub(super) fn ask_if_due(&mut self, slot: Slot, common: &Common, cx: &mut Context<'_>) {
+        for branch in std::mem::take(&mut self.peers[slot].awaited_branches) {
+            self.check_branch(slot, branch, cx);
+        }
         let (peer, now) = (&mut self.peers[slot], cx.clock.now);
         let is_open = common.neighbours[slot].their_salt.is_some();
         if !peer.owed.is_empty() || peer.due > now || !is_open || !cx.is_ready {

@@ -319,12 +319,6 @@ impl Tracker {
         self.note_room(slot);
     }
 
-    /// The peer's packages are no longer [premature](Outcome::Premature).
-    pub(super) fn reopen(&mut self, slot: Slot) {
-        self.peers[slot].window.reopen();
-        self.note_room(slot);
-    }
-
     /// Moves time on, at a tick that ran `late_by`. Reports each peer that has newly late requests,
     /// and returns those that have stopped answering altogether.
     pub(super) fn tick(

@@ -13,12 +13,10 @@ use std::time::Duration;
 use super::want::{Question, Want};
 use crate::Moment;
 
-/// The window of a new link, in bytes. Delay alone never narrows it further.
+/// The window of a new link, in bytes. It is never narrower.
 const FIRST_BYTES: u64 = 128 << 10;
 /// The widest window. It carries 5 MiB a second over the world's longest round trip.
 const MOST_BYTES: u64 = 2 << 20;
-/// The narrowest, for a peer whose packages we cannot use yet.
-const LEAST_BYTES: u64 = 3 << 10;
 /// The least that a request counts for, so that lying about sizes wins at most 4,096 of them.
 pub(in crate::gossip) const REQUEST_BYTES: u64 = 512;
 /// What each digest in a request adds to that, so that a window of them fits the peer's queue.
@@ -54,8 +52,6 @@ pub(in crate::gossip) enum Outcome {
     Pooled,
     /// The peer had nothing to send, or the pool refused it.
     Useless,
-    /// It depends on blocks that the peer has and we still lack. More would come in vain.
-    Premature,
     /// It says nothing of the peer.
     Neutral,
 }
@@ -186,10 +182,8 @@ impl Window {
     pub(super) fn finish(&mut self, answered: &Answered, outcome: Outcome, now: Moment) {
         let Answered { bytes, at, .. } = *answered;
         self.used_bytes -= bytes;
-        self.width_bytes = if outcome == Outcome::Premature {
-            self.width_bytes.saturating_sub(4 * bytes).max(LEAST_BYTES)
-        } else if self.is_queueing || now - at > SLOW_VERDICT {
-            self.width_bytes.saturating_sub(bytes).max(self.width_bytes.min(FIRST_BYTES))
+        self.width_bytes = if self.is_queueing || now - at > SLOW_VERDICT {
+            self.width_bytes.saturating_sub(bytes).max(FIRST_BYTES)
         } else if outcome == Outcome::Neutral {
             self.width_bytes
         } else {
@@ -200,13 +194,8 @@ impl Window {
                 (self.letdowns, self.is_unproven) = (self.letdowns.saturating_sub(1), false);
             }
             Outcome::Useless => self.letdowns = (self.letdowns + LETDOWN).min(4 * BAD_RECORD),
-            Outcome::Premature | Outcome::Neutral => {}
+            Outcome::Neutral => {}
         }
-    }
-
-    /// Undoes the narrowing that premature packages caused.
-    pub(super) fn reopen(&mut self) {
-        self.width_bytes = self.width_bytes.max(FIRST_BYTES);
     }
 
     /// Marks the requests that have taken too long even with `grace`, and says how many are new.
@@ -215,14 +204,14 @@ impl Window {
         let late = self.owed.partition_point(|(_, sent)| now - *sent > patience).max(self.overdue);
         if late > 0 && self.overdue == 0 {
             self.strikes_end = (self.strikes_end.max(now) + STRIKE).min(now + 6 * STRIKE);
-            self.width_bytes = (self.width_bytes / 2).max(self.width_bytes.min(FIRST_BYTES));
+            self.width_bytes = (self.width_bytes / 2).max(FIRST_BYTES);
         }
         late - std::mem::replace(&mut self.overdue, late)
     }
 
     #[cfg(test)]
     pub(super) fn assert_invariants(&self) {
-        assert!((LEAST_BYTES..=MOST_BYTES).contains(&self.width_bytes));
+        assert!((FIRST_BYTES..=MOST_BYTES).contains(&self.width_bytes));
         assert!(self.overdue.max(self.unsent) <= self.owed.len());
         assert!(self.owed.len() as u64 <= MOST_BYTES / REQUEST_BYTES);
         assert!(self.owed().map(offered_bytes).sum::<u64>() <= self.used_bytes);

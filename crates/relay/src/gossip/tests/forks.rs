@@ -96,12 +96,33 @@ fn what_the_other_side_takes_from_our_branch_is_not_downloaded_again() {
 }
 
 #[test]
-fn few_orphans_are_taken_from_a_rival_until_its_block_has_come_and_its_best_still_are() {
+fn the_bulk_of_a_rival_block_is_not_gossiped_to_a_neighbour_that_fetches_it_too() {
+    let block: Vec<Tx> = (0..20_000).map(|coin| payment(coin, 500)).collect();
+    for arrives in [true, false] {
+        let mut mesh = Mesh::line(2);
+        mesh.run_ms(1_000);
+        show_rival(&mut mesh, (1, &[]), (9, &block), false);
+        tie(&mut mesh, (0, &[]), (9, &block));
+        mesh.run_ms(2_000);
+        if arrives {
+            tie(&mut mesh, (1, &[]), (9, &block));
+        }
+        // If its source withholds the block, it gets the rest from the pool after all.
+        mesh.run_ms(4_000);
+        assert!(mesh.members.iter().all(|member| member.pool.len() == block.len()));
+        assert_eq!(mesh.members[1].gossip.stats().bodies < 6_000, arrives);
+    }
+}
+
+#[test]
+fn a_rival_s_pool_crosses_ahead_of_its_block_and_its_orphans_follow_that() {
     let mut mesh = Mesh::new(2);
     let block: Vec<Tx> = (1..=3_000).map(|coin| payment(coin, 500)).collect();
     mesh.mine(0, &block);
     mesh.mine(1, &[]);
     block.iter().for_each(|parent| mesh.submit(0, &[&child(parent, 0, 500)]));
+    let cheapest = payment(5_000, 200);
+    mesh.submit(0, &[&cheapest]);
     mesh.run_ms(200);
     mesh.link(1, 0);
     show_rival(&mut mesh, (1, &[]), (0, &block), false);
@@ -109,11 +130,11 @@ fn few_orphans_are_taken_from_a_rival_until_its_block_has_come_and_its_best_stil
     let rescue = payment(0, 9_000);
     mesh.submit(0, &[&rescue]);
     mesh.run_ms(400);
-    assert!(mesh.holds(1, &[&rescue]));
-    assert!(mesh.members[1].gossip.stats().bodies < 500);
+    assert!(mesh.holds(1, &[&rescue, &cheapest]));
+    assert_eq!(mesh.members[1].gossip.stats().bodies, 3_002);
     tie(&mut mesh, (1, &[]), (0, &block));
     mesh.run_ms(2_000);
-    assert_eq!(mesh.members[1].pool.len(), 6_001);
+    assert_eq!(mesh.members[1].pool.len(), 6_002);
 }
 
 #[test]

@@ -226,10 +226,14 @@ impl Mesh {
         intake.handle_timeout(&mut intake::Context { clock, pool, view, outbox });
         let (of_forks, verdicts): (Vec<_>, Vec<_>) =
             intake.take_verdicts().into_iter().partition(|verdict| verdict.origin == Origin::Fork);
-        of_forks.iter().for_each(|verdict| forks.handle_verdict(verdict, intake, pool));
+        for verdict in &of_forks {
+            forks.handle_verdict(verdict, intake, pool, |tx| gossip.keep_quiet(tx));
+        }
+        let untold = forks.poll_untold();
         let mut cx =
             Context { clock, pool, view, intake, forks, is_ready: true, block_price, outbox };
         gossip.handle_verdicts(verdicts, &mut cx);
+        untold.into_iter().for_each(|tip| gossip.tell_of_branch(tip, &mut cx));
         forks.poll_adopted().inspect(|links| gossip.handle_adopted(links, self.now));
         pool.restore(view, 0);
         for change in pool.drain_changes() {
