@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use ferro_chain::Txid;
+use ferro_chain::{Tx, Txid};
+use ferro_linearize::FeeRate;
 use ferro_relay::courier::{Arrivals, Lookout, ParcelId};
 use ferro_relay::{LinkId, Moment};
 
@@ -62,31 +63,44 @@ impl Node {
     }
 
     pub(crate) fn handle_islands_timeout(&mut self) {
-        let (islands, now) = (&mut self.islands, self.clock.now);
-        if now >= islands.lookout.poll_timeout() {
-            // A node that gossips with most of the builders is on no island.
-            let at_risk = 2 * self.gossip.builder_peers() <= self.courier.builder_count();
-            islands.lookout.review(at_risk, &self.courier.open_links(), &mut self.outbox, now);
-            if islands.lookout.is_watching() {
+        let now = self.clock.now;
+        if now >= self.islands.lookout.poll_timeout() {
+            // A node that gossips with most of the builders is on no island. But gossip carries only a
+            // trickle of what relays have no room for, and after a reorganization that can be a flood.
+            let at_risk = 2 * self.gossip.builder_peers() <= self.courier.builder_count()
+                || self.going.is_holding();
+            let lookout = &mut self.islands.lookout;
+            lookout.review(at_risk, &self.courier.open_links(), &mut self.outbox, now);
+            if lookout.is_watching() {
                 self.courier.warm_up(now);
             }
         }
         for _ in 0..SENT_PER_TURN {
-            let Some(txid) = islands.lost.pop_front() else { break };
-            let Some(key) = self.pool.key_of(&txid) else { continue };
-            let Some(feerate) = self.pool.chunk_feerate(key) else { continue };
-            let keys = self.pool.ancestors(key).chain([key]);
-            let txs = keys.filter_map(|key| self.pool.tx(key).cloned()).collect();
+            let Some(txid) = self.islands.lost.pop_front() else { break };
+            let Some((txs, feerate)) = self.lost_payment(txid) else { continue };
+            let islands = &mut self.islands;
             let id = ParcelId { priority: feerate.into(), serial: FIRST_SERIAL + islands.sent };
-            self.courier.send(id, txs, &mut self.outbox, now);
+            self.courier.send(id, txs.into(), &mut self.outbox, now);
             islands.carried.push_back((id, now));
             islands.sent += 1;
         }
+        let islands = &mut self.islands;
         while let Some(&(id, since)) = islands.carried.front()
             && (now - since > CARRIED_FOR || islands.carried.len() > CARRIED_PAYMENTS)
         {
             self.courier.forget(id);
             islands.carried.pop_front();
         }
+    }
+
+    /// A payment with its unconfirmed ancestors, if it is pooled or only lacks room, and at least what it pays.
+    fn lost_payment(&self, txid: Txid) -> Option<(Vec<Tx>, FeeRate)> {
+        let Some(key) = self.pool.key_of(&txid) else {
+            let txs = self.saved.kept_out(txid, &self.pool, &self.chain).ok()?;
+            return (!txs.is_empty()).then(|| (txs, self.saving_price()));
+        };
+        let keys = self.pool.ancestors(key).chain([key]);
+        let txs = keys.filter_map(|key| self.pool.tx(key).cloned()).collect();
+        Some((txs, self.pool.chunk_feerate(key)?))
     }
 }

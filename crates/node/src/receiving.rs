@@ -27,7 +27,7 @@ impl Node {
         let mut verdicts = self.intake.take_verdicts();
         for verdict in verdicts.extract_if(.., |it| !matches!(it.origin, Origin::Gossip(_))) {
             if verdict.origin == Origin::Fork {
-                let keep_quiet = |txid| self.gossip.keep_quiet(txid);
+                let keep_quiet = |tx: &_| self.gossip.keep_quiet(tx);
                 self.forks.handle_verdict(&verdict, &mut self.intake, &self.pool, keep_quiet);
             } else {
                 self.drive_door(|door, cx| door.handle_verdict(verdict, cx));

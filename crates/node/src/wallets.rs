@@ -42,7 +42,7 @@ impl Node {
 
     /// A saved transaction that only this pool's floor or cap keeps out of it.
     pub fn saved_tx_kept_out(&self, txid: Txid) -> Result<Option<Tx>, StorageError> {
-        self.saved.tx_kept_out(txid, &self.pool, &self.chain)
+        Ok(self.saved.kept_out(txid, &self.pool, &self.chain)?.into_iter().next())
     }
 
     /// Gives the saved packages an input.

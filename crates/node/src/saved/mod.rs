@@ -252,13 +252,13 @@ impl Saved {
     }
 
     /// A saved transaction that only the floor or the cap keeps out of the pool.
-    pub(crate) fn tx_kept_out(
+    pub(crate) fn kept_out(
         &self,
         txid: Txid,
         pool: &Pool,
         chain: &dyn ChainView,
-    ) -> Result<Option<Tx>, StorageError> {
-        Ok(status::kept_out(&self.keeper, txid, pool, chain)?.into_iter().next())
+    ) -> Result<Vec<Tx>, StorageError> {
+        status::kept_out(&self.keeper, txid, pool, chain)
     }
 
     pub(crate) fn list(

@@ -60,6 +60,15 @@ fn a_relay_that_undone_blocks_overfill_goes_on_sending_what_it_took_before() {
     assert!(relay.going_price().cmp_rate(relay.saving_price()).is_gt());
     assert!(takes(&mut rig, 101));
 
+    // A payment that gossip does not carry goes by courier, as it would from an island.
+    rig.carries_gossip = false;
+    let txs = vec![payment(103, 1_000)];
+    let txid = txs[0].txid();
+    call(&mut rig, RELAY, Call::Submit(Submission { txs, max_feerate: None, by_courier: false }));
+    assert!(!rig.node(BUILDER).pool().contains(&txid));
+    run(&mut rig);
+    assert!(rig.node(BUILDER).pool().contains(&txid));
+
     // A backlog that outlasts as many blocks as were undone is the market's.
     (0..3).for_each(|_| make_block(&mut rig, Vec::new()));
     assert!(!takes(&mut rig, 102));

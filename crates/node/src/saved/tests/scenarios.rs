@@ -429,7 +429,7 @@ fn what_beats_the_going_price_is_saved_and_can_be_spent_although_the_pool_is_ful
     rig.submit(&[&parent]).unwrap();
     rig.submit(&[&child]).unwrap();
     assert_eq!(rig.status(child.txid()).unwrap().refusal.unwrap().reason, Reason::MempoolMinFee);
-    assert_eq!(rig.saved.tx_kept_out(child.txid(), &rig.pool, &rig.chain), Ok(Some(child.clone())));
+    assert_eq!(rig.saved.kept_out(child.txid(), &rig.pool, &rig.chain).unwrap()[0], child);
     rig.mine(&[&junk]);
     assert!(rig.pool.contains(&child.txid()));
 }
