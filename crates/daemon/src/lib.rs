@@ -13,6 +13,7 @@
 
 pub mod config;
 mod handle;
+mod hosts;
 mod logs;
 mod main_loop;
 mod pace;

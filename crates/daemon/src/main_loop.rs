@@ -11,6 +11,7 @@ use std::collections::HashMap;
 use std::future::poll_fn;
 use std::ops::ControlFlow;
 use std::pin::{Pin, pin};
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::thread;
 use std::time::{Duration, SystemTime};
@@ -19,7 +20,7 @@ use cpu_time::ThreadTime;
 use ferro_chain::StoreError;
 use ferro_node::{CallId, Input, Node, Output, Reply, Write};
 use ferro_relay::wire::Message;
-use ferro_relay::{Clock, LinkAction, Moment};
+use ferro_relay::{Clock, Contact, LinkAction, LinkId, Moment};
 use ferro_transport::{Event, Transport};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
@@ -30,6 +31,7 @@ use tracing::debug;
 
 use crate::NodeHandle;
 use crate::handle::{Request, Requests};
+use crate::hosts::Hosts;
 use crate::pace::Pace;
 use crate::rpc::EventLog;
 use crate::storage::Storage;
@@ -40,6 +42,9 @@ const TURN: Duration = Duration::from_millis(2);
 pub(crate) struct MainLoop {
     node: Node,
     transport: Transport,
+    hosts: Arc<Hosts>,
+    /// Where each dial that is under way really went.
+    dials: HashMap<LinkId, Contact>,
     storage: Storage,
     events: EventLog,
     handle: NodeHandle,
@@ -95,7 +100,7 @@ pub struct TurnTimes {
 impl MainLoop {
     pub(crate) fn new(
         node: Node,
-        transport: Transport,
+        (transport, hosts): (Transport, Arc<Hosts>),
         storage: Storage,
         events: EventLog,
         (handle, requests): (NodeHandle, Requests),
@@ -105,6 +110,8 @@ impl MainLoop {
         Self {
             node,
             transport,
+            hosts,
+            dials: HashMap::new(),
             storage,
             events,
             handle,
@@ -287,11 +294,18 @@ impl MainLoop {
     fn handle_event(&mut self, event: Event) {
         match event {
             Event::Incoming(incoming) => {
-                if self.node.peers().is_active() {
+                if self.node.peers().is_active() && self.hosts.allows(incoming.address) {
                     self.transport.accept(self.node.new_link(), incoming);
                 }
             }
+            // It was banned during the handshake.
+            Event::Up { link, remote, .. } if !self.hosts.allows(remote.address) => {
+                self.dials.remove(&link);
+                self.transport.close(link);
+                self.feed(Input::LinkDown(link));
+            }
             Event::Up { link, remote, direction } => {
+                self.dials.remove(&link);
                 debug!(link = link.0, peer = ?remote.id, address = %remote.address, ?direction, "link up");
                 self.feed(Input::LinkUp { link, peer: remote.id, address: remote.address });
             }
@@ -302,9 +316,20 @@ impl MainLoop {
             Event::Malformed { link, error } => self.feed(Input::Malformed(link, error)),
             Event::Down { link, error } => {
                 debug!(link = link.0, %error, "link down");
+                if let Some(Contact { id, address }) = self.dials.remove(&link) {
+                    self.hosts.names.note_failure(id, address);
+                }
                 self.feed(Input::LinkDown(link));
             }
         }
+    }
+
+    fn dial(&mut self, link: LinkId, contact: Contact) {
+        let Some(contact) = self.hosts.route(contact) else {
+            return self.handle.request(Request::Input(Input::LinkDown(link)));
+        };
+        self.dials.insert(link, contact);
+        self.transport.dial(link, contact);
     }
 
     fn feed(&mut self, input: Input) {
@@ -319,9 +344,11 @@ impl MainLoop {
     fn carry_out(&mut self) {
         while let Some(output) = self.node.poll_output() {
             match output {
+                Output::Link(LinkAction::Dial { link, contact }) => self.dial(link, contact),
                 Output::Link(action) => {
                     if let LinkAction::Close { link, reason } = &action {
                         debug!(link = link.0, ?reason, "link closed");
+                        self.dials.remove(link);
                     }
                     if let LinkAction::Send { message: message @ Message::Block(_), .. } = &action {
                         self.pace.note(message, self.transport.now());

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_node::Node;
@@ -15,6 +16,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 
 use crate::config::{Config, DefenceOff};
+use crate::hosts::{Bans, Hosts, Names, Origin};
 use crate::main_loop::{MainLoop, read_clock};
 use crate::pace::Pace;
 use crate::rpc::{self, Auth, EventLog, Gate, Server};
@@ -83,6 +85,8 @@ async fn serve(config: Config, verifiers: Handle) -> Result<(), StartError> {
     let (handle, requests) = NodeHandle::new();
     handle_signals(&handle)?;
     let (storage, disk) = Storage::open(&config.node.datadir)?;
+    let hosts = Arc::new(Hosts { names: Names::default(), bans: Bans::load(storage.dir()) });
+    config.addresses().try_for_each(|node| hosts.names.insert(&node, Origin::File))?;
 
     let identity = Identity::from_secret(config.secret.0);
     let latency = config.network.latency;
@@ -105,13 +109,20 @@ async fn serve(config: Config, verifiers: Handle) -> Result<(), StartError> {
     let node = Node::new(settings, disk, seed, read_clock(&transport))?;
 
     let events = EventLog::default();
-    let rpc = start_rpc(&config, &handle, &events)?;
+    let rpc = start_rpc(&config, &handle, &events, hosts.clone())?;
 
     info!(id = %identity.id(), %address, is_builder = config.is_builder(), "started");
     let gather = Duration::from_millis(config.node.gather_ms.into());
     let pace = Pace::new(gather, config.is_builder(), config.node.courier.enabled);
-    let mut main_loop =
-        MainLoop::new(node, transport, storage, events, (handle, requests), pace, verifiers);
+    let mut main_loop = MainLoop::new(
+        node,
+        (transport, hosts),
+        storage,
+        events,
+        (handle, requests),
+        pace,
+        verifiers,
+    );
     main_loop.run().await;
     let outcome = main_loop.finish();
     drop(rpc);
@@ -126,7 +137,12 @@ fn give_way(niceness: u8) {
     }
 }
 
-fn start_rpc(config: &Config, node: &NodeHandle, events: &EventLog) -> Result<Server, StartError> {
+fn start_rpc(
+    config: &Config,
+    node: &NodeHandle,
+    events: &EventLog,
+    hosts: Arc<Hosts>,
+) -> Result<Server, StartError> {
     let address = config.node.rpc.listen;
     let listener = rpc::bind(address).map_err(|error| StartError::Listen {
         setting: "rpc.listen",
@@ -144,7 +160,7 @@ fn start_rpc(config: &Config, node: &NodeHandle, events: &EventLog) -> Result<Se
         .iter()
         .fold(Gate::new(&auth)?, |gate, it| gate.with_wallets(it));
     let block_vbytes = config.is_builder().then_some(config.network.block_vbytes);
-    Ok(Server::start(listener, gate, node.clone(), events.clone(), block_vbytes)?)
+    Ok(Server::start(listener, gate, node.clone(), events.clone(), hosts, block_vbytes)?)
 }
 
 fn handle_signals(handle: &NodeHandle) -> io::Result<()> {

@@ -32,6 +32,10 @@ impl Storage {
         Ok((Self { saved, dir: Arc::new(dir) }, Disk { chain, saved: records, contacts }))
     }
 
+    pub(crate) fn dir(&self) -> Arc<DataDir> {
+        Arc::clone(&self.dir)
+    }
+
     /// Starts a write, and tells the node when it is synced or has failed.
     pub(crate) fn write(&self, write: Write, node: NodeHandle) {
         self.saved.write(write.changes, move |result| {

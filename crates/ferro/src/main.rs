@@ -1,6 +1,7 @@
 //! The `ferro` program. Each subcommand has a file of its own, with its `Args` and its `run`.
 
 mod completions;
+mod faucet;
 mod gateway;
 #[cfg(feature = "lab")]
 mod lab;
@@ -28,6 +29,8 @@ enum Command {
     Gateway(gateway::Args),
     /// Call a node
     Rpc(rpc::Args),
+    /// Pay an address from the genesis coins, and print the new coin as TXID:VOUT
+    Faucet(faucet::Args),
     /// Back up a node's saved packages, or restore them
     #[command(subcommand)]
     Packages(packages::Args),
@@ -47,6 +50,7 @@ fn main() -> ExitCode {
         Command::Gateway(args) => gateway::run(args),
         Command::Packages(args) => packages::run(args),
         Command::Rpc(args) => rpc::run(args),
+        Command::Faucet(args) => faucet::run(args),
         Command::Net(args) => net::run(args),
         #[cfg(feature = "lab")]
         Command::Lab(command) => lab::run(*command),

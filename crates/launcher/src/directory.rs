@@ -77,10 +77,10 @@ impl Directory {
             let is_builder = index < options.builders;
             let (name, id) = self.create_node(options, index, *placement)?;
             if is_builder {
-                network.builders.push(Builder { id, address: Some(placement.listen) });
+                network.builders.push(Builder { id, address: Some(placement.listen.into()) });
             }
             if index < BOOTSTRAP_NODES {
-                network.bootstrap.push(Contact { id, address: placement.listen });
+                network.bootstrap.push(Contact { id, address: placement.listen }.into());
             }
             names.push(name);
         }

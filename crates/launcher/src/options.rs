@@ -105,7 +105,7 @@ impl Default for Options {
             block_vbytes: network.block_vbytes,
             pool_vbytes: None,
             builder_pool_vbytes: None,
-            outbound: peers::Settings::default().outbound,
+            outbound: <peers::Settings>::default().outbound,
             latency: network.latency,
             courier: true,
             overrides: Vec::new(),

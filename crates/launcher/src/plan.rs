@@ -180,10 +180,12 @@ impl Plan {
                 id: self.key(node.index).id(),
                 address: node.placement.listen,
             };
-            let builder = |Contact { id, address }| Builder { id, address: Some(address) };
+            let builder = |Contact { id, address }| Builder { id, address: Some(address.into()) };
             network.builders.extend(builders.iter().map(contact).map(builder));
             if host.is_multiple_of(every) {
-                network.bootstrap.extend(relays.first().or(builders.first()).map(contact));
+                network
+                    .bootstrap
+                    .extend(relays.first().or(builders.first()).map(|it| contact(it).into()));
             }
         }
         network

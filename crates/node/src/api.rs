@@ -11,6 +11,7 @@ use ferro_pool::{Accepted, Refusal, Returning};
 use ferro_relay::blocks::{BlockJob, BlockOutcome};
 use ferro_relay::forks::{ForkJob, ForkOutcome};
 use ferro_relay::intake;
+use ferro_relay::peers::{PeerCommand, PeerCommandError};
 use ferro_relay::wire::{Message, WireError};
 use ferro_relay::{Contact, LinkAction, LinkId, NodeId};
 
@@ -98,6 +99,8 @@ pub enum Call {
     Block(BlockCall),
     /// Turn gossip and the courier on or off, until the next restart.
     SetNetworkActive(bool),
+    /// Add or remove a peer, or close links.
+    Peers(PeerCommand),
 }
 
 /// The answer to a [`Call`].
@@ -126,6 +129,8 @@ pub enum Reply {
     Imported(ImportOutcome),
     /// The block that was made or added, or why not.
     Block(Result<Arc<Block>, BlockRefusal>),
+    /// Whether the command about peers was carried out.
+    Peers(Result<(), PeerCommandError>),
     /// Whether the block is ruled out.
     Invalidated(Result<(), InvalidateError>),
 }

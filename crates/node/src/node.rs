@@ -249,6 +249,10 @@ impl Node {
                 self.courier.set_active(is_active);
                 self.reply(id, Reply::Done);
             }
+            Call::Peers(command) => {
+                let outcome = self.peers.handle_command(&mut self.outbox, command);
+                self.reply(id, Reply::Peers(outcome));
+            }
             _ if !self.is_ready() => self.reply(id, Reply::NotReady),
             Call::Submit(it) => self.handle_request(id, Request::Submit(it), stamp),
             Call::Ladder(it) => self.handle_request(id, Request::Ladder(it), stamp),

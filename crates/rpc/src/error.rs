@@ -79,10 +79,14 @@ pub enum Code {
     InvalidParameter = -8,
     Database = -20,
     Undecodable = -22,
+    NodeAlreadyAdded = -23,
+    NodeNotAdded = -24,
     Verify = -25,
     Rejected = -26,
     AlreadyConfirmed = -27,
     NotReady = -28,
+    NodeNotConnected = -29,
+    InvalidSubnet = -30,
     /// A stamped call did nothing, because a record that it concerns has a later stamp.
     LaterStamp = -40,
 }

@@ -16,10 +16,10 @@ pub struct DefenceOff {
     pub risk: &'static str,
 }
 
-pub(super) fn switched_off(
+pub(super) fn switched_off<C>(
     pool: &Limits,
     gossip: &gossip::Settings,
-    peers: &peers::Settings,
+    peers: &peers::Settings<C>,
     saved: &SavedSettings,
 ) -> Vec<DefenceOff> {
     // No `..`, so that a new switch does not compile until it is listed.

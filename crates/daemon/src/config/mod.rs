@@ -3,6 +3,7 @@
 //! `docs/node.toml` explains every setting. Whatever is wrong is refused here, before the node
 //! touches a port or its data, with the line at fault and what to write instead.
 
+mod address;
 mod defences;
 mod network;
 mod node;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 use ferro_relay::NodeId;
 use ferro_relay::peers::Membership;
 
+pub use self::address::{Address, NodeAddress, ParseAddressError};
 pub use self::defences::DefenceOff;
 pub use self::network::{Builder, NetworkFile};
 pub use self::node::{NodeFile, RpcSection};
@@ -54,10 +56,18 @@ impl Config {
         self.network.builders.iter().any(|builder| builder.id == id)
     }
 
+    /// Every node that the two files give an address for.
+    pub(crate) fn addresses(&self) -> impl Iterator<Item = NodeAddress> {
+        let listed =
+            [&self.network.bootstrap, &self.node.peers.bootstrap, &self.node.peers.addnode];
+        self.network.published().chain(listed.into_iter().flatten().cloned())
+    }
+
     pub(crate) fn settings(&self, listen_port: u16) -> ferro_node::Settings {
         let network = Arc::new(self.network.network());
-        let mut peers = self.node.peers.clone();
-        for fallback in [&self.network.bootstrap, &network.published] {
+        let mut peers = self.node.peers.map_contacts(NodeAddress::contact);
+        let shared = self.network.bootstrap.iter().map(NodeAddress::contact).collect();
+        for fallback in [&shared, &network.published] {
             if peers.bootstrap.is_empty() {
                 peers.bootstrap.clone_from(fallback);
             }

@@ -1,17 +1,16 @@
 //! The network file, which every node of a network has a copy of.
 
 use std::collections::BTreeSet;
-use std::net::SocketAddr;
 use std::path::Path;
 
 use ferro_chain::ChainParams;
 use ferro_chain::hashing::sha256;
+use ferro_relay::NodeId;
 use ferro_relay::peers::Network;
-use ferro_relay::{Contact, NodeId};
 use ferro_transport::Latency;
 use serde::{Deserialize, Serialize};
 
-use super::{ConfigError, Source};
+use super::{Address, ConfigError, NodeAddress, Source};
 
 /// What all nodes of a network agree on, and where to find some of them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,19 +23,19 @@ pub struct NetworkFile {
     /// Delay that nodes add to their links, for networks that are not really spread out.
     pub latency: Latency,
     /// A few nodes to learn the rest from.
-    pub bootstrap: Vec<Contact>,
+    pub bootstrap: Vec<NodeAddress>,
     /// The builders, in the order of their turns.
     pub builders: Vec<Builder>,
 }
 
 /// A node that makes blocks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Builder {
     /// Its public key, which names its node and checks its blocks.
     pub id: NodeId,
     /// Where couriers and other builders reach it, if it publishes that.
-    pub address: Option<SocketAddr>,
+    pub address: Option<Address>,
 }
 
 impl NetworkFile {
@@ -67,8 +66,13 @@ impl NetworkFile {
         let mut rules = self.block_vbytes.to_le_bytes().to_vec();
         rules.extend(builders.iter().flat_map(|id| id.0));
         let id = u64::from_le_bytes(*sha256(&[&rules]).first_chunk().expect("a hash is longer"));
-        let contact = |it: &Builder| Some(Contact { id: it.id, address: it.address? });
-        Network { id, builders, published: self.builders.iter().filter_map(contact).collect() }
+        Network { id, builders, published: self.published().map(|it| it.contact()).collect() }
+    }
+
+    /// The builders that publish an address.
+    pub fn published(&self) -> impl Iterator<Item = NodeAddress> {
+        let address = |it: &Builder| Some(NodeAddress { id: it.id, address: it.address.clone()? });
+        self.builders.iter().filter_map(address)
     }
 }
 

@@ -6,12 +6,12 @@ use std::path::{self, Path, PathBuf};
 use ferro_chain::MIN_KEEP_BLOCKS;
 use ferro_node::{ChainSettings, SavedSettings};
 use ferro_pool::Limits;
-use ferro_relay::peers::{self, MAX_OUTBOUND};
+use ferro_relay::peers::{self, MAX_ADDED, MAX_OUTBOUND};
 use ferro_relay::{courier, gossip};
 use serde::Deserialize;
 
 use super::defences::{self, DefenceOff};
-use super::{ConfigError, Override, Source};
+use super::{ConfigError, NodeAddress, Override, Source};
 
 /// One node's own settings.
 #[derive(Clone, Debug, Deserialize)]
@@ -36,7 +36,7 @@ pub struct NodeFile {
     /// Where clients connect.
     pub rpc: RpcSection,
     /// How many links the node opens and takes.
-    pub peers: peers::Settings,
+    pub peers: peers::Settings<NodeAddress>,
     /// How it keeps and checks the chain.
     pub chain: ChainSettings,
     /// Its pool's limits.
@@ -106,6 +106,8 @@ impl NodeFile {
         source.require(keeps_enough, "chain.keep_blocks", &at_least)?;
         source.require_in(0..=19, "job_niceness", self.job_niceness)?;
         source.require_in(0..=MAX_OUTBOUND, "peers.outbound", self.peers.outbound)?;
+        let at_most = format!("must list at most {MAX_ADDED} nodes");
+        source.require(self.peers.addnode.len() <= MAX_ADDED, "peers.addnode", &at_most)?;
         source.require_in(1..=5_000, "gossip.tick_ms", self.gossip.tick_ms)
     }
 }

@@ -101,10 +101,20 @@ impl FromArg for bool {
 
 impl FromArg for u32 {
     fn from_arg(json: &RawValue) -> Result<Self, RpcError> {
-        let number: i128 = parse(json, "a whole number")?;
-        let out_of_range = |_| Code::InvalidParameter.because(format!("{number} is out of range"));
-        number.try_into().map_err(out_of_range)
+        whole_number(json)
     }
+}
+
+impl FromArg for u64 {
+    fn from_arg(json: &RawValue) -> Result<Self, RpcError> {
+        whole_number(json)
+    }
+}
+
+fn whole_number<T: TryFrom<i128>>(json: &RawValue) -> Result<T, RpcError> {
+    let number: i128 = parse(json, "a whole number")?;
+    let out_of_range = |_| Code::InvalidParameter.because(format!("{number} is out of range"));
+    number.try_into().map_err(out_of_range)
 }
 
 impl FromArg for String {

@@ -46,6 +46,7 @@ pub(crate) use events::EventLog;
 pub(crate) use server::bind;
 pub use table::{method_names, parameters};
 
+use crate::hosts::Hosts;
 use crate::{NodeHandle, Stopped};
 
 /// Threads for long requests and replies. They start when needed, and end when idle.
@@ -64,6 +65,7 @@ struct Backend(Arc<Shared>);
 struct Shared {
     node: NodeHandle,
     events: EventLog,
+    hosts: Arc<Hosts>,
     admission: admission::Admission,
     company: company::Company,
     submissions: metrics::Submissions,
@@ -85,6 +87,7 @@ impl Server {
         gate: Gate,
         node: NodeHandle,
         events: EventLog,
+        hosts: Arc<Hosts>,
         block_vbytes: Option<u64>,
     ) -> io::Result<Self> {
         // A vbyte is at most four bytes, and a byte is two hex digits.
@@ -93,6 +96,7 @@ impl Server {
         let backend = Backend(Arc::new(Shared {
             node,
             events,
+            hosts,
             admission: admission::Admission::new(),
             company: company::Company::new(),
             submissions: metrics::Submissions::new(),

@@ -19,7 +19,7 @@ fn credentials(node: &Node) -> (String, String) {
     (user.into(), password.into())
 }
 
-fn corepc(node: &Node) -> Client {
+pub fn corepc(node: &Node) -> Client {
     let (user, password) = credentials(node);
     Client::new_with_auth(&node.entry.rpc, Auth::UserPass(user, password)).unwrap()
 }

@@ -1,7 +1,10 @@
-//! `ferro rpc`.
+//! `ferro rpc` and `ferro faucet`.
 
 use std::process::Command;
 use std::{fs, thread};
+
+use bitcoin::OutPoint;
+use serde_json::json;
 
 use crate::harness::*;
 
@@ -54,4 +57,25 @@ fn a_node_without_a_password_is_called_with_its_cookie() {
         |credentials: &str| rpc(&format!("--url {} {credentials} --wait getblockcount", entry.rpc));
     assert_eq!(call(&format!("--cookie {}", cookie.display())).unwrap(), "0\n");
     assert!(call(&format!("--auth {}", entry.auth)).unwrap_err().contains("401"));
+}
+
+#[test]
+fn the_faucet_pays_an_address_and_names_the_coin() {
+    const ADDRESS: &str = "bcrt1qrp33g0q5c5txsp9arysrx4k6zdkfs4nce4xj0gdcccefvpysxf3qzf4jry";
+    let network = Network::solo();
+    let faucet = |words: &[&str]| {
+        let mut command = Command::new(FERRO);
+        command.arg("faucet").arg("--dir").arg(network.dir()).args(words).output().unwrap()
+    };
+    for (words, coins) in
+        [(&[ADDRESS][..], 1.), (&[ADDRESS, "0.001"], 0.001), (&[ADDRESS, "100"], 100.)]
+    {
+        let printed = String::from_utf8(faucet(words).stdout).unwrap();
+        let OutPoint { txid, vout } = printed.trim().parse().unwrap();
+        network.mine(1);
+        let coin = network[0].call("gettxout", json!([txid, vout, false]));
+        assert!(coin["value"] == coins && coin["scriptPubKey"]["address"] == ADDRESS, "{coin}");
+    }
+    let dust = String::from_utf8(faucet(&[ADDRESS, "0.00000001"]).stderr).unwrap();
+    assert!(dust.contains("dust"), "{dust}");
 }

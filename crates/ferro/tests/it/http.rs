@@ -184,7 +184,7 @@ fn a_wallets_password_submits_and_reads_but_cannot_steer_the_node() {
     let call = |method, params| RUNTIME.block_on(wallet.call::<serde_json::Value>(method, params));
     assert!(call("submitpackage", json!([hexes(&rescue(0, 1, 5_000))])).is_ok());
     assert_eq!(call("getblockcount", json!([])), Ok(json!(0)));
-    for method in ["stop", "invalidateblock", "generatetoaddress", "setnetworkactive"] {
+    for method in ["stop", "invalidateblock", "generatetoaddress", "setnetworkactive", "setban"] {
         assert!(call(method, json!([])).unwrap_err().to_string().contains("does not allow"));
     }
 }

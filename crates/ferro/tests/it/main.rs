@@ -19,6 +19,7 @@ mod launcher;
 mod lightning;
 mod network;
 mod operating;
+mod peers;
 mod pool;
 mod prices;
 mod rescue;

@@ -22,6 +22,8 @@ impl Peers {
             self.handle_stranger(out, now, id, remote);
             return None;
         };
+        // If the driver looked up a host name, this differs from the address that we asked for.
+        link.info.peer.address = remote.address;
         let peer = link.info.peer;
         let is_courier = link.role == Role::Courier;
         link.stage = if is_courier { Stage::Up } else { Stage::Greeting };
@@ -57,6 +59,9 @@ impl Peers {
             if is_seated { Ok(role) } else { Err(Farewell::Busy) }
         };
         let role = verdict.inspect_err(|farewell| self.dismiss(out, id, *farewell)).ok()?;
+        if role == Role::Colleague {
+            self.shed_guests(out, peer);
+        }
 
         let mut link = self.links.remove(id)?;
         (link.stage, link.role) = (Stage::Up, role);

@@ -33,7 +33,7 @@ impl Peers {
             self.learn(now, Contact { id: peer.id, address }, Evidence::Called, address);
         }
 
-        let role = if self.me.is_colleague(peer.id) { Role::Colleague } else { Role::Guest };
+        let role = if self.is_standing(peer.id) { Role::Colleague } else { Role::Guest };
         let twin = self.links.gossip_with(peer.id);
         if twin.is_some_and(|twin| self.outranks_newcomer(twin, now)) {
             return Err(Farewell::Duplicate);
@@ -72,9 +72,19 @@ impl Peers {
         Ok(())
     }
 
+    /// Evicts an inbound peer if its slot has since been reserved for a node that the operator added.
+    pub(super) fn shed_guests(&mut self, out: &mut Outbox, added: Peer) {
+        if self.links.count(Role::Guest) > self.guest_limit()
+            && let Some(victim) = self.guest_to_evict(added)
+        {
+            self.dismiss(out, victim, Farewell::Busy);
+        }
+    }
+
     fn guest_limit(&self) -> usize {
         // A link comes up an instant before the one or two that it displaces go down.
-        let reserved = self.settings.outbound + self.dialer.colleague_count + 2;
+        let reserved =
+            self.settings.outbound + self.dialer.colleague_count + self.dialer.added.len() + 2;
         self.settings.max_inbound.min(MAX_GOSSIP_LINKS.saturating_sub(reserved))
     }
 

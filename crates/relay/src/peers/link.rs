@@ -57,7 +57,7 @@ pub(super) enum Stage {
 pub(super) enum Role {
     /// Outbound gossip, in one of the slots that we fill ourselves.
     Chosen,
-    /// Gossip between builders, whoever dialled.
+    /// Gossip between builders, or with a node that the operator added, whoever dialled.
     Colleague,
     /// Inbound gossip.
     Guest,

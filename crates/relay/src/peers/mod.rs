@@ -7,6 +7,7 @@
 //!
 //! - `outbound` keeps the node's own slots filled, spread over address `group`s, from the `book`.
 //! - `inbound` caps the links that others open, and evicts from the most crowded group.
+//! - `manual` carries out the operator's orders: `addnode`, and closing links.
 //! - `link` pings, and notices a peer that is paused or cut off.
 
 mod backoff;
@@ -17,6 +18,7 @@ mod greeting;
 mod group;
 mod inbound;
 mod link;
+mod manual;
 mod message;
 mod outbound;
 mod settings;
@@ -35,6 +37,7 @@ use self::book::{Book, Evidence};
 pub use self::crowds::Crowds;
 pub use self::link::PeerInfo;
 use self::link::{Link, Pulse, Role, Stage};
+pub use self::manual::{MAX_ADDED, PeerCommand, PeerCommandError};
 pub use self::message::{Farewell, Hello, MAX_CONTACTS, PeerMessage};
 use self::outbound::Dialer;
 pub use self::settings::{MAX_GOSSIP_LINKS, MAX_OUTBOUND, Membership, Network, Settings};
@@ -124,6 +127,10 @@ impl Peers {
             contacts_changed: false,
             next_remember: now + TICK,
         };
+        for contact in peers.settings.addnode.clone() {
+            // One list may serve several nodes, so it is no mistake to be on it.
+            _ = peers.add(contact, false);
+        }
         for contact in remembered {
             peers.learn(now, *contact, Evidence::Reached, contact.address);
         }
@@ -223,8 +230,8 @@ impl Peers {
             tracing::debug!(peer = ?peer.id, address = %peer.address, what, "peer misbehaved");
             self.stats.banned += 1;
             link.is_dismissed = true;
-            // A builder is needed again as soon as it behaves.
-            if !peer.is_builder {
+            // A builder, or a node that the operator added, is needed again as soon as it behaves.
+            if !peer.is_builder && !self.is_added(peer.id) {
                 self.bans.add(peer.id, now);
                 self.book.forget(peer.id);
             }
@@ -294,7 +301,8 @@ impl Peers {
 
     /// Whether the node was told of anyone to dial. If not, it has nobody to wait for.
     pub fn has_configured_peers(&self) -> bool {
-        self.dialer.has_configured_peers()
+        let mut added = self.settings.addnode.iter();
+        self.dialer.has_configured_peers() || added.any(|contact| contact.id != self.me.id)
     }
 
     /// This node, and its network.

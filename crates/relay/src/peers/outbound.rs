@@ -11,6 +11,7 @@ use rand::seq::IteratorRandom;
 use super::backoff::Retry;
 use super::group::Group;
 use super::link::{Link, Role, Stage};
+use super::manual::Added;
 use super::{Farewell, Membership, PeerMessage, Peers, Settings};
 use crate::{Contact, Direction, LinkId, Moment, NodeId, Outbox, Purpose};
 
@@ -37,6 +38,7 @@ const ASK_EVERY: Duration = Duration::from_secs(60);
 pub(super) struct Dialer {
     pub(super) next_look: Moment,
     pub(super) colleague_count: usize,
+    pub(super) added: Vec<Added>,
     bootstrap: Vec<Retry>,
     colleagues: Vec<Retry>,
     /// Outbound peers whose links broke, first loss first. At most twice the slots.
@@ -57,6 +59,7 @@ impl Dialer {
         Self {
             next_look: Moment::START,
             colleague_count: me.network.builders.iter().filter(|id| me.is_colleague(**id)).count(),
+            added: Vec::new(),
             bootstrap: retries(&settings.bootstrap, &|_| true),
             colleagues: retries(&me.network.published, &|id| me.is_colleague(id)),
             lost: retries(anchors, &|id| !me.is_colleague(id)),
@@ -72,7 +75,8 @@ impl Dialer {
 
     /// Whether the next greeting should insist on a slot.
     pub(super) fn insists(&self, peer: NodeId) -> bool {
-        self.detours >= DETOURS || self.has_lost(peer)
+        let is_added = self.added.iter().any(|it| it.retry.contact.id == peer);
+        self.detours >= DETOURS || self.has_lost(peer) || is_added
     }
 
     pub(super) fn forgive(&mut self) {
@@ -89,7 +93,8 @@ impl Dialer {
     }
 
     fn retries(&mut self) -> impl Iterator<Item = &mut Retry> {
-        self.bootstrap.iter_mut().chain(&mut self.colleagues).chain(&mut self.lost)
+        let added = self.added.iter_mut().map(|it| &mut it.retry);
+        self.bootstrap.iter_mut().chain(&mut self.colleagues).chain(&mut self.lost).chain(added)
     }
 }
 
@@ -116,13 +121,17 @@ impl Peers {
 
     /// Dials whoever is missing and due, and decides when to look again.
     pub(super) fn dial_missing(&mut self, out: &mut Outbox, now: Moment) {
-        let standing = self.dialer.colleagues.iter().chain(&self.dialer.lost);
+        let added = self.dialer.added.iter().map(|it| &it.retry);
+        let standing = self.dialer.colleagues.iter().chain(&self.dialer.lost).chain(added);
         let missing: Vec<Retry> = standing
             .filter(|it| self.links.gossip_with(it.contact.id).is_none())
             .copied()
             .collect();
         for retry in missing.iter().filter(|retry| retry.due <= now) {
-            self.dial(out, now, retry.contact);
+            // A node that the operator added may be on another of the lists too.
+            if self.links.gossip_with(retry.contact.id).is_none() {
+                self.dial(out, now, retry.contact);
+            }
         }
         // Slow dials hold no slot, but they are bounded all the same.
         while self.open_slots(now) > 0
@@ -175,6 +184,9 @@ impl Peers {
         let contact = peer.contact();
         let had_settled = link.stage == Stage::Up && now - link.info.since >= SETTLED;
         self.dialer.next_look = now;
+        if self.links.gossip_with(peer.id).is_none() {
+            self.dialer.added.retain(|it| !it.is_once || it.retry.contact.id != peer.id);
+        }
         if link.is_dismissed {
             self.dialer.give_up(peer.id);
         } else if link.role == Role::Chosen && link.stage == Stage::Up {
@@ -237,7 +249,9 @@ impl Peers {
         let linked: Vec<NodeId> = self.links.gossip().map(|link| link.info.peer.id).collect();
         let (dialer, bans, me) = (&self.dialer, &self.bans, &self.me);
         let is_taken = |contact: Contact| {
-            linked.contains(&contact.id) || dialer.lost.iter().any(|lost| lost.contact == contact)
+            linked.contains(&contact.id)
+                || dialer.added.iter().any(|it| it.retry.contact.id == contact.id)
+                || dialer.lost.iter().any(|lost| lost.contact == contact)
         };
         let groups = self.links.with_role(Role::Chosen).map(|it| Group::of(it.info.peer.address));
         let groups: Vec<Group> = groups.collect();
@@ -283,7 +297,7 @@ impl Peers {
     }
 
     fn dial(&mut self, out: &mut Outbox, now: Moment, contact: Contact) {
-        let role = if self.me.is_colleague(contact.id) { Role::Colleague } else { Role::Chosen };
+        let role = if self.is_standing(contact.id) { Role::Colleague } else { Role::Chosen };
         let peer = self.peer(out.dial(contact), contact, Direction::Outbound, Purpose::Gossip);
         self.links.insert(Box::new(Link::new(peer, Stage::Dialling, role, now)));
     }

@@ -12,14 +12,17 @@ pub const MAX_GOSSIP_LINKS: usize = 128;
 /// The most links that a node may open to peers of its own choice.
 pub const MAX_OUTBOUND: usize = 48;
 
-/// How many links a node opens and takes.
+/// How many links a node opens and takes. `C` is how other nodes are named, which in a file may be
+/// by host name.
 #[derive(Clone, Debug, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Settings {
+#[serde(default, deny_unknown_fields, bound = "C: Deserialize<'de>")]
+pub struct Settings<C = Contact> {
     /// A few nodes to learn the rest from.
-    pub bootstrap: Vec<Contact>,
+    pub bootstrap: Vec<C>,
     /// Gossip links that the node opens, besides those between builders.
     pub outbound: usize,
+    /// Nodes to keep a link to, besides the outbound ones.
+    pub addnode: Vec<C>,
     /// Gossip links that the node takes. It takes fewer if [`MAX_GOSSIP_LINKS`] would be passed.
     pub max_inbound: usize,
     /// Courier links that a builder takes.
@@ -30,10 +33,28 @@ pub struct Settings {
     pub rotate_outbound: bool,
 }
 
-impl Default for Settings {
+impl<C> Settings<C> {
+    /// The same settings, with each node's name turned into a contact.
+    pub fn map_contacts(&self, contact: impl Fn(&C) -> Contact) -> Settings {
+        let Self { outbound, max_inbound, max_couriers, evict_inbound, rotate_outbound, .. } =
+            *self;
+        Settings {
+            bootstrap: self.bootstrap.iter().map(&contact).collect(),
+            addnode: self.addnode.iter().map(&contact).collect(),
+            outbound,
+            max_inbound,
+            max_couriers,
+            evict_inbound,
+            rotate_outbound,
+        }
+    }
+}
+
+impl<C> Default for Settings<C> {
     fn default() -> Self {
         Self {
             bootstrap: Vec::new(),
+            addnode: Vec::new(),
             outbound: 8,
             max_inbound: 100,
             max_couriers: 16_000,

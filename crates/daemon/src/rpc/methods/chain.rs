@@ -2,8 +2,9 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
+use std::time::Instant;
 
 use ferro_chain::{BlockHash, BlockReader, Chain, ChainView, HeaderId, InvalidateError};
 use ferro_node::{BlockCall, Call, Node, Reply};
@@ -181,7 +182,11 @@ fn getblock(args: &Args) -> Result<Plan, RpcError> {
         let (reader, header) = (body_of(chain, id)?, Header::new(chain, id));
         let history = chain.is_active(id).then(|| chain.history());
         match verbosity {
-            0 => Answer::from_disk(move || Ok(Hex(reader.block()?.encode()))),
+            0 => Answer::from_disk(move || {
+                let bytes = reader.block()?.encode();
+                warn_if_too_large_for_bitcoin(hash, bytes.len());
+                Ok(Hex(bytes))
+            }),
             1 => Answer::from_disk(move || {
                 Ok(list(header, reader.block()?, |tx| Id::from(tx.txid())))
             }),
@@ -197,6 +202,24 @@ fn getblock(args: &Args) -> Result<Plan, RpcError> {
             }),
         }
     }))
+}
+
+/// Such a client gives up without a word, so the operator has to hear of it from us.
+fn warn_if_too_large_for_bitcoin(block: BlockHash, bytes: usize) {
+    const BITCOIN_MAX_BYTES: usize = 4_000_000;
+    const QUIET: Duration = Duration::from_mins(10);
+    static LAST_WARNING: Mutex<Option<Instant>> = Mutex::new(None);
+
+    let mut last = LAST_WARNING.lock().unwrap_or_else(PoisonError::into_inner);
+    if bytes > BITCOIN_MAX_BYTES && last.is_none_or(|last| last.elapsed() > QUIET) {
+        *last = Some(Instant::now());
+        tracing::warn!(
+            %block,
+            bytes,
+            "a client asked for a raw block of over 4 MB. If it is ldk-node, or another that assumes \
+             Bitcoin's block size, it has stopped following the chain: see docs/clients.md"
+        );
+    }
 }
 
 /// The block, with each transaction passed through `show` as it is written.

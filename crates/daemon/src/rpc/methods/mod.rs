@@ -7,6 +7,7 @@ pub(super) mod copies;
 mod fees;
 mod lookup;
 mod network;
+mod peers;
 mod pool;
 pub(super) mod saved;
 mod spends;
@@ -24,6 +25,7 @@ pub(super) const GROUPS: &[Group] = &[
     Group { title: "The chain", methods: chain::METHODS },
     Group { title: "Building blocks", methods: building::METHODS },
     Group { title: "The network", methods: network::METHODS },
+    Group { title: "Peers and bans", methods: peers::METHODS },
     Group { title: "Control", methods: control::METHODS },
 ];
 
@@ -35,4 +37,8 @@ pub(super) const OPERATORS_ONLY: &[&str] = &[
     "generatetoaddress",
     "generateblock",
     "setnetworkactive",
+    "addnode",
+    "disconnectnode",
+    "setban",
+    "clearbanned",
 ];

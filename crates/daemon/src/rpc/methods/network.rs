@@ -79,7 +79,8 @@ fn getnetworkinfo(node: &Node, _: Gauges) -> Outcome {
             "proxy": "", "proxy_randomize_credentials": false,
         })
     };
-    let published = us.network.published.iter().filter(|contact| contact.id == us.id);
+    let published =
+        us.network.published.iter().filter(|it| it.id == us.id && it.address.port() != 0);
     let addresses = published
         .map(|it| json!({"address": it.address.ip(), "port": it.address.port(), "score": 1}));
     let rest = json!({
@@ -109,6 +110,7 @@ fn getpeerinfo(node: &Node, gauges: Gauges) -> Outcome {
     let now = gauges.transport.now();
     let copy = |info: &PeerInfo| Link {
         info: *info,
+        is_added: node.peers().is_added(info.peer.id),
         age: now - info.since,
         traffic: traffic.get(&info.peer.link).copied().unwrap_or_default(),
         gossip: node.gossip().peer_stats(info.peer.link).unwrap_or_default(),
@@ -119,6 +121,7 @@ fn getpeerinfo(node: &Node, gauges: Gauges) -> Outcome {
 
 struct Link {
     info: PeerInfo,
+    is_added: bool,
     age: Duration,
     traffic: Traffic,
     gossip: PeerStats,
@@ -129,6 +132,11 @@ impl Link {
         let peer = &self.info.peer;
         let is_inbound = peer.direction == Direction::Inbound;
         let is_gossip = peer.purpose == Purpose::Gossip;
+        let connection_type = match (is_inbound, self.is_added && is_gossip) {
+            (true, _) => "inbound",
+            (false, true) => "manual",
+            (false, false) => "outbound-full-relay",
+        };
         let mut link = json!({
             "id": peer.link.0,
             "addr": peer.address,
@@ -141,7 +149,7 @@ impl Link {
             "conntime": unix_time().saturating_sub(self.age).as_secs(),
             "version": wire::VERSION,
             "inbound": is_inbound,
-            "connection_type": if is_inbound { "inbound" } else { "outbound-full-relay" },
+            "connection_type": connection_type,
             "node_id": peer.id,
             "purpose": if is_gossip { "gossip" } else { "courier" },
             "builder": peer.is_builder,

@@ -240,3 +240,33 @@ fn shape_at_full_size() {
         }
     });
 }
+
+fn command(net: &mut Net, node: usize, command: PeerCommand) -> Result<(), PeerCommandError> {
+    let mut outcome = Ok(());
+    net.act(node, |peers, out| outcome = peers.handle_command(out, command));
+    net.run(5 * SECOND);
+    outcome
+}
+
+#[test]
+fn an_added_node_is_linked_besides_the_slots_and_redialled_until_it_is_removed() {
+    let plan = Plan { nodes: 60, outbound: 2, ..Plan::default() };
+    let mut net = settled(plan);
+    let mut strangers = (10..59).filter(|node| !net.neighbours(59).contains(node));
+    let [kept, tried] = [(); 2].map(|()| strangers.next().unwrap());
+    let is_linked = |net: &Net| [kept, tried].map(|node| net.neighbours(59).contains(&node));
+    command(&mut net, 59, PeerCommand::Add(plan.contact(kept))).unwrap();
+    command(&mut net, 59, PeerCommand::TryOnce(plan.contact(tried))).unwrap();
+    assert_eq!(is_linked(&net), [true, true]);
+    assert_eq!(net.peers(59).links.count(Role::Chosen), 2);
+    let again = command(&mut net, 59, PeerCommand::Add(plan.contact(kept)));
+    assert_eq!(again, Err(PeerCommandError::AlreadyAdded));
+
+    for node in [kept, tried] {
+        command(&mut net, 59, PeerCommand::DisconnectAddress(plan.contact(node).address)).unwrap();
+    }
+    assert_eq!(is_linked(&net), [true, false]);
+    command(&mut net, 59, PeerCommand::Remove(net::id(kept))).unwrap();
+    assert_eq!(is_linked(&net), [false, false]);
+    assert!(net.peers(59).dialer.added.is_empty());
+}

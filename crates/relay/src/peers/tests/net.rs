@@ -262,7 +262,7 @@ impl Net {
 }
 
 impl Plan {
-    fn contact(&self, node: usize) -> Contact {
+    pub fn contact(&self, node: usize) -> Contact {
         let [high, low] = ((node / self.per_host) as u16).to_be_bytes();
         let port = 1_000 + (node % self.per_host) as u16;
         Contact { id: id(node), address: ([10, 0, high, low], port).into() }
