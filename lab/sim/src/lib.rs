@@ -3,7 +3,7 @@
 //! The [`engine`] gives every node virtual time, links and a disk. A [`Plan`] says what to run:
 //! `network` starts its nodes, `traffic` plays the same workload as `ferro load` and keeps the same
 //! ledger, and the [`Scenario`] adds attackers, reorganizations or faults. Meanwhile `audit` checks
-//! the pools with code of its own. [`run`] gives the [`Summary`], and a seed replays a run exactly, on
+//! the pools with code of its own. [`run()`] gives the [`Summary`], and a seed replays a run exactly, on
 //! any number of cores.
 
 mod audit;

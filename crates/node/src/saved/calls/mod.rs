@@ -2,7 +2,7 @@
 //!
 //! Neither the pool nor any record is touched until the disk has synced. So a failed write changes
 //! nothing, and no peer hears of a package that a crash could lose. Many calls are between those steps
-//! at once, and the [`line`] keeps related ones in order.
+//! at once, and the [`mod@line`] keeps related ones in order.
 
 mod commit;
 mod draft;
