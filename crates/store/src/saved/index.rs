@@ -1,27 +1,18 @@
 //! Where in the log each record lies.
 
-use std::collections::BTreeMap;
-
 use super::entry;
 use super::error::Failure;
+use super::locations::{Location, Locations};
 use super::segment::Segment;
 use crate::checksum::{CHECKSUM_BYTES, strip_checksum};
 
 /// The records that have been committed and not deleted, and the segments that hold them.
 #[derive(Debug, Default)]
 pub struct Index {
-    records: BTreeMap<u64, Location>,
+    records: Locations,
     /// Oldest first.
     pub segments: Vec<Segment>,
     live_bytes: u64,
-}
-
-/// Packed, since there is one for each record.
-#[derive(Clone, Copy, Debug)]
-#[repr(C, packed(4))]
-struct Location {
-    position: u64,
-    len: u32,
 }
 
 /// A record that can be read without holding the index, even once its segment is removed.
@@ -43,7 +34,7 @@ impl Index {
                     self.live_bytes += entry::stored_bytes(len);
                     self.records.insert(change.key, Location { position, len })
                 }
-                None => self.records.remove(&change.key),
+                None => self.records.remove(change.key),
             };
             self.live_bytes -= old.map_or(0, |old| entry::stored_bytes(old.len));
         }
@@ -56,12 +47,12 @@ impl Index {
 
     /// Whether the bytes at `position` are still the record with this key.
     pub fn is_live(&self, key: u64, position: u64) -> bool {
-        self.records.get(&key).is_some_and(|location| { location.position } == position)
+        self.records.get(key).is_some_and(|location| { location.position } == position)
     }
 
     /// The record with the lowest key that is at least `key`.
     pub fn first_from(&self, key: u64) -> Option<Located> {
-        let (&key, &location) = self.records.range(key..).next()?;
+        let (key, location) = self.records.first_from(key)?;
         let later = self.segments.partition_point(|segment| segment.start <= location.position);
         Some(Located { key, location, segment: self.segments[later - 1].clone() })
     }

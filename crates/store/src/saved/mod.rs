@@ -9,6 +9,7 @@ mod disk;
 mod entry;
 mod error;
 mod index;
+mod locations;
 mod log;
 mod reader;
 mod replay;
