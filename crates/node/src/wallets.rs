@@ -143,7 +143,9 @@ impl Node {
 
     /// The courier is off or cold, or the builders cannot be dialled.
     fn lacks_courier(&self) -> bool {
-        self.courier.links() * 2 < self.peers.membership().network.builders.len()
+        let me = self.peers.membership();
+        let others = me.network.builders.len() - usize::from(me.network.is_builder(me.id));
+        self.courier.links() * 2 < others
     }
 
     /// A builder's own node counts itself.

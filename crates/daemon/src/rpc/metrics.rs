@@ -146,6 +146,8 @@ fn chain_and_saved(page: &mut Page, node: &Node) {
         ("conflicted", saved.conflicted),
         ("abandoned", saved.abandoned),
     ]);
+    page.add("ferro_saved_bytes", "The size of all records, which the disk must keep.",
+        saved.bytes as f64);
     page.add("ferro_saved_open_bytes", "The disk that open records take, of saved.quota_bytes.",
         saved.open_bytes as f64);
     page.add("ferro_saved_missed_wakeups_total",

@@ -48,6 +48,11 @@ pub(super) fn recently_confirmed(record: &Record, chain: &dyn ChainView) -> Vec<
     let (mut lookups_left, mut bytes_left) = (MAX_CONFIRMED_LOOKUPS, MAX_CONFIRMED_BYTES);
     missing_from(record, |txid| {
         lookups_left = lookups_left.checked_sub(1)?;
+        // The pool has just read these coins, and most are old enough to save a search of the disk.
+        let coin = record.all_txs().flat_map(Tx::outpoints).find(|coin| coin.txid == *txid);
+        if coin.and_then(|coin| chain.coin(&coin)).is_some_and(|coin| coin.height < min_height) {
+            return None;
+        }
         let tx = chain.confirmed_tx(txid, min_height)?;
         bytes_left = bytes_left.checked_sub(tx.size())?;
         Some(tx)

@@ -13,11 +13,14 @@ use super::record::{PackageId, Record, RecordKind, Stamp};
 
 /// A confirmed payment is kept for no more blocks than this: nobody's deadline hangs on it.
 const PAYMENT_KEEP_BLOCKS: u32 = 24;
+const PAGE_SLOTS: usize = if cfg!(test) { 4 } else { 4_096 };
 
 /// Every record's [`Entry`].
 #[derive(Debug)]
 pub(super) struct Catalog {
-    entries: Vec<Option<Entry>>,
+    /// By slot, in pages, so that growing copies nothing and holds no more than a page in reserve.
+    pages: Vec<Vec<Option<Entry>>>,
+    slot_count: usize,
     free: Vec<Slot>,
     /// Each record is filed under its [`subjects`](Record::subjects) for as long as it lasts.
     index: TagIndex<Slot>,
@@ -95,6 +98,8 @@ pub struct SavedStats {
     pub abandoned: u64,
     /// The size on disk of the pooled and waiting records, which is what the quota limits.
     pub open_bytes: u64,
+    /// The size on disk of all records, whatever their state.
+    pub bytes: u64,
     /// How often the background pass has moved a record that nothing had woken.
     pub missed_wakeups: u64,
 }
@@ -146,7 +151,8 @@ impl State {
 impl Catalog {
     pub(super) fn new(keep_blocks: u32, seed: u64) -> Self {
         Self {
-            entries: Vec::new(),
+            pages: Vec::new(),
+            slot_count: 0,
             free: Vec::new(),
             index: TagIndex::new(seed),
             settled: BTreeMap::new(),
@@ -156,19 +162,16 @@ impl Catalog {
     }
 
     pub(super) fn insert(&mut self, entry: Entry, record: &Record) -> Slot {
-        let slot = self.free.pop().unwrap_or_else(|| {
-            self.entries.push(None);
-            Slot(u32::try_from(self.entries.len() - 1).expect("memory runs out before the slots"))
-        });
+        let slot = self.free.pop().unwrap_or_else(|| self.add_slot());
         self.index.insert(&self.index.tags(record.subjects()), slot);
         self.count(&entry, 1);
-        self.entries[slot.0 as usize] = Some(entry);
+        *self.place_mut(slot) = Some(entry);
         slot
     }
 
     /// If the record could not be read, its tags stay in the index as strangers.
     pub(super) fn remove(&mut self, slot: Slot, record: Option<&Record>) -> Entry {
-        let entry = self.entries[slot.0 as usize].take().expect("the slot is in use");
+        let entry = self.place_mut(slot).take().expect("the slot is in use");
         self.index.remove(&self.index.tags(record.into_iter().flat_map(Record::subjects)), slot);
         self.count(&entry, -1);
         self.free.push(slot);
@@ -192,11 +195,11 @@ impl Catalog {
         if let Some(term) = self.term(&new).filter(|term| Some(*term) != self.term(&old)) {
             self.settled.entry(term).or_default().push(slot);
         }
-        self.entries[slot.0 as usize] = Some(new);
+        *self.place_mut(slot) = Some(new);
     }
 
     pub(super) fn get(&self, slot: Slot) -> Option<&Entry> {
-        self.entries[slot.0 as usize].as_ref()
+        self.place(slot).as_ref()
     }
 
     pub(super) fn rank(&self, slot: Slot) -> Rank {
@@ -215,7 +218,7 @@ impl Catalog {
         mut visit: impl FnMut(Slot, &Entry),
     ) {
         let slots = self.index.find_all(subjects);
-        let ask = |slot: &Slot| prefetch::all_of(&self.entries[slot.0 as usize]);
+        let ask = |slot: &Slot| prefetch::all_of(self.place(*slot));
         for &slot in prefetch::ahead(&slots, ask) {
             self.get(slot).into_iter().for_each(|entry| visit(slot, entry));
         }
@@ -223,17 +226,17 @@ impl Catalog {
 
     /// How many slots there are, in use or not.
     pub(super) fn slot_count(&self) -> usize {
-        self.entries.len()
+        self.slot_count
     }
 
     /// The records in these slots.
     pub(super) fn range(&self, slots: Range<usize>) -> impl Iterator<Item = (Slot, &Entry)> {
-        let entries = self.entries.iter().enumerate().take(slots.end).skip(slots.start);
-        entries.filter_map(|(at, entry)| Some((Slot(at as u32), entry.as_ref()?)))
+        let slots = (slots.start..slots.end.min(self.slot_count)).map(|at| Slot(at as u32));
+        slots.filter_map(|slot| Some((slot, self.get(slot)?)))
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.free.len() == self.entries.len()
+        self.free.len() == self.slot_count
     }
 
     pub(super) fn stats(&self) -> SavedStats {
@@ -280,6 +283,22 @@ impl Catalog {
         self.first_term(self.keep_blocks).map(|(_, height)| height)
     }
 
+    fn add_slot(&mut self) -> Slot {
+        let slot = Slot(u32::try_from(self.slot_count).expect("memory runs out before the slots"));
+        self.pages.resize_with(self.slot_count / PAGE_SLOTS + 1, Vec::new);
+        self.pages[self.slot_count / PAGE_SLOTS].push(None);
+        self.slot_count += 1;
+        slot
+    }
+
+    fn place(&self, slot: Slot) -> &Option<Entry> {
+        &self.pages[slot.0 as usize / PAGE_SLOTS][slot.0 as usize % PAGE_SLOTS]
+    }
+
+    fn place_mut(&mut self, slot: Slot) -> &mut Option<Entry> {
+        &mut self.pages[slot.0 as usize / PAGE_SLOTS][slot.0 as usize % PAGE_SLOTS]
+    }
+
     /// For how many blocks a settled record is kept, and from which height.
     fn term(&self, entry: &Entry) -> Option<(u32, u32)> {
         match (entry.kind, entry.state) {
@@ -314,10 +333,11 @@ impl Catalog {
             State::Conflicted { .. } => &mut stats.conflicted,
         };
         *count = count.strict_add_signed(sign);
+        let bytes = sign * i64::from(entry.disk_bytes);
+        stats.bytes = stats.bytes.strict_add_signed(bytes);
         // Most unjudged records turn out to be settled, and must not use up the quota meanwhile.
         if entry.is_open() && entry.state != State::Unjudged {
-            stats.open_bytes =
-                stats.open_bytes.strict_add_signed(sign * i64::from(entry.disk_bytes));
+            stats.open_bytes = stats.open_bytes.strict_add_signed(bytes);
         }
     }
 }

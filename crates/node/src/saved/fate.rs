@@ -38,7 +38,17 @@ pub(super) struct RungOutlook {
 
 impl Outlook {
     pub(super) fn of(record: &Record, pool: &Pool, chain: &dyn ChainView) -> Self {
-        let rung = |rung| RungOutlook::of(record.txids(rung), record, pool, chain);
+        Self::knowing(record, |_| None, pool, chain)
+    }
+
+    /// The same, but the chain is not asked about what `height_of` knows to be in it.
+    pub(super) fn knowing(
+        record: &Record,
+        height_of: impl Fn(&Txid) -> Option<u32> + Copy,
+        pool: &Pool,
+        chain: &dyn ChainView,
+    ) -> Self {
+        let rung = |rung| RungOutlook::knowing(record.txids(rung), record, height_of, pool, chain);
         Self { rungs: (0..record.rung_count()).map(rung).collect() }
     }
 
@@ -64,16 +74,27 @@ impl RungOutlook {
         pool: &Pool,
         chain: &dyn ChainView,
     ) -> Self {
+        Self::knowing(txids, record, |_| None, pool, chain)
+    }
+
+    fn knowing(
+        txids: impl IntoIterator<Item = Txid>,
+        record: &Record,
+        height_of: impl Fn(&Txid) -> Option<u32>,
+        pool: &Pool,
+        chain: &dyn ChainView,
+    ) -> Self {
         let mut outlook = Self::default();
         let mut family = SmallVec::<[Txid; 4]>::from_iter(txids);
         let (mut next, mut last_height, mut is_confirmed) = (0, 0, true);
         while let Some(txid) = family.get(next).copied() {
             next += 1;
             let tx = record.find(&txid);
-            let may_be_confirmed =
-                !tx.is_some_and(|tx| is_plainly_unconfirmed(tx, record, pool, chain));
-            if let Some(height) = may_be_confirmed.then(|| chain.confirmed_height(&txid)).flatten()
-            {
+            let ask_chain = || match tx {
+                Some(tx) if is_plainly_unconfirmed(tx, record, pool, chain) => None,
+                _ => chain.confirmed_height(&txid),
+            };
+            if let Some(height) = height_of(&txid).or_else(ask_chain) {
                 last_height = last_height.max(height);
                 continue;
             }

@@ -117,6 +117,13 @@ impl Follower {
         self.undone.iter().find_map(|block| block.find(txid)).cloned()
     }
 
+    /// The height of the last block that it holds, if that has this transaction. Most looks are at
+    /// records which that block has just confirmed, and the chain would read the disk to say so.
+    pub(super) fn height_in_tip(&self, txid: &Txid) -> Option<u32> {
+        let (height, block) = self.connected.back()?;
+        block.find(txid).map(|_| *height)
+    }
+
     /// The recent transaction that spent `coin`, with its height.
     pub(super) fn spender(&self, coin: &OutPoint) -> Option<(u32, &Tx)> {
         self.connected.iter().find_map(|(height, block)| Some((*height, block.spender(coin)?)))

@@ -309,7 +309,8 @@ impl Keeper {
         mut record: Arc<Record>,
         cx: &Context<'_>,
     ) -> Result<Judged, StorageError> {
-        let mut outlook = Outlook::of(&record, cx.pool, cx.chain);
+        let height_of = |txid: &Txid| self.follower.height_in_tip(txid);
+        let mut outlook = Outlook::knowing(&record, height_of, cx.pool, cx.chain);
         if outlook.unknown_parents().next().is_some() {
             let once_confirmed = self.records.read(slot)?.confirmed_ancestors.decode();
             let found = missing_from(&record, |txid| {

@@ -152,7 +152,8 @@ impl Saved {
         connected: Vec<Arc<dyn BlockContents>>,
         cx: &Context<'_>,
     ) {
-        if !self.keeper.records.catalog.is_empty() {
+        // The follower must hear if a block that it holds is undone.
+        if !self.keeper.records.catalog.is_empty() || !self.keeper.follower.is_idle() {
             wakeups::tip_changed(&mut self.keeper, undone, connected, cx);
         }
     }

@@ -2,6 +2,7 @@
 
 use ferro_chain::hashing::KeyedHasher;
 use ferro_chain::table::ShardedTable;
+use smallvec::SmallVec;
 
 use super::Subject;
 
@@ -26,8 +27,8 @@ impl<V: Copy + Eq> TagIndex<V> {
     }
 
     /// The distinct tags of `subjects`.
-    pub fn tags(&self, subjects: impl Iterator<Item = Subject>) -> Vec<Tag> {
-        let mut tags: Vec<Tag> = subjects.map(|subject| self.tag(subject)).collect();
+    pub fn tags(&self, subjects: impl Iterator<Item = Subject>) -> SmallVec<[Tag; 12]> {
+        let mut tags: SmallVec<_> = subjects.map(|subject| self.tag(subject)).collect();
         tags.sort_unstable();
         tags.dedup();
         tags
@@ -45,6 +46,7 @@ impl<V: Copy + Eq> TagIndex<V> {
         for tag in tags {
             let removed = self.table.remove(tag.spread(), |entry| *entry == (*tag, value));
             debug_assert!(removed.is_some(), "nothing was filed under {tag:?}");
+            self.table.shrink_around(tag.spread(), |(tag, _)| tag.spread());
         }
     }
 

@@ -44,7 +44,7 @@ impl<W: Copy + Ord + Hash> WaitList<W> {
         let tags = self.index.tags(txids.chain(blockers.coins.iter().copied().map(Subject::Coin)));
         if !tags.is_empty() {
             self.index.insert(&tags, waiter);
-            self.tags.insert(waiter, tags.into());
+            self.tags.insert(waiter, tags[..].into());
         }
         if let Some(room) = blockers.room {
             self.room_queue.insert(waiter, room);
