@@ -13,11 +13,6 @@ use tokio::net::TcpStream;
 
 use crate::delay::Delayed;
 
-/// Bytes that the kernel may hold unsent. What it holds can no longer be overtaken, so this bounds
-/// how long bulk delays an urgent message on a slow path: 5 ms at 100 Mbit/s.
-#[cfg(target_os = "linux")]
-const UNSENT_BYTES: u32 = 64 * 1024;
-
 /// Bytes that crossed a socket, handshakes and encryption included.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Traffic {
@@ -67,9 +62,7 @@ pub(crate) fn prepare(
 ) -> io::Result<Box<dyn Socket>> {
     stream.set_nodelay(true)?;
     #[cfg(target_os = "linux")]
-    if let Err(error) = socket2::SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES) {
-        tracing::debug!(%error, "cannot limit the kernel's unsent bytes");
-    }
+    linux::tune(&stream);
     let metered = Metered { stream, meter };
     Ok(if one_way.is_zero() { Box::new(metered) } else { Box::new(Delayed::new(metered, one_way)) })
 }
@@ -110,5 +103,32 @@ impl futures::AsyncWrite for Metered {
 
     fn poll_close(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.stream).poll_shutdown(cx)
+    }
+}
+
+#[cfg(target_os = "linux")]
+mod linux {
+    use nix::sys::socket::setsockopt;
+    use nix::{libc, setsockopt_impl, sockopt_impl};
+    use tokio::net::TcpStream;
+
+    /// Bytes that the kernel may hold unsent. What it holds can no longer be overtaken, so this bounds
+    /// how long bulk delays an urgent message on a slow path: 5 ms at 100 Mbit/s.
+    const UNSENT_BYTES: u32 = 64 * 1024;
+    /// The longest wait before lost bytes are sent again, and the least that Linux allows. By default
+    /// the wait doubles without end, so a link stays dead after a cut for about as long as that lasted.
+    const LONGEST_RESEND_MS: usize = 1_000;
+    /// Since Linux 6.15.
+    const TCP_RTO_MAX_MS: libc::c_int = 44;
+
+    sockopt_impl!(LongestResendMs, SetOnly, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, usize);
+
+    pub(super) fn tune(stream: &TcpStream) {
+        if let Err(error) = socket2::SockRef::from(stream).set_tcp_notsent_lowat(UNSENT_BYTES) {
+            tracing::debug!(%error, "cannot limit the kernel's unsent bytes");
+        }
+        if let Err(error) = setsockopt(stream, LongestResendMs, &LONGEST_RESEND_MS) {
+            tracing::debug!(%error, "cannot limit the wait before lost bytes are sent again");
+        }
     }
 }
