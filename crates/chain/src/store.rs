@@ -26,7 +26,7 @@ pub trait ChainStore: Send + Sync {
     /// An output may be forgotten once the block that spent it is pruned.
     fn output(&self, outpoint: &OutPoint) -> Result<Option<StoredOutput>, StoreError>;
 
-    /// Says that these outputs, a few hundred at most, are about to be asked for.
+    /// Says that about [`BATCH`](crate::prefetch::BATCH) outputs are about to be asked for.
     fn prefetch(&self, _outpoints: &[OutPoint]) {}
 
     /// Where a transaction is in the active chain, even if its block is pruned.

@@ -4,19 +4,10 @@ use bitcoin::hashes::Hash;
 use bitcoin::{BlockHash, OutPoint, Txid};
 
 use crate::hashing::KeyedHasher;
-use crate::{PAGE_TXS, PositionTable, Tx, prefetch};
+use crate::{PositionTable, Tx, prefetch};
 
-/// The earlier transaction of the same block that an input spends, if there is one.
-#[derive(Clone, Copy)]
-pub(crate) struct Parent(u32);
-
-impl Parent {
-    const NONE: Self = Self(u32::MAX);
-
-    pub(crate) fn position(self) -> Option<u32> {
-        (self.0 != Self::NONE.0).then_some(self.0)
-    }
-}
+/// Stands for a parent that is not in the block.
+const OUTSIDE: u32 = u32::MAX;
 
 /// Holds positions only: the keys stay in the transactions.
 pub(super) struct BlockIndex {
@@ -24,19 +15,13 @@ pub(super) struct BlockIndex {
     hasher: KeyedHasher,
     positions: PositionTable,
     spends: PositionTable,
-    /// For each input after the coinbase's.
-    pub(super) parents: Vec<Parent>,
+    /// For each input after the coinbase's, the earlier transaction of the block that it spends.
+    parents: Vec<u32>,
     pub(super) has_double_spend: bool,
 }
 
 impl BlockIndex {
-    /// Shows `visit` each page as soon as it is indexed, with the parents of its inputs.
-    pub(super) fn new(
-        hash: BlockHash,
-        txs: &[Tx],
-        input_count: usize,
-        mut visit: impl FnMut(&[Tx], &[Parent]),
-    ) -> Self {
+    pub(super) fn new(hash: BlockHash, txs: &[Tx], input_count: usize) -> Self {
         let seed = hash.as_byte_array().first_chunk().copied().map_or(0, u64::from_le_bytes);
         let mut index = Self {
             hasher: KeyedHasher::new(seed),
@@ -45,15 +30,14 @@ impl BlockIndex {
             parents: Vec::with_capacity(input_count),
             has_double_spend: false,
         };
-        // A page is hashed first, so that its places in the tables arrive together.
+        // A batch is hashed first, so that its places in the tables arrive together.
         let (mut hashes, mut fetched) = (Vec::new(), prefetch::without_witnesses(txs));
-        for (start, page) in (0..).step_by(PAGE_TXS as usize).zip(txs.chunks(PAGE_TXS as usize)) {
-            fetched.by_ref().take(page.len()).for_each(|tx| index.hash(tx, &mut hashes));
-            let (mut hashes, first_input) = (hashes.drain(..), index.parents.len());
-            for position in start..start + page.len() as u32 {
+        for start in (0..).step_by(prefetch::BATCH).take(txs.len().div_ceil(prefetch::BATCH)) {
+            fetched.by_ref().take(prefetch::BATCH).for_each(|tx| index.hash(tx, &mut hashes));
+            let mut hashes = hashes.drain(..);
+            for position in start..(txs.len() as u32).min(start + prefetch::BATCH as u32) {
                 index.add(txs, position, || hashes.next().expect("it was hashed"));
             }
-            visit(page, &index.parents[first_input..]);
         }
         index
     }
@@ -65,6 +49,10 @@ impl BlockIndex {
     /// The position of the transaction that spends `outpoint`.
     pub(super) fn spender(&self, txs: &[Tx], outpoint: &OutPoint) -> Option<u32> {
         self.spends.find(self.hasher.hash(outpoint), |at| spends(&txs[at as usize], outpoint))
+    }
+
+    pub(super) fn parents(&self) -> impl Iterator<Item = Option<u32>> {
+        self.parents.iter().map(|&parent| (parent != OUTSIDE).then_some(parent))
     }
 
     /// Lists the hashes that [`add`](Self::add) takes for `tx`.
@@ -88,8 +76,7 @@ impl BlockIndex {
                 continue;
             }
             let is_parent = |at| txs[at as usize].txid() == outpoint.txid;
-            self.parents
-                .push(self.positions.find(parent_hash, is_parent).map_or(Parent::NONE, Parent));
+            self.parents.push(self.positions.find(parent_hash, is_parent).unwrap_or(OUTSIDE));
             // A transaction that spends one output twice is caught by `rules::check_tx`.
             let is_spender = |at| at == position || spends(&txs[at as usize], &outpoint);
             let rival = self.spends.insert(spend_hash, position, is_spender);

@@ -21,9 +21,8 @@ pub use draft::{Draft, witness_commitment_script};
 pub use error::BlockError;
 pub use header::{BITS, BuilderKey, SignedHeader};
 use index::BlockIndex;
-pub(crate) use index::Parent;
+pub(crate) use outline::MAX_TX_BYTES;
 pub use outline::{MAX_BLOCK_TXS, Outline, PAGE_TXS};
-pub(crate) use outline::{MAX_TX_BYTES, TxidTree};
 pub use prices::{BlockPrices, FeeTally};
 
 use crate::{COIN_SAT, Coin, Tx, prefetch};
@@ -150,7 +149,7 @@ impl Block {
     /// For each input after the coinbase's, in order: the position of the transaction that it
     /// spends, if that is earlier in the block.
     pub fn parents(&self) -> impl Iterator<Item = Option<u32>> {
-        self.index().parents.iter().map(|parent| parent.position())
+        self.index().parents()
     }
 
     /// The coin that output `vout` of the transaction at `position` becomes at `height`.
@@ -163,10 +162,10 @@ impl Block {
         self.index().has_double_spend
     }
 
-    /// Shows `visit` each page in turn, with the parents of its inputs. That takes no more trips to
-    /// memory than indexing the block, which it also does.
-    pub(crate) fn walk(&self, visit: impl FnMut(&[Tx], &[Parent])) {
-        _ = self.index.set(BlockIndex::new(self.hash(), &self.txs, self.input_count, visit));
+    /// Whether the header's merkle root is that of the txids. The outline vouches only for the
+    /// wtxids, and a builder could commit to two trees that disagree.
+    pub(crate) fn matches_merkle_root(&self) -> bool {
+        outline::txid_tree(&self.txs).0 == self.header().header().merkle_root.to_byte_array()
     }
 
     /// Whether the promise made to [`from_pages`](Self::from_pages) holds.
@@ -181,8 +180,7 @@ impl Block {
     }
 
     fn index(&self) -> &BlockIndex {
-        self.index
-            .get_or_init(|| BlockIndex::new(self.hash(), &self.txs, self.input_count, |_, _| {}))
+        self.index.get_or_init(|| BlockIndex::new(self.hash(), &self.txs, self.input_count))
     }
 }
 

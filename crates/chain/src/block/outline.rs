@@ -225,28 +225,6 @@ pub(super) fn txid_tree(txs: &[Tx]) -> (Node, Vec<Node>) {
     (nodes[0], branch)
 }
 
-/// Works out the root of a block's txids, a page at a time.
-pub(crate) struct TxidTree {
-    tx_count: u32,
-    pages: Vec<Node>,
-}
-
-impl TxidTree {
-    pub(crate) fn new(tx_count: u32) -> Self {
-        Self { tx_count, pages: Vec::new() }
-    }
-
-    pub(crate) fn add_page(&mut self, txs: &[Tx]) {
-        let txids = txs.iter().map(|tx| tx.txid().to_byte_array()).collect();
-        self.pages.push(merkle::root(txids, page_levels(self.tx_count)));
-    }
-
-    pub(crate) fn is_that_of(self, header: &SignedHeader) -> bool {
-        let levels = merkle::depth(self.tx_count) - page_levels(self.tx_count);
-        merkle::root(self.pages, levels) == header.header().merkle_root.to_byte_array()
-    }
-}
-
 /// The node above each page of `count` leaves. Adds to `branch` the way up to its own from leaf
 /// `index`. A page at a time stays in the cache, and a whole level would not.
 fn page_nodes(

@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 
 use super::coins::Coins;
-use crate::block::{MAX_TX_BYTES, Parent, TxidTree, height_script};
+use crate::block::{MAX_TX_BYTES, height_script};
 use crate::{
     Block, BlockError, BlockPrices, Coin, FeeTally, StoreError, Tip, Tx, Verifier, prefetch, rules,
     subsidy_sat,
@@ -42,64 +42,45 @@ impl Validator<'_> {
         if block.weight() > self.block_vbytes.saturating_mul(4) {
             return Err(BlockError::Weight.into());
         }
-        let mut txids = TxidTree::new(block.txs().len() as u32);
-        let mut tally = FeeTally::with_capacity(block.txs().len());
-        let (mut start, mut fee_sat) = (0, Ok(0u64));
-        block.walk(|page, parents| {
-            txids.add_page(page);
-            let first = usize::from(start == 0);
-            if let Ok(sum_sat) = fee_sat {
-                let verified = verified.get(start + first..).unwrap_or_default();
-                let paid = self.check_page(block, &page[first..], parents, verified, &mut tally);
-                fee_sat = paid.map(|paid_sat| sum_sat.saturating_add(paid_sat));
-            }
-            start += page.len();
-        });
-        // The outline vouches only for the wtxids, and a builder could commit to two trees that disagree.
-        if !txids.is_that_of(block.header()) {
+        if !block.matches_merkle_root() {
             return Err(BlockError::MerkleRoot.into());
         }
         if block.has_double_spend() {
             return Err(BlockError::DoubleSpend.into());
         }
-        self.check_coinbase(block.outline().coinbase(), fee_sat?)?;
-        Ok(tally.prices(self.block_vbytes))
-    }
-
-    /// Checks consecutive transactions of `block`, and returns their fees.
-    fn check_page(
-        &self,
-        block: &Block,
-        txs: &[Tx],
-        parents: &[Parent],
-        verified: &[bool],
-        tally: &mut FeeTally,
-    ) -> Result<u64, Failure> {
-        let outpoints = txs.iter().flat_map(Tx::outpoints).zip(parents);
-        let older = outpoints.filter(|(_, parent)| parent.position().is_none());
-        self.coins.store.prefetch(&older.map(|(outpoint, _)| outpoint).collect::<Vec<_>>());
-        for parent in parents.iter().filter_map(|parent| parent.position()) {
-            prefetch::ids(&block.txs()[parent as usize]);
-        }
-        let (mut unread, mut spent, mut fee_sat) = (parents, SmallVec::<[Coin; 4]>::new(), 0u64);
-        for (at, tx) in txs.iter().enumerate() {
-            check_alone(tx)?;
-            let parents = unread.split_off(..tx.input_count()).expect("each input has a place");
-            spent.clear();
-            for (outpoint, parent) in tx.outpoints().zip(parents) {
-                let coin = match parent.position() {
-                    Some(parent) => block.coin(parent, outpoint.vout, self.tip.height + 1),
-                    None => self.coins.coin(&outpoint).map_err(Failure::Store)?,
-                };
-                spent.push(coin.ok_or_else(|| BlockError::MissingInput(tx.txid()))?);
+        let mut fee_sat: u64 = 0;
+        let mut spent = SmallVec::<[Coin; 4]>::new();
+        let (mut tally, mut parents) =
+            (FeeTally::with_capacity(block.txs().len()), SmallVec::<[u32; 4]>::new());
+        let (mut fetched, mut earlier) =
+            (prefetch::without_witnesses(&block.txs()[1..]), block.parents());
+        let (mut inputs, mut older) = (Vec::new(), Vec::new());
+        let mut is_verified = verified.iter().skip(1).copied();
+        for batch in block.txs()[1..].chunks(prefetch::BATCH) {
+            let outpoints = fetched.by_ref().take(batch.len()).flat_map(Tx::outpoints);
+            inputs.extend(outpoints.zip(&mut earlier));
+            older.extend(inputs.iter().filter(|(_, parent)| parent.is_none()).map(|input| input.0));
+            self.coins.store.prefetch(older.drain(..).as_slice());
+            let mut inputs = inputs.drain(..);
+            for tx in batch {
+                check_alone(tx)?;
+                spent.clear();
+                for (outpoint, parent) in inputs.by_ref().take(tx.input_count()) {
+                    let coin = match parent {
+                        Some(parent) => block.coin(parent, outpoint.vout, self.tip.height + 1),
+                        None => self.coins.coin(&outpoint).map_err(Failure::Store)?,
+                    };
+                    // The tally leaves out the coinbase, whose spender is refused below.
+                    parents.extend(parent.and_then(|parent| parent.checked_sub(1)));
+                    spent.push(coin.ok_or_else(|| BlockError::MissingInput(tx.txid()))?);
+                }
+                let tx_fee_sat = self.check_spends(tx, &spent, is_verified.next() == Some(true))?;
+                fee_sat = fee_sat.saturating_add(tx_fee_sat);
+                tally.push(tx_fee_sat, tx.vsize(), parents.drain(..));
             }
-            let tx_fee_sat = self.check_spends(tx, &spent, verified.get(at) == Some(&true))?;
-            fee_sat = fee_sat.saturating_add(tx_fee_sat);
-            // The tally leaves out the coinbase, whose spender has just been refused.
-            let parents = parents.iter().filter_map(|parent| parent.position()?.checked_sub(1));
-            tally.push(tx_fee_sat, tx.vsize(), parents);
         }
-        Ok(fee_sat)
+        self.check_coinbase(block.outline().coinbase(), fee_sat)?;
+        Ok(tally.prices(self.block_vbytes))
     }
 
     /// Returns the fee.
