@@ -372,7 +372,7 @@ impl MainLoop {
                 Output::Write(write) => self.writes.push(write),
                 Output::Event(event) => {
                     let bytes = event.kind.rivals().iter().map(|tx| tx.allocated_bytes()).sum();
-                    self.events.push_with_attachment(event, bytes);
+                    self.events.push_with_attachment(event.into(), bytes);
                 }
                 Output::RememberContacts(contacts) => self.storage.remember(contacts),
                 Output::Stop(damage) => {

@@ -1,10 +1,12 @@
 //! `GET /events`: what happens to saved packages, as server-sent events.
 
+use std::sync::Arc;
+
 use axum::extract::{Query, State};
 use axum::http::HeaderMap;
 use axum::response::Response;
 use ferro_chain::{Tx, Txid};
-use ferro_node::{Event, EventKind};
+use ferro_node::{Ending, Event, EventKind};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -13,7 +15,41 @@ use super::json::Hex;
 use super::json::refusal::Refusal;
 
 /// The node's latest events. The main loop appends to it.
-pub type EventLog = ferro_rpc::events::EventLog<Event>;
+pub type EventLog = ferro_rpc::events::EventLog<Logged>;
+
+/// An [`Event`] as the log holds it. Nearly all are of the three kinds that every payment has, and
+/// these then take 24 bytes and not 72.
+#[derive(Clone, Debug)]
+pub enum Logged {
+    Saved(Arc<[Txid]>),
+    Confirmed(Arc<[Txid]>, u32),
+    Ended(Arc<[Txid]>, Ending),
+    Other(Arc<Event>),
+}
+
+impl From<Event> for Logged {
+    fn from(event: Event) -> Self {
+        match event.kind {
+            EventKind::Saved => Self::Saved(event.txids),
+            EventKind::Confirmed { height } => Self::Confirmed(event.txids, height),
+            EventKind::Ended(ending) => Self::Ended(event.txids, ending),
+            _ => Self::Other(Arc::new(event)),
+        }
+    }
+}
+
+impl From<Logged> for Event {
+    fn from(logged: Logged) -> Self {
+        match logged {
+            Logged::Saved(txids) => Self { txids, kind: EventKind::Saved },
+            Logged::Confirmed(txids, height) => {
+                Self { txids, kind: EventKind::Confirmed { height } }
+            }
+            Logged::Ended(txids, ending) => Self { txids, kind: EventKind::Ended(ending) },
+            Logged::Other(event) => Arc::unwrap_or_clone(event),
+        }
+    }
+}
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -27,8 +63,9 @@ pub(super) async fn stream(
     Query(filter): Query<Filter>,
     headers: HeaderMap,
 ) -> Response {
-    backend.events.stream(&headers, backend.stopping.clone(), move |event| {
-        filter.txid.is_none_or(|txid| event.txids.contains(&txid)).then(|| describe(event))
+    backend.events.stream(&headers, backend.stopping.clone(), move |logged| {
+        let event = Event::from(logged.clone());
+        filter.txid.is_none_or(|txid| event.txids.contains(&txid)).then(|| describe(&event))
     })
 }
 
