@@ -50,7 +50,7 @@ struct Key(u64);
 impl Lookup {
     pub fn new(seed: u64) -> Self {
         let hasher = KeyedHasher::new(seed);
-        Self { hasher, txids: OrderedTable::new(), spends: OrderedTable::new() }
+        Self { hasher, txids: OrderedTable::default(), spends: OrderedTable::default() }
     }
 
     pub fn slot_of(&self, graph: &TxGraph<Stored>, txid: &Txid) -> Option<Slot> {

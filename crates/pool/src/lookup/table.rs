@@ -11,17 +11,16 @@ use ferro_chain::prefetch;
 
 /// Greater than any word, so it ends a search as they do.
 const GAP: u64 = u64::MAX;
-/// A table of this many words splits into shards, which then grow one at a time and stall nothing.
-const SPLIT_LEN: usize = 8_192;
-/// A million words make shards of about 10 KiB.
-const SHARD_BITS: u32 = 10;
+/// Shards grow one at a time, so a million words stall for half a millisecond. With many more of them,
+/// finding a shard would be a cache miss of its own.
+const SHARD_BITS: u32 = 4;
 /// The upper bits, which alone decide where a word belongs.
 pub const PLACE_BITS: u32 = 24;
 
+#[derive(Default)]
 pub struct OrderedTable {
-    /// One, or one for each value of the upper [`SHARD_BITS`].
-    shards: Vec<Shard>,
-    len: usize,
+    /// By the upper bits.
+    shards: [Shard; 1 << SHARD_BITS],
 }
 
 #[derive(Default)]
@@ -34,108 +33,88 @@ struct Shard {
 }
 
 impl OrderedTable {
-    pub fn new() -> Self {
-        Self { shards: vec![Shard::default()], len: 0 }
-    }
-
     /// The words in `range`, whose ends must agree in their [`PLACE_BITS`].
     #[inline]
     pub fn range(&self, range: RangeInclusive<u64>) -> impl Iterator<Item = u64> {
         let (low, high) = range.into_inner();
-        let shard = &self.shards[self.shard_of(low)];
-        let cells = shard.cells[shard.home(low, self.shard_bits())..].iter().copied();
+        let shard = &self.shards[shard_of(low)];
+        let cells = shard.cells[shard.home(low)..].iter().copied();
         cells.skip_while(move |&word| word < low).take_while(move |&it| it <= high && it != GAP)
     }
 
     /// Asks for the place of `word`, and does not wait for it.
     #[inline]
     pub fn prefetch(&self, word: u64) {
-        let shard = &self.shards[self.shard_of(word)];
-        shard.cells.get(shard.home(word, self.shard_bits())).map(prefetch::start_of);
+        let shard = &self.shards[shard_of(word)];
+        shard.cells.get(shard.home(word)).map(prefetch::start_of);
     }
 
     /// Adds a word, even if it is there already.
     pub fn insert(&mut self, word: u64) {
-        if self.len == SPLIT_LEN && self.shards.len() == 1 {
-            let whole = std::mem::take(&mut self.shards[0]);
-            self.shards.resize_with(1 << SHARD_BITS, Shard::default);
-            self.len = 0;
-            whole.words().for_each(|word| self.insert(word));
-        }
-        let (number, shard_bits) = (self.shard_of(word), self.shard_bits());
-        self.shards[number].insert(word, shard_bits);
-        self.len += 1;
+        self.shards[shard_of(word)].insert(word);
     }
 
     /// Removes a word that is there.
     pub fn remove(&mut self, word: u64) {
-        let (number, shard_bits) = (self.shard_of(word), self.shard_bits());
-        self.shards[number].remove(word, shard_bits);
-        self.len -= 1;
+        self.shards[shard_of(word)].remove(word);
     }
 
     /// Removes from one more shard the words that `keep` refuses. Returns how many that had, or `None`
     /// once all have had their turn. `cursor` starts at 0. The table may change between calls.
     pub fn retain_next(&mut self, cursor: &mut usize, keep: impl Fn(u64) -> bool) -> Option<usize> {
-        let (is_last, shard_bits) = (*cursor >= self.shards.len() - 1, self.shard_bits());
         let shard = self.shards.get_mut(*cursor)?;
         let visited = shard.len as usize;
-        shard.retain(keep, shard_bits);
-        self.len -= visited - shard.len as usize;
-        *cursor = if is_last { 1 << SHARD_BITS } else { *cursor + 1 };
+        shard.retain(keep);
+        *cursor += 1;
         Some(visited)
     }
 
     pub fn len(&self) -> usize {
-        self.len
+        self.shards.iter().map(|shard| shard.len as usize).sum()
     }
 
     pub fn allocated_bytes(&self) -> usize {
-        self.shards.iter().map(|shard| size_of_val(shard) + size_of_val(&*shard.cells)).sum()
+        self.shards.iter().map(|shard| size_of_val(&*shard.cells)).sum()
     }
+}
 
-    fn shard_bits(&self) -> u32 {
-        self.shards.len().trailing_zeros()
-    }
-
-    fn shard_of(&self, word: u64) -> usize {
-        (word >> (u64::BITS - SHARD_BITS)) as usize & (self.shards.len() - 1)
-    }
+fn shard_of(word: u64) -> usize {
+    (word >> (u64::BITS - SHARD_BITS)) as usize
 }
 
 impl Shard {
     /// Scales the place bits that did not choose the shard to the number of homes.
     #[inline]
-    fn home(&self, word: u64, shard_bits: u32) -> usize {
+    fn home(&self, word: u64) -> usize {
         let place = (word >> (u64::BITS - PLACE_BITS) << (u32::BITS - PLACE_BITS)) as u32;
-        ((u64::from(place << shard_bits) * u64::from(self.homes)) >> u32::BITS) as usize
+        ((u64::from(place << SHARD_BITS) * u64::from(self.homes)) >> u32::BITS) as usize
     }
 
     /// Where `word` is, or would go.
-    fn position(&self, word: u64, shard_bits: u32) -> usize {
-        let home = self.home(word, shard_bits);
+    fn position(&self, word: u64) -> usize {
+        let home = self.home(word);
         home + self.cells[home..].iter().take_while(|&&other| other < word).count()
     }
 
-    fn insert(&mut self, word: u64, shard_bits: u32) {
-        let at = self.position(word, shard_bits);
+    fn insert(&mut self, word: u64) {
+        let at = self.position(word);
         let gap = self.cells[at..].iter().position(|&other| other == GAP);
         // Beyond four words in five homes, the runs that an insertion shifts grow long.
         let Some(run) = gap.filter(|_| self.len < self.homes - self.homes / 5) else {
-            self.grow(shard_bits);
-            return self.insert(word, shard_bits);
+            self.grow();
+            return self.insert(word);
         };
         self.cells.copy_within(at..at + run, at + 1);
         self.cells[at] = word;
         self.len += 1;
     }
 
-    fn remove(&mut self, word: u64, shard_bits: u32) {
-        let mut at = self.position(word, shard_bits);
+    fn remove(&mut self, word: u64) {
+        let mut at = self.position(word);
         assert_eq!(self.cells[at], word, "only what was inserted is removed");
         while let Some(&next) = self.cells.get(at + 1)
             && next != GAP
-            && self.home(next, shard_bits) <= at
+            && self.home(next) <= at
         {
             self.cells[at] = next;
             at += 1;
@@ -144,7 +123,7 @@ impl Shard {
         self.len -= 1;
     }
 
-    fn retain(&mut self, keep: impl Fn(u64) -> bool, shard_bits: u32) {
+    fn retain(&mut self, keep: impl Fn(u64) -> bool) {
         // Which words stay cannot be predicted, so they are gathered without a branch.
         let (mut kept, mut len) = (vec![GAP; self.len as usize + 1], 0);
         for &word in &self.cells {
@@ -152,25 +131,25 @@ impl Shard {
             len += usize::from((word != GAP) & keep(word));
         }
         self.cells.fill(GAP);
-        self.lay_out(kept[..len].iter().copied(), shard_bits);
+        self.lay_out(kept[..len].iter().copied());
     }
 
     /// Makes three homes for every two words, and room to spare behind the last word.
     #[cold]
-    fn grow(&mut self, shard_bits: u32) {
+    fn grow(&mut self) {
         let old = std::mem::take(self);
         self.homes = old.homes.max(old.len + old.len / 2 + 6);
-        let end = old.words().fold(0, |end, word| self.home(word, shard_bits).max(end) + 1);
+        let end = old.words().fold(0, |end, word| self.home(word).max(end) + 1);
         let homes = self.homes as usize;
         self.cells = vec![GAP; end.max(homes) + 2 + homes.isqrt() / 2].into();
-        self.lay_out(old.words(), shard_bits);
+        self.lay_out(old.words());
     }
 
     /// Puts rising words into cells that are all gaps.
-    fn lay_out(&mut self, words: impl Iterator<Item = u64>, shard_bits: u32) {
+    fn lay_out(&mut self, words: impl Iterator<Item = u64>) {
         let (mut end, mut len) = (0, 0);
         for word in words {
-            let at = self.home(word, shard_bits).max(end);
+            let at = self.home(word).max(end);
             self.cells[at] = word;
             (end, len) = (at + 1, len + 1);
         }
@@ -195,9 +174,9 @@ mod tests {
 
     /// One word in ten is aimed at the first place, the last, or one between them.
     #[test]
-    fn it_agrees_with_a_btree_across_the_split_and_with_crowded_places() {
+    fn it_agrees_with_a_btree_even_at_crowded_places() {
         let mut rng = SmallRng::seed_from_u64(1);
-        let (mut table, mut model) = (OrderedTable::new(), BTreeSet::new());
+        let (mut table, mut model) = (OrderedTable::default(), BTreeSet::new());
         let mut cursor = 0;
         for step in 0..60_000 {
             let aimed = [0, !REST, 1 << 63][step % 3] | rng.random_range(0..REST);
@@ -217,6 +196,5 @@ mod tests {
             assert!(table.range(place.clone()).eq(model.range(place).copied()), "step {step}");
             assert_eq!(table.len(), model.len());
         }
-        assert_eq!(table.shards.len(), 1 << SHARD_BITS);
     }
 }
