@@ -1,5 +1,6 @@
 //! The cap and the floor (rules 2 and 6).
 
+use ferro_chain::prefetch;
 use ferro_linearize::FeeRate;
 use smallvec::SmallVec;
 
@@ -82,6 +83,11 @@ impl Pool {
         for slot in victims.map(|chunk| chunk.slot).collect::<SmallVec<[Slot; 8]>>() {
             self.evict(self.graph.chunk_key(slot), None);
         }
+        // The next arrivals will evict these. Each comes a cache miss nearer with each drain.
+        let mut next = self.graph.index().worst_first().map(|chunk| chunk.slot);
+        next.next().inspect(|&slot| self.lookup.prefetch(self.tx_at(slot)));
+        next.next().inspect(|&slot| prefetch::ids(self.tx_at(slot)));
+        next.next().inspect(|&slot| self.graph.prefetch(slot));
     }
 
     /// Evicts the last chunk of a cluster, and lifts the floor above it, but not above `highest_floor`.

@@ -63,6 +63,7 @@ impl Resolver<'_> {
         for &position in &package.order {
             let tx = &package.txs[position];
             self.pool.meter(TX_OPS);
+            self.pool.prefetch_for(tx);
             if let Some(slot) = self.pooled(&tx.txid()) {
                 resolved.pooled.push(Twin { tx, position, slot });
                 continue;
