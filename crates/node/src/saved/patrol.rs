@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use ferro_relay::Moment;
+use ferro_relay::courier::Priority;
 
 use super::catalog::{Catalog, Slot, State};
 use super::record::RecordKind;
@@ -10,12 +11,16 @@ use super::record::RecordKind;
 const PERIOD: Duration = Duration::from_secs(1);
 /// The most slots that are passed in each period: about a fifth of a millisecond.
 const SLOTS_PER_PERIOD: usize = 32_768;
+/// A payment that paid less than the floor is looked at in one lap of this many. When blocks are scarce
+/// nearly all that wait are such, and only a new relative could have helped them.
+const LAPS_PER_LONG_SHOT: u32 = 8;
 
 /// Goes round the catalog, for ever.
 #[derive(Debug)]
 pub(super) struct Patrol {
     records_per_period: usize,
     position: usize,
+    laps: u32,
     /// The records of this period that have yet to be looked at.
     picked: Vec<Slot>,
     next_period_at: Moment,
@@ -26,16 +31,17 @@ impl Patrol {
         Self {
             records_per_period: records_per_s as usize,
             position: 0,
+            laps: 0,
             picked: Vec::new(),
             next_period_at: Moment::START,
         }
     }
 
     /// The next record to look at, if it is time. It may have ended since it was picked.
-    pub(super) fn next(&mut self, catalog: &Catalog, now: Moment) -> Option<Slot> {
+    pub(super) fn next(&mut self, catalog: &Catalog, floor: Priority, now: Moment) -> Option<Slot> {
         if self.picked.is_empty() && self.next_period_at <= now {
             self.next_period_at = now + PERIOD;
-            self.pick(catalog);
+            self.pick(catalog, floor);
         }
         self.picked.pop()
     }
@@ -48,17 +54,23 @@ impl Patrol {
         }
     }
 
-    fn pick(&mut self, catalog: &Catalog) {
+    fn pick(&mut self, catalog: &Catalog, floor: Priority) {
         let end = catalog.slot_count().min(self.position + SLOTS_PER_PERIOD);
-        while self.position < end && self.picked.len() < self.records_per_period {
-            let found = catalog.range(self.position..self.position + 1).filter(|(_, it)| {
+        let mut passed = 0;
+        while self.position < end && passed < self.records_per_period {
+            let found = catalog.range(self.position..self.position + 1).find(|(_, it)| {
                 it.is_open() && (it.state == State::Waiting || it.kind == RecordKind::Ladder)
             });
-            self.picked.extend(found.map(|(slot, _)| slot));
+            if let Some((slot, it)) = found {
+                let is_long_shot = it.kind == RecordKind::Payment && it.priority < floor;
+                let has_turn = self.laps == self.position as u32 % LAPS_PER_LONG_SHOT;
+                self.picked.extend((has_turn || !is_long_shot).then_some(slot));
+                passed += 1;
+            }
             self.position += 1;
         }
         if self.position == catalog.slot_count() {
-            self.position = 0;
+            (self.position, self.laps) = (0, (self.laps + 1) % LAPS_PER_LONG_SHOT);
         }
     }
 }

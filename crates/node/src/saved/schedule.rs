@@ -105,7 +105,8 @@ impl Schedule {
     fn patrol(&mut self, keeper: &mut Keeper, cx: &mut Context<'_>) {
         let mut work = 0;
         while work < WORK_PER_SLICE
-            && let Some(slot) = self.patrol.next(&keeper.records.catalog, cx.clock.now)
+            && let Some(slot) =
+                self.patrol.next(&keeper.records.catalog, cx.pool.floor().into(), cx.clock.now)
         {
             let Some(entry) = keeper.records.catalog.get(slot) else { continue };
             let is_forgotten = entry.state == State::Waiting && !keeper.agenda.may_come_to(slot);
