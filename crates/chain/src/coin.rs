@@ -6,7 +6,7 @@ use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, Txid};
 
 use crate::hashing::sha256;
-use crate::{Output, Script};
+use crate::{Output, Script, Tx};
 
 /// One coin, in sat.
 pub const COIN_SAT: u64 = 100_000_000;
@@ -50,5 +50,14 @@ impl Coin {
     #[inline]
     pub fn genesis() -> Self {
         Self { value_sat: COIN_SAT, script: Script::faucet(), height: 0, is_coinbase: false }
+    }
+}
+
+impl Tx {
+    /// The coin that output `vout` becomes at `height`, unless it is absent or can never be spent.
+    #[inline]
+    pub fn coin(&self, vout: u32, height: u32) -> Option<Coin> {
+        let output = self.output(vout).filter(|output| !output.is_unspendable())?;
+        Some(Coin::new(output, height, self.is_coinbase()))
     }
 }

@@ -12,6 +12,8 @@
 //! [`config`] reads the node's file, the network's file and the key.
 
 pub mod config;
+mod error;
+mod gauges;
 mod handle;
 mod hosts;
 mod logs;
@@ -21,7 +23,8 @@ pub mod rpc;
 mod start;
 mod storage;
 
+pub use error::StartError;
+pub use gauges::{Gauges, TurnTimes};
 pub use handle::{NodeHandle, Stopped};
 pub use logs::start_logs;
-pub use main_loop::{Gauges, TurnTimes};
-pub use start::{StartError, raise_file_limit, run};
+pub use start::{raise_file_limit, run};

@@ -30,6 +30,7 @@ use tokio::time::{Sleep, sleep};
 use tracing::debug;
 
 use crate::NodeHandle;
+use crate::gauges::{Gauges, TurnTimes};
 use crate::handle::{Request, Requests};
 use crate::hosts::Hosts;
 use crate::pace::Pace;
@@ -67,34 +68,6 @@ pub(crate) struct MainLoop {
     cpu_clock: ThreadTime,
     /// Why the node asked to be stopped, if it has.
     damage: Option<StoreError>,
-}
-
-/// What the daemon measures around the node.
-#[derive(Clone, Copy)]
-pub struct Gauges<'a> {
-    /// The links, for their byte counts and the clock.
-    pub transport: &'a Transport,
-    /// How long the main loop has kept others waiting.
-    pub turns: TurnTimes,
-}
-
-/// The lengths of the main loop's turns since the start.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct TurnTimes {
-    /// How many there were.
-    pub count: u64,
-    /// How many took more than 10 ms.
-    pub over_10_ms: u64,
-    /// How many took more than 100 ms.
-    pub over_100_ms: u64,
-    /// All of them together.
-    pub total: Duration,
-    /// The longest.
-    pub longest: Duration,
-    /// The most CPU time that one took. Unlike its length, that does not depend on other programs.
-    pub most_cpu: Duration,
-    /// How many took more than 10 ms of CPU time.
-    pub over_10_ms_of_cpu: u64,
 }
 
 impl MainLoop {
@@ -381,18 +354,6 @@ impl MainLoop {
                 }
             }
         }
-    }
-}
-
-impl TurnTimes {
-    fn record(&mut self, turn: Duration, cpu: Duration) {
-        self.count += 1;
-        self.most_cpu = self.most_cpu.max(cpu);
-        self.over_10_ms_of_cpu += u64::from(cpu > Duration::from_millis(10));
-        self.over_10_ms += u64::from(turn > Duration::from_millis(10));
-        self.over_100_ms += u64::from(turn > Duration::from_millis(100));
-        self.total += turn;
-        self.longest = self.longest.max(turn);
     }
 }
 

@@ -1,13 +1,11 @@
 //! Puts a node together, runs it, and takes it apart.
 
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_node::Node;
 use ferro_relay::intake::MAX_LIGHT_JOBS;
-use ferro_store::{LockError, SavedError};
 use ferro_transport::{Identity, Transport};
 use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
@@ -16,6 +14,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 
 use crate::config::{Config, DefenceOff};
+use crate::error::StartError;
 use crate::hosts::{Bans, Hosts, Names, Origin};
 use crate::main_loop::{MainLoop, read_clock};
 use crate::pace::Pace;
@@ -28,36 +27,6 @@ const MAX_WORKERS: usize = 4;
 
 /// File descriptors kept from couriers, for gossip, handshakes, RPC clients and the disk.
 const RESERVED_FILES: u64 = 4_800;
-
-/// Why a node could not start, or go on.
-#[derive(Debug, thiserror::Error)]
-pub enum StartError {
-    /// The data directory is taken, or cannot be made.
-    #[error(transparent)]
-    DataDir(#[from] LockError),
-    /// The saved packages cannot be read.
-    #[error(transparent)]
-    Saved(#[from] SavedError),
-    /// The chain cannot be opened, or turned out to be damaged.
-    #[error(transparent)]
-    Chain(#[from] ferro_chain::StoreError),
-    /// What is on the disk makes no sense to the node.
-    #[error(transparent)]
-    Disk(#[from] ferro_node::DiskError),
-    /// A port is taken, or the address is not this machine's.
-    #[error("cannot listen on {address}: {error}. Choose another with `{setting}`")]
-    Listen {
-        /// The setting that names the address.
-        setting: &'static str,
-        /// The address.
-        address: SocketAddr,
-        /// What the system said.
-        error: io::Error,
-    },
-    /// The system refused a thread, a signal handler or randomness.
-    #[error("cannot start: {0}")]
-    System(#[from] io::Error),
-}
 
 /// Runs a node on this thread until SIGTERM, SIGINT or the `stop` call. The process should exit
 /// afterwards: the pool's memory is left for the system to reclaim.

@@ -9,6 +9,7 @@ mod net;
 mod node;
 mod packages;
 mod rpc;
+mod share;
 mod target;
 
 use std::process::ExitCode;

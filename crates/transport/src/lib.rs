@@ -24,6 +24,7 @@ mod callers;
 mod channel;
 mod config;
 mod delay;
+mod error;
 mod event;
 mod frames;
 mod handshake;
@@ -41,9 +42,9 @@ mod transport;
 mod world;
 
 pub use config::Config;
+pub use error::LinkError;
 pub use event::Event;
 pub use identity::Identity;
-pub use link::LinkError;
 pub use listener::Incoming;
 pub use socket::Traffic;
 pub use transport::Transport;

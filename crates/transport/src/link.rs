@@ -1,6 +1,5 @@
 //! One connection, from its handshake to its hang-up.
 
-use std::io;
 use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -13,6 +12,7 @@ use ferro_relay::{Direction, NodeId, Purpose};
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::account::Account;
+use crate::error::LinkError;
 use crate::handshake::Handshake;
 use crate::lanes::Lanes;
 use crate::memory::Holding;
@@ -30,26 +30,6 @@ const STRANGER_READ_BYTES: usize = 2 * 1024;
 
 /// An honest caller's handshake takes three turns. Stops one that is sent a byte at a time.
 const MAX_HANDSHAKE_TURNS: u8 = 16;
-
-/// Why a link failed, or never came up.
-#[derive(Debug, thiserror::Error)]
-pub enum LinkError {
-    /// The connection was refused, reset or ended, or its bytes did not decrypt.
-    #[error("{0}")]
-    Io(#[from] io::Error),
-    /// The other end does not speak this protocol.
-    #[error("the handshake failed: {0}")]
-    Handshake(#[from] snow::Error),
-    /// The handshake took too long.
-    #[error("the handshake timed out")]
-    TimedOut,
-    /// Somebody else answered at that address, or the peer did not prove who it is.
-    #[error("the peer is not who was dialled")]
-    WrongIdentity,
-    /// The peer reads too slowly, or left too much half sent.
-    #[error("too many bytes are buffered for the peer")]
-    Overflow,
-}
 
 pub(crate) struct Link {
     pub(crate) address: SocketAddr,

@@ -7,22 +7,9 @@ use std::time::Duration;
 use ferro_chain::{ChainStore, MemoryStore};
 use ferro_measure::quorum;
 use ferro_node::Settings;
-use ferro_relay::{Clock, Contact};
+use ferro_relay::Contact;
 use ferro_workload::FIRST_ATTACKER_COIN;
 use serde::Serialize;
-
-use super::Attacker;
-use super::bumps::{Bumps, Price};
-use super::clog::PushClog;
-use super::doors::{DoorQuotes, DoorSignatures};
-use super::floods::{Clusters, Conflicts, Orphans};
-use super::forgeries::{ForgedBlocks, Garbage, Signatures};
-use super::intruder::{Intruder, Tactic, Use};
-use super::jam::FlightJam;
-use super::nuisances::{Chatter, Collisions, Identities, Slots, SlowReader};
-use super::splits::{Goal, Split};
-use super::traitor::{Betrayal, Traitor};
-use super::twins::TwinSignatures;
 
 /// Where an attacker says that somebody listens, when nobody does.
 pub(super) const DISCARD_PORT: u16 = 9;
@@ -182,7 +169,7 @@ impl Kind {
         value.get_name().to_owned()
     }
 
-    fn betrayal(self) -> Option<Betrayal> {
+    pub(super) fn betrayal(self) -> Option<Betrayal> {
         match self {
             Self::Withhold => Some(Betrayal::Silence),
             Self::WithholdStall => Some(Betrayal::Stall),
@@ -291,43 +278,21 @@ impl Brief {
     pub(super) fn is_builder(&self, node: Contact) -> bool {
         self.settings.membership.network.published.iter().any(|builder| builder.id == node.id)
     }
-
-    /// A crowd's links to these nodes.
-    pub(super) fn crowd_at(&self, nodes: &[Contact], used_for: Use) -> Vec<(Contact, Use)> {
-        let one_each = nodes.iter().map(|node| (*node, used_for));
-        one_each.cycle().take(self.links_each * nodes.len()).collect()
-    }
 }
 
-/// Starts an attacker, of a kind that does not [need sockets](Kind::needs_sockets).
-pub fn recruit(brief: Brief, clock: Clock) -> Box<dyn Attacker> {
-    if let Some(betrayal) = brief.kind.betrayal() {
-        return Box::new(Traitor::new(betrayal, brief, clock));
-    }
-    let tactic: Box<dyn Tactic> = match brief.kind {
-        Kind::Bumps => Box::new(Bumps::new(Price::Least)),
-        Kind::BumpsUnderpaying => Box::new(Bumps::new(Price::TooLittle)),
-        Kind::BumpsSplit => Box::new(Bumps::new(Price::Tied)),
-        Kind::Orphans => Box::new(Orphans),
-        Kind::Conflicts => Box::new(Conflicts),
-        Kind::Clusters => Box::new(Clusters::default()),
-        Kind::Collisions => Box::new(Collisions::default()),
-        Kind::Signatures => Box::new(Signatures),
-        Kind::Garbage => Box::new(Garbage),
-        Kind::Blocks => Box::new(ForgedBlocks::default()),
-        Kind::Chatter => Box::new(Chatter::default()),
-        Kind::SlowReader => Box::new(SlowReader::default()),
-        Kind::Slots => Box::new(Slots),
-        Kind::DoorSignatures => Box::new(DoorSignatures::default()),
-        Kind::DoorQuotes => Box::new(DoorQuotes::default()),
-        Kind::TwinSignatures => Box::new(TwinSignatures::default()),
-        Kind::FlightJam => Box::new(FlightJam::default()),
-        Kind::PushClog => Box::new(PushClog::default()),
-        Kind::SplitRelay => Box::new(Split::new(Goal::FreeRelay)),
-        Kind::SplitFlush => Box::new(Split::new(Goal::Flush)),
-        Kind::SplitPin => Box::new(Split::new(Goal::PinnedFlush)),
-        Kind::Identities => Box::new(Identities),
-        kind => unreachable!("{kind:?} is a relay, or needs sockets"),
-    };
-    Box::new(Intruder::new(tactic, brief, clock.now))
+/// How a relay fails those who rely on it. None passes on what is pushed to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Betrayal {
+    /// It answers no request, for transactions or for blocks.
+    Silence,
+    /// It sits on a request for a package, and so on all later ones, and then says "gone".
+    Stall,
+    /// It says "gone" at once.
+    Deny,
+    /// As `Deny`, and it claims to be no distance from a builder.
+    Lure,
+    /// It sends the child alone, and has no parent when asked again.
+    Strip,
+    /// It lies about where other nodes are.
+    Poison,
 }

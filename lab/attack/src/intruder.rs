@@ -358,3 +358,11 @@ impl Hands {
         self.send(id, GossipMessage::Floor { sat_per_kvb });
     }
 }
+
+impl Brief {
+    /// A crowd's links to these nodes.
+    pub(super) fn crowd_at(&self, nodes: &[Contact], used_for: Use) -> Vec<(Contact, Use)> {
+        let one_each = nodes.iter().map(|node| (*node, used_for));
+        one_each.cycle().take(self.links_each * nodes.len()).collect()
+    }
+}

@@ -1,6 +1,6 @@
 //! Hostile peers, written once: `ferro attack` gives them sockets, and the simulator virtual links.
 //!
-//! [`recruit`] turns a [`Brief`] into an [`Attacker`], of one of two builds:
+//! [`recruit()`] turns a [`Brief`] into an [`Attacker`], of one of two builds:
 //!
 //! - An `intruder` has no pool. It speaks just enough of the protocol to keep its links open, and
 //!   its *tactic* says what to send on them: `bumps`, `floods`, `forgeries` and `nuisances`.
@@ -30,6 +30,7 @@ mod jam;
 mod meter;
 mod nuisances;
 pub mod pins;
+mod recruit;
 pub mod reorg;
 mod siege;
 mod sockets;
@@ -38,7 +39,8 @@ mod traitor;
 mod twins;
 
 pub use attacker::{Attacker, Move, Tally};
-pub use brief::{Aim, Brief, Kind, Strength, recruit};
+pub use brief::{Aim, Brief, Kind, Strength};
 pub use campaign::{AttackError, Options, Report, run};
 pub use doors::funding;
+pub use recruit::recruit;
 pub use siege::besiege;

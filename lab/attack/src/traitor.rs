@@ -14,6 +14,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use super::brief::Betrayal;
 use super::brief::DISCARD_PORT;
 use super::{Attacker, Brief, Move, Tally};
 
@@ -23,23 +24,6 @@ const TICK_MS: u64 = 25;
 const STALL: Duration = Duration::from_secs(5);
 /// How often it offers what does not exist.
 const BLUFF_EVERY: Duration = Duration::from_millis(250);
-
-/// How a relay fails those who rely on it. None passes on what is pushed to it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Betrayal {
-    /// It answers no request, for transactions or for blocks.
-    Silence,
-    /// It sits on a request for a package, and so on all later ones, and then says "gone".
-    Stall,
-    /// It says "gone" at once.
-    Deny,
-    /// As `Deny`, and it claims to be no distance from a builder.
-    Lure,
-    /// It sends the child alone, and has no parent when asked again.
-    Strip,
-    /// It lies about where other nodes are.
-    Poison,
-}
 
 pub(super) struct Traitor {
     node: Node,

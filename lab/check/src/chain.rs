@@ -5,8 +5,8 @@ use std::collections::{HashMap, HashSet};
 use bitcoin::{BlockHash, Txid};
 
 use crate::event::Block;
-use crate::history::Line;
 use crate::ledger::Ledger;
+use crate::line::Line;
 
 #[derive(Debug, Default)]
 pub(crate) struct Chain {

@@ -1,7 +1,6 @@
 //! Reads history files, and merges them onto one clock.
 
 use std::collections::HashMap;
-use std::fmt;
 use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::ops::RangeInclusive;
@@ -15,6 +14,7 @@ use serde_json::Value;
 use crate::chain::{Branch, Chain};
 use crate::event::{Event, Setup, Sighting, Submission};
 use crate::ledger::Ledger;
+use crate::line::Line;
 use crate::reply::Verdict;
 
 /// Enough of a line to recognize it. The rest is in the file.
@@ -58,14 +58,6 @@ pub(crate) struct Answer {
     /// Whether it is a JSON-RPC error, as the refusals of `sendrawtransaction` are.
     pub is_error: bool,
     pub line: Line,
-}
-
-/// Where an event was read, to be quoted as evidence.
-#[derive(Clone, Debug)]
-pub(crate) struct Line {
-    file: Rc<str>,
-    number: usize,
-    excerpt: Box<str>,
 }
 
 /// A file that is not a history.
@@ -262,17 +254,5 @@ impl Answer {
 
     pub fn is_refusal(&self) -> bool {
         matches!(self.verdict, Verdict::Refused(_))
-    }
-}
-
-impl Line {
-    pub fn file(&self) -> &str {
-        &self.file
-    }
-}
-
-impl fmt::Display for Line {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}:{}: {}", self.file, self.number, self.excerpt)
     }
 }

@@ -16,6 +16,7 @@ mod expected;
 pub mod gateway;
 mod history;
 mod ledger;
+mod line;
 mod outages;
 mod reply;
 mod report;

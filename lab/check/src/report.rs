@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::Serialize;
 
-use crate::history::Line;
+use crate::line::Line;
 
 /// One bug usually shows thousands of times, and the first few tell the story.
 const MAX_EXAMPLES: usize = 3;

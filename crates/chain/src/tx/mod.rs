@@ -13,7 +13,6 @@ use triomphe::ThinArc;
 pub use layout::DecodeError;
 use layout::{Layout, OUTPUTS_PER_MARK, Reader};
 
-use crate::Coin;
 use crate::hashing::sha256d;
 use crate::script::is_unspendable;
 
@@ -206,13 +205,6 @@ impl Tx {
         };
         let mut reader = self.reader_at(start);
         (0..=vout % OUTPUTS_PER_MARK).map(|_| reader.output().expect(CHECKED)).last()
-    }
-
-    /// The coin that output `vout` becomes at `height`, unless it is absent or can never be spent.
-    #[inline]
-    pub fn coin(&self, vout: u32, height: u32) -> Option<Coin> {
-        let output = self.output(vout).filter(|output| !output.is_unspendable())?;
-        Some(Coin::new(output, height, self.is_coinbase()))
     }
 
     /// The same transaction as the `bitcoin` crate's tree.

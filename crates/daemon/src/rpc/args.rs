@@ -14,18 +14,18 @@ use serde_json::value::RawValue;
 use super::amount::Coins;
 use super::envelope::string;
 use super::error::{Code, RpcError};
-use super::table::Method;
+use super::params::Signature;
 
 /// The arguments of one call, lined up with the method's parameters. Null counts as omitted.
 pub(super) struct Args<'a> {
-    method: &'static Method,
+    method: Signature,
     values: Vec<Option<&'a RawValue>>,
     /// From the request's header, if it has one.
     pub stamp: Option<Stamp>,
 }
 
 impl<'a> Args<'a> {
-    pub fn new(method: &'static Method, params: Option<&'a RawValue>) -> Result<Self, RpcError> {
+    pub fn new(method: Signature, params: Option<&'a RawValue>) -> Result<Self, RpcError> {
         let mut args = Self { method, values: Vec::new(), stamp: None };
         match params {
             Some(params) if params.get().starts_with('[') => args.set_positional(params)?,
@@ -241,11 +241,11 @@ fn excerpt(json: &RawValue) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::rpc::table;
+    use crate::rpc::methods::table;
 
     fn gettxout(params: &str) -> Result<(u32, Option<bool>), RpcError> {
         let params: &RawValue = serde_json::from_str(params).unwrap();
-        let args = Args::new(table::find("gettxout").unwrap(), Some(params))?;
+        let args = Args::new(table::find("gettxout").unwrap().signature(), Some(params))?;
         Ok((args.required("n")?, args.optional("include_mempool")?))
     }
 

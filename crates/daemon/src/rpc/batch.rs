@@ -14,14 +14,15 @@ use ferro_node::Stamp;
 use ferro_rpc::auth::Role;
 use tokio::task::spawn_blocking;
 
+use super::Backend;
 use super::admission::Lane;
 use super::args::Args;
 use super::envelope::{Body, Replies, Request};
 use super::error::{Code, RpcError};
 use super::methods::OPERATORS_ONLY;
+use super::methods::table;
 use super::plan::{Finish, Outcome, Plan, Read};
 use super::reply::{Draft, Reply};
-use super::{Backend, table};
 
 /// A larger body is decoded on a worker thread, so that it holds up no other connection.
 const INLINE_BODY_BYTES: usize = 128 << 10;
@@ -95,7 +96,7 @@ fn plan(request: Request, role: Role, stamp: Option<Stamp>) -> Result<Plan, RpcE
             Code::Misc.because(format!("A wallet's password does not allow `{}`", method.name))
         );
     }
-    let mut args = Args::new(method, request.params)?;
+    let mut args = Args::new(method.signature(), request.params)?;
     args.stamp = stamp;
     (method.plan)(&args)
 }

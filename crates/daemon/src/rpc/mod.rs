@@ -5,7 +5,7 @@
 //!
 //! 1. [`ferro_rpc`] takes the connection and checks the credentials, and `http` routes it;
 //! 2. [`envelope`] splits the body into calls;
-//! 3. `table` finds each call's method, which decodes its `args` into a `plan`;
+//! 3. `methods::table` finds each call's method, which decodes its `args` into a `plan`;
 //! 4. `batch` carries the plans out, as `company` and `admission` let it. This is the only step on
 //!    the main loop, which copies a snapshot or makes a change, and nothing else;
 //! 5. the `json` shapes write the answer, and `reply` sends it.
@@ -24,11 +24,12 @@ mod events;
 mod health;
 mod http;
 mod json;
+mod method;
 mod methods;
 mod metrics;
+mod params;
 mod plan;
 mod reply;
-mod table;
 
 use std::io;
 use std::net::TcpListener;
@@ -43,8 +44,8 @@ use tokio_util::sync::CancellationToken;
 
 pub(crate) use auth::{Auth, Gate};
 pub(crate) use events::EventLog;
+pub use methods::table::{method_names, parameters};
 pub(crate) use server::bind;
-pub use table::{method_names, parameters};
 
 use crate::hosts::Hosts;
 use crate::{NodeHandle, Stopped};

@@ -15,7 +15,7 @@ use serde::Serialize;
 
 use super::interrupt::until_interrupted;
 use super::load::{Output, Traffic};
-use crate::net::Share;
+use crate::share::Share;
 
 #[derive(Debug, clap::Args)]
 pub struct LoadArgs {

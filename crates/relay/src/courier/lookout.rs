@@ -14,7 +14,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 
-use super::arrivals::{HISTORY, PERIOD};
+use super::crier::{HISTORY, PERIOD};
 use super::{Arrivals, CourierMessage};
 use crate::{LinkId, Moment, Outbox};
 

@@ -12,13 +12,15 @@
 //! Routes share nothing but the parcels, so a slow, dead or lying builder spoils only its own.
 
 mod arrivals;
+mod crier;
 mod dialer;
 mod door;
 mod lookout;
 mod message;
 mod parcel;
 mod repeats;
-mod reports;
+mod report;
+mod reporter;
 mod route;
 mod sender;
 #[cfg(test)]
@@ -26,13 +28,16 @@ mod tests;
 mod watches;
 
 pub use crate::parts::connected_parts;
-pub use arrivals::{Arrivals, Crier};
+pub use arrivals::Arrivals;
+pub use crier::Crier;
 pub use door::{Door, DoorContext, DoorStats};
 pub use lookout::Lookout;
 pub use message::{Answer, CourierMessage};
 pub use parcel::{ParcelId, Priority};
-pub use reports::{Report, Reporter};
-pub use sender::{Courier, CourierStats, News, Receipts};
+pub use report::Report;
+pub use reporter::Reporter;
+pub use route::CourierStats;
+pub use sender::{Courier, News, Receipts};
 
 /// Choices about the courier.
 #[derive(Clone, Debug, serde::Deserialize)]

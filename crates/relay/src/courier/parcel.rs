@@ -1,6 +1,7 @@
 //! A package in the courier's hands.
 
 use std::cmp::Ordering;
+use std::sync::Arc;
 
 use ferro_chain::{Tx, Txid};
 use ferro_linearize::FeeRate;
@@ -50,4 +51,11 @@ pub(super) fn offer_cost_bytes(txs: &[Tx]) -> u64 {
 /// What a question weighs in it.
 pub(super) fn ask_cost_bytes(txids: &[Txid]) -> u64 {
     REQUEST_COST_BYTES + size_of_val(txids) as u64
+}
+
+#[derive(Debug)]
+pub(super) struct Parcel {
+    pub(super) txs: Arc<[Tx]>,
+    /// A small number that no other parcel has: its bit in each route's receipts.
+    pub(super) place: usize,
 }

@@ -7,9 +7,8 @@ use std::time::Duration;
 use ferro_pool::Refusal;
 
 use super::dialer::Dialer;
-use super::parcel::{ask_cost_bytes, offer_cost_bytes};
+use super::parcel::{Parcel, ask_cost_bytes, offer_cost_bytes};
 use super::repeats::Repeats;
-use super::sender::{CourierStats, Parcel};
 use super::{Answer, CourierMessage, ParcelId};
 use crate::budget::Budget;
 use crate::parts::childless;
@@ -356,4 +355,15 @@ impl Sweep {
 fn enqueue(queue: &mut BTreeSet<ParcelId>, id: ParcelId) -> bool {
     queue.insert(id);
     queue.len() > MAX_QUEUED && queue.pop_last().is_some()
+}
+
+/// Totals since the start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CourierStats {
+    /// Packages sent, once for each builder.
+    pub offers: u64,
+    /// Questions by id.
+    pub asks: u64,
+    /// Times that a builder said its answer was out of date.
+    pub notices: u64,
 }

@@ -11,7 +11,9 @@ use rand::rngs::SmallRng;
 
 use super::dialer::Need;
 use super::message::MAX_PARCEL_TXS;
+use super::parcel::Parcel;
 use super::parcel::offer_cost_bytes;
+use super::route::CourierStats;
 use super::route::{Errand, Route};
 use super::{CourierMessage, ParcelId, Settings};
 use crate::parts::childless;
@@ -44,13 +46,6 @@ pub struct Courier {
     rng: SmallRng,
 }
 
-#[derive(Debug)]
-pub(super) struct Parcel {
-    pub(super) txs: Arc<[Tx]>,
-    /// A small number that no other parcel has: its bit in each route's receipts.
-    pub(super) place: usize,
-}
-
 /// What the builders have said about one parcel. The rest have not answered, or cannot be reached.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Receipts {
@@ -69,17 +64,6 @@ pub struct News {
     pub txid: Txid,
     /// A builder that newly refuses it, and why. `None` means that 95% of them now hold it.
     pub refusal: Option<(NodeId, Refusal)>,
-}
-
-/// Totals since the start.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct CourierStats {
-    /// Packages sent, once for each builder.
-    pub offers: u64,
-    /// Questions by id.
-    pub asks: u64,
-    /// Times that a builder said its answer was out of date.
-    pub notices: u64,
 }
 
 impl Courier {

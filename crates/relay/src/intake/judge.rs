@@ -4,11 +4,10 @@ use ferro_chain::{Tx, Txid};
 use ferro_pool::{Accepted, Options, Pool, Reason, Refusal, Sender};
 
 use super::candidate::Candidate;
+use super::relatives::{MAX_PACKAGE_TXS, grow};
 use super::unpaid::Unpaid;
-use super::{Context, Origin, Package, Scope};
+use super::{Context, Origin, Scope};
 
-/// The most transactions in one package.
-pub(super) const MAX_PACKAGE_TXS: usize = 64;
 /// Once a package has taken this much work, about 2 ms, it is not tried in any other way.
 /// Otherwise one more member would double the longest turn that a stranger can cause.
 const SECOND_TRY_OPS: u64 = 130_000;
@@ -71,27 +70,6 @@ fn add_relatives(
         (reason, Origin::Fork) => reason.is_fee() && unpaid.add_relatives(txs),
         _ => false,
     }
-}
-
-/// Adds what `find` has of the members' `relatives`, and of theirs. Says whether it added any.
-pub(super) fn grow<'a>(
-    package: &mut Package,
-    relatives: impl Fn(&Tx) -> Vec<Txid>,
-    find: impl Fn(&Txid) -> Option<&'a Tx>,
-) -> bool {
-    let (before, mut next, mut added_vbytes) = (package.len(), 0, 0);
-    while next < package.len() {
-        for tx in relatives(&package[next]).iter().filter_map(&find) {
-            // No package is larger, and a small child must not have us look through megabytes.
-            let has_room = package.len() < MAX_PACKAGE_TXS && added_vbytes <= 101_000;
-            if has_room && package.iter().all(|member| member.txid() != tx.txid()) {
-                added_vbytes += tx.vsize();
-                package.push(tx.clone());
-            }
-        }
-        next += 1;
-    }
-    package.len() > before
 }
 
 /// The member that is invalid on every node. A fault of the whole package is nobody's, since we may

@@ -18,6 +18,7 @@ mod line;
 mod meter;
 mod orphanage;
 mod queue;
+mod relatives;
 mod settling;
 #[cfg(test)]
 mod tests;

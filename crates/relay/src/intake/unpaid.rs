@@ -9,7 +9,7 @@ use bitcoin::hashes::Hash;
 use ferro_chain::{Tx, Txid};
 
 use super::Package;
-use super::judge::MAX_PACKAGE_TXS;
+use super::relatives::{MAX_PACKAGE_TXS, grow};
 
 /// Bounds what is set aside when a whole fork is under our floor. A child follows its parents
 /// closely, so all of it is simply dropped.
@@ -54,6 +54,6 @@ impl Unpaid {
     }
 
     fn grow(&self, package: &mut Package, relatives: impl Fn(&Tx) -> Vec<Txid>) -> bool {
-        !self.txs.is_empty() && super::judge::grow(package, relatives, |txid| self.txs.get(txid))
+        !self.txs.is_empty() && grow(package, relatives, |txid| self.txs.get(txid))
     }
 }

@@ -3,12 +3,12 @@
 //! A message starts with one byte for its family and one for its kind. The transport frames it.
 
 mod codec;
-mod compact;
+mod lane;
 
 pub use codec::{Reader, WireError, Writer};
+pub use lane::Lane;
 
-use self::codec::ByteCounter;
-use self::compact::Compactor;
+use self::codec::{ByteCounter, Compactor};
 use crate::blocks::BlockMessage;
 use crate::courier::{Answer, CourierMessage};
 use crate::gossip::GossipMessage;
@@ -129,15 +129,6 @@ impl Message {
             Self::Courier(message) => message.write(writer.u8(3)),
         }
     }
-}
-
-/// A link keeps messages in order within a lane, and lets urgent ones overtake bulk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lane {
-    /// Packages, and everything small.
-    Urgent,
-    /// The contents of blocks.
-    Bulk,
 }
 
 impl From<PeerMessage> for Message {

@@ -6,8 +6,8 @@ use bitcoin::Txid;
 
 use super::quota::Quota;
 use crate::event::{Event, Measured};
-use crate::history::Line;
 use crate::ledger::Ledger;
+use crate::line::Line;
 use crate::outages::Outages;
 use crate::reply::{Figures, Refusal, Replacement, STORAGE_FAILED, Verdict};
 use crate::{Check, History, Report, Rules};

@@ -6,8 +6,8 @@ use bitcoin::{BlockHash, Txid};
 
 use crate::chain::Branch;
 use crate::event::Event;
-use crate::history::Line;
 use crate::ledger::Ledger;
+use crate::line::Line;
 use crate::{Check, History, Report};
 
 pub(super) fn judge(history: &History, report: &mut Report) {

@@ -4,11 +4,11 @@ use std::collections::HashMap;
 
 use bitcoin::{BlockHash, Txid};
 
+use super::lookup::Lookup;
 use super::origins::{Origin, origins};
-use super::wallets::Lookup;
 use crate::chain::Branch;
 use crate::event::{Event, Ladder, Notice};
-use crate::history::Line;
+use crate::line::Line;
 use crate::{Check, History, Report};
 
 pub(super) struct Ladders<'a> {

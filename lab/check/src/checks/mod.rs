@@ -6,6 +6,7 @@ mod contents;
 mod delivery;
 mod endings;
 mod ladders;
+mod lookup;
 mod nodes;
 mod origins;
 mod quota;

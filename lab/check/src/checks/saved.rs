@@ -7,7 +7,8 @@ use bitcoin::Txid;
 use super::endings::{Endings, RAW_RECORD_BLOCKS};
 use crate::chain::Branch;
 use crate::event::{Event, State, Status};
-use crate::history::{Answer, Line, Package};
+use crate::history::{Answer, Package};
+use crate::line::Line;
 use crate::reply::Verdict;
 use crate::{Check, History, Report};
 

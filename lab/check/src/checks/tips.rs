@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use bitcoin::BlockHash;
 
 use crate::event::Event;
-use crate::history::Line;
+use crate::line::Line;
 use crate::{Check, History, Report};
 
 /// All that any file saw of one node.

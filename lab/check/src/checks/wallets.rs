@@ -3,23 +3,13 @@
 
 use std::collections::{HashMap, HashSet};
 
-use bitcoin::{BlockHash, Txid};
+use bitcoin::Txid;
 
 use super::ladders::Ladders;
-use crate::event::{Abandonment, Event, Notice, Receipts, State, Status};
-use crate::history::Line;
+use super::lookup::Lookup;
+use crate::event::{Abandonment, Event, Notice, Receipts, State};
+use crate::line::Line;
 use crate::{Check, History, Report};
-
-/// One answer to `getpackagestatus`.
-pub(super) struct Lookup<'a> {
-    /// When the package was last submitted.
-    sent_us: u64,
-    pub asked_us: u64,
-    pub answered_us: u64,
-    pub tip: &'a BlockHash,
-    pub status: Option<&'a Status>,
-    pub line: &'a Line,
-}
 
 /// Keyed by a node, and a txid that names a package there.
 type ByPackage<T> = HashMap<(usize, Txid), Vec<T>>;

@@ -12,12 +12,9 @@ use tokio::time::{sleep, sleep_until};
 
 use super::Script;
 use super::record::{Entry, Record};
+use super::script::DEPTH;
 use crate::Run;
 
-/// How many blocks a reorganization undoes.
-const DEPTH: u32 = 6;
-/// How many blocks it adds to the chain in all, of which a rescue may be able to use none.
-pub(super) const REORG_BLOCKS: u32 = DEPTH + 2;
 /// The doomed blocks come this far apart, so at peak they hold over 20,000 transactions.
 const DOOMED_EVERY: Duration = Duration::from_secs(1);
 

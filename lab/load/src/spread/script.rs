@@ -10,8 +10,12 @@ use ferro_measure::Setup;
 use ferro_workload::{FIRST_ATTACKER_COIN, Part, Profile, Submission, Terrain, Workload};
 use serde::{Deserialize, Serialize};
 
-use super::blocks::REORG_BLOCKS;
 use crate::LoadError;
+
+/// How many blocks a reorganization undoes.
+pub(super) const DEPTH: u32 = 6;
+/// How many blocks it adds to the chain in all, of which a rescue may be able to use none.
+const REORG_BLOCKS: u32 = DEPTH + 2;
 
 /// A reorganization is over, and has reached everyone, within this time of its start.
 const REORG_REACH: Duration = Duration::from_secs(30);

@@ -15,8 +15,8 @@ use crate::rpc::Backend;
 use crate::rpc::args::{self, Args, FromArg};
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::{Hex, Id, template};
+use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Outcome, Plan, if_ready, long_read, unexpected, when_ready};
-use crate::rpc::table::{Kind, Method, Param};
 
 /// When it gives a new template although the tip has not moved.
 const LONG_POLL_LIMIT: Duration = Duration::from_secs(60);

@@ -18,8 +18,8 @@ use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::block::{Block, Header, Work, chainwork};
 use crate::rpc::json::transaction::Transaction;
 use crate::rpc::json::{Hex, Id, Lazy};
+use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Outcome, Plan, unexpected, when_ready};
-use crate::rpc::table::{Kind, Method, Param};
 
 const BLOCKHASH: Param = Param::required("blockhash", Kind::Text, "the block's hash");
 /// How often a client that waits for a block has the tip looked at.

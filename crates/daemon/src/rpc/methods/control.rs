@@ -1,9 +1,10 @@
 //! Calls about the server itself.
 
+use super::table;
 use crate::rpc::args::Args;
 use crate::rpc::error::RpcError;
+use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Plan};
-use crate::rpc::table::{self, Kind, Method, Param};
 
 pub(super) const METHODS: &[Method] = &[
     Method {

@@ -14,8 +14,8 @@ use serde_with::skip_serializing_none;
 use crate::rpc::args::{Args, FromArg};
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::{Hex, Id};
+use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Plan, storage_failed, unexpected};
-use crate::rpc::table::{Kind, Method, Param};
 
 const MAX_BUCKETS: u32 = 65_536;
 const MAX_PAGE: usize = 10_000;

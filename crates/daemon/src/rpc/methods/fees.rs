@@ -6,8 +6,8 @@ use serde::Serialize;
 use crate::rpc::amount::Coins;
 use crate::rpc::args::Args;
 use crate::rpc::error::{Code, RpcError};
+use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Plan};
-use crate::rpc::table::{Kind, Method, Param};
 
 const MAX_TARGET_BLOCKS: u32 = 1_008;
 

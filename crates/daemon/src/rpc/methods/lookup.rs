@@ -12,8 +12,8 @@ use crate::rpc::args::{Args, Verbosity};
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::transaction::{ScriptPubKey, Transaction};
 use crate::rpc::json::{Hex, Id};
+use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Outcome, Plan, storage_failed};
-use crate::rpc::table::{Kind, Method, Param};
 
 pub(super) const METHODS: &[Method] = &[
     Method {

@@ -12,8 +12,9 @@ mod pool;
 pub(super) mod saved;
 mod spends;
 mod submit;
+pub(super) mod table;
 
-use super::table::Group;
+use super::method::Group;
 
 pub(super) const GROUPS: &[Group] = &[
     Group { title: "Submitting", methods: submit::METHODS },

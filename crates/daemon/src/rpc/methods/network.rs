@@ -16,8 +16,8 @@ use crate::rpc::amount::Coins;
 use crate::rpc::args::Args;
 use crate::rpc::error::RpcError;
 use crate::rpc::health;
+use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Outcome, Plan};
-use crate::rpc::table::{Kind, Method, Param};
 
 /// The release of Core whose interface this is. Clients choose their calls by it.
 const CORE_VERSION: u32 = 310_000;

@@ -14,8 +14,8 @@ use crate::hosts::{Ban, BanError, Bans, Origin, now_s};
 use crate::rpc::Backend;
 use crate::rpc::args::Args;
 use crate::rpc::error::{Code, RpcError};
+use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Plan, unexpected};
-use crate::rpc::table::{Kind, Method, Param};
 
 const DEFAULT_BAN_S: u64 = 24 * 60 * 60;
 const NODE: &str = "`ID@IP:PORT` or `ID@NAME:PORT`";

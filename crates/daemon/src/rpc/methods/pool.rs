@@ -12,8 +12,8 @@ use crate::rpc::args::{Args, Verbosity};
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::entry::{Linked, Pooled, weight_of};
 use crate::rpc::json::{Id, Lazy, Object};
+use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Outcome, Plan};
-use crate::rpc::table::{Kind, Method, Param};
 
 const TXID: Param = Param::required("txid", Kind::Text, "a pooled transaction");
 

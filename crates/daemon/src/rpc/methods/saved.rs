@@ -8,8 +8,8 @@ use crate::rpc::args::Args;
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::Id;
 use crate::rpc::json::refusal::Refusal;
+use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Plan, unexpected};
-use crate::rpc::table::{Kind, Method, Param};
 
 const TXID: Param = Param::required("txid", Kind::Text, "any transaction of the package");
 

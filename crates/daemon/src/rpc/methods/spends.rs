@@ -11,8 +11,8 @@ use serde_with::skip_serializing_none;
 use crate::rpc::args::{self, Args, FromArg};
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::{Hex, Id, Lazy};
+use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Outcome, Plan};
-use crate::rpc::table::{Kind, Method, Param};
 
 /// Confirmed spends have no index, so blocks are read. Stops one call from reading the whole chain.
 const MAX_BLOCKS_SEARCHED: u32 = 144;

@@ -9,8 +9,8 @@ use crate::rpc::amount::Coins;
 use crate::rpc::args::{Args, FromArg};
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::{Id, refusal, verdict};
+use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Plan, unexpected};
-use crate::rpc::table::{Kind, Method, Param};
 
 const DEFAULT_MAX_FEERATE: Coins = Coins(10_000_000);
 

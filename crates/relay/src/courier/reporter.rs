@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::ops::Bound;
 use std::time::Duration;
 
-use ferro_linearize::{Band, FeeRate};
 use ferro_pool::Pool;
 
 use super::CourierMessage;
+use super::report::Report;
 use crate::{CloseReason, LinkId, Moment, Outbox};
 
 /// How often the pool is looked at while it changes.
@@ -15,23 +15,11 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 /// Reports sent in each interval. So however many couriers ask, and however an attacker moves the
 /// price, reporting costs a builder at most 2,000 small messages a second.
 const REPORTS_PER_LOOK: usize = 200;
-/// A change of price by less than one part in this many waits for [`SMALL_CHANGE_DELAY`].
-const SMALL_CHANGE_PARTS: i128 = 16;
+/// A small change of price waits this long to be reported.
 const SMALL_CHANGE_DELAY: Duration = Duration::from_secs(2);
 /// With thousands of subscribers it waits this long for each, so that a calm market does not keep the
 /// builder sending at its limit.
 const SMALL_CHANGE_DELAY_EACH: Duration = Duration::from_millis(1);
-
-/// What a builder says about its pool.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Report {
-    /// Its floor.
-    pub floor: FeeRate,
-    /// The least feerate that gets into both its pool and its next block.
-    pub next_block: FeeRate,
-    /// Roughly the feerate at each of the depths in [`Report::BACKLOG_BLOCKS`].
-    pub backlog: [Band; Self::BACKLOG_BLOCKS.len()],
-}
 
 /// Sends a builder's [`Report`] to each subscriber: at once, after each block, and when it changes.
 #[derive(Debug, Default)]
@@ -45,23 +33,6 @@ pub struct Reporter {
     /// The pool's count of changes when all subscribers were last known to be up to date.
     settled_changes: Option<u64>,
     next_look_at: Moment,
-}
-
-impl Report {
-    /// The depths, in blocks, at which a builder reports its backlog.
-    pub const BACKLOG_BLOCKS: [usize; 10] = [2, 3, 4, 6, 12, 24, 48, 96, 144, 1_008];
-
-    /// What a builder with this pool reports.
-    pub fn of(pool: &Pool) -> Self {
-        let backlog = Self::BACKLOG_BLOCKS.map(|blocks| pool.band_at_depth(blocks));
-        Self { floor: pool.floor(), next_block: pool.next_block_price(), backlog }
-    }
-
-    fn is_near(self, other: Self) -> bool {
-        let (own, other) = (self.next_block, other.next_block);
-        let scaled = |a: FeeRate, b: FeeRate| i128::from(a.fee) * i128::from(b.size);
-        (scaled(own, other) - scaled(other, own)).abs() * SMALL_CHANGE_PARTS < scaled(other, own)
-    }
 }
 
 impl Reporter {

@@ -1,9 +1,12 @@
 //! The few field types that messages are made of. Integers are little-endian.
 
+mod compact;
+
 use bitcoin::hashes::Hash;
 use ferro_chain::{Tx, Txid};
 
-use super::compact::Expander;
+pub(super) use self::compact::Compactor;
+use self::compact::Expander;
 
 /// Why some bytes are not a message.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

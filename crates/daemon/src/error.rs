@@ -1,0 +1,36 @@
+//! Why a node could not start.
+
+use std::io;
+use std::net::SocketAddr;
+
+use ferro_store::{LockError, SavedError};
+
+/// Why a node could not start, or go on.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// The data directory is taken, or cannot be made.
+    #[error(transparent)]
+    DataDir(#[from] LockError),
+    /// The saved packages cannot be read.
+    #[error(transparent)]
+    Saved(#[from] SavedError),
+    /// The chain cannot be opened, or turned out to be damaged.
+    #[error(transparent)]
+    Chain(#[from] ferro_chain::StoreError),
+    /// What is on the disk makes no sense to the node.
+    #[error(transparent)]
+    Disk(#[from] ferro_node::DiskError),
+    /// A port is taken, or the address is not this machine's.
+    #[error("cannot listen on {address}: {error}. Choose another with `{setting}`")]
+    Listen {
+        /// The setting that names the address.
+        setting: &'static str,
+        /// The address.
+        address: SocketAddr,
+        /// What the system said.
+        error: io::Error,
+    },
+    /// The system refused a thread, a signal handler or randomness.
+    #[error("cannot start: {0}")]
+    System(#[from] io::Error),
+}
