@@ -32,7 +32,7 @@ pub fn without_witnesses(txs: &[Tx]) -> impl ExactSizeIterator<Item = &Tx> {
 
 /// Each of `txs`, with its bytes in the cache.
 pub fn with_bytes(txs: &[Tx]) -> impl ExactSizeIterator<Item = &Tx> {
-    ids_and_then(txs, |tx| leading(tx.bytes()))
+    ids_and_then(txs, bytes)
 }
 
 /// Drops `txs`, whose counts of shares are each a cache miss.
@@ -70,6 +70,12 @@ pub fn touch_ids<'a>(batch: impl IntoIterator<Item = &'a Tx>) {
 #[inline]
 pub fn ids(tx: &Tx) {
     span(tx.address(), ID_BYTES);
+}
+
+/// Asks for the bytes of `tx`, whose sizes should be in the cache.
+#[inline]
+pub fn bytes(tx: &Tx) {
+    leading(tx.bytes());
 }
 
 /// Asks for the start of `value`, and does not wait for it.

@@ -3,6 +3,8 @@
 use ferro_relay::wire::{MAX_MESSAGE_BYTES, Message, WireError};
 
 const PREFIX_BYTES: usize = size_of::<u32>();
+/// The room that a frame starts with, which holds a tick's offers without growing.
+const FIRST_BYTES: usize = 512;
 
 /// Bytes in order, which own no memory while there are none.
 #[derive(Debug, Default)]
@@ -15,6 +17,7 @@ impl Frames {
     /// Appends one frame, with whatever `write` appends as its body.
     pub(crate) fn push(&mut self, write: impl FnOnce(&mut Vec<u8>)) {
         let start = self.bytes.len();
+        self.bytes.reserve(FIRST_BYTES);
         self.extend(&[0; PREFIX_BYTES]);
         write(&mut self.bytes);
         let len = u32::try_from(self.bytes.len() - start - PREFIX_BYTES).unwrap_or(u32::MAX);

@@ -205,6 +205,8 @@ impl Announcer {
     ) -> Vec<(Listing, SlotSet)> {
         let mut listings = std::mem::take(&mut self.under_floors);
         pool.prefetch_entries(self.backlog.iter().copied());
+        let txs = self.backlog.iter().filter_map(|key| pool.tx(*key));
+        common.inventory.recent.prefetch(txs.map(|tx| prefix_of(tx.txid())), drop);
         let fresh = self.backlog.iter().filter_map(|key| Listing::of(*key, pool));
         let admit = |pacer: &mut Pacer, listing| pacer.admit(listing, common.is_flood, pool, now);
         let mut due: Vec<_> = fresh.filter_map(|it| admit(&mut self.pacer, it)).collect();

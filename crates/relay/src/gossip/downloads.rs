@@ -90,7 +90,7 @@ impl Needs for Lookup<'_> {
         Magnitude::of_feerate(self.pool.floor())
     }
 
-    fn prefetch(&self, prefixes: impl Iterator<Item = u32>) {
+    fn prefetch(&self, prefixes: impl Iterator<Item = u32> + Clone) {
         self.common.inventory.prefetch(prefixes, self.pool);
     }
 
@@ -163,6 +163,8 @@ impl Downloads {
         cx: &mut Context<'_>,
     ) -> Result<(), &'static str> {
         self.tracker.time_answers(slot, cx.clock.now);
+        let (tracker, lookup) = self.split(common, cx);
+        tracker.prefetch_owed(slot, packages.len(), &lookup);
         packages.into_iter().try_for_each(|package| {
             let answered = self.tracker.answer(slot, bytes_of(&package), cx.clock.now);
             let answered = answered.ok_or("a delivery that was not asked for")?;

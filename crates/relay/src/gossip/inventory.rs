@@ -89,8 +89,8 @@ impl Inventory {
     }
 
     /// Warms the cache for looking up a message's offers, a table at a time, so that the misses overlap.
-    pub(super) fn prefetch(&self, prefixes: impl Iterator<Item = u32>, pool: &Pool) {
-        self.recent.prefetch(prefixes).into_iter().for_each(|it| pool.prefetch_prefix(it));
+    pub(super) fn prefetch(&self, prefixes: impl Iterator<Item = u32> + Clone, pool: &Pool) {
+        self.recent.prefetch(prefixes, |lacking| pool.prefetch_prefix(lacking));
     }
 }
 

@@ -31,6 +31,7 @@ mod message;
 mod neighbour;
 mod pacer;
 mod packing;
+mod prefix_map;
 mod recent;
 mod refusals;
 mod requests;

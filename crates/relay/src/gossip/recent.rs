@@ -4,13 +4,12 @@
 //! that is searched most. Entries lie in their order of arrival behind a small index, which keeps
 //! that second's worth on a few dozen pages. In one hash table they were spread over a thousand.
 
-use std::hint::black_box;
 use std::time::Duration;
 
 use ferro_chain::hashing::KeyedHasher;
-use hashbrown::HashTable;
 
 use super::id::{Fingerprint, Salt, ShortId};
+use super::prefix_map::PrefixMap;
 use super::slots::SlotSet;
 use crate::Moment;
 
@@ -38,87 +37,74 @@ pub(super) struct Recent {
 }
 
 pub(super) struct Recents {
-    hasher: KeyedHasher,
     /// The newer, then the older.
-    generations: [Generation; 2],
+    generations: [PrefixMap<Recent>; 2],
     since: Moment,
-}
-
-#[derive(Default)]
-struct Generation {
-    entries: Vec<Recent>,
-    /// By prefix.
-    positions: HashTable<u32>,
 }
 
 impl Recents {
     pub(super) fn new(hasher: KeyedHasher, now: Moment) -> Self {
-        Self { hasher, generations: Default::default(), since: now }
+        Self { generations: [hasher.clone(), hasher].map(PrefixMap::new), since: now }
     }
 
     pub(super) fn find(&mut self, fingerprint: Fingerprint) -> Option<&mut Recent> {
         let (age, position) = self.locate(fingerprint.prefix, |other| other == fingerprint)?;
-        Some(&mut self.generations[age].entries[position])
+        Some(self.generations[age].at_mut(position))
     }
 
     pub(super) fn find_offered(&mut self, id: ShortId, salt: Salt) -> Option<&mut Recent> {
         let (age, position) = self.locate(id.prefix, |other| salt.shorten(other) == id)?;
-        Some(&mut self.generations[age].entries[position])
+        Some(self.generations[age].at_mut(position))
     }
 
     /// Whether something with this prefix has been named to some neighbour only through a descendant.
     pub(super) fn has_rider(&self, prefix: u32) -> bool {
-        let found = self.locate(prefix, |other| other.prefix == prefix);
-        found.is_some_and(|(age, at)| !self.generations[age].entries[at].rides_to.is_empty())
+        let found = self.locate(prefix, |_| true);
+        found.is_some_and(|(age, at)| !self.generations[age].at(at).rides_to.is_empty())
     }
 
     /// Makes a transaction recent, if it is not.
     pub(super) fn touch(&mut self, fingerprint: Fingerprint) -> &mut Recent {
         let found = self.locate(fingerprint.prefix, |other| other == fingerprint);
         let (age, position) = found.unwrap_or_else(|| (0, self.insert(fingerprint)));
-        &mut self.generations[age].entries[position]
+        self.generations[age].at_mut(position)
     }
 
-    /// Brings what is known under these prefixes into the cache. Returns those that are not recent.
-    pub(super) fn prefetch(&self, prefixes: impl Iterator<Item = u32>) -> Vec<u32> {
-        let mut lacking: Vec<u32> = prefixes.collect();
-        let mut guesses: Vec<&Recent> = Vec::with_capacity(lacking.len());
-        for Generation { entries, positions } in &self.generations {
-            lacking.retain(|prefix| {
-                let guess = positions.find(self.hasher.hash(prefix), |_| true);
-                guesses.extend(guess.map(|position| &entries[*position as usize]));
-                guess.is_none()
-            });
+    /// Brings what is known under these prefixes into the cache, and reports those that are not recent.
+    pub(super) fn prefetch(
+        &self,
+        prefixes: impl Iterator<Item = u32> + Clone,
+        lacking: impl FnMut(u32),
+    ) {
+        let [newer, older] = &self.generations;
+        for prefix in prefixes.clone() {
+            newer.prefetch_cell(prefix);
+            older.prefetch_cell(prefix);
         }
-        black_box(guesses.iter().fold(0, |sum, it| sum ^ it.fingerprint.prefix ^ it.known.len()));
-        lacking
+        prefixes
+            .filter(|it| !newer.prefetch_value(*it) && !older.prefetch_value(*it))
+            .for_each(lacking);
     }
 
     /// Forgets the older generation, when it is time.
     pub(super) fn age(&mut self, now: Moment) {
-        let len = self.generations[0].entries.len();
+        let len = self.generations[0].len();
         if now - self.since >= SPAN || len >= GENERATION_ENTRIES {
             self.generations.swap(0, 1);
-            let Generation { entries, positions } = &mut self.generations[0];
-            entries.clear();
-            entries.shrink_to(2 * len);
-            *positions = HashTable::with_capacity(len);
+            self.generations[0].clear(len);
             self.since = now;
         }
     }
 
     fn locate(&self, prefix: u32, is_it: impl Fn(Fingerprint) -> bool) -> Option<(usize, usize)> {
-        let hash = self.hasher.hash(&prefix);
-        self.generations.iter().enumerate().find_map(|(age, Generation { entries, positions })| {
-            let position = positions.find(hash, |at| is_it(entries[*at as usize].fingerprint))?;
-            Some((age, *position as usize))
-        })
+        let position =
+            |age: usize| self.generations[age].position(prefix, |it| is_it(it.fingerprint));
+        (0..2).find_map(|age| Some((age, position(age)?)))
     }
 
     fn insert(&mut self, fingerprint: Fingerprint) -> usize {
-        let Generation { entries, positions } = &mut self.generations[0];
-        let (position, known) = (entries.len(), SlotSet::default());
-        entries.push(Recent {
+        let known = SlotSet::default();
+        let recent = Recent {
             fingerprint,
             known,
             rides_to: known,
@@ -126,9 +112,7 @@ impl Recents {
             again: false,
             is_expressed: false,
             is_displaced: false,
-        });
-        let hash_at = |at: &u32| self.hasher.hash(&entries[*at as usize].fingerprint.prefix);
-        positions.insert_unique(hash_at(&(position as u32)), position as u32, hash_at);
-        position
+        };
+        self.generations[0].insert(fingerprint.prefix, recent)
     }
 }

@@ -13,7 +13,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use ferro_chain::OutPoint;
+use ferro_chain::{OutPoint, prefetch};
 use ferro_pool::{ChunkCursor, Pool, TxKey};
 
 use super::context::{Common, Context};
@@ -322,6 +322,7 @@ impl Client {
                 }
             });
             cost += bytes_of(&package).max(LOOKUP_COST_BYTES);
+            package.iter().for_each(prefetch::bytes);
             packages.push(package);
         }
         self.defer(deferred);

@@ -25,7 +25,6 @@ use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use ferro_chain::hashing::KeyedHasher;
-use indexmap::IndexMap;
 use smallvec::SmallVec;
 
 use self::want::Queue;
@@ -34,6 +33,7 @@ pub(super) use self::window::{Answered, Outcome, REQUEST_BYTES};
 use self::window::{Record, Window};
 use super::id::{Magnitude, ShortId};
 use super::message::{MAX_ITEMS, Offer};
+use super::prefix_map::PrefixMap;
 use super::settings::Settings;
 use super::slots::{PerPeer, Slot, SlotSet};
 use crate::{LinkId, Moment};
@@ -68,7 +68,7 @@ pub(super) trait Needs {
     /// The least feerate that is of any use.
     fn floor(&self) -> Magnitude;
     /// Warms the cache for [`question`](Self::question).
-    fn prefetch(&self, prefixes: impl Iterator<Item = u32>);
+    fn prefetch(&self, prefixes: impl Iterator<Item = u32> + Clone);
     /// What to ask this peer about its offer, if that could bring anything.
     fn question(&mut self, slot: Slot, want: &Want) -> Option<Question>;
 }
@@ -76,8 +76,8 @@ pub(super) trait Needs {
 pub(super) struct Tracker {
     settings: Settings,
     peers: PerPeer<Peer>,
-    /// By prefix. Its entries lie together, for the cache's sake.
-    flights: IndexMap<u32, Flight, KeyedHasher>,
+    /// At most one for each prefix.
+    flights: PrefixMap<Flight>,
     /// When to look at each flight that has someone waiting. Stale entries are skipped.
     timers: BinaryHeap<Reverse<(Moment, u32)>>,
     /// Timers up to here are due. It is the time of the last tick, less the grace.
@@ -146,7 +146,7 @@ impl Tracker {
         Self {
             settings: settings.clone(),
             peers: PerPeer::default(),
-            flights: IndexMap::with_hasher(KeyedHasher::new(seed)),
+            flights: PrefixMap::new(KeyedHasher::new(seed)),
             timers: BinaryHeap::new(),
             horizon: Moment::START,
             grace: Duration::ZERO,
@@ -188,7 +188,7 @@ impl Tracker {
             self.shed.0.insert(slot);
         }
         let offers = offers.iter().filter(|it| it.feerate >= floor && Some(it.feerate) > shed);
-        needs.prefetch(offers.clone().map(|offer| offer.id.prefix));
+        self.prefetch(offers.clone().map(|offer| offer.id.prefix), needs);
         for &offer in offers {
             self.offers_seen = self.offers_seen.wrapping_add(1);
             let want = Want { serial: self.offers_seen, ..Want::new(offer, source) };
@@ -205,7 +205,7 @@ impl Tracker {
         }
         let (id, peer, capacity) = (want.offer.id, &self.peers[slot], self.queue_capacity());
         let may_ask = peer.window.has_room() && !peer.queue.outranks(&want);
-        if let Some(flight) = self.flights.get_mut(&id.prefix) {
+        if let Some(flight) = self.flights.get_mut(id.prefix) {
             let record = |slot| self.peers.get(slot).map(|peer| peer.window.record(now));
             let is_worth_waiting = self.horizon < flight.until.min(want.deadline)
                 && (!may_ask
@@ -225,7 +225,7 @@ impl Tracker {
         }
         if may_ask {
             if !peer.is_stranger || self.flights.len() < STRANGERS_FLIGHTS {
-                let flight = self.flights.entry(id.prefix).or_insert_with(Flight::new);
+                let flight = self.flights.get_or_insert_with(id.prefix, Flight::new);
                 (flight.asked, flight.until) = (Some((slot, id)), now + peer.window.patience());
             }
             self.peers[slot].window.ask(want, now);
@@ -249,7 +249,7 @@ impl Tracker {
     /// Stops waiting for one peer's answer. Offers of the prefix wait until `until` instead, unless
     /// another peer is being asked.
     pub(super) fn hold(&mut self, answered_by: Slot, prefix: u32, until: Moment) {
-        if let Some(flight) = self.flights.get_mut(&prefix).filter(|it| it.is_asking(answered_by)) {
+        if let Some(flight) = self.flights.get_mut(prefix).filter(|it| it.is_asking(answered_by)) {
             (flight.asked, flight.until) = (None, until);
             flight.wake(prefix, until, &mut self.timers);
         }
@@ -257,7 +257,7 @@ impl Tracker {
 
     /// Ends a [`hold`](Self::hold) early.
     pub(super) fn end_hold(&mut self, prefix: u32) {
-        if let Some(flight) = self.flights.get_mut(&prefix).filter(|it| it.asked.is_none()) {
+        if let Some(flight) = self.flights.get_mut(prefix).filter(|it| it.asked.is_none()) {
             flight.until = Moment::START;
             flight.wake(prefix, Moment::START, &mut self.timers);
         }
@@ -268,11 +268,17 @@ impl Tracker {
         self.peers[slot].window.time_answers(now);
     }
 
+    /// Warms the cache for a peer's next `count` answers.
+    pub(super) fn prefetch_owed(&self, slot: Slot, count: usize, needs: &impl Needs) {
+        let owed = self.peers[slot].window.owed().take(count);
+        self.prefetch(owed.map(|want| want.offer.id.prefix), needs);
+    }
+
     /// Takes the request that a peer's next answer is for. It must come back to
     /// [`finish`](Self::finish). Until then others wait for its verdict, each until its own deadline.
     pub(super) fn answer(&mut self, slot: Slot, bytes: u64, now: Moment) -> Option<Answered> {
         let answered = self.peers[slot].window.answer(bytes, now)?;
-        let flight = self.flights.get_mut(&answered.want.offer.id.prefix);
+        let flight = self.flights.get_mut(answered.want.offer.id.prefix);
         if let Some(flight) = flight.filter(|it| it.is_asking(slot)) {
             flight.until = Moment::NEVER;
         }
@@ -290,7 +296,7 @@ impl Tracker {
     ) -> Answered {
         let asked = Some((slot, offer.id));
         let flight = || Flight { asked, until: Moment::NEVER, ..Flight::new() };
-        self.flights.entry(offer.id.prefix).or_insert_with(flight);
+        self.flights.get_or_insert_with(offer.id.prefix, flight);
         self.peers[slot].window.hold_room(Want::new(offer, Source::Fresh), bytes, now)
     }
 
@@ -306,12 +312,8 @@ impl Tracker {
     ) {
         self.peers[slot].window.finish(&answered, outcome, now);
         let prefix = answered.want.offer.id.prefix;
-        let mut waiting = SmallVec::new();
-        if let indexmap::map::Entry::Occupied(flight) = self.flights.entry(prefix)
-            && (flight.get().is_asking(slot) || outcome == Outcome::Pooled)
-        {
-            waiting = flight.swap_remove().waiting;
-        }
+        let is_over = |flight: &Flight| flight.is_asking(slot) || outcome == Outcome::Pooled;
+        let waiting = self.flights.remove(prefix, is_over).map(|it| it.waiting).unwrap_or_default();
         if let Some(question) = further {
             self.pursue(slot, answered.want.asking(question), needs, now);
         }
@@ -358,13 +360,13 @@ impl Tracker {
         {
             self.timers.pop();
             done += 1;
-            let Some(flight) = self.flights.get_mut(&prefix).filter(|it| it.timer == when) else {
+            let Some(flight) = self.flights.get_mut(prefix).filter(|it| it.timer == when) else {
                 continue;
             };
             flight.timer = Moment::NEVER;
             if flight.end() > self.horizon {
                 flight.wake(prefix, flight.end(), &mut self.timers);
-            } else if let Some(flight) = self.flights.swap_remove(&prefix) {
+            } else if let Some(flight) = self.flights.remove(prefix, |_| true) {
                 done += flight.waiting.len();
                 self.release(flight.waiting, false, needs, now);
             }
@@ -392,7 +394,7 @@ impl Tracker {
 
     /// Whether something with this prefix is on its way, and if so, whether it has been delivered.
     pub(super) fn has_come(&self, prefix: u32) -> Option<bool> {
-        self.flights.get(&prefix).map(|it| it.asked.is_none() || it.until == Moment::NEVER)
+        self.flights.get(prefix).map(|it| it.asked.is_none() || it.until == Moment::NEVER)
     }
 
     pub(super) fn has_flights(&self) -> bool {
@@ -455,11 +457,17 @@ impl Tracker {
             }
             let best = std::iter::from_fn(|| queue.pop()).take(LOOKED_UP_AT_ONCE);
             let best: Vec<Want> = best.filter(|want| want.offer.feerate >= floor).collect();
-            needs.prefetch(best.iter().map(|want| want.offer.id.prefix));
+            self.prefetch(best.iter().map(|want| want.offer.id.prefix), needs);
             best.into_iter().for_each(|want| self.pursue(slot, want, needs, now));
         }
         self.draining.remove(slot);
         self.note_room(slot);
+    }
+
+    fn prefetch(&self, prefixes: impl Iterator<Item = u32> + Clone, needs: &impl Needs) {
+        prefixes.clone().for_each(|prefix| self.flights.prefetch_cell(prefix));
+        needs.prefetch(prefixes.clone());
+        prefixes.for_each(|prefix| _ = self.flights.prefetch_value(prefix));
     }
 
     fn note_room(&mut self, slot: Slot) {
@@ -485,14 +493,14 @@ impl Tracker {
             assert!(!is_stuck, "a queue is not drained though its window has room");
         }
         for slot in self.peers.slots().iter() {
-            let all = self.flights.values().flat_map(|flight| &flight.waiting);
+            let all = self.flights.iter().flat_map(|(_, flight)| &flight.waiting);
             assert_eq!(
                 all.filter(|it| it.link == self.peers[slot].link).count(),
                 self.peers[slot].waiting
             );
         }
         let timers: BTreeSet<_> = self.timers.iter().map(|it| it.0).collect();
-        for (prefix, flight) in &self.flights {
+        for (prefix, flight) in self.flights.iter() {
             assert!(flight.asked.is_none_or(|asked| open.contains(&asked)), "a flight has leaked");
             if flight.asked.is_none() || !flight.waiting.is_empty() {
                 assert!(timers.contains(&(flight.timer, *prefix)), "a wait has no timer");

@@ -19,7 +19,7 @@ impl Needs for Empty {
         Magnitude(0)
     }
 
-    fn prefetch(&self, _: impl Iterator<Item = u32>) {}
+    fn prefetch(&self, _: impl Iterator<Item = u32> + Clone) {}
 
     fn question(&mut self, _: Slot, want: &Want) -> Option<Question> {
         Some(want.question)

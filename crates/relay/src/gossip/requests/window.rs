@@ -114,7 +114,7 @@ impl Window {
         self.used_bytes > 2 * MOST_BYTES
     }
 
-    pub(super) fn owed(&self) -> impl ExactSizeIterator<Item = &Want> {
+    pub(super) fn owed(&self) -> impl ExactSizeIterator<Item = &Want> + Clone {
         self.owed.iter().map(|(want, _)| want)
     }
 
