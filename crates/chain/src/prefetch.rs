@@ -90,9 +90,10 @@ pub fn all_of<T>(value: &T) {
     span(std::ptr::from_ref(value).cast(), size_of::<T>());
 }
 
+/// Asks for the first of `items`, as many as it takes to read them all without waiting.
 #[inline]
-fn leading(bytes: &[u8]) {
-    span(bytes.as_ptr(), bytes.len().min(LEADING_BYTES));
+pub fn leading<T>(items: &[T]) {
+    span(items.as_ptr().cast(), size_of_val(items).min(LEADING_BYTES));
 }
 
 #[inline]

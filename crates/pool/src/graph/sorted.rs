@@ -5,6 +5,8 @@
 
 use std::ops::Bound;
 
+use ferro_chain::prefetch;
+
 const PAGE_LEN: usize = 128;
 /// A page is searched by sampling one key in this many.
 const STRIDE: usize = 12;
@@ -57,7 +59,10 @@ impl<K: Ord + Copy> SortedSet<K> {
     pub fn retain_and_merge(&mut self, mut keep: impl FnMut(&K) -> bool, arriving: Self) {
         let old = std::mem::take(self);
         let mut arriving = arriving.pages.into_iter().flatten().peekable();
-        for (number, mut page) in old.pages.into_iter().enumerate() {
+        let mut pages = old.pages;
+        for number in 0..pages.len() {
+            pages.get(number + 1).inspect(|next| prefetch::leading(next));
+            let mut page = std::mem::take(&mut pages[number]);
             page.retain(&mut keep);
             let is_due = |key: &K| old.fences.get(number).is_none_or(|fence| key < fence);
             if !arriving.peek().is_some_and(is_due) {

@@ -4,6 +4,7 @@
 //! will be, with the clusters that they become. A group is dissolved as soon as one of its members
 //! changes. What is in no group stays as it is, unless it leaves with its whole cluster.
 
+use ferro_chain::prefetch;
 use smallvec::SmallVec;
 
 use super::slab::Slab;
@@ -102,9 +103,16 @@ impl<T> TxGraph<T> {
         let is_leaving = |cluster: &Cluster| leaving.contains(cluster.members[0].slot);
         self.unfinished.retain(|&number| !is_leaving(&self.clusters[number]));
         self.index.replace(&leaving, successor.keys);
-        for group in successor.groups.into_values() {
-            group.members.into_iter().for_each(|slot| self.free_former_cluster(slot));
-            group.clusters.into_iter().for_each(|cluster| self.link(cluster));
+        let (mut groups, mut batch) = (successor.groups.into_values(), Vec::new());
+        while let Some(first) = groups.next() {
+            batch.extend([first].into_iter().chain(groups.by_ref().take(prefetch::BATCH)));
+            let members = || batch.iter().flat_map(|group| &group.members);
+            members().for_each(|&slot| self.prefetch(slot));
+            members().for_each(|&slot| self.prefetch_cluster(slot));
+            for group in batch.drain(..) {
+                group.members.into_iter().for_each(|slot| self.free_former_cluster(slot));
+                group.clusters.into_iter().for_each(|cluster| self.link(cluster));
+            }
         }
         leaving.occupied_words().for_each(|stripe| self.nodes.touch_stripe(stripe));
         self.hidden = gone;

@@ -13,8 +13,9 @@ use crate::Moment;
 
 /// By this long after a block even a slow neighbour has it, and has said what its floor has become.
 pub(super) const TIP_SETTLES: Duration = Duration::from_secs(6);
-/// More than the largest block confirms.
-const CONFIRMED_ENTRIES: usize = 1 << 18;
+const CONFIRMED_HEAPS: usize = 256;
+/// Together the heaps hold more than the largest block confirms.
+const HEAP_ENTRIES: usize = 1 << 10;
 
 pub(super) struct Inventory {
     pub(super) recent: Recents,
@@ -24,9 +25,8 @@ pub(super) struct Inventory {
     pub(super) quiet: BTreeSet<Fingerprint>,
     /// What has just left the pool for a block. A neighbour that lacks the block may offer it again,
     /// and a page of a pool sync may have crossed the block. That is rare and a block is large, so
-    /// the list is only sorted when it is first searched.
-    confirmed: Vec<Fingerprint>,
-    is_confirmed_sorted: bool,
+    /// they are only dealt into heaps by prefix, and a search reads one heap.
+    confirmed: Vec<Vec<Fingerprint>>,
     tip_changed: Moment,
 }
 
@@ -38,7 +38,6 @@ impl Inventory {
             refusals: Refusals::new(hasher),
             quiet: BTreeSet::new(),
             confirmed: Vec::new(),
-            is_confirmed_sorted: true,
             tip_changed: now,
         }
     }
@@ -48,9 +47,10 @@ impl Inventory {
         let fingerprint = Fingerprint::of(tx);
         if *cause != RemoveCause::Confirmed {
             self.recent.find(fingerprint).into_iter().for_each(|it| it.is_displaced = true);
-        } else if self.confirmed.len() < CONFIRMED_ENTRIES {
-            self.confirmed.push(fingerprint);
-            self.is_confirmed_sorted = false;
+        } else {
+            self.confirmed.resize_with(CONFIRMED_HEAPS, Vec::new);
+            let heap = &mut self.confirmed[fingerprint.prefix as usize % CONFIRMED_HEAPS];
+            heap.extend((heap.len() < HEAP_ENTRIES).then_some(fingerprint));
         }
         if *cause == RemoveCause::Replaced {
             self.refusals.insert_loser(tx);
@@ -78,14 +78,10 @@ impl Inventory {
     }
 
     /// Whether the tip took this from our pool, less than [`TIP_SETTLES`] ago.
-    pub(super) fn has_just_confirmed(&mut self, (id, salt): (ShortId, Salt)) -> bool {
-        if !std::mem::replace(&mut self.is_confirmed_sorted, true) {
-            // The list grows in slices, and this sort only merges in the newest.
-            self.confirmed.sort_by_key(|fingerprint| fingerprint.prefix);
-        }
-        let first = self.confirmed.partition_point(|other| other.prefix < id.prefix);
-        let mut twins = self.confirmed[first..].iter().take_while(|it| it.prefix == id.prefix);
-        twins.any(|twin| salt.shorten(*twin) == id)
+    pub(super) fn has_just_confirmed(&self, (id, salt): (ShortId, Salt)) -> bool {
+        let heap = self.confirmed.get(id.prefix as usize % CONFIRMED_HEAPS);
+        let is_it = |it: &Fingerprint| it.prefix == id.prefix && salt.shorten(*it) == id;
+        heap.is_some_and(|heap| heap.iter().any(is_it))
     }
 
     /// Warms the cache for looking up a message's offers, a table at a time, so that the misses overlap.
