@@ -1,11 +1,11 @@
 //! Bounds how many bytes a node offers each second, which bounds free relay.
 //!
 //! Each lane here carries far more than blocks could ever confirm. Beyond that rate offers wait, and go
-//! in the order of the [`Crowd`]. It is offers that wait, and never answers, because those go in order and
+//! in the order of the [`Crowd`], but for a third of the rate that goes to the oldest, so that none starves. It is offers that wait, and never answers, because those go in order and
 //! would hold up all that was asked for after them. A version that is replaced meanwhile is never sent.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use ferro_pool::{Pool, TxKey};
 
@@ -35,6 +35,10 @@ struct Lane {
     crowd: Crowd,
     held: BTreeMap<TxKey, Held>,
     line: BTreeSet<(Place, TxKey)>,
+    /// What is held, oldest first, and some that no longer is.
+    by_age: VecDeque<TxKey>,
+    /// How far the oldest are behind their third.
+    owed_to_oldest: i64,
     arrivals: u64,
 }
 
@@ -58,6 +62,8 @@ impl Pacer {
             crowd: Crowd::new(now),
             held: BTreeMap::new(),
             line: BTreeSet::new(),
+            by_age: VecDeque::new(),
+            owed_to_oldest: 0,
             arrivals: 0,
         };
         Self { lanes: [LIGHT_RATE, HEAVY_RATE].map(lane) }
@@ -87,6 +93,7 @@ impl Pacer {
         }
         let wait_bytes = lane.crowd.join(listing.sat_per_kvb, bytes, now);
         lane.arrivals += 1;
+        lane.by_age.push_back(listing.key);
         let (own_bytes, arrival) = (listing.bytes(), lane.arrivals);
         lane.insert(listing.key, Held { own_bytes, bytes, wait_bytes, arrival });
         None
@@ -112,15 +119,22 @@ impl Pacer {
                 lane.held.retain(|key, _| pool.tx(*key).is_some());
                 lane.line.retain(|(_, key)| pool.tx(*key).is_some());
             }
+            if lane.by_age.len() > 2 * lane.held.len() {
+                lane.by_age.retain(|key| lane.held.contains_key(key));
+            }
             while lane.budget.solvent_at() <= now
-                && let Some(((Reverse(rank), _), key)) = lane.line.pop_first()
+                && let Some(&(_, best)) = lane.line.first()
             {
-                let held = lane.held.remove(&key).expect("all in the line is held");
+                let oldest = lane.by_age.pop_front_if(|_| lane.owed_to_oldest > 0);
+                let key = oldest.unwrap_or(best);
+                let Some(held) = lane.remove(key) else { continue };
                 let listing =
                     Listing::of(key, pool).or_else(|| Listing::without_descendants(key, pool));
                 let Some(listing) = listing else { continue };
-                lane.budget.spend(held.bytes.max(listing.bytes()), now);
-                due.push(listing.ranked(rank));
+                let bytes = held.bytes.max(listing.bytes());
+                lane.budget.spend(bytes, now);
+                lane.owed_to_oldest += bytes.cast_signed() * if oldest.is_some() { -2 } else { 1 };
+                due.push(listing.ranked(rank(held.wait_bytes / lane.speed)));
             }
         }
     }

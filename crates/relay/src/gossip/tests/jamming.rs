@@ -362,8 +362,12 @@ fn strangers_that_claim_every_rank_hold_a_rescue_at_one_relay_for_a_second() {
     cross_relays_whose_strangers_claim_ranks(&[1], 1_200);
 }
 
-/// With two relays in a row the rescue waits for as long as the flood lasts: see `journal/crowds.md`.
-///
+/// No order can tell this rescue from its imitations (`journal/crowds.md`). It waits for the backlog that it finds.
+#[test]
+fn strangers_at_two_relays_in_a_row_cannot_hold_it_for_ever() {
+    cross_relays_whose_strangers_claim_ranks(&[1, 2], 30_000);
+}
+
 /// Each of `members` has 100 strangers. Eighty offer it 4.8 MB/s. Just before the rescue, each stranger
 /// offers one more piece under each of the best ranks. The junk is as heavy as the rescue, and outbids it.
 fn cross_relays_whose_strangers_claim_ranks(members: &[usize], most_ms: u64) {
