@@ -19,7 +19,7 @@ use super::id::{Fingerprint, Magnitude, prefix_of, sat_per_kvb};
 use super::inventory::{Inventory, TIP_SETTLES, find_pooled};
 use super::listing::Listing;
 use super::message::{GossipMessage, MAX_ITEMS, Offer};
-use super::pacer::Pacer;
+use super::pacer::{LIGHT_BYTES, LIGHT_SPEED, Pacer};
 use super::requests::REQUEST_BYTES;
 use super::slots::{PerPeer, Slot, SlotSet};
 use crate::Moment;
@@ -106,7 +106,7 @@ impl Announcer {
             Change::Added { key, ref tx, cause } => {
                 let again =
                     cause == AddCause::Restored || inventory.refusals.contains(Fingerprint::of(tx));
-                self.fresh_bytes += if again { 0 } else { REQUEST_BYTES.max(tx.size().into()) };
+                self.fresh_bytes += if again { 0 } else { flood_bytes(tx.size().into()) };
                 self.queue(key, tx, again, inventory);
             }
             Change::Removed { ref tx, .. } => {
@@ -241,7 +241,7 @@ impl Announcer {
         if common.is_flood {
             self.own.retain(|(txid, _)| {
                 let Some(key) = cx.pool.key_of(txid) else { return true };
-                announcements.extend(Listing::without_descendants(key, cx.pool).map(|listing| {
+                announcements.extend(Listing::of_any(key, cx.pool).map(|listing| {
                     let audience = common.neighbours.select(|it| {
                         !it.is_stranger() && it.floor_sat_per_kvb <= listing.sat_per_kvb
                     });
@@ -277,6 +277,12 @@ impl Announcer {
             common.send(slot, GossipMessage::Floor { sat_per_kvb }, cx.outbox);
         }
     }
+}
+
+/// What a transaction counts for toward a flood. Heavy junk is cheap to make and a slow uplink is soon full
+/// of it, so that counts as much more as its lane is slower.
+fn flood_bytes(bytes: u64) -> u64 {
+    if bytes > LIGHT_BYTES { bytes * LIGHT_SPEED } else { bytes.max(REQUEST_BYTES) }
 }
 
 /// Marks a listing as known to all who are `interested`, and with it any ancestor that has not been

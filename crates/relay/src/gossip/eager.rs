@@ -18,6 +18,7 @@ use super::context::{Common, Context};
 use super::id::Magnitude;
 use super::listing::Listing;
 use super::message::{GossipMessage, MAX_ITEMS, Offer, Package, bytes_of};
+use super::pacer::LIGHT_BYTES;
 use super::packing;
 use super::requests::Tracker;
 use super::slots::{PerPeer, Slot, SlotSet};
@@ -137,12 +138,10 @@ impl Eager {
         if self.fresh.is_empty() { Moment::NEVER } else { self.next_send }
     }
 
-    /// Sends a slice of what is fresh. Whatever does not go is left to the announcer, and so is
-    /// everything during a flood.
+    /// Sends a slice of what is fresh. Whatever does not go is left to the announcer, and so is all that is
+    /// heavy during a flood.
     pub(super) fn send(&mut self, common: &mut Common, cx: &mut Context<'_>) {
-        if common.is_flood {
-            return self.fresh.clear();
-        }
+        let heaviest = if common.is_flood { LIGHT_BYTES } else { MESSAGE_BYTES };
         let count = self.fresh.len().min(MAX_ITEMS / self.hosts.len().max(1) as usize);
         let with_most_bytes = |listing: Listing| {
             let keys = cx.pool.ancestors(listing.key).chain([listing.key]);
@@ -163,7 +162,7 @@ impl Eager {
                 if recent.again
                     || recent.known.contains(slot)
                     || listing.sat_per_kvb < neighbour.floor_sat_per_kvb
-                    || most_bytes > MESSAGE_BYTES.min(*credit)
+                    || most_bytes > heaviest.min(*credit)
                 {
                     continue;
                 }

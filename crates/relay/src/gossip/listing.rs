@@ -46,6 +46,11 @@ impl Listing {
         Self::new(key, tx, (FeeRate::new(fee_sat.try_into().ok()?, vbytes), bytes), pool)
     }
 
+    /// Lists a transaction as usual, or by itself if it has a child in its chunk.
+    pub(super) fn of_any(key: TxKey, pool: &Pool) -> Option<Self> {
+        Self::of(key, pool).or_else(|| Self::without_descendants(key, pool))
+    }
+
     /// Lists a transaction at its chunk's feerate, whatever else is in the chunk.
     pub(super) fn with_bytes(key: TxKey, bytes: u64, pool: &Pool) -> Option<Self> {
         Self::new(key, pool.tx(key)?, (pool.chunk_feerate(key)?, bytes), pool)

@@ -17,11 +17,12 @@ use crate::Moment;
 use crate::budget::Budget;
 
 /// Payments and nearly all rescues are at most this large, and never wait behind anything larger.
-const LIGHT_BYTES: u64 = 2 << 10;
+pub(super) const LIGHT_BYTES: u64 = 2 << 10;
 /// What each lane offers in a second, and at once. The light one is as fast as a core can admit
 /// payments. The heavy one is twice what ample blocks could confirm if they held only witnesses.
 const LIGHT_RATE: (u64, u64) = (20 << 20, 32 << 20);
 const HEAVY_RATE: (u64, u64) = (4 << 20, 16 << 20);
+pub(super) const LIGHT_SPEED: u64 = LIGHT_RATE.0 / HEAVY_RATE.0;
 
 pub(super) struct Pacer {
     /// The light lane, and the heavy one.
@@ -128,9 +129,7 @@ impl Pacer {
                 let oldest = lane.by_age.pop_front_if(|_| lane.owed_to_oldest > 0);
                 let key = oldest.unwrap_or(best);
                 let Some(held) = lane.remove(key) else { continue };
-                let listing =
-                    Listing::of(key, pool).or_else(|| Listing::without_descendants(key, pool));
-                let Some(listing) = listing else { continue };
+                let Some(listing) = Listing::of_any(key, pool) else { continue };
                 let bytes = held.bytes.max(listing.bytes());
                 lane.budget.spend(bytes, now);
                 lane.owed_to_oldest += bytes.cast_signed() * if oldest.is_some() { -2 } else { 1 };

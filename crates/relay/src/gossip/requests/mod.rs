@@ -228,6 +228,7 @@ impl Tracker {
                 let flight = self.flights.get_or_insert_with(id.prefix, Flight::new);
                 (flight.asked, flight.until) = (Some((slot, id)), now + peer.window.patience());
             }
+            self.peers[slot].queue.note_asked(&want);
             self.peers[slot].window.ask(want, now);
             self.unsent.insert(slot);
         } else {

@@ -3,7 +3,9 @@
 use std::cmp::{Ordering, Reverse};
 use std::collections::BinaryHeap;
 
+use super::window::REQUEST_BYTES;
 use crate::Moment;
+use crate::gossip::crowd::claimed_wait;
 use crate::gossip::id::Magnitude;
 use crate::gossip::message::{Offer, Scope};
 
@@ -27,6 +29,10 @@ impl Want {
     /// The same offer with another question, and the same deadline.
     pub(in crate::gossip) fn asking(self, question: Question) -> Self {
         Self { question, ..self }
+    }
+
+    fn kind(&self) -> usize {
+        usize::from(claimed_wait(self.offer.feerate).is_some())
     }
 }
 
@@ -55,51 +61,71 @@ pub(in crate::gossip) enum Question {
     Whole(Scope),
 }
 
+const RANKED: usize = 1;
+/// How far one kind of offer can get ahead of the other, so that neither saves up turns while it is idle.
+const MOST_LEAD_BYTES: i64 = 128 << 10;
+
 /// The wants that a peer's window has no room for yet, best first.
+///
+/// A feerate cannot be compared with a [rank](crate::gossip::crowd), so the two kinds take turns by bytes.
+/// Otherwise what was offered before or after a flood would wait for all of it.
 #[derive(Default)]
 pub(super) struct Queue {
-    heap: BinaryHeap<Want>,
+    /// Those with feerates, and those with ranks.
+    heaps: [BinaryHeap<Want>; 2],
+    ranked_lead_bytes: i64,
     /// The best feerate that was dropped, while the queue is still long.
     shed: Option<Magnitude>,
 }
 
 impl Queue {
-    /// Adds a want. At `capacity` the cheaper half is dropped, and their number is returned.
+    /// Adds a want. At `capacity` the worse half of the commoner kind is dropped, and their number is returned.
     pub(super) fn push(&mut self, want: Want, capacity: usize) -> usize {
-        self.heap.push(want);
-        let len = self.heap.len();
-        if len < capacity {
+        self.heaps[want.kind()].push(want);
+        if self.len() < capacity {
             return 0;
         }
-        let mut all = std::mem::take(&mut self.heap).into_vec();
+        let kind = usize::from(self.heaps[RANKED].len() > self.len() / 2);
+        let mut all = std::mem::take(&mut self.heaps[kind]).into_vec();
+        let len = all.len();
         all.select_nth_unstable_by(len / 2, |a, b| b.cmp(a));
-        self.shed = Some(all[len / 2].offer.feerate);
+        self.shed = (kind != RANKED).then_some(all[len / 2].offer.feerate);
         all.truncate(len / 2);
-        self.heap = all.into();
+        self.heaps[kind] = all.into();
         len - len / 2
     }
 
     pub(super) fn pop(&mut self) -> Option<Want> {
-        if self.heap.len() <= 1 {
-            // A flood's memory is given back.
-            return std::mem::take(self).heap.pop();
-        }
-        self.heap.pop()
+        let turn = usize::from(self.ranked_lead_bytes <= 0);
+        let heap = &mut self.heaps[if self.heaps[turn].is_empty() { 1 - turn } else { turn }];
+        // A flood's memory is given back.
+        if heap.len() <= 1 { std::mem::take(heap).pop() } else { heap.pop() }
+    }
+
+    /// Counts a request against its kind.
+    pub(super) fn note_asked(&mut self, want: &Want) {
+        let bytes = want.offer.size.value().max(REQUEST_BYTES).cast_signed();
+        let lead = self.ranked_lead_bytes + if want.kind() == RANKED { bytes } else { -bytes };
+        self.ranked_lead_bytes = lead.clamp(-MOST_LEAD_BYTES, MOST_LEAD_BYTES);
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.heap.is_empty()
+        self.len() == 0
     }
 
-    /// Whether something here pays better.
+    /// Whether something of the same kind is better.
     pub(super) fn outranks(&self, want: &Want) -> bool {
-        self.heap.peek().is_some_and(|best| best.offer.feerate > want.offer.feerate)
+        self.heaps[want.kind()].peek().is_some_and(|best| best.offer.feerate > want.offer.feerate)
     }
 
     /// The feerate up to which new offers would only be dropped again.
     pub(super) fn shedding(&mut self, capacity: usize) -> Option<Magnitude> {
-        self.shed = self.shed.filter(|_| self.heap.len() >= capacity / 4);
+        self.shed = self.shed.filter(|_| self.len() >= capacity / 4);
         self.shed
+    }
+
+    fn len(&self) -> usize {
+        self.heaps.iter().map(BinaryHeap::len).sum()
     }
 }
 

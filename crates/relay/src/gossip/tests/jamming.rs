@@ -12,7 +12,7 @@ use super::hostile::{SALT, announce, with_puppets};
 use super::mesh::Mesh;
 use super::*;
 use crate::gossip::id::prefix_of;
-use crate::gossip::{GossipMessage, MAX_ITEMS, Magnitude, Offer, Package};
+use crate::gossip::{GossipMessage, MAX_ITEMS, Magnitude, Offer, Package, ShortId};
 
 /// Runs until a member holds `txs`, with `attack` called every 10 ms. Fails if that takes over
 /// `most_ms`, and then says how long it did take.
@@ -405,4 +405,21 @@ fn cross_relays_whose_strangers_claim_ranks(members: &[usize], most_ms: u64) {
         turns.by_ref().take(2).for_each(|at| feed(mesh, at, 100));
     });
     assert!(mesh.closed.is_empty());
+}
+
+#[test]
+fn an_offer_with_a_feerate_does_not_wait_for_all_the_ranked_offers_of_its_link() {
+    let (mut mesh, tx) = (with_puppets(1), payment(0, 5_000));
+    let junk = |prefix| {
+        let id = ShortId { prefix, tag: 0 };
+        Offer { id, feerate: Magnitude(200), size: Magnitude::of(24_000) }
+    };
+    let mut offers: Vec<Offer> = (1..2_000).map(junk).collect();
+    offers.push(Offer { id: SALT.short_id(&tx), feerate: Magnitude(80), size: Magnitude(40) });
+    mesh.say(2, 1, GossipMessage::Announce { again: false, offers });
+    mesh.to_puppets.clear();
+    mesh.say(2, 1, GossipMessage::Deliver(vec![Package::new()]));
+    assert!(mesh.to_puppets.iter().any(|(_, sent)| {
+        matches!(sent, GossipMessage::Fetch { ids, .. } if ids.contains(&SALT.short_id(&tx)))
+    }));
 }
