@@ -42,10 +42,10 @@ pub use script::{FAUCET_KEY, Script, ScriptKind, dust_threshold_sat};
 pub use spend::{AcceptAllVerifier, SpendError, SpendFault, StandInVerifier, Verifier};
 pub use state::{
     BlockReader, Chain, ChainEvent, ChainJob, ChainOutcome, HeaderEntry, HeaderId, HeaderTree,
-    History, InvalidateError, MIN_KEEP_BLOCKS, NextTip, TipChange,
+    History, InvalidateError, MIN_KEEP_BLOCKS, NextTip, TipChange, UndoneBlock, UndoneTxs,
 };
 pub use store::{
-    ChainStore, Commit, Direction, HeaderRecord, Place, Step, StoreError, StoredChain, StoredOutput,
+    ChainStore, Commit, HeaderRecord, Place, Step, StoreError, StoredChain, StoredOutput,
 };
 pub use tx::{DecodeError, Input, Output, Tx, Witness};
 pub use view::{ChainView, MemoryView, Tip};

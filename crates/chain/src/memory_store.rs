@@ -7,8 +7,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use bitcoin::{BlockHash, OutPoint, Txid};
 
 use crate::{
-    Block, ChainStore, Coin, Commit, Direction, GENESIS_TXID, HeaderRecord, Outline, Place,
-    StoreError, StoredChain, StoredOutput, Tx,
+    Block, ChainStore, Coin, Commit, GENESIS_TXID, HeaderRecord, Outline, Place, Step, StoreError,
+    StoredChain, StoredOutput, Tx,
 };
 
 /// Keeps no coins of its own: it asks each block of the active chain in turn. That suits short
@@ -107,9 +107,9 @@ impl ChainStore for MemoryStore {
         let bodies = commit.blocks.iter().map(|block| (block.hash(), self.library.share(block)));
         state.bodies.extend(bodies);
         for step in &commit.steps {
-            match step.direction {
-                Direction::Connect => state.active.push(self.library.share(&step.block)),
-                Direction::Disconnect => _ = state.active.pop(),
+            match step {
+                Step::Connect(_, block) => state.active.push(self.library.share(block)),
+                Step::Disconnect(..) => _ = state.active.pop(),
             }
         }
         for hash in &commit.pruned {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bitcoin::{BlockHash, OutPoint, Txid};
 
-use crate::{Block, BlockPrices, Coin, Outline, SignedHeader, Tx};
+use crate::{Block, BlockPrices, Coin, Outline, SignedHeader, Tx, UndoneBlock};
 
 /// Keeps headers, blocks and coins. The daemon provides a disk and the simulator provides memory.
 ///
@@ -74,22 +74,37 @@ pub struct Commit {
 
 /// One block joining or leaving the active chain.
 #[derive(Clone, Debug)]
-pub struct Step {
-    /// Which of the two.
-    pub direction: Direction,
-    /// The block's height.
-    pub height: u32,
-    /// The block.
-    pub block: Arc<Block>,
+pub enum Step {
+    /// The block's transactions become confirmed at this height, and the outputs that they spend
+    /// become spent.
+    Connect(u32, Arc<Block>),
+    /// The transactions of the block at this height are forgotten, and the older outputs that they spent
+    /// are unspent again.
+    Disconnect(u32, Arc<UndoneBlock>),
 }
 
-/// Whether a block joins the active chain or leaves it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Direction {
-    /// Its transactions become confirmed, and the outputs that they spend become spent.
-    Connect,
-    /// Its transactions are forgotten, and the older outputs that they spent are unspent again.
-    Disconnect,
+impl Step {
+    /// The block, if it is in memory.
+    pub(crate) fn body(&self) -> Option<&Arc<Block>> {
+        match self {
+            Self::Connect(_, block) => Some(block),
+            Self::Disconnect(_, block) => block.reader().in_memory(),
+        }
+    }
+
+    pub(crate) fn tx_count(&self) -> u32 {
+        match self {
+            Self::Connect(_, block) => block.outline().tx_count(),
+            Self::Disconnect(_, block) => block.reader().tx_count(),
+        }
+    }
+
+    pub(crate) fn size_bytes(&self) -> u64 {
+        match self {
+            Self::Connect(_, block) => block.size(),
+            Self::Disconnect(_, block) => block.size_bytes(),
+        }
+    }
 }
 
 /// A confirmed output.

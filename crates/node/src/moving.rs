@@ -6,7 +6,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use ferro_chain::{Block, ChainView, NextTip};
+use ferro_chain::{Block, ChainView, NextTip, TipChange, UndoneTxs};
 use ferro_pool::{BlockTxs, Reorganization, Returning};
 use ferro_relay::Moment;
 use ferro_relay::blocks::Blocks;
@@ -47,8 +47,7 @@ impl Node {
         if change.disconnected.is_empty() {
             return self.begin_move(None);
         }
-        let reorganization =
-            self.pool.reorganization(contents(&change.disconnected), contents(&change.connected));
+        let reorganization = self.pool.reorganization(undone(change), contents(&change.connected));
         let job = Job::Return(Box::new(ReturnJob { reorganization, next }));
         self.outputs.push_back(Output::Job(job));
     }
@@ -96,7 +95,7 @@ impl Node {
         self.drop_passed_over();
         let shared = |blocks: &[Arc<Block>]| blocks.iter().map(|it| it.clone() as _).collect();
         self.drive_saved(|saved, cx| {
-            saved.handle_tip_change(shared(&change.disconnected), shared(&change.connected), cx);
+            saved.handle_tip_change(undone(change), shared(&change.connected), cx);
         });
         self.intake.handle_tip_change();
         self.forks.handle_tip_change(is_reorganization);
@@ -114,4 +113,8 @@ impl Node {
 
 fn contents(blocks: &[Arc<Block>]) -> Vec<BlockTxs> {
     blocks.iter().map(|block| block.clone() as BlockTxs).collect()
+}
+
+fn undone(change: &TipChange) -> Vec<Arc<dyn UndoneTxs>> {
+    change.disconnected.iter().map(|block| block.clone() as _).collect()
 }

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use clap::Parser;
 use cpu_time::{ProcessTime, ThreadTime};
-use ferro_chain::{Block, ChainStore, Commit, Direction, OutPoint, Step};
+use ferro_chain::{Block, ChainStore, Commit, OutPoint, Step};
 use ferro_store::DiskChainStore;
 use peak_alloc::PeakAlloc;
 
@@ -143,7 +143,7 @@ fn connecting(block: Arc<Block>, height: u32, with_body: bool) -> Commit {
         headers: Vec::new(),
         blocks: with_body.then(|| block.clone()).into_iter().collect(),
         tip: block.hash(),
-        steps: vec![Step { direction: Direction::Connect, height, block }],
+        steps: vec![Step::Connect(height, block)],
         pruned: Vec::new(),
     }
 }

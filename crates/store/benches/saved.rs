@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use clap::Parser;
 use cpu_time::{ProcessTime, ThreadTime};
-use ferro_chain::{Block, ChainStore, Commit, Direction, Step};
+use ferro_chain::{Block, ChainStore, Commit, Step};
 use ferro_store::{Change, DiskChainStore, Record, SavedStore};
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
@@ -138,7 +138,7 @@ fn record(key: u64) -> Vec<u8> {
 fn store_block(path: &Path, block: Arc<Block>) -> Result<Duration> {
     let (store, start) = (DiskChainStore::open(path)?, Instant::now());
     let (tip, blocks) = (block.hash(), vec![block.clone()]);
-    let steps = vec![Step { direction: Direction::Connect, height: 1, block }];
+    let steps = vec![Step::Connect(1, block)];
     store.commit(&Commit { headers: Vec::new(), blocks, steps, pruned: Vec::new(), tip })?;
     Ok(start.elapsed())
 }

@@ -175,10 +175,6 @@ impl Block {
             && pages.all(|(page, txs)| self.outline.is_page(page, txs))
     }
 
-    pub(crate) fn build_index(&self) {
-        self.index();
-    }
-
     fn index(&self) -> &BlockIndex {
         self.index.get_or_init(|| BlockIndex::new(self.hash(), &self.txs, self.input_count))
     }

@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use bitcoin::{OutPoint, Txid};
 
-use crate::{ChainStore, Coin, Direction, Place, Step, StoreError, StoredOutput, Tx};
+use crate::{Block, ChainStore, Coin, Place, Step, StoreError, StoredOutput, Tx};
 
 /// An unsaved step is no more than its block and the block's index, so moving the tip copies no
-/// coins. For any key the newest step that mentions it has the answer, and the store is asked only
-/// about the others. That is why a commit, finished or not, never changes what this says.
+/// coins. The connected blocks answer for all that they mention. For the rest the store counts only below
+/// the lowest undone block, and a spend only if no undone block made it.
+/// That is why a commit, finished or not, never changes what this says.
 #[derive(Clone)]
 pub(super) struct Coins {
     pub(super) store: Arc<dyn ChainStore>,
@@ -28,35 +29,51 @@ impl Coins {
         self.unsaved.iter().rev().chain(&self.just_saved)
     }
 
+    /// The connected blocks that are still in the chain, with their heights, newest first.
+    fn connected(&self) -> impl Iterator<Item = (u32, &Block)> {
+        let mut undone_from = u32::MAX;
+        self.newest_first().filter_map(move |step| match step {
+            Step::Connect(height, block) => (*height < undone_from).then_some((*height, &**block)),
+            Step::Disconnect(height, _) => {
+                undone_from = undone_from.min(*height);
+                None
+            }
+        })
+    }
+
+    /// Whether what the store has at this height may be of an undone block.
+    fn is_undone(&self, height: u32) -> bool {
+        self.newest_first().any(|step| matches!(step, Step::Disconnect(from, _) if *from <= height))
+    }
+
     /// The coin at `outpoint`, if it is confirmed and unspent.
     pub(super) fn coin(&self, outpoint: &OutPoint) -> Result<Option<Coin>, StoreError> {
-        let mut is_restored = false;
-        for Step { direction, height, block } in self.newest_first() {
-            if !is_restored && block.spends(outpoint) {
-                if *direction == Direction::Connect {
-                    return Ok(None);
-                }
-                is_restored = true;
+        for (height, block) in self.connected() {
+            if block.spends(outpoint) {
+                return Ok(None);
             }
             if let Some(position) = block.position(&outpoint.txid) {
-                let coin = block.coin(position, outpoint.vout, *height);
-                return Ok(coin.filter(|_| *direction == Direction::Connect));
+                return Ok(block.coin(position, outpoint.vout, height));
             }
         }
-        let stored = self.store.output(outpoint)?;
-        Ok(stored
-            .and_then(|StoredOutput { coin, is_spent }| (is_restored || !is_spent).then_some(coin)))
+        let restores =
+            |step: &Step| matches!(step, Step::Disconnect(_, it) if it.has_spent(outpoint));
+        let is_unspent = |it: &StoredOutput| !it.is_spent || self.newest_first().any(restores);
+        Ok(self.stored_output(outpoint)?.filter(is_unspent).map(|output| output.coin))
     }
 
     /// Where `txid` is, if it is confirmed.
     pub(super) fn locate(&self, txid: &Txid) -> Result<Option<Place>, StoreError> {
-        for Step { direction, height, block } in self.newest_first() {
+        for (height, block) in self.connected() {
             if let Some(index) = block.position(txid) {
-                let place = Place { height: *height, index };
-                return Ok((*direction == Direction::Connect).then_some(place));
+                return Ok(Some(Place { height, index }));
             }
         }
-        self.store.locate(txid)
+        Ok(self.store.locate(txid)?.filter(|place| !self.is_undone(place.height)))
+    }
+
+    fn stored_output(&self, outpoint: &OutPoint) -> Result<Option<StoredOutput>, StoreError> {
+        Ok(self.store.output(outpoint)?.filter(|output| !self.is_undone(output.coin.height)))
     }
 }
 
@@ -73,12 +90,11 @@ impl History {
     }
 
     fn output(&self, outpoint: &OutPoint) -> Option<Coin> {
-        for Step { direction, height, block } in self.0.newest_first() {
+        for (height, block) in self.0.connected() {
             if let Some(position) = block.position(&outpoint.txid) {
-                let coin = block.coin(position, outpoint.vout, *height);
-                return coin.filter(|_| *direction == Direction::Connect);
+                return block.coin(position, outpoint.vout, height);
             }
         }
-        Some(self.0.store.output(outpoint).ok()??.coin)
+        Some(self.0.stored_output(outpoint).ok()??.coin)
     }
 }

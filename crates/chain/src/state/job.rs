@@ -7,10 +7,8 @@ use super::coins::Coins;
 use super::reader::BlockReader;
 use super::tree::HeaderId;
 use super::validate::{Failure, Validator};
-use super::{NextTip, TipChange};
-use crate::{
-    Block, BlockError, BlockHash, ChainStore, Commit, Direction, Step, StoreError, Tip, Verifier,
-};
+use super::{NextTip, TipChange, UndoneBlock};
+use crate::{Block, BlockError, BlockHash, ChainStore, Commit, Step, StoreError, Tip, Verifier};
 
 /// Work that is too long for the main loop. Run it, and give the outcome to
 /// [`Chain::finish`](super::Chain::finish). Jobs may run at the same time and finish in any order.
@@ -57,7 +55,7 @@ impl ChainJob {
                 plan.disconnect.iter().chain(arriving).map(|body| u64::from(body.tx_count)).sum()
             }
             Work::Save(_, commit) => {
-                commit.steps.iter().map(|step| step.block.txs().len() as u64).sum()
+                commit.steps.iter().map(|step| u64::from(step.tx_count())).sum()
             }
             Work::Free(_) => 0,
         }
@@ -104,12 +102,14 @@ impl Move {
     fn run(mut self) -> Result<Done, StoreError> {
         let first_step = self.coins.unsaved.len();
         let top = self.base.height + self.disconnect.len() as u32;
+        let (mut disconnected, mut connected) = (Vec::new(), Vec::new());
         for (below, reader) in (0..).zip(&self.disconnect) {
-            let block = reader.block()?;
-            // Index it here, or the main loop's first lookup would.
-            block.build_index();
-            let step = Step { direction: Direction::Disconnect, height: top - below, block };
-            self.coins.unsaved.push(step);
+            // It will be read several times, and there is room for one block.
+            let is_alone = self.disconnect.len() == 1;
+            let reader = if is_alone { BlockReader::of(reader.block()?) } else { reader.clone() };
+            let block = Arc::new(UndoneBlock::new(reader)?);
+            self.coins.unsaved.push(Step::Disconnect(top - below, block.clone()));
+            disconnected.insert(0, block);
         }
         let (mut tip, mut prices) = (self.base, Vec::new());
         for arrival in &self.connect {
@@ -134,19 +134,11 @@ impl Move {
             tip = arrival.tip;
             self.hashes.push(tip.hash);
             self.median_times.push(tip.median_time);
-            let step = Step { direction: Direction::Connect, height: tip.height, block };
-            self.coins.unsaved.push(step);
+            self.coins.unsaved.push(Step::Connect(tip.height, block.clone()));
+            connected.push(block);
         }
         let steps = self.coins.unsaved[first_step..].to_vec();
-        let blocks = |direction| {
-            let going = steps.iter().filter(move |step| step.direction == direction);
-            going.map(|step| step.block.clone())
-        };
-        let change = TipChange {
-            disconnected: blocks(Direction::Disconnect).rev().collect(),
-            connected: blocks(Direction::Connect).collect(),
-            prices,
-        };
+        let change = TipChange { disconnected, connected, prices };
         let Self { destination: id, coins, hashes, median_times, .. } = self;
         Ok(Done::FoundGood(Arc::new(NextTip { id, change, steps, coins, hashes, median_times })))
     }

@@ -7,6 +7,7 @@ mod next_tip;
 mod reader;
 mod saving;
 mod tree;
+mod undone;
 mod validate;
 
 use std::collections::BTreeMap;
@@ -24,6 +25,7 @@ use reader::Source;
 pub use saving::MIN_KEEP_BLOCKS;
 use saving::Saving;
 pub use tree::{HeaderEntry, HeaderId, HeaderTree};
+pub use undone::{UndoneBlock, UndoneTxs};
 
 use crate::{
     Block, BlockError, BlockPrices, ChainParams, ChainStore, ChainView, Coin, Place, SignedHeader,
@@ -90,7 +92,7 @@ pub enum ChainEvent {
 #[derive(Clone, Debug)]
 pub struct TipChange {
     /// The blocks that left the chain, lowest first.
-    pub disconnected: Vec<Arc<Block>>,
+    pub disconnected: Vec<Arc<UndoneBlock>>,
     /// The blocks that joined it, lowest first.
     pub connected: Vec<Arc<Block>>,
     /// What space cost in each of those.

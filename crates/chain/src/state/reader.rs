@@ -23,6 +23,12 @@ pub(super) enum Source {
 }
 
 impl BlockReader {
+    /// A handle on a block that is in memory.
+    pub fn of(block: Arc<Block>) -> Self {
+        let (hash, tx_count) = (block.hash(), block.outline().tx_count());
+        Self { hash, tx_count, source: Source::Memory(block) }
+    }
+
     /// The block's hash.
     pub fn hash(&self) -> BlockHash {
         self.hash

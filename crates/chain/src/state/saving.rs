@@ -6,7 +6,7 @@ use bitcoin::BlockHash;
 
 use super::job::Work;
 use super::{Chain, HeaderId, Worker};
-use crate::{Block, Commit, StoreError};
+use crate::{Block, Commit, Step, StoreError};
 
 /// Bounds the bodies, and likewise the steps, that wait for the store. It stops a slow or full disk
 /// from taking the memory too.
@@ -96,7 +96,7 @@ impl Chain {
     pub(super) fn has_room_to_move(&self) -> bool {
         let steps = &self.coins.unsaved;
         steps.len() < MAX_UNSAVED_STEPS
-            && steps.iter().map(|step| step.block.size()).sum::<u64>() < MAX_UNSAVED_BYTES
+            && steps.iter().map(Step::size_bytes).sum::<u64>() < MAX_UNSAVED_BYTES
     }
 
     pub(super) fn plan_save(&mut self) -> Option<Work> {
@@ -138,7 +138,7 @@ impl Chain {
             self.held.entry(id).and_modify(|body| body.is_saved = true);
         }
         for step in self.coins.unsaved.drain(..self.saving.steps) {
-            release(&mut self.released, step.block.clone());
+            step.body().into_iter().for_each(|block| release(&mut self.released, block.clone()));
             self.coins.just_saved = Some(step);
         }
         self.release_bodies();

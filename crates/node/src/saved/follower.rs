@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use ferro_chain::{Block, OutPoint, Tx, Txid, prefetch};
+use ferro_chain::{Block, OutPoint, Tx, Txid, UndoneTxs, prefetch};
 use ferro_pool::blockers::Subject;
 
 use super::catalog::{Catalog, Slot};
@@ -32,22 +32,27 @@ pub(super) struct Follower {
     /// With their heights, lowest first.
     connected: VecDeque<(u32, Arc<dyn BlockContents>)>,
     connected_txs: usize,
-    undone: Vec<Arc<dyn BlockContents>>,
+    undone: Vec<Arc<dyn UndoneTxs>>,
     /// The last height that none of `undone` had.
     fork_height: Option<u32>,
 }
 
 struct Reading {
-    block: Arc<dyn BlockContents>,
-    is_undone: bool,
+    block: Unread,
     position: usize,
+}
+
+enum Unread {
+    Connected(Arc<dyn BlockContents>),
+    /// It may have to be read from the disk.
+    Undone(Arc<dyn UndoneTxs>),
 }
 
 impl Follower {
     /// Follows the chain to a tip of this height. Both lists are lowest block first.
     pub(super) fn handle_tip_change(
         &mut self,
-        undone: Vec<Arc<dyn BlockContents>>,
+        undone: Vec<Arc<dyn UndoneTxs>>,
         connected: Vec<Arc<dyn BlockContents>>,
         tip_height: u32,
     ) {
@@ -58,11 +63,11 @@ impl Follower {
             self.connected_txs = self.connected.iter().map(|(_, block)| block.txs().len()).sum();
         }
         for block in undone {
-            self.unread.push_back(Reading { block: block.clone(), is_undone: true, position: 0 });
+            self.unread.push_back(Reading { block: Unread::Undone(block.clone()), position: 0 });
             self.undone.push(block);
         }
         for (height, block) in (fork_height + 1..).zip(connected) {
-            self.unread.push_back(Reading { block: block.clone(), is_undone: false, position: 0 });
+            self.unread.push_back(Reading { block: Unread::Connected(block.clone()), position: 0 });
             self.connected_txs += block.txs().len();
             self.connected.push_back((height, block));
         }
@@ -78,22 +83,32 @@ impl Follower {
     pub(super) fn read_slice(&mut self, catalog: &Catalog, mut wake: impl FnMut(Slot)) {
         let mut txs_left = TXS_PER_SLICE;
         while let Some(reading) = self.unread.front_mut().filter(|_| txs_left > 0) {
-            let unread = &reading.block.txs()[reading.position..];
-            let count = unread.len().min(txs_left);
-            let subjects = prefetch::without_witnesses(&unread[..count]).flat_map(|tx| {
+            let start = reading.position;
+            let read;
+            let (txs, tx_count, is_undone) = match &reading.block {
+                Unread::Connected(block) => {
+                    let txs = block.txs();
+                    (&txs[start..txs.len().min(start + txs_left)], txs.len(), false)
+                }
+                Unread::Undone(block) => {
+                    read = block.read(start as u32..(start + txs_left) as u32);
+                    (&read[..], block.tx_count() as usize, true)
+                }
+            };
+            let subjects = prefetch::without_witnesses(txs).flat_map(|tx| {
                 // An undone transaction also concerns the records that spend from it.
-                let outputs = if reading.is_undone { tx.output_count() as u32 } else { 0 };
+                let outputs = if is_undone { tx.output_count() as u32 } else { 0 };
                 let coins =
                     tx.outpoints().chain((0..outputs).map(|it| OutPoint::new(tx.txid(), it)));
                 coins.map(Subject::Coin).chain([Subject::Tx(tx.txid())])
             });
             catalog.find_all(subjects, |slot, entry| {
-                if reading.is_undone || entry.state.settled_height().is_none() {
+                if is_undone || entry.state.settled_height().is_none() {
                     wake(slot);
                 }
             });
-            (txs_left, reading.position) = (txs_left - count, reading.position + count);
-            if count == unread.len() {
+            (txs_left, reading.position) = (txs_left - txs.len(), start + txs.len());
+            if reading.position == tx_count {
                 self.unread.pop_front();
             }
         }
@@ -107,6 +122,11 @@ impl Follower {
         self.unread.is_empty() && self.connected.is_empty() && self.undone.is_empty()
     }
 
+    /// The height of the lowest undone block that it may yet read.
+    pub(super) fn lowest_undone_height(&self) -> Option<u32> {
+        self.fork_height.map(|height| height + 1)
+    }
+
     /// Whether the block that was at this height may have been undone.
     pub(super) fn is_in_doubt(&self, height: u32) -> bool {
         self.fork_height.is_some_and(|fork_height| height > fork_height)
@@ -114,7 +134,7 @@ impl Follower {
 
     /// A transaction of a block that was undone. It may have confirmed again.
     pub(super) fn undone_tx(&self, txid: &Txid) -> Option<Tx> {
-        self.undone.iter().find_map(|block| block.find(txid)).cloned()
+        self.undone.iter().find_map(|block| block.find(txid))
     }
 
     /// The height of the last block that it holds, if that has this transaction. Most looks are at

@@ -316,7 +316,7 @@ impl Keeper {
             let found = missing_from(&record, |txid| {
                 pooled_tx(cx.pool, txid).or_else(|| {
                     let tx =
-                        self.follower.undone_tx(txid).or_else(|| find_tx(&once_confirmed, txid));
+                        find_tx(&once_confirmed, txid).or_else(|| self.follower.undone_tx(txid));
                     tx.filter(|_| cx.chain.confirmed_height(txid).is_none())
                 })
             });

@@ -55,7 +55,7 @@ mod wakeups;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use ferro_chain::{ChainView, Tx, Txid};
+use ferro_chain::{ChainView, Tx, Txid, UndoneTxs};
 use ferro_linearize::FeeRate;
 use ferro_pool::blockers::Subject;
 use ferro_pool::{Change, Pool, SignatureCheck};
@@ -148,7 +148,7 @@ impl Saved {
     /// Follows the chain to the tip of `cx`. Both lists are lowest block first.
     pub(crate) fn handle_tip_change(
         &mut self,
-        undone: Vec<Arc<dyn BlockContents>>,
+        undone: Vec<Arc<dyn UndoneTxs>>,
         connected: Vec<Arc<dyn BlockContents>>,
         cx: &Context<'_>,
     ) {
@@ -291,6 +291,7 @@ impl Saved {
 
     /// The lowest block whose undoing could revive a record, leaving confirmed payments aside.
     pub(crate) fn lowest_revivable_height(&self, tip_height: u32) -> Option<u32> {
-        self.keeper.records.catalog.lowest_revivable_height(tip_height)
+        let settled = self.keeper.records.catalog.lowest_revivable_height(tip_height);
+        settled.into_iter().chain(self.keeper.follower.lowest_undone_height()).min()
     }
 }

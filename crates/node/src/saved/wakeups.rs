@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ferro_chain::Tx;
+use ferro_chain::{Tx, UndoneTxs};
 use ferro_pool::blockers::Subject;
 use ferro_pool::{Change, Pool, RemoveCause};
 use ferro_relay::Moment;
@@ -55,7 +55,7 @@ pub(super) fn pool_changed(keeper: &mut Keeper, change: &Change, pool: &Pool, no
 /// Follows the chain to the tip of `cx`. Both lists are lowest block first.
 pub(super) fn tip_changed(
     keeper: &mut Keeper,
-    undone: Vec<Arc<dyn BlockContents>>,
+    undone: Vec<Arc<dyn UndoneTxs>>,
     connected: Vec<Arc<dyn BlockContents>>,
     cx: &Context<'_>,
 ) {

@@ -3,7 +3,8 @@
 //! A block takes 170,000 transactions out of the pool, and a reorganization can put a million back.
 //! No rescue may wait for that, and nobody may see it half done. So a change of tip has four parts:
 //!
-//! 1. [`returning`], on any thread: find which of the undone transactions are valid on the new tip.
+//! 1. [`returning`], on any thread: find which of the undone transactions are valid on the new tip,
+//!    and worth their room.
 //! 2. [`plan`], in slices: work out what the pool will be. It is still on the old tip meanwhile, and
 //!    judges, admits and answers as usual. What changes in between is planned again.
 //! 3. The switch, in one short step together with the chain's: what leaves is hidden, what returns
@@ -16,7 +17,7 @@ mod tidying;
 
 use std::sync::Arc;
 
-use ferro_chain::{ChainView, Tx};
+use ferro_chain::{ChainView, Tx, UndoneTxs};
 
 pub(crate) use plan::Plan;
 pub use returning::{Reorganization, Returning};
@@ -31,7 +32,7 @@ impl Pool {
     /// The part of a reorganization that needs no pool. Each list has the **lowest block first**.
     pub fn reorganization(
         &self,
-        disconnected: Vec<BlockTxs>,
+        disconnected: Vec<Arc<dyn UndoneTxs>>,
         connected: Vec<BlockTxs>,
     ) -> Reorganization {
         let (limits, hasher) = (self.limits.clone(), self.lookup.scratch_hasher());
@@ -88,12 +89,10 @@ impl Pool {
         chain: &dyn ChainView,
         unix_s: u64,
     ) {
-        let shared = |blocks: &[&[Tx]]| -> Vec<BlockTxs> {
-            blocks.iter().map(|txs| Arc::new(txs.to_vec()) as BlockTxs).collect()
-        };
-        let connected = shared(connected);
+        let connected: Vec<_> = connected.iter().map(|txs| Arc::new(txs.to_vec()) as _).collect();
+        let undone = disconnected.iter().map(|txs| Arc::new(txs.to_vec()) as _).collect();
         let returning = (!disconnected.is_empty())
-            .then(|| self.reorganization(shared(disconnected), connected.clone()).run(chain));
+            .then(|| self.reorganization(undone, connected.clone()).run(chain));
         self.tidy(usize::MAX);
         self.begin_tip_change(connected, returning, unix_s);
         while !self.prepare_tip_change(chain, usize::MAX) {}

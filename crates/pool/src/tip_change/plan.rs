@@ -166,13 +166,17 @@ impl Plan {
     }
 
     fn read_undone(&mut self, pool: &mut Pool, undone: Undone, next: &dyn ChainView) -> usize {
-        let Undone { tx, fee_sat, locks, is_valid, .. } = undone;
-        if !is_valid {
-            for child in outputs_of(&tx).filter_map(|output| pool.spender_of(&output)) {
-                self.doom(pool, child, RemoveCause::Invalidated);
+        let (tx, fee_sat, locks) = match undone {
+            Undone::Returns { tx, fee_sat, locks } => (tx, fee_sat, locks),
+            Undone::Lost { txid, outputs } => {
+                for child in
+                    (0..outputs).filter_map(|vout| pool.spender_of(&OutPoint { txid, vout }))
+                {
+                    self.doom(pool, child, RemoveCause::Invalidated);
+                }
+                return 1 + outputs as usize;
             }
-            return 1 + tx.output_count();
-        }
+        };
         let stored = Stored::new(&tx, locks, fee_sat, self.unix_s, next.tip().height);
         self.returning.push(pool.store_hidden(stored, feerate_of(&tx, fee_sat)));
         RETURN_STEPS + tx.input_count() / 2

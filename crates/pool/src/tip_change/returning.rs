@@ -1,10 +1,17 @@
 //! Finding what a reorganization gives back. This needs the new chain and not the pool.
+//!
+//! The undone blocks are read a piece at a time, into a short note of each transaction. If they hold
+//! more than the pool could, the notes decide which are the best, and only those are read again.
 
 use std::fmt;
+use std::sync::Arc;
 
 use ferro_chain::hashing::KeyedHasher;
 use ferro_chain::table::ShardedTable;
-use ferro_chain::{ChainView, Coin, OutPoint, Tx, Txid, prefetch};
+use ferro_chain::{
+    ChainView, Coin, OutPoint, PositionTable, Script, Tx, Txid, UndoneTxs, prefetch,
+};
+use ferro_linearize::FeeRate;
 use smallvec::SmallVec;
 
 use super::BlockTxs;
@@ -16,10 +23,12 @@ use crate::{Limits, policy};
 /// A block may hold a cluster of any size. One with more transactions than this is cut down here,
 /// without regard to its pooled descendants, because the main loop must plan a cluster in one go.
 const LARGEST_GROUP_TXS: usize = 2_048;
+/// However small the pool, this much returns, and is then evicted by the exact rule.
+const LEAST_ROOM_VBYTES: u64 = if cfg!(test) { 100_000 } else { 32_000_000 };
 
 /// The blocks that a reorganization exchanges, to be [run](Self::run) on any thread.
 pub struct Reorganization {
-    pub(super) disconnected: Vec<BlockTxs>,
+    pub(super) disconnected: Vec<Arc<dyn UndoneTxs>>,
     pub(super) connected: Vec<BlockTxs>,
     pub(super) limits: Limits,
     pub(super) hasher: KeyedHasher,
@@ -29,100 +38,172 @@ pub struct Reorganization {
 #[derive(Default)]
 pub struct Returning(pub(super) Vec<Undone>);
 
-pub(super) struct Undone {
-    pub tx: Tx,
-    pub fee_sat: u64,
-    pub locks: Locks,
-    /// False if it cannot be pooled on the new tip. Its signatures were checked in its block.
-    pub is_valid: bool,
-    /// Whether it has a valid parent or child in the list.
-    pub has_relatives: bool,
+pub(super) enum Undone {
+    /// Its signatures were checked in its block.
+    Returns { tx: Tx, fee_sat: u64, locks: Locks },
+    /// It cannot be pooled on the new tip, or would be evicted at once.
+    Lost { txid: Txid, outputs: u32 },
 }
 
-/// The list, with a way to find a txid in it.
-struct Listing {
-    list: Vec<Undone>,
-    positions: ShardedTable<u32>,
+/// The notes, parents first, with a way to find a txid among them.
+struct Notes {
+    list: Vec<Note>,
+    positions: PositionTable,
     hasher: KeyedHasher,
+    /// The value of every output.
+    values_sat: Vec<u64>,
+    /// Each child with a parent, in the order of the children.
+    spends: Vec<(u32, u32)>,
+}
+
+struct Note {
+    txid: Txid,
+    feerate: FeeRate,
+    first_value: u32,
+    outputs: u32,
+    locks: Locks,
+    returns: bool,
 }
 
 impl Reorganization {
     /// How many transactions it goes through, for a caller that models its time.
     pub fn tx_count(&self) -> u64 {
-        self.disconnected.iter().map(|block| txs_of(block).len() as u64).sum()
+        self.disconnected.iter().map(|block| u64::from(block.tx_count())).sum()
     }
 
     /// Checks the undone transactions against `next`, the chain at its new tip.
     pub fn run(self, next: &dyn ChainView) -> Returning {
-        let tip = next.tip();
-        let list = Vec::with_capacity(self.tx_count() as usize);
-        let mut undone = Listing { list, positions: ShardedTable::new(), hasher: self.hasher };
-        let reconfirmed = undone.index(&self.connected);
-        for tx in self.disconnected.iter().flat_map(|block| prefetch::with_bytes(txs_of(block))) {
-            let is_it = |other: &&Tx| other.txid() == tx.txid();
-            if reconfirmed.find(undone.hasher.hash(&tx.txid()), is_it).is_some() {
-                continue;
-            }
-            let mut parents = SmallVec::<[usize; 2]>::new();
-            let mut coin = |outpoint: OutPoint| match undone.position(&outpoint.txid) {
-                Some(at) if undone.list[at].is_valid => {
-                    parents.push(at);
-                    undone.list[at].tx.coin(outpoint.vout, tip.height + 1)
-                }
-                Some(_) => None,
-                None => next.coin(&outpoint),
+        let room_vbytes = self.limits.ceiling_vbytes().max(LEAST_ROOM_VBYTES);
+        let reconfirmed = self.index_connected();
+        let unconfirmed = || {
+            let is_reconfirmed = |tx: &Tx| {
+                let is_it = |other: &&Tx| other.txid() == tx.txid();
+                reconfirmed.find(self.hasher.hash(&tx.txid()), is_it).is_some()
             };
-            let checked = policy::check_alone(tx, &self.limits, &tip).ok().and_then(|()| {
-                let coins: SmallVec<[Coin; 2]> =
-                    tx.outpoints().map(&mut coin).collect::<Option<_>>()?;
-                Some((policy::check_spends(tx, &coins, next, &tip).ok()?, Locks::of(tx, &coins)))
-            });
-            let is_valid = checked.is_some();
-            let has_relatives = is_valid && !parents.is_empty();
-            parents.into_iter().for_each(|at| undone.list[at].has_relatives |= is_valid);
-            let (fee_sat, locks) = checked.unwrap_or((0, Locks::None));
-            undone.push(Undone { tx: tx.clone(), fee_sat, locks, is_valid, has_relatives });
+            let blocks = self.disconnected.iter();
+            let txs =
+                blocks.flat_map(|it| it.pieces().into_iter().flat_map(|piece| it.read(piece)));
+            txs.filter(move |tx| !is_reconfirmed(tx))
+        };
+        let mut notes = Notes::new(self.tx_count() as usize, self.hasher.clone());
+        let (mut held, mut vbytes) = (Some(Vec::new()), 0);
+        for tx in unconfirmed() {
+            notes.add(&tx, &self.limits, next);
+            vbytes += u64::from(tx.vsize());
+            held = held.filter(|_| vbytes <= room_vbytes);
+            held.iter_mut().for_each(|held| held.push(tx.clone()));
         }
-        undone.trim_giants(&self.limits);
-        Returning(undone.list)
+        let Notes { mut list, spends, .. } = { notes };
+        trim_giants(&mut list, &spends, &self.limits);
+        let undone = |(note, tx): (Note, Tx)| match note.returns {
+            true => Undone::Returns { tx, fee_sat: note.feerate.fee as u64, locks: note.locks },
+            false => Undone::Lost { txid: note.txid, outputs: note.outputs },
+        };
+        Returning(match held {
+            Some(txs) => list.into_iter().zip(txs).map(undone).collect(),
+            None => {
+                keep_best(&mut list, &spends, room_vbytes);
+                list.into_iter().zip(unconfirmed()).map(undone).collect()
+            }
+        })
     }
-}
 
-impl Listing {
-    fn index<'a>(&self, blocks: &'a [BlockTxs]) -> ShardedTable<&'a Tx> {
+    fn index_connected(&self) -> ShardedTable<&Tx> {
         let hash = |tx: &&Tx| self.hasher.hash(&tx.txid());
         let mut table = ShardedTable::new();
-        for tx in blocks.iter().flat_map(|block| prefetch::with_ids(txs_of(block))) {
+        for tx in self.connected.iter().flat_map(|block| prefetch::with_ids(txs_of(block))) {
             table.insert_unique(hash(&tx), tx, hash);
         }
         table
     }
+}
 
-    fn push(&mut self, undone: Undone) {
-        let at = self.list.len() as u32;
-        self.list.push(undone);
-        let hash = |at: &u32| self.hasher.hash(&self.list[*at as usize].tx.txid());
-        self.positions.insert_unique(hash(&at), at, hash);
+impl Notes {
+    fn new(most_txs: usize, hasher: KeyedHasher) -> Self {
+        let (list, positions) =
+            (Vec::with_capacity(most_txs), PositionTable::with_capacity(most_txs));
+        Self { list, positions, hasher, values_sat: Vec::new(), spends: Vec::new() }
     }
 
-    fn position(&self, txid: &Txid) -> Option<usize> {
-        let is_it = |at: &u32| self.list[*at as usize].tx.txid() == *txid;
-        self.positions.find(self.hasher.hash(txid), is_it).map(|at| *at as usize)
+    fn add(&mut self, tx: &Tx, limits: &Limits, next: &dyn ChainView) {
+        let (tip, at) = (next.tip(), self.list.len() as u32);
+        let mut parents = SmallVec::<[u32; 2]>::new();
+        let mut coin = |outpoint: OutPoint| {
+            let Some(parent) = self.position(&outpoint.txid) else { return next.coin(&outpoint) };
+            let note = Some(&self.list[parent as usize]).filter(|note| note.returns)?;
+            parents.push(parent);
+            // The block was valid, so the output exists. Only a signature's check would need its script.
+            let value_sat = self.values_sat[(note.first_value + outpoint.vout) as usize];
+            let (script, height) = (Script::new(&[]), tip.height + 1);
+            Some(Coin { value_sat, script, height, is_coinbase: false })
+        };
+        let checked = policy::check_alone(tx, limits, &tip).ok().and_then(|()| {
+            let coins: SmallVec<[Coin; 2]> =
+                tx.outpoints().map(&mut coin).collect::<Option<_>>()?;
+            Some((policy::check_spends(tx, &coins, next, &tip).ok()?, Locks::of(tx, &coins)))
+        });
+        let returns = checked.is_some();
+        let (fee_sat, locks) = checked.unwrap_or((0, Locks::None));
+        parents.sort_unstable();
+        parents.dedup();
+        self.spends.extend(parents.into_iter().filter(|_| returns).map(|parent| (at, parent)));
+        let (first_value, outputs) = (self.values_sat.len() as u32, tx.output_count() as u32);
+        self.values_sat.extend(tx.outputs().map(|output| output.value_sat));
+        let (txid, feerate) = (tx.txid(), feerate_of(tx, fee_sat));
+        self.list.push(Note { txid, feerate, first_value, outputs, locks, returns });
+        self.positions.insert(self.hasher.hash(&txid), at, |_| false);
     }
 
-    fn trim_giants(&mut self, limits: &Limits) {
-        let related: Vec<usize> =
-            (0..self.list.len()).filter(|&at| self.list[at].has_relatives).collect();
-        let mut stage = Stage::default();
-        for Undone { tx, fee_sat, .. } in related.iter().map(|&at| &self.list[at]) {
-            let parents = tx.outpoints().filter_map(|spent| self.position(&spent.txid));
-            let nodes = parents.filter_map(|at| related.binary_search(&at).ok());
-            stage.add(feerate_of(tx, *fee_sat), nodes);
+    fn position(&self, txid: &Txid) -> Option<u32> {
+        self.positions.find(self.hasher.hash(txid), |at| self.list[at as usize].txid == *txid)
+    }
+}
+
+fn trim_giants(notes: &mut [Note], spends: &[(u32, u32)], limits: &Limits) {
+    let mut related: Vec<u32> =
+        spends.iter().flat_map(|&(child, parent)| [child, parent]).collect();
+    related.sort_unstable();
+    related.dedup();
+    let (mut stage, mut spends) = (Stage::default(), spends.iter().peekable());
+    for &at in &related {
+        let parents = std::iter::from_fn(|| spends.next_if(|(child, _)| *child == at));
+        let nodes = parents.filter_map(|(_, parent)| related.binary_search(parent).ok());
+        stage.add(notes[at as usize].feerate, nodes);
+    }
+    stage.trim(limits.cluster_limit(), LARGEST_GROUP_TXS);
+    for (node, &at) in stage.nodes().iter().zip(&related) {
+        notes[at as usize].returns = !node.is_removed;
+    }
+}
+
+/// Lets only the best `room_vbytes` return, each with its parents.
+///
+/// A transaction counts at the feerate that it has with the descendants that pay for it, and at no more
+/// than its parents. That is its chunk's feerate in a chain, and near it in other shapes. The room is
+/// more than the cap, so the last word is the pool's own eviction.
+fn keep_best(notes: &mut [Note], spends: &[(u32, u32)], room_vbytes: u64) {
+    let spends = spends.iter().map(|&(child, parent)| (child as usize, parent as usize));
+    let spends = spends.filter(|&(child, _)| notes[child].returns);
+    let mut worth: Vec<FeeRate> = notes.iter().map(|note| note.feerate).collect();
+    for (child, parent) in spends.clone().rev() {
+        // Descendants that meet again are counted for each way to them, so sums need a bound.
+        let is_bounded = u64::from(worth[child].size) + u64::from(worth[parent].size) < 1 << 20;
+        if is_bounded && worth[child].cmp_rate(worth[parent]).is_gt() {
+            worth[parent] = worth[parent] + worth[child];
         }
-        stage.trim(limits.cluster_limit(), LARGEST_GROUP_TXS);
-        for (node, &at) in stage.nodes().iter().zip(&related) {
-            self.list[at].is_valid = !node.is_removed;
-        }
+    }
+    for (child, parent) in spends {
+        worth[child] = worth[child].lower(worth[parent]);
+    }
+    let mut best_first: Vec<u32> = (0..notes.len() as u32).collect();
+    best_first.retain(|&at| notes[at as usize].returns);
+    // Among equals, parents stay first.
+    best_first.sort_by(|&a, &b| worth[b as usize].cmp_rate(worth[a as usize]));
+    let mut vbytes = 0;
+    for at in best_first {
+        let note = &mut notes[at as usize];
+        note.returns = vbytes < room_vbytes;
+        vbytes += u64::from(note.feerate.size);
     }
 }
 
@@ -139,5 +220,57 @@ impl fmt::Debug for Reorganization {
 impl fmt::Debug for Returning {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "Returning({} transactions)", self.0.len())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ferro_chain::wallet::{TxBuilder, Utxo};
+    use ferro_chain::{AcceptAllVerifier, MemoryView};
+
+    use super::*;
+    use crate::{Options, Pool};
+
+    /// Three blocks of payments with uneven fees. Most spend the change of one in the block before.
+    fn blocks() -> Vec<Vec<Tx>> {
+        let mut blocks: Vec<Vec<Tx>> = Vec::new();
+        for height in 0..3 {
+            let payment = |at: u32| {
+                let number = 3_000 * height + at;
+                let parent = blocks.last().filter(|_| !at.is_multiple_of(3));
+                let coin = parent.map_or(Utxo::genesis(number), |it| Utxo::of(&it[at as usize], 0));
+                let draw = u64::from(number.wrapping_mul(2_654_435_761) >> 22);
+                TxBuilder::new([coin]).fee_sat(200 + draw * draw / 50).build()
+            };
+            blocks.push((0..3_000).map(payment).collect());
+        }
+        blocks
+    }
+
+    fn undo(blocks: &[Vec<Tx>], max_vbytes: u64, pooled: &[Tx]) -> Pool {
+        let limits = Limits { max_vbytes, block_vbytes: 100_000, ..Limits::default() };
+        let (mut pool, mut chain) =
+            (Pool::new(limits, Arc::new(AcceptAllVerifier), 1), MemoryView::new());
+        blocks.iter().for_each(|block| chain.connect(block));
+        for tx in pooled.chunks(1) {
+            pool.submit(tx, &chain, Options::default()).unwrap();
+        }
+        blocks.iter().for_each(|_| _ = chain.disconnect());
+        let undone: Vec<&[Tx]> = blocks.iter().map(Vec::as_slice).collect();
+        pool.apply_tip_change(&undone, &[], &chain, 0);
+        pool.assert_invariants(&chain);
+        pool
+    }
+
+    #[test]
+    fn a_pool_with_too_little_room_gets_what_eviction_would_have_left() {
+        let blocks = blocks();
+        let child = |parent| TxBuilder::new([Utxo::of(parent, 0)]).fee_sat(200).build();
+        let pooled: Vec<Tx> = blocks[2].iter().step_by(10).map(child).collect();
+        let (small, large) =
+            (undo(&blocks, 300_000, &pooled), undo(&blocks, u32::MAX.into(), &pooled));
+        assert_eq!(large.len(), 9_300);
+        assert!(small.totals().vbytes > 299_000);
+        assert_eq!(small.template(299_000).fee_sat, large.template(299_000).fee_sat);
     }
 }

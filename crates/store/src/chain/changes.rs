@@ -2,7 +2,9 @@
 
 use std::io;
 
-use ferro_chain::{Block, GENESIS_TXID, OutPoint, Place, Tx, Txid, prefetch};
+use ferro_chain::{
+    Block, GENESIS_TXID, OutPoint, Place, Tx, Txid, UndoneBlock, UndoneTxs, prefetch,
+};
 
 use super::body::GROUP_TXS;
 use super::file::{Appender, Fault};
@@ -83,23 +85,18 @@ impl<'a> Changes<'a> {
     }
 
     /// Undoes `block`, which is the tip.
-    pub fn disconnect(&mut self, block: &Block) -> Result<(), Fault> {
-        let mut spent = Vec::new();
-        for tx in prefetch::with_bytes(block.txs()) {
+    pub fn disconnect(&mut self, block: &UndoneBlock) -> Result<(), Fault> {
+        for tx in block.pieces().into_iter().flat_map(|piece| block.read(piece)) {
             let flags = match self.new_flags_of(&tx.txid()) {
                 Some(flags) => flags,
                 None => self.base.find(&tx.txid(), 0)?.ok_or(MISSING)?.flags,
             };
-            for number in 0..ledger::record_count(tx) {
+            for number in 0..ledger::record_count(&tx) {
                 self.mark(flags.disconnected(number * RECORD_OUTPUTS), true);
             }
-            spent.extend(tx.outpoints().filter(|_| !tx.is_coinbase()));
         }
-        // What the block made no longer counts, spent or not.
-        let mut parents = block.parents();
-        spent.retain(|_| parents.next().flatten().is_none());
         self.connected.pop();
-        spent.chunks(prefetch::BATCH).try_for_each(|batch| self.mark_spent(batch, false))
+        block.spent().chunks(prefetch::BATCH).try_for_each(|batch| self.mark_spent(batch, false))
     }
 
     /// The entries of a new run in order, and the flags that follow those that were used.

@@ -6,7 +6,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use ferro_chain::{BlockHash, Commit, Direction, Step, StoredChain};
+use ferro_chain::{BlockHash, Commit, Step, StoredChain};
 
 use super::body::Body;
 use super::changes::Changes;
@@ -130,10 +130,15 @@ impl Writer {
 
         let mut ledger = Appender::new(&self.ledger, self.ledger_bytes);
         let (mut changes, mut bodies) = (Changes::new(&self.index, self.next_flags), Vec::new());
-        for Step { direction, height, block } in &commit.steps {
-            if *direction == Direction::Disconnect {
-                changes.disconnect(block)?;
-            } else if unwritten.remove(&block.hash()).is_none() {
+        for step in &commit.steps {
+            let (height, block) = match step {
+                Step::Connect(height, block) => (height, block),
+                Step::Disconnect(_, block) => {
+                    changes.disconnect(block)?;
+                    continue;
+                }
+            };
+            if unwritten.remove(&block.hash()).is_none() {
                 changes.connect((block, *height), &mut ledger, |_, _| Ok(()))?;
             } else {
                 let len = Body::write(&self.dir, block, |body| {

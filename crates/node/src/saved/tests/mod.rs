@@ -146,7 +146,8 @@ impl Rig {
         self.with(|saved, cx| {
             cx.pool.note_block_price(cx.pool.limits().min_relay_feerate());
             cx.pool.apply_tip_change(&old, &new, cx.chain, 0);
-            saved.handle_tip_change(shared(&undone), shared(blocks), cx);
+            let undone = undone.iter().map(|txs| Arc::new(txs.clone()) as _).collect();
+            saved.handle_tip_change(undone, shared(blocks), cx);
         });
     }
 

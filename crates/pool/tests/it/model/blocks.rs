@@ -143,8 +143,9 @@ impl Run {
         let shared = |blocks: &[Vec<Tx>]| -> Vec<BlockTxs> {
             blocks.iter().map(|txs| Arc::new(txs.clone()) as BlockTxs).collect()
         };
+        let undone = old.iter().map(|txs| Arc::new(txs.clone()) as _).collect();
         let returning =
-            (!old.is_empty()).then(|| self.pool.reorganization(shared(old), shared(new)).run(next));
+            (!old.is_empty()).then(|| self.pool.reorganization(undone, shared(new)).run(next));
         self.pool.begin_tip_change(shared(new), returning, self.unix_s());
         let steps = *[1, 10, 40, usize::MAX].choose(&mut self.traffic.rng).unwrap();
         let mut submissions = 0..8;

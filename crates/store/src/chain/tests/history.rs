@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{
-    Block, BlockPrices, BuilderKey, ChainParams, ChainStore, ChainView, Commit, Direction, Draft,
+    Block, BlockPrices, BlockReader, BuilderKey, ChainParams, ChainStore, ChainView, Commit, Draft,
     HeaderRecord, MemoryStore, MemoryView, OutPoint, Script, Step, StoreError, StoredChain, Tx,
-    genesis_outpoint,
+    UndoneBlock, genesis_outpoint,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -54,7 +54,8 @@ impl History {
                 let (height, block) = (self.active.len() as u32, self.active.pop().unwrap());
                 self.coins.disconnect();
                 returned.splice(..0, block.txs()[1..].iter().cloned());
-                commit.steps.push(Step { direction: Direction::Disconnect, height, block });
+                let block = UndoneBlock::new(BlockReader::of(block)).unwrap();
+                commit.steps.push(Step::Disconnect(height, Arc::new(block)));
             } else {
                 self.connect(&returned, &mut commit);
             }
@@ -149,7 +150,7 @@ impl History {
             is_pruned: false,
             is_invalid: false,
         });
-        commit.steps.push(Step { direction: Direction::Connect, height, block: block.clone() });
+        commit.steps.push(Step::Connect(height, block.clone()));
         commit.blocks.push(block.clone());
         commit.tip = block.hash();
         self.coins.connect(block.txs());

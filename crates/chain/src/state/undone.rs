@@ -1,0 +1,142 @@
+//! A block that has left the chain, kept without its transactions.
+
+use std::fmt;
+use std::ops::Range;
+
+use bitcoin::{BlockHash, OutPoint, Txid};
+
+use super::{BlockReader, stop};
+use crate::hashing::KeyedHasher;
+use crate::{PositionTable, StoreError, Tx};
+
+/// What is read at a time by those who go through a whole block: about 1.5 MB.
+const PIECE_TXS: u32 = 4_096;
+
+/// The transactions of an undone block, wherever they are.
+pub trait UndoneTxs: Send + Sync {
+    /// How many there are.
+    fn tx_count(&self) -> u32;
+    /// Those at `positions`, or as many of them as there are.
+    fn read(&self, positions: Range<u32>) -> Vec<Tx>;
+    /// The one with this txid.
+    fn find(&self, txid: &Txid) -> Option<Tx>;
+
+    /// Ranges that cover all of them, in order.
+    fn pieces(&self) -> Vec<Range<u32>> {
+        pieces(self.tx_count()).collect()
+    }
+}
+
+/// Six full blocks take 430 MB when decoded, and a relay has room for less than half of what they
+/// hold. So the chain keeps only what it needs to answer for the coins, which is a seventh of that.
+/// Whoever wants the transactions reads them a piece at a time.
+pub struct UndoneBlock {
+    reader: BlockReader,
+    size_bytes: u64,
+    /// Keyed by the block's hash, which nobody knows until its transactions are chosen.
+    hasher: KeyedHasher,
+    positions: PositionTable,
+    spent: Vec<OutPoint>,
+    spent_positions: PositionTable,
+}
+
+impl UndoneBlock {
+    /// Reads through a valid block once.
+    pub fn new(reader: BlockReader) -> Result<Self, StoreError> {
+        let [a, b, c, d, e, f, g, h, ..] = *AsRef::<[u8; 32]>::as_ref(&reader.hash());
+        let hasher = KeyedHasher::new(u64::from_le_bytes([a, b, c, d, e, f, g, h]));
+        let mut positions = PositionTable::with_capacity(reader.tx_count() as usize);
+        let (mut txids, mut spent, mut size_bytes) = (Vec::new(), Vec::new(), 0);
+        for piece in pieces(reader.tx_count()) {
+            for tx in reader.transactions(piece)? {
+                let is_older = |coin: &OutPoint| {
+                    let is_parent = |at| txids[at as usize] == coin.txid;
+                    !tx.is_coinbase()
+                        && positions.find(hasher.hash(&coin.txid), is_parent).is_none()
+                };
+                spent.extend(tx.outpoints().filter(is_older));
+                positions.insert(hasher.hash(&tx.txid()), txids.len() as u32, |_| false);
+                txids.push(tx.txid());
+                size_bytes += u64::from(tx.size());
+            }
+        }
+        spent.shrink_to_fit();
+        let mut spent_positions = PositionTable::with_capacity(spent.len());
+        for (at, coin) in (0..).zip(&spent) {
+            spent_positions.insert(hasher.hash(coin), at, |_| false);
+        }
+        Ok(Self { reader, size_bytes, hasher, positions, spent, spent_positions })
+    }
+
+    /// Its hash.
+    pub fn hash(&self) -> BlockHash {
+        self.reader.hash()
+    }
+
+    /// A handle on its body.
+    pub fn reader(&self) -> &BlockReader {
+        &self.reader
+    }
+
+    /// The length of its transactions.
+    pub fn size_bytes(&self) -> u64 {
+        self.size_bytes
+    }
+
+    /// The outputs of earlier blocks that it spent.
+    pub fn spent(&self) -> &[OutPoint] {
+        &self.spent
+    }
+
+    /// Whether `outpoint` is one of those.
+    pub(super) fn has_spent(&self, outpoint: &OutPoint) -> bool {
+        let is_it = |at| self.spent[at as usize] == *outpoint;
+        self.spent_positions.find(self.hasher.hash(outpoint), is_it).is_some()
+    }
+}
+
+/// # Panics
+///
+/// If the store cannot be read, as the chain's view does.
+impl UndoneTxs for UndoneBlock {
+    fn tx_count(&self) -> u32 {
+        self.reader.tx_count()
+    }
+
+    fn read(&self, positions: Range<u32>) -> Vec<Tx> {
+        self.reader.transactions(positions).unwrap_or_else(stop)
+    }
+
+    fn find(&self, txid: &Txid) -> Option<Tx> {
+        let mut found = None;
+        self.positions.find(self.hasher.hash(txid), |at| {
+            found = self.read(at..at + 1).pop().filter(|tx| tx.txid() == *txid);
+            found.is_some()
+        });
+        found
+    }
+}
+
+impl UndoneTxs for Vec<Tx> {
+    fn tx_count(&self) -> u32 {
+        self.len() as u32
+    }
+
+    fn read(&self, positions: Range<u32>) -> Vec<Tx> {
+        self.iter().skip(positions.start as usize).take(positions.len()).cloned().collect()
+    }
+
+    fn find(&self, txid: &Txid) -> Option<Tx> {
+        self.iter().find(|tx| tx.txid() == *txid).cloned()
+    }
+}
+
+impl fmt::Debug for UndoneBlock {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "UndoneBlock({})", self.hash())
+    }
+}
+
+fn pieces(tx_count: u32) -> impl Iterator<Item = Range<u32>> {
+    (0..tx_count).step_by(PIECE_TXS as usize).map(move |at| at..tx_count.min(at + PIECE_TXS))
+}
