@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use ferro_chain::{Tx, Txid};
+use ferro_pool::Pool;
 use ferro_pool::blockers::Subject;
 
+use super::ancestors::pooled_tx;
 use super::cache::Cache;
 use super::catalog::{Catalog, Entry, Slot};
 use super::disk::format::{Body, Note};
@@ -35,6 +37,19 @@ impl Records {
             Some(shown) => Ok(shown.record.clone()),
             None => Ok(Arc::new(self.read(slot)?.record)),
         }
+    }
+
+    /// The same, for a record that may stay in memory. What is pooled of it is not held twice.
+    pub(super) fn get_sharing(&self, slot: Slot, pool: &Pool) -> Result<Arc<Record>, StorageError> {
+        let mut record = self.get(slot)?;
+        if let Some(Record { members, ancestors, .. }) = Arc::get_mut(&mut record) {
+            for tx in members.iter_mut().chain(ancestors) {
+                if let Some(pooled) = pooled_tx(pool, &tx.txid()).filter(|pooled| pooled == tx) {
+                    *tx = pooled;
+                }
+            }
+        }
+        Ok(record)
     }
 
     /// Reads all that the disk has of a record.

@@ -84,7 +84,7 @@ impl Schedule {
     /// Gives a record a look, and returns the work that took.
     pub(super) fn look(&mut self, slot: Slot, keeper: &mut Keeper, cx: &mut Context<'_>) -> usize {
         let read_work = if keeper.records.cache.get(slot).is_some() { 0 } else { READ_WORK };
-        let record = keeper.records.get(slot);
+        let record = keeper.records.get_sharing(slot, cx.pool);
         let was_failing = std::mem::replace(&mut self.is_read_failing, record.is_err());
         match record {
             Ok(record) => keeper.look(slot, record, false, cx),
