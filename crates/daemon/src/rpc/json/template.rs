@@ -1,17 +1,20 @@
 //! A block template, in the form of BIP 22.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
 
 use bitcoin::block::Version;
 use bitcoin::hashes::Hash;
-use ferro_chain::{Tip, Tx, subsidy_sat, witness_commitment_script};
+use ferro_chain::hashing::KeyedHasher;
+use ferro_chain::{
+    OutPoint, PositionTable, Tip, Tx, prefetch, subsidy_sat, witness_commitment_script,
+};
 use serde::Serialize;
 
 use super::block::Work;
-use super::entry::parents_within;
 use super::{Hex, Id};
 use crate::rpc::error::{Code, RpcError};
-use crate::rpc::reply::Insert;
+use crate::rpc::reply::{Insert, Piece};
 
 /// The transactions of one piece of the list.
 const PIECE_TXS: usize = 1_024;
@@ -41,14 +44,6 @@ struct Head {
     default_witness_commitment: Hex<Vec<u8>>,
 }
 
-/// One entry of `transactions`.
-struct Chosen {
-    tx: Tx,
-    fee_sat: u64,
-    /// Positions in the list, counted from 0.
-    parents: Vec<usize>,
-}
-
 /// Where entries are written, or only measured. They are too many for `serde`, which would look at
 /// every hex digit for something to escape.
 trait Text {
@@ -65,55 +60,79 @@ pub fn write(
     unix_s: u64,
     out: &mut Vec<u8>,
 ) -> Result<Insert, RpcError> {
-    let head = head(&chosen, tip, block_vbytes, unix_s)?;
-    serde_json::to_writer(&mut *out, &head).expect("it is plain data");
+    let (head, (parents, piece_bytes)) = std::thread::scope(|scope| {
+        let head = scope.spawn(|| head(&chosen, tip, block_vbytes, unix_s));
+        let survey = survey(&chosen);
+        (head.join().expect("hashing cannot fail"), survey)
+    });
+    serde_json::to_writer(&mut *out, &head?).expect("it is plain data");
     // The list takes the place of the closing brace.
     out.pop();
     out.text(r#","transactions":["#);
-    let mut insert = Insert { at: out.len(), bytes: 0, pieces: Vec::new() };
+    let at = out.len();
     out.text("]}");
 
-    let parents = parents_within(chosen.txs.iter());
-    let entries = chosen.txs.into_iter().zip(chosen.fees_sat).zip(parents);
-    let mut entries = entries.map(|((tx, fee_sat), parents)| Chosen { tx, fee_sat, parents });
-    while entries.len() > 0 {
-        let piece: Vec<Chosen> = entries.by_ref().take(PIECE_TXS).collect();
-        let (is_first, mut bytes) = (insert.pieces.is_empty(), 0);
-        write_entries(&piece, is_first, &mut bytes);
-        insert.bytes += bytes;
-        insert.pieces.push(Box::new(move || {
-            let mut text = Vec::with_capacity(bytes);
-            write_entries(&piece, is_first, &mut text);
+    let (mut txs, mut fees_sat) = (chosen.txs.into_iter(), chosen.fees_sat.into_iter());
+    let mut parents = parents.into_iter();
+    let piece = |(number, &bytes): (usize, &usize)| -> Piece {
+        let txs: Vec<Tx> = txs.by_ref().take(PIECE_TXS).collect();
+        let rest: Vec<_> = fees_sat.by_ref().zip(parents.by_ref()).take(PIECE_TXS).collect();
+        Box::new(move || {
+            let (mut text, positions) = (Vec::with_capacity(bytes), number * PIECE_TXS..);
+            for ((tx, (fee_sat, parents)), at) in
+                prefetch::with_bytes(&txs).zip(rest).zip(positions)
+            {
+                write_entry(at, tx, fee_sat, &parents, &mut text);
+            }
             text
-        }));
-    }
-    Ok(insert)
+        })
+    };
+    let pieces = piece_bytes.iter().enumerate().map(piece).collect();
+    Ok(Insert { at, bytes: piece_bytes.iter().sum(), pieces })
 }
 
-fn write_entries(entries: &[Chosen], is_first: bool, out: &mut impl Text) {
+/// The positions of each transaction's parents, and the length of each piece.
+fn survey(chosen: &ferro_pool::Template) -> (Vec<Vec<u32>>, Vec<usize>) {
+    let (txs, hasher) = (&chosen.txs, KeyedHasher::new(RandomState::new().hash_one(())));
+    let mut positions = PositionTable::with_capacity(txs.len());
+    let mut piece_bytes = vec![0; txs.len().div_ceil(PIECE_TXS)];
+    let parents_of = |(at, tx): (usize, &Tx)| {
+        let position = |spent: OutPoint| {
+            positions.find(hasher.hash(&spent.txid), |at| txs[at as usize].txid() == spent.txid)
+        };
+        let mut parents: Vec<u32> = tx.outpoints().filter_map(position).collect();
+        parents.sort_unstable();
+        parents.dedup();
+        positions.insert(hasher.hash(&tx.txid()), at as u32, |_| false);
+        write_entry(at, tx, chosen.fees_sat[at], &parents, &mut piece_bytes[at / PIECE_TXS]);
+        parents
+    };
+    let parents = prefetch::without_witnesses(txs).enumerate().map(parents_of).collect();
+    (parents, piece_bytes)
+}
+
+fn write_entry(position: usize, tx: &Tx, fee_sat: u64, parents: &[u32], out: &mut impl Text) {
     let reversed = |mut id: [u8; 32]| {
         id.reverse();
         id
     };
-    for (at, Chosen { tx, fee_sat, parents }) in entries.iter().enumerate() {
-        out.text(if is_first && at == 0 { r#"{"data":""# } else { r#",{"data":""# });
-        out.hex(tx.bytes());
-        out.text(r#"","txid":""#);
-        out.hex(&reversed(tx.txid().to_byte_array()));
-        out.text(r#"","hash":""#);
-        out.hex(&reversed(tx.wtxid().to_byte_array()));
-        out.text(r#"","depends":["#);
-        for (at, parent) in parents.iter().enumerate() {
-            out.text(if at == 0 { "" } else { "," });
-            out.number(*parent as u64 + 1);
-        }
-        out.text(r#"],"fee":"#);
-        out.number(*fee_sat);
-        // This chain does not count signature operations.
-        out.text(r#","sigops":0,"weight":"#);
-        out.number(tx.weight().into());
-        out.text("}");
+    out.text(if position == 0 { r#"{"data":""# } else { r#",{"data":""# });
+    out.hex(tx.bytes());
+    out.text(r#"","txid":""#);
+    out.hex(&reversed(tx.txid().to_byte_array()));
+    out.text(r#"","hash":""#);
+    out.hex(&reversed(tx.wtxid().to_byte_array()));
+    out.text(r#"","depends":["#);
+    for (at, parent) in parents.iter().enumerate() {
+        out.text(if at == 0 { "" } else { "," });
+        out.number(u64::from(*parent) + 1);
     }
+    out.text(r#"],"fee":"#);
+    out.number(fee_sat);
+    // This chain does not count signature operations.
+    out.text(r#","sigops":0,"weight":"#);
+    out.number(tx.weight().into());
+    out.text("}");
 }
 
 impl Text for Vec<u8> {
@@ -177,4 +196,44 @@ fn head(
         height: tip.height + 1,
         default_witness_commitment: Hex(commitment),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::hex::DisplayHex;
+    use ferro_chain::wallet::{TxBuilder, Utxo};
+    use ferro_chain::{ChainView, MemoryView};
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    #[test]
+    fn the_pieces_make_up_the_list_and_are_as_long_as_was_promised() {
+        for count in [0, 1, PIECE_TXS, 2 * PIECE_TXS + 1] {
+            let parent_of = |at: usize| at.checked_sub(1_000);
+            let mut chosen = ferro_pool::Template::default();
+            for at in 0..count {
+                let parent = parent_of(at).map(|parent| Utxo::of(&chosen.txs[parent], 0));
+                let fee_sat = (at * at) as u64;
+                let coin = parent.unwrap_or(Utxo::genesis(at as u32));
+                chosen.txs.push(TxBuilder::new([coin]).fee_sat(fee_sat).build());
+                chosen.fees_sat.push(fee_sat);
+            }
+            let entry = |(at, tx): (usize, &Tx)| {
+                json!({
+                    "data": tx.bytes().to_lower_hex_string(), "txid": tx.txid(), "hash": tx.wtxid(),
+                    "depends": Vec::from_iter(parent_of(at).map(|parent| parent + 1)),
+                    "fee": at * at, "sigops": 0, "weight": tx.weight(),
+                })
+            };
+            let expected: Value = chosen.txs.iter().enumerate().map(entry).collect();
+
+            let mut out = Vec::new();
+            let insert = write(chosen, MemoryView::new().tip(), 1 << 20, 0, &mut out).unwrap();
+            let text: Vec<u8> = insert.pieces.into_iter().flat_map(|piece| piece()).collect();
+            assert_eq!(text.len(), insert.bytes);
+            out.splice(insert.at..insert.at, text);
+            assert_eq!(serde_json::from_slice::<Value>(&out).unwrap()["transactions"], expected);
+        }
+    }
 }
