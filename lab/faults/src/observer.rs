@@ -108,16 +108,18 @@ pub(crate) async fn follow_health(witness: Arc<Witness>, node: usize) {
 }
 
 /// A node's health, and whether it answers about the chain, if that was the same before and after.
+/// All three answers must come from one process.
 async fn read_health(witness: &Witness, node: usize) -> Option<(String, bool)> {
     let is_answering = async || match witness.tip(node).await {
         Ok(_) => Some(true),
         Err(CallError::Rpc(RpcError { code: RpcError::WARMING_UP, .. })) => Some(false),
         Err(_) => None,
     };
-    let before = is_answering().await?;
+    let restarts = || *lock(&witness.nodes[node].restarts);
+    let (life, before) = (restarts(), is_answering().await?);
     let page = witness.nodes[node].client.page("/health").await.ok()?;
     let Health { status } = serde_json::from_slice(&page).ok()?;
-    (is_answering().await? == before).then_some((status, before))
+    (is_answering().await? == before && restarts() == life).then_some((status, before))
 }
 
 /// Looks at each node in turn, for ever.

@@ -102,6 +102,7 @@ impl Processes {
             let log_bytes = fs::metadata(self.log_path(node))?.len();
             lock(&self.log_starts)[node] = log_bytes as usize;
             *lock(&witness.nodes[node].absent_us) = Some(witness.now_us());
+            *lock(&witness.nodes[node].restarts) += 1;
             lock(&self.network).restart(node)?;
             let start = Instant::now();
             while self.is_running(node) {

@@ -46,6 +46,8 @@ pub(crate) struct Node {
     /// When it was last known not to exist, until it has answered again.
     pub absent_us: Mutex<Option<u64>>,
     pub returned: Notify,
+    /// How often it has been started again.
+    pub restarts: Mutex<u32>,
     /// A txid of each package that it acknowledged, oldest first.
     owed: Mutex<Vec<Txid>>,
     /// Those of them that the witness sent itself.
@@ -228,6 +230,7 @@ impl Node {
             address: entry.rpc.trim_start_matches("http://").to_owned(),
             absent_us: Mutex::default(),
             returned: Notify::new(),
+            restarts: Mutex::default(),
             owed: Mutex::default(),
             followed: Mutex::default(),
         })
