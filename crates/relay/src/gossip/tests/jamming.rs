@@ -12,7 +12,7 @@ use super::hostile::{SALT, announce, with_puppets};
 use super::mesh::Mesh;
 use super::*;
 use crate::gossip::id::prefix_of;
-use crate::gossip::{GossipMessage, MAX_ITEMS, Magnitude, Offer, Package};
+use crate::gossip::{GossipMessage, MAX_ITEMS, Magnitude, Offer, Package, ShortId};
 
 /// Runs until a member holds `txs`, with `attack` called every 10 ms. Fails if that takes over
 /// `most_ms`, and then says how long it did take.
@@ -362,8 +362,12 @@ fn strangers_that_claim_every_rank_hold_a_rescue_at_one_relay_for_a_second() {
     cross_relays_whose_strangers_claim_ranks(&[1], 1_200);
 }
 
-/// With two relays in a row the rescue waits for as long as the flood lasts: see `journal/crowds.md`.
-///
+/// No order can tell this rescue from its imitations (`journal/crowds.md`). It waits for the backlog that it finds.
+#[test]
+fn strangers_at_two_relays_in_a_row_cannot_hold_it_for_ever() {
+    cross_relays_whose_strangers_claim_ranks(&[1, 2], 30_000);
+}
+
 /// Each of `members` has 100 strangers. Eighty offer it 4.8 MB/s. Just before the rescue, each stranger
 /// offers one more piece under each of the best ranks. The junk is as heavy as the rescue, and outbids it.
 fn cross_relays_whose_strangers_claim_ranks(members: &[usize], most_ms: u64) {
@@ -401,4 +405,21 @@ fn cross_relays_whose_strangers_claim_ranks(members: &[usize], most_ms: u64) {
         turns.by_ref().take(2).for_each(|at| feed(mesh, at, 100));
     });
     assert!(mesh.closed.is_empty());
+}
+
+#[test]
+fn an_offer_with_a_feerate_does_not_wait_for_all_the_ranked_offers_of_its_link() {
+    let (mut mesh, tx) = (with_puppets(1), payment(0, 5_000));
+    let junk = |prefix| {
+        let id = ShortId { prefix, tag: 0 };
+        Offer { id, feerate: Magnitude(200), size: Magnitude::of(24_000) }
+    };
+    let mut offers: Vec<Offer> = (1..2_000).map(junk).collect();
+    offers.push(Offer { id: SALT.short_id(&tx), feerate: Magnitude(80), size: Magnitude(40) });
+    mesh.say(2, 1, GossipMessage::Announce { again: false, offers });
+    mesh.to_puppets.clear();
+    mesh.say(2, 1, GossipMessage::Deliver(vec![Package::new()]));
+    assert!(mesh.to_puppets.iter().any(|(_, sent)| {
+        matches!(sent, GossipMessage::Fetch { ids, .. } if ids.contains(&SALT.short_id(&tx)))
+    }));
 }
