@@ -99,6 +99,11 @@ impl<'a> Changes<'a> {
         block.spent().chunks(prefetch::BATCH).try_for_each(|batch| self.mark_spent(batch, false))
     }
 
+    /// The pointers so far, in the order of the ledger.
+    pub fn pointers(&self) -> &[Entry] {
+        &self.pointers
+    }
+
     /// The entries of a new run in order, and the flags that follow those that were used.
     pub fn finish(mut self) -> Result<(Vec<Entry>, Flags), Fault> {
         let mut entries = self.pointers;

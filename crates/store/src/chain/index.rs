@@ -14,6 +14,7 @@ use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 use super::cache::Cache;
 use super::file::Fault;
 use super::ledger::{self, Extent, Found, RECORD_OUTPUTS};
+use super::recent::{Pointers, Recent};
 use super::run::{Entry, Run};
 
 /// Set in the value of a word, and clear in that of a pointer.
@@ -58,17 +59,19 @@ pub struct Index {
     pub ledger: Arc<File>,
     /// Oldest first.
     runs: Vec<Arc<Run>>,
+    recent: Recent,
     cache: Cache,
 }
 
 impl Index {
     pub fn new(secret: Secret, ledger: Arc<File>, runs: Vec<Arc<Run>>) -> Self {
-        Self { secret, ledger, runs, cache: Cache::new() }
+        Self { secret, ledger, runs, recent: Recent::default(), cache: Cache::new() }
     }
 
-    /// The index after a commit that wrote `words`, and left these runs.
-    pub fn after(&self, words: &[Entry], runs: Vec<Arc<Run>>) -> Self {
-        Self { ledger: self.ledger.clone(), runs, cache: self.cache.after(words), ..*self }
+    /// The index after a commit that wrote `pointers` and `words`, and left these runs.
+    pub fn after(&self, pointers: Pointers, words: &[Entry], runs: Vec<Arc<Run>>) -> Self {
+        let (recent, cache) = (self.recent.after(pointers), self.cache.after(words));
+        Self { secret: self.secret, ledger: self.ledger.clone(), runs, recent, cache }
     }
 
     /// An output of the active chain, spent or not, and the flag that says which.
@@ -100,15 +103,18 @@ impl Index {
 
     /// What the active chain has of `txid`, in the record that would hold output `vout`.
     pub fn find(&self, txid: &Txid, vout: u32) -> Result<Option<Found>, Fault> {
-        self.search(self.secret.pointer_key(txid, vout), |value| {
-            if value & WORD_MARK != 0 {
-                return Ok(None);
-            }
-            match ledger::find(&self.ledger, Extent(value), self.secret, (txid, vout))? {
-                Some(found) if !self.is_set(found.flags.disconnected(vout))? => Ok(Some(found)),
-                _ => Ok(None),
-            }
-        })
+        let key = self.secret.pointer_key(txid, vout);
+        let look = |page| match ledger::find(&self.ledger, page, self.secret, (txid, vout))? {
+            Some(found) if !self.is_set(found.flags.disconnected(vout))? => Ok(Some(found)),
+            _ => Ok(None),
+        };
+        if let Some(found) = self.recent.pages(key).find_map(|page| look(page).transpose()) {
+            return found.map(Some);
+        }
+        self.search(
+            key,
+            |value| if value & WORD_MARK == 0 { look(Extent(value)) } else { Ok(None) },
+        )
     }
 
     pub fn is_set(&self, flag: u64) -> Result<bool, Fault> {

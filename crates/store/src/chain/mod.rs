@@ -27,6 +27,7 @@ mod index;
 mod ledger;
 mod log;
 mod merge;
+mod recent;
 mod run;
 #[cfg(test)]
 mod tests;

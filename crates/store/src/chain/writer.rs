@@ -15,6 +15,7 @@ use super::index::{Index, Secret, WORD_MARK};
 use super::ledger::{self, Flags};
 use super::log::{self, LogRecord};
 use super::merge::Merge;
+use super::recent::Pointers;
 use super::run::Run;
 use crate::dir::{create_dir, sync_dir};
 
@@ -152,6 +153,7 @@ impl Writer {
             bodies.push((hash, Body::write_whole(&self.dir, block)?));
         }
         bodies.extend(commit.pruned.iter().map(|hash| (*hash, 0)));
+        let pointers = Pointers::new(changes.pointers());
         let (entries, next_flags) = changes.finish()?;
         let ledger_bytes = ledger.finish()?;
         let words: Vec<_> =
@@ -176,7 +178,7 @@ impl Writer {
         };
         self.log_bytes = record.append(&self.log, self.log_bytes)?;
         update_bodies(&mut self.bodies, &record);
-        self.index = Arc::new(self.index.after(&words, runs.clone()));
+        self.index = Arc::new(self.index.after(pointers, &words, runs.clone()));
         (self.ledger_bytes, self.next_flags, self.runs) = (ledger_bytes, next_flags, runs);
         self.unfinished = None;
         Ok(())
