@@ -7,7 +7,7 @@
 
 use std::sync::{Mutex, MutexGuard};
 
-use ferro_chain::{OutPoint, PositionTable, StoredOutput, prefetch};
+use ferro_chain::{Coin, PositionTable, Script, StoredOutput, prefetch};
 use hashbrown::HashTable;
 
 use super::lock;
@@ -15,13 +15,13 @@ use super::run::Entry;
 
 /// Keeps a validating thread out of the main loop's way, and each table quick to grow.
 const SHARDS: usize = 64;
-/// With the next two, holds the cache to 25 MiB however many coins peers ask about. Together the
+/// With the next two, holds the cache to 18 MiB however many coins peers ask about. Together the
 /// shards have room for about a block of outputs. Later ones are read each time.
 const SHARD_OUTPUTS: usize = 2_560;
 const GROWTH_OUTPUTS: usize = SHARD_OUTPUTS / 4;
 /// A full shard forgets its words: many coins share each, so the busy ones are soon back.
 const SHARD_WORDS: usize = 3_584;
-/// Standard scripts are no longer, and a coin holds this much without allocating.
+/// Standard scripts are no longer.
 const MAX_SCRIPT_BYTES: usize = 34;
 
 /// Outputs and words, under keys that are already well mixed.
@@ -29,10 +29,43 @@ pub struct Cache([Mutex<Shard>; SHARDS]);
 
 #[derive(Default)]
 struct Shard {
-    outputs: Vec<(OutPoint, StoredOutput, u64)>,
+    outputs: Vec<Cached>,
     /// Of `outputs`, once there are any.
     positions: Option<PositionTable>,
     words: HashTable<Entry>,
+}
+
+/// Names an output, with its transaction's name in the ledger.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct OutputName(pub [u8; 12], pub u32);
+
+/// An output and its flag, in 72 bytes.
+struct Cached {
+    name: OutputName,
+    value_sat: u64,
+    /// The flag's number, above a bit with its value.
+    flag: u64,
+    height: u32,
+    is_coinbase: bool,
+    script_len: u8,
+    script: [u8; MAX_SCRIPT_BYTES],
+}
+
+impl Cached {
+    fn new(name: OutputName, output: &StoredOutput, flag: u64) -> Option<Self> {
+        let Coin { value_sat, height, is_coinbase, .. } = output.coin;
+        let (mut script, len) = ([0; MAX_SCRIPT_BYTES], output.coin.script.len());
+        script.get_mut(..len)?.copy_from_slice(&output.coin.script);
+        let flag = flag << 1 | u64::from(output.is_spent);
+        Some(Self { name, value_sat, flag, height, is_coinbase, script_len: len as u8, script })
+    }
+
+    fn expand(&self) -> (StoredOutput, u64) {
+        let Self { value_sat, flag, height, is_coinbase, .. } = *self;
+        let script = Script::new(&self.script[..self.script_len.into()]);
+        let coin = Coin { value_sat, script, height, is_coinbase };
+        (StoredOutput { coin, is_spent: flag & 1 != 0 }, flag >> 1)
+    }
 }
 
 impl Cache {
@@ -50,21 +83,20 @@ impl Cache {
     }
 
     /// An output, with its flag.
-    pub fn output(&self, key: u64, outpoint: &OutPoint) -> Option<(StoredOutput, u64)> {
+    pub fn output(&self, key: u64, name: OutputName) -> Option<(StoredOutput, u64)> {
         let Shard { outputs, positions, .. } = &*self.shard(key);
-        let at = positions.as_ref()?.find(key, |at| outputs[at as usize].0 == *outpoint)?;
-        let (_, output, flag) = &outputs[at as usize];
-        Some((output.clone(), *flag))
+        let at = positions.as_ref()?.find(key, |at| outputs[at as usize].name == name)?;
+        Some(outputs[at as usize].expand())
     }
 
-    pub fn add_output(&self, key: u64, outpoint: &OutPoint, output: &StoredOutput, flag: u64) {
+    pub fn add_output(&self, key: u64, name: OutputName, output: &StoredOutput, flag: u64) {
         let Shard { outputs, positions, .. } = &mut *self.shard(key);
         let at = outputs.len();
-        if at < SHARD_OUTPUTS && output.coin.script.len() <= MAX_SCRIPT_BYTES {
+        if let Some(cached) = Cached::new(name, output, flag).filter(|_| at < SHARD_OUTPUTS) {
             if at == outputs.capacity() {
                 outputs.reserve_exact(GROWTH_OUTPUTS);
             }
-            outputs.push((*outpoint, output.clone(), flag));
+            outputs.push(cached);
             let table =
                 positions.get_or_insert_with(|| PositionTable::with_capacity(SHARD_OUTPUTS));
             table.insert(key, at as u32, |_| false);

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use ferro_chain::{Coin, GENESIS_TXID, OutPoint, StoredOutput, Txid};
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 
-use super::cache::Cache;
+use super::cache::{Cache, OutputName};
 use super::file::Fault;
 use super::ledger::{self, Extent, Found, RECORD_OUTPUTS};
 use super::recent::{Pointers, Recent};
@@ -83,14 +83,15 @@ impl Index {
             return with_flag(Coin::genesis(), ledger::genesis_flag(*vout)).map(Some);
         }
         let key = self.secret.cache_key(outpoint);
-        if let Some(cached) = self.cache.output(key, outpoint) {
+        let name = OutputName(self.secret.record_name(txid), *vout);
+        if let Some(cached) = self.cache.output(key, name) {
             return Ok(Some(cached));
         }
         let Some(Found { coin: Some(coin), flags, .. }) = self.find(txid, *vout)? else {
             return Ok(None);
         };
         let (output, flag) = with_flag(coin, flags.spent(*vout))?;
-        self.cache.add_output(key, outpoint, &output, flag);
+        self.cache.add_output(key, name, &output, flag);
         Ok(Some((output, flag)))
     }
 
