@@ -22,15 +22,17 @@ mod pairing;
 mod pooling;
 mod prices;
 mod receiving;
+mod return_job;
 mod saved;
 mod settings;
+mod storage;
 mod wallets;
 
-pub use api::{Call, CallId, Input, Job, JobOutcome, Output, Reply, StorageError, Write, WriteId};
+pub use api::{Call, CallId, Input, Job, JobOutcome, Output, Reply};
 pub use building::{Assembly, BlockCall, BlockRefusal};
-pub use moving::ReturnJob;
 pub use node::{Disk, DiskError, Node};
 pub use prices::{Confidence, estimate_feerate};
+pub use return_job::ReturnJob;
 pub use saved::{
     AbandonError, BadLadder, Builders, Digests, Ending, Event, EventKind, Export, Import,
     ImportOutcome, LadderPosition, LadderSubmission, LadderVerdict, Listed, Listing, LoadError,
@@ -38,3 +40,4 @@ pub use saved::{
     SavedSettings, SavedStats, Stamp, Submission,
 };
 pub use settings::{ChainSettings, Settings};
+pub use storage::{StorageError, Write, WriteId};

@@ -3,42 +3,20 @@
 //! Once the chain has found a move good, the pool prepares for it in slices, and the node serves
 //! from the old tip meanwhile. Then both switch within one input, and the other parts are told.
 
-use std::fmt;
 use std::sync::Arc;
 
 use ferro_chain::{Block, ChainView, NextTip, TipChange, UndoneTxs};
-use ferro_pool::{BlockTxs, Reorganization, Returning};
+use ferro_pool::{BlockTxs, Returning};
 use ferro_relay::Moment;
 use ferro_relay::blocks::Blocks;
 
+use crate::return_job::ReturnJob;
 use crate::{Job, Node, Output};
 
 /// The preparing that is done in one turn, in the pool's steps: about 2 ms.
 const PREPARE_STEPS: usize = 8_192;
 /// The transactions that are tidied up in one turn, and told to the other parts: about 1 ms.
 const TIDY_TXS: usize = 1_024;
-
-/// Finds what a reorganization gives back to the pool.
-pub struct ReturnJob {
-    reorganization: Reorganization,
-    next: Arc<NextTip>,
-}
-
-impl ReturnJob {
-    pub(crate) fn tx_count(&self) -> u64 {
-        self.reorganization.tx_count()
-    }
-
-    pub(crate) fn run(self) -> Returning {
-        self.reorganization.run(&*self.next)
-    }
-}
-
-impl fmt::Debug for ReturnJob {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.reorganization.fmt(f)
-    }
-}
 
 impl Node {
     pub(crate) fn handle_next_tip(&mut self, next: Arc<NextTip>) {

@@ -5,7 +5,7 @@ use ferro_chain::Tx;
 use ferro_linearize::FeeRate;
 
 use crate::graph::{Slot, Stage};
-use crate::pool::Stored;
+use crate::stored::Stored;
 use crate::{AddCause, Change, Pool, RemoveCause};
 
 impl Pool {
@@ -107,9 +107,4 @@ impl Pool {
         self.stats.changes += 1;
         self.changes.push(change);
     }
-}
-
-/// The feerate of one transaction. Its fee is under the money supply, so far from overflow.
-pub(crate) fn feerate_of(tx: &Tx, fee_sat: u64) -> FeeRate {
-    FeeRate::new(fee_sat.cast_signed(), tx.vsize())
 }

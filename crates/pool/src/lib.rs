@@ -65,6 +65,7 @@ mod pool;
 mod reads;
 mod refusal;
 mod restoration;
+mod stored;
 mod survey;
 mod template;
 mod tip_change;

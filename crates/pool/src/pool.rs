@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::sync::Arc;
 
-use ferro_chain::{Coin, OutPoint, Tx, Txid, Verifier, rules};
+use ferro_chain::{OutPoint, Tx, Txid, Verifier};
 use ferro_linearize::FeeRate;
 
 use crate::admission::SignatureCache;
@@ -12,6 +12,7 @@ use crate::graph::{Slot, Solver, TxGraph};
 use crate::lookup::Lookup;
 use crate::passed_over::PassedOver;
 use crate::restoration::{Displaced, Vacated};
+use crate::stored::Stored;
 use crate::tip_change::{Leftovers, Plan};
 use crate::{Change, Limits};
 
@@ -44,29 +45,6 @@ pub struct Pool {
     /// The memory of its transactions.
     pub(crate) body_bytes: usize,
     pub(crate) stats: Stats,
-}
-
-/// What the pool keeps of a transaction besides its fee and size.
-pub(crate) struct Stored {
-    pub tx: Tx,
-    pub unix_s: u32,
-    pub height: u32,
-    /// The part of its fee that was new to the pool, and did not just stand in for the fees of what
-    /// it replaced. It is what the transaction is worth to the store of displaced ones.
-    pub credit_sat: u32,
-    pub locks: Locks,
-    /// Whether it has displaced or kept out something that other pools may hold.
-    pub is_winner: bool,
-}
-
-/// What a reorganization must check again.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Locks {
-    None,
-    /// Only its lock time, which needs no coins.
-    Absolute,
-    /// The age of a coin.
-    Relative,
 }
 
 /// What a pool holds, and what it has done.
@@ -207,25 +185,5 @@ impl Pool {
 
     pub(crate) fn fee_at(&self, slot: Slot) -> u64 {
         self.graph.feerate(slot).fee.cast_unsigned()
-    }
-}
-
-impl Stored {
-    pub fn new(tx: &Tx, locks: Locks, credit_sat: u64, unix_s: u64, height: u32) -> Self {
-        let saturated = |value| u32::try_from(value).unwrap_or(u32::MAX);
-        let (unix_s, credit_sat) = (saturated(unix_s), saturated(credit_sat));
-        Self { tx: tx.clone(), unix_s, height, credit_sat, locks, is_winner: false }
-    }
-}
-
-impl Locks {
-    pub fn of(tx: &Tx, spent: &[Coin]) -> Self {
-        if rules::depends_on_coin_age(tx, spent) {
-            Self::Relative
-        } else if tx.lock_time() != 0 {
-            Self::Absolute
-        } else {
-            Self::None
-        }
     }
 }

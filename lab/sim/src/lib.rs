@@ -7,6 +7,7 @@
 //! any number of cores.
 
 mod audit;
+mod catalogue;
 pub mod engine;
 mod network;
 mod plan;
@@ -17,8 +18,8 @@ mod stage;
 mod summary;
 mod traffic;
 
+pub use catalogue::Scenario;
 pub use plan::Plan;
 pub use planted::Planted;
 pub use run::{Progress, run};
-pub use scenario::Scenario;
 pub use summary::Summary;

@@ -12,7 +12,6 @@ use axum::body::Bytes;
 use axum::http::StatusCode;
 use ferro_node::Stamp;
 use ferro_rpc::auth::Role;
-use tokio::task::spawn_blocking;
 
 use super::Backend;
 use super::admission::Lane;
@@ -22,7 +21,7 @@ use super::error::{Code, RpcError};
 use super::methods::OPERATORS_ONLY;
 use super::methods::table;
 use super::plan::{Finish, Outcome, Plan, Read};
-use super::reply::{Draft, Reply};
+use super::reply::{Draft, Reply, on_worker};
 
 /// A larger body is decoded on a worker thread, so that it holds up no other connection.
 const INLINE_BODY_BYTES: usize = 128 << 10;
@@ -144,8 +143,4 @@ async fn submit_together(
     }
     outcomes.reverse();
     outcomes
-}
-
-pub(super) async fn on_worker<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    spawn_blocking(work).await.expect("workers outlive the tasks that wait for them")
 }

@@ -13,7 +13,6 @@ use serde::Serialize;
 
 use super::Backend;
 use super::error::{Code, RpcError};
-use super::reply::Insert;
 use crate::Gauges;
 
 /// An answer with more items than this is written on a worker thread. Handing it over costs about
@@ -175,4 +174,15 @@ impl Answer {
     ) -> Outcome {
         Self::later(usize::MAX, make)
     }
+}
+
+/// Writes about a megabyte.
+pub(super) type Piece = Box<dyn FnOnce() -> Vec<u8> + Send>;
+
+/// Text that belongs at position `at` of the JSON, and is not written yet.
+pub(super) struct Insert {
+    pub at: usize,
+    /// What the pieces will come to, exactly.
+    pub bytes: usize,
+    pub pieces: Vec<Piece>,
 }

@@ -13,25 +13,14 @@ use axum::response::{IntoResponse, Response};
 use futures_util::future::ready;
 use futures_util::{FutureExt, StreamExt, stream};
 use tokio::runtime::Handle;
+use tokio::task::spawn_blocking;
 
-use super::batch::on_worker;
 use super::envelope::Replies;
-use super::plan::Outcome;
+use super::plan::{Insert, Outcome};
 
 const LARGE_REPLY_BYTES: usize = 1 << 20;
 /// The pieces of one reply that are being written at once. It leaves a worker for other calls.
 const PIECES_AHEAD: usize = 3;
-
-/// Writes about a megabyte.
-pub(super) type Piece = Box<dyn FnOnce() -> Vec<u8> + Send>;
-
-/// Text that belongs at position `at` of the JSON, and is not written yet.
-pub(in crate::rpc) struct Insert {
-    pub at: usize,
-    /// What the pieces will come to, exactly.
-    pub bytes: usize,
-    pub pieces: Vec<Piece>,
-}
 
 /// The answers so far.
 pub(super) struct Draft {
@@ -107,4 +96,8 @@ impl Drop for Sent {
             runtime.spawn_blocking(|| drop(bytes));
         }
     }
+}
+
+pub(super) async fn on_worker<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    spawn_blocking(work).await.expect("workers outlive the tasks that wait for them")
 }

@@ -6,9 +6,9 @@ use smallvec::SmallVec;
 
 use super::package::Package;
 use super::work::{COIN_OPS, OUTPUT_OPS, TX_OPS};
-use crate::commit::feerate_of;
 use crate::eviction::Outlook;
 use crate::graph::Slot;
+use crate::stored::feerate_of;
 use crate::{Pool, Reason, Refusal, policy};
 
 /// A package whose new members are each valid by themselves, signatures apart.

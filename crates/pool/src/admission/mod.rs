@@ -6,6 +6,7 @@ mod going_price;
 mod inputs;
 mod package;
 mod proposal;
+mod reach;
 mod signatures;
 pub(crate) mod truc;
 mod work;
@@ -26,7 +27,7 @@ pub use work::Sender;
 use work::{PEER_REMAINS_OPS, STAGED_TX_OPS};
 
 use crate::eviction::Outlook;
-use crate::pool::{Locks, Stored};
+use crate::stored::{Locks, Stored};
 use crate::{AddCause, Pool, Refusal, RemoveCause};
 
 /// Once this many transactions have been staged for one package, no more ways are tried between

@@ -3,13 +3,10 @@
 //! An operation takes about 15 ns, as in the linearizer. Each step is counted where it is done, so
 //! the total is what happened and not what the package looked like.
 
-use std::collections::BTreeMap;
-
 use ferro_chain::Tx;
 use smallvec::SmallVec;
 
-use super::inputs::Resolved;
-use crate::{Pool, Reason, Refusal};
+use crate::Pool;
 
 /// Checking one transaction by itself, and finding out whether it is known.
 pub const TX_OPS: u64 = 100;
@@ -32,9 +29,6 @@ const SOLVED_TX_OPS: u64 = 12;
 /// keeps the order that it had. That can only make the new diagram look worse, so nothing is ever
 /// accepted wrongly, and it takes conflicts in dozens of hard clusters to make any difference.
 pub const PEER_REMAINS_OPS: u64 = 150_000;
-/// A peer's package that touches more pooled transactions than this, which takes over 30 full clusters,
-/// is judged with the pool's witnesses. Trying its own too would stage them all twice.
-const PEER_SWAP_REACH_TXS: usize = 2_000;
 
 /// Who wants a verdict.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -78,41 +72,4 @@ impl Pool {
     pub(super) fn meter(&self, ops: u64) {
         self.checking_ops.set(self.checking_ops.get() + ops);
     }
-
-    /// Refuses what touches too many clusters to be acceptable, before they are copied. Otherwise
-    /// one transaction of 2,400 inputs would have 150,000 pooled ones staged.
-    pub(super) fn limit_reach(&self, resolved: &mut Resolved) -> Result<(), Refusal> {
-        let parents = resolved.newcomers.iter().flat_map(|new| &new.sources.pooled_parents);
-        let most = self.limits.cluster_txs;
-        if has_more_distinct(parents.map(|&slot| self.tx_at(slot).txid()), most) {
-            let detail = format!("it has over {most} pooled parents");
-            return Err(Refusal::new(Reason::TooLargeCluster, detail));
-        }
-        let most = self.limits.conflict_clusters;
-        let clusters = resolved.rivals.iter().map(|&slot| self.graph.chunk_key(slot).arrival());
-        if has_more_distinct(clusters, most) {
-            let detail = format!("it has conflicts in over {most} clusters");
-            let rivals = resolved.rivals.iter().take(most);
-            let conflicts = rivals.map(|&slot| self.tx_at(slot).txid()).collect();
-            return Err(Refusal { conflicts, ..Refusal::new(Reason::TooManyReplacements, detail) });
-        }
-        if !resolved.lighter.is_empty() {
-            let cluster = |slot| self.graph.cluster(slot);
-            let sizes = resolved.touched().map(cluster).map(|it| (it.arrival, it.members.len()));
-            if BTreeMap::from_iter(sizes).values().sum::<usize>() > PEER_SWAP_REACH_TXS {
-                resolved.lighter.clear();
-            }
-        }
-        Ok(())
-    }
-}
-
-fn has_more_distinct<T: Ord>(items: impl Iterator<Item = T> + Clone, most: usize) -> bool {
-    if items.clone().count() <= most {
-        return false;
-    }
-    let mut items: Vec<T> = items.collect();
-    items.sort_unstable();
-    items.dedup();
-    items.len() > most
 }

@@ -6,10 +6,8 @@
 
 mod cluster;
 mod index;
-mod overflow;
 mod slab;
 mod slot_set;
-mod solve;
 mod sorted;
 mod stage;
 mod successor;
@@ -21,11 +19,9 @@ use ferro_linearize::{FeeRate, TxSet};
 
 pub use cluster::Cluster;
 pub use index::{ChunkIndex, ChunkKey};
-pub use overflow::ClusterLimit;
 use slab::Slab;
 pub use slot_set::SlotSet;
-pub use solve::Solver;
-pub use stage::Stage;
+pub use stage::{ClusterLimit, Solver, Stage};
 pub use successor::Successor;
 
 /// Names one pooled transaction. Once that has left, the key names nothing.

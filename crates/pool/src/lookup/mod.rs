@@ -19,7 +19,7 @@ use ferro_chain::hashing::KeyedHasher;
 use ferro_chain::{OutPoint, Tx, Txid, prefetch};
 
 use crate::graph::{Slot, SlotSet, TxGraph};
-use crate::pool::Stored;
+use crate::stored::Stored;
 use table::{OrderedTable, PLACE_BITS};
 
 /// Few enough transactions that what one pass over them loads is still cached for the next.

@@ -13,10 +13,9 @@ use smallvec::SmallVec;
 use super::returning::{Undone, txs_of};
 use super::tidying::Fates;
 use super::{BlockTxs, Leftovers, Returning};
-use crate::commit::feerate_of;
 use crate::graph::{Slot, SlotSet, Stage, Successor};
 use crate::lookup::BATCH_TXS;
-use crate::pool::{Locks, Stored};
+use crate::stored::{Locks, Stored, feerate_of};
 use crate::{Limits, Pool, RemoveCause};
 
 /// What things cost, where finding one of a block's transactions in the pool is one step.

@@ -15,9 +15,8 @@ use ferro_linearize::FeeRate;
 use smallvec::SmallVec;
 
 use super::BlockTxs;
-use crate::commit::feerate_of;
 use crate::graph::Stage;
-use crate::pool::Locks;
+use crate::stored::{Locks, feerate_of};
 use crate::{Limits, policy};
 
 /// A block may hold a cluster of any size. One with more transactions than this is cut down here,

@@ -19,6 +19,7 @@
 //!
 //! `serving` is the other side of all this, and `readiness` says when a node has caught up.
 
+mod client;
 mod download;
 mod fetching;
 mod headers;
@@ -38,11 +39,12 @@ use std::time::Duration;
 use ferro_chain::hashing::KeyedHasher;
 use ferro_chain::{Chain, HeaderId, Tx};
 
+use client::Pace;
 use fetching::Fetch;
 use matching::{Matches, Matching};
 pub use message::{BlockMessage, BlockRequest, BlockResponse};
 use neighbour::Neighbour;
-use serving::{Answer, Pace, Task};
+use serving::{Answer, Task};
 pub use short_id::ShortId;
 
 use crate::{CloseReason, LinkId, Moment, Outbox, Peer};

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use ferro_chain::{Chain, HeaderId, SignedHeader};
 
+use super::client::Client;
 use super::message::BlockRequest;
-use super::serving::Client;
 use crate::budget::Budget;
 use crate::{Direction, Moment, Peer};
 

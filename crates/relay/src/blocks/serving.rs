@@ -1,6 +1,5 @@
 //! Answering peers' requests: in order, at a bounded rate, and off the main loop if it takes long.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use ferro_chain::{BlockHash, BlockReader, Chain, HeaderId, SignedHeader, StoreError, prefetch};
@@ -23,8 +22,6 @@ const INBOUND_BYTES_PER_S: u64 = 96 << 20;
 const YIELDING_BYTES_PER_S: u64 = 640 << 10;
 /// A builder counts as fetching for this long after each request.
 const BUILDER_FETCHES_FOR: Duration = Duration::from_millis(700);
-/// Unused allowance is kept for this long.
-const BURST: Duration = Duration::from_millis(100);
 /// What any answer counts as, so that tiny ones are not free.
 const BASE_COST_BYTES: u64 = 2_048;
 /// Bytes that are read from the disk only to be hashed count for this much less.
@@ -37,28 +34,6 @@ const MAX_JOBS: usize = 2;
 const REQUESTS_PER_JOB: usize = 8;
 /// Transactions read at a time, each of which may be 400 kB.
 const TXS_PER_READ: usize = 32;
-
-/// A peer, as one who asks.
-#[derive(Default)]
-pub(super) struct Client {
-    requests: VecDeque<BlockRequest>,
-    /// Whether a job has its oldest requests.
-    is_waiting: bool,
-    pace: Pace,
-    /// Until when it counts as fetching.
-    fetches_until: Moment,
-}
-
-/// The moment from which a rate allows more.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Pace(Moment);
-
-impl Pace {
-    fn charge(&mut self, bytes: u64, bytes_per_s: u64, now: Moment) {
-        let idle = (now - self.0).saturating_sub(BURST);
-        self.0 += idle + Duration::from_micros(bytes * 1_000_000 / bytes_per_s);
-    }
-}
 
 /// A request, with all that it takes to answer it on any thread.
 pub(super) enum Task {

@@ -8,9 +8,10 @@ use ferro_chain::{
 
 use super::body::GROUP_TXS;
 use super::file::{Appender, Fault};
-use super::index::{Index, WORD_FLAGS, WORD_MARK};
-use super::ledger::{self, Extent, Flags, PageWriter, RECORD_OUTPUTS};
+use super::index::{Index, WORD_MARK};
+use super::ledger::{self, Extent, Flags, PageWriter};
 use super::run::Entry;
+use super::secret::{RECORD_OUTPUTS, WORD_FLAGS};
 
 const MISSING: Fault = Fault::Damaged("a confirmed transaction is missing");
 

@@ -15,11 +15,9 @@ use std::os::unix::fs::FileExt;
 use ferro_chain::{Coin, Output, Place, Tx, Txid};
 
 use super::file::{self, Appender, Fault, Fields};
-use super::index::Secret;
+use super::secret::{RECORD_OUTPUTS, Secret};
 
 pub const FILE: &str = "ledger";
-/// Scripts are at most 10,000 bytes, so a page's length fits in an [`Extent`].
-pub const RECORD_OUTPUTS: u32 = 16;
 /// The flags before this one are the genesis coins'.
 pub const FIRST_FLAG: u64 = 1 << 32;
 /// A page takes no more records once it is this long. Finding a coin reads one page.

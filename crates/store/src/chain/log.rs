@@ -11,9 +11,9 @@ use bitcoin::hashes::Hash;
 use ferro_chain::{BlockHash, BlockPrices, HeaderRecord};
 
 use super::file::{Appender, Fault, Fields};
-use super::index::Secret;
 use super::ledger::Flags;
 use super::run::Shape;
+use super::secret::Secret;
 use crate::checksum::CHECKSUM_BYTES;
 
 pub const FILE: &str = "log";

@@ -28,6 +28,7 @@ mod ledger;
 mod log;
 mod merge;
 mod run;
+mod secret;
 #[cfg(test)]
 mod tests;
 mod writer;

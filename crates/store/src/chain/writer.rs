@@ -11,11 +11,12 @@ use ferro_chain::{BlockHash, Commit, Step, StoredChain};
 use super::body::Body;
 use super::changes::Changes;
 use super::file::{self, Appender, Fault};
-use super::index::{Index, Secret, WORD_MARK};
+use super::index::{Index, WORD_MARK};
 use super::ledger::{self, Flags};
 use super::log::{self, LogRecord};
 use super::merge::Merge;
 use super::run::Run;
+use super::secret::Secret;
 use crate::dir::{create_dir, sync_dir};
 
 /// The store as of the last record in its log.

@@ -14,7 +14,7 @@ use serde::Serialize;
 use super::block::Work;
 use super::{Hex, Id};
 use crate::rpc::error::{Code, RpcError};
-use crate::rpc::reply::{Insert, Piece};
+use crate::rpc::plan::{Insert, Piece};
 
 /// The transactions of one piece of the list.
 const PIECE_TXS: usize = 1_024;

@@ -1,12 +1,17 @@
 //! A scratch copy of some clusters, on which a change is tried.
 
+mod overflow;
+mod solve;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use ferro_linearize::FeeRate;
 use smallvec::SmallVec;
 
-use super::solve::Part;
+pub use self::overflow::ClusterLimit;
+use self::solve::Part;
+pub use self::solve::Solver;
 use super::{ChunkKey, Slot, TxGraph};
 
 /// Copied and new transactions, known by their index, with parents always before their children.

@@ -3,10 +3,10 @@
 use ferro_linearize::{FeeRate, Graph, Linearizer, MAX_TXS, TxSet};
 use smallvec::SmallVec;
 
-use super::cluster::ClusterTx;
 use super::overflow::Groups;
-use super::stage::Staged;
-use super::{Cluster, Slot, Stage};
+use super::{Stage, Staged};
+use crate::graph::cluster::ClusterTx;
+use crate::graph::{Cluster, Slot};
 
 /// The linearizer with its working memory, and a count of the work done.
 pub struct Solver {
@@ -89,7 +89,7 @@ impl Stage {
         diagram
     }
 
-    pub(super) fn into_clusters(self) -> impl Iterator<Item = Cluster> {
+    pub(in crate::graph) fn into_clusters(self) -> impl Iterator<Item = Cluster> {
         self.parts.into_iter().map(move |part| {
             let mut cluster = part.cluster.expect("every part is solved before it is attached");
             for (tx, &node) in cluster.members.iter_mut().zip(&part.nodes) {

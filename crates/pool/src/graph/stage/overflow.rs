@@ -11,8 +11,8 @@ use std::collections::BinaryHeap;
 use ferro_linearize::FeeRate;
 use smallvec::SmallVec;
 
-use super::stage::Staged;
-use super::{ChunkKey, Slot, Stage};
+use super::{Stage, Staged};
+use crate::graph::{ChunkKey, Slot};
 
 /// The most that a cluster may hold.
 #[derive(Clone, Copy)]

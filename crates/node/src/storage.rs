@@ -1,0 +1,25 @@
+//! What the node asks of the disk that holds its saved packages.
+
+/// Ties an [`Input::Written`] to its [`Write`]. The node chooses it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct WriteId(pub u64);
+
+/// Changes to the saved records, to be made together or not at all, after all earlier ones.
+#[derive(Debug)]
+pub struct Write {
+    /// Names this write when it is done.
+    pub id: WriteId,
+    /// Each record's key, with its new bytes, or `None` to delete it.
+    pub changes: Vec<(u64, Option<Vec<u8>>)>,
+}
+
+/// Why a [`Write`] or a read of saved records failed, in words for the operator.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StorageError {
+    /// It left no trace.
+    #[error("{0}")]
+    Failed(String),
+    /// It could not be undone either, so the next start may find that it was made.
+    #[error("{0}")]
+    InDoubt(String),
+}

@@ -1,0 +1,100 @@
+//! The scenarios by name, and what each implies for a run. `scenario` has their scripts.
+
+use ferro_attack::Kind;
+use ferro_measure::Violation;
+use serde::Serialize;
+
+const BUMPERS: [Kind; 3] = [Kind::Bumps, Kind::BumpsUnderpaying, Kind::BumpsSplit];
+
+const WITHHOLDERS: [Kind; 4] =
+    [Kind::Withhold, Kind::WithholdStall, Kind::WithholdGone, Kind::WithholdRoute];
+
+const CROWDS: [Kind; 6] = [
+    Kind::DoorSignatures,
+    Kind::DoorQuotes,
+    Kind::TwinSignatures,
+    Kind::FlightJam,
+    Kind::PushClog,
+    Kind::Identities,
+];
+
+/// Each orphan flooder has eight links, and there is one for every this many nodes.
+const NODES_PER_FLOODER: usize = 400;
+
+/// What happens to the network.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Scenario {
+    /// Peak traffic with rescues, and nobody hostile
+    Peak,
+    /// Three loops of 500 bumps a second: paying, underpaying, and a rival version for each peer
+    Bumps,
+    /// Orphan floods, and relays that hand over children without their parents
+    Orphans,
+    /// Six blocks are undone while bumps arrive
+    Reorg,
+    /// Closes that are pinned, outbid and then cycled
+    Pins,
+    /// A fifth of the relays withhold, in four ways
+    Withhold,
+    /// Every link that a node opens is hostile but one, couriers and builders' links included
+    OneHonestPeer,
+    /// The same, but couriers and the links between builders work
+    OneHonestRelay,
+    /// Every third relay hears everything, and no neighbour passes on what it sends
+    Islands,
+    /// Four relays have no honest gossip link but to each other
+    SharedIsland,
+    /// Full pools, the three storms, pins, a mass exit and withholding relays, all at once
+    Everything,
+    /// The other attackers: garbage, forgeries, collisions, slow readers and the rest
+    Mischief,
+    /// Bumps, orphans, withholders, pins, and each attack of `bench --hostile` that needs no socket
+    Hostile,
+    /// Junk that only the relays hold crosses every link, and then fills their pools
+    SplitPools,
+    /// A partition heals with branches of equal work
+    Splits,
+    /// Random settings and random faults, and then a healed network
+    Faults,
+}
+
+impl Scenario {
+    /// The attackers that join a network of this many honest nodes.
+    pub(crate) fn attackers(self, nodes: usize) -> Vec<Kind> {
+        let flooders = vec![Kind::Orphans; nodes.div_ceil(NODES_PER_FLOODER)];
+        let withholders = || WITHHOLDERS.into_iter().cycle().take(nodes / 4);
+        match self {
+            Self::Peak | Self::Pins | Self::OneHonestPeer | Self::OneHonestRelay => Vec::new(),
+            Self::Islands | Self::SharedIsland | Self::Splits | Self::Faults => Vec::new(),
+            Self::Bumps => BUMPERS.to_vec(),
+            Self::Orphans => [flooders, vec![Kind::Parentless; nodes.div_ceil(50)]].concat(),
+            Self::Reorg => vec![Kind::Bumps],
+            Self::Withhold => withholders().collect(),
+            Self::Everything => BUMPERS.into_iter().chain(flooders).chain(withholders()).collect(),
+            Self::Hostile => [Self::Everything.attackers(nodes), CROWDS.to_vec()].concat(),
+            Self::SplitPools => vec![Kind::SplitRelay, Kind::SplitFlush],
+            Self::Mischief => {
+                let kinds = <Kind as clap::ValueEnum>::value_variants().iter().copied();
+                let intruders = kinds.filter(|kind| !kind.is_relay() && !kind.is_crowd());
+                intruders.filter(|kind| !BUMPERS.contains(kind)).collect()
+            }
+        }
+    }
+
+    /// Whether the network is broken for a while, and packages are timed only after that.
+    pub(crate) fn heals(self) -> bool {
+        matches!(self, Self::Splits | Self::Faults)
+    }
+
+    pub(crate) fn fills_pools(self) -> bool {
+        matches!(self, Self::Everything | Self::Hostile)
+    }
+
+    /// Whether the ledger's finding is no fault here.
+    pub(crate) fn excuses(self, violation: Violation) -> bool {
+        use Violation::{TipsDisagree, Undelivered, WrongAnswer};
+        // The ledger knows nothing of partitions and full disks. The script checks these.
+        self == Self::Faults && matches!(violation, Undelivered | WrongAnswer | TipsDisagree)
+    }
+}
