@@ -100,3 +100,10 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [The hostile tail](hostile-tail.md) | With blocks the machine runs out of cores and the attacked builders fall behind. Longer waits did not help, and it is not cured. |
 | [Many machines](many-machines.md) | Each host judges its own traffic, and the timed packages follow from the seed, so a large run needs no centre. |
 | [Gossipsub](gossipsub.md) | It is quicker while it has the CPU, at three times ours and five times the bytes, so we keep announcing. |
+
+## The repository
+
+| Entry | What was decided |
+|---|---|
+| [Layout](layout.md) | The lab has its own folder and feature, defence switches keep their names, and host names stay outside the node. |
+| [Release checks](release-checks.md) | Overflow checks and line tables are on, since each costs under 1% of instructions. |

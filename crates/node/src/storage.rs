@@ -1,6 +1,6 @@
 //! What the node asks of the disk that holds its saved packages.
 
-/// Ties an [`Input::Written`] to its [`Write`]. The node chooses it.
+/// Ties an [`Input::Written`](crate::Input::Written) to its [`Write`]. The node chooses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct WriteId(pub u64);
 
