@@ -153,6 +153,8 @@ impl MainLoop {
     }
 
     fn start_rest(&mut self, since: Moment) {
+        let stats = self.node.gossip().stats();
+        self.pace.note_failures(stats.timeouts + stats.pauses, since);
         let gap = self.pace.gap(since);
         self.handle.set_turn_gap(gap);
         if !gap.is_zero() && !self.transport.is_dialling() {
@@ -161,13 +163,12 @@ impl MainLoop {
         }
     }
 
-    /// When the present rest ends, if there is one. Gossip's tick should find all that has come, and a
-    /// dial may be a cold courier's.
+    /// When the present rest ends, if there is one. A dial may be a cold courier's.
     fn rest_ends(&self) -> Moment {
         match self.resting_since {
             None => Moment::NEVER,
             Some(_) if self.transport.is_dialling() => Moment::START,
-            Some(since) => (since + self.pace.gap(since)).min(self.node.gossip().next_tick()),
+            Some(since) => self.pace.next_turn(since, self.node.gossip().next_tick()),
         }
     }
 

@@ -3,7 +3,8 @@
 //! A node works for a tenth of the time, and finds the processor's caches cold whenever it wakes.
 //! So a turn costs far more than the few messages in it, and ordinary gossip is best read seldom.
 //! What cannot wait is read often: a block for as long as it travels, and pushed rescues at a node
-//! that has lately been on their route.
+//! that has lately been on their route. In between lies a node whose peers are failing it, where a
+//! payment may have many hops and retries ahead of it.
 
 use std::time::Duration;
 
@@ -12,7 +13,13 @@ use ferro_relay::wire::Message;
 
 /// A relay in a hurry rests this many times less, and a builder not at all. That is also all that a
 /// peer can make them do.
-const HURRY: u32 = 4;
+const HURRY: u32 = 8;
+/// The same for a wary relay, and for a builder at its most patient.
+const WARY: u32 = 2;
+const WARY_AFTER_FAILURE: Duration = Duration::from_secs(10);
+/// A rest ends this long before gossip's tick. By then what has gathered is nearly always synced or
+/// judged, and so is passed on.
+const TICK_LEAD: Duration = Duration::from_millis(10);
 /// A route that carried one rescue will carry the next.
 const HURRY_AFTER_PUSH: Duration = Duration::from_secs(60);
 /// Longer than any round trip of fetching a block.
@@ -23,13 +30,15 @@ pub(crate) struct Pace {
     /// Couriers arrive at a builder, so it must go on listening while it rests.
     pub(crate) is_builder: bool,
     hurries_until: Moment,
+    wary_until: Moment,
+    failures: u64,
 }
 
 impl Pace {
     /// Without a courier, rescues depend on gossip, so the hurry never ends.
     pub(crate) fn new(gather: Duration, is_builder: bool, has_courier: bool) -> Self {
         let hurries_until = if has_courier { Moment::START } else { Moment::NEVER };
-        Self { gather, is_builder, hurries_until }
+        Self { gather, is_builder, hurries_until, wary_until: Moment::START, failures: 0 }
     }
 
     /// Notes a message that has come, or a block's message that is leaving.
@@ -42,10 +51,25 @@ impl Pace {
         self.hurries_until = self.hurries_until.max(now + span);
     }
 
-    /// The time from a turn that began at `started` to the next.
+    /// Notes how often peers have been late, or over their allowances, since the start.
+    pub(crate) fn note_failures(&mut self, failures: u64, now: Moment) {
+        if std::mem::replace(&mut self.failures, failures) < failures {
+            self.wary_until = now + WARY_AFTER_FAILURE;
+        }
+    }
+
+    /// When to read the links again, after a turn that began at `started`.
+    pub(crate) fn next_turn(&self, started: Moment, next_tick: Moment) -> Moment {
+        let before_tick = Moment::START + (next_tick - (Moment::START + TICK_LEAD));
+        let due = started + self.gap(started);
+        if started < before_tick { due.min(before_tick) } else { due }
+    }
+
+    /// The longest time from a turn that began at `started` to the next.
     pub(crate) fn gap(&self, started: Moment) -> Duration {
         match (started < self.hurries_until, self.is_builder) {
-            (false, _) => self.gather,
+            (false, false) if started >= self.wary_until => self.gather,
+            (false, _) => self.gather / WARY,
             (true, false) => self.gather / HURRY,
             (true, true) => Duration::ZERO,
         }
@@ -61,15 +85,30 @@ mod tests {
     #[test]
     fn a_pushed_rescue_shortens_the_rests_for_a_while() {
         let (gather, now) = (Duration::from_millis(40), Moment::START);
-        for (is_builder, hurried) in [(false, gather / HURRY), (true, Duration::ZERO)] {
+        for (is_builder, calm, hurried) in
+            [(false, gather, gather / HURRY), (true, gather / WARY, Duration::ZERO)]
+        {
             let mut pace = Pace::new(gather, is_builder, true);
             pace.note(&GossipMessage::Floor { sat_per_kvb: 0 }.into(), now);
-            assert_eq!(pace.gap(now), gather);
+            assert_eq!(pace.gap(now), calm);
             pace.note(&GossipMessage::Push(Package::new()).into(), now);
             assert_eq!(pace.gap(now), hurried);
             let later = now + HURRY_AFTER_PUSH;
-            assert_eq!(pace.gap(later), gather);
+            assert_eq!(pace.gap(later), calm);
             assert_eq!(Pace::new(gather, is_builder, false).gap(later), hurried);
         }
+    }
+
+    #[test]
+    fn a_calm_relay_reads_once_before_each_tick_and_a_wary_one_twice() {
+        let (gather, now) = (Duration::from_millis(100), Moment::START);
+        let mut pace = Pace::new(gather, false, true);
+        let turn = pace.next_turn(now, now + gather);
+        assert_eq!(turn + TICK_LEAD, now + gather);
+        assert_eq!(pace.next_turn(turn, now + gather), turn + gather);
+        pace.note_failures(1, now);
+        assert_eq!(pace.gap(now), gather / WARY);
+        pace.note_failures(1, now + WARY_AFTER_FAILURE);
+        assert_eq!(pace.gap(now + WARY_AFTER_FAILURE), gather);
     }
 }

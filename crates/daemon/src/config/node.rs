@@ -121,7 +121,7 @@ impl Default for NodeFile {
             listen: (Ipv4Addr::UNSPECIFIED, 18_644).into(),
             log: "info".to_owned(),
             log_json: false,
-            gather_ms: 50,
+            gather_ms: 100,
             job_niceness: 0,
             rpc: RpcSection::default(),
             peers: peers::Settings::default(),
