@@ -110,8 +110,8 @@ impl Node {
         self.with_blocks(|blocks, context| blocks.announce(best, context));
         if self.following.is_ready {
             self.with_blocks(Blocks::announce_caught_up);
-            let tied = self.blocks.ties(&self.chain);
-            self.forks.follow(&tied, &self.chain, |block| self.blocks.arrived(block));
+            let rivals = self.blocks.rivals(&self.chain, now);
+            self.forks.follow(&rivals, &self.chain, |block| self.blocks.arrived(block));
         }
         if self.blocks.needs_unpruned_peer(&self.chain, now) {
             self.peers.reach_a_builder();

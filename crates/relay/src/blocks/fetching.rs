@@ -67,9 +67,9 @@ impl Fetch {
 
 impl Blocks {
     /// Starts the downloads that the peers' tips call for, and ends those that nobody's does.
-    pub(super) fn choose_downloads(&mut self, chain: &Chain) {
+    pub(super) fn choose_downloads(&mut self, chain: &Chain, now: Moment) {
         let tree = chain.tree();
-        let wanted = |peer: &Neighbour| peer.better_block(chain).or(peer.tied_block(chain));
+        let wanted = |peer: &Neighbour| peer.better_block(chain).or(peer.rival_block(chain, now));
         let tips: BTreeSet<_> = self.neighbours.values().filter_map(wanted).collect();
         self.fetches.retain(|id, fetch| {
             let is_lacking = tree[*id].tx_count() == 0;

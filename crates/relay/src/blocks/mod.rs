@@ -154,7 +154,7 @@ impl Blocks {
         let result = match message {
             BlockMessage::Tip { header, pruned_height, is_caught_up } => {
                 self.has_witness |= is_caught_up;
-                neighbour.pruned_height = pruned_height;
+                (neighbour.pruned_height, neighbour.is_caught_up) = (pruned_height, is_caught_up);
                 self.handle_tip(link, *header, context)
             }
             BlockMessage::Request(request) => self.handle_request(link, request),
@@ -200,7 +200,7 @@ impl Blocks {
             self.progress_at = now;
         }
         self.expire_requests(context);
-        self.choose_downloads(context.chain);
+        self.choose_downloads(context.chain, now);
         self.send_requests(context);
         self.send_announcements(context);
         self.serve(context);
@@ -220,10 +220,14 @@ impl Blocks {
         self.wake_at
     }
 
-    /// The peers whose tip ties with ours, and those tips. None while our own is moving.
-    pub fn ties(&self, chain: &Chain) -> Vec<(LinkId, HeaderId)> {
-        let peers = self.neighbours.iter().filter(|_| chain.is_settled());
-        peers.filter_map(|(link, peer)| Some((*link, peer.tied_block(chain)?))).collect()
+    /// The peers that may be on another side of a partition, and their tips. While our own tip is
+    /// moving, only those ahead of it.
+    pub fn rivals(&self, chain: &Chain, now: Moment) -> Vec<(LinkId, HeaderId)> {
+        let tip_of = |peer: &Neighbour| {
+            let rival = || peer.rival_block(chain, now).filter(|_| chain.is_settled());
+            peer.leading_block(chain, now).or_else(rival)
+        };
+        self.neighbours.iter().filter_map(|(link, peer)| Some((*link, tip_of(peer)?))).collect()
     }
 
     /// The first transactions of a block that is on its way. None of them is `None`.

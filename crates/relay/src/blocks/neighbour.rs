@@ -1,5 +1,6 @@
 //! What is known about one peer's chain, and what we are waiting to hear from it.
 
+use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -24,10 +25,17 @@ const MAX_STRIKES: u32 = 20;
 const OLD_TIPS: (u64, u64) = (20, 500);
 /// A tie between longer branches than this is left alone. Pruned nodes keep no more.
 const MAX_TIE_DEPTH: u32 = 24;
+/// A peer that we chose, and that is at another height on a link this new, may have been cut off from us.
+const NEW_LINK: Duration = Duration::from_secs(20);
+/// Our pools wait until the heights are equal if the longer branch has more blocks than this.
+const MAX_LAG: u32 = 4;
 
 pub(super) struct Neighbour {
     pub(super) direction: Direction,
     pub(super) is_builder: bool,
+    opened_at: Moment,
+    /// Whether it has said that it has finished starting.
+    pub(super) is_caught_up: bool,
     /// The last tip that it announced, among those that we could place in the tree.
     pub(super) claim: Option<HeaderId>,
     highest_claim: u32,
@@ -70,6 +78,8 @@ impl Neighbour {
         Self {
             direction: peer.direction,
             is_builder: peer.is_builder,
+            opened_at: now,
+            is_caught_up: false,
             claim: None,
             highest_claim: 0,
             old_tips: Budget::new(OLD_TIPS.0, OLD_TIPS.1, now),
@@ -100,13 +110,35 @@ impl Neighbour {
         (is_better && chain.can_reach(valid)).then_some(valid)
     }
 
-    /// Its tip, if that is a rival of our best block with the same work, and it can serve the branch.
-    pub(super) fn tied_block(&self, chain: &Chain) -> Option<HeaderId> {
+    /// Its tip, if that does not beat our best block and may be on another side of a partition: it has
+    /// the same work, or a little less on a new link. It must be able to serve its branch.
+    pub(super) fn rival_block(&self, chain: &Chain, now: Moment) -> Option<HeaderId> {
         let (tree, best) = (chain.tree(), chain.best_block());
-        let height = tree[best].height();
-        let rival = self.claim.filter(|id| *id != best && tree[*id].height() == height)?;
-        let lowest = self.pruned_height.max(height.saturating_sub(MAX_TIE_DEPTH));
+        let (rival, height) = (self.claim.filter(|id| *id != best)?, tree[best].height());
+        let depth = match tree[rival].height().cmp(&height) {
+            Ordering::Equal => MAX_TIE_DEPTH,
+            Ordering::Less if self.may_end_partition(now) => MAX_LAG,
+            _ => return None,
+        };
+        let lowest = self.pruned_height.max(height.saturating_sub(depth));
         (tree[tree.fork(best, rival)].height() >= lowest && chain.can_reach(rival)).then_some(rival)
+    }
+
+    /// Its tip, if that is a little ahead of ours on a new link.
+    pub(super) fn leading_block(&self, chain: &Chain, now: Moment) -> Option<HeaderId> {
+        let (tree, tip) = (chain.tree(), chain.tip_id());
+        let leader = self.claim.filter(|id| self.may_end_partition(now) && chain.can_reach(*id))?;
+        let height = tree[leader].height();
+        let is_near = || height - tree[tree.fork(tip, leader)].height() <= MAX_LAG;
+        (height > tree[tip].height() && is_near()).then_some(leader)
+    }
+
+    pub(super) fn is_new(&self, now: Moment) -> bool {
+        now - self.opened_at < NEW_LINK
+    }
+
+    fn may_end_partition(&self, now: Moment) -> bool {
+        self.is_new(now) && self.is_caught_up && !self.is_stranger()
     }
 
     /// Whether it has said that it can serve `block`.

@@ -17,7 +17,7 @@ use crate::{Direction, LinkId, Moment};
 const PEER_BYTES_PER_S: u64 = 32 << 20;
 /// What all inbound peers together may, however many links an attacker opens.
 const INBOUND_BYTES_PER_S: u64 = 96 << 20;
-/// What a relay on the other side of a tie may, while a builder there is fetching too. Only builders
+/// What a relay on the other side of a partition may, while a builder there is fetching too. Only builders
 /// need our branch in a hurry. A full window is still answered within the relay's patience.
 const YIELDING_BYTES_PER_S: u64 = 640 << 10;
 /// A builder counts as fetching for this long after each request.
@@ -105,11 +105,12 @@ impl Blocks {
         answers: Vec<Answer>,
         context: &mut Context<'_>,
     ) {
-        let is_rival = |peer: &Neighbour| peer.tied_block(context.chain).is_some();
+        let is_rival = |peer: &Neighbour| peer.rival_block(context.chain, context.now).is_some();
         let mut builders = self.neighbours.values().filter(|peer| peer.is_builder);
         let is_urgent = builders.any(|it| it.client.fetches_until > context.now && is_rival(it));
         let Some(neighbour) = self.neighbours.get_mut(&link) else { return };
-        let yields = is_urgent && !neighbour.is_builder && is_rival(neighbour);
+        let was_cut_off = || neighbour.is_new(context.now) || is_rival(neighbour);
+        let yields = is_urgent && !neighbour.is_builder && was_cut_off();
         let bytes_per_s = if yields { YIELDING_BYTES_PER_S } else { PEER_BYTES_PER_S };
         neighbour.client.is_waiting = false;
         neighbour.client.fetches_until = context.now + BUILDER_FETCHES_FOR;

@@ -1,4 +1,4 @@
-//! Carrying payments across a fork whose sides have equal work.
+//! Carrying payments across a fork, without waiting for either side to give way.
 //!
 //! What has confirmed on one side is in no pool there, so nobody would offer it to the builders of
 //! the other. Instead each node takes it from the other side's blocks, which `blocks` fetches, and
@@ -9,7 +9,8 @@
 //! told which branch it was, and any that lacks it syncs with our pool.
 //!
 //! The other side does the same with our blocks, and then offers us what we have confirmed. A
-//! roster of our own side lets gossip ignore that.
+//! roster of our own side lets gossip ignore that. So pools can be synced across a fork, or with
+//! a peer that a partition has left at another height, while the blocks are still on their way.
 
 mod backlog;
 mod reading;
@@ -34,7 +35,7 @@ const TXS_PER_JOB: u32 = 8_192;
 /// traffic, and so all of them when two builders have merely made a block at once.
 const ANNOUNCED_TXS: u64 = 4_096;
 
-/// One node's dealings with equal-work forks.
+/// One node's dealings with the other sides of forks.
 #[derive(Default)]
 pub struct Forks {
     /// Counts our tips, so that what was read or submitted for an earlier one is dropped.
@@ -50,14 +51,16 @@ pub struct Forks {
 /// The work that the present tip's rivals call for.
 #[derive(Default)]
 struct Progress {
-    /// The peers that are on another side.
-    links: Vec<LinkId>,
+    /// The peers that are on another side, with their heights.
+    links: Vec<(LinkId, u32)>,
     /// Those of them whose blocks have not all come.
     awaited: Vec<LinkId>,
     awaited_tips: Vec<BlockHash>,
     /// The lowest of our blocks that the roster has or is about to have.
     lowest_listed: Option<HeaderId>,
     unlisted: Vec<BlockReader>,
+    /// Whether the roster does reach that far.
+    is_listed: bool,
     /// How much of each of their blocks has been queued. The coinbase is of no use to a pool, and
     /// counts from the start.
     queued: BTreeMap<HeaderId, u32>,
@@ -76,22 +79,28 @@ struct Progress {
 }
 
 impl Forks {
-    /// Notes which peers are on which tips of the same work as ours, and what has come of their
-    /// branches. `arrived` gives the start of a block that is still on its way.
+    /// Notes which peers are on which other tips, and what has come of their branches.
+    /// `arrived` gives the start of a block that is still on its way.
     pub fn follow<'a>(
         &mut self,
-        tied: &[(LinkId, HeaderId)],
+        rivals: &[(LinkId, HeaderId)],
         chain: &Chain,
         arrived: impl Fn(HeaderId) -> &'a [Option<Tx>],
     ) {
         let (progress, tree) = (&mut self.progress, chain.tree());
-        let awaited = tied.iter().filter(|(_, rival)| !tree[*rival].is_complete());
+        let leads = |rival: HeaderId| tree[rival].height() > tree[chain.tip_id()].height();
+        let awaited = rivals.iter().filter(|(_, it)| leads(*it) || !tree[*it].is_complete());
         (progress.awaited, progress.awaited_tips) =
             awaited.map(|(link, rival)| (*link, tree[*rival].hash())).unzip();
-        progress.links = tied.iter().map(|(link, _)| *link).collect();
-        for rival in tied.iter().map(|(_, rival)| *rival).collect::<BTreeSet<_>>() {
+        progress.links =
+            rivals.iter().map(|(link, rival)| (*link, tree[*rival].height())).collect();
+        for rival in rivals.iter().map(|(_, rival)| *rival).collect::<BTreeSet<_>>() {
             let fork = tree.fork(chain.tip_id(), rival);
             progress.list_ours(fork, chain);
+            // Its blocks are about to be ours.
+            if leads(rival) {
+                continue;
+            }
             if tree[rival].is_complete() && !progress.whole_tips.contains(&tree[rival].hash()) {
                 progress.whole_tips.push(tree[rival].hash());
             }
@@ -127,7 +136,10 @@ impl Forks {
         }
         self.progress.is_reading = false;
         match outcome.found {
-            Found::Roster(roster) => self.roster = Some(Arc::new(roster)),
+            Found::Roster(roster) => {
+                self.roster = Some(Arc::new(roster));
+                self.progress.is_listed = self.progress.unlisted.is_empty();
+            }
             Found::Theirs(txs) => {
                 self.progress.has_found |= !txs.is_empty();
                 self.progress.backlog.extend(txs);
@@ -205,7 +217,7 @@ impl Forks {
         let is_done = progress.has_whole_block && progress.awaited.is_empty() && progress.is_idle();
         (progress.has_found && is_done).then(|| {
             (progress.has_found, progress.has_whole_block) = (false, false);
-            progress.links.clone()
+            progress.links.iter().map(|(link, _)| *link).collect()
         })
     }
 
@@ -218,7 +230,14 @@ impl Forks {
     /// spends from them is an orphan here until then.
     pub fn awaits_branch_of(&self, link: LinkId) -> bool {
         let progress = &self.progress;
-        progress.awaited.contains(&link) || !progress.is_idle() && progress.links.contains(&link)
+        progress.awaited.contains(&link)
+            || !progress.is_idle() && progress.links.iter().any(|it| it.0 == link)
+    }
+
+    /// The height of a peer on another side, once we can tell which of its offers our side has confirmed.
+    pub fn height_of(&self, link: LinkId) -> Option<u32> {
+        let mut links = self.progress.links.iter().filter(|_| self.progress.is_listed);
+        links.find(|it| it.0 == link).map(|it| it.1)
     }
 
     /// The transactions that the pool has taken from other sides since the start.
@@ -245,7 +264,7 @@ impl Progress {
     fn list_ours(&mut self, fork: HeaderId, chain: &Chain) {
         let ours = chain.tree().path(fork, chain.tip_id());
         if self.lowest_listed.is_none_or(|lowest| ours.first().is_some_and(|id| *id < lowest)) {
-            self.lowest_listed = ours.first().copied();
+            (self.lowest_listed, self.is_listed) = (ours.first().copied(), ours.is_empty());
             self.unlisted = ours.iter().rev().filter_map(|id| chain.reader(*id)).collect();
         }
     }

@@ -6,7 +6,7 @@
 //! partitions and overflow without anyone having to notice them.
 //!
 //! After a partition the ten seconds depend on a full sync, so it asks for several pages at once,
-//! and does not wait for a peer that is still fetching our newest block.
+//! and does not wait for a peer that is still fetching our newest blocks.
 //!
 //! What lost to a conflict here may be anywhere in a neighbour's pool, and the neighbour has no
 //! reason to offer it again. So when coins become cheaper to spend, we ask who spends them.
@@ -212,6 +212,7 @@ impl PoolSync {
         peer.peeks_next = !peer.is_running && start == PageStart::Next;
         peer.looks_back &= peer.is_running && may_look_back(common, now);
         let height = cx.view.tip().height.saturating_sub(peer.looks_back.into());
+        let height = cx.forks.height_of(common.neighbours[slot].link).unwrap_or(height);
         for _ in &peer.owed {
             common.send(slot, GossipMessage::Sweep { start, limit, height }, cx.outbox);
         }

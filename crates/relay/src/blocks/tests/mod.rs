@@ -83,7 +83,7 @@ fn a_branch_of_equal_work_is_fetched_but_neither_followed_nor_waited_for() {
     assert!(!net.is_behind(0) && !net.is_behind(1));
     net.run_for(seconds(2));
     for (Node { chain, blocks, .. }, tip) in net.nodes.iter().zip(tips) {
-        let [(_, rival)] = blocks.ties(chain)[..] else { panic!("one tie") };
+        let [(_, rival)] = blocks.rivals(chain, net.now)[..] else { panic!("one tie") };
         assert!(chain.tip() == tip && chain.tree()[rival].is_complete());
         assert_eq!(blocks.stats().transactions_fetched, 1_200);
     }
