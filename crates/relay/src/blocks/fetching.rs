@@ -1,10 +1,11 @@
 //! Which bodies to fetch, from whom, and what to do with the answers.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ferro_chain::{BlockReader, Chain, HeaderId, Outline, Tx};
+use ferro_chain::{BlockReader, Chain, ChainView, HeaderId, Outline, Tx};
 
 use super::download::{Body, Download, IdList, Lie};
 use super::matching::{Matches, Matching};
@@ -21,6 +22,9 @@ const MAX_BYTES_AHEAD: u64 = 64 << 20;
 /// A block moves on to another peer after this long, if there is one. Nothing is lost by the move,
 /// and it defeats a peer that answers just in time.
 const TURN: Duration = Duration::from_secs(4);
+/// A bulky block of a rival branch is asked of strangers too, if it has fewer other sources than this.
+/// One link carries 3.5 MB/s across the world.
+const RIVAL_SOURCES: usize = 3;
 /// A block this many times smaller than the pool is cheaper to download than to look for.
 const TOO_SMALL_TO_MATCH: usize = 2_000;
 /// A block this many times larger than all that we hold is not worth its list of short ids.
@@ -42,10 +46,12 @@ impl Fetch {
     ///
     /// That is one peer, so that only a withholder who is chosen can delay the block. But a body
     /// that is mostly new would be held to one window for each round trip, so then our other
-    /// outbound peers, and builders, take what the first has no room for.
+    /// outbound peers, and builders, take what the first has no room for. Strangers make them up to
+    /// `least`. They are asked last, so one that stalls holds up its own pieces once.
     fn choose_sources<'a>(
         &mut self,
         mut able: Vec<(LinkId, &'a mut Neighbour)>,
+        least: usize,
         now: Moment,
     ) -> Vec<(LinkId, &'a mut Neighbour)> {
         let is_turn_over = now >= self.turn_ends_at;
@@ -58,9 +64,12 @@ impl Fetch {
             self.turn_ends_at = now + TURN;
         }
         let is_shared = self.download.is_bulky();
-        able.retain(|(link, peer)| {
-            *link == source || (is_shared && !peer.is_stranger() && peer.strikes == 0)
-        });
+        able.retain(|(link, peer)| *link == source || (is_shared && peer.strikes == 0));
+        let is_spare =
+            |(link, peer): &(LinkId, &mut Neighbour)| *link != source && peer.is_stranger();
+        // Those that are at work keep their places.
+        able.sort_by_key(|it| is_spare(it).then(|| Reverse(it.1.asked.len())));
+        able.truncate(able.iter().filter(|it| !is_spare(it)).count().max(least));
         able
     }
 }
@@ -106,7 +115,11 @@ impl Blocks {
 
             let able = self.neighbours.iter_mut().map(|(link, peer)| (*link, peer));
             let able = able.filter(|(_, peer)| peer.is_usable(now) && peer.has(id, chain));
-            for (link, neighbour) in fetch.choose_sources(able.collect(), now) {
+            // No tip waits for a rival block, and strangers can spoil its download only once.
+            let is_rival = chain.tree()[chain.best_header()].height() <= chain.tip().height;
+            let least =
+                if is_rival && !self.setbacks.contains_key(&id) { RIVAL_SOURCES } else { 1 };
+            for (link, neighbour) in fetch.choose_sources(able.collect(), least, now) {
                 while neighbour.has_window()
                     && let Some(request) = fetch.download.next_request(chain.tree()[id].hash())
                 {
