@@ -55,6 +55,8 @@ pub enum Scenario {
     SplitPools,
     /// A partition heals with branches of equal work
     Splits,
+    /// The same, but one side is a block short when they meet
+    UnevenSplits,
     /// Random settings and random faults, and then a healed network
     Faults,
 }
@@ -66,7 +68,11 @@ impl Scenario {
         let withholders = || WITHHOLDERS.into_iter().cycle().take(nodes / 4);
         match self {
             Self::Peak | Self::Pins | Self::OneHonestPeer | Self::OneHonestRelay => Vec::new(),
-            Self::Islands | Self::SharedIsland | Self::Splits | Self::Faults => Vec::new(),
+            Self::Islands
+            | Self::SharedIsland
+            | Self::Splits
+            | Self::UnevenSplits
+            | Self::Faults => Vec::new(),
             Self::Bumps => BUMPERS.to_vec(),
             Self::Orphans => [flooders, vec![Kind::Parentless; nodes.div_ceil(50)]].concat(),
             Self::Reorg => vec![Kind::Bumps],
@@ -84,7 +90,7 @@ impl Scenario {
 
     /// Whether the network is broken for a while, and packages are timed only after that.
     pub(crate) fn heals(self) -> bool {
-        matches!(self, Self::Splits | Self::Faults)
+        matches!(self, Self::Splits | Self::UnevenSplits | Self::Faults)
     }
 
     pub(crate) fn fills_pools(self) -> bool {

@@ -95,7 +95,7 @@ impl Plan {
     /// The time between blocks, or 0 if the scenario makes them.
     pub fn block_interval_s(&self) -> u32 {
         match self.scenario {
-            Scenario::Splits | Scenario::Faults => 0,
+            Scenario::Splits | Scenario::UnevenSplits | Scenario::Faults => 0,
             // Quick blocks would decide most contests early, and carry what gossip failed to.
             Scenario::Pins
             | Scenario::Withhold

@@ -56,8 +56,8 @@ impl Scenario {
         if self.heals() {
             scripts.push(Box::new(Healing::default()));
         }
-        if self == Self::Splits {
-            scripts.push(Box::new(Splits::default()));
+        if matches!(self, Self::Splits | Self::UnevenSplits) {
+            scripts.push(Box::new(Splits::new(self == Self::UnevenSplits)));
         }
         if self == Self::Faults {
             scripts.push(Box::new(Faults::default()));

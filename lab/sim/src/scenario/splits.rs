@@ -13,9 +13,16 @@ const STANDOFF: Duration = Duration::from_secs(20);
 
 /// The seed chooses two branches or three, one to three blocks deep. One seed in five has no
 /// partition, only builders that make their block at the same moment.
-#[derive(Default)]
 pub(super) struct Splits {
+    /// Whether the last side leaves out its last block, so that there is no tie.
+    is_uneven: bool,
     steps_taken: u32,
+}
+
+impl Splits {
+    pub(super) fn new(is_uneven: bool) -> Self {
+        Self { is_uneven, steps_taken: 0 }
+    }
 }
 
 impl Script for Splits {
@@ -40,7 +47,10 @@ impl Script for Splits {
                 stage.submissions.get_or_insert_default();
                 divide(stage, if is_cut { sides } else { 1 });
             }
-            step if step <= depth => (0..sides).for_each(|builder| build(stage, builder)),
+            step if step <= depth => {
+                let building = sides - usize::from(self.is_uneven && step == depth);
+                (0..building).for_each(|builder| build(stage, builder));
+            }
             step if step == depth + 1 => {
                 divide(stage, 1);
                 stage.calm_from = Some(healed);
