@@ -6,6 +6,10 @@
 //! than an idle one. Waking up costs more still, and so does starting on a few messages with a cold
 //! cache. So the node then *rests* for as long as its [`Pace`] allows. It still serves its timer, other
 //! threads and couriers at once, but lets gossip and lone payments gather for the next turn.
+//!
+//! A node that is short of CPU has to queue somewhere. In a socket nothing can overtake, and an unread
+//! answer looks late. So links that have proved themselves are read *before* the node's own work, which
+//! takes the best first. Strangers come after both.
 
 use std::collections::HashMap;
 use std::future::poll_fn;
@@ -40,6 +44,11 @@ use crate::storage::Storage;
 /// A turn takes no new input after this long, so that replies leave and new arrivals are noticed.
 const TURN: Duration = Duration::from_millis(2);
 
+/// The same while the node has work of its own, and only strangers wait to be read.
+const STRANGERS_TURN: Duration = Duration::from_micros(500);
+/// The turns in a row for which the node's own work gives way to proven links.
+const READING_TURNS: u8 = 3;
+
 pub(crate) struct MainLoop {
     node: Node,
     transport: Transport,
@@ -56,6 +65,8 @@ pub(crate) struct MainLoop {
     writes: Vec<Write>,
     /// What the timer is set for.
     alarm: Moment,
+    /// For how many turns it has been put off.
+    turns_put_off: u8,
     pace: Pace,
     /// When the turn before the present rest began, if the node is resting.
     resting_since: Option<Moment>,
@@ -93,6 +104,7 @@ impl MainLoop {
             calls_made: 0,
             writes: Vec::new(),
             alarm: Moment::START,
+            turns_put_off: 0,
             pace,
             resting_since: None,
             has_worked: false,
@@ -127,7 +139,7 @@ impl MainLoop {
             self.resting_since = None;
             self.transport.end_rest();
         }
-        let ControlFlow::Continue(has_more) = self.take_inputs(cx, started + TURN) else {
+        let ControlFlow::Continue(has_more) = self.take_inputs(cx, started) else {
             return Poll::Ready(());
         };
         self.end_turn(started);
@@ -174,7 +186,12 @@ impl MainLoop {
 
     fn end_turn(&mut self, started: Moment) {
         if self.node.poll_timeout() <= self.transport.now() {
-            self.feed(Input::Timer);
+            if self.turns_put_off < READING_TURNS && self.transport.has_proven_work() {
+                self.turns_put_off += 1;
+            } else {
+                self.turns_put_off = 0;
+                self.feed(Input::Timer);
+            }
         }
         self.start_writes();
         self.transport.flush();
@@ -208,7 +225,7 @@ impl MainLoop {
     }
 
     /// Breaks if the node must stop, and otherwise says whether inputs may be left.
-    fn take_inputs(&mut self, cx: &mut Context<'_>, until: Moment) -> ControlFlow<(), bool> {
+    fn take_inputs(&mut self, cx: &mut Context<'_>, began: Moment) -> ControlFlow<(), bool> {
         // These go first, so that they are synced while the links are read, and make the tick.
         let halfway = self.transport.now() + TURN / 2;
         while self.resting_since.is_none()
@@ -240,7 +257,11 @@ impl MainLoop {
             }
             self.start_writes();
             self.has_worked |= !is_idle;
-            if is_idle || now >= until {
+            let is_over = now >= began + TURN
+                || now >= began + STRANGERS_TURN
+                    && !self.transport.has_proven_work()
+                    && self.node.poll_timeout() <= now;
+            if is_idle || is_over {
                 let has_payments =
                     self.resting_since.is_none() && !self.requests.patient.is_empty();
                 return ControlFlow::Continue(!is_idle || has_payments);
