@@ -13,8 +13,9 @@
 //! Only a node that is itself short of CPU adds to the wait, by at most two seconds (see [`GRACE`]).
 //!
 //! The usual wait is much shorter. A late or useless answer passes the turn to the best of those who
-//! wait, and nobody waits for a peer with a worse record.
+//! wait, and nobody waits for a peer with a worse record unless it has other offers to get on with.
 
+mod quota;
 #[cfg(test)]
 mod tests;
 mod want;
@@ -209,6 +210,7 @@ impl Tracker {
             let record = |slot| self.peers.get(slot).map(|peer| peer.window.record(now));
             let is_worth_waiting = self.horizon < flight.until.min(want.deadline)
                 && (!may_ask
+                    || !peer.queue.is_empty()
                     || flight.asked.is_none_or(|(asked, _)| record(asked) <= record(slot)))
                 && flight.waiting.iter().filter(|it| it.slot == slot).count() < WAITING_PER_PEER
                 && peer.waiting < capacity;
@@ -298,7 +300,7 @@ impl Tracker {
         let asked = Some((slot, offer.id));
         let flight = || Flight { asked, until: Moment::NEVER, ..Flight::new() };
         self.flights.get_or_insert_with(offer.id.prefix, flight);
-        self.peers[slot].window.hold_room(Want::new(offer, Source::Fresh), bytes, now)
+        self.peers[slot].window.take_unasked(Want::new(offer, Source::Fresh), bytes, now)
     }
 
     /// Frees an answer's room in the window. If the peer is to be asked a further question, that has
@@ -311,7 +313,8 @@ impl Tracker {
         needs: &mut impl Needs,
         now: Moment,
     ) {
-        self.peers[slot].window.finish(&answered, outcome, now);
+        let Peer { window, queue, .. } = &mut self.peers[slot];
+        window.finish(&answered, outcome, !queue.is_empty(), now);
         let prefix = answered.want.offer.id.prefix;
         let is_over = |flight: &Flight| flight.is_asking(slot) || outcome == Outcome::Pooled;
         let waiting = self.flights.remove(prefix, is_over).map(|it| it.waiting).unwrap_or_default();
@@ -451,12 +454,16 @@ impl Tracker {
 
     fn drain(&mut self, slot: Slot, most: usize, needs: &mut impl Needs, now: Moment) {
         let floor = needs.floor();
-        for _ in 0..most.div_ceil(LOOKED_UP_AT_ONCE) {
+        let mut looked_up = 0;
+        while looked_up < most {
             let Peer { window, queue, .. } = &mut self.peers[slot];
             if !window.has_room() || queue.is_empty() {
                 break;
             }
-            let best = std::iter::from_fn(|| queue.pop()).take(LOOKED_UP_AT_ONCE);
+            // What the window has no room for is looked up in vain, unless most is held already.
+            let count = window.room().max(looked_up).min(LOOKED_UP_AT_ONCE);
+            looked_up += count;
+            let best = std::iter::from_fn(|| queue.pop()).take(count);
             let best: Vec<Want> = best.filter(|want| want.offer.feerate >= floor).collect();
             self.prefetch(best.iter().map(|want| want.offer.id.prefix), needs);
             best.into_iter().for_each(|want| self.pursue(slot, want, needs, now));

@@ -5,11 +5,12 @@
 //!
 //! A rescue would wait behind whatever the peer already owes, so the window follows the delay. It
 //! widens while answers are prompt, and narrows while they stand in a queue, whether that is the
-//! peer's, the link's or our own. The wait then moves to our queue of wants, where the best goes first.
+//! peer's or the link's. Our own queue is kept short by its [`Quota`]. The wait then moves to our queue of wants, where the best goes first.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::quota::Quota;
 use super::want::{Question, Want};
 use crate::Moment;
 
@@ -23,8 +24,6 @@ pub(in crate::gossip) const REQUEST_BYTES: u64 = 512;
 const DIGEST_BYTES: u64 = 32;
 /// An answer that takes this much longer than the peer's quickest has stood in a queue.
 const QUEUEING: Duration = Duration::from_millis(80);
-/// So has a delivery that waits this long for its verdict.
-const SLOW_VERDICT: Duration = Duration::from_millis(250);
 /// What a peer gets, beyond its usual answering time, before another is asked too.
 const SLACK: Duration = Duration::from_millis(200);
 /// The longest wait for an answer. It covers the world's longest round trip, and no peer can earn
@@ -42,7 +41,6 @@ const BAD_RECORD: u16 = 64;
 pub(in crate::gossip) struct Answered {
     pub(in crate::gossip) want: Want,
     bytes: u64,
-    at: Moment,
 }
 
 /// What came of an answer.
@@ -74,6 +72,7 @@ pub(super) struct Window {
     /// What is owed, and what awaits its outcome.
     used_bytes: u64,
     width_bytes: u64,
+    quota: Quota,
     /// How many at the front are late.
     overdue: usize,
     usual_answer: Option<Duration>,
@@ -91,6 +90,7 @@ impl Window {
             unsent: 0,
             used_bytes: 0,
             width_bytes: FIRST_BYTES,
+            quota: Quota::new(),
             overdue: 0,
             usual_answer: None,
             quickest_answer: None,
@@ -106,7 +106,13 @@ impl Window {
     }
 
     pub(super) fn room_bytes(&self) -> u64 {
-        if self.overdue == 0 { self.width_bytes.saturating_sub(self.used_bytes) } else { 0 }
+        let is_open = self.overdue == 0 && self.quota.left() > 0;
+        if is_open { self.width_bytes.saturating_sub(self.used_bytes) } else { 0 }
+    }
+
+    /// The most requests that it has room for.
+    pub(super) fn room(&self) -> usize {
+        self.quota.left().min(self.room_bytes().div_ceil(REQUEST_BYTES) as usize)
     }
 
     /// Whether it has delivered far more than it offered, and that still awaits its verdict.
@@ -145,6 +151,7 @@ impl Window {
         self.used_bytes += offered_bytes(&want);
         self.owed.push_back((want, now));
         self.unsent += 1;
+        self.quota.note_request();
     }
 
     pub(super) fn take_unsent(&mut self) -> impl Iterator<Item = &Want> {
@@ -172,17 +179,32 @@ impl Window {
         Some(self.hold_room(want, bytes, now))
     }
 
-    /// A package has come, and keeps its room until it is [finished](Self::finish).
-    pub(super) fn hold_room(&mut self, want: Want, bytes: u64, now: Moment) -> Answered {
-        let bytes = bytes.max(REQUEST_BYTES);
-        self.used_bytes += bytes;
-        Answered { want, bytes, at: now }
+    /// Counts a package that came unasked as if it answered a request.
+    pub(super) fn take_unasked(&mut self, want: Want, bytes: u64, now: Moment) -> Answered {
+        self.quota.note_request();
+        self.hold_room(want, bytes, now)
     }
 
-    pub(super) fn finish(&mut self, answered: &Answered, outcome: Outcome, now: Moment) {
-        let Answered { bytes, at, .. } = *answered;
+    /// A package has come, and keeps its room until it is [finished](Self::finish).
+    fn hold_room(&mut self, want: Want, bytes: u64, now: Moment) -> Answered {
+        let bytes = bytes.max(REQUEST_BYTES);
+        self.used_bytes += bytes;
+        self.quota.note_answer(now);
+        Answered { want, bytes }
+    }
+
+    pub(super) fn finish(
+        &mut self,
+        answered: &Answered,
+        outcome: Outcome,
+        has_queue: bool,
+        now: Moment,
+    ) {
+        let bytes = answered.bytes;
+        let is_wanted = has_queue && self.used_bytes < self.width_bytes;
+        self.quota.note_outcome(self.quickest_answer.unwrap_or_default(), is_wanted, now);
         self.used_bytes -= bytes;
-        self.width_bytes = if self.is_queueing || now - at > SLOW_VERDICT {
+        self.width_bytes = if self.is_queueing {
             self.width_bytes.saturating_sub(bytes).max(FIRST_BYTES)
         } else if outcome == Outcome::Neutral {
             self.width_bytes
@@ -200,6 +222,7 @@ impl Window {
 
     /// Marks the requests that have taken too long even with `grace`, and says how many are new.
     pub(super) fn expire(&mut self, now: Moment, grace: Duration) -> usize {
+        self.quota.tick();
         let patience = self.patience() + grace;
         let late = self.owed.partition_point(|(_, sent)| now - *sent > patience).max(self.overdue);
         if late > 0 && self.overdue == 0 {

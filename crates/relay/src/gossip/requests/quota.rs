@@ -1,0 +1,79 @@
+//! How many requests one peer may have open, so that the intake's queue stays short.
+//!
+//! A delivery that stands in our own queue for longer than an offer waits is asked for again, of every
+//! peer that offered it. A node that is behind would then do more for each transaction, and stay behind.
+//! So a peer's quota follows the speed of its verdicts, and the backlog stays in the queues of offers.
+//! There it takes a few bytes, the best goes first, and what a block takes is never fetched.
+
+use std::time::Duration;
+
+use crate::Moment;
+
+/// The least quota. Those of all peers together must be judged well within the wait of an offer.
+const LEAST: usize = 8;
+/// The quota of a new link, and what an unused one falls back to.
+const FIRST: usize = 256;
+const IDLE: usize = 64;
+/// How long a peer's deliveries should take to be judged, once all that it owes has come.
+const BACKLOG: Duration = Duration::from_millis(100);
+/// The outcomes over which their pace is averaged.
+const SMOOTHING: u32 = 64;
+
+pub(super) struct Quota {
+    /// In halves of a request.
+    halves: usize,
+    /// The requests that have no outcome yet, and those of them that have been answered.
+    open: usize,
+    answered: usize,
+    /// The time between outcomes while any is awaited. The best deliveries are judged first, so how
+    /// long each one waited would say little.
+    pace: Duration,
+    waiting_since: Moment,
+}
+
+impl Quota {
+    pub(super) fn new() -> Self {
+        let (open, answered, pace, waiting_since) = Default::default();
+        Self { halves: 2 * FIRST, open, answered, pace, waiting_since }
+    }
+
+    /// How many more requests may be opened.
+    pub(super) fn left(&self) -> usize {
+        (self.halves / 2).saturating_sub(self.open)
+    }
+
+    pub(super) fn note_request(&mut self) {
+        self.open += 1;
+    }
+
+    pub(super) fn note_answer(&mut self, now: Moment) {
+        if self.answered == 0 {
+            self.waiting_since = now;
+        }
+        self.answered += 1;
+    }
+
+    /// `is_wanted` says whether offers are waiting for the quota.
+    pub(super) fn note_outcome(&mut self, round_trip: Duration, is_wanted: bool, now: Moment) {
+        let gap = now - std::mem::replace(&mut self.waiting_since, now);
+        self.pace = (self.pace * (SMOOTHING - 1) + gap) / SMOOTHING;
+        if self.pace * (self.halves / 2) as u32 > round_trip + BACKLOG {
+            // It shrinks half as fast as it is freed, so requests never stop.
+            self.halves = (self.halves - 1).max(2 * LEAST);
+        } else if is_wanted || self.halves < self.halves_in_use() {
+            self.halves += 2;
+        }
+        self.open -= 1;
+        self.answered -= 1;
+    }
+
+    /// What is not used fades. Otherwise every idle peer could add a full queue to an overload.
+    pub(super) fn tick(&mut self) {
+        self.halves -= self.halves.saturating_sub(self.halves_in_use()) / 16;
+    }
+
+    /// Twice what is open, since offers come in batches.
+    fn halves_in_use(&self) -> usize {
+        2 * IDLE.max(2 * self.open)
+    }
+}
