@@ -4,22 +4,27 @@
 //! takes one bit to remember, for as long as it stays. When a winner leaves, its coins and its
 //! ancestors' have become cheaper to spend, and other pools can be asked who spends them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use ferro_chain::{ChainView, OutPoint, Tx};
+use ferro_chain::{ChainView, OutPoint, Tx, Txid};
 
 use super::store::{Gate, Obstacle};
 use crate::graph::{Slot, Stage};
 use crate::{Pool, Refusal};
 
-/// The most coins that are remembered between two calls of [`Pool::take_vacancies`]. It stops one
+/// The most coins that one call of [`Pool::take_vacancies`] names. It stops one
 /// replacement of a transaction with thousands of inputs from costing every link a long question.
 pub const MAX_VACANCIES: usize = 512;
+/// The transactions that are remembered between two such calls. This bounds the work of one.
+const HOLDER_BYTES: u32 = 256 << 10;
 
-/// The coins that winners have left, each with the level at which it was held.
+/// The winners that have left and their ancestors, each with the level at which it held its coins. The
+/// coins are counted only once they are known to be cheaper. Otherwise each small bump under a parent
+/// with many inputs would be too much to remember, and start a sync with every neighbour.
 #[derive(Default)]
 pub(crate) struct Vacated {
-    levels: BTreeMap<OutPoint, u64>,
+    holders: BTreeMap<Txid, (Tx, u64)>,
+    bytes: u32,
     has_overflowed: bool,
 }
 
@@ -44,19 +49,27 @@ impl Pool {
 
     /// Whether [`take_vacancies`](Self::take_vacancies) has anything to look at.
     pub fn has_vacancies(&self) -> bool {
-        !self.vacated.levels.is_empty()
+        !self.vacated.holders.is_empty()
     }
 
     /// The coins that winners have left since the last call, unless they are held as dearly again.
     /// So a bump loop leaves none, however long it is.
     pub fn take_vacancies(&mut self, chain: &dyn ChainView) -> Vacancies {
-        let Vacated { levels, has_overflowed } = std::mem::take(&mut self.vacated);
-        let is_cheaper = |(coin, level): &(OutPoint, u64)| {
-            self.level(Gate::At(coin.txid, Obstacle::Spender(coin.vout))) < *level
-                && (self.contains(&coin.txid) || chain.coin(coin).is_some())
-        };
-        let coins = levels.into_iter().filter(is_cheaper).map(|(coin, _)| coin).collect();
-        Vacancies { coins, is_partial: has_overflowed }
+        let Vacated { holders, has_overflowed, .. } = std::mem::take(&mut self.vacated);
+        let mut coins = BTreeSet::new();
+        for (tx, level) in holders.into_values() {
+            let is_cheaper = |coin: &OutPoint| {
+                self.level(Gate::At(coin.txid, Obstacle::Spender(coin.vout))) < level
+                    && (self.contains(&coin.txid) || chain.coin(coin).is_some())
+            };
+            let mut spent = tx.outpoints().peekable();
+            // A transaction that is still here holds all its coins at one level.
+            if !self.contains(&tx.txid()) || spent.peek().is_some_and(is_cheaper) {
+                coins.extend(spent.filter(is_cheaper).take(MAX_VACANCIES + 1 - coins.len()));
+            }
+        }
+        let is_partial = has_overflowed || coins.len() > MAX_VACANCIES;
+        Vacancies { coins: coins.into_iter().take(MAX_VACANCIES).collect(), is_partial }
     }
 
     /// Whether `newcomers` are winners once they have taken the place of what `stage` removes.
@@ -80,18 +93,17 @@ impl Pool {
         let cluster = self.graph.cluster(slot);
         let family = cluster.members[cluster.position_of(slot)].ancestors;
         for holder in cluster.slots(family) {
-            if self.vacated.has_overflowed {
-                return;
-            }
+            let tx = &self.graph.payload(holder).tx;
             let level = self.level_at(holder, Obstacle::Spender(0));
-            let Vacated { levels, has_overflowed } = &mut self.vacated;
-            for coin in self.graph.payload(holder).tx.outpoints() {
-                *has_overflowed = levels.len() == MAX_VACANCIES;
-                if *has_overflowed {
-                    break;
-                }
-                let highest = levels.entry(coin).or_default();
+            let Vacated { holders, bytes, has_overflowed } = &mut self.vacated;
+            if let Some((_, highest)) = holders.get_mut(&tx.txid()) {
                 *highest = level.max(*highest);
+            } else if *bytes < HOLDER_BYTES {
+                *bytes += tx.size();
+                holders.insert(tx.txid(), (tx.clone(), level));
+            } else {
+                *has_overflowed = true;
+                return;
             }
         }
     }
