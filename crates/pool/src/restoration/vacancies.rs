@@ -16,7 +16,7 @@ use crate::{Pool, Refusal};
 /// replacement of a transaction with thousands of inputs from costing every link a long question.
 pub const MAX_VACANCIES: usize = 512;
 /// The transactions that are remembered between two such calls. This bounds the work of one.
-const HOLDER_BYTES: u32 = 256 << 10;
+const HOLDER_BYTES: u32 = 1 << 20;
 
 /// The winners that have left and their ancestors, each with the level at which it held its coins. The
 /// coins are counted only once they are known to be cheaper. Otherwise each small bump under a parent

@@ -238,7 +238,7 @@ impl Downloads {
                 if common.neighbours[slot].is_stranger() {
                     cx.outbox.credit(link, accepted.fee_gain_sat());
                 }
-                (Outcome::Pooled, None)
+                (if accepted.has_added() { Outcome::Pooled } else { Outcome::Duplicate }, None)
             }
             (intake::Outcome::Refused { refusal, lacks }, Some(want)) => {
                 let result =
@@ -275,7 +275,7 @@ impl Downloads {
                     now,
                 );
             }
-            (Some(Request::Pushed(_)), (Outcome::Pooled, _)) => {
+            (Some(Request::Pushed(_)), (Outcome::Pooled | Outcome::Duplicate, _)) => {
                 common.neighbours.refund(slot, bytes_of(&verdict.txs));
             }
             (Some(Request::Pushed(_)), _) => {}
@@ -365,7 +365,7 @@ impl Downloads {
             {
                 common.stats.duplicate_bodies += package.len() as u64;
                 common.neighbours[slot].stats.wasted_bytes += bytes_of(&package);
-                (Outcome::Pooled, None)
+                (Outcome::Duplicate, None)
             }
             (_, Some(target)) => {
                 self.submit(slot, Request::Answered(answered), (&target, package), common, cx);

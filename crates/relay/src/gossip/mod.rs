@@ -414,6 +414,7 @@ impl Gossip {
         common.stats.offers_shed += offers_shed;
         overflowed.iter().for_each(|slot| self.sync.note_missed(slot, now));
 
+        self.serving.is_behind = tracker.is_behind();
         self.eager.tick(tracker, common, cx);
         self.express.tick(common, cx);
         self.announcer.tick(common, cx, |slot, bytes| self.serving.credit(slot, bytes));

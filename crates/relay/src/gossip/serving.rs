@@ -61,6 +61,8 @@ const LIST_BYTES: u64 = 6 * MAX_ITEMS as u64 * LISTING_COST_BYTES;
 /// A pool sync goes no further while less than this is left of the peer's allowance, so that its
 /// requests for packages do not have to wait.
 const SYNC_RESERVE_BYTES: u64 = 1 << 20;
+/// While the node is behind, all peers together get one full page in this time.
+const PAGE_GAP: Duration = Duration::from_millis(50);
 
 /// A request that gets one package.
 pub(super) enum PackageRequest {
@@ -88,6 +90,9 @@ pub(super) struct Serving {
     line: VecDeque<Slot>,
     strangers: Budget,
     due: Moment,
+    /// Whether this node has a backlog of its own, and when it then lists its next page.
+    pub(super) is_behind: bool,
+    next_page: Moment,
 }
 
 struct Client {
@@ -112,6 +117,8 @@ impl Serving {
             line: VecDeque::new(),
             strangers: Budget::new(STRANGERS_BYTES.0, STRANGERS_BYTES.1, now),
             due: Moment::NEVER,
+            is_behind: false,
+            next_page: now,
         }
     }
 
@@ -190,7 +197,7 @@ impl Serving {
         if now < self.due {
             return;
         }
-        let can_go = |slot: &&Slot| self.goes_free(**slot, now) || self.is_allowed(**slot, now);
+        let can_go = |slot: &&Slot| self.goes_free(**slot, now) || self.may_pay(**slot, now);
         if let Some(&slot) = self.line.iter().find(can_go) {
             self.serve_slice(slot, common, cx);
         } else {
@@ -208,7 +215,7 @@ impl Serving {
         }
         self.due = Moment::START;
         let is_next = !client.is_stranger || self.line.len() == 1;
-        if self.goes_free(slot, now) || is_next && self.is_allowed(slot, now) {
+        if self.goes_free(slot, now) || is_next && self.may_pay(slot, now) {
             self.serve_slice(slot, common, cx);
         }
     }
@@ -219,6 +226,14 @@ impl Serving {
         client.packages.front().is_some_and(|request| {
             client.credit_bytes > 0 || request.is_sync() && self.is_short(slot, now)
         })
+    }
+
+    /// Whether the peer's next request can be taken from its allowance now.
+    fn may_pay(&self, slot: Slot, now: Moment) -> bool {
+        let Client { packages, lists, .. } = &self.clients[slot];
+        let is_page =
+            packages.is_empty() && matches!(lists.front(), Some(ListRequest::Page { .. }));
+        self.is_allowed(slot, now) && !(is_page && self.is_behind && now < self.next_page)
     }
 
     fn is_short(&self, slot: Slot, now: Moment) -> bool {
@@ -244,6 +259,7 @@ impl Serving {
             let mut list = List::new(&common.neighbours[slot], cx.pool, &common.inventory.quiet);
             let answer = client.list(request, &mut list, cx.view.tip().height, now);
             cost = list.cost_bytes;
+            self.next_page = now + PAGE_GAP * (cost / LISTING_COST_BYTES) as u32 / MAX_ITEMS as u32;
             answer.into_iter().for_each(|answer| common.send(slot, answer, cx.outbox));
         }
         client.allowance.spend(cost, now);

@@ -189,12 +189,19 @@ impl Tracker {
             self.shed.0.insert(slot);
         }
         let offers = offers.iter().filter(|it| it.feerate >= floor && Some(it.feerate) > shed);
-        self.prefetch(offers.clone().map(|offer| offer.id.prefix), needs);
+        let mut wants = Vec::with_capacity(offers.size_hint().1.unwrap_or(0));
         for &offer in offers {
             self.offers_seen = self.offers_seen.wrapping_add(1);
             let want = Want { serial: self.offers_seen, ..Want::new(offer, source) };
-            self.pursue(slot, want, needs, now);
+            // Behind a backlog, an offer costs nothing until its turn comes. An express one is passed on if we hold it.
+            if source != Source::Express && self.peers[slot].queue.buries(&want) {
+                self.enqueue(slot, want);
+            } else {
+                wants.push(want);
+            }
         }
+        self.prefetch(wants.iter().map(|want| want.offer.id.prefix), needs);
+        wants.into_iter().for_each(|want| self.pursue(slot, want, needs, now));
     }
 
     /// Drops a want, lets it wait, asks for it or queues it, whichever comes first.
@@ -316,12 +323,12 @@ impl Tracker {
         let Peer { window, queue, .. } = &mut self.peers[slot];
         window.finish(&answered, outcome, !queue.is_empty(), now);
         let prefix = answered.want.offer.id.prefix;
-        let is_over = |flight: &Flight| flight.is_asking(slot) || outcome == Outcome::Pooled;
+        let is_over = |flight: &Flight| flight.is_asking(slot) || outcome.is_pooled();
         let waiting = self.flights.remove(prefix, is_over).map(|it| it.waiting).unwrap_or_default();
         if let Some(question) = further {
             self.pursue(slot, answered.want.asking(question), needs, now);
         }
-        self.release(waiting, outcome == Outcome::Pooled, needs, now);
+        self.release(waiting, outcome.is_pooled(), needs, now);
         self.note_room(slot);
     }
 
@@ -408,6 +415,12 @@ impl Tracker {
     /// Whether any request is open, so that ticks are needed.
     pub(super) fn is_busy(&self) -> bool {
         !self.flights.is_empty() || self.peers.values().any(|peer| peer.window.owed().len() > 0)
+    }
+
+    /// Whether we have a backlog with over a quarter of the peers that we chose.
+    pub(super) fn is_behind(&self) -> bool {
+        let chosen = || self.peers.values().filter(|peer| !peer.is_stranger);
+        4 * chosen().filter(|peer| peer.queue.is_long()).count() > chosen().count()
     }
 
     pub(super) fn has_queue(&self, slot: Slot) -> bool {

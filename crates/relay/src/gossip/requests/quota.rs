@@ -10,7 +10,7 @@ use std::time::Duration;
 use crate::Moment;
 
 /// The least quota. Those of all peers together must be judged well within the wait of an offer.
-const LEAST: usize = 8;
+const LEAST: usize = 16;
 /// The quota of a new link, and what an unused one falls back to.
 const FIRST: usize = 256;
 const IDLE: usize = 64;
@@ -58,8 +58,7 @@ impl Quota {
         let gap = now - std::mem::replace(&mut self.waiting_since, now);
         self.pace = (self.pace * (SMOOTHING - 1) + gap) / SMOOTHING;
         if self.pace * (self.halves / 2) as u32 > round_trip + BACKLOG {
-            // It shrinks half as fast as it is freed, so requests never stop.
-            self.halves = (self.halves - 1).max(2 * LEAST);
+            self.shrink();
         } else if is_wanted || self.halves < self.halves_in_use() {
             self.halves += 2;
         }
@@ -67,9 +66,21 @@ impl Quota {
         self.answered -= 1;
     }
 
+    /// A second copy is quickly dropped, but it shows that too much is open.
+    pub(super) fn note_duplicate(&mut self) {
+        self.shrink();
+        self.open -= 1;
+        self.answered -= 1;
+    }
+
     /// What is not used fades. Otherwise every idle peer could add a full queue to an overload.
     pub(super) fn tick(&mut self) {
         self.halves -= self.halves.saturating_sub(self.halves_in_use()) / 16;
+    }
+
+    /// It shrinks half as fast as it is freed, so requests never stop.
+    fn shrink(&mut self) {
+        self.halves = (self.halves - 1).max(2 * LEAST);
     }
 
     /// Twice what is open, since offers come in batches.

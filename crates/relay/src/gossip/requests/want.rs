@@ -62,6 +62,8 @@ pub(in crate::gossip) enum Question {
 }
 
 const RANKED: usize = 1;
+/// A queue of this many wants is a backlog, and not just a burst that the next answer clears.
+const LONG: usize = 256;
 /// How far one kind of offer can get ahead of the other, so that neither saves up turns while it is idle.
 const MOST_LEAD_BYTES: i64 = 128 << 10;
 
@@ -116,6 +118,15 @@ impl Queue {
     /// Whether something of the same kind is better.
     pub(super) fn outranks(&self, want: &Want) -> bool {
         self.heaps[want.kind()].peek().is_some_and(|best| best.offer.feerate > want.offer.feerate)
+    }
+
+    /// Whether the queue is long and has something better, so that the want's turn is far off.
+    pub(super) fn buries(&self, want: &Want) -> bool {
+        self.is_long() && self.outranks(want)
+    }
+
+    pub(super) fn is_long(&self) -> bool {
+        self.len() >= LONG
     }
 
     /// The feerate up to which new offers would only be dropped again.

@@ -48,10 +48,18 @@ pub(in crate::gossip) struct Answered {
 pub(in crate::gossip) enum Outcome {
     /// The pool has it.
     Pooled,
+    /// The pool had it already.
+    Duplicate,
     /// The peer had nothing to send, or the pool refused it.
     Useless,
     /// It says nothing of the peer.
     Neutral,
+}
+
+impl Outcome {
+    pub(super) fn is_pooled(self) -> bool {
+        matches!(self, Self::Pooled | Self::Duplicate)
+    }
 }
 
 /// How likely a peer is to bring what it offers, best first. Nobody waits for a peer with a worse
@@ -202,7 +210,11 @@ impl Window {
     ) {
         let bytes = answered.bytes;
         let is_wanted = has_queue && self.used_bytes < self.width_bytes;
-        self.quota.note_outcome(self.quickest_answer.unwrap_or_default(), is_wanted, now);
+        if outcome == Outcome::Duplicate {
+            self.quota.note_duplicate();
+        } else {
+            self.quota.note_outcome(self.usual_answer.unwrap_or_default(), is_wanted, now);
+        }
         self.used_bytes -= bytes;
         self.width_bytes = if self.is_queueing {
             self.width_bytes.saturating_sub(bytes).max(FIRST_BYTES)
@@ -212,7 +224,7 @@ impl Window {
             (self.width_bytes + bytes).min(MOST_BYTES)
         };
         match outcome {
-            Outcome::Pooled => {
+            Outcome::Pooled | Outcome::Duplicate => {
                 (self.letdowns, self.is_unproven) = (self.letdowns.saturating_sub(1), false);
             }
             Outcome::Useless => self.letdowns = (self.letdowns + LETDOWN).min(4 * BAD_RECORD),
