@@ -46,7 +46,7 @@ const TURN: Duration = Duration::from_millis(2);
 
 /// The same while the node has work of its own, and only strangers wait to be read.
 const STRANGERS_TURN: Duration = Duration::from_micros(500);
-/// The turns in a row for which the node's own work gives way to proven links.
+/// The turns in a row for which the node's own work gives way to proven links. A block's never does.
 const READING_TURNS: u8 = 3;
 
 pub(crate) struct MainLoop {
@@ -185,8 +185,12 @@ impl MainLoop {
     }
 
     fn end_turn(&mut self, started: Moment) {
-        if self.node.poll_timeout() <= self.transport.now() {
-            if self.turns_put_off < READING_TURNS && self.transport.has_proven_work() {
+        let now = self.transport.now();
+        if self.node.poll_timeout() <= now {
+            if self.turns_put_off < READING_TURNS
+                && self.transport.has_proven_work()
+                && !self.node.has_block_work(now)
+            {
                 self.turns_put_off += 1;
             } else {
                 self.turns_put_off = 0;

@@ -188,6 +188,11 @@ impl Node {
             .min(self.poll_courier_timeout())
     }
 
+    /// Whether the timer is due for a block's sake, so that putting it off would delay the tip.
+    pub fn has_block_work(&self, now: Moment) -> bool {
+        self.poll_chain_timeout().min(self.poll_move_timeout()) <= now
+    }
+
     /// Names a link for an inbound connection.
     pub fn new_link(&mut self) -> LinkId {
         self.outbox.new_link()

@@ -6,7 +6,9 @@
 //!
 //! - **Cheapest first**: what an origin owes, plus the size of its next package. A small package
 //!   from a link with no debt, such as a new wallet's first rescue, waits only for others like it,
-//!   and each of those that fails puts its sender behind.
+//!   and each of those that fails puts its sender behind. Gossip links are too few to crowd the other
+//!   order, so among them the feerate that was offered counts too. A rescue is larger than a payment,
+//!   and would otherwise wait for all of those.
 //! - **Longest unserved first**, counting from when the link opened. Nothing starves, and a large
 //!   package on an old link is not kept waiting by a stream of new identities.
 
@@ -26,6 +28,9 @@ const CLASS_BYTES: usize = 24 << 20;
 /// dropping what a closed link had queued.
 const LINE_BYTES: usize = 4 << 20;
 const ORDERS: usize = 2;
+/// What a gossip link's rank gains for each step in the magnitude of its best offer. Twice the feerate
+/// makes up for five signatures, and the boldest lie for a few milliseconds of waste.
+const OPS_PER_STEP: u64 = 2_000;
 
 #[derive(Default)]
 pub(super) struct Queue {
@@ -193,6 +198,11 @@ impl ClassQueue {
     fn rerank(&mut self, Claim { origin, standing, is_suspended }: Claim) {
         let Some((line, rank)) = self.lines.get_mut(&origin) else { return };
         let size_ops = line.peek().map_or(0, |next| next.size_ops);
+        let steps = match origin {
+            Origin::Gossip(_) => u32::from(u8::MAX).saturating_sub(line.best_priority()),
+            _ => 0,
+        };
+        let size_ops = size_ops + OPS_PER_STEP * u64::from(steps);
         let orders = [standing.owed_ops + size_ops, standing.served_at.as_micros()];
         // Only the order of magnitude counts, so that this key seldom moves.
         let load = (standing.owed_ops + line.bytes() as u64).next_power_of_two();
