@@ -10,6 +10,7 @@ pub mod client;
 pub mod envelope;
 pub mod error;
 pub mod events;
+mod lobby;
 pub mod requests;
 pub mod server;
 mod strangers;

@@ -28,6 +28,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::auth::{Gate, Role};
+use crate::lobby::Lobby;
 use crate::strangers::{Caller, MAX_STRANGERS, Strangers};
 
 /// Stops clients from using up the file descriptors that peers and the disk need. Strangers come on
@@ -96,12 +97,13 @@ pub async fn serve<C, F>(
     let slots = Arc::new(Semaphore::new(MAX_CONNECTIONS + MAX_STRANGERS));
     let (strangers, connections) = (Strangers::default(), GracefulShutdown::new());
     let accept = async {
+        let mut lobby = Lobby::new(listener).expect("a new process has a descriptor to spare");
         for attempt in 0_u64.. {
             if attempt.is_multiple_of(ACCEPTS_PER_TURN) {
                 yield_now().await;
             }
             let Ok(slot) = slots.clone().acquire_owned().await else { return };
-            let Ok((stream, address)) = listener.accept().await else {
+            let Ok((stream, address)) = lobby.next(strangers.is_full()).await else {
                 if !strangers.evict() {
                     sleep(ACCEPT_RETRY).await;
                 }

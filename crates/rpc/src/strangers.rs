@@ -54,6 +54,11 @@ impl Strangers {
         Caller { strangers: self.clone(), number, eviction, has_asked, is_admitted }
     }
 
+    /// Whether a newcomer would displace another.
+    pub(crate) fn is_full(&self) -> bool {
+        self.places().crowds.count() >= MAX_STRANGERS
+    }
+
     /// Evicts one, if there is any, and says whether there was.
     pub(crate) fn evict(&self) -> bool {
         self.places().evict()
