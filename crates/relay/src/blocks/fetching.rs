@@ -68,7 +68,7 @@ impl Fetch {
         let is_spare =
             |(link, peer): &(LinkId, &mut Neighbour)| *link != source && peer.is_stranger();
         // Those that are at work keep their places.
-        able.sort_by_key(|it| is_spare(it).then(|| Reverse(it.1.asked.len())));
+        able.sort_by_key(|it| is_spare(it).then_some(Reverse(it.1.asked.len())));
         able.truncate(able.iter().filter(|it| !is_spare(it)).count().max(least));
         able
     }
