@@ -15,8 +15,9 @@
 //!   written last, so it makes the commit atomic.
 //!
 //! Nothing that a reader can reach is ever overwritten, so readers never wait for the disk on a
-//! writer's behalf. Every byte that is read is under a checksum. Apart from a bounded [`cache`]
-//! and the [`filter`]s of the newest runs, what stays in memory is the kernel's page cache.
+//! writer's behalf. Every byte that is read is under a checksum. Apart from a bounded [`cache`],
+//! the [`recent`] pointers and the [`filter`]s of the newest runs,
+//! what stays in memory is the kernel's page cache.
 
 mod body;
 mod cache;
@@ -29,6 +30,7 @@ mod log;
 mod merge;
 mod recent;
 mod run;
+mod secret;
 #[cfg(test)]
 mod tests;
 mod writer;
