@@ -71,14 +71,18 @@ impl Pool {
 
     /// Stores what a replacement has just displaced. Each package is as much work as it and its ancestors
     /// have inputs, and there can be 6,400. So beyond one call's worth they are left to `restore`.
+    ///
+    /// So is one that nothing keeps out. A full cluster loses one member at a time, and the last to go
+    /// may leave room for the first.
     pub(crate) fn keep_displaced(&mut self, exiles: Vec<Exile>) {
         let mut steps = 0;
         for exile in exiles {
             steps += exile.inputs();
-            if steps <= STEPS_PER_CALL || self.displaced.unparked.len() >= MAX_UNPARKED {
-                self.park(exile);
-            } else {
+            let is_left = steps > STEPS_PER_CALL || !self.is_kept_out(&exile);
+            if is_left && self.displaced.unparked.len() < MAX_UNPARKED {
                 self.displaced.unparked.push_back(exile);
+            } else {
+                self.park(exile);
             }
         }
     }
@@ -174,6 +178,12 @@ impl Pool {
         if exile.vain_wakings.saturating_sub(FREE_WAKINGS) * waking_sat <= exile.credit_sat {
             self.park(exile);
         }
+    }
+
+    /// Whether a rival, a sibling or a full cluster is in its way.
+    fn is_kept_out(&self, exile: &Exile) -> bool {
+        self.conflict_gates(exile).any(|gate| self.level(gate) > 0)
+            || !self.crowd_gates(exile).is_empty()
     }
 
     /// A gate whose fees alone are all that `exile` pays, or more. Until it falls, no other matters.

@@ -139,10 +139,10 @@ impl Run {
             if verdict.is_accepted() && verdict.added.is_empty() {
                 continue;
             }
-            if is_free(&verdict) && (tip_has_moved || owed.is_blocked == Some(true)) {
+            let was_blocked = tip_has_moved || owed.is_blocked != Some(false);
+            if is_free(&verdict) && was_blocked {
                 due.push(owed.package.clone());
             }
-            let was_blocked = tip_has_moved || owed.is_blocked != Some(false);
             owed.is_blocked = Some(was_blocked && !verdict.conflicts.is_empty());
             if !verdict.faults.contains(&Reason::MissingInputs) {
                 self.exiles.owed.push(owed);
