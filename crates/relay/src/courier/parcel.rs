@@ -58,4 +58,6 @@ pub(super) struct Parcel {
     pub(super) txs: Arc<[Tx]>,
     /// A small number that no other parcel has: its bit in each route's receipts.
     pub(super) place: usize,
+    /// It is kept only for the builders that have not answered.
+    pub(super) is_confirmed: bool,
 }

@@ -285,7 +285,7 @@ impl Route {
             return;
         };
         sweep.last = Some(id);
-        let is_audited = sweep.asks_left > 0;
+        let is_audited = sweep.asks_left > 0 && !parcel.is_confirmed;
         sweep.asks_left = sweep.asks_left.saturating_sub(1);
         if !is_audited && (self.holds(parcel) || self.refusals.contains_key(&id)) {
             return;

@@ -126,7 +126,8 @@ impl Courier {
     /// A parcel is in our chain, and its owner is done with it. A builder that has not answered may be
     /// cut off on a branch of its own, where the parcel would else wait its turn in our whole block.
     pub fn handle_confirmed(&mut self, id: ParcelId, now: Moment) {
-        let Some(parcel) = self.parcels.get(&id) else { return };
+        let Some(parcel) = self.parcels.get_mut(&id) else { return };
+        parcel.is_confirmed = true;
         if self.routes.iter().all(|route| route.holds(parcel) || route.refusal(id).is_some()) {
             return self.forget(id);
         }
@@ -287,7 +288,7 @@ impl Courier {
             Some(parcel) => parcel.place,
             None => self.free_places.pop().unwrap_or(unused),
         };
-        self.parcels.insert(id, Parcel { txs, place });
+        self.parcels.insert(id, Parcel { txs, place, is_confirmed: false });
     }
 
     /// Forgets the oldest confirmed parcels, for as long as they are delivered, too old or too many.

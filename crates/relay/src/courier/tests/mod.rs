@@ -250,6 +250,10 @@ fn a_confirmed_parcel_is_kept_for_a_builder_that_was_cut_off_but_not_for_ever() 
         let id = network.send(coin.into(), &txs);
         network.run_ms(100);
         network.courier.handle_confirmed(id, network.now);
+        let asks = network.courier.stats().asks;
+        network.courier.handle_block();
+        network.run_ms(1_000);
+        assert_eq!(network.courier.stats().asks, asks, "the others are left in peace");
         network.run_ms(cut_off_ms);
         network.restart(2);
         network.run_ms(3_000);
