@@ -37,6 +37,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Blocks](block-relay.md) | A block is pulled in pages that its header proves, so any peer can take over at any point. |
 | [Ties](ties.md) | A rival branch of equal work is fetched, and what only it has confirmed goes into the pool. |
 | [Healing](healing.md) | After a partition the time went to our own sweeps, and to orphans. Ties at peak still have little margin. |
+| [Crossing once](crossing-once.md) | After a partition the courier brings what confirmed on one side, a branch crosses each link once, and builders go first. |
 | [Discovery](discovery.md) | Address messages of our own instead of Kademlia, and a graph without hubs. |
 | [Transport](transport.md) | libp2p's Noise without its swarm, and two lanes of our own instead of yamux. |
 | [Metering links](metering-links.md) | Each link's time is measured and shared out by class, and Noise's records are read by our own code. |
@@ -69,6 +70,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Coins](chain-store.md) | A ledger and sorted runs of our own, measured against general stores. |
 | [A new tip](tip-change.md) | Only the pool moves with the tip. The rest catches up in slices, so a rescue does not wait for it. |
 | [Preparing a tip](prepared-tips.md) | The pool works out its next state in slices beside the old tip, and switches in one short step. |
+| [Six blocks undone](deep-reorganizations.md) | A relay holds its price for wallets, takes back only the best, and never decodes all the blocks at once. |
 
 ## The process and its clients
 

@@ -114,3 +114,4 @@ Seconds from the heal, to within 0.25 ([raw output](../results/tip-change/splits
 **The goals of 0.7 s and 5 s are missed.** A rescue that is still pooled waits for a handshake and a round trip. At peak, one
 that has confirmed on its own side of a tie is as slow as any payment, because only the rival block carries it across, and
 that is 4 s of a link. Sending such rescues by courier as soon as a tie is seen was not built.
+It was [later](crossing-once.md), and the narrowing of a rival's window was removed.

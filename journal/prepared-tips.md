@@ -108,3 +108,5 @@ other victims than the verdict had foreseen. It now chooses them first (fbc0984)
 `ferro faults` found builders that made blocks from an empty pool within 0.4 s of a restart, and so used up rescues'
 deadlines. A builder now makes no block from its pool until every peer's first page of pool sync has had time to arrive,
 or for two seconds at most (a07aa3e). With seed 22, which had lost 47 rescues that way, two runs lost none.
+
+The refusals, the memory and the templates were [taken up later](deep-reorganizations.md).
