@@ -10,7 +10,7 @@ use ferro_chain::Tx;
 use ferro_chain::table::ShardedMap;
 use ferro_relay::courier::ParcelId;
 
-use super::catalog::{Rank, Slot};
+use super::catalog::{Catalog, Rank, Slot, State};
 use super::record::Record;
 
 /// The memory for waiting records: about 15,000 commitments with their children. In tests it is so
@@ -49,6 +49,7 @@ pub(super) struct Cache {
     pooled: BTreeSet<Rank>,
     waiting: BTreeSet<Rank>,
     waiting_bytes: usize,
+    departed: Vec<Slot>,
     parcels_made: u64,
     effects: VecDeque<Effect>,
 }
@@ -77,6 +78,7 @@ impl Cache {
             pooled: BTreeSet::new(),
             waiting: BTreeSet::new(),
             waiting_bytes: 0,
+            departed: Vec::new(),
             parcels_made: 0,
             effects: VecDeque::new(),
         }
@@ -114,6 +116,23 @@ impl Cache {
             && let Some(&worst) = self.waiting.last().filter(|_| self.waiting.len() > 1)
         {
             self.release(worst);
+        }
+    }
+
+    /// Some of a record has left the pool.
+    pub(super) fn note_departure(&mut self, slot: Slot) {
+        self.departed.push(slot);
+    }
+
+    /// Counts among the waiting the records that have left the pool and have not had their look. Calls
+    /// can evict faster than those looks are done, and each would keep its transactions meanwhile.
+    pub(super) fn demote_departed(&mut self, catalog: &Catalog) {
+        while let Some(slot) = self.departed.pop() {
+            if let Some(held) = self.held.get(&slot).filter(|held| held.bytes == 0)
+                && catalog[slot].state == State::Waiting
+            {
+                self.hold(catalog.rank(slot), held.shown.clone(), false, false);
+            }
         }
     }
 

@@ -193,6 +193,7 @@ impl Keeper {
                 (entry.state, entry.told, entry.vain_wakings) =
                     (State::Waiting, Told::Displaced, 0);
             });
+            self.records.cache.note_departure(slot);
             self.emit(slot, &record, EventKind::Displaced { txid, by: Vec::new() });
         }
     }

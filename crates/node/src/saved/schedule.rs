@@ -49,6 +49,7 @@ impl Schedule {
         {
             work += self.look(slot, keeper, cx);
         }
+        keeper.records.cache.demote_departed(&keeper.records.catalog);
         if !keeper.follower.is_reading() && !keeper.agenda.has_due() {
             // Every record that the blocks concern has had its look, so they are no longer needed.
             if !std::mem::take(&mut keeper.follower).is_idle() {
