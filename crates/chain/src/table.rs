@@ -71,17 +71,6 @@ impl<T> ShardedTable<T> {
         Some(entry)
     }
 
-    /// Gives back memory of the shard that has this hash, if that is under a third full. A table
-    /// whose entries come and go doubles when it is half full, because removals leave marks.
-    #[inline]
-    pub fn shrink_around(&mut self, hash: u64, rehash: impl Fn(&T) -> u64) {
-        let shard = self.shard_of(hash);
-        let shard = &mut self.shards[shard];
-        if 3 * shard.len().max(64) < shard.num_buckets() {
-            shard.shrink_to(shard.len() + shard.len() / 4, rehash);
-        }
-    }
-
     /// Removes the entries that `keep` refuses.
     pub fn retain(&mut self, mut keep: impl FnMut(&mut T) -> bool) {
         self.shards.iter_mut().for_each(|shard| shard.retain(&mut keep));

@@ -78,6 +78,7 @@ pub use change::{AddCause, Change, RemoveCause};
 pub use ferro_linearize::{FeeRate, TxSet};
 pub use graph::TxKey;
 pub use limits::{Defences, Limits};
+pub use lookup::OrderedTable;
 pub use passed_over::Witness;
 pub use pool::{Pool, Stats, Totals};
 pub use reads::{Chunk, ChunkCursor, Entry};

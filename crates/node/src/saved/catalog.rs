@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 use std::ops::{Index, Range};
 
 use ferro_chain::prefetch;
-use ferro_pool::blockers::{Subject, TagIndex};
+use ferro_pool::blockers::Subject;
 use ferro_relay::courier::Priority;
 
 use super::disk::format::Serial;
+use super::index::SubjectIndex;
 use super::record::{PackageId, Record, RecordKind, Stamp};
 
 /// A confirmed payment is kept for no more blocks than this: nobody's deadline hangs on it.
@@ -23,7 +24,7 @@ pub(super) struct Catalog {
     slot_count: usize,
     free: Vec<Slot>,
     /// Each record is filed under its [`subjects`](Record::subjects) for as long as it lasts.
-    index: TagIndex<Slot>,
+    index: SubjectIndex,
     /// Settled records, by how long they are kept and by the height that settled them. One that a
     /// reorganization has moved stays listed, and is skipped when its turn comes.
     settled: BTreeMap<(u32, u32), Vec<Slot>>,
@@ -154,7 +155,7 @@ impl Catalog {
             pages: Vec::new(),
             slot_count: 0,
             free: Vec::new(),
-            index: TagIndex::new(seed),
+            index: SubjectIndex::new(seed),
             settled: BTreeMap::new(),
             keep_blocks,
             stats: SavedStats::default(),
@@ -163,7 +164,7 @@ impl Catalog {
 
     pub(super) fn insert(&mut self, entry: Entry, record: &Record) -> Slot {
         let slot = self.free.pop().unwrap_or_else(|| self.add_slot());
-        self.index.insert(&self.index.tags(record.subjects()), slot);
+        self.index.insert(record.subjects(), slot.0);
         self.count(&entry, 1);
         *self.place_mut(slot) = Some(entry);
         slot
@@ -172,7 +173,7 @@ impl Catalog {
     /// If the record could not be read, its tags stay in the index as strangers.
     pub(super) fn remove(&mut self, slot: Slot, record: Option<&Record>) -> Entry {
         let entry = self.place_mut(slot).take().expect("the slot is in use");
-        self.index.remove(&self.index.tags(record.into_iter().flat_map(Record::subjects)), slot);
+        self.index.remove(record.into_iter().flat_map(Record::subjects), slot.0);
         self.count(&entry, -1);
         self.free.push(slot);
         entry
@@ -180,8 +181,8 @@ impl Catalog {
 
     /// Files a record under the subjects of its new contents, in place of the old.
     pub(super) fn reindex(&mut self, slot: Slot, old: Option<&Record>, new: &Record) {
-        self.index.remove(&self.index.tags(old.into_iter().flat_map(Record::subjects)), slot);
-        self.index.insert(&self.index.tags(new.subjects()), slot);
+        self.index.remove(old.into_iter().flat_map(Record::subjects), slot.0);
+        self.index.insert(new.subjects(), slot.0);
     }
 
     /// Changes an entry, in anything but its priority.
@@ -208,7 +209,7 @@ impl Catalog {
 
     /// The records that are filed under `subject`, and now and then another.
     pub(super) fn find(&self, subject: Subject) -> impl Iterator<Item = (Slot, &Entry)> {
-        self.index.find(subject).filter_map(|slot| Some((slot, self.get(slot)?)))
+        self.index.find(subject).map(Slot).filter_map(|slot| Some((slot, self.get(slot)?)))
     }
 
     /// Shows `visit` what [`find`](Self::find) gives for each of many `subjects`, at less cost.
@@ -218,8 +219,8 @@ impl Catalog {
         mut visit: impl FnMut(Slot, &Entry),
     ) {
         let slots = self.index.find_all(subjects);
-        let ask = |slot: &Slot| prefetch::all_of(self.place(*slot));
-        for &slot in prefetch::ahead(&slots, ask) {
+        let ask = |slot: &u32| prefetch::all_of(self.place(Slot(*slot)));
+        for slot in prefetch::ahead(&slots, ask).copied().map(Slot) {
             self.get(slot).into_iter().for_each(|entry| visit(slot, entry));
         }
     }

@@ -10,8 +10,8 @@
 //! |---|---|
 //! | [`record`], [`fate`], [`supersede`], [`ancestors`], [`offer`] | What a record is, and the rules. No state. |
 //! | [`disk`] | The format, and the writes that nobody waits for. |
-//! | [`catalog`], [`cache`] | A small entry for every record; the transactions of the pooled and the best. |
-//! | [`records`] | Those three, in step. |
+//! | [`index`], [`catalog`], [`cache`] | A small entry for every record, and a way to find it; the transactions of the pooled and the best. |
+//! | [`records`] | Those, in step. |
 //! | [`ladder`] | Where each ladder stands, and which rung it should show. |
 //! | [`agenda`], [`follower`], [`patrol`] | Who is due for a look: by blockers, by blocks, and in turn. |
 //! | [`checks`] | Who waits for signatures to be verified. |
@@ -34,6 +34,7 @@ mod disk;
 mod event;
 mod fate;
 mod follower;
+mod index;
 mod keeper;
 mod ladder;
 mod listing;

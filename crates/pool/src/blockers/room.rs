@@ -13,9 +13,8 @@ use ferro_linearize::FeeRate;
 
 use crate::{Pool, Refusal};
 
-/// What a package needs of a full pool. It is packed, since a million may wait.
+/// What a package needs of a full pool.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[repr(Rust, packed(4))]
 pub struct Room {
     fee_sat: i64,
     /// With `fee_sat`, the feerate of its worst chunk.

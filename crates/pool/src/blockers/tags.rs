@@ -2,7 +2,6 @@
 
 use ferro_chain::hashing::KeyedHasher;
 use ferro_chain::table::ShardedTable;
-use smallvec::SmallVec;
 
 use super::Subject;
 
@@ -27,8 +26,8 @@ impl<V: Copy + Eq> TagIndex<V> {
     }
 
     /// The distinct tags of `subjects`.
-    pub fn tags(&self, subjects: impl Iterator<Item = Subject>) -> SmallVec<[Tag; 12]> {
-        let mut tags: SmallVec<_> = subjects.map(|subject| self.tag(subject)).collect();
+    pub fn tags(&self, subjects: impl Iterator<Item = Subject>) -> Vec<Tag> {
+        let mut tags: Vec<Tag> = subjects.map(|subject| self.tag(subject)).collect();
         tags.sort_unstable();
         tags.dedup();
         tags
@@ -46,31 +45,18 @@ impl<V: Copy + Eq> TagIndex<V> {
         for tag in tags {
             let removed = self.table.remove(tag.spread(), |entry| *entry == (*tag, value));
             debug_assert!(removed.is_some(), "nothing was filed under {tag:?}");
-            self.table.shrink_around(tag.spread(), |(tag, _)| tag.spread());
         }
     }
 
     /// The values that are filed under `subject`, and now and then another.
     pub fn find(&self, subject: Subject) -> impl Iterator<Item = V> + use<'_, V> {
-        self.filed_under(self.tag(subject))
-    }
-
-    /// What [`find`](Self::find) gives for each of `subjects`. All are hashed first: in a loop that
-    /// does nothing but search, the cache misses overlap.
-    pub fn find_all(&self, subjects: impl Iterator<Item = Subject>) -> Vec<V> {
-        let (mut tags, mut found) = (Vec::new(), Vec::new());
-        subjects.for_each(|subject| tags.push(self.tag(subject)));
-        tags.into_iter().for_each(|tag| found.extend(self.filed_under(tag)));
-        found
+        let tag = self.tag(subject);
+        self.table.candidates(tag.spread()).filter(move |entry| entry.0 == tag).map(|entry| entry.1)
     }
 
     /// Whether nothing is filed.
     pub fn is_empty(&self) -> bool {
         self.table.is_empty()
-    }
-
-    fn filed_under(&self, tag: Tag) -> impl Iterator<Item = V> + use<'_, V> {
-        self.table.candidates(tag.spread()).filter(move |entry| entry.0 == tag).map(|entry| entry.1)
     }
 
     fn tag(&self, subject: Subject) -> Tag {

@@ -1,9 +1,6 @@
 //! Who waits for what.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::hash::Hash;
-
-use ferro_chain::table::ShardedMap;
 
 use super::room::RoomQueue;
 use super::{Blockers, Room, Subject, Tag, TagIndex};
@@ -18,20 +15,20 @@ pub struct WaitList<W> {
     index: TagIndex<W>,
     tags: BTreeMap<W, Box<[Tag]>>,
     room_queue: RoomQueue<W>,
-    rooms: ShardedMap<W, Room>,
+    rooms: BTreeMap<W, Room>,
     next_block: BTreeSet<W>,
     /// Whether the floor may have fallen, or the pool shrunk, since the last round began.
     may_have_room: bool,
 }
 
-impl<W: Copy + Ord + Hash> WaitList<W> {
+impl<W: Copy + Ord> WaitList<W> {
     /// An empty list. `seed` must be unknown to peers.
     pub fn new(seed: u64) -> Self {
         Self {
             index: TagIndex::new(seed),
             tags: BTreeMap::new(),
             room_queue: RoomQueue::new(),
-            rooms: ShardedMap::new(seed),
+            rooms: BTreeMap::new(),
             next_block: BTreeSet::new(),
             may_have_room: false,
         }
@@ -44,7 +41,7 @@ impl<W: Copy + Ord + Hash> WaitList<W> {
         let tags = self.index.tags(txids.chain(blockers.coins.iter().copied().map(Subject::Coin)));
         if !tags.is_empty() {
             self.index.insert(&tags, waiter);
-            self.tags.insert(waiter, tags[..].into());
+            self.tags.insert(waiter, tags.into());
         }
         if let Some(room) = blockers.room {
             self.room_queue.insert(waiter, room);

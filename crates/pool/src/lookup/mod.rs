@@ -20,7 +20,8 @@ use ferro_chain::{OutPoint, Tx, Txid, prefetch};
 
 use crate::graph::{Slot, SlotSet, TxGraph};
 use crate::stored::Stored;
-use table::{OrderedTable, PLACE_BITS};
+pub use table::OrderedTable;
+use table::PLACE_BITS;
 
 /// Few enough transactions that what one pass over them loads is still cached for the next.
 pub const BATCH_TXS: usize = 256;

@@ -17,13 +17,14 @@ const SHARD_BITS: u32 = 4;
 /// The upper bits, which alone decide where a word belongs.
 pub const PLACE_BITS: u32 = 24;
 
-#[derive(Default)]
+/// A set of words, none of them `u64::MAX`, whose upper bits are evenly spread.
+#[derive(Debug, Default)]
 pub struct OrderedTable {
     /// By the upper bits.
     shards: [Shard; 1 << SHARD_BITS],
 }
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 struct Shard {
     /// Rising, but for gaps. No gap lies between a word and its home.
     cells: Box<[u64]>,
@@ -59,6 +60,15 @@ impl OrderedTable {
         self.shards[shard_of(word)].remove(word);
     }
 
+    /// Gives back memory of the shard that `word` belongs to, if that is under half used.
+    pub fn shrink_around(&mut self, word: u64) {
+        let shard = &mut self.shards[shard_of(word)];
+        if shard.homes / 2 > shard.len + 64 {
+            shard.homes = 0;
+            shard.grow();
+        }
+    }
+
     /// Removes from one more shard the words that `keep` refuses. Returns how many that had, or `None`
     /// once all have had their turn. `cursor` starts at 0. The table may change between calls.
     pub fn retain_next(&mut self, cursor: &mut usize, keep: impl Fn(u64) -> bool) -> Option<usize> {
@@ -69,11 +79,11 @@ impl OrderedTable {
         Some(visited)
     }
 
-    pub fn len(&self) -> usize {
+    pub(super) fn len(&self) -> usize {
         self.shards.iter().map(|shard| shard.len as usize).sum()
     }
 
-    pub fn allocated_bytes(&self) -> usize {
+    pub(super) fn allocated_bytes(&self) -> usize {
         self.shards.iter().map(|shard| size_of_val(&*shard.cells)).sum()
     }
 }
@@ -182,11 +192,11 @@ mod tests {
             let aimed = [0, !REST, 1 << 63][step % 3] | rng.random_range(0..REST);
             let word = if rng.random_ratio(1, 10) { aimed } else { rng.random_range(0..GAP) };
             match model.range(word..).next().copied().filter(|_| rng.random_ratio(1, 4)) {
-                Some(old) => _ = (model.remove(&old), table.remove(old)),
+                Some(old) => _ = (model.remove(&old), table.remove(old), table.shrink_around(old)),
                 None => _ = (model.insert(word), table.insert(word)),
             }
             if step % 5_000 == 4_999 {
-                let keep = |word: u64| !word.is_multiple_of(5);
+                let keep = |word: u64| word.is_multiple_of(5) == (step % 20_000 == 9_999);
                 while table.retain_next(&mut cursor, keep).is_some() {}
                 model.retain(|&word| keep(word));
                 cursor = 0;

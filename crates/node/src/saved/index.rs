@@ -1,0 +1,68 @@
+//! Finds records by txid or by coin, at about eleven bytes for each.
+
+use ferro_chain::hashing::KeyedHasher;
+use ferro_chain::prefetch;
+use ferro_pool::OrderedTable;
+use ferro_pool::blockers::Subject;
+use smallvec::SmallVec;
+
+/// The half of a word that holds the number of a slot. The other is a keyed hash of a subject.
+const SLOT_BITS: u64 = u32::MAX as u64;
+
+/// A lookup never misses a slot. With five million entries about one lookup in a thousand also yields
+/// a stranger, so callers check what they find, or do something that is harmless to repeat.
+#[derive(Debug)]
+pub(super) struct SubjectIndex {
+    hasher: KeyedHasher,
+    table: OrderedTable,
+}
+
+impl SubjectIndex {
+    /// An empty index. `seed` must be unknown to peers.
+    pub(super) fn new(seed: u64) -> Self {
+        Self { hasher: KeyedHasher::new(seed), table: OrderedTable::default() }
+    }
+
+    pub(super) fn insert(&mut self, subjects: impl Iterator<Item = Subject>, slot: u32) {
+        self.words(subjects, slot).into_iter().for_each(|word| self.table.insert(word));
+    }
+
+    /// Undoes one [`insert`](Self::insert).
+    pub(super) fn remove(&mut self, subjects: impl Iterator<Item = Subject>, slot: u32) {
+        for word in self.words(subjects, slot) {
+            self.table.remove(word);
+            self.table.shrink_around(word);
+        }
+    }
+
+    pub(super) fn find(&self, subject: Subject) -> impl Iterator<Item = u32> {
+        self.filed_under(self.tag(subject))
+    }
+
+    /// What [`find`](Self::find) gives for each of `subjects`, without waiting for memory at each.
+    pub(super) fn find_all(&self, subjects: impl Iterator<Item = Subject>) -> Vec<u32> {
+        let (mut tags, mut found) = (Vec::new(), Vec::new());
+        subjects.for_each(|subject| tags.push(self.tag(subject)));
+        for tag in prefetch::ahead(&tags, |tag| self.table.prefetch(*tag)) {
+            found.extend(self.filed_under(*tag));
+        }
+        found
+    }
+
+    fn filed_under(&self, tag: u64) -> impl Iterator<Item = u32> {
+        self.table.range(tag..=tag | SLOT_BITS).map(|word| word as u32)
+    }
+
+    /// Each is there once, and its place in the table is on its way to the cache.
+    fn words(&self, subjects: impl Iterator<Item = Subject>, slot: u32) -> SmallVec<[u64; 8]> {
+        let mut words: SmallVec<_> = subjects.map(|it| self.tag(it) | u64::from(slot)).collect();
+        words.iter().for_each(|word| self.table.prefetch(*word));
+        words.sort_unstable();
+        words.dedup();
+        words
+    }
+
+    fn tag(&self, subject: Subject) -> u64 {
+        self.hasher.hash(&subject) & !SLOT_BITS
+    }
+}
