@@ -97,14 +97,14 @@ impl Agenda {
     }
 
     /// Prepares one turn's calls of [`next`](Self::next).
-    pub(super) fn begin_slice(&mut self, catalog: &Catalog, now: Moment) {
+    pub(super) fn begin_slice(&mut self, catalog: &Catalog, pool: &Pool, now: Moment) {
         let slots = self.backlog.drain(self.backlog.len().saturating_sub(BACKLOG_PER_SLICE)..);
         self.due.extend(slots.filter(|it| catalog.get(*it).is_some()).map(|it| catalog.rank(it)));
         if self.backlog.is_empty() {
             self.backlog = Vec::new();
         }
         if self.waits.wants_round() && self.next_round_at <= now {
-            self.waits.start_round();
+            self.waits.start_round(pool);
             self.next_round_at = now + REST;
         }
     }

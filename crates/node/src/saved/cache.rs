@@ -100,7 +100,8 @@ impl Cache {
         let bytes = if is_pooled { 0 } else { size_bytes(&shown.record) };
         let is_outranked = self.waiting_bytes + bytes > WAITING_BYTES
             && self.waiting.last().is_some_and(|worst| *worst < rank);
-        if old.is_none() && !is_pooled && !is_news && is_outranked {
+        if !is_pooled && !is_news && is_outranked {
+            self.effects.extend(old.and_then(|held| held.parcel).map(Effect::Forget));
             return;
         }
         let parcel = self.hand_over(old, &shown, is_news);

@@ -28,6 +28,8 @@ pub(super) struct Catalog {
     /// Settled records, by how long they are kept and by the height that settled them. One that a
     /// reorganization has moved stays listed, and is skipped when its turn comes.
     settled: BTreeMap<(u32, u32), Vec<Slot>>,
+    /// The lowest tip at which one of those ends. Every turn of the main loop asks.
+    first_end_height: Option<u32>,
     keep_blocks: u32,
     stats: SavedStats,
 }
@@ -157,6 +159,7 @@ impl Catalog {
             free: Vec::new(),
             index: SubjectIndex::new(seed),
             settled: BTreeMap::new(),
+            first_end_height: None,
             keep_blocks,
             stats: SavedStats::default(),
         }
@@ -195,6 +198,8 @@ impl Catalog {
         self.count(&new, 1);
         if let Some(term) = self.term(&new).filter(|term| Some(*term) != self.term(&old)) {
             self.settled.entry(term).or_default().push(slot);
+            self.first_end_height =
+                self.first_end_height.into_iter().chain([end_height(term)]).min();
         }
         *self.place_mut(slot) = Some(new);
     }
@@ -246,21 +251,24 @@ impl Catalog {
 
     /// Whether a record has been settled for so long that it ends.
     pub(super) fn is_buried(&self, slot: Slot, tip_height: u32) -> bool {
-        self.get(slot).and_then(|it| self.term(it)).is_some_and(|term| has_ended(term, tip_height))
+        self.get(slot)
+            .and_then(|it| self.term(it))
+            .is_some_and(|term| end_height(term) <= tip_height)
     }
 
     /// Whether [`next_buried`](Self::next_buried) has anything to look at.
     pub(super) fn has_buried(&self, tip_height: u32) -> bool {
-        self.first_ended_term(tip_height).is_some()
+        self.first_end_height.is_some_and(|height| height <= tip_height)
     }
 
     /// Takes a record that may be buried off the list of settled ones.
     pub(super) fn next_buried(&mut self, tip_height: u32) -> Option<Slot> {
-        let term = self.first_ended_term(tip_height)?;
+        let term = self.has_buried(tip_height).then(|| self.first_to_end())??;
         let slots = self.settled.get_mut(&term)?;
         let slot = slots.pop();
         if slots.is_empty() {
             self.settled.remove(&term);
+            self.first_end_height = self.first_to_end().map(end_height);
         }
         slot
     }
@@ -318,9 +326,9 @@ impl Catalog {
         self.settled.range((keep_blocks, 0)..=(keep_blocks, u32::MAX)).next().map(|(term, _)| *term)
     }
 
-    fn first_ended_term(&self, tip_height: u32) -> Option<(u32, u32)> {
+    fn first_to_end(&self) -> Option<(u32, u32)> {
         let firsts = [self.payment_keep(), self.keep_blocks].map(|keep| self.first_term(keep));
-        firsts.into_iter().flatten().find(|term| has_ended(*term, tip_height))
+        firsts.into_iter().flatten().min_by_key(|term| end_height(*term))
     }
 
     fn count(&mut self, entry: &Entry, sign: i64) {
@@ -351,6 +359,6 @@ impl Index<Slot> for Catalog {
     }
 }
 
-fn has_ended((keep_blocks, settled_height): (u32, u32), tip_height: u32) -> bool {
-    settled_height.saturating_add(keep_blocks) <= tip_height
+fn end_height((keep_blocks, settled_height): (u32, u32)) -> u32 {
+    settled_height.saturating_add(keep_blocks)
 }

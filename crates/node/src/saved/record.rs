@@ -4,6 +4,7 @@ use ferro_chain::hashing::sha256;
 use ferro_chain::{ChainView, OutPoint, Tx, Txid};
 use ferro_pool::blockers::Subject;
 use ferro_relay::courier::Priority;
+use smallvec::{SmallVec, smallvec};
 
 /// Every review may try every rung. Sixty-four that each pay half as much again span all the coins.
 pub(super) const MAX_RUNGS: usize = 64;
@@ -186,10 +187,10 @@ impl Record {
     }
 
     /// What a repeat has in common with it: not the order of members, witnesses or the deadline.
-    fn identity(&self) -> Vec<u8> {
-        let mut txids: Vec<Txid> = self.names().collect();
+    fn identity(&self) -> SmallVec<[u8; 128]> {
+        let mut txids: SmallVec<[Txid; 4]> = self.names().collect();
         txids[..self.members.len()].sort_unstable();
-        let mut bytes = vec![self.rungs().len() as u8, self.members.len() as u8];
+        let mut bytes: SmallVec<_> = smallvec![self.rungs().len() as u8, self.members.len() as u8];
         txids.iter().for_each(|txid| bytes.extend_from_slice(txid.as_ref()));
         bytes
     }

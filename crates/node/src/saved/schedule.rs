@@ -42,7 +42,7 @@ impl Schedule {
         if keeper.ladders.poll_timeout() <= now {
             keeper.agenda.make_all_due(keeper.ladders.check_market(safe_price(cx).into(), now));
         }
-        keeper.agenda.begin_slice(&keeper.records.catalog, now);
+        keeper.agenda.begin_slice(&keeper.records.catalog, cx.pool, now);
         let mut work = 0;
         while work < WORK_PER_SLICE
             && let Some(slot) = keeper.agenda.next(cx.pool, now)

@@ -60,6 +60,8 @@ impl Room {
 #[derive(Debug)]
 pub(super) struct RoomQueue<W> {
     by_vbytes: BTreeMap<u32, BTreeSet<Position<W>>>,
+    /// No waiter pays more. While the floor is above it, a round need not look at the queues.
+    best: Option<Position<W>>,
     /// While a round is under way, the next waiter of each size, with that size.
     heads: BinaryHeap<Reverse<(Position<W>, u32)>>,
     /// A package of this size did not fit in this round, so no later one that is as large will.
@@ -76,7 +78,12 @@ struct Position<W> {
 
 impl<W: Copy + Ord> RoomQueue<W> {
     pub(super) fn new() -> Self {
-        Self { by_vbytes: BTreeMap::new(), heads: BinaryHeap::new(), too_large_vbytes: u32::MAX }
+        Self {
+            by_vbytes: BTreeMap::new(),
+            best: None,
+            heads: BinaryHeap::new(),
+            too_large_vbytes: u32::MAX,
+        }
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -84,7 +91,9 @@ impl<W: Copy + Ord> RoomQueue<W> {
     }
 
     pub(super) fn insert(&mut self, waiter: W, room: Room) {
-        self.by_vbytes.entry(room.vbytes).or_default().insert(Position::new(waiter, room));
+        let position = Position::new(waiter, room);
+        self.by_vbytes.entry(room.vbytes).or_default().insert(position);
+        self.best = self.best.into_iter().chain([position]).min();
     }
 
     pub(super) fn remove(&mut self, waiter: W, room: Room) {
@@ -96,10 +105,14 @@ impl<W: Copy + Ord> RoomQueue<W> {
         }
     }
 
-    pub(super) fn start_round(&mut self) {
+    pub(super) fn start_round(&mut self, floor: FeeRate) {
+        if self.best.is_none_or(|best| best.feerate().cmp_rate(floor).is_lt()) {
+            return self.heads.clear();
+        }
         let head =
             |(vbytes, queue): (&u32, &BTreeSet<_>)| Some(Reverse((*queue.first()?, *vbytes)));
         self.heads = self.by_vbytes.iter().filter_map(head).collect();
+        self.best = self.heads.peek().map(|Reverse((head, _))| *head);
         self.too_large_vbytes = u32::MAX;
     }
 

@@ -84,9 +84,9 @@ impl<W: Copy + Ord> WaitList<W> {
 
     /// Starts a round of [`next_with_room`](Self::next_with_room). This costs a step for each distinct
     /// size that waits, so an owner with many waiters should not do it for every change.
-    pub fn start_round(&mut self) {
+    pub fn start_round(&mut self, pool: &Pool) {
         self.may_have_room = false;
-        self.room_queue.start_round();
+        self.room_queue.start_round(pool.floor());
     }
 
     /// Whether a round is under way.

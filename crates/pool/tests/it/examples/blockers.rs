@@ -51,6 +51,6 @@ fn a_round_names_what_fits_however_many_larger_and_better_packages_wait() {
 
     rig.mine(&[&filler]);
     assert!(rig.woken(&mut list).is_empty() && list.wants_round());
-    list.start_round();
+    list.start_round(&rig.pool);
     assert!(std::iter::from_fn(|| list.next_with_room(&rig.pool)).eq([51, 50]));
 }
