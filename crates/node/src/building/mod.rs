@@ -26,10 +26,9 @@ use crate::{CallId, Job, Node, Output, Reply};
 /// A builder does not sign a client's block that is dated further ahead than this.
 const MAX_FUTURE_S: u32 = 2 * 60 * 60;
 
-/// The longest that a builder which has just started waits for its pool to refill: a second each for
-/// a lost peer to dial it again, to greet it across the world, and to list and send its best packages.
-/// A peer that never answers can delay one block by this much.
-const MAX_REFILL_WAIT: Duration = Duration::from_secs(3);
+/// The longest that a builder which has just started waits for its pool to refill. A peer that never
+/// answers can delay one block by this much.
+const MAX_REFILL_WAIT: Duration = Duration::from_secs(2);
 /// How often it looks meanwhile.
 const REFILL_LOOK: Duration = Duration::from_millis(20);
 

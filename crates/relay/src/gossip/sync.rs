@@ -233,8 +233,8 @@ impl PoolSync {
         peer.round_trip = Some(peer.round_trip.map_or(took, |best| best.min(took)));
         if end != PageEnd::OtherTip {
             // One round trip for the packages, one for relatives that they lack, and time to judge them.
-            let wait = if is_empty { Duration::ZERO } else { 2 * took + PAGE_JUDGING };
-            peer.best_due = peer.best_due.min(now + wait);
+            // An empty page proves nothing: it leaves out the saved packages that were offered first.
+            peer.best_due = peer.best_due.min(now + 2 * took + PAGE_JUDGING);
         }
         if is_empty && !peer.owed.is_empty() {
             peer.extra_pages.refund(1);
