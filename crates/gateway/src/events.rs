@@ -36,7 +36,8 @@ struct Echoes {
 }
 
 impl Echoes {
-    /// Whether this is news. A package can be displaced twice, so a node's second telling is.
+    /// Whether clients have yet to hear of this event. A package can be displaced twice, so a
+    /// repeat from the same node counts as new.
     fn note(&mut self, node: usize, event: &str, now: Instant) -> bool {
         while let Some(&(at, hash)) = self.by_age.front()
             && (at + ECHO_TIME < now || self.by_age.len() >= MAX_REMEMBERED)

@@ -55,7 +55,8 @@ pub async fn run(config: Config, stopping: CancellationToken) -> io::Result<()> 
         tasks.spawn(events::follow(node, events.clone()));
     }
     tasks.spawn(repair::run(nodes.clone(), stamps.clone()));
-    // Otherwise the first calls would take nodes that have yet to be asked for nodes that are down.
+    // Wait for the first probes. Otherwise the first calls would treat nodes that have not been
+    // probed yet as down.
     let are_enough = nodes.until(|all| all.iter().filter(|it| it.is_up).count() >= config.copies);
     _ = timeout(nodes.silence(), are_enough).await;
     // A node that is down, or has much to be given, holds up the first calls no longer than this.

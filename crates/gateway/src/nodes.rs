@@ -51,8 +51,8 @@ pub struct Standing {
     pub outages: u64,
     /// Whether it has been given all that another node holds, since it last came up.
     pub is_current: bool,
-    /// Whether that was so many nodes that one of them had each package that it may have lost.
-    /// Only then does it mean anything that it lacks one.
+    /// Whether it was refilled from enough nodes to get back every package that it may have lost.
+    /// Only then is a missing record there evidence of anything.
     pub is_complete: bool,
     /// Whether its events are being read.
     pub is_streaming: bool,
@@ -138,7 +138,8 @@ impl Nodes {
         self.count() - self.copies() + 1
     }
 
-    /// So many of a node's fellows must include one that has any package that it has lost, if any has.
+    /// How many other nodes a node must be refilled from, so that they include a copy of every
+    /// package that it may have lost.
     pub fn sources_needed(&self) -> usize {
         self.quorum().min(self.count() - 1)
     }
@@ -169,8 +170,8 @@ impl Nodes {
     }
 }
 
-/// Whether to go by what node `index` says. One that has come back may lack records and hold ended
-/// ones, so until it is refilled it is only better than none.
+/// Whether to believe node `index`. A node that has come back may lack records, and hold some that
+/// have ended. So until it is refilled, it is used only if no other answers.
 pub fn is_trusted(all: &[Standing], index: usize) -> bool {
     all[index].is_up && (all[index].is_current || !all.iter().any(|it| it.is_current))
 }

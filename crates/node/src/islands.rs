@@ -54,8 +54,9 @@ impl Node {
 
     pub(crate) fn watch_payment(&mut self, submission: &Submission) {
         for txid in submission.txs.iter().filter(|_| !submission.by_courier).map(|tx| tx.txid()) {
-            // A repeat may have been with the builders for longer than their summaries go back. So may
-            // what came by gossip, but a counterparty could have given that to this node alone.
+            // A repeated payment is not watched, since it may have reached the builders before
+            // their summaries begin. One that first came by gossip is watched, since a counterparty
+            // could have sent it to this node alone.
             if !(self.pool.contains(&txid) && self.saved.holds(&txid)) {
                 self.islands.lookout.watch(txid, self.clock.now);
             }
@@ -65,8 +66,9 @@ impl Node {
     pub(crate) fn handle_islands_timeout(&mut self) {
         let now = self.clock.now;
         if now >= self.islands.lookout.poll_timeout() {
-            // A node that gossips with most of the builders is on no island. But gossip carries only a
-            // trickle of what relays have no room for, and after a reorganization that can be a flood.
+            // A node that has gossip links to most of the builders is not cut off from them. It can
+            // still need the courier: gossip carries little of what full relays have no room for,
+            // and after a reorganization that can be a lot.
             let at_risk = 2 * self.gossip.builder_peers() <= self.courier.builder_count()
                 || self.going.is_holding();
             let lookout = &mut self.islands.lookout;

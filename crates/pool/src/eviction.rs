@@ -7,7 +7,8 @@ use smallvec::SmallVec;
 use crate::graph::{ChunkKey, Slot};
 use crate::{Limits, Pool, RemoveCause};
 
-/// The room that a price for the next block must buy: a commitment and its child, with some to spare.
+/// The size of package for which the next block's price is quoted: a commitment and its child, with
+/// some to spare.
 const SMALL_PACKAGE_VBYTES: u64 = 500;
 
 /// The least feerate that the pool admits, as an exact fraction.
@@ -71,8 +72,8 @@ impl Pool {
             return;
         }
         self.improve(u64::MAX);
-        // The victims are chosen first, as `drained` foretells them. An eviction can split a cluster,
-        // and so change the order of chunks that pay the same.
+        // Choose all the victims before evicting any, so that they are the ones that `drained`
+        // predicts. An eviction can split a cluster, which can reorder chunks of equal feerate.
         let mut excess_vbytes = self.vbytes() - self.limits.max_vbytes;
         let is_needed = |chunk: &ChunkKey| {
             let is_needed = excess_vbytes > 0;
@@ -83,7 +84,8 @@ impl Pool {
         for slot in victims.map(|chunk| chunk.slot).collect::<SmallVec<[Slot; 8]>>() {
             self.evict(self.graph.chunk_key(slot), None);
         }
-        // The next arrivals will evict these. Each comes a cache miss nearer with each drain.
+        // The next admissions will evict these chunks, so each drain prefetches one more step of
+        // their memory.
         let mut next = self.graph.index().worst_first().map(|chunk| chunk.slot);
         next.next().inspect(|&slot| self.lookup.prefetch(self.tx_at(slot)));
         next.next().inspect(|&slot| prefetch::ids(self.tx_at(slot)));

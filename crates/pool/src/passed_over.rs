@@ -24,7 +24,7 @@ const BARRED_BLOCKS: u32 = 12;
 /// Bounds the memory of barred coins, against junk with very many inputs. The oldest go first.
 const MAX_BARRED_COINS: usize = 1 << 16;
 
-/// A block that has extended the chain, as evidence of what its builder did not want.
+/// A new block, as evidence of which transactions its builder left out.
 #[derive(Clone, Copy, Debug)]
 pub struct Witness {
     /// Its builder's number.
@@ -91,8 +91,9 @@ impl Pool {
         }
     }
 
-    /// What new transactions must pay in all, because they spend coins that dropped ones spent: as
-    /// much as if those were still there to be replaced. It is nothing while there is room to spare.
+    /// The least total fee for new transactions that spend the coins of dropped ones: what it would
+    /// cost to replace those, if they were still pooled. It is zero while the pool has room to
+    /// spare.
     pub(crate) fn price_of_return_sat<'a>(&self, txs: impl Iterator<Item = &'a Tx> + Clone) -> u64 {
         let barred = &self.passed_over.barred;
         if barred.is_empty() {
@@ -113,7 +114,8 @@ impl Pool {
         Some(self.limits.min_relay_feerate().higher(last.prices.price).higher(other.prices.price))
     }
 
-    /// Whether what outbids blocks, with `more_vbytes`, leaves too little room for new arrivals.
+    /// Whether the chunks that outbid recent blocks, plus `more_vbytes`, leave too little room for
+    /// new transactions.
     fn is_crowded(&self, more_vbytes: u64) -> bool {
         let cap = self.limits.max_vbytes;
         let reserve = self.limits.block_vbytes.saturating_mul(2).clamp(cap / 10, cap / 2);

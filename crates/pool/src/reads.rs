@@ -98,7 +98,7 @@ impl Pool {
         prefetch::touch_ids(txs);
     }
 
-    /// A share in every pooled transaction, in no particular order.
+    /// A reference to every pooled transaction, in no particular order.
     pub fn all_txs(&self) -> Vec<Tx> {
         self.graph.iter().map(|(_, stored)| stored.tx.clone()).collect()
     }

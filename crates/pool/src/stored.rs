@@ -8,8 +8,8 @@ pub(crate) struct Stored {
     pub tx: Tx,
     pub unix_s: u32,
     pub height: u32,
-    /// The part of its fee that was new to the pool, and did not just stand in for the fees of what
-    /// it replaced. It is what the transaction is worth to the store of displaced ones.
+    /// Its fee, less the fees of what it replaced. If it is displaced, this decides how long it is
+    /// stored.
     pub credit_sat: u32,
     pub locks: Locks,
     /// Whether it has displaced or kept out something that other pools may hold.

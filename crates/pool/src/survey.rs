@@ -15,7 +15,8 @@ const STRIPES_PER_SLICE: usize = 64;
 /// What one slice of a listing takes: about 30,000 transactions, in a millisecond or two.
 const LISTED_STRIPES_PER_SLICE: usize = 512;
 
-/// Shares in the pooled transactions, for when they need not be of one moment.
+/// References to the pooled transactions, collected in slices. Unlike a [`Survey`], it is not a
+/// snapshot of one moment.
 #[derive(Default)]
 pub struct Listing {
     txs: Vec<Tx>,

@@ -1,8 +1,9 @@
 //! Filling the next block (rule 7).
 //!
-//! Choosing a block's chunks takes a few milliseconds. Taking a share in each of its transactions
-//! takes several times that, because they lie all over the heap. A [`TemplateDraft`] collects those
-//! shares in slices beforehand, and the choice is then made at one moment, as if there were no draft.
+//! Choosing a block's chunks takes a few milliseconds. Cloning a reference to each of its
+//! transactions takes several times that, because they lie all over the heap. So a
+//! [`TemplateDraft`] collects those references in slices beforehand. The chunks are still chosen at
+//! one moment, as if there were no draft.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -29,7 +30,7 @@ pub struct Template {
     pub vbytes: u64,
 }
 
-/// Shares in the transactions that a template is likely to hold.
+/// References to the transactions that a template is likely to hold.
 #[derive(Default)]
 pub struct TemplateDraft {
     /// Best first, each with the version that its first member's stripe had. While that is the same,

@@ -1,4 +1,5 @@
-//! Who is to be woken when a transaction enters or leaves the pool, for waiters that strangers make.
+//! Who must be woken when a transaction enters or leaves the pool. It is built for waiters that an
+//! attacker can create.
 //!
 //! A stranger can have any number of packages wait for one transaction, and then move it. So a change
 //! only marks its key, and the owner takes the waiters a few at a time.

@@ -22,7 +22,7 @@ pub(crate) struct Delayed<S> {
     socket: S,
     outgoing: Line,
     incoming: Line,
-    /// The socket has no more to give. An empty parcel carries the news.
+    /// The socket has ended. An empty parcel signals that, after the delay.
     ended: bool,
 }
 

@@ -17,8 +17,9 @@ pub(crate) struct Holding {
 
 /// Adds up what the links hold, and says which to end when that is too much.
 ///
-/// The class that holds the most pays, so strangers cannot cost a chosen link its place. Within it,
-/// the link whose buffers were empty longest ago goes first. The fullest would be an honest one.
+/// A link is closed in the class that holds the most memory, so strangers cannot cost a chosen link
+/// its place. Within that class it is the link whose buffers were last empty longest ago. Closing
+/// the fullest would hit honest links.
 pub(crate) struct Memory {
     limit_bytes: usize,
     total_bytes: usize,

@@ -55,8 +55,9 @@ impl Class {
     }
 }
 
-/// Where a link waits. Lower ranks go first. Of equals, the newest link and the oldest go by turns:
-/// a newcomer need not wait for all that an attacker has lined up, and nobody is buried.
+/// A link's place in the schedule. Lower ranks go first. Among equal ranks, the newest link and the
+/// oldest take turns, so a newcomer need not wait behind an attacker's backlog, and no link
+/// starves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Position {
     pub(crate) class: Class,

@@ -6,10 +6,11 @@ use bitcoin::{OutPoint, Txid};
 
 use crate::{Block, ChainStore, Coin, Place, Step, StoreError, StoredOutput, Tx};
 
-/// An unsaved step is no more than its block and the block's index, so moving the tip copies no
-/// coins. The connected blocks answer for all that they mention. For the rest the store counts only below
-/// the lowest undone block, and a spend only if no undone block made it.
-/// That is why a commit, finished or not, never changes what this says.
+/// The unspent outputs at the tip: the store, plus the blocks that have been connected or undone
+/// since its last commit. Those are kept as they are, with their indexes, so moving the tip copies
+/// no coins. A connected block answers for every output that it creates or spends. Otherwise the
+/// store answers, but outputs and spends from undone blocks are ignored. So the answers are the
+/// same before, during and after a commit.
 #[derive(Clone)]
 pub(super) struct Coins {
     pub(super) store: Arc<dyn ChainStore>,

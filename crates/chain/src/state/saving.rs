@@ -158,7 +158,8 @@ impl Chain {
         old.for_each(|block| release(&mut self.released, block));
     }
 
-    /// Whoever drops the last share of a body frees it, and that must not be the main loop.
+    /// Hands old bodies to a job. Dropping the last reference to one frees it, which is too slow
+    /// for the main loop.
     pub(super) fn plan_free(&mut self) -> Option<Work> {
         let is_due = |(block, ticks): &mut (Arc<Block>, u32)| {
             Arc::strong_count(block) == 1 || *ticks >= SHARED_TICKS

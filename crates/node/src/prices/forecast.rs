@@ -12,7 +12,8 @@ use ferro_relay::courier::Report;
 
 /// How many blocks of history are consulted, beyond the target's own length.
 const HISTORY_BLOCKS: usize = 288;
-/// Blocks at a lower price than this many bands under the present one are no precedent for it.
+/// A past block counts as a precedent only if its price was no more than this many bands under the
+/// present one.
 const SIMILAR_BANDS: u16 = 8;
 /// Precedents count once there are this many more of them than the target has blocks, since those
 /// within one target of each other share their outcome.
@@ -64,7 +65,7 @@ pub fn estimate_feerate(
 ) -> FeeRate {
     let history = History::new(blocks.take(HISTORY_BLOCKS + target_blocks).collect());
     let margins = confidence.margins();
-    // What is enough for fewer blocks is enough for more.
+    // An estimate for a nearer target also holds for a later one.
     let targets = [1, 2, 3, 4, 6, 8, 12, 24, 48, 144, 432].into_iter();
     let targets = targets.filter(|&target| target <= target_blocks);
     let arrivals = targets.map(|target| history.outbid_arrivals(target, &margins)).min();
@@ -106,7 +107,8 @@ impl History {
     /// The band that new arrivals are expected to push the price to.
     fn outbid_arrivals(&self, target: usize, margins: &Margins) -> Band {
         let now = &self.markets[0];
-        // How deep in the market of its day an estimate could have been read and still have done.
+        // For each past market, the greatest depth at which an estimate would still have confirmed
+        // in time.
         let depth = |(market, needed): (&Depths, Band)| market.partition_point(|&it| it >= needed);
         let mut depths: Vec<usize> = self.outcomes(target).map(depth).collect();
         depths.sort_unstable();
@@ -115,7 +117,7 @@ impl History {
             .map_or(usize::MAX, |it| it.saturating_sub(1));
         let with_margin = now[depth.clamp(SHALLOWEST, margins.deepest)];
 
-        // Less will do if prices have come down in time whenever they were this high before.
+        // A lower estimate is enough if prices fell in time whenever they were this high before.
         let is_precedent =
             |market: &Depths| price_of(market).number() + SIMILAR_BANDS >= price_of(now).number();
         let precedents = self.outcomes(target).filter(|(market, _)| is_precedent(market));

@@ -17,7 +17,8 @@ use super::record::Record;
 const MAX_TXS_PER_RECORD: usize = 512;
 /// Ancestors with more confirmations than this are taken to be there for good.
 const MAX_CONFIRMATIONS: u32 = 6;
-/// These stop a payment from a wide or heavy family from costing much more than itself.
+/// Limits on the search for confirmed ancestors, so that a payment with many or large ones stays
+/// cheap to save.
 const MAX_CONFIRMED_LOOKUPS: usize = 16;
 const MAX_CONFIRMED_BYTES: u32 = 32 << 10;
 

@@ -146,7 +146,8 @@ impl Loader<'_> {
                 self.keeper.end(slot, record.as_deref(), Ending::Superseded);
             }
         }
-        // That is old news, and wrong for a record that was only repeated.
+        // Clients are not told that the record ended. They heard it before the restart, and it
+        // would be wrong for a record that was only repeated.
         self.keeper.events.drain().for_each(drop);
     }
 }

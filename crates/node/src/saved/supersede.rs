@@ -49,9 +49,10 @@ pub(super) fn supersedes(
             .is_some_and(|(new_sat, old_sat)| new_sat > old_sat)
 }
 
-/// Coins of which every record that `later` supersedes spends at least one. Where one coin can stand
-/// for several, it is the one with the least `crowd`: in a bump loop with fresh coins, the contested
-/// coin would lead to every earlier bump.
+/// Coins under which to look for the records that `later` supersedes: each such record spends at
+/// least one of them. Where there is a choice, this takes the coin that the fewest records spend,
+/// as counted by `crowd`. In a loop of bumps with fresh coins, the contested coin would lead to
+/// every earlier bump.
 pub(super) fn telling_coins(later: &Record, crowd: impl Fn(OutPoint) -> usize) -> Vec<OutPoint> {
     let outside = |tx: &Tx| -> Vec<OutPoint> {
         tx.outpoints().filter(|coin| is_outside(coin, later)).collect()

@@ -39,7 +39,8 @@ pub(super) fn pool_changed(keeper: &mut Keeper, change: &Change, pool: &Pool, no
                 woken.extend(found);
             }
         }
-        // The block tells of the one, and the other half of the swap follows the other.
+        // A confirmation is handled when the block is read, and a witness swap when the new witness
+        // is added.
         Change::Removed { cause: RemoveCause::Confirmed | RemoveCause::WitnessSwapped, .. } => {}
         Change::Removed { tx, .. } => {
             let holders = keeper.records.catalog.find(Subject::Tx(tx.txid())).map(|it| it.0);
@@ -68,7 +69,8 @@ pub(super) fn tip_changed(
     keeper.agenda.handle_block();
 }
 
-/// The records have caught up with a new tip. If it passed over our best, they may never have arrived.
+/// The records have caught up with a new tip. If the block left out our best packages, they may
+/// never have reached the builders, so they are offered again.
 pub(super) fn tip_followed(keeper: &mut Keeper, cx: &Context<'_>) {
     let (catalog, cache) = (&keeper.records.catalog, &keeper.records.cache);
     let pooled = cache.best_pooled().take(REOFFERS_PER_BLOCK);

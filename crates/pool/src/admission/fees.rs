@@ -53,7 +53,8 @@ impl FeeJudge<'_> {
             return underpaid(Reason::MempoolMinFee);
         }
         if !proposal.is_replacement() {
-            // A drain can cut a staged cluster in two, and the far part can make room like any other.
+            // A drain can split a staged cluster. The part without the package can then be evicted
+            // to make room, like any other chunk.
             proposal.stage.solve_all(self.solver);
             let stays = !self.outlook.is_capped || self.has_room(proposal, feerate);
             return if stays { Ok(()) } else { underpaid(Reason::MempoolMinFee) };
@@ -61,7 +62,8 @@ impl FeeJudge<'_> {
         if self.unpaid_sat(proposal) > 0 {
             return underpaid(Reason::InsufficientFee);
         }
-        // Only now, when they are paid for, are the remains of up to 100 clusters linearized.
+        // What the conflicts leave behind may be 100 clusters. They are linearized only now that
+        // the package is known to pay for its conflicts.
         proposal.stage.solve_within(self.solver, &mut self.remains_ops);
         self.solver.spent_ops += DIAGRAM_TX_OPS * proposal.stage.nodes().len() as u64;
         match compare_diagrams(proposal.stage.new_diagram(), proposal.stage.old_diagram()) {

@@ -86,7 +86,8 @@ impl Pool {
         let Some(going_price) = bid.going_price else { return Err(refusal) };
         let package = Package::new(&txs, &self.limits)?;
         let lacks_fee = refusal.reason.is_fee();
-        // Over the cap, any refusal may be due to a drain that the second way does not need.
+        // When the pool is over its cap, any refusal may come from the eviction that admission
+        // would start with. Judging by the going price evicts nothing, so it may still pass.
         if !lacks_fee && self.vbytes() <= self.limits.max_vbytes {
             return Err(refusal);
         }
@@ -142,7 +143,8 @@ impl BidAccepted {
     }
 }
 
-/// Of the refusals of the two ways, the one that passed more of the fee rules, with the lower quote.
+/// Combines the refusals by this pool and by the going price: the reason that got further through
+/// the fee rules, and the lower quote.
 fn nearer_miss(own: Refusal, other: Refusal) -> Refusal {
     let shortfall_sat = own.shortfall_sat.into_iter().chain(other.shortfall_sat).min();
     let progress = |refusal: &Refusal| {

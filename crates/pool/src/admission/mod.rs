@@ -30,10 +30,10 @@ use crate::eviction::Outlook;
 use crate::stored::{Locks, Stored};
 use crate::{AddCause, Pool, Refusal, RemoveCause};
 
-/// Once this many transactions have been staged for one package, no more ways are tried between
-/// swapping all its lighter witnesses and swapping none. Otherwise 63 witnesses and conflicts in 100
-/// clusters would buy a third of a second with a refused package. Whoever uses this up raises the
-/// price by no more than the package's own bytes.
+/// After this many transactions have been staged for one package, only two ways are still tried:
+/// swapping all its lighter witnesses, and swapping none. Otherwise a refused package with 63
+/// witnesses and conflicts in 100 clusters would cost a third of a second. Hitting the limit raises
+/// a package's price by at most the fee for its own bytes.
 const PARTIAL_SWAP_OPS: u64 = 1_000;
 
 /// How to judge one package.

@@ -24,7 +24,8 @@ const GENERATION_ANSWERS: usize = 16_384;
 
 type Answer = Result<(), SpendError>;
 
-/// The pool's only hold on the verifier. It has no way to verify a costly signature.
+/// The pool's only access to the verifier. It checks cheap signatures itself, and for costly ones
+/// only looks up earlier answers.
 pub(crate) struct SignatureCache {
     verifier: Arc<dyn Verifier>,
     hasher: KeyedHasher,
@@ -166,7 +167,8 @@ impl Pool {
         self.signatures.verifier.costly_signatures(tx) > 0 && self.known_answer(tx).is_none()
     }
 
-    /// A pooled transaction is valid, and can be new to a verdict that looks past a drain.
+    /// A pooled transaction is known to be valid. It can still count as new, if the package is
+    /// judged as if an eviction had removed it.
     fn known_answer(&self, tx: &Tx) -> Option<Answer> {
         let is_pooled = || self.slot_of(&tx.txid()).is_some_and(|slot| self.tx_at(slot) == tx);
         self.signatures.get(tx).or_else(|| is_pooled().then_some(Ok(())))

@@ -8,7 +8,8 @@ use ferro_linearize::{FeeRate, Histogram};
 use super::sorted::SortedSet;
 use super::{Slot, SlotSet};
 
-/// How far the mark may drift from the end of the next block, and so how far a reader walks.
+/// How far `mark` may be from the end of the next block. That bounds the walk needed to find that
+/// end.
 const MAX_DRIFT_VBYTES: u64 = 8_000;
 
 /// A chunk's place in the order: by falling feerate, then older clusters first, then by position

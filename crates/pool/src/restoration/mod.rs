@@ -1,10 +1,11 @@
 //! Bringing displaced transactions back (rule 10), which defeats replacement cycling even while the
 //! victim is offline.
 //!
-//! A displaced package waits at *gates*: the spender of one of its inputs, the child of its
-//! version 3 parent, a full cluster. A gate has a level, such as the fees that one would have to
-//! outbid, and a package is tried again only when the level falls below both what it was and what
-//! the package pays. A bump only raises the level, so it wakes nobody, however long the loop.
+//! A displaced package is filed under the *obstacles* that keep it out: a transaction that spends
+//! one of its inputs, the child of its version 3 parent, or a full cluster. Each obstacle has a
+//! *level*, such as the fees that would have to be outbid. The package is tried again only when
+//! that level has fallen, and is under what the package pays. A fee bump only raises the level, so
+//! a loop of bumps causes no retries.
 
 mod store;
 mod vacancies;
@@ -25,14 +26,16 @@ use crate::{AddCause, Options, Pool, Reason};
 /// The inputs and gates looked at in one call, so that a block which frees the whole store
 /// does not hold up the node.
 const STEPS_PER_CALL: usize = 512;
-/// The same for the work of judging, which is about 1.5 ms. One input can stage a whole cluster.
+/// The work of judging in one call, which is about 1.5 ms. It needs its own limit, because a single
+/// input can bring in a whole cluster.
 const OPS_PER_CALL: u64 = 100_000;
-/// Stops one large replacement after another from leaving packages faster than they are stored.
+/// The most packages that wait to be filed. Without it, a series of large replacements could
+/// displace packages faster than they are filed.
 const MAX_UNPARKED: usize = 16_384;
 
-/// A package may be woken in vain this often, and once more for each time that its credit would pay
-/// to relay an input, the least that it takes to hold a gate. With no limit, one small replacement
-/// could move a whole store of packages from one gate to another, again and again.
+/// How many failed retries a package gets for free. It earns one more for each input's worth of
+/// relay fee in its credit. Without a limit, each small replacement could make us retry every
+/// package in the store.
 const FREE_WAKINGS: u64 = 8;
 const INPUT_BYTES: u64 = 41;
 
@@ -69,8 +72,9 @@ impl Pool {
         self.displaced.next_stirred().is_some() || !self.displaced.unparked.is_empty()
     }
 
-    /// Stores what a replacement has just displaced. Each package is as much work as it and its ancestors
-    /// have inputs, and there can be 6,400. So beyond one call's worth they are left to `restore`.
+    /// Stores the packages that a replacement has just displaced. Filing one takes a step for each
+    /// input of it and its ancestors, and a replacement can displace 6,400. So this files one
+    /// call's worth, and leaves the rest to `restore`.
     ///
     /// So is one that nothing keeps out. A full cluster loses one member at a time, and the last to go
     /// may leave room for the first.
@@ -87,8 +91,8 @@ impl Pool {
         }
     }
 
-    /// Takes a package that may be able to return, with the gate that woke it. One that has no place in the
-    /// store yet has missed whatever happened since it left, as if the tip had changed.
+    /// Takes a package that may be able to return, with the obstacle that changed. A package that
+    /// is not filed yet has missed every change since it left, so it is retried as after a new tip.
     fn take_woken(&mut self) -> Option<(Exile, Gate)> {
         let Some(gate) = self.displaced.next_stirred() else {
             return Some((self.displaced.unparked.pop_front()?, Gate::Tip));
@@ -101,8 +105,8 @@ impl Pool {
         Some((self.displaced.take_passing(gate, self.level(gate))?, gate))
     }
 
-    /// The packages to keep of what `stage` is about to displace, and the credit that the newcomers
-    /// inherit instead.
+    /// Which of the transactions that `stage` displaces are worth storing. For a plain fee bump
+    /// there are none, and the bump inherits the old transaction's credit, which is returned too.
     pub(crate) fn worth_keeping<'a>(
         &self,
         stage: &Stage,
@@ -112,8 +116,8 @@ impl Pool {
         if stage.removed().next().is_none() || !self.limits.defences.restoration {
             return (exiles, 0);
         }
-        // Whatever displaces the bump would have displaced the victim too, and it is the bump that
-        // will be worth bringing back.
+        // Anything that displaces the bump would have displaced the old version too. The bump is
+        // then the one to bring back, so the old version need not be stored.
         if let Some(victim) = self.plainly_bumped(stage, newcomers) {
             return (exiles, self.graph.payload(victim).credit_sat.into());
         }
@@ -131,7 +135,8 @@ impl Pool {
         (exiles, 0)
     }
 
-    /// The victim, if one newcomer replaces one transaction and spends only what that did.
+    /// The replaced transaction, if this is a plain fee bump: one new transaction replaces one old
+    /// one, and spends no other coin.
     fn plainly_bumped<'a>(
         &self,
         stage: &Stage,
@@ -155,7 +160,7 @@ impl Pool {
         }
     }
 
-    /// Stores `exile` at the gates that keep it out now.
+    /// Files `exile` under the obstacles that keep it out now.
     fn park(&mut self, exile: Exile) {
         let mut waits = match self.wall(&exile) {
             Some(wall) => smallvec![wall],
@@ -171,7 +176,7 @@ impl Pool {
         self.displaced.insert(exile, waits);
     }
 
-    /// Puts back a package that `gate` woke in vain, unless that has happened too often.
+    /// Files a package again after a failed retry, unless it has failed too often.
     fn park_again(&mut self, mut exile: Exile, gate: Gate) {
         exile.vain_wakings += u64::from(gate != Gate::Tip);
         let waking_sat = INPUT_BYTES * u64::from(self.limits.incremental_sat_per_byte);
@@ -186,13 +191,15 @@ impl Pool {
             || !self.crowd_gates(exile).is_empty()
     }
 
-    /// A gate whose fees alone are all that `exile` pays, or more. Until it falls, no other matters.
+    /// A conflict that by itself pays at least as much as the whole of `exile`. While it is there
+    /// the package cannot return, so no other obstacle needs watching.
     fn wall(&self, exile: &Exile) -> Option<Wait> {
         let wall = self.conflict_gates(exile).find(|&gate| self.level(gate) > exile.fee_sat)?;
         Some((wall, exile.fee_sat + 1))
     }
 
-    /// Where the members that are not pooled could meet a rival or a sibling.
+    /// The places where a conflict could be: each input of a member that is not pooled, and for
+    /// version 3 also that input's parent, which may have another child.
     fn conflict_gates(&self, exile: &Exile) -> impl Iterator<Item = Gate> {
         self.absent(exile).flat_map(|tx| {
             tx.outpoints().flat_map(|OutPoint { txid, vout }| {
@@ -230,7 +237,8 @@ impl Pool {
         exile.txs.iter().filter(|tx| self.slot_of(&tx.txid()).is_none())
     }
 
-    /// How high a gate stands. It is 0 when nothing is there.
+    /// The level of an obstacle: the fees of a conflict, or the size of a cluster. It is 0 if
+    /// nothing is there.
     fn level(&self, gate: Gate) -> u64 {
         let Gate::At(txid, obstacle) = gate else { return self.displaced.tip_level() };
         let slot = match obstacle {
@@ -256,9 +264,10 @@ impl Pool {
     }
 }
 
-/// Which of a chunk's displaced transactions to keep together. Each that pays its way is kept by
-/// itself, with its ancestors: otherwise an attacker could join the victim's chunk, and bar its
-/// return by double-spending his own part. The whole is kept too where no one of those covers it.
+/// Splits a chunk's displaced transactions into the packages to store. Each transaction that pays
+/// enough by itself is stored separately, with its ancestors. Otherwise an attacker could add a
+/// transaction to the victim's chunk, and keep the chunk out by double-spending that one. The whole
+/// chunk is stored too, unless one of those packages already covers it.
 fn groups_to_keep(cluster: &Cluster, displaced: TxSet, threshold: FeeRate) -> Vec<TxSet> {
     let is_last = |&at: &usize| (cluster.descendants(at) & displaced).len() == 1;
     let pays = |&at: &usize| cluster.members[at].feerate().cmp_rate(threshold).is_ge();

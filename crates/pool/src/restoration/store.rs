@@ -16,20 +16,21 @@ pub struct Exile {
     pub txs: Vec<Tx>,
     /// The fees of them all.
     pub fee_sat: u64,
-    /// What was paid for its place in the store.
+    /// The new fees that it brought the pool. Packages with the least for each byte are dropped
+    /// first.
     pub credit_sat: u64,
-    /// How often a change in the pool has woken it without letting it in.
+    /// How many retries have failed, not counting those after a new tip.
     pub vain_wakings: u64,
 }
 
 impl Exile {
-    /// The inputs of them all. Each may be a gate to look at.
+    /// How many inputs its transactions have. Each may be an obstacle to look up.
     pub fn inputs(&self) -> usize {
         self.txs.iter().map(Tx::input_count).sum()
     }
 }
 
-/// Something that keeps packages out, measured by a level that must fall before they may pass.
+/// Something that keeps packages out of the pool. They are retried when its level falls.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Gate {
     /// An obstacle at this transaction.
@@ -40,8 +41,9 @@ pub enum Gate {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Obstacle {
-    /// It is one of the package's own ancestors, and is not pooled. If it gets in by another way,
-    /// it raises the package's other gates without being in the way.
+    /// The transaction is an ancestor of the package, and is not pooled. If it enters by another
+    /// way, the package must be filed again: the ancestor would otherwise be mistaken for a
+    /// conflict.
     Absent,
     /// It is version 3, and has a child.
     Child,
@@ -60,7 +62,8 @@ pub struct Displaced {
     entries: BTreeMap<Name, Entry>,
     /// Least valuable first.
     by_worth: BTreeSet<(Worth, Name)>,
-    /// At each gate, the package that can pass at the highest level comes last.
+    /// The packages that wait at each obstacle, by the level under which each can pass. The one
+    /// that can pass soonest is last.
     queues: BTreeMap<Gate, BTreeSet<(u64, Name)>>,
     /// The gates whose level may have fallen.
     stirred: BTreeSet<Gate>,

@@ -1,8 +1,10 @@
-//! Noticing that something which lost here could now get in, without remembering what it was.
+//! Notices when a transaction that lost a conflict here could now get in, without remembering that
+//! transaction.
 //!
-//! The store keeps only so much, and never what was refused. But every loser had a winner, and that
-//! takes one bit to remember, for as long as it stays. When a winner leaves, its coins and its
-//! ancestors' have become cheaper to spend, and other pools can be asked who spends them.
+//! The store of displaced packages is bounded, and never holds what was refused. But a transaction
+//! that has won a conflict is marked with one bit while it is pooled. When such a *winner* leaves,
+//! its coins and its ancestors' become cheaper to spend. We call those *vacancies*, and ask other
+//! pools who spends them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -52,8 +54,8 @@ impl Pool {
         !self.vacated.holders.is_empty()
     }
 
-    /// The coins that winners have left since the last call, unless they are held as dearly again.
-    /// So a bump loop leaves none, however long it is.
+    /// The coins that winners have given up since the last call, except those whose new spender
+    /// pays at least as much. So a loop of fee bumps yields none.
     pub fn take_vacancies(&mut self, chain: &dyn ChainView) -> Vacancies {
         let Vacated { holders, has_overflowed, .. } = std::mem::take(&mut self.vacated);
         let mut coins = BTreeSet::new();
@@ -72,8 +74,9 @@ impl Pool {
         Vacancies { coins: coins.into_iter().take(MAX_VACANCIES).collect(), is_partial }
     }
 
-    /// Whether `newcomers` are winners once they have taken the place of what `stage` removes.
-    /// Whatever removes a plain bump would have removed its victim, so that makes no winner.
+    /// Whether `newcomers` count as winners once they have replaced what `stage` removes. A plain
+    /// fee bump does not, because anything that displaces it would have displaced the old version
+    /// too.
     pub(crate) fn are_winners<'a>(
         &self,
         stage: &Stage,

@@ -12,7 +12,8 @@ use crate::{AddCause, Pool, RemoveCause};
 const SWEEP_ADVANTAGE: usize = 16;
 /// Tidying up one confirmed transaction, with telling the node of it, costs about this much linearizing.
 const OPS_PER_TX: u64 = 40;
-/// What other news costs, in confirmed transactions. It wakes saved packages and orphans.
+/// The cost of logging any other change, as a multiple of a confirmation's. It is higher because it
+/// wakes saved packages and orphans.
 const NEWS_TXS: usize = 4;
 const EVICTION_TXS: usize = 8;
 

@@ -9,7 +9,7 @@ use crate::Moment;
 /// Unused allowance is kept for this long.
 const BURST: Duration = Duration::from_millis(100);
 
-/// A peer, as one who asks.
+/// One peer's unanswered requests, and its rate limit.
 #[derive(Default)]
 pub(super) struct Client {
     pub(super) requests: VecDeque<BlockRequest>,
@@ -20,7 +20,7 @@ pub(super) struct Client {
     pub(super) fetches_until: Moment,
 }
 
-/// The moment from which a rate allows more.
+/// A rate limit, kept as the earliest moment at which more may be sent.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Pace(pub(super) Moment);
 

@@ -283,9 +283,10 @@ impl Blocks {
         }
     }
 
-    /// Notes that a piece of a block has come. After a setback that is a reason to wait longer only
-    /// if it is a page more than ever before. Otherwise a peer could hold a builder back for ever,
-    /// by serving the start of a block that it withholds, or that is too large, over and over.
+    /// Notes that part of a block has arrived, which extends the wait for it. If the download has
+    /// had to restart, only a page beyond all earlier tries counts. Otherwise a peer could hold a
+    /// builder back for ever, by serving the start of a withheld or oversized block again and
+    /// again.
     fn note_progress(&mut self, id: HeaderId, now: Moment) {
         let pages = self.fetches.get(&id).map_or(0, |fetch| fetch.download.checked_pages());
         match self.setbacks.get_mut(&id) {
@@ -296,8 +297,8 @@ impl Blocks {
         self.progress_at = now;
     }
 
-    /// Whether a job is matching a block that has had no setback. Peers can cause any number of
-    /// the other kind.
+    /// Whether a job is matching a block whose download has never restarted. Only those are worth
+    /// waiting for, since peers can force any number of restarts.
     pub(super) fn is_matching_first_try(&self) -> bool {
         self.fetches.iter().any(|(id, fetch)| {
             matches!(fetch.download, Download::Matching(_)) && !self.setbacks.contains_key(id)
@@ -318,7 +319,8 @@ fn start_over(setbacks: &mut BTreeMap<HeaderId, usize>, id: HeaderId, download: 
     }
 }
 
-/// Whether a response holds as much as an honest one does. Dripping would waste our window.
+/// Whether a response is as full as an honest peer's would be. A peer that sent a little at a time
+/// would waste our window of requests.
 fn is_full_answer(positions: &[u32], txs: &[Tx]) -> bool {
     let bytes: usize = txs.iter().map(|tx| tx.bytes().len()).sum();
     txs.len() == positions.len() || (txs.len() < positions.len() && bytes >= FULL_RESPONSE_BYTES)

@@ -68,7 +68,8 @@ pub struct Blocks {
     serving_jobs: usize,
     jobs: VecDeque<BlockJob>,
     has_heard: bool,
-    /// Whether this node has caught up since it started, and whether any peer has said so of itself.
+    /// Whether this node has caught up since it started, and whether any peer has said that it has
+    /// caught up too.
     is_caught_up: bool,
     has_witness: bool,
     /// When a new piece of the chain last arrived.

@@ -20,8 +20,8 @@ pub(super) const PATIENCE: Duration = Duration::from_secs(2);
 /// How long a peer that could not serve is left alone, for each of its strikes.
 const REST: Duration = Duration::from_millis(500);
 const MAX_STRIKES: u32 = 20;
-/// Tips that are read, each second and at once, of those that go no higher than the peer has been.
-/// Stops a flood of old headers, and leaves room for any reorganization.
+/// The rate and burst allowed for announced tips that are no higher than the peer's earlier ones.
+/// It stops a flood of old headers, and leaves room for any reorganization.
 const OLD_TIPS: (u64, u64) = (20, 500);
 /// A tie between longer branches than this is left alone. Pruned nodes keep no more.
 const MAX_TIE_DEPTH: u32 = 24;
@@ -147,7 +147,8 @@ impl Neighbour {
             && self.claim.is_some_and(|claim| chain.tree().leads_to(block, claim))
     }
 
-    /// Whether anyone could have become this peer, only to sit on our requests.
+    /// Whether this is an inbound peer that is no builder. An attacker can open such links freely,
+    /// just to leave our requests unanswered.
     pub(super) fn is_stranger(&self) -> bool {
         self.direction == Direction::Inbound && !self.is_builder
     }

@@ -17,7 +17,8 @@ const SILENCE: Duration = Duration::from_secs(6);
 const INBOUND_WAIT: Duration = Duration::from_secs(10);
 /// The same for outbound peers. It is the time for finding an unpruned peer, if they are pruned.
 const OUTBOUND_WAIT: Duration = Duration::from_secs(60);
-/// How long it waits for a peer that is not starting too. When all are, someone must go first.
+/// How long a starting node waits to meet a peer that has caught up. If all nodes are starting at
+/// once, none has, and the wait must end.
 const WITNESS_WAIT: Duration = Duration::from_secs(3);
 const HEARTBEAT: Duration = Duration::from_secs(1);
 
@@ -33,13 +34,14 @@ impl Blocks {
         let mute = self.neighbours.values().filter(|n| n.claim.is_none() && n.search.is_none());
         let greeting = mute.map(|n| n.awaited_since.min(self.progress_at) + GREETING_WAIT).max();
 
-        // If the peers that were feeding us are gone or silent, we know that we are half way.
-        // But where a peer's tip is ours, the headers beyond it are likelier to be a bluff.
+        // If the peers that were sending us blocks are gone or silent, we are known to be behind,
+        // and keep waiting. But if some peer has our tip, the headers beyond it are more likely to
+        // be a bluff.
         let (tree, best, goal) = (chain.tree(), chain.best_block(), chain.best_header());
         let is_half_way = self.stats.blocks_fetched + self.stats.transactions_fetched > 0
             && tree[goal].height() > tree[best].height()
             && self.neighbours.values().all(|neighbour| neighbour.claim != Some(best));
-        // A peer that left before we were level with it vouches for nothing.
+        // A peer that left before we had reached its tip is no evidence that we have caught up.
         let is_deserted = self.has_heard
             && self.neighbours.values().all(|n| n.claim.is_none() && n.search.is_none());
         let rest = (is_half_way || is_deserted).then(|| self.progress_at + OUTBOUND_WAIT);

@@ -146,8 +146,9 @@ impl Door {
         self.stats
     }
 
-    /// Charges a request that has been answered and brought nothing, and `ops` more. Others can shrink a
-    /// sender's share, so it is told when little is left. Its next rescue would wait out any pause.
+    /// Charges the sender for an answered request that added nothing to the pool, plus `ops`. Other
+    /// senders can shrink its share, so it is warned when little is left: a pause would delay its
+    /// next rescue.
     pub fn charge(link: LinkId, ops: u64, cx: &mut DoorContext<'_>) {
         let origin = Origin::Courier(link);
         cx.intake.charge(origin, REQUEST_OPS + ops, cx.now, cx.outbox);

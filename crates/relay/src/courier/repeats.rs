@@ -11,9 +11,11 @@ use crate::Moment;
 
 /// The unanswered repeats that a run starts with. They fit the least that any builder tolerates.
 const FIRST_WINDOW: usize = 4;
-/// A builder's word counts for this long at most, since the flood behind it may end at any time.
+/// The longest that we slow down when a builder asks us to, since the flood that caused it may end
+/// at any time.
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
-/// A longer wait to be read is worse than a new link, which starts with no debt.
+/// If a builder will not read us for longer than this, we dial again, because a new link starts
+/// with no debt.
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 /// A builder that is short of time reads a busy link slowly without saying so. A new parcel waits this
 /// long for the repeats in front of it to be answered.
@@ -96,7 +98,8 @@ impl Repeats {
         self.slow_down(span, now);
     }
 
-    /// The wait outlasts the link, or a parcel that is dear to refuse would have us dial in a loop.
+    /// Keeps the wait across links. Otherwise a parcel that is expensive to refuse would make us
+    /// redial in a loop.
     pub(super) fn handle_link_down(&mut self) {
         *self = Self { resume_at: self.resume_at, ..Self::default() };
     }

@@ -175,7 +175,8 @@ impl Route {
         if answer != Answer::Later {
             self.set_holding(parcel, answer == Answer::Holding);
         }
-        // New parcels leave even in debt, and must not run up one that stops repeats for long.
+        // New parcels are sent even when the budget is spent. They must not run up so much debt
+        // that repeats stop for long.
         if matches!(answer, Answer::Refused(_) | Answer::Later)
             && self.waste.solvent_at() <= at.now + ROUND
         {
@@ -219,7 +220,8 @@ impl Route {
                 .outbox
                 .close(link, CloseReason::Unwanted("a new parcel is stuck on the link"));
         }
-        // A builder that refuses much reads us slowly. The best must not queue behind the rest then.
+        // A builder that refuses much of what we send reads our link slowly. So less is kept in
+        // flight, or the best parcels would queue behind the rest.
         let is_in_debt = at.now < self.waste.solvent_at();
         while self.has_room(if is_in_debt { WINDOW_FOR_REPEATS } else { WINDOW })
             && let Some(id) = self.fresh.pop_first()

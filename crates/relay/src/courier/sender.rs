@@ -123,8 +123,8 @@ impl Courier {
         }
     }
 
-    /// A parcel is in our chain, and its owner is done with it. A builder that has not answered may be
-    /// cut off on a branch of its own, where the parcel would else wait its turn in our whole block.
+    /// A parcel has confirmed on our chain. It is still kept for builders that have not answered:
+    /// one may be on another branch, and would otherwise get it only along with our whole block.
     pub fn handle_confirmed(&mut self, id: ParcelId, now: Moment) {
         let Some(parcel) = self.parcels.get(&id) else { return };
         if self.routes.iter().all(|route| route.holds(parcel) || route.refusal(id).is_some()) {

@@ -19,8 +19,9 @@ pub(super) const MAX_TXIDS: usize = 64;
 /// The watches that are ended in one slice. One transaction, or one link, may have all of them.
 const WATCHES_PER_SLICE: usize = 256;
 
-/// Each watch fires once. One on a refusal fires at once if there is no room for it, so that its sender
-/// keeps trying. A sender learns of the loss of what is held and not watched when it asks after a block.
+/// The transactions that each receipt depends on. A watch fires once. If there is no room to watch
+/// a refusal, it fires at once, so that the sender keeps trying. If there is no room to watch a
+/// held parcel, its sender learns of a loss when it asks after the next block.
 #[derive(Debug)]
 pub(super) struct Watches {
     hasher: KeyedHasher,

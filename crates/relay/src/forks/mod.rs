@@ -4,9 +4,9 @@
 //! the other. Instead each node takes it from the other side's blocks, which `blocks` fetches, and
 //! submits it to the [`Intake`] like any remote package. The best spread from there as usual.
 //!
-//! The bulk of a large branch is not announced, as what a reorganization returns is not: neighbours
-//! that are fetching the same blocks would get it twice, over links that are full. Afterwards they are
-//! told which branch it was, and any that lacks it syncs with our pool.
+//! Most of a large branch is not announced, just as after a reorganization. Neighbours that are
+//! fetching the same blocks would get it twice, over links that are already full. Afterwards we
+//! tell them which branch it was, and any that lacks it syncs with our pool.
 //!
 //! The other side does the same with our blocks, and then offers us what we have confirmed. A
 //! roster of our own side lets gossip ignore that. So pools can be synced across a fork, or with
@@ -44,7 +44,8 @@ pub struct Forks {
     /// What our side has confirmed.
     roster: Option<Arc<Roster>>,
     adopted: u64,
-    /// The tips of branches that the pool has taken unannounced, until the neighbours are told.
+    /// The tips of branches whose transactions entered the pool unannounced, and of which the
+    /// neighbours have not been told yet.
     untold: Vec<BlockHash>,
 }
 
@@ -174,8 +175,8 @@ impl Forks {
         }
     }
 
-    /// A new tip ends every fork. If our side won, the losers go on offering what it holds until they
-    /// hear of that, so the roster stays for one block more.
+    /// A new tip ends every fork. If our side won, nodes on the other side keep offering its
+    /// transactions until they hear of that. So the roster is kept for one more block.
     pub fn handle_tip_change(&mut self, is_reorganization: bool) {
         if is_reorganization || self.progress.lowest_listed.is_none() {
             self.roster = None;

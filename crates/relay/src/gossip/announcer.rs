@@ -42,8 +42,8 @@ pub(super) struct Announcer {
     /// What the pool has accepted since the last tick.
     backlog: Vec<TxKey>,
     pacer: Pacer,
-    /// What was under some neighbours' floors just after a block, which is about to lower them, and
-    /// which neighbours.
+    /// Offers that were held back because they were under some neighbours' floors, with those
+    /// neighbours. A block has just come, so those floors are about to fall.
     under_floors: Vec<(Listing, SlotSet)>,
     /// Parents that were offered only through a child, which has been displaced since.
     stranded: Vec<Txid>,
@@ -51,7 +51,8 @@ pub(super) struct Announcer {
     reminders: Vec<TxKey>,
     /// Our floor, as each neighbour was last told it.
     told_floors: PerPeer<u64>,
-    /// In debt during a flood, and until the neighbours have had time to work through it.
+    /// Detects floods. It is in debt while the pool accepts more than links can carry, and until
+    /// the neighbours have had time to catch up.
     calm: Budget,
     /// What the backlog is to cost it.
     fresh_bytes: u64,

@@ -50,9 +50,11 @@ const AS_STRANGER_BYTES: (u64, u64) = (32 << 10, 192 << 10);
 const AS_FRIEND_BYTES: (u64, u64) = (256 << 10, 1 << 20);
 /// The heaviest package that is pushed if it could be offered.
 const MOST_PUSHED_BYTES: u64 = 24 << 10;
-/// What others' pushes leave of a link's allowance, and what their offers leave.
+/// The part of a link's allowance that is kept for our own packages: from others' pushes, and from
+/// their offers.
 const KEPT_BYTES: (u64, u64) = (64 << 10, 32 << 10);
-/// They also leave their own bytes, and this many times those that are ahead of them, up to this much.
+/// Beyond that, a package of others must leave unused its own size, and this multiple of the bytes
+/// that are ranked ahead of it, up to this limit.
 const YIELDED: (u64, u64) = (8, 96 << 10);
 /// An offer costs this many times less than a push. That bounds free relay by express.
 const OFFER_DISCOUNT: u64 = 8;

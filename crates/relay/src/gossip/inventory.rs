@@ -23,9 +23,9 @@ pub(super) struct Inventory {
     /// What the pool has taken from a rival branch, and is neither announced nor listed until the
     /// neighbours have been told of that branch.
     pub(super) quiet: BTreeSet<Fingerprint>,
-    /// What has just left the pool for a block. A neighbour that lacks the block may offer it again,
-    /// and a page of a pool sync may have crossed the block. That is rare and a block is large, so
-    /// they are only dealt into heaps by prefix, and a search reads one heap.
+    /// The transactions that the latest block took from our pool. A neighbour that lacks the block
+    /// may still offer them. That is rare, and a block is large, so they are not indexed: they are
+    /// split into unsorted lists by prefix, and a search reads one list.
     confirmed: Vec<Vec<Fingerprint>>,
     tip_changed: Moment,
 }

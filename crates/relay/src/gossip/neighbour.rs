@@ -36,7 +36,8 @@ pub(super) struct Neighbour {
     pub(super) their_salt: Option<Salt>,
     pub(super) floor_sat_per_kvb: u64,
     pub(super) stats: PeerStats,
-    /// Its offers that we have come to hold since the last tick, for the pacer.
+    /// The transactions that it has offered and that we have pooled since the last tick. The pacer
+    /// may rank them higher for it.
     pub(super) vouched: Vec<Offer>,
     unasked: Budget,
 }

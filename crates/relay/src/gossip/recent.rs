@@ -25,7 +25,8 @@ pub(super) struct Recent {
     pub(super) fingerprint: Fingerprint,
     /// The neighbours that have it, or that we have told about it.
     pub(super) known: SlotSet,
-    /// Of those, the ones that have only been told of a descendant, and the prefix of that.
+    /// Those of `known` that have only been offered a descendant, with that descendant's prefix.
+    /// They get this transaction when they fetch that one.
     pub(super) rides_to: SlotSet,
     pub(super) rides_with: u32,
     /// It has been here before, so neighbours may remember refusing it.

@@ -31,7 +31,8 @@ const LONGEST_EPOCH: Duration = Duration::from_secs(8);
 /// Why one transaction is not worth fetching.
 pub(super) struct Refused {
     fingerprint: Fingerprint,
-    /// The epoch that it ends with. It has none if it was outbid, which only a change in `watched` cures.
+    /// The epoch at whose end the refusal is forgotten. A refusal for being outbid has none, and
+    /// lasts until something in `watched` changes.
     epoch: Option<u32>,
     /// The clusters that it conflicts with or spends from.
     watched: Box<[TxKey]>,

@@ -41,7 +41,8 @@ const RELATIVES_BYTES: (u64, u64) = (1 << 20, 4 << 20);
 /// Relatives are sent only while this many times their bytes are left of that, so heavy ones never use up
 /// what light ones need.
 const RELATIVES_MARGIN: u64 = 8;
-/// What a peer keeps of the offers that it has not fetched, when we make it new ones.
+/// What we offer a peer is free for it to fetch. This much of that credit is carried over when we
+/// make new offers.
 const KEPT_CREDIT_BYTES: i64 = 2 << 20;
 /// One slice, which is also one message. It leaves room in that for the heaviest package.
 const SLICE_BYTES: u64 = 64 << 10;

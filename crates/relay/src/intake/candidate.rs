@@ -10,8 +10,9 @@ use crate::parts::{relatives, spends};
 
 /// The memory of a package's place in a queue or the orphanage, beside its transactions.
 const OVERHEAD_BYTES: usize = 384;
-/// Work on the main loop ranks as this many times the same work in a job. Jobs have four threads and
-/// stop halfway through a forgery on average, while waste gets half of the one main loop.
+/// For ranking, work on the main loop counts this many times as much as the same work in a job.
+/// Jobs have four threads, and on average stop halfway through a forged package. The main loop has
+/// one, and gives at most half of it to waste.
 pub(super) const MAIN_LOOP_WEIGHT: u64 = 16;
 
 /// A package that is queued, being verified, or kept as an orphan.
@@ -48,14 +49,15 @@ impl Candidate {
         let (spent_ops, mut verifying_ops) = (receiving_ops(&txs), 0);
         for tx in txs.iter().map(std::slice::from_ref) {
             let signatures = pool.costly_signatures(tx);
-            // A rescue is no heavier for the pooled ancestors that come with it.
+            // Pooled ancestors that come with a rescue do not count toward its size.
             let is_pooled =
                 || pool.key_of(&tx[0].txid()).and_then(|key| pool.tx(key)) == Some(&tx[0]);
             if signatures > 0 && (txs.len() == 1 || !is_pooled()) {
                 verifying_ops += checking_ops(signatures, tx);
             }
         }
-        // Gossip links are too few to crowd each other out with packages that only look small.
+        // There are too few gossip links for them to crowd each other out with packages that look
+        // small and are costly to judge.
         let is_courier = matches!(origin, Origin::Courier(_));
         let judging_ops = if is_courier { pool.judging_ops(&txs) } else { 0 };
         Self {

@@ -72,7 +72,8 @@ pub(super) struct Meter {
 
 struct Account {
     class: Class,
-    /// Its debt is what its ledger's `forgiven` lacks of this.
+    /// The value of its ledger's `forgiven` at which its debt will be paid. The debt is the
+    /// difference.
     paid_at: u128,
     /// What its useful packages have earned, and its waste has not used up.
     credit_ops: u64,
@@ -83,7 +84,8 @@ struct Account {
 /// The debtors of one class.
 #[derive(Default)]
 struct Ledger {
-    /// What a link that had always been in debt would have been forgiven by now.
+    /// The running total that has been forgiven to each debtor. It grows at the class's rate,
+    /// divided by the number of debtors.
     forgiven: u128,
     as_of: Moment,
     debtors: BTreeSet<(u128, Origin)>,
@@ -96,7 +98,8 @@ impl Meter {
         self.accounts.insert(origin, account);
     }
 
-    /// Closes an account. What stays of its debt is no more than a link may owe without a pause.
+    /// Closes an account. Its debt stays on the ledger, capped at what a link may owe without being
+    /// paused.
     pub fn close(&mut self, origin: Origin) {
         let Some(mut account) = self.accounts.remove(&origin) else { return };
         let ledger = &self.ledgers[account.class as usize];

@@ -55,8 +55,9 @@ const TURN_OPS: u64 = 150;
 const WASTE_WEIGHT: u64 = 4;
 /// The most that a courier's quote may take. It is about half a millisecond.
 const QUOTE_OPS: u64 = 30_000;
-/// While more couriers of its class than this wait, a quote takes no more than its package was ranked
-/// at. Otherwise the smallest packages, which go first, could each cost as much as the largest.
+/// While more couriers than this are waiting in a class, a quote may take no more work than its
+/// package was ranked at. Otherwise the smallest packages, which go first, could each cost as much
+/// as the largest.
 const CROWD: usize = 64;
 /// The orphans that are woken, and that expire, in one slice.
 const ORPHANS_PER_SLICE: usize = 128;
@@ -148,7 +149,8 @@ impl Intake {
 
     /// Queues a package. It gets exactly one [`Verdict`] with its token.
     pub fn submit(&mut self, arrival: Arrival, pool: &Pool) {
-        // Its turn is nearly always a few microseconds away. A long package is not worth the lines.
+        // It will nearly always be judged within microseconds, so prefetch for it now. A long
+        // package would only push other data out of the cache.
         arrival.txs.iter().take(2).for_each(|tx| pool.prefetch_for(tx));
         self.enqueue(Candidate::new(arrival, pool));
     }
@@ -327,8 +329,9 @@ impl Intake {
         Some(judging_ops)
     }
 
-    /// Returns the work that was done, and the most that the check which it started can cost. Only a
-    /// turn from the queue `may_verify`, or a package could go round the jobs once for each member.
+    /// Returns the work done, and the most that any signature check which it started can cost.
+    /// `may_verify` is true only for a package that comes straight from the queue. Otherwise one
+    /// package could start a job for each of its members.
     fn judge(
         &mut self,
         mut candidate: Candidate,

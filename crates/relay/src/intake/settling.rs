@@ -19,7 +19,8 @@ const LEAST_RETRY_OPS: u64 = RETRY_OPS / 8;
 const LOOKUP_OPS: u64 = 20;
 
 impl Intake {
-    /// Ends a package's stay. Returns the work that this took beside the pool's.
+    /// Charges for a judged package, issues its verdict, and queues any retry. Returns the work
+    /// that this took, not counting the pool's.
     pub(super) fn settle(
         &mut self,
         mut candidate: Candidate,
@@ -112,9 +113,9 @@ impl Intake {
     }
 }
 
-/// The members that a refusal was not about, if it was about some. Only a chunk's last child is
-/// offered. So anyone who can attach a child to a payment, and have that child refused at the next
-/// node, could otherwise keep the payment from travelling.
+/// The members of a package that its refusal does not concern. They get a try of their own, because
+/// only a chunk's last child is offered. Otherwise an attacker could stop a payment from spreading,
+/// by attaching a child that the next node refuses.
 fn untroubled(refused: &Candidate, refusal: &Refusal, pool: &Pool) -> Package {
     let txs = &refused.txs[..refused.sent];
     let lacks_only_feerate = refusal.reason.is_fee() && refusal.conflicts.is_empty();

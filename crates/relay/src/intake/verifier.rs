@@ -113,7 +113,8 @@ impl Verifier {
         let state = &mut self.lanes[lane as usize];
         state.unstarted.push_back((self.checks_made, check, ops));
         state.unstarted_ops += ops;
-        // A heavy check is too long to wait for on a stranger's word.
+        // Only light checks hold back the packages that depend on them. A stranger could use a
+        // heavy one to delay those.
         if let (Waiter::Remote(candidate, _), Lane::Light) = (&waiter, lane) {
             self.followers.lead(self.checks_made, candidate);
         }

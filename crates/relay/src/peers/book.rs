@@ -16,7 +16,8 @@ use super::group::Group;
 use super::message::MAX_CONTACTS;
 use crate::{Contact, Moment, NodeId};
 
-/// The longest that a contact is left alone, after failures or after it sent us on.
+/// The longest that we wait before dialling a contact again, after it has failed or said that it is
+/// busy.
 const REST: Duration = Duration::from_secs(2);
 
 /// How we know of a contact, best first.
@@ -137,9 +138,10 @@ impl Book {
         choice.choose(rng).map(|entry| entry.retry.contact)
     }
 
-    /// First-hand contacts to hand out, one of each group before a second of any. Callers come
-    /// first: every node calls about as often, while passing on those that we reached would make
-    /// the well-known better known.
+    /// Contacts to give to a peer: only those that we have met ourselves, and one from each address
+    /// group before a second from any. Those that dialled us come first, because every node dials
+    /// about equally often. Passing on those that we dialled would make well-known nodes better
+    /// known still.
     pub(super) fn sample(&self, rng: &mut impl Rng) -> Vec<Contact> {
         let is_sound = |it: &&Entry| it.evidence != Evidence::Hearsay && it.retry.failures == 0;
         let mut sound: Vec<&Entry> = self.entries.iter().filter(is_sound).collect();

@@ -61,7 +61,8 @@ impl Peers {
 
     fn admit_guest(&mut self, out: &mut Outbox, peer: Peer, insists: bool) -> Result<(), Farewell> {
         let guests = self.links.count(Role::Guest);
-        // Sending the patient on keeps well-known nodes from becoming hubs.
+        // A dialler that does not insist is sent elsewhere early, so that well-known nodes do not
+        // become hubs.
         if !insists && guests >= (3 * self.settings.outbound / 2).max(4) {
             return Err(Farewell::Busy);
         }

@@ -36,7 +36,7 @@ pub struct Hello {
     pub purpose: Purpose,
     /// Where the sender takes connections, or 0 if it takes none.
     pub listen_port: u16,
-    /// The dialler has been sent on often enough, and wants a slot even at a busy node.
+    /// The dialler has been turned away often enough, and wants a slot even at a busy node.
     pub insists: bool,
 }
 

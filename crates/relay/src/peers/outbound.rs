@@ -27,13 +27,13 @@ const EAGER_REDIALS: u16 = 200;
 const LAST_REDIAL: u16 = 700;
 /// A link that lasts less long counts as a failure, so that a flapping peer is backed off from.
 const SETTLED: Duration = Duration::from_secs(1);
-/// Times that we let ourselves be sent on before we insist. An attacker who never sends anyone on
-/// gains at most this many extra draws by making honest nodes look busy.
+/// How many busy peers may turn us away before we insist on a slot. An attacker who makes honest
+/// nodes look busy gets at most this many extra chances of being picked.
 const DETOURS: u8 = 3;
 /// The longest between two requests for contacts.
 const ASK_EVERY: Duration = Duration::from_secs(60);
 
-/// Those whom a node keeps trying, apart from its address book.
+/// The peers that a node keeps redialling, apart from those in its address book.
 #[derive(Debug)]
 pub(super) struct Dialer {
     pub(super) next_look: Moment,
@@ -262,7 +262,8 @@ impl Peers {
             &mut self.rng,
         );
 
-        // The book of a node that is alone may be all stale, so one dial goes past it.
+        // A node with no links may have only stale addresses in its book, so it keeps one dial
+        // going to a bootstrap node.
         let is_alone = self.links.gossip().all(|link| link.stage != Stage::Up);
         let is_seed = |id| dialer.bootstrap.iter().any(|retry| retry.contact.id == id);
         let is_asking = self.links.gossip().any(|link| {

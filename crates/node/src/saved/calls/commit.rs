@@ -25,7 +25,8 @@ fn progress_before(repeated: Option<Slot>, keeper: &Keeper) -> Progress {
     repeated.and_then(|old| keeper.ladders.get(old)).map(|climb| climb.progress).unwrap_or_default()
 }
 
-/// Returns the reply. Fails, with the reply, if the pool has changed its mind.
+/// Admits a record that is now on disk, and returns the reply. It fails, also with the reply, if
+/// the pool now refuses what it accepted in the dry run.
 pub(super) fn commit(
     entry: Entry,
     draft: Draft,

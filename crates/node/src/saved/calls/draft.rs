@@ -111,7 +111,7 @@ impl Draft {
 
         let relations = relate(&mut record, stamping, keeper, cx)?;
         let old = repeated(&relations, keeper);
-        // A repeat never takes a package out of the courier's hands.
+        // If the earlier record used the courier, its repeat does too.
         if old.is_some_and(|old| keeper.records.catalog[old].kind == RecordKind::Package) {
             record.terms = Terms::Package;
         }

@@ -33,7 +33,8 @@ use request::{AbandonError, LadderVerdict, Request};
 
 /// How long to leave a failing disk alone.
 const RETRY: Duration = Duration::from_secs(1);
-/// Stops a price that never settles from holding back a ladder. Its note then follows the reply.
+/// The most times that a ladder's note is rewritten before the reply, in case the price keeps
+/// moving. After that the reply goes first, and the note follows.
 const MAX_REVISIONS: u8 = 8;
 
 /// The calls that have arrived and have not been answered.

@@ -43,7 +43,8 @@ pub(super) struct Relations {
     pub is_superseded: bool,
     /// Whether a later abandonment names one of its members.
     pub is_abandoned: bool,
-    /// The highest stamp that it would have to pass to have its full effect, unless it does.
+    /// The highest stamp among the related records that are later than this one, if there are any.
+    /// It would need a higher stamp to take full effect.
     pub later_stamp: Option<Stamp>,
 }
 

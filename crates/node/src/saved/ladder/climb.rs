@@ -1,4 +1,5 @@
-//! The lowest rung that will do, and all that raises it.
+//! The lowest rung that a ladder may show, and the things that raise it: blocks, the deadline,
+//! builders' refusals, and copies on other nodes.
 
 use std::time::Duration;
 
@@ -24,7 +25,8 @@ pub(in crate::saved) struct Climb {
     pub deadline_height: u32,
     top: u8,
     earlier: Option<EarlierRung>,
-    /// The highest rung that one builder's word can call for, and the tip for which that holds.
+    /// The highest rung to which one builder's refusal alone may raise the ladder, and the tip at
+    /// which that was decided.
     lone_reach: Option<(u8, u32)>,
 }
 
@@ -94,7 +96,8 @@ impl Climb {
     pub fn show(&mut self, rung: usize, cx: &Context<'_>) {
         self.progress.shown = rung as u8;
         self.outbid(rung as u8, cx);
-        // On top there is nothing to count, and so no note to write for each block.
+        // On the top rung there is no need to count the blocks that pass it over, which saves
+        // writing a note for each.
         if self.is_on_top() {
             self.progress.counted_height = None;
         }
@@ -131,7 +134,8 @@ impl Climb {
             fees_sat.iter().position(|fee_sat| fee_sat.is_some_and(|it| it >= needed_sat))
         };
         for (_, refusal) in receipts.refusing.iter().filter(|(_, it)| it.reason.is_fee()) {
-            // One builder's word will do here: it cannot name a rung that nobody has shown.
+            // One builder is believed here, because it can only name a rung that some node has
+            // already broadcast.
             match rungs.iter().rposition(|rung| refusal.conflicts.contains(&rung.child.txid())) {
                 Some(own) if own > shown => self.follow_copy(own as u8, now),
                 _ => asked.extend(rung_to_pay(refusal).map(|rung| rung as u8)),
@@ -146,8 +150,8 @@ impl Climb {
         }
     }
 
-    /// A rival or the price calls for this rung. A block that was made before it is shown, as one that
-    /// is still on its way was, cannot have passed it over.
+    /// Moves to this rung because of a rival or the price. A block that is already on its way was
+    /// made earlier, so it does not count as passing the rung over.
     pub fn outbid(&mut self, rung: u8, cx: &Context<'_>) {
         if let Some(Coming { height, hash, .. }) = cx.coming {
             self.raise_ahead_of_blocks(rung, Some((height, hash)), cx.clock.now);
@@ -177,7 +181,8 @@ impl Climb {
         self.progress.least = self.progress.least.max(rung.min(self.top));
     }
 
-    /// Halfway to the top, from where it stood when it was first asked at this tip.
+    /// The highest rung to which one builder alone can raise the ladder at this tip: halfway to the
+    /// top from where it stood when a builder first asked.
     fn lone_reach(&mut self, tip_height: u32) -> u8 {
         self.lone_reach.take_if(|(_, height)| *height != tip_height);
         self.lone_reach.get_or_insert(((self.progress.shown + self.top).div_ceil(2), tip_height)).0

@@ -107,8 +107,9 @@ impl Stage {
 }
 
 impl Staged {
-    /// What it pays once its children are gone, as a key: the greater, the worse. That is
-    /// `burdened`, or its chunk's feerate if it was paying for yet more ancestors.
+    /// A sort key for trimming, in which the worst transaction is the greatest. It stands for what
+    /// the transaction pays once its children are gone: `burdened`, or its chunk's feerate if it
+    /// was paying for further ancestors.
     fn worth(&self, burdened: FeeRate) -> ChunkKey {
         let own = ChunkKey::new(burdened, Slot::NONE, 0, 0..1);
         self.old_chunk.map_or(own, |chunk| chunk.max(own))

@@ -64,7 +64,8 @@ pub(in crate::gossip) enum Question {
 const RANKED: usize = 1;
 /// A queue of this many wants is a backlog, and not just a burst that the next answer clears.
 const LONG: usize = 256;
-/// How far one kind of offer can get ahead of the other, so that neither saves up turns while it is idle.
+/// The queue takes turns between offers with a feerate and offers with a rank. This bounds the lead
+/// of either kind, so that an idle one cannot save up turns.
 const MOST_LEAD_BYTES: i64 = 128 << 10;
 
 /// The wants that a peer's window has no room for yet, best first.

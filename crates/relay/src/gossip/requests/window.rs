@@ -62,8 +62,9 @@ impl Outcome {
     }
 }
 
-/// How likely a peer is to bring what it offers, best first. Nobody waits for a peer with a worse
-/// record. That peer loses nothing by it, so it does not matter if it is only unlucky.
+/// How likely a peer is to deliver what it offers, best first. An offer never waits for a request
+/// to a peer with a worse record. A bad record costs that peer nothing else, so it does no harm to
+/// one that was only unlucky.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Record {
     Good,
