@@ -198,7 +198,11 @@ impl MainLoop {
             }
         }
         self.start_writes();
-        self.transport.flush();
+        if self.pace.awaits_tick(self.transport.now(), self.node.gossip().next_tick()) {
+            self.transport.flush_except_gossip();
+        } else {
+            self.transport.flush();
+        }
         let cpu_before = std::mem::replace(&mut self.cpu_clock, ThreadTime::now());
         self.turns
             .record(self.transport.now() - started, self.cpu_clock.duration_since(cpu_before));

@@ -65,6 +65,11 @@ impl Pace {
         if started < before_tick { due.min(before_tick) } else { due }
     }
 
+    /// Whether the tick is so near that requests and answers should leave in the same write as its offers.
+    pub(crate) fn awaits_tick(&self, now: Moment, next_tick: Moment) -> bool {
+        now < next_tick && next_tick <= now + TICK_LEAD && self.gap(now) > 2 * TICK_LEAD
+    }
+
     /// The longest time from a turn that began at `started` to the next.
     pub(crate) fn gap(&self, started: Moment) -> Duration {
         match (started < self.hurries_until, self.is_builder) {

@@ -102,6 +102,10 @@ impl Account {
         }
     }
 
+    pub(crate) fn is_gossip(&self) -> bool {
+        self.is_gossip
+    }
+
     /// Says whether the link counts toward the node's cap on gossip links.
     pub(crate) fn set_gossip(&mut self, is_gossip: bool) {
         self.is_gossip = is_gossip;

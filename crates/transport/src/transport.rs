@@ -188,6 +188,16 @@ impl Transport {
         }
     }
 
+    /// As [`flush`](Self::flush), but ordinary gossip stays queued, to share the next flush's write.
+    pub fn flush_except_gossip(&mut self) {
+        let can_stay = |id: &mut LinkId| {
+            self.links.get(id).is_some_and(|link| link.account.is_gossip() && !link.has_express)
+        };
+        let kept = self.unflushed.extract_if(.., can_stay).collect();
+        self.flush();
+        self.unflushed = kept;
+    }
+
     /// Until [`end_rest`](Self::end_rest), gossip links are not read, and what
     /// [can wait](Message::can_wait) is not written. Couriers and handshakes are served as ever.
     pub fn start_rest(&mut self) {
