@@ -5,7 +5,8 @@
 //! says to one peer leaves in one write, and a busy node makes fewer system calls for each message
 //! than an idle one. Waking up costs more still, and so does starting on a few messages with a cold
 //! cache. So the node then *rests* for as long as its [`Pace`] allows. It still serves its timer, other
-//! threads and couriers at once, but lets gossip and lone payments gather for the next turn.
+//! threads and couriers, but lets gossip and lone payments gather for the next turn. A resting builder
+//! also *naps* between couriers, and reads them before it answers any call.
 //!
 //! A node that is short of CPU has to queue somewhere. In a socket nothing can overtake, and an unread
 //! answer looks late. So links that have proved themselves are read *before* the node's own work, which
@@ -72,6 +73,8 @@ pub(crate) struct MainLoop {
     resting_since: Option<Moment>,
     /// Whether anything has come since the last rest. If not, there is nothing to rest from.
     has_worked: bool,
+    /// Whether couriers may have waited, so that they are read before any request is.
+    has_napped: bool,
     /// Threads for urgent jobs, which must not wait behind blocks.
     verifiers: Handle,
     turns: TurnTimes,
@@ -108,6 +111,7 @@ impl MainLoop {
             pace,
             resting_since: None,
             has_worked: false,
+            has_napped: false,
             verifiers,
             turns: TurnTimes::default(),
             cpu_clock: ThreadTime::now(),
@@ -146,12 +150,18 @@ impl MainLoop {
         let is_done = !has_more
             && !self.transport.has_work()
             && self.node.poll_timeout() > self.transport.now();
-        if is_done && self.resting_since.is_none() && std::mem::take(&mut self.has_worked) {
+        let has_worked = is_done && std::mem::take(&mut self.has_worked);
+        if has_worked && self.resting_since.is_none() {
             self.start_rest(started);
         }
-        if is_done && !self.pace.is_builder && self.park().is_break() {
-            return Poll::Ready(());
+        let had_napped = std::mem::take(&mut self.has_napped);
+        if is_done && self.resting_since.is_some() {
+            let flow = if self.pace.is_builder { self.nap(has_worked) } else { self.park() };
+            if flow.is_break() {
+                return Poll::Ready(());
+            }
         }
+        let has_more = has_more || had_napped || self.has_napped;
         let due = self.node.poll_timeout().min(self.transport.release_express());
         let (now, due) = (self.transport.now(), due.min(self.rest_ends()));
         if due > now && (due != self.alarm || timer.is_elapsed()) {
@@ -210,25 +220,46 @@ impl MainLoop {
 
     /// Spends a relay's rest where no socket can wake it. Breaks if the node must stop.
     fn park(&mut self) -> ControlFlow<()> {
-        loop {
-            let (now, until) = (self.transport.now(), self.rest_ends());
-            if until == Moment::NEVER || now >= until || self.transport.has_work() {
-                return ControlFlow::Continue(());
+        while self.transport.now() < self.rest_ends() && !self.transport.has_work() {
+            if !self.serve_without_links()? {
+                self.sleep_deaf(Duration::MAX);
             }
-            let mut has_request = false;
-            while self.transport.now() < now + TURN
-                && let Ok(request) = self.requests.prompt.try_recv()
-            {
-                self.handle_request(request)?;
-                has_request = true;
-            }
-            let due = self.node.poll_timeout();
-            if has_request || due <= now {
-                self.end_turn(now);
-            } else {
-                // Blocking is the point. Any prompt request ends it.
-                thread::park_timeout(until.min(due).min(self.transport.release_express()) - now);
-            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    /// The same for a builder, but only briefly, and only while it is in demand.
+    fn nap(&mut self, has_worked: bool) -> ControlFlow<()> {
+        let length = self.pace.nap(self.transport.now());
+        let has_worked = self.serve_without_links()? || has_worked;
+        if has_worked && !length.is_zero() && !self.transport.has_work() {
+            self.sleep_deaf(length);
+            self.has_napped = true;
+        }
+        ControlFlow::Continue(())
+    }
+
+    /// Takes a turn for other threads and the node's timer, and says whether they needed one.
+    fn serve_without_links(&mut self) -> ControlFlow<(), bool> {
+        let started = self.transport.now();
+        let mut is_needed = self.node.poll_timeout() <= started;
+        while self.transport.now() < started + TURN
+            && let Ok(request) = self.requests.prompt.try_recv()
+        {
+            self.handle_request(request)?;
+            is_needed = true;
+        }
+        if is_needed {
+            self.end_turn(started);
+        }
+        ControlFlow::Continue(is_needed)
+    }
+
+    /// Blocking is the point: no socket can wake a parked thread, and any prompt request does.
+    fn sleep_deaf(&mut self, longest: Duration) {
+        let due = self.node.poll_timeout().min(self.transport.release_express());
+        if self.requests.prompt.is_empty() {
+            thread::park_timeout(longest.min(due.min(self.rest_ends()) - self.transport.now()));
         }
     }
 
@@ -256,7 +287,9 @@ impl MainLoop {
             // One message can be hundreds of transactions, so the two share time and not inputs.
             let mut now = self.transport.now();
             let share_ends = now + (now - started);
-            while let Poll::Ready(Some(request)) = self.requests.prompt.poll_recv(cx) {
+            while !self.has_napped
+                && let Poll::Ready(Some(request)) = self.requests.prompt.poll_recv(cx)
+            {
                 self.handle_request(request)?;
                 (now, is_idle) = (self.transport.now(), false);
                 if now >= share_ends {

@@ -17,6 +17,8 @@ const HURRY: u32 = 8;
 /// The same for a wary relay, and for a builder at its most patient.
 const WARY: u32 = 2;
 const WARY_AFTER_FAILURE: Duration = Duration::from_secs(10);
+/// A nap delays only receipts, and the start of verifying real signatures.
+const NAPS_PER_REST: u32 = 5;
 /// A rest ends this long before gossip's tick. By then what has gathered is nearly always synced or
 /// judged, and so is passed on.
 const TICK_LEAD: Duration = Duration::from_millis(10);
@@ -27,7 +29,7 @@ const HURRY_AFTER_BLOCK: Duration = Duration::from_millis(500);
 
 pub(crate) struct Pace {
     gather: Duration,
-    /// Couriers arrive at a builder, so it must go on listening while it rests.
+    /// Couriers arrive at a builder, so it only naps while it rests.
     pub(crate) is_builder: bool,
     hurries_until: Moment,
     wary_until: Moment,
@@ -68,6 +70,11 @@ impl Pace {
     /// Whether the tick is so near that requests and answers should leave in the same write as its offers.
     pub(crate) fn awaits_tick(&self, now: Moment, next_tick: Moment) -> bool {
         now < next_tick && next_tick <= now + TICK_LEAD && self.gap(now) > 2 * TICK_LEAD
+    }
+
+    /// How long a builder may leave its couriers unread, while nobody asks it anything.
+    pub(crate) fn nap(&self, now: Moment) -> Duration {
+        if now < self.wary_until { Duration::ZERO } else { self.gap(now) / NAPS_PER_REST }
     }
 
     /// The longest time from a turn that began at `started` to the next.
