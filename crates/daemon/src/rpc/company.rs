@@ -5,7 +5,7 @@
 //! since gossip speaks only at its ticks. But a client that sends one call after another would be
 //! held to one in each turn. So payments wait only while that is seen to bring them company: while
 //! some come long after the last replies, which such clients do not. And a connection whose
-//! [`Rhythm`] shows that it is such a client never waits.
+//! [`Rhythm`] suggests such a client never waits, nor does a new one.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -19,8 +19,10 @@ const TURNS_EARNED: (u32, u32) = (3, 10);
 const TRIAL_TURNS: (u32, u32) = (2, 40);
 /// A call that comes this soon after the connection's last reply may have been waiting for it.
 const PROMPT: Duration = Duration::from_millis(5);
-/// So many of those in a row are no chance.
-const PROMPT_CALLS: u8 = 4;
+/// Each of those earns its connection a point, up to the most. Any other call costs it this many, and
+/// with fewer than that it may wait. So one hiccup does not slow a client that sends call after call.
+const PATIENT_POINTS: u8 = 3;
+const MOST_POINTS: u8 = 30;
 
 pub(super) struct Company(Mutex<State>);
 
@@ -38,7 +40,7 @@ pub(super) struct Caller<'a> {
     pub(super) waits: bool,
 }
 
-/// When one connection last had a reply, and how many of its calls in a row were prompt.
+/// When one connection last had a reply, and its points for prompt calls.
 #[derive(Clone, Default)]
 pub(super) struct Rhythm(Arc<Mutex<(Option<Instant>, u8)>>);
 
@@ -73,10 +75,13 @@ impl Drop for Caller<'_> {
 impl Rhythm {
     /// Notes a call, and says whether the client can spare the time to wait for company.
     pub(super) fn note_call(&self) -> bool {
-        let (replied, streak) = &mut *lock(&self.0);
-        let is_prompt = replied.is_some_and(|replied| replied.elapsed() < PROMPT);
-        *streak = if is_prompt { streak.saturating_add(1) } else { 0 };
-        *streak < PROMPT_CALLS
+        let (replied, points) = &mut *lock(&self.0);
+        *points = match replied.map(|replied| replied.elapsed() < PROMPT) {
+            None => PATIENT_POINTS,
+            Some(true) => MOST_POINTS.min(*points + 1),
+            Some(false) => points.saturating_sub(PATIENT_POINTS),
+        };
+        *points < PATIENT_POINTS
     }
 
     pub(super) fn note_reply(&self) {
@@ -149,11 +154,11 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_connection_may_wait_unless_its_calls_keep_following_its_replies() {
         let (rhythm, mut may_wait) = (Rhythm::default(), Vec::new());
-        for pause_ms in [0, 1, 1, 1, 1, 1, 30, 1] {
+        for pause_ms in [0, 30, 1, 1, 1, 1, 1, 1, 30, 30] {
             sleep(Duration::from_millis(pause_ms)).await;
             may_wait.push(rhythm.note_call());
             rhythm.note_reply();
         }
-        assert_eq!(may_wait, [true, true, true, true, false, false, true, true]);
+        assert_eq!(may_wait, [false, true, true, true, false, false, false, false, false, true]);
     }
 }
