@@ -10,7 +10,7 @@ use ferro_chain::Tx;
 use ferro_chain::table::ShardedMap;
 use ferro_relay::courier::ParcelId;
 
-use super::catalog::{Rank, Slot};
+use super::catalog::{Catalog, Rank, Slot, State};
 use super::record::Record;
 
 /// The memory for waiting records: about 15,000 commitments with their children. In tests it is so
@@ -49,6 +49,7 @@ pub(super) struct Cache {
     pooled: BTreeSet<Rank>,
     waiting: BTreeSet<Rank>,
     waiting_bytes: usize,
+    departed: Vec<Slot>,
     parcels_made: u64,
     effects: VecDeque<Effect>,
 }
@@ -77,6 +78,7 @@ impl Cache {
             pooled: BTreeSet::new(),
             waiting: BTreeSet::new(),
             waiting_bytes: 0,
+            departed: Vec::new(),
             parcels_made: 0,
             effects: VecDeque::new(),
         }
@@ -98,7 +100,8 @@ impl Cache {
         let bytes = if is_pooled { 0 } else { size_bytes(&shown.record) };
         let is_outranked = self.waiting_bytes + bytes > WAITING_BYTES
             && self.waiting.last().is_some_and(|worst| *worst < rank);
-        if old.is_none() && !is_pooled && !is_news && is_outranked {
+        if !is_pooled && !is_news && is_outranked {
+            self.effects.extend(old.and_then(|held| held.parcel).map(Effect::Forget));
             return;
         }
         let parcel = self.hand_over(old, &shown, is_news);
@@ -114,6 +117,23 @@ impl Cache {
             && let Some(&worst) = self.waiting.last().filter(|_| self.waiting.len() > 1)
         {
             self.release(worst);
+        }
+    }
+
+    /// Some of a record has left the pool.
+    pub(super) fn note_departure(&mut self, slot: Slot) {
+        self.departed.push(slot);
+    }
+
+    /// Counts among the waiting the records that have left the pool and have not had their look. Calls
+    /// can evict faster than those looks are done, and each would keep its transactions meanwhile.
+    pub(super) fn demote_departed(&mut self, catalog: &Catalog) {
+        while let Some(slot) = self.departed.pop() {
+            if let Some(held) = self.held.get(&slot).filter(|held| held.bytes == 0)
+                && catalog[slot].state == State::Waiting
+            {
+                self.hold(catalog.rank(slot), held.shown.clone(), false, false);
+            }
         }
     }
 

@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 use std::ops::{Index, Range};
 
 use ferro_chain::prefetch;
-use ferro_pool::blockers::{Subject, TagIndex};
+use ferro_pool::blockers::Subject;
 use ferro_relay::courier::Priority;
 
 use super::disk::format::Serial;
+use super::index::SubjectIndex;
 use super::record::{PackageId, Record, RecordKind, Stamp};
 
 /// A confirmed payment is kept for no more blocks than this: nobody's deadline hangs on it.
@@ -23,10 +24,12 @@ pub(super) struct Catalog {
     slot_count: usize,
     free: Vec<Slot>,
     /// Each record is filed under its [`subjects`](Record::subjects) for as long as it lasts.
-    index: TagIndex<Slot>,
+    index: SubjectIndex,
     /// Settled records, by how long they are kept and by the height that settled them. One that a
     /// reorganization has moved stays listed, and is skipped when its turn comes.
     settled: BTreeMap<(u32, u32), Vec<Slot>>,
+    /// The lowest tip at which one of those ends. Every turn of the main loop asks.
+    first_end_height: Option<u32>,
     keep_blocks: u32,
     stats: SavedStats,
 }
@@ -154,8 +157,9 @@ impl Catalog {
             pages: Vec::new(),
             slot_count: 0,
             free: Vec::new(),
-            index: TagIndex::new(seed),
+            index: SubjectIndex::new(seed),
             settled: BTreeMap::new(),
+            first_end_height: None,
             keep_blocks,
             stats: SavedStats::default(),
         }
@@ -163,7 +167,7 @@ impl Catalog {
 
     pub(super) fn insert(&mut self, entry: Entry, record: &Record) -> Slot {
         let slot = self.free.pop().unwrap_or_else(|| self.add_slot());
-        self.index.insert(&self.index.tags(record.subjects()), slot);
+        self.index.insert(record.subjects(), slot.0);
         self.count(&entry, 1);
         *self.place_mut(slot) = Some(entry);
         slot
@@ -172,7 +176,7 @@ impl Catalog {
     /// If the record could not be read, its tags stay in the index as strangers.
     pub(super) fn remove(&mut self, slot: Slot, record: Option<&Record>) -> Entry {
         let entry = self.place_mut(slot).take().expect("the slot is in use");
-        self.index.remove(&self.index.tags(record.into_iter().flat_map(Record::subjects)), slot);
+        self.index.remove(record.into_iter().flat_map(Record::subjects), slot.0);
         self.count(&entry, -1);
         self.free.push(slot);
         entry
@@ -180,8 +184,8 @@ impl Catalog {
 
     /// Files a record under the subjects of its new contents, in place of the old.
     pub(super) fn reindex(&mut self, slot: Slot, old: Option<&Record>, new: &Record) {
-        self.index.remove(&self.index.tags(old.into_iter().flat_map(Record::subjects)), slot);
-        self.index.insert(&self.index.tags(new.subjects()), slot);
+        self.index.remove(old.into_iter().flat_map(Record::subjects), slot.0);
+        self.index.insert(new.subjects(), slot.0);
     }
 
     /// Changes an entry, in anything but its priority.
@@ -194,6 +198,8 @@ impl Catalog {
         self.count(&new, 1);
         if let Some(term) = self.term(&new).filter(|term| Some(*term) != self.term(&old)) {
             self.settled.entry(term).or_default().push(slot);
+            self.first_end_height =
+                self.first_end_height.into_iter().chain([end_height(term)]).min();
         }
         *self.place_mut(slot) = Some(new);
     }
@@ -208,7 +214,7 @@ impl Catalog {
 
     /// The records that are filed under `subject`, and now and then another.
     pub(super) fn find(&self, subject: Subject) -> impl Iterator<Item = (Slot, &Entry)> {
-        self.index.find(subject).filter_map(|slot| Some((slot, self.get(slot)?)))
+        self.index.find(subject).map(Slot).filter_map(|slot| Some((slot, self.get(slot)?)))
     }
 
     /// Shows `visit` what [`find`](Self::find) gives for each of many `subjects`, at less cost.
@@ -218,8 +224,8 @@ impl Catalog {
         mut visit: impl FnMut(Slot, &Entry),
     ) {
         let slots = self.index.find_all(subjects);
-        let ask = |slot: &Slot| prefetch::all_of(self.place(*slot));
-        for &slot in prefetch::ahead(&slots, ask) {
+        let ask = |slot: &u32| prefetch::all_of(self.place(Slot(*slot)));
+        for slot in prefetch::ahead(&slots, ask).copied().map(Slot) {
             self.get(slot).into_iter().for_each(|entry| visit(slot, entry));
         }
     }
@@ -245,21 +251,24 @@ impl Catalog {
 
     /// Whether a record has been settled for so long that it ends.
     pub(super) fn is_buried(&self, slot: Slot, tip_height: u32) -> bool {
-        self.get(slot).and_then(|it| self.term(it)).is_some_and(|term| has_ended(term, tip_height))
+        self.get(slot)
+            .and_then(|it| self.term(it))
+            .is_some_and(|term| end_height(term) <= tip_height)
     }
 
     /// Whether [`next_buried`](Self::next_buried) has anything to look at.
     pub(super) fn has_buried(&self, tip_height: u32) -> bool {
-        self.first_ended_term(tip_height).is_some()
+        self.first_end_height.is_some_and(|height| height <= tip_height)
     }
 
     /// Takes a record that may be buried off the list of settled ones.
     pub(super) fn next_buried(&mut self, tip_height: u32) -> Option<Slot> {
-        let term = self.first_ended_term(tip_height)?;
+        let term = self.has_buried(tip_height).then(|| self.first_to_end())??;
         let slots = self.settled.get_mut(&term)?;
         let slot = slots.pop();
         if slots.is_empty() {
             self.settled.remove(&term);
+            self.first_end_height = self.first_to_end().map(end_height);
         }
         slot
     }
@@ -317,9 +326,9 @@ impl Catalog {
         self.settled.range((keep_blocks, 0)..=(keep_blocks, u32::MAX)).next().map(|(term, _)| *term)
     }
 
-    fn first_ended_term(&self, tip_height: u32) -> Option<(u32, u32)> {
+    fn first_to_end(&self) -> Option<(u32, u32)> {
         let firsts = [self.payment_keep(), self.keep_blocks].map(|keep| self.first_term(keep));
-        firsts.into_iter().flatten().find(|term| has_ended(*term, tip_height))
+        firsts.into_iter().flatten().min_by_key(|term| end_height(*term))
     }
 
     fn count(&mut self, entry: &Entry, sign: i64) {
@@ -350,6 +359,6 @@ impl Index<Slot> for Catalog {
     }
 }
 
-fn has_ended((keep_blocks, settled_height): (u32, u32), tip_height: u32) -> bool {
-    settled_height.saturating_add(keep_blocks) <= tip_height
+fn end_height((keep_blocks, settled_height): (u32, u32)) -> u32 {
+    settled_height.saturating_add(keep_blocks)
 }

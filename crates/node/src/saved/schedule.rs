@@ -42,13 +42,14 @@ impl Schedule {
         if keeper.ladders.poll_timeout() <= now {
             keeper.agenda.make_all_due(keeper.ladders.check_market(safe_price(cx).into(), now));
         }
-        keeper.agenda.begin_slice(&keeper.records.catalog, now);
+        keeper.agenda.begin_slice(&keeper.records.catalog, cx.pool, now);
         let mut work = 0;
         while work < WORK_PER_SLICE
             && let Some(slot) = keeper.agenda.next(cx.pool, now)
         {
             work += self.look(slot, keeper, cx);
         }
+        keeper.records.cache.demote_departed(&keeper.records.catalog);
         if !keeper.follower.is_reading() && !keeper.agenda.has_due() {
             // Every record that the blocks concern has had its look, so they are no longer needed.
             if !std::mem::take(&mut keeper.follower).is_idle() {
