@@ -74,6 +74,13 @@ impl Actor {
         Ok(verdict.refusal)
     }
 
+    /// The fee that a transaction lacks, if it lacks nothing else. Nothing is submitted.
+    pub async fn quote(&self, tx: &Tx) -> Result<Option<u64>, CallError> {
+        let arguments = (hex(std::slice::from_ref(tx)), NO_FEE_CAP);
+        let [verdict]: [Verdict; 1] = self.client.call("testmempoolaccept", arguments).await?;
+        Ok(verdict.refusal.and_then(|refusal| refusal.shortfall_sat))
+    }
+
     /// Submits a package that the story needs to be accepted.
     pub async fn place(&self, txs: &[Tx]) -> Result<(), StoryError> {
         self.submit(txs).await?.map_or(Ok(()), |it| Err(StoryError::Refused(it.reason)))

@@ -114,8 +114,19 @@ pub struct Outcome {
     pub attacker_paid_sat: u64,
     /// The most fees that the attacker had waiting in a builder's pool at once.
     pub attacker_staked_sat: u64,
+    /// What it would have taken to replace the rescue, just before its block.
+    pub displacement: Option<Displacement>,
     /// Anything else that was counted.
     pub remark: String,
+}
+
+/// A builder's quote for taking a rescue out of its template.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Displacement {
+    /// The least that a replacement must pay.
+    pub price_sat: u64,
+    /// What the rescue pays.
+    pub rescue_sat: u64,
 }
 
 impl Outcome {

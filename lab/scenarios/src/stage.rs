@@ -17,7 +17,7 @@ use serde::de::IgnoredAny;
 use tokio::task::JoinSet;
 
 use super::intruder::Intruder;
-use super::{Outcome, StoryError};
+use super::{Displacement, Outcome, StoryError};
 
 /// Feerates, in sat/vB. Other people fill every block at the going rate, so an attacker who pays
 /// just under it never confirms, and a wallet that pays a little over it normally does.
@@ -50,6 +50,7 @@ pub(super) struct Stage {
     /// What has to confirm: one transaction out of each list.
     claims: Vec<Vec<Txid>>,
     values_sat: HashMap<OutPoint, u64>,
+    wallet_txs: HashMap<Txid, Tx>,
     wallet_fees_sat: HashMap<Txid, u64>,
     attacker_fees_sat: HashMap<Txid, u64>,
     height: u32,
@@ -88,6 +89,7 @@ impl Stage {
             backlog: Default::default(),
             claims: Vec::new(),
             values_sat: HashMap::new(),
+            wallet_txs: HashMap::new(),
             wallet_fees_sat: HashMap::new(),
             attacker_fees_sat: HashMap::new(),
             height: 0,
@@ -263,8 +265,31 @@ impl Stage {
     /// Gives the claims a moment to get into the builder's template, and has it make a block.
     pub(super) async fn next_block(&mut self) -> Result<(), StoryError> {
         self.await_claims(BLOCK_PATIENCE).await?;
+        self.outcome.displacement = self.price_displacement().await?.or(self.outcome.displacement);
         let block = self.builder.mine().await?;
         self.account_for(&block).await
+    }
+
+    /// Asks the builder what it would take to replace the first claim in its template, by the smallest
+    /// double spend of each of its coins in turn. A real attacker can spend only some of them.
+    async fn price_displacement(&self) -> Result<Option<Displacement>, StoryError> {
+        let template = self.builder.template().await?;
+        let mut claims = self.claims.iter().flatten().filter(|txid| template.contains(*txid));
+        let Some(claim) = claims.find_map(|txid| self.wallet_txs.get(txid)) else {
+            return Ok(None);
+        };
+        let mut quotes = Vec::new();
+        for spent in claim.outpoints() {
+            let coin = match self.wallet_txs.get(&spent.txid) {
+                Some(parent) => Utxo::of(parent, spent.vout),
+                None => Utxo::genesis(spent.vout),
+            };
+            let spare = (coin.value_sat < COIN_SAT).then(|| Utxo::genesis(u32::MAX));
+            let rival = TxBuilder::new([coin].into_iter().chain(spare)).version(claim.version());
+            quotes.extend(self.builder.quote(&rival.build()).await?);
+        }
+        let rescue_sat = self.wallet_fees_sat[&claim.txid()];
+        Ok(quotes.into_iter().min().map(|price_sat| Displacement { price_sat, rescue_sat }))
     }
 
     /// Says whether the builder's template comes to meet every claim within `patience`.
@@ -293,6 +318,7 @@ impl Stage {
     pub(super) fn book_wallet(&mut self, txs: &[Tx]) {
         let fees_sat = self.fees_sat(txs);
         self.wallet_fees_sat.extend(fees_sat);
+        self.wallet_txs.extend(txs.iter().map(|tx| (tx.txid(), tx.clone())));
     }
 
     pub(super) fn book_attacker(&mut self, txs: &[Tx]) {

@@ -6,18 +6,25 @@ use super::{Outcome, Trial};
 
 /// The lines that go above the trials. Amounts are in sat.
 pub const TABLE_HEADER: &str = "\
-| Scenario             | Defence                   | Rescue   |    Defender paid | Attacker paid | Attacker staked | Defence off | Turned off by           |
-|----------------------|---------------------------|----------|-----------------:|--------------:|----------------:|-------------|-------------------------|";
+| Scenario             | Defence                   | Rescue   |    Defender paid | Attacker paid | Attacker staked |        To displace | Defence off | Turned off by           |
+|----------------------|---------------------------|----------|-----------------:|--------------:|----------------:|-------------------:|-------------|-------------------------|";
 
 impl fmt::Display for Trial {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { name, defence, turned_off_by, defended, undefended } = self;
         let Outcome { defender_paid_sat, attacker_paid_sat, attacker_staked_sat, .. } = defended;
         let times = *defender_paid_sat as f64 / defended.uncontested_sat as f64;
+        let displacement = defended.displacement.map_or("-".to_owned(), |it| {
+            format!(
+                "{} ({:+})",
+                it.price_sat,
+                it.price_sat.cast_signed() - it.rescue_sat.cast_signed()
+            )
+        });
         write!(
             f,
             "| {name:<20} | {defence:<25} | {:<8} | {:>16} | {attacker_paid_sat:>13} \
-             | {attacker_staked_sat:>15} | {:<11} | {turned_off_by:<23} |",
+             | {attacker_staked_sat:>15} | {displacement:>18} | {:<11} | {turned_off_by:<23} |",
             defended.verdict(),
             format!("{defender_paid_sat} ({times:.1}×)"),
             undefended.verdict(),
