@@ -9,10 +9,10 @@
 //! Without one the neighbour offers as usual. So junk cannot pile up in a link ahead of a rescue, and a
 //! node that is behind goes back to taking the best first.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use ferro_pool::{AddCause, Change, TxKey};
+use ferro_pool::{AddCause, Change, Chunk, ChunkCursor, Pool, TxKey};
 
 use super::context::{Common, Context};
 use super::id::Magnitude;
@@ -58,6 +58,27 @@ struct Link {
     allowed_bytes: u64,
     doubt: u64,
     reviewed: PeerStats,
+}
+
+/// What goes to each neighbour that lacks a transaction, beside its ancestors.
+struct Parcel {
+    listing: Listing,
+    mates: Package,
+    most_bytes: u64,
+}
+
+impl Parcel {
+    /// Children may pay for a parent only together, so the first of each chunk takes the others along. They
+    /// follow by themselves too, or a child that is refused would hide them.
+    fn new(listing: Listing, chunks: &mut BTreeSet<ChunkCursor>, pool: &Pool) -> Self {
+        let line: Vec<TxKey> = pool.ancestors(listing.key).chain([listing.key]).collect();
+        let chunk =
+            pool.chunk_of(listing.key).filter(|it| it.tx_count() > 1 && chunks.insert(it.cursor()));
+        let mates = chunk.iter().flat_map(Chunk::keys).filter(|key| !line.contains(key));
+        let mates = packing::package_of(mates, pool);
+        let most_bytes = bytes_of(&mates) + bytes_of(&packing::package_of(line, pool));
+        Self { listing, mates, most_bytes }
+    }
 }
 
 impl Eager {
@@ -143,12 +164,10 @@ impl Eager {
     pub(super) fn send(&mut self, common: &mut Common, cx: &mut Context<'_>) {
         let heaviest = if common.is_flood { LIGHT_BYTES } else { MESSAGE_BYTES };
         let count = self.fresh.len().min(MAX_ITEMS / self.hosts.len().max(1) as usize);
-        let with_most_bytes = |listing: Listing| {
-            let keys = cx.pool.ancestors(listing.key).chain([listing.key]);
-            (listing, keys.filter_map(|key| cx.pool.tx(key)).map(|tx| u64::from(tx.size())).sum())
-        };
+        let mut chunks = BTreeSet::new();
         let listings = self.fresh.drain(..count).filter_map(|key| Listing::of(key, cx.pool));
-        let listings: Vec<(Listing, u64)> = listings.map(with_most_bytes).collect();
+        let parcels: Vec<Parcel> =
+            listings.map(|it| Parcel::new(it, &mut chunks, cx.pool)).collect();
         if self.fresh.is_empty() {
             self.next_send = cx.clock.now + GAP;
         }
@@ -157,7 +176,7 @@ impl Eager {
                 (&mut self.links[slot].credit_bytes, &common.neighbours[slot]);
             let recents = &mut common.inventory.recent;
             let (mut packages, mut sent_bytes) = (Vec::<(Offer, Package)>::new(), 0);
-            for &(listing, most_bytes) in &listings {
+            for &Parcel { listing, ref mates, most_bytes } in &parcels {
                 let recent = recents.touch(listing.fingerprint);
                 if recent.again
                     || recent.known.contains(slot)
@@ -167,7 +186,9 @@ impl Eager {
                     continue;
                 }
                 recent.known.insert(slot);
-                let package = packing::with_unknown_ancestors(listing.key, slot, recents, cx.pool);
+                let mut package =
+                    packing::with_unknown_ancestors(listing.key, slot, recents, cx.pool);
+                package.extend(mates.iter().cloned());
                 *credit -= bytes_of(&package);
                 sent_bytes += bytes_of(&package);
                 packages.push((listing.offer(neighbour.our_salt), package));

@@ -55,6 +55,6 @@ pub(super) fn with_relatives(
     package_of(pool.cluster_of(key).filter(is_wanted), pool)
 }
 
-fn package_of(keys: impl IntoIterator<Item = TxKey>, pool: &Pool) -> Package {
+pub(super) fn package_of(keys: impl IntoIterator<Item = TxKey>, pool: &Pool) -> Package {
     keys.into_iter().filter_map(|key| pool.tx(key).cloned()).collect()
 }

@@ -37,6 +37,17 @@ fn a_path_that_carries_everything_costs_only_its_delay_and_no_second_copy() {
 }
 
 #[test]
+fn children_that_only_pay_together_cross_it_as_quickly() {
+    let mut mesh = Mesh::line(8);
+    run_traffic(&mut mesh, &[0], 1);
+    let parent = TxBuilder::new([Utxo::genesis(0)]).outputs(2).pad(1_000).build();
+    let package = [&parent, &child(&parent, 0, 800), &child(&parent, 1, 800)];
+    mesh.submit(0, &package);
+    mesh.run_ms(7 * 33);
+    assert!(mesh.holds(7, &package));
+}
+
+#[test]
 fn a_node_whose_chosen_peers_withhold_invites_a_link_that_has_carried_nothing() {
     let mut mesh = Mesh::line(4);
     for (member, puppet) in (1..4).flat_map(|member| (10..17).map(move |it| (member, it))) {
