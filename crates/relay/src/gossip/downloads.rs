@@ -176,15 +176,16 @@ impl Downloads {
     pub(super) fn handle_eager(
         &mut self,
         slot: Slot,
-        packages: Vec<(Offer, Package)>,
+        packages: Vec<(Offer, Package, bool)>,
         common: &mut Common,
         cx: &mut Context<'_>,
     ) -> Result<(), &'static str> {
-        packages.into_iter().try_for_each(|(offer, package)| {
+        packages.into_iter().try_for_each(|(offer, package, again)| {
             if package.is_empty() {
                 return Err("an empty eager package");
             }
-            let answered = self.tracker.take_eager(slot, offer, bytes_of(&package), cx.clock.now);
+            let want = Want::new(offer, if again { Source::Again } else { Source::Fresh });
+            let answered = self.tracker.take_eager(slot, want, bytes_of(&package), cx.clock.now);
             self.handle_answer(slot, (answered, package), common, cx)
         })
     }

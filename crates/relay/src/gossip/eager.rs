@@ -17,7 +17,7 @@ use ferro_pool::{AddCause, Change, Chunk, ChunkCursor, Pool, TxKey};
 use super::context::{Common, Context};
 use super::id::Magnitude;
 use super::listing::Listing;
-use super::message::{GossipMessage, MAX_ITEMS, Offer, Package, bytes_of};
+use super::message::{GossipMessage, MAX_ITEMS, Package, bytes_of};
 use super::pacer::LIGHT_BYTES;
 use super::packing;
 use super::requests::Tracker;
@@ -175,11 +175,11 @@ impl Eager {
             let (credit, neighbour) =
                 (&mut self.links[slot].credit_bytes, &common.neighbours[slot]);
             let recents = &mut common.inventory.recent;
-            let (mut packages, mut sent_bytes) = (Vec::<(Offer, Package)>::new(), 0);
+            let (mut packages, mut sent_bytes) = (Vec::new(), 0);
             for &Parcel { listing, ref mates, most_bytes } in &parcels {
                 let recent = recents.touch(listing.fingerprint);
-                if recent.again
-                    || recent.known.contains(slot)
+                let again = recent.again;
+                if recent.known.contains(slot)
                     || listing.sat_per_kvb < neighbour.floor_sat_per_kvb
                     || most_bytes > heaviest.min(*credit)
                 {
@@ -191,7 +191,7 @@ impl Eager {
                 package.extend(mates.iter().cloned());
                 *credit -= bytes_of(&package);
                 sent_bytes += bytes_of(&package);
-                packages.push((listing.offer(neighbour.our_salt), package));
+                packages.push((listing.offer(neighbour.our_salt), package, again));
                 if sent_bytes >= MESSAGE_BYTES {
                     sent_bytes = 0;
                     let full = std::mem::take(&mut packages);

@@ -64,8 +64,9 @@ pub enum GossipMessage {
     ///
     /// It is written as an offer that pays nothing, which an earlier version ignores.
     Invite(Magnitude),
-    /// Packages that the sender has just accepted, each with the offer that would have brought it.
-    Eager(Vec<(Offer, Package)>),
+    /// Packages that the sender has just accepted, each with the offer that would have brought it, and
+    /// whether that would have been made [again](Self::Announce).
+    Eager(Vec<(Offer, Package, bool)>),
     /// A package that was not asked for.
     Push(Package),
     /// Answers a package that came by express, and that lost to a conflict.
@@ -209,10 +210,9 @@ impl GossipMessage {
             11 => Self::Vacant(reader.list(MAX_VACANCIES, |reader| {
                 Ok(OutPoint { txid: reader.txid()?, vout: reader.u32()? })
             })?),
-            12 => Self::Eager(
-                reader
-                    .list(MAX_ITEMS, |reader| Ok((read_offer(reader)?, read_package(reader)?)))?,
-            ),
+            12 => Self::Eager(reader.list(MAX_ITEMS, |reader| {
+                Ok((read_offer(reader)?, read_package(reader)?, reader.flag()?))
+            })?),
             kind => return Err(WireError::UnknownKind(kind)),
         })
     }
@@ -233,9 +233,11 @@ impl GossipMessage {
                 let offer = Offer { id: INVITE_MARK, feerate: Magnitude(0), size };
                 writer.u8(2).flag(false).list(&[offer], write_offer)
             }
-            Self::Eager(packages) => writer.u8(12).list(packages, |writer, (offer, package)| {
-                write_package(write_offer(writer, offer), package)
-            }),
+            Self::Eager(packages) => {
+                writer.u8(12).list(packages, |writer, (offer, package, again)| {
+                    write_package(write_offer(writer, offer), package).flag(*again)
+                })
+            }
             Self::Push(package) => write_package(writer.u8(6), package),
             Self::Rival { loser, rival } => {
                 write_package(writer.u8(6), &rival.iter().chain([loser; 2]).cloned().collect())

@@ -344,7 +344,7 @@ impl Gossip {
             }
             (_, GossipMessage::Invite(bytes)) => self.eager.handle_invitation(slot, bytes.value()),
             (_, GossipMessage::Eager(packages)) => {
-                self.eager.admit(slot, packages.iter().map(|(_, it)| bytes_of(it)).sum())?;
+                self.eager.admit(slot, packages.iter().map(|it| bytes_of(&it.1)).sum())?;
                 if cx.is_ready {
                     self.downloads.handle_eager(slot, packages, common, cx)?;
                 } else {

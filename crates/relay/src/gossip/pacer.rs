@@ -1,8 +1,10 @@
 //! Bounds how many bytes a node offers each second, which bounds free relay.
 //!
 //! Each lane here carries far more than blocks could ever confirm. Beyond that rate offers wait, and go
-//! in the order of the [`Crowd`], but for a third of the rate that goes to the oldest, so that none starves. It is offers that wait, and never answers, because those go in order and
-//! would hold up all that was asked for after them. A version that is replaced meanwhile is never sent.
+//! in the order of the [`Crowd`]. A third of the rate goes to the oldest, so that none starves.
+//!
+//! It is offers that wait, and never answers, because those go in order and would hold up all that was
+//! asked for after them. A version that is replaced meanwhile is never sent.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -104,9 +106,11 @@ impl Pacer {
     /// So a jammer gains nothing by being the first to bring a rescue.
     pub(super) fn vouch(&mut self, key: TxKey, (from, feerate): (Option<Slot>, Magnitude)) {
         for lane in &mut self.lanes {
-            if let Some(held) = lane.remove(key) {
-                let voucher = (from, claimed_wait(feerate).map(|wait| wait * lane.speed));
-                let wait_bytes = lane.crowd.vouch(voucher, held.bytes, held.wait_bytes);
+            let Some(&held) = lane.held.get(&key) else { continue };
+            let voucher = (from, claimed_wait(feerate).map(|wait| wait * lane.speed));
+            let wait_bytes = lane.crowd.vouch(voucher, held.bytes, held.wait_bytes);
+            if wait_bytes < held.wait_bytes {
+                lane.remove(key);
                 lane.insert(key, Held { wait_bytes, ..held });
             }
         }

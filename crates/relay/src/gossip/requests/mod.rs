@@ -300,14 +300,14 @@ impl Tracker {
     pub(super) fn take_eager(
         &mut self,
         slot: Slot,
-        offer: Offer,
+        want: Want,
         bytes: u64,
         now: Moment,
     ) -> Answered {
-        let asked = Some((slot, offer.id));
+        let asked = Some((slot, want.offer.id));
         let flight = || Flight { asked, until: Moment::NEVER, ..Flight::new() };
-        self.flights.get_or_insert_with(offer.id.prefix, flight);
-        self.peers[slot].window.take_unasked(Want::new(offer, Source::Fresh), bytes, now)
+        self.flights.get_or_insert_with(want.offer.id.prefix, flight);
+        self.peers[slot].window.take_unasked(want, bytes, now)
     }
 
     /// Frees an answer's room in the window. If the peer is to be asked a further question, that has

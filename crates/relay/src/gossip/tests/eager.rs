@@ -78,6 +78,6 @@ fn invitations_end_when_there_is_a_choice_of_links() {
 fn a_package_that_was_not_invited_ends_the_link() {
     let (mut mesh, tx) = (with_puppets(1), payment(0, 5_000));
     let offer = Offer { id: SALT.short_id(&tx), feerate: Magnitude(90), size: Magnitude(50) };
-    mesh.say(2, 1, GossipMessage::Eager(vec![(offer, smallvec![tx])]));
+    mesh.say(2, 1, GossipMessage::Eager(vec![(offer, smallvec![tx], false)]));
     assert!(matches!(mesh.closed[..], [(1, 2, CloseReason::Misbehaved(_))]));
 }
