@@ -1,5 +1,7 @@
 # Attacking the rewritten gossip
 
+What this pass left open is taken up in [crowds.md](crowds.md).
+
 ## The problem
 
 The new gossip passed the attacks that it was written against. This pass started from its source instead, and
