@@ -47,7 +47,7 @@ sends by courier what has not arrived in 7.5 s. That is the 8 s in the table, an
 
 The six blocks were decoded at once, and all of them entered the pool, which then took half a minute to log them and evict two thirds.
 
-- **The chain keeps no body of an undone block**, only [the older coins that it spent](../crates/chain/src/state/undone.rs) and a table of
+- **The chain keeps no body of an undone block**, only [the older coins that it spent](../crates/chain/src/store/undone.rs) and a table of
   positions. We expected to need its txids too. We do not: whatever the store has at an undone height is undone.
 - **Only the best return.** The job [notes each transaction](../crates/pool/src/tip_change/returning.rs) in about 100 bytes, ranks the notes,
   and reads again only what fits the cap and its headroom. The pool's own eviction has the last word. A first idea, keeping the best so far

@@ -41,11 +41,12 @@ pub use positions::PositionTable;
 pub use script::{FAUCET_KEY, Script, ScriptKind, dust_threshold_sat};
 pub use spend::{AcceptAllVerifier, SpendError, SpendFault, StandInVerifier, Verifier};
 pub use state::{
-    BlockReader, Chain, ChainEvent, ChainJob, ChainOutcome, HeaderEntry, HeaderId, HeaderTree,
-    History, InvalidateError, MIN_KEEP_BLOCKS, NextTip, TipChange, UndoneBlock, UndoneTxs,
+    Chain, ChainEvent, ChainJob, ChainOutcome, HeaderEntry, HeaderId, HeaderTree, History,
+    InvalidateError, MIN_KEEP_BLOCKS, NextTip, TipChange,
 };
 pub use store::{
-    ChainStore, Commit, HeaderRecord, Place, Step, StoreError, StoredChain, StoredOutput,
+    BlockReader, ChainStore, Commit, HeaderRecord, Place, Step, StoreError, StoredChain,
+    StoredOutput, UndoneBlock, UndoneTxs,
 };
 pub use tx::{DecodeError, Input, Output, Tx, Witness};
 pub use view::{ChainView, MemoryView, Tip};

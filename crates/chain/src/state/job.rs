@@ -4,10 +4,10 @@ use std::fmt;
 use std::sync::Arc;
 
 use super::coins::Coins;
-use super::reader::BlockReader;
 use super::tree::HeaderId;
 use super::validate::{Failure, Validator};
 use super::{NextTip, TipChange, UndoneBlock};
+use crate::store::BlockReader;
 use crate::{Block, BlockError, BlockHash, ChainStore, Commit, Step, StoreError, Tip, Verifier};
 
 /// Work that is too long for the main loop. Run it, and give the outcome to

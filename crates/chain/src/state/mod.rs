@@ -4,10 +4,8 @@ mod coins;
 mod job;
 mod moving;
 mod next_tip;
-mod reader;
 mod saving;
 mod tree;
-mod undone;
 mod validate;
 
 use std::collections::BTreeMap;
@@ -20,13 +18,11 @@ pub use coins::History;
 use job::Done;
 pub use job::{ChainJob, ChainOutcome};
 pub use next_tip::NextTip;
-pub use reader::BlockReader;
-use reader::Source;
 pub use saving::MIN_KEEP_BLOCKS;
 use saving::Saving;
 pub use tree::{HeaderEntry, HeaderId, HeaderTree};
-pub use undone::{UndoneBlock, UndoneTxs};
 
+use crate::store::{BlockReader, Source, UndoneBlock, stop};
 use crate::{
     Block, BlockError, BlockPrices, ChainParams, ChainStore, ChainView, Coin, Place, SignedHeader,
     StoreError, Tip, Tx, Verifier,
@@ -397,8 +393,4 @@ impl ChainView for Chain {
         let Place { height, index } = self.locate(txid).filter(|it| it.height >= min_height)?;
         self.reader(self.active[height as usize])?.transactions(index..index + 1).ok()?.pop()
     }
-}
-
-fn stop<T>(error: StoreError) -> T {
-    panic!("stopping rather than answer without the chain: {error}")
 }

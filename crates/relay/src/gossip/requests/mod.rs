@@ -30,7 +30,7 @@ use smallvec::SmallVec;
 
 use self::want::Queue;
 pub(super) use self::want::{Question, Source, Want};
-pub(super) use self::window::{Answered, Outcome, REQUEST_BYTES};
+pub(super) use self::window::{Answered, Outcome};
 use self::window::{Record, Window};
 use super::id::{Magnitude, ShortId};
 use super::message::{MAX_ITEMS, Offer};
@@ -39,6 +39,8 @@ use super::settings::Settings;
 use super::slots::{PerPeer, Slot, SlotSet};
 use crate::{LinkId, Moment};
 
+/// The least that a request counts for, so that lying about sizes wins at most 4,096 of them.
+pub(super) const REQUEST_BYTES: u64 = 512;
 /// The longest that other peers can delay an offer. An honest peer across the world answers sooner, so
 /// in calm traffic nothing is downloaded twice.
 pub const MAX_WAIT: Duration = Duration::from_millis(500);

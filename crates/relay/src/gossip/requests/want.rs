@@ -3,7 +3,7 @@
 use std::cmp::{Ordering, Reverse};
 use std::collections::BinaryHeap;
 
-use super::window::REQUEST_BYTES;
+use super::REQUEST_BYTES;
 use crate::Moment;
 use crate::gossip::crowd::claimed_wait;
 use crate::gossip::id::Magnitude;

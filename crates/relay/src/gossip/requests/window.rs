@@ -10,6 +10,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::REQUEST_BYTES;
 use super::quota::Quota;
 use super::want::{Question, Want};
 use crate::Moment;
@@ -18,8 +19,6 @@ use crate::Moment;
 const FIRST_BYTES: u64 = 128 << 10;
 /// The widest window. It carries 5 MiB a second over the world's longest round trip.
 const MOST_BYTES: u64 = 2 << 20;
-/// The least that a request counts for, so that lying about sizes wins at most 4,096 of them.
-pub(in crate::gossip) const REQUEST_BYTES: u64 = 512;
 /// What each digest in a request adds to that, so that a window of them fits the peer's queue.
 const DIGEST_BYTES: u64 = 32;
 /// An answer that takes this much longer than the peer's quickest has stood in a queue.

@@ -1,11 +1,17 @@
 //! What the chain needs of a disk.
 
+mod reader;
+mod undone;
+
 use std::ops::Range;
 use std::sync::Arc;
 
 use bitcoin::{BlockHash, OutPoint, Txid};
 
-use crate::{Block, BlockPrices, Coin, Outline, SignedHeader, Tx, UndoneBlock};
+pub use self::reader::BlockReader;
+pub(crate) use self::reader::Source;
+pub use self::undone::{UndoneBlock, UndoneTxs};
+use crate::{Block, BlockPrices, Coin, Outline, SignedHeader, Tx};
 
 /// Keeps headers, blocks and coins. The daemon provides a disk and the simulator provides memory.
 ///
@@ -183,4 +189,8 @@ pub enum StoreError {
     /// What was read is not what was written.
     #[error("the chain's data is damaged: {0}")]
     Damaged(String),
+}
+
+pub(crate) fn stop<T>(error: StoreError) -> T {
+    panic!("stopping rather than answer without the chain: {error}")
 }

@@ -89,7 +89,7 @@ impl UndoneBlock {
     }
 
     /// Whether `outpoint` is one of those.
-    pub(super) fn has_spent(&self, outpoint: &OutPoint) -> bool {
+    pub(crate) fn has_spent(&self, outpoint: &OutPoint) -> bool {
         let is_it = |at| self.spent[at as usize] == *outpoint;
         self.spent_positions.find(self.hasher.hash(outpoint), is_it).is_some()
     }

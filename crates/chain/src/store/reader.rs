@@ -11,13 +11,13 @@ use crate::{Block, ChainStore, Outline, StoreError, Tx};
 /// A handle on one block's body, wherever it is. It is cheap to take, and any thread may use it.
 #[derive(Clone)]
 pub struct BlockReader {
-    pub(super) hash: BlockHash,
-    pub(super) tx_count: u32,
-    pub(super) source: Source,
+    pub(crate) hash: BlockHash,
+    pub(crate) tx_count: u32,
+    pub(crate) source: Source,
 }
 
 #[derive(Clone)]
-pub(super) enum Source {
+pub(crate) enum Source {
     Memory(Arc<Block>),
     Store(Arc<dyn ChainStore>),
 }
