@@ -96,7 +96,7 @@ other victims than the verdict had foreseen. It now chooses them first (fbc0984)
   function has more than a tenth. Spreading the save over the minute would move a quarter of it out of the ten seconds, but
   saves nothing, and holds 70 MB for longer.
 - **It still writes 77 MB.** The body is 51 and the ledger about 20. Getting under 60 needs an index that points into the
-  bodies, and a ledger only for pruned blocks. That is a new format, and was not tried.
+  bodies, and a ledger only for pruned blocks. That is a new format, and was not tried. Both figures were [lowered later](block-cost.md).
 - **The refusals are rule 2's.** What returns is twice a relay's pool, and the workload goes on paying what was enough before.
 - **Memory.** The undone blocks are decoded all at once, which is over 400 MB. Reading them one at a time was not built.
 - **A full template** is over 100 MB of JSON. The main loop's part is now a few slices, and the call still takes 1.5 s.

@@ -16,8 +16,8 @@
 //!
 //! Nothing that a reader can reach is ever overwritten, so readers never wait for the disk on a
 //! writer's behalf. Every byte that is read is under a checksum. Apart from a bounded [`cache`],
-//! the [`recent`] pointers and the [`filter`]s of the newest runs,
-//! what stays in memory is the kernel's page cache.
+//! the [`recent`] pointers and the [`filter`]s of the newest runs, what stays in memory is the
+//! kernel's page cache.
 
 mod body;
 mod cache;
