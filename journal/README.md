@@ -28,6 +28,8 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Request tracker](request-tracker.md) | Each offer has a deadline of its own, so nothing that others send delays it by more than half a second and a tick. |
 | [Express](express.md) | What cannot be pushed free is offered at once, and what beats recent blocks is carried through floors. |
 | [Attacking gossip](attacking-gossip.md) | Six ways to delay a rescue are closed, mostly by filing a note under all that it depends on. Two more are narrowed, and three remain. |
+| [Crowds](crowds.md) | One ranking, by the bytes ahead of a package, cures four of those attacks. Imitation at two relays in a row cannot be cured. |
+| [Eager relay](eager-relay.md) | A link that a node depends on skips the tick, the offer and the request, so one honest peer is enough at 1,000 nodes. |
 | [Islands](islands.md) | Builders send everyone a summary of what they received, so a node can check on a payment without naming it. |
 | [One way in](intake.md) | One intake judges every remote package, counts its work, and leaves signatures to jobs. |
 | [Ranking strangers](ranking-strangers.md) | Least debt plus size, by turns with longest unserved. Fees and coins are free to claim. |
@@ -70,6 +72,8 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Coins](chain-store.md) | A ledger and sorted runs of our own, measured against general stores. |
 | [A new tip](tip-change.md) | Only the pool moves with the tip. The rest catches up in slices, so a rescue does not wait for it. |
 | [Preparing a tip](prepared-tips.md) | The pool works out its next state in slices beside the old tip, and switches in one short step. |
+| [What a block costs](block-cost.md) | It was mostly waiting for memory. Trusting the pool would save a tenth, and writing at a pace 20 ms, so we do neither. |
+| [Writing a block once](block-bytes.md) | Its outputs are only in the ledger, and a young coin is found with one read of the disk. |
 | [Six blocks undone](deep-reorganizations.md) | A relay holds its price for wallets, takes back only the best, and never decodes all the blocks at once. |
 
 ## The process and its clients

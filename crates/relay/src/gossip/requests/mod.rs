@@ -30,7 +30,7 @@ use smallvec::SmallVec;
 
 use self::want::Queue;
 pub(super) use self::want::{Question, Source, Want};
-pub(super) use self::window::{Answered, Outcome, REQUEST_BYTES};
+pub(super) use self::window::{Answered, Outcome};
 use self::window::{Record, Window};
 use super::id::{Magnitude, ShortId};
 use super::message::{MAX_ITEMS, Offer};
@@ -39,6 +39,8 @@ use super::settings::Settings;
 use super::slots::{PerPeer, Slot, SlotSet};
 use crate::{LinkId, Moment};
 
+/// The least that a request counts for, so that lying about sizes wins at most 4,096 of them.
+pub(super) const REQUEST_BYTES: u64 = 512;
 /// The longest that other peers can delay an offer. An honest peer across the world answers sooner, so
 /// in calm traffic nothing is downloaded twice.
 pub const MAX_WAIT: Duration = Duration::from_millis(500);
@@ -300,14 +302,14 @@ impl Tracker {
     pub(super) fn take_eager(
         &mut self,
         slot: Slot,
-        offer: Offer,
+        want: Want,
         bytes: u64,
         now: Moment,
     ) -> Answered {
-        let asked = Some((slot, offer.id));
+        let asked = Some((slot, want.offer.id));
         let flight = || Flight { asked, until: Moment::NEVER, ..Flight::new() };
-        self.flights.get_or_insert_with(offer.id.prefix, flight);
-        self.peers[slot].window.take_unasked(Want::new(offer, Source::Fresh), bytes, now)
+        self.flights.get_or_insert_with(want.offer.id.prefix, flight);
+        self.peers[slot].window.take_unasked(want, bytes, now)
     }
 
     /// Frees an answer's room in the window. If the peer is to be asked a further question, that has
