@@ -18,6 +18,7 @@ profile, on 32 cores with a load of 25 to 60. Raw output is in [`results/reorgan
 | A block, first node to last, at most, s | 13.1 | 14.6 | 16.1, 15.7 |
 | Calls refused for a missing input | 8,226 | 7,579 | 17,380, 20,457 |
 
+A last run, a minute longer (`--blocks 8 --seed 3`, 7c15457), had none refused or late of 14,416, a rescue p99 of 0.16 s, and 802 MiB.
 The benchmark still ends with FAIL, as it must: the seven empty blocks use up the rescues' deadlines.
 
 ## The refusals
@@ -54,11 +55,11 @@ The six blocks were decoded at once, and all of them entered the pool, which the
   in one pass, failed on paper: it drops a cheap parent before its rich child in the next block has been seen.
 - **Saved packages** read the blocks in slices from the disk, and a revived record shares its transactions with the pool.
 
-It costs up to three more readings of the blocks, and the tip moves 2 to 3 s later than it did (e160449 took 33 s). A relay's floor reaches its
+It costs up to three more readings of the blocks, and the tip moves about 3 s later than it did (e160449 took 33 s). A relay's floor reaches its
 new height ten seconds sooner, so more children of evicted payments are refused within the run. A pooled child of a transaction that
 does not return leaves with it, however much it pays; the builders keep both, and so does the wallet's node.
 
-**The goal of 800 MiB is missed by 2 to 11% on the busier relay.** It holds half a million saved payments beside its full pool. A builder
+**The goal of 800 MiB is missed by up to 11% on the busier relay.** It holds half a million saved payments beside its full pool. A builder
 takes everything back, and its 1.15 million transactions are 820 MiB. The worst one also checks the benchmark's templates.
 
 ## Templates
