@@ -68,6 +68,15 @@ impl History {
         commit
     }
 
+    /// One new block, of `txs`.
+    pub fn commit_of(&mut self, txs: Vec<Tx>) -> Commit {
+        let (tip, (headers, blocks, steps, pruned)) = (self.coins.tip().hash, Default::default());
+        let mut commit = Commit { headers, blocks, steps, pruned, tip };
+        self.add_block(txs, &mut commit);
+        self.commits.push(commit.clone());
+        commit
+    }
+
     pub fn unpruned_blocks(&self) -> usize {
         self.blocks.len() - self.pruned
     }
@@ -123,7 +132,7 @@ impl History {
     }
 
     fn connect(&mut self, returned: &[Tx], commit: &mut Commit) {
-        let (parent, mut txs) = (self.coins.tip(), Vec::new());
+        let mut txs = Vec::new();
         for tx in returned {
             if self.rng.random_bool(0.7)
                 && tx.outpoints().all(|outpoint| self.is_unspent(&outpoint, &txs))
@@ -135,7 +144,11 @@ impl History {
             let tx = self.new_tx(&txs);
             txs.extend(tx);
         }
-        let extra_nonce = self.blocks.len() as u64;
+        self.add_block(txs, commit);
+    }
+
+    fn add_block(&mut self, txs: Vec<Tx>, commit: &mut Commit) {
+        let (parent, extra_nonce) = (self.coins.tip(), self.blocks.len() as u64);
         let draft =
             Draft { parent, unix_s: 0, txs, fee_sat: 0, payout: Script::faucet(), extra_nonce };
         let block = Arc::new(draft.assemble(&self.key).unwrap());

@@ -5,7 +5,8 @@ mod history;
 use std::cell::Cell;
 use std::io::{self, ErrorKind};
 
-use ferro_chain::MemoryStore;
+use ferro_chain::wallet::{TxBuilder, Utxo};
+use ferro_chain::{MemoryStore, Script};
 use tempfile::TempDir;
 
 use super::*;
@@ -218,4 +219,26 @@ fn a_block_that_is_stored_before_it_is_connected_reads_the_same() {
         fixture.commit(&commit).unwrap();
         fixture.check();
     }
+}
+
+#[test]
+fn outputs_of_any_size_and_number_are_read_back() {
+    let script = |first, len| Script::new(&[&[first][..], &vec![7; len - 1]].concat());
+    let paying = |coin, scripts: &[Script]| {
+        let builder = TxBuilder::new([Utxo::genesis(coin)]);
+        scripts.iter().fold(builder, |builder, script| builder.pay(0, script.clone())).build()
+    };
+    let mut txs: Vec<Tx> = (0..)
+        .zip([1, 34, 35, 252, 253, 10_000, 10_001, 70_000])
+        .flat_map(|(at, len)| [(2 * at, script(0x51, len)), (2 * at + 1, script(0x6a, len))])
+        .map(|(coin, script)| paying(coin, &[script]))
+        .collect();
+    txs.push(paying(100, &vec![script(0x51, 10_000); 33]));
+    txs.push(paying(101, &vec![script(0x51, 22); 2_999]));
+
+    let mut fixture = Fixture::new(13, 0);
+    let commit = fixture.history.commit_of(txs);
+    fixture.commit(&commit).unwrap();
+    fixture.check();
+    fixture.reopen().check();
 }
