@@ -223,7 +223,7 @@ fn a_block_that_is_stored_before_it_is_connected_reads_the_same() {
 
 #[test]
 fn outputs_of_any_size_and_number_are_read_back() {
-    let script = |first, len| Script::new(&[&[first][..], &vec![7; len - 1]].concat());
+    let script = |first: u8, len: usize| Script::new(&[&[first][..], &vec![7; len - 1]].concat());
     let paying = |coin, scripts: &[Script]| {
         let builder = TxBuilder::new([Utxo::genesis(coin)]);
         scripts.iter().fold(builder, |builder, script| builder.pay(0, script.clone())).build()
