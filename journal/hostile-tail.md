@@ -1,7 +1,7 @@
 # The tail of the hostile benchmark
 
 Before the first full block, `ferro bench --hostile` is within the goals or near them. Afterwards rescues by gossip take 2 to 8 s, and some ordinary
-transactions take over 10 s. **We found where the time goes, and have not cured it.**
+transactions take over 10 s. **We found where the time goes, and did not cure it.** [A later entry](being-behind.md) goes on from here.
 
 We made four full runs of real nodes on 32 cores, with temporary probes: each builder's time for every slow package, the nodes' metrics four times a
 second, and the wall and CPU time of every long job. The probes add load, and the host was not equally quiet. [Their summaries](../results/hostile/tail.txt) are kept.

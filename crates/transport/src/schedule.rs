@@ -38,10 +38,10 @@ impl Class {
     pub(crate) const PROVEN: [Self; 2] = [Self::Chosen, Self::Paying];
 
     /// Its share, when all classes are busy. The proven ones bring what the node is for, and have
-    /// five sixths, so that a node which is short of CPU spends little of it on a flood.
+    /// seven tenths, so that a node which is short of CPU spends little of it on a flood.
     fn weight(self) -> u64 {
         match self {
-            Self::Chosen | Self::Paying => 32,
+            Self::Chosen | Self::Paying => 16,
             Self::Gossip => 4,
             Self::Newcomers | Self::Brief | Self::Strangers | Self::Handshakes => 2,
             Self::Listener => 1,

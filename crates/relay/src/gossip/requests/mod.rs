@@ -48,7 +48,7 @@ pub const MAX_WAIT: Duration = Duration::from_millis(500);
 /// that is behind cannot tell a late peer from its own backlog, and downloading everything twice
 /// would keep it behind.
 const GRACE: (u32, Duration) = (8, Duration::from_secs(2));
-/// The offers of one peer that can be queued, and of all together. Past this the cheaper half is
+/// The offers of one peer that can be queued, and of all strangers together. Past this the cheaper half is
 /// dropped, so a flood costs bounded memory and never pushes out what pays better.
 const QUEUED_WANTS: (usize, usize) = (1 << 16, 1 << 21);
 /// The wants that one call takes from a queue or from ended waits, so that a flood of offers cannot
@@ -185,7 +185,7 @@ impl Tracker {
         now: Moment,
     ) {
         // Far past capacity, looking up what would be dropped takes the time that the best need.
-        let (floor, capacity) = (needs.floor(), self.queue_capacity());
+        let (floor, capacity) = (needs.floor(), self.queue_capacity(slot));
         let shed = self.peers[slot].queue.shedding(capacity);
         if shed.is_some() {
             self.shed.0.insert(slot);
@@ -213,7 +213,7 @@ impl Tracker {
         if !self.settings.limit_each_peer && owed() >= UNDEFENDED_WINDOW {
             return;
         }
-        let (id, peer, capacity) = (want.offer.id, &self.peers[slot], self.queue_capacity());
+        let (id, peer, capacity) = (want.offer.id, &self.peers[slot], self.queue_capacity(slot));
         let may_ask = peer.window.has_room() && !peer.queue.outranks(&want);
         if let Some(flight) = self.flights.get_mut(id.prefix) {
             let record = |slot| self.peers.get(slot).map(|peer| peer.window.record(now));
@@ -249,7 +249,7 @@ impl Tracker {
 
     /// Queues a want without looking it up.
     pub(super) fn enqueue(&mut self, slot: Slot, want: Want) {
-        let capacity = self.queue_capacity();
+        let capacity = self.queue_capacity(slot);
         let shed = self.peers[slot].queue.push(want, capacity);
         if shed > 0 {
             self.shed.0.insert(slot);
@@ -499,7 +499,11 @@ impl Tracker {
         }
     }
 
-    fn queue_capacity(&self) -> usize {
+    /// A flood of links shrinks only the strangers' queues. The other peers are few.
+    fn queue_capacity(&self, slot: Slot) -> usize {
+        if !self.peers[slot].is_stranger {
+            return QUEUED_WANTS.0;
+        }
         QUEUED_WANTS.0.min(QUEUED_WANTS.1 / self.peers.slots().len().next_power_of_two() as usize)
     }
 
