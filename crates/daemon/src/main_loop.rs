@@ -6,6 +6,10 @@
 //! than an idle one. Waking up costs more still, and so does starting on a few messages with a cold
 //! cache. So a relay then *rests* for as long as its [`Pace`] allows: it serves other threads at once, but lets
 //! whatever its peers send gather for the next turn.
+//!
+//! A node that is short of CPU has to queue somewhere. In a socket nothing can overtake, and an unread
+//! answer looks late. So links that have proved themselves are read *before* the node's own work, which
+//! takes the best first. Strangers come after both.
 
 use std::collections::HashMap;
 use std::future::poll_fn;
@@ -36,6 +40,11 @@ use crate::storage::Storage;
 /// A turn takes no new input after this long, so that replies leave and new arrivals are noticed.
 const TURN: Duration = Duration::from_millis(2);
 
+/// The same while the node has work of its own, and only strangers wait to be read.
+const STRANGERS_TURN: Duration = Duration::from_micros(500);
+/// The turns in a row for which the node's own work gives way to proven links.
+const READING_TURNS: u8 = 3;
+
 pub(crate) struct MainLoop {
     node: Node,
     transport: Transport,
@@ -49,6 +58,8 @@ pub(crate) struct MainLoop {
     writes: Vec<Write>,
     /// What the timer is set for.
     alarm: Moment,
+    /// For how many turns it has been put off.
+    turns_put_off: u8,
     pace: Pace,
     /// Threads for urgent jobs, which must not wait behind blocks.
     verifiers: Handle,
@@ -108,6 +119,7 @@ impl MainLoop {
             calls_made: 0,
             writes: Vec::new(),
             alarm: Moment::START,
+            turns_put_off: 0,
             pace,
             verifiers,
             turns: TurnTimes::default(),
@@ -136,7 +148,7 @@ impl MainLoop {
 
     fn poll_turn(&mut self, cx: &mut Context<'_>, mut timer: Pin<&mut Sleep>) -> Poll<()> {
         let started = self.transport.now();
-        let ControlFlow::Continue(has_more) = self.take_inputs(cx, started + TURN) else {
+        let ControlFlow::Continue(has_more) = self.take_inputs(cx, started) else {
             return Poll::Ready(());
         };
         self.end_turn(started);
@@ -156,7 +168,12 @@ impl MainLoop {
 
     fn end_turn(&mut self, started: Moment) {
         if self.node.poll_timeout() <= self.transport.now() {
-            self.feed(Input::Timer);
+            if self.turns_put_off < READING_TURNS && self.transport.has_proven_work() {
+                self.turns_put_off += 1;
+            } else {
+                self.turns_put_off = 0;
+                self.feed(Input::Timer);
+            }
         }
         self.start_writes();
         self.transport.flush();
@@ -191,7 +208,7 @@ impl MainLoop {
     }
 
     /// Breaks if the node must stop, and otherwise says whether inputs may be left.
-    fn take_inputs(&mut self, cx: &mut Context<'_>, until: Moment) -> ControlFlow<(), bool> {
+    fn take_inputs(&mut self, cx: &mut Context<'_>, began: Moment) -> ControlFlow<(), bool> {
         loop {
             let (started, mut is_idle) = (self.transport.now(), true);
             if let Poll::Ready(event) = self.transport.poll_event(cx) {
@@ -210,7 +227,11 @@ impl MainLoop {
                 }
             }
             self.start_writes();
-            if is_idle || now >= until {
+            let is_over = now >= began + TURN
+                || now >= began + STRANGERS_TURN
+                    && !self.transport.has_proven_work()
+                    && self.node.poll_timeout() <= now;
+            if is_idle || is_over {
                 return ControlFlow::Continue(!is_idle);
             }
         }

@@ -37,9 +37,15 @@ impl Outbox {
         self.actions.push_back(LinkAction::Pause { link, until });
     }
 
-    /// Notes that a courier brought the pool something new, which pays `fee_sat`.
+    /// Notes that a link has raised the pool's fees by `fee_sat`.
     pub fn credit(&mut self, link: LinkId, fee_sat: u64) {
-        self.actions.push_back(LinkAction::Credit { link, fee_sat });
+        match self.actions.back_mut() {
+            Some(LinkAction::Credit { link: last, fee_sat: sum }) if *last == link => {
+                *sum = sum.saturating_add(fee_sat);
+            }
+            _ if fee_sat == 0 => {}
+            _ => self.actions.push_back(LinkAction::Credit { link, fee_sat }),
+        }
     }
 
     /// Ends a link. Every part hears that it is down before the node takes another input.

@@ -20,7 +20,7 @@ const GOSSIP_ENTRY_TIME: Duration = Duration::from_millis(4);
 const BRIEF_TURNS: u32 = 4;
 const BRIEF_BYTES: u64 = 2_000;
 
-/// The time that a courier earns for each satoshi of fees that it brings, and the most that it can
+/// The time that a link earns for each satoshi of fees that it brings, and the most that it can
 /// save up. A rescue buys a hundred times what it costs to read.
 const CREDIT_PER_SAT: Duration = Duration::from_micros(1);
 const MAX_CREDIT: Duration = Duration::from_secs(1);
@@ -61,6 +61,9 @@ impl Account {
             Class::Gossip if !self.is_gossip => {
                 self.move_to(Class::Strangers, GOSSIP_ENTRY_TIME, now)
             }
+            Class::Paying if self.credit.is_zero() && self.is_gossip => {
+                self.move_to(Class::Gossip, GOSSIP_ENTRY_TIME, now)
+            }
             Class::Paying if self.credit.is_zero() => {
                 self.move_to(Class::Strangers, Duration::ZERO, now)
             }
@@ -92,8 +95,7 @@ impl Account {
     pub(crate) fn credit(&mut self, fee_sat: u64, now: Moment) {
         let earned = CREDIT_PER_SAT.saturating_mul(fee_sat.try_into().unwrap_or(u32::MAX));
         self.credit = (self.credit + earned).min(MAX_CREDIT);
-        if matches!(self.class, Class::Newcomers | Class::Strangers)
-            && !self.is_gossip
+        if matches!(self.class, Class::Newcomers | Class::Gossip | Class::Strangers)
             && !self.credit.is_zero()
         {
             self.move_to(Class::Paying, Duration::ZERO, now);

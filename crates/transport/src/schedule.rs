@@ -15,9 +15,9 @@ use ferro_relay::LinkId;
 pub(crate) enum Class {
     /// Links that we dialled, and links from builders. No stranger can join these.
     Chosen,
-    /// Inbound couriers that have credit left from the fees that they brought.
+    /// Inbound links that have credit left from the fees that they brought.
     Paying,
-    /// Inbound gossip links, of which there are about a hundred at most.
+    /// Other inbound gossip links, of which there are about a hundred at most.
     Gossip,
     /// Inbound links that have only just come up.
     Newcomers,
@@ -34,11 +34,15 @@ pub(crate) enum Class {
 impl Class {
     pub(crate) const COUNT: usize = Self::Listener as usize + 1;
 
-    /// Its share, when all classes are busy.
+    /// The classes that no free identity can join.
+    pub(crate) const PROVEN: [Self; 2] = [Self::Chosen, Self::Paying];
+
+    /// Its share, when all classes are busy. The proven ones bring what the node is for, and have
+    /// five sixths, so that a node which is short of CPU spends little of it on a flood.
     fn weight(self) -> u64 {
         match self {
-            Self::Chosen => 8,
-            Self::Paying | Self::Gossip => 4,
+            Self::Chosen | Self::Paying => 32,
+            Self::Gossip => 4,
             Self::Newcomers | Self::Brief | Self::Strangers | Self::Handshakes => 2,
             Self::Listener => 1,
         }
@@ -102,6 +106,10 @@ impl Schedule {
 
     pub(crate) fn charge(&mut self, class: Class, time: Duration) {
         self.queues[class as usize].used += time.as_nanos() as u64 / class.weight();
+    }
+
+    pub(crate) fn has_waiting(&self, class: Class) -> bool {
+        !self.queues[class as usize].links.is_empty()
     }
 
     pub(crate) fn is_empty(&self) -> bool {

@@ -254,6 +254,12 @@ impl Transport {
         !self.failures.is_empty() || !self.schedule.is_empty() || !self.ready.is_empty()
     }
 
+    /// Whether a link waits that we chose, or that has brought fees.
+    pub fn has_proven_work(&mut self) -> bool {
+        self.schedule_woken();
+        Class::PROVEN.into_iter().any(|class| self.schedule.has_waiting(class))
+    }
+
     /// Whether a dial is under way. It may be a cold courier's, so polling should not be put off.
     pub fn is_dialling(&self) -> bool {
         !self.dials.is_empty()
@@ -319,8 +325,9 @@ impl Transport {
 
     fn credit(&mut self, id: LinkId, fee_sat: u64) {
         let Some(link) = self.links.get_mut(&id) else { return };
+        let class = link.account.class();
         link.account.credit(fee_sat, self.stopwatch.last_reading());
-        if let Some(position) = &mut link.position {
+        if let Some(position) = link.position.as_mut().filter(|_| link.account.class() != class) {
             self.schedule.remove(id, *position);
             *position = link.account.position(self.stopwatch.last_reading());
             self.schedule.insert(id, *position);

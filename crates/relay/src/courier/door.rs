@@ -97,7 +97,7 @@ impl Door {
         match verdict.outcome {
             Outcome::Accepted(accepted) => {
                 offer.has_added |= accepted.has_added();
-                credit(link, &accepted, cx.outbox);
+                cx.outbox.credit(link, accepted.fee_gain_sat());
             }
             Outcome::Refused { refusal, .. } | Outcome::Invalid(refusal) => {
                 let missing = refusal.missing.iter().map(|outpoint| outpoint.txid);
@@ -247,16 +247,4 @@ impl Door {
 
 fn is_held(txids: &[Txid], cx: &DoorContext<'_>) -> bool {
     txids.iter().all(|txid| cx.pool.contains(txid) || cx.view.confirmed_height(txid).is_some())
-}
-
-/// Tells the transport what a sender has brought the pool, so that it is read before strangers.
-fn credit(link: LinkId, accepted: &Accepted, outbox: &mut Outbox) {
-    let added = accepted.members.iter().filter(|member| member.standing == Standing::Added);
-    let fee_sat = match accepted.replacement {
-        Some(replacement) => replacement.fee_gain_sat,
-        None => added.map(|member| member.fee_sat).sum(),
-    };
-    if fee_sat > 0 {
-        outbox.credit(link, fee_sat);
-    }
 }

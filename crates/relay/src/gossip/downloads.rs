@@ -229,6 +229,9 @@ impl Downloads {
         let result = match (&verdict.outcome, want) {
             (intake::Outcome::Accepted(accepted), _) => {
                 self.note_accepted(slot, &verdict, accepted, want, common);
+                if common.neighbours[slot].is_stranger() {
+                    cx.outbox.credit(link, accepted.fee_gain_sat());
+                }
                 (Outcome::Pooled, None)
             }
             (intake::Outcome::Refused { refusal, lacks }, Some(want)) => {

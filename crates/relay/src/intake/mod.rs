@@ -49,6 +49,9 @@ use crate::{Clock, Direction, LinkId, Moment, Outbox, Peer, Purpose};
 const SLICE_OPS: u64 = 100_000;
 /// The intake's own work for one package, and that of whoever takes its verdict.
 const TURN_OPS: u64 = 150;
+/// Wasted work takes this many times as much of its class's share. So while the node is behind, most of
+/// its time goes to the classes that add to the pool.
+const WASTE_WEIGHT: u64 = 4;
 /// The most that a courier's quote may take. It is about half a millisecond.
 const QUOTE_OPS: u64 = 30_000;
 /// While more couriers of its class than this wait, a quote takes no more than its package was ranked
@@ -313,9 +316,11 @@ impl Intake {
         let has_turn = Lane::ALL.map(|lane| self.has_turn(lane));
         let lane = self.lane_turns.next(|lane| has_turn[lane])?;
         let (candidate, turn) = self.queues[lane].pop()?;
+        let wasted_ops = self.stats.wasted_ops;
         let (judging_ops, verifying_ops) = self.judge(candidate, true, cx);
-        self.lane_turns.spend(lane, judging_ops);
-        self.queues[lane].spend(turn, judging_ops + verifying_ops);
+        let weight = if self.stats.wasted_ops > wasted_ops { WASTE_WEIGHT } else { 1 };
+        self.lane_turns.spend(lane, weight * judging_ops);
+        self.queues[lane].spend(turn, weight * judging_ops + verifying_ops);
         Some(judging_ops)
     }
 
