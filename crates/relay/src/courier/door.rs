@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use ferro_chain::{ChainView, Tx, Txid};
-use ferro_pool::{Accepted, Change, Pool, Reason, Refusal, Standing};
+use ferro_pool::{Change, Pool, Reason, Refusal};
 
 use super::watches::{MAX_TXIDS, Watches};
 use super::{Answer, CourierMessage, ParcelId};

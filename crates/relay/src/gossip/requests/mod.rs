@@ -119,6 +119,13 @@ struct Waiting {
     want: Want,
 }
 
+impl Peer {
+    /// Whether its window has room for the best of its queue.
+    fn can_drain(&self) -> bool {
+        self.queue.best_feerate().is_some_and(|feerate| self.window.has_room_for(feerate))
+    }
+}
+
 impl Flight {
     fn new() -> Self {
         Self { asked: None, until: Moment::START, timer: Moment::NEVER, waiting: SmallVec::new() }
@@ -204,7 +211,8 @@ impl Tracker {
             return;
         }
         let (id, peer, capacity) = (want.offer.id, &self.peers[slot], self.queue_capacity());
-        let may_ask = peer.window.has_room() && !peer.queue.outranks(&want);
+        let may_ask = peer.window.has_room_for(want.offer.feerate)
+            && peer.queue.best_feerate() <= Some(want.offer.feerate);
         if let Some(flight) = self.flights.get_mut(&id.prefix) {
             let record = |slot| self.peers.get(slot).map(|peer| peer.window.record(now));
             let is_worth_waiting = self.horizon < flight.until.min(want.deadline)
@@ -291,7 +299,10 @@ impl Tracker {
         let asked = Some((slot, offer.id));
         let flight = || Flight { asked, until: Moment::NEVER, ..Flight::new() };
         self.flights.entry(offer.id.prefix).or_insert_with(flight);
-        self.peers[slot].window.hold_room(Want::new(offer, Source::Fresh), bytes, now)
+        let answered =
+            self.peers[slot].window.hold_room(Want::new(offer, Source::Fresh), bytes, now);
+        self.note_room(slot);
+        answered
     }
 
     /// Frees an answer's room in the window. If the peer is to be asked a further question, that has
@@ -454,12 +465,14 @@ impl Tracker {
 
     fn drain(&mut self, slot: Slot, most: usize, needs: &mut impl Needs, now: Moment) {
         let floor = needs.floor();
-        for _ in 0..most.div_ceil(LOOKED_UP_AT_ONCE) {
+        let mut looked_up = 0;
+        while looked_up < most && self.peers[slot].can_drain() {
             let Peer { window, queue, .. } = &mut self.peers[slot];
-            if !window.has_room() || queue.is_empty() {
-                break;
-            }
-            let best = std::iter::from_fn(|| queue.pop()).take(LOOKED_UP_AT_ONCE);
+            // What the window has no room for would be looked up in vain, unless most is held already.
+            let room = (window.room_bytes() / REQUEST_BYTES) as usize;
+            let count = (1 + room.max(looked_up / 2)).min(LOOKED_UP_AT_ONCE);
+            looked_up += count;
+            let best = std::iter::from_fn(|| queue.pop()).take(count);
             let best: Vec<Want> = best.filter(|want| want.offer.feerate >= floor).collect();
             needs.prefetch(best.iter().map(|want| want.offer.id.prefix));
             best.into_iter().for_each(|want| self.pursue(slot, want, needs, now));
@@ -469,7 +482,7 @@ impl Tracker {
     }
 
     fn note_room(&mut self, slot: Slot) {
-        if self.peers[slot].window.has_room() && self.has_queue(slot) {
+        if self.peers[slot].can_drain() {
             self.draining.insert(slot);
         }
     }
@@ -484,10 +497,10 @@ impl Tracker {
         use std::collections::BTreeSet;
         let mut open: BTreeSet<_> = answered.map(|(slot, want)| (slot, want.offer.id)).collect();
         for slot in self.peers.slots().iter() {
-            let Peer { window, queue, .. } = &self.peers[slot];
+            let window = &self.peers[slot].window;
             window.assert_invariants();
             open.extend(window.owed().map(|want| (slot, want.offer.id)));
-            let is_stuck = window.has_room() && !queue.is_empty() && !self.draining.contains(slot);
+            let is_stuck = self.peers[slot].can_drain() && !self.draining.contains(slot);
             assert!(!is_stuck, "a queue is not drained though its window has room");
         }
         for slot in self.peers.slots().iter() {

@@ -91,9 +91,8 @@ impl Queue {
         self.heap.is_empty()
     }
 
-    /// Whether something here pays better.
-    pub(super) fn outranks(&self, want: &Want) -> bool {
-        self.heap.peek().is_some_and(|best| best.offer.feerate > want.offer.feerate)
+    pub(super) fn best_feerate(&self) -> Option<Magnitude> {
+        self.heap.peek().map(|best| best.offer.feerate)
     }
 
     /// The feerate up to which new offers would only be dropped again.

@@ -6,17 +6,22 @@
 //! A rescue would wait behind whatever the peer already owes, so the window follows the delay. It
 //! widens while answers are prompt, and narrows while they stand in a queue, whether that is the
 //! peer's, the link's or our own. The wait then moves to our queue of wants, where the best goes first.
+//! A window is full only for what pays no better than its contents, so the best need not wait at all.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::want::{Question, Want};
 use crate::Moment;
+use crate::gossip::id::Magnitude;
 
-/// The window of a new link, in bytes. Delay alone never narrows it further.
+/// The window of a new link, in bytes. Slow answers never narrow it further.
 const FIRST_BYTES: u64 = 128 << 10;
 /// The widest window. It carries 5 MiB a second over the world's longest round trip.
 const MOST_BYTES: u64 = 2 << 20;
+/// The narrowest while we are behind. All peers' together must be judged well within the wait of an
+/// offer, or what stands in our own queue would be asked for again.
+const BEHIND_BYTES: u64 = 8 << 10;
 /// The narrowest, for a peer whose packages we cannot use yet.
 const LEAST_BYTES: u64 = 3 << 10;
 /// The least that a request counts for, so that lying about sizes wins at most 4,096 of them.
@@ -25,8 +30,8 @@ pub(in crate::gossip) const REQUEST_BYTES: u64 = 512;
 const DIGEST_BYTES: u64 = 32;
 /// An answer that takes this much longer than the peer's quickest has stood in a queue.
 const QUEUEING: Duration = Duration::from_millis(80);
-/// So has a delivery that waits this long for its verdict.
-const SLOW_VERDICT: Duration = Duration::from_millis(250);
+/// We are behind if the deliveries that await their verdicts take this long to get them.
+const SLOW_ROUND: Duration = Duration::from_millis(100);
 /// What a peer gets, beyond its usual answering time, before another is asked too.
 const SLACK: Duration = Duration::from_millis(200);
 /// The longest wait for an answer. It covers the world's longest round trip, and no peer can earn
@@ -44,7 +49,6 @@ const BAD_RECORD: u16 = 64;
 pub(in crate::gossip) struct Answered {
     pub(in crate::gossip) want: Want,
     bytes: u64,
-    at: Moment,
 }
 
 /// What came of an answer.
@@ -77,6 +81,9 @@ pub(super) struct Window {
     unsent: usize,
     /// What is owed, and what awaits its outcome.
     used_bytes: u64,
+    /// The same, each byte times the magnitude of its feerate.
+    worth: u64,
+    backlog: Backlog,
     width_bytes: u64,
     /// How many at the front are late.
     overdue: usize,
@@ -88,12 +95,45 @@ pub(super) struct Window {
     is_unproven: bool,
 }
 
+/// The deliveries that await their outcome. The best go first, so how long each one waited says little.
+/// They are timed in rounds instead: a round is as many outcomes as were awaited when it began.
+#[derive(Default)]
+struct Backlog {
+    len: usize,
+    left_of_round: usize,
+    round_began: Moment,
+    was_slow: bool,
+}
+
+impl Backlog {
+    fn push(&mut self, now: Moment) {
+        if self.len == 0 {
+            self.round_began = now;
+        }
+        self.len += 1;
+        self.left_of_round += usize::from(self.round_began == now);
+    }
+
+    /// Notes an outcome, and says whether this round or the last was slow.
+    fn pop(&mut self, now: Moment) -> bool {
+        let is_slow = now - self.round_began > SLOW_ROUND;
+        self.len -= 1;
+        self.left_of_round -= 1;
+        if self.left_of_round == 0 {
+            (self.left_of_round, self.round_began, self.was_slow) = (self.len, now, is_slow);
+        }
+        is_slow || self.was_slow
+    }
+}
+
 impl Window {
     pub(super) fn new(is_stranger: bool) -> Self {
         Self {
             owed: VecDeque::new(),
             unsent: 0,
             used_bytes: 0,
+            worth: 0,
+            backlog: Backlog::default(),
             width_bytes: FIRST_BYTES,
             overdue: 0,
             usual_answer: None,
@@ -105,8 +145,11 @@ impl Window {
         }
     }
 
-    pub(super) fn has_room(&self) -> bool {
-        self.room_bytes() > 0
+    pub(super) fn has_room_for(&self, feerate: Magnitude) -> bool {
+        let may_overtake = self.width_bytes >= BEHIND_BYTES
+            && self.used_bytes < MOST_BYTES
+            && u64::from(feerate.0) * self.used_bytes > self.worth;
+        self.overdue == 0 && (self.used_bytes < self.width_bytes || may_overtake)
     }
 
     pub(super) fn room_bytes(&self) -> u64 {
@@ -146,7 +189,7 @@ impl Window {
     }
 
     pub(super) fn ask(&mut self, want: Want, now: Moment) {
-        self.used_bytes += offered_bytes(&want);
+        self.occupy(&want, offered_bytes(&want));
         self.owed.push_back((want, now));
         self.unsent += 1;
     }
@@ -171,7 +214,7 @@ impl Window {
     pub(super) fn answer(&mut self, bytes: u64, now: Moment) -> Option<Answered> {
         let is_sent = self.owed.len() > self.unsent;
         let (want, _) = self.owed.pop_front_if(|_| is_sent)?;
-        self.used_bytes -= offered_bytes(&want);
+        self.vacate(&want, offered_bytes(&want));
         self.overdue = self.overdue.saturating_sub(1);
         Some(self.hold_room(want, bytes, now))
     }
@@ -179,16 +222,22 @@ impl Window {
     /// A package has come, and keeps its room until it is [finished](Self::finish).
     pub(super) fn hold_room(&mut self, want: Want, bytes: u64, now: Moment) -> Answered {
         let bytes = bytes.max(REQUEST_BYTES);
-        self.used_bytes += bytes;
-        Answered { want, bytes, at: now }
+        self.occupy(&want, bytes);
+        self.backlog.push(now);
+        Answered { want, bytes }
     }
 
     pub(super) fn finish(&mut self, answered: &Answered, outcome: Outcome, now: Moment) {
-        let Answered { bytes, at, .. } = *answered;
-        self.used_bytes -= bytes;
+        let (bytes, used_bytes) = (answered.bytes, self.used_bytes);
+        self.vacate(&answered.want, bytes);
+        let is_behind = self.backlog.pop(now);
         self.width_bytes = if outcome == Outcome::Premature {
             self.width_bytes.saturating_sub(4 * bytes).max(LEAST_BYTES)
-        } else if self.is_queueing || now - at > SLOW_VERDICT {
+        } else if is_behind {
+            // It closes half as fast as it empties, so requests never stop.
+            let narrower = self.width_bytes.min(used_bytes).saturating_sub(bytes / 2);
+            narrower.max(self.width_bytes.min(BEHIND_BYTES))
+        } else if self.is_queueing && self.width_bytes >= FIRST_BYTES {
             self.width_bytes.saturating_sub(bytes).max(self.width_bytes.min(FIRST_BYTES))
         } else if outcome == Outcome::Neutral {
             self.width_bytes
@@ -218,6 +267,16 @@ impl Window {
             self.width_bytes = (self.width_bytes / 2).max(self.width_bytes.min(FIRST_BYTES));
         }
         late - std::mem::replace(&mut self.overdue, late)
+    }
+
+    fn occupy(&mut self, want: &Want, bytes: u64) {
+        self.used_bytes += bytes;
+        self.worth += bytes * u64::from(want.offer.feerate.0);
+    }
+
+    fn vacate(&mut self, want: &Want, bytes: u64) {
+        self.used_bytes -= bytes;
+        self.worth -= bytes * u64::from(want.offer.feerate.0);
     }
 
     #[cfg(test)]
