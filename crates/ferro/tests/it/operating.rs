@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 
+use ferro_chain::wallet::{TxBuilder, Utxo};
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -106,6 +107,22 @@ fn a_healthy_node_logs_only_its_start_and_its_stop() {
     let mut messages: Vec<_> = messages.filter(|it| !it.contains("open-file limit")).collect();
     messages.sort();
     assert_eq!(messages, ["caught up with the chain", "started", "stopped"]);
+}
+
+#[test]
+fn the_log_warns_of_a_defence_that_is_off_and_of_a_block_that_ldk_cannot_read() {
+    let network = Network::start("--nodes 1 --builders 1 --set pool.defences.total_fee=false");
+    let node = &network[0];
+    let log = network.dir().join(&node.entry.name).join("node.log");
+    let warnings = |of: &str| fs::read_to_string(&log).unwrap().matches(of).count();
+    assert_eq!(warnings("breaks promise 2"), 1);
+
+    let heavy = |coin| TxBuilder::new([Utxo::genesis(coin)]).witness_pad(390_000).build();
+    for (coins, expected) in [(0..10, 0), (10..21, 1), (21..32, 1)] {
+        let block = node.mine_only(&coins.map(heavy).collect::<Vec<_>>());
+        node.call("getblock", json!([block, 0]));
+        assert_eq!(warnings("over 4 MB"), expected);
+    }
 }
 
 #[test]

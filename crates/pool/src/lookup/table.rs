@@ -34,7 +34,7 @@ struct Shard {
 }
 
 impl OrderedTable {
-    /// The words in `range`, whose ends must agree in their [`PLACE_BITS`].
+    /// The words in `range`, whose ends must agree in their `PLACE_BITS`.
     #[inline]
     pub fn range(&self, range: RangeInclusive<u64>) -> impl Iterator<Item = u64> {
         let (low, high) = range.into_inner();
