@@ -36,7 +36,7 @@ and it failed by the ninth seed each time.
 
 ## What it costs
 
-    cargo bench -p ferro-lab --bench blocks -- --blocks 3 --seed 2      # and 3, and 4
+    cargo bench -p ferro-bench --bench blocks -- --blocks 3 --seed 2      # and 3, and 4
 
 Real CPU time in µs for each transaction of the third block (166,000, out of about 290,000 pooled).
 The two versions took turns, on a shared machine with a load average of 30 to 55.

@@ -20,7 +20,7 @@ hashes are inner nodes of Bitcoin's own witness tree, so the header proves them 
 nothing more. Each page is checked when it is full. A collision then costs one page (77 kB), a liar
 is known by the first page that he fills, and any peer can take over at any point. The outline adds
 21 kB to the 995 kB of short ids: 6.1 bytes a transaction, or 2% of the block
-(`cargo bench -p ferro-lab --bench blocks`, which prints the bytes received).
+(`cargo bench -p ferro-bench --bench blocks`, which prints the bytes received).
 
 It also removes a class of bugs. A body that does not match never becomes a `Block`, so a mutated
 copy cannot get a good hash marked invalid. The first draft of the outline had a hole: the count of

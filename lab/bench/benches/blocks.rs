@@ -1,4 +1,4 @@
-//! What a block costs a relay, stage by stage: `cargo bench -p ferro-lab --bench blocks`.
+//! What a block costs a relay, stage by stage: `cargo bench -p ferro-bench --bench blocks`.
 //!
 //! A minute of the peak workload goes into a pool. A peer then announces a block made from that
 //! pool, and the relay fetches, validates and saves it with the code and the store that a node uses.
