@@ -87,8 +87,9 @@ impl Node {
     fn handle_peer_up(&mut self, peer: &Peer) {
         self.intake.handle_peer_up(peer, self.clock.now);
         if peer.purpose == Purpose::Gossip {
-            self.drive_blocks(|blocks, context| blocks.handle_peer_up(peer, context));
+            // Gossip first, or a builder that waits for its peers' pools would not count this one.
             self.drive_gossip(|gossip, context| gossip.handle_peer_up(peer, context));
+            self.drive_blocks(|blocks, context| blocks.handle_peer_up(peer, context));
             self.offer_saved_packages(peer.link);
         } else {
             self.handle_courier_up(peer);
