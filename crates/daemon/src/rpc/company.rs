@@ -19,10 +19,11 @@ const TURNS_EARNED: (u32, u32) = (3, 10);
 const TRIAL_TURNS: (u32, u32) = (2, 40);
 /// A call that comes this soon after the connection's last reply may have been waiting for it.
 const PROMPT: Duration = Duration::from_millis(5);
-/// Each of those earns its connection a point, up to the most. Any other call costs it this many, and
-/// with fewer than that it may wait. So one hiccup does not slow a client that sends call after call.
-const PATIENT_POINTS: u8 = 3;
-const MOST_POINTS: u8 = 30;
+/// So many of those in a row are no chance. A new connection is taken to have made them.
+const PROMPT_CALLS: u8 = 4;
+/// After this many, one slow call is a hiccup and only shortens the run by as much. A busy server's
+/// pooled connections have short runs all the time, and must not be taken for such a client.
+const HICCUP_CALLS: u8 = 16;
 
 pub(super) struct Company(Mutex<State>);
 
@@ -40,7 +41,7 @@ pub(super) struct Caller<'a> {
     pub(super) waits: bool,
 }
 
-/// When one connection last had a reply, and its points for prompt calls.
+/// When one connection last had a reply, and the length of its run of prompt calls.
 #[derive(Clone, Default)]
 pub(super) struct Rhythm(Arc<Mutex<(Option<Instant>, u8)>>);
 
@@ -75,13 +76,13 @@ impl Drop for Caller<'_> {
 impl Rhythm {
     /// Notes a call, and says whether the client can spare the time to wait for company.
     pub(super) fn note_call(&self) -> bool {
-        let (replied, points) = &mut *lock(&self.0);
-        *points = match replied.map(|replied| replied.elapsed() < PROMPT) {
-            None => PATIENT_POINTS,
-            Some(true) => MOST_POINTS.min(*points + 1),
-            Some(false) => points.saturating_sub(PATIENT_POINTS),
+        let (replied, run) = &mut *lock(&self.0);
+        *run = match replied.map(|replied| replied.elapsed() < PROMPT) {
+            None => PROMPT_CALLS,
+            Some(true) => (*run + 1).min(3 * HICCUP_CALLS),
+            Some(false) => run.saturating_sub(HICCUP_CALLS),
         };
-        *points < PATIENT_POINTS
+        *run < PROMPT_CALLS
     }
 
     pub(super) fn note_reply(&self) {
@@ -154,11 +155,11 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_connection_may_wait_unless_its_calls_keep_following_its_replies() {
         let (rhythm, mut may_wait) = (Rhythm::default(), Vec::new());
-        for pause_ms in [0, 30, 1, 1, 1, 1, 1, 1, 30, 30] {
+        for pause_ms in [0, 30, 1, 1, 1, 1].into_iter().chain([1; 20]).chain([30, 30]) {
             sleep(Duration::from_millis(pause_ms)).await;
             may_wait.push(rhythm.note_call());
             rhythm.note_reply();
         }
-        assert_eq!(may_wait, [false, true, true, true, false, false, false, false, false, true]);
+        assert_eq!(may_wait, [&[false], &[true; 4][..], &[false; 22], &[true]].concat());
     }
 }
