@@ -35,6 +35,8 @@ The output is in [`results/crowds/`](../results/crowds).
 
 The last two rows are worse. A third of the rate no longer goes to each link in turn.
 
+On real processes, the shared scripts `flight_jam.py` (three ways), `push_clog.py` and `split_flush.py` were withstood ([output](../results/crowds/attacks.txt)).
+
 ## What cannot be cured
 
 Let each of N strangers send a relay a valid package of the rescue's size and feerate, on a link that has been as quiet as the rescue's.

@@ -28,12 +28,21 @@ It is written as an offer that older nodes ignore. The simulator's hostile links
 | | off | 3.12 | 10.57 | 11.42 | 24 |
 | First version (8ebebaa), on the same graphs | on | 3.08 | 2.99 | 3.91 | 0 |
 | | off | 3.12 | 3.78 | 5.43 | 0 |
-| Last version | off | 3.53 | 4.31 | 4.39 | 0 |
+| Last version (1874eac) | on | 3.67 | 4.50 | 5.22 | 0 |
+| | off | 3.53 | 4.31 | 4.39 | 0 |
+| The same, seed 5 | off | 2.45 | 2.94 | 3.48 | 0 |
 
 Changes to discovery drew other graphs for the last rows, with longer paths. The aim of 4 s is missed where the path alone takes 3.5 s.
 A relay's simulated CPU in this scenario rose from 25 to 33 µs a transaction, since batches are smaller. `peak` at 24 nodes did not change at all.
 In `withhold` at 200 nodes, downloads of each body rose from 1.02 to 1.06.
 The output is in [`results/crowds/`](../results/crowds).
+
+`one-honest-relay` leaves the couriers and the links between builders alone. With `--nodes 200 --courier off --seed 7` its rescue p99 fell from 2.20 to 1.40 s, and its
+slowest payment from 2.42 to 2.04 s. With `--nodes 12000 --courier on --seed 1` nothing was late, and the median payment took 1.7 s. The slowest took 8.5 s, which is the time
+of an [island](islands.md), and 846 nodes were on one. The run does not time the others apart, so it **cannot be compared** with the 3.8 to 6.5 s of e160449, which left islands out.
+
+**One run of `tools/storms` now fails:** `one-honest-relay` at 1,000 nodes with no courier and seed 1. The new graph has eight nodes with no honest path to any builder. A payment from
+one of them, node 886, never arrives, and nor does one rescue. No protocol could deliver from there. We changed neither the scenario nor the list of expected failures.
 
 ## What failed, and our wrong guesses
 
