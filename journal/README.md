@@ -16,6 +16,10 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Estimates](estimates.md) | The margin is a depth in recent blocks, calibrated on their history, and never a relay's own pool. |
 | [Restoration](restoration.md) | A displaced package is tried again when the price of getting in falls, and pays for waking in vain. |
 | [Memory](pool-memory.md) | Raw bodies shared with blocks and gossip, entries in pages, and no cluster for a lone transaction. |
+| [Lookup tables](pool-lookup.md) | Ordered tables of one word an entry, which can be prefetched. Gossip searches the pool's and keeps no copy. |
+| [A relay's memory](relay-memory.md) | Where each MiB is with a full pool, and what was cut. A relay with many wallets still misses the goal. |
+| [Scarce blocks](scarce-cpu.md) | The cost is refused calls and idle ticks, divided by the few transactions that get in. The goal is missed. |
+| [Kaspa again](kaspa-again.md) | Two published ratios came from a machine on which Kaspa's pool was slow. These are the true ones. |
 | [Model](pool-model.md) | The pool is checked against a naive model, and the model by breaking each rule in turn. |
 
 ## Relay

@@ -73,4 +73,4 @@ number must grow all hour, but we have not shown that this accounts for the memo
 In a small `ferro bench --scarce --nodes 12 --builders 2 --block-interval 20 --rate 1500`, timed alternately twice, bytes for
 each byte fell from 1.72 to 1.19. **CPU did not fall**: it went from 86 to 100 µs for each transaction, with everything else
 that changed since e160449. We had expected less traffic to mean less CPU. A profile was flat, with 35% on the RPC thread and 39%
-in the kernel, so at this size the cost is in calls and wake-ups, and not in admitting things twice.
+in the kernel, so at this size the cost is in calls and wake-ups, and not in admitting things twice. [A later entry](scarce-cpu.md) goes on from here.

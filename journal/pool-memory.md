@@ -1,5 +1,7 @@
 # The pool's memory, and what its speed waits for
 
+The tables described here have [since been replaced](pool-lookup.md), and [a later entry](relay-memory.md) accounts for a whole relay.
+
 ## The problem
 
 A relay holds 75,000,000 vbytes, about 430,000 ordinary transactions, within 450 MiB for the whole

@@ -57,6 +57,25 @@ And two checks are weaker than equality. After a reorganization, "worst first" i
 consequences: something removed would not have fitted, and no cheaper childless transaction stayed.
 When one call restores several packages (16% of restoring calls), only the result is audited.
 
+## Later: dropping what blocks pass over
+
+The model knew nothing of the end of rule 6. It now has it (`model/passed_over.rs`), with 400 histories of its own, so that the
+older ones are unchanged. Each drop must be allowed at its moment, drops must go from cheap to dear, and none may be missed. A chunk that
+a drop has made, or that ties with it in its cluster, may wait for the next block. The verdicts include the price of a dropped coin's return.
+This part was written with the pool's code in view, so agreement proves less than it does elsewhere.
+
+With the old traffic a barred coin was spent once in 400 histories, and all passed. Now most of a relay's blocks ignore its pool,
+and what was dropped is offered again. That gives about 4,000 drops and 5,000 such spends. `tools/break-rules/run Junk` breaks the rule in 11
+ways, and [each is caught](../results/pool/broken-junk-rules.md).
+
+| Bug in the pool | Effect | Fix |
+|---|---|---|
+| The going price was tried only in a list of cases where it could differ, and barred coins were not in the list. | A wallet was quoted more than it had to pay. | The list is gone: any refusal for fee is judged both ways. |
+| A full cluster loses one member at a time, and the last to go can leave room for the first. Nothing then woke that one. | It stayed out until the next block. History 3,230 of the older kind found it. | 49aa3b9 |
+
+The model had let a package wait for a block if nothing kept it out at the moment it was displaced. It no longer does, and the old code then fails
+within the usual 400 histories. [The run at `FERRO_EFFORT=10`](../results/pool/model.txt) is of the mended code.
+
 ## Breaking each rule
 
     tools/break-rules/run
