@@ -72,6 +72,7 @@ ways, and [each is caught](../results/pool/broken-junk-rules.md).
 |---|---|---|
 | The going price was tried only in a list of cases where it could differ, and barred coins were not in the list. | A wallet was quoted more than it had to pay. | The list is gone: any refusal for fee is judged both ways. |
 | A full cluster loses one member at a time, and the last to go can leave room for the first. Nothing then woke that one. | It stayed out until the next block. History 3,230 of the older kind found it. | 49aa3b9 |
+| The same, if it had two parents in that cluster, which was then counted twice. | The same. History 2,942 found it, once the model was stricter. | Each cluster counts once. |
 
 The model had let a package wait for a block if nothing kept it out at the moment it was displaced. It no longer does, and the old code then fails
 within the usual 400 histories. [The run at `FERRO_EFFORT=10`](../results/pool/model.txt) is of the mended code.

@@ -214,7 +214,8 @@ impl Pool {
     fn crowd_gates(&self, exile: &Exile) -> Vec<Gate> {
         let outpoints = self.absent(exile).flat_map(Tx::outpoints);
         let parents = outpoints.filter_map(|outpoint| self.slot_of(&outpoint.txid));
-        let mut parents: Vec<_> = parents.map(|slot| self.tx_at(slot).txid()).collect();
+        let cluster_of = |slot| self.graph.cluster(slot).arrival;
+        let mut parents: Vec<_> = parents.map(|slot| (cluster_of(slot), slot)).collect();
         parents.sort_unstable();
         parents.dedup();
 
@@ -225,9 +226,10 @@ impl Pool {
             (Obstacle::ClusterTxs, self.absent(exile).count() as u64, limit.txs as u64),
             (Obstacle::ClusterVbytes, own_vbytes, limit.vbytes),
         ] {
-            let at_parents = parents.iter().map(|&txid| Gate::At(txid, obstacle));
-            if own + at_parents.clone().map(|gate| self.level(gate)).sum::<u64>() > most {
-                gates.extend(at_parents);
+            let clusters = parents.chunk_by(|a, b| a.0 == b.0);
+            if own + clusters.map(|it| self.level_at(it[0].1, obstacle)).sum::<u64>() > most {
+                let txids = parents.iter().map(|&(_, slot)| self.tx_at(slot).txid());
+                gates.extend(txids.map(|txid| Gate::At(txid, obstacle)));
             }
         }
         gates
