@@ -69,6 +69,7 @@ We ran that once, at 317f14b: six real nodes, 60 ample blocks and 3,700 tx/s, wi
 
 The traffic and the floor level off. **Memory misses its goal**, with 10% in the second half. Packages' records are kept for 144 blocks, so their
 number must grow all hour, but we have not shown that this accounts for the memory, nor for the last jump of the disk.
+[We since have](memory-for-records.md): the load had moved more wallets to that relay.
 
 In a small `ferro bench --scarce --nodes 12 --builders 2 --block-interval 20 --rate 1500`, timed alternately twice, bytes for
 each byte fell from 1.72 to 1.19. **CPU did not fall**: it went from 86 to 100 µs for each transaction, with everything else

@@ -120,6 +120,7 @@ In the first of those (seed 80013), a block came during the ladder's write. The 
 so a crash in between counted that block against the ladder. The note is now written again before the reply.
 
 The three on fresh seeds are still reported, because we did not want to ease the model again. None loses a record.
+All three [have since been settled](superseding.md#the-model).
 
 - **184047, "overpays".** A stranger's package conflicted with itself, the intake admitted the rival in it, and the ladder outbid that in the same step. The pool's log shows
   the rival and the refusal of the lower rung, so we read this as the model's mistake.
@@ -148,7 +149,7 @@ less strict:
 - **Ladders can outbid each other in a long chain,** half a second a link. So the two seconds run from the last change.
 - **A ladder is `waiting`** while it shows the builders a rung that its own floor refuses, even if a lower one is still pooled.
 - **A node that did not see a conflict arrive** cannot know its height. The record may end late, but never early.
-- **Superseding is demanded only while both records are open.** Once a coin is spent in the chain its value is gone, and with it the fee.
+- **Superseding is demanded only while both records are open.** Once a coin is spent in the chain its value is gone, and with it the fee. That excuse hid two faults, and [is gone](superseding.md).
 
 ## What it does not check
 

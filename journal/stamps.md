@@ -24,7 +24,7 @@ package ended another's record, and which differs from node to node. Now it is a
 We first meant to store every transaction's fee, so that it would not need the chain either. But ancestors that a
 reorganization adds, and records of the old format, come without fees. So fees are worked out, and a record that the chain has
 settled takes no part, since its coins are gone. The cost is small: a superseded record that is copied back after its bump
-has confirmed is saved as `conflicted`, and ends with it.
+has confirmed is saved as `conflicted`, and ends with it. That was a mistake, and [settled records now take part](superseding.md).
 
 ## An abandonment is a record of its own
 
