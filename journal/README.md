@@ -28,6 +28,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 |---|---|
 | [Which relay](relay-design.md) | Announce to every link every 100 ms and push only a wallet's own packages, after building the alternatives. |
 | [Gossip](gossip.md) | Offer the child under a six-byte name, let the sender attach its parents, and repair by sweeps. |
+| [Compact transactions](compact-transactions.md) | Bytes are saved in the transactions' encoding, since every link must keep carrying offers. |
 | [Vacancies](vacancies.md) | A pool remembers who won, not who lost, and asks for the loser when the winner leaves. |
 | [Request tracker](request-tracker.md) | Each offer has a deadline of its own, so nothing that others send delays it by more than half a second and a tick. |
 | [Express](express.md) | What cannot be pushed free is offered at once, and what beats recent blocks is carried through floors. |
@@ -90,6 +91,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Main loop](main-loop.md) | One thread owns the node and its links, gathers messages before waking, and allocates with mimalloc. |
 | [Cold caches](cold-caches.md) | A relay pays for each turn, so it reads ordinary gossip twice a tick, and sooner only for blocks and rescues. |
 | [Payments together](payments-together.md) | Lone payments from several wallets share a trip to the main loop and a sync, and leave in time for the tick. |
+| [Resting](resting.md) | A calm relay takes one turn for each tick, payments join it, and builders nap. Longer ticks gain nothing. |
 | [Signatures](signatures-off-the-main-loop.md) | Costly ones are checked by a job, between a dry run and the real submission. |
 | [JSON-RPC](rpc-envelope.md) | An envelope of our own, because existing wallets' clients are not strict JSON-RPC 2.0. |
 | [Reading the whole pool](rpc-snapshots.md) | Copy it in slices, and copy again what changed meanwhile. |

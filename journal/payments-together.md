@@ -1,5 +1,7 @@
 # Lone payments go in together
 
+*The timer described here has since given way to [the main loop's own turns](resting.md).*
+
 ## The problem
 
 A relay spent 31 to 35 µs on a transaction, against a goal of 30. We profiled 24 relays of a real network for a
