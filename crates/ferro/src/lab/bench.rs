@@ -43,6 +43,9 @@ pub struct Args {
     /// Whether rescues also go straight to the builders
     #[arg(long, default_value = "on", action = ArgAction::Set, value_parser = ferro_launcher::on_or_off())]
     courier: bool,
+    /// Sign the ordinary traffic and its rescues with real ECDSA
+    #[arg(long, conflicts_with = "hostile")]
+    ecdsa: bool,
     #[command(flatten)]
     traffic: Traffic,
     #[command(flatten)]
@@ -67,6 +70,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let options = ferro_load::Options {
         alone: args.storms.is_calm(),
         mine_at_end: true,
+        signs_with_ecdsa: args.ecdsa,
         history: args.history.clone(),
         ..args.traffic.options(interval * args.blocks)
     };
