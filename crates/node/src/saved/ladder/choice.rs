@@ -42,6 +42,8 @@ pub(in crate::saved) fn choose(outlook: &Outlook, least: usize, cx: &mut Context
         |rung: &usize| feerate_if_accepted(txs(*rung), &mut blockers, cx).is_some();
     let acceptable = acceptable.or_else(|| below.iter().copied().rfind(&mut is_acceptable));
     let rung = acceptable.or(above.first().or(below.last()).copied()).expect("some rung is open");
+    // After a reorganization a relay saves below the going price for a while, and blocks end that.
+    blockers.next_block |= acceptable.is_some() && cx.saving_price != cx.going_price;
     // A rung that a relay's floor refuses is acceptable as soon as the builders ask less.
     let priced_out = blockers.room.filter(|_| !cx.is_builder);
     let alarm = priced_out.map(|room| Alarm::FallsTo(room.feerate().into()));

@@ -38,7 +38,14 @@ impl Records {
             return self.all.extend(at.is_none().then_some(new));
         }
         for abandonment in &self.abandonments {
-            new.meet_abandonment(abandonment);
+            // Blocks since the last check may have ended it before this call came.
+            match abandonment.was_buried && abandonment.is_certain() {
+                true => new.meet_abandonment(&Record {
+                    presence: Presence::Unknown,
+                    ..abandonment.clone()
+                }),
+                false => new.meet_abandonment(abandonment),
+            }
         }
         let (at, mut arrived) = (at.unwrap_or(self.all.len()), new.clone());
         match self.all.get_mut(at) {
