@@ -160,6 +160,13 @@ impl Attacker for Traitor {
                 // The node inside finds nothing under another name, and says so.
                 id.tag = !id.tag;
             }
+            // What it sent eagerly, it could not offer first and then withhold.
+            Input::Message(_, Message::Gossip(GossipMessage::Invite(bytes)))
+                if self.betrayal != Betrayal::Poison =>
+            {
+                self.tally.note("invitations_declined", 1);
+                *bytes = Magnitude(0);
+            }
             _ => {}
         }
         self.node.handle(clock, input);
