@@ -16,6 +16,10 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Estimates](estimates.md) | The margin is a depth in recent blocks, calibrated on their history, and never a relay's own pool. |
 | [Restoration](restoration.md) | A displaced package is tried again when the price of getting in falls, and pays for waking in vain. |
 | [Memory](pool-memory.md) | Raw bodies shared with blocks and gossip, entries in pages, and no cluster for a lone transaction. |
+| [Lookup tables](pool-lookup.md) | Ordered tables of one word an entry, which can be prefetched. Gossip searches the pool's and keeps no copy. |
+| [A relay's memory](relay-memory.md) | Where each MiB is with a full pool, and what was cut. A relay with many wallets still misses the goal. |
+| [Scarce blocks](scarce-cpu.md) | The cost is refused calls and idle ticks, divided by the few transactions that get in. The goal is missed. |
+| [Kaspa again](kaspa-again.md) | Two published ratios came from a machine on which Kaspa's pool was slow. These are the true ones. |
 | [Model](pool-model.md) | The pool is checked against a naive model, and the model by breaking each rule in turn. |
 
 ## Relay
@@ -24,6 +28,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 |---|---|
 | [Which relay](relay-design.md) | Announce to every link every 100 ms and push only a wallet's own packages, after building the alternatives. |
 | [Gossip](gossip.md) | Offer the child under a six-byte name, let the sender attach its parents, and repair by sweeps. |
+| [Compact transactions](compact-transactions.md) | Bytes are saved in the transactions' encoding, since every link must keep carrying offers. |
 | [Vacancies](vacancies.md) | A pool remembers who won, not who lost, and asks for the loser when the winner leaves. |
 | [Request tracker](request-tracker.md) | Each offer has a deadline of its own, so nothing that others send delays it by more than half a second and a tick. |
 | [Express](express.md) | What cannot be pushed free is offered at once, and what beats recent blocks is carried through floors. |
@@ -55,6 +60,9 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [One look](saved-convergence.md) | One function makes a record what it should be, and all news only says which record. Waiting and settled records live on the disk. |
 | [Model](saved-model.md) | A judge that tries every record and every rung after every step. It finds all the old bugs, and found fourteen in the rewrite. |
 | [Stamps](stamps.md) | What a node holds depends on which changes it has had, not on their order. A bump is one write, and an abandonment is a record. |
+| [Superseding](superseding.md) | The shared coins cancel, so the rule needs only the two calls, and settled records take part. |
+| [The last failures](last-failures.md) | A ladder names the block that it climbed ahead of. A restarted builder's wait had three holes. TCP slept through heals. |
+| [Memory for records](memory-for-records.md) | The hour's growth was the load moving wallets. Evicted records did leak, and a waiting package now takes 206 bytes. |
 | [Lineage](lineage.md) | Sharing ancestors between records saved two fifths of the disk, and gave eight ways to a wrong answer. Each keeps its own copy. |
 | [Store](saved-store.md) | redb, though fjall is faster, because of how each fails. |
 | [Log](saved-log.md) | A short log in front of redb makes a commit one page and one sync. |
@@ -83,6 +91,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Main loop](main-loop.md) | One thread owns the node and its links, gathers messages before waking, and allocates with mimalloc. |
 | [Cold caches](cold-caches.md) | A relay pays for each turn, so it reads ordinary gossip twice a tick, and sooner only for blocks and rescues. |
 | [Payments together](payments-together.md) | Lone payments from several wallets share a trip to the main loop and a sync, and leave in time for the tick. |
+| [Resting](resting.md) | A calm relay takes one turn for each tick, payments join it, and builders nap. Longer ticks gain nothing. |
 | [Signatures](signatures-off-the-main-loop.md) | Costly ones are checked by a job, between a dry run and the real submission. |
 | [JSON-RPC](rpc-envelope.md) | An envelope of our own, because existing wallets' clients are not strict JSON-RPC 2.0. |
 | [Reading the whole pool](rpc-snapshots.md) | Copy it in slices, and copy again what changed meanwhile. |
@@ -103,7 +112,8 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Pins](pins.md) | Each attack runs against full blocks, and again with its defence off, where the rescue must fail. |
 | [Simulator](simulator.md) | The real node code runs in windows of time, with the same result on any number of threads. |
 | [Strict scenarios](strict-scenarios.md) | A rescue whose rival confirms has not arrived, contests keep clear of blocks beforehand, and every plant must fail each scenario that claims it. |
-| [The hostile tail](hostile-tail.md) | With blocks the machine runs out of cores and the attacked builders fall behind. Longer waits did not help, and it is not cured. |
+| [The hostile tail](hostile-tail.md) | With blocks the machine runs out of cores and the attacked builders fall behind. Longer waits did not help. |
+| [A node that is behind](being-behind.md) | The backlog stays in the queues of offers, where it costs least and the best goes first. The collapse is gone, and the goals are not met. |
 | [Many machines](many-machines.md) | Each host judges its own traffic, and the timed packages follow from the seed, so a large run needs no centre. |
 | [Gossipsub](gossipsub.md) | It is quicker while it has the CPU, at three times ours and five times the bytes, so we keep announcing. |
 
