@@ -113,7 +113,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Simulator](simulator.md) | The real node code runs in windows of time, with the same result on any number of threads. |
 | [Strict scenarios](strict-scenarios.md) | A rescue whose rival confirms has not arrived, contests keep clear of blocks beforehand, and every plant must fail each scenario that claims it. |
 | [The hostile tail](hostile-tail.md) | With blocks the machine runs out of cores and the attacked builders fall behind. Longer waits did not help. |
-| [A node that is behind](being-behind.md) | The backlog stays in the queues of offers, where it costs least and the best goes first. The collapse is gone, and the goals are not met. |
+| [A node that is behind](being-behind.md) | The backlog stays in the queues of offers, where it costs least and the best goes first. The collapse is gone, but only gossip alone meets its goal. |
 | [Many machines](many-machines.md) | Each host judges its own traffic, and the timed packages follow from the seed, so a large run needs no centre. |
 | [Gossipsub](gossipsub.md) | It is quicker while it has the CPU, at three times ours and five times the bytes, so we keep announcing. |
 

@@ -1,7 +1,7 @@
 # A node that is behind must do less for each transaction
 
 [The hostile tail](hostile-tail.md) left a congestion collapse. Around blocks the two attacked builders get 20 to 40% of a core, and
-they answered by downloading everything two to four times. **The collapse is gone. The goals for rescue time are still not met.**
+they answered by downloading everything two to four times. **The collapse is gone. Gossip alone meets its goal. The other paths and the gate on ordinary transactions do not.**
 
 All figures are real, from `ferro bench --hostile` on 32 cores. The steps below are one run each, built with 16 codegen units and temporary
 probes. The host's speed changed between runs, and other work on the node landed between them, so only large differences mean anything.
@@ -16,6 +16,14 @@ The counts of second copies are far steadier than the times. [Summaries of all r
 | And a first fix for vacancies | 5 | 0.76 | 1.8 | 7.9 | 54 of 769 | 11,600 |
 | And offers left unread, few pages, and second copies that shrink the quota | 37 | 1.30 | 2.5 | 3.3 | 26 of 811 | **1,500** |
 | And the last three changes below, on an overloaded host | 307 | 6.6 | 5.2 | never | 279 of 1,066 | 1,500 |
+
+The release build of 263f2c2, three runs in a row ([raw](../results/hostile/263f2c2.txt)). No rescue was late, and all three failed the gate on ordinary transactions.
+
+| Host's wait for cores, s | Worst p99: courier | gossip | `sendrawtransaction` | Ordinary late | Longest turn, ms | Switch, s |
+|--:|--:|--:|--:|--:|--:|--:|
+| 12 | 0.49 | 1.16 | 3.16 | 8 of 774 | 38 | 3.4 |
+| 90 | 1.60 | 1.90 | 3.68 | 14 of 778 | 24 | 3.8 |
+| 43 | 0.94 | 1.18 | 3.62 | 27 of 786 | 20 | 3.9 |
 
 ## Where the queue stood
 
@@ -48,5 +56,6 @@ None of the last three was measured by itself.
 - The machine still runs out of cores. A builder with a fifth of a core takes 2,000 transactions a second of 3,000 and more, so some of median feerate are late. Taking the best first makes those later than before.
 - On the overloaded host, some couriers' packages reached the flooded builder after 15 to 65 s, on links without credit. We suspect a sender that gave up a slow link, and whose
   handshake then stood behind the flood. The proven classes had five sixths of the reading then. We cut that to seven tenths, and did not confirm the cause.
+- The longest turns are longer than the 12 to 19 ms of before, at the spared builder too. The count starts before the pools are filled. We did not find the cause.
 - Lower priority for jobs made no difference that we could tell from the noise, in two pairs of runs.
 - A chosen peer that stops answering in time still has its window closed, whoever is to blame.
