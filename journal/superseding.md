@@ -59,3 +59,14 @@ It had also stopped noticing a ladder that ignores its parent's other children, 
 ladder's parent a stranger's child and take it away again. That break is now caught after 892 steps, where 500,000 had missed it.
 
     tools/break-rules/run "Saved: a ladder ignores" "Saved: a settled record" "Saved: a coin that"
+
+## The long runs
+
+The new actions gave every seed a new history ([the tallies](../results/saved-model/after.txt)). Ten million steps from seed 100,000 found one fault, three times.
+After a reorganization a relay saves below the going price for some blocks, and a ladder that was acceptable only so got no look when that ended. Fixed, those
+seeds ran clean. Ten million more, from seed 0, left five reports.
+
+- Twice, once in each run (166399 and 96740), blocks ended an abandonment or a bump, and in the same step a stale call came that it would have stopped. The node
+  was right, and the model buried records only at its checks. It now allows either outcome in such a step.
+- **Four "overpays" are still reported** (the first is seed 18836). We read only the shortest, 23632. There a stranger took away a rung, which would let the pool restore an earlier rival of
+  its parent, and the rung that the model wants cannot pay for both. The fees fit that reading, but we have not confirmed it, and have not eased the model.

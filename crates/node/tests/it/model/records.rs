@@ -79,6 +79,9 @@ impl Records {
         let others = (0..self.all.len()).filter(|other| *other != at);
         for other in others.clone() {
             if let Some(outcome) = outcome(&self.all[other], &new, catalog, self.is_pruned) {
+                // Blocks since the last check may have ended the later one before this call came.
+                let may_be_gone = self.all[other].was_buried && outcome != Presence::InDoubt;
+                let outcome = if may_be_gone { Presence::Unknown } else { outcome };
                 self.all[at].end(outcome);
                 new.end(outcome);
             }
