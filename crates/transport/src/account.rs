@@ -15,8 +15,8 @@ const NEWCOMER_AGE: Duration = Duration::from_secs(1);
 /// of fresh links would always go ahead of the busy ones that bring most of the traffic.
 const GOSSIP_ENTRY_TIME: Duration = Duration::from_millis(4);
 
-/// A stranger is brief until it has had this many turns, or sent this many bytes, since it last had
-/// nothing waiting. That is enough for a usual rescue.
+/// A stranger stays in [`Class::Brief`] until it has had this many turns, or sent this many bytes,
+/// since it was last idle. That is enough for a usual rescue.
 const BRIEF_TURNS: u32 = 4;
 const BRIEF_BYTES: u64 = 2_000;
 

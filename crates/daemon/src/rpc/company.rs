@@ -12,10 +12,11 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// A payment that joins others late in a rest lets payments wait for this many more turns, up to a limit.
+/// When a payment arrives late in a wait, waiting stays on for this many more turns, up to this
+/// limit.
 const TURNS_EARNED: (u32, u32) = (3, 10);
-/// Where nobody waits, nobody is seen to come late. So when calls overlap, waiting is tried for this
-/// many turns, once in this many.
+/// While waiting is off, we cannot see whether it would help. So when calls overlap, it is tried
+/// for this many turns, once in this many.
 const TRIAL_TURNS: (u32, u32) = (2, 40);
 /// A call that comes this soon after the connection's last reply may have been waiting for it.
 const PROMPT: Duration = Duration::from_millis(5);
@@ -74,7 +75,7 @@ impl Drop for Caller<'_> {
 }
 
 impl Rhythm {
-    /// Notes a call, and says whether the client can spare the time to wait for company.
+    /// Notes a call, and says whether it may be held back to share a turn with others.
     pub(super) fn note_call(&self) -> bool {
         let (replied, run) = &mut *lock(&self.0);
         *run = match replied.map(|replied| replied.elapsed() < PROMPT) {

@@ -173,7 +173,7 @@ impl Catalog {
         slot
     }
 
-    /// If the record could not be read, its tags stay in the index as strangers.
+    /// If the record could not be read, its tags stay in the index as false matches.
     pub(super) fn remove(&mut self, slot: Slot, record: Option<&Record>) -> Entry {
         let entry = self.place_mut(slot).take().expect("the slot is in use");
         self.index.remove(record.into_iter().flat_map(Record::subjects), slot.0);

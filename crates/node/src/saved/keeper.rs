@@ -1,8 +1,8 @@
-//! One look at one record: works out what should be, and makes it so.
+//! Brings one record up to date with the chain and the pool. We call that a *look* at it.
 //!
-//! A look needs no reason. It asks the chain for the record's fate, a ladder for its rung, and the pool
-//! to take it, so it comes out right whatever has happened since the last. Everything else only decides
-//! when a record gets one.
+//! A look does not depend on what caused it. It asks the chain whether the record has confirmed or
+//! conflicted, picks the rung if it is a ladder, and offers it to the pool. So it comes out right
+//! whatever has happened since the last look. The other modules only decide when a record gets one.
 
 use std::sync::Arc;
 
@@ -33,7 +33,7 @@ use crate::StorageError;
 /// every call and every peer.
 pub(super) const MAX_CHECKS: usize = 32;
 
-/// The records, with all that follows from having them.
+/// Owns the records, and keeps the pool, the courier and the clients' events in step with them.
 pub(super) struct Keeper {
     pub(super) records: Records,
     pub(super) ladders: Ladders,
@@ -255,7 +255,8 @@ impl Keeper {
         let entry = &self.records.catalog[slot];
         let conflict = match entry.state {
             State::Conflicted { height } => chain.hash_at(height).map(|hash| (height, hash)),
-            // It has not been judged since the start, so its old note knows best.
+            // The record has not been judged since the node started, so the note on disk is still
+            // the best information about it.
             State::Unjudged if entry.has_note => {
                 let record = self.records.get(slot).ok();
                 record.and_then(|record| self.records.read_note(slot, &record)?.conflict)

@@ -44,7 +44,7 @@ impl Room {
         Some(Self { fee_sat: fee, chunk_vbytes: size, vbytes })
     }
 
-    /// A need that is met whenever either of the two is.
+    /// The weaker of two requirements: it is met whenever either of them is.
     pub(super) fn easier(self, other: Self) -> Self {
         let dearer = if other.feerate().cmp_rate(self.feerate()).is_gt() { other } else { self };
         Self { vbytes: self.vbytes.min(other.vbytes), ..dearer }

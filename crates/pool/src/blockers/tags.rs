@@ -7,8 +7,9 @@ use super::Subject;
 
 /// A multimap that keeps only a 32-bit tag of each key.
 ///
-/// A lookup never misses a value. With five million entries about one lookup in a thousand also
-/// yields a stranger, so callers check what they find, or do something that is harmless to repeat.
+/// A lookup never misses a value. With five million entries, about one lookup in a thousand also
+/// yields a false match. So callers check what they find, or do something that is harmless to
+/// repeat.
 #[derive(Debug)]
 pub struct TagIndex<V> {
     hasher: KeyedHasher,

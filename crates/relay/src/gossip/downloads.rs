@@ -28,8 +28,8 @@ use crate::{LinkId, Moment};
 
 /// How long an orphan waits for a parent that has been asked for, before we ask for it again.
 const PARENT_WAIT: Duration = Duration::from_millis(200);
-/// The premature offers that are kept for one peer. This bounds what it gains by claiming a branch
-/// that it withholds.
+/// The most offers kept for one peer while we wait for the branch that they spend from. It bounds
+/// the memory that a peer can take by claiming a branch and withholding it.
 const PREMATURE_WANTS: usize = 32_768;
 
 pub(super) struct Downloads {

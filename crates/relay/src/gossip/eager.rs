@@ -25,13 +25,16 @@ use super::slots::{PerPeer, Slot, SlotSet};
 use super::stats::PeerStats;
 use crate::{Direction, Moment};
 
-/// What a needless offer adds to our doubt of a link. Each transaction that the link is the first to bring
-/// takes one off, so under a sixteenth of what comes eagerly can be waste.
+/// Each link has a score, its *doubt*. An offer that we did not need adds this much, and a
+/// transaction that the link brings first takes one off. So under a sixteenth of what comes eagerly
+/// can be waste.
 const NEEDLESS: u64 = 16;
-/// The doubt under which a link is invited, that of a new link, and the most.
+/// Three levels of doubt: the one under which a link is invited, the one at which a new link
+/// starts, and the highest.
 const DOUBT: (u64, u64, u64) = (32, 64, 256);
-/// A link that carries little would take long to prove itself. So while more of the peers that we chose are
-/// failing us than delivering, every doubt falls by this much at each tick, and a new link's is no bar.
+/// A link with little traffic would take long to earn an invitation. So while most of our outbound
+/// peers are failing to deliver, every link's doubt falls by this much at each tick, and new links
+/// are invited at once.
 const BESIEGED: (u64, u64) = (1, DOUBT.1);
 /// The most that can be invited and not yet sent, whatever a peer says.
 const MOST_INVITED_BYTES: u64 = 2 << 20;

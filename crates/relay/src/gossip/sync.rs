@@ -30,8 +30,9 @@ const FULL_PAGE_GAP: Duration = Duration::from_millis(150);
 /// The pages that a full sync asks for at once, beside the first. That is about as much as the
 /// peer's allowance for serving us will bear.
 const EXTRA_PAGES_AT_ONCE: usize = 4;
-/// The extra pages of one link, each second and at once: a full pool's worth. Whoever causes one
-/// sync after another, by freeing coins or by flooding, gets them at the slow pace.
+/// The rate and burst allowed for one link's extra pages. The burst is a full pool's worth. So a
+/// peer that causes one sync after another, by freeing coins or by flooding, only gets the slow
+/// rate.
 const EXTRA_PAGES: (u64, u64) = (1, 200);
 /// About how long the packages of a full page take to judge, with real signatures.
 const PAGE_JUDGING: Duration = Duration::from_millis(200);

@@ -56,10 +56,11 @@ const QUEUED_WANTS: (usize, usize) = (1 << 16, 1 << 21);
 const WANTS_PER_TURN: usize = MAX_ITEMS;
 /// Queued wants are looked up this many at a time, so that their cache misses overlap.
 const LOOKED_UP_AT_ONCE: usize = 64;
-/// The offers of one peer that wait under one prefix. More need ground ids, and do not wait.
+/// The most offers from one peer that wait under one prefix. Only a peer that grinds txids has
+/// more, and those do not wait.
 const WAITING_PER_PEER: usize = 2;
-/// With this many flights, a request to a stranger starts no other, and so nobody waits for it. That
-/// bounds the memory that bogus offers take, and the time to grow the table.
+/// Past this many flights, a request to a stranger is not tracked as one, so other offers do not
+/// wait for it. That bounds the memory that bogus offers take, and the time to grow the table.
 const STRANGERS_FLIGHTS: usize = 49_152;
 /// A peer that owes an answer for this long will never be asked again, so its link is useless.
 const ABANDON: Duration = Duration::from_secs(30);
@@ -184,7 +185,8 @@ impl Tracker {
         needs: &mut impl Needs,
         now: Moment,
     ) {
-        // Far past capacity, looking up what would be dropped takes the time that the best need.
+        // When the queue is far over its capacity, cheap offers are dropped without a lookup, to
+        // leave the time for the best ones.
         let (floor, capacity) = (needs.floor(), self.queue_capacity(slot));
         let shed = self.peers[slot].queue.shedding(capacity);
         if shed.is_some() {
