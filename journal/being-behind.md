@@ -47,7 +47,7 @@ Behind a long queue, an offer is not even looked up until its turn comes. That t
 - **Listing pages for others** took up to 29% after the reorganization. A node that is behind lists twenty full pages a second.
 - **Putting off the node's own work also put off its tip.** The switch went from about 3 s to 5 to 7 s. A block's work is now never put off.
 - **Rescues waited up to a second inside the intake.** We think that the order by size put their real signatures behind ordinary payments. Among gossip links the offered feerate now counts too.
-- **A flooded wallet's node took up to 1.6 s to acknowledge.** We think that it was the kernel's queue of 3,000 unfinished requests. When that is long, [they are closed unread](../crates/rpc/src/lobby.rs).
+- **A flooded wallet's node took up to 1.6 s to acknowledge.** We think that it was the kernel's queue of 3,000 unfinished requests. When that is long, [they are closed unread](../crates/rpc/src/accept_queue.rs).
 
 None of the last three was measured by itself.
 

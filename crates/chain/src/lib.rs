@@ -45,8 +45,8 @@ pub use state::{
     InvalidateError, MIN_KEEP_BLOCKS, NextTip, TipChange,
 };
 pub use store::{
-    BlockReader, ChainStore, Commit, HeaderRecord, Place, Step, StoreError, StoredChain,
-    StoredOutput, UndoneBlock, UndoneTxs,
+    BlockReader, ChainStore, Commit, HeaderRecord, Step, StoreError, StoredChain, StoredOutput,
+    TxLocation, UndoneBlock, UndoneTxs,
 };
 pub use tx::{DecodeError, Input, Output, Tx, Witness};
 pub use view::{ChainView, MemoryView, Tip};

@@ -7,8 +7,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use bitcoin::{BlockHash, OutPoint, Txid};
 
 use crate::{
-    Block, ChainStore, Coin, Commit, GENESIS_TXID, HeaderRecord, Outline, Place, Step, StoreError,
-    StoredChain, StoredOutput, Tx,
+    Block, ChainStore, Coin, Commit, GENESIS_TXID, HeaderRecord, Outline, Step, StoreError,
+    StoredChain, StoredOutput, Tx, TxLocation,
 };
 
 /// Keeps no coins of its own: it asks each block of the active chain in turn. That suits short
@@ -56,9 +56,9 @@ impl MemoryStore {
 }
 
 impl State {
-    fn locate(&self, txid: &Txid) -> Option<Place> {
+    fn locate(&self, txid: &Txid) -> Option<TxLocation> {
         self.active.iter().enumerate().rev().find_map(|(below, block)| {
-            Some(Place { height: below as u32 + 1, index: block.position(txid)? })
+            Some(TxLocation { height: below as u32 + 1, index: block.position(txid)? })
         })
     }
 
@@ -66,7 +66,7 @@ impl State {
         if outpoint.txid == *GENESIS_TXID {
             return Some(Coin::genesis());
         }
-        let Place { height, index } = self.locate(&outpoint.txid)?;
+        let TxLocation { height, index } = self.locate(&outpoint.txid)?;
         self.active[height as usize - 1].coin(index, outpoint.vout, height)
     }
 }
@@ -85,7 +85,7 @@ impl ChainStore for MemoryStore {
         }))
     }
 
-    fn locate(&self, txid: &Txid) -> Result<Option<Place>, StoreError> {
+    fn locate(&self, txid: &Txid) -> Result<Option<TxLocation>, StoreError> {
         Ok(lock(&self.state).locate(txid))
     }
 

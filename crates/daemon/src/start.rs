@@ -18,7 +18,7 @@ use crate::error::StartError;
 use crate::hosts::{Bans, Hosts, Names, Origin};
 use crate::main_loop::{MainLoop, read_clock};
 use crate::pace::Pace;
-use crate::rpc::{self, Auth, EventLog, Gate, Server};
+use crate::rpc::{self, Auth, Authenticator, EventLog, Server};
 use crate::storage::Storage;
 use crate::{NodeHandle, logs};
 
@@ -122,14 +122,14 @@ fn start_rpc(
         Some(credentials) => Auth::Password(credentials.clone()),
         None => Auth::Cookie(config.node.cookie_file()),
     };
-    let gate = config
+    let authenticator = config
         .node
         .rpc
         .wallet_auth
         .iter()
-        .fold(Gate::new(&auth)?, |gate, it| gate.with_wallets(it));
+        .fold(Authenticator::new(&auth)?, |authenticator, it| authenticator.with_wallets(it));
     let block_vbytes = config.is_builder().then_some(config.network.block_vbytes);
-    Ok(Server::start(listener, gate, node.clone(), events.clone(), hosts, block_vbytes)?)
+    Ok(Server::start(listener, authenticator, node.clone(), events.clone(), hosts, block_vbytes)?)
 }
 
 fn handle_signals(handle: &NodeHandle) -> io::Result<()> {

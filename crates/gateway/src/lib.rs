@@ -28,7 +28,7 @@ mod writes;
 use std::io;
 use std::sync::Arc;
 
-use ferro_rpc::auth::{Auth, Gate};
+use ferro_rpc::auth::{Auth, Authenticator};
 use ferro_rpc::server;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
@@ -45,7 +45,7 @@ pub async fn run(config: Config, stopping: CancellationToken) -> io::Result<()> 
     let listener = server::bind(config.listen).map_err(|error| {
         io::Error::new(error.kind(), format!("cannot listen on {}: {error}", config.listen))
     })?;
-    let gate = Gate::new(&Auth::Password(config.auth.clone()))?;
+    let authenticator = Authenticator::new(&Auth::Password(config.auth.clone()))?;
     let nodes = Nodes::new(&config).map_err(io::Error::other)?;
     let (stamps, events) = (Arc::new(Stamps::default()), Arc::new(Events::default()));
 
@@ -68,7 +68,7 @@ pub async fn run(config: Config, stopping: CancellationToken) -> io::Result<()> 
     let gateway = http::gateway(nodes, stamps, events, stopping.clone());
     let routes = http::routes(gateway.clone());
     let call = move |(), _, request| http::call(gateway.clone(), request);
-    server::serve(TcpListener::from_std(listener)?, gate, call, routes, stopping).await;
+    server::serve(TcpListener::from_std(listener)?, authenticator, call, routes, stopping).await;
     tracing::info!("stopped");
     Ok(())
 }

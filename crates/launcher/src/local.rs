@@ -58,8 +58,8 @@ impl LocalNetwork {
         network.wait(0..first, |_| usize::from(first > 1))?;
         network.spawn(first..names.len())?;
         network.wait(0..names.len(), |node| {
-            let colleagues = if node.builder { (options.builders - 1).min(64) } else { 0 };
-            (options.outbound.min(ferro_relay::peers::MAX_OUTBOUND) + colleagues)
+            let fellow_builders = if node.builder { (options.builders - 1).min(64) } else { 0 };
+            (options.outbound.min(ferro_relay::peers::MAX_OUTBOUND) + fellow_builders)
                 .min(options.nodes - 1)
         })?;
         network.directory.write_listing(&network.nodes)?;

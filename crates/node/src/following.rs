@@ -90,7 +90,7 @@ impl Node {
         if !self.following.is_ready {
             // In a new network the builders go first.
             let witness_until =
-                self.blocks.awaits_witness_until(now).filter(|_| !self.is_builder());
+                self.blocks.awaits_caught_up_peer_until(now).filter(|_| !self.is_builder());
             let start_until = self.blocks.awaits_start_until(&self.chain, now).max(witness_until);
             let has_heard = self.blocks.has_heard() || !self.peers.has_configured_peers();
             look_at = look_at.min(start_until.unwrap_or(Moment::NEVER));

@@ -13,8 +13,8 @@
 mod api;
 mod building;
 mod couriers;
+mod fallback;
 mod following;
-mod islands;
 mod links;
 mod moving;
 mod node;

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use ferro_relay::peers::{Farewell, PeerMessage, Peers};
+use ferro_relay::peers::{GoodbyeReason, PeerMessage, Peers};
 use ferro_relay::wire::Message;
 use ferro_relay::{CloseReason, Contact, LinkAction, LinkId, NodeId, Peer, Purpose};
 
@@ -33,7 +33,7 @@ impl Node {
     pub(crate) fn handle_message(&mut self, link: LinkId, message: Message) {
         let now = self.clock.now;
         if let Message::Peer(message) = message {
-            if matches!(message, PeerMessage::Goodbye(Farewell::Busy)) {
+            if matches!(message, PeerMessage::Goodbye(GoodbyeReason::Busy)) {
                 self.courier.handle_dismissal(link);
             }
             if let Some(peer) = self.peers.handle_message(&mut self.outbox, now, link, message) {
@@ -105,9 +105,11 @@ impl Node {
             self.drive_gossip(|gossip, context| gossip.handle_peer_down(peer.link, context));
         } else {
             self.courier.handle_peer_down(peer.link, self.clock.now);
-            self.door.handle_peer_down(peer.link);
+            self.endpoint.handle_peer_down(peer.link);
             self.reporter.handle_peer_down(peer.link);
-            self.crier.iter_mut().for_each(|crier| crier.unsubscribe(peer.link));
+            self.arrival_feed
+                .iter_mut()
+                .for_each(|arrival_feed| arrival_feed.unsubscribe(peer.link));
         }
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use ferro_chain::{Chain, ChainStore, ChainView, NextTip, StandInVerifier, StoreError};
 use ferro_pool::{Limits, Pool};
 use ferro_relay::blocks::Blocks;
-use ferro_relay::courier::{Courier, Crier, Door, Lookout, Reporter};
+use ferro_relay::courier::{ArrivalFeed, Courier, DeliveryMonitor, Endpoint, Reporter};
 use ferro_relay::forks::Forks;
 use ferro_relay::gossip::Gossip;
 use ferro_relay::intake::Intake;
@@ -17,8 +17,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::building::Orders;
+use crate::fallback::CourierFallback;
 use crate::following::Following;
-use crate::islands::Islands;
 use crate::pairing::Pairing;
 use crate::prices::GoingPrice;
 use crate::saved::{Request, Saved};
@@ -47,11 +47,11 @@ pub struct Node {
     held_calls: VecDeque<(CallId, Call)>,
     pub(crate) saved: Saved,
     pub(crate) courier: Courier,
-    pub(crate) door: Door,
+    pub(crate) endpoint: Endpoint,
     pub(crate) reporter: Reporter,
     /// Only a builder has one.
-    pub(crate) crier: Option<Crier>,
-    pub(crate) islands: Islands,
+    pub(crate) arrival_feed: Option<ArrivalFeed>,
+    pub(crate) fallback: CourierFallback,
     pub(crate) going: GoingPrice,
 }
 
@@ -106,9 +106,12 @@ impl Node {
             me.network.published.iter().copied().filter(|it| it.id != me.id).collect();
         let courier = &settings.courier;
         let keeps_watch = courier.enabled && courier.when_gossip_fails && !orders.can_sign();
-        let lookout =
-            Lookout::new(if keeps_watch { builders.len() } else { 0 }, seeds.random(), clock.now);
-        let crier = orders.can_sign().then(|| Crier::new(seeds.random(), clock.now));
+        let monitor = DeliveryMonitor::new(
+            if keeps_watch { builders.len() } else { 0 },
+            seeds.random(),
+            clock.now,
+        );
+        let arrival_feed = orders.can_sign().then(|| ArrivalFeed::new(seeds.random(), clock.now));
         let mut node = Self {
             clock,
             outbox: Outbox::default(),
@@ -124,12 +127,12 @@ impl Node {
             held_calls: VecDeque::new(),
             saved,
             courier: Courier::new(&settings.courier, builders, seeds.random(), clock.now),
-            door: Door::new(seeds.random()),
+            endpoint: Endpoint::new(seeds.random()),
             forks: Forks::default(),
             intake: Intake::new(seeds.random(), clock.now),
             reporter: Reporter::default(),
-            crier,
-            islands: Islands::new(lookout),
+            arrival_feed,
+            fallback: CourierFallback::new(monitor),
             going,
             pairing: Pairing::new(settings.courier.every_transaction, seeds.random()),
         };

@@ -30,7 +30,7 @@ impl Node {
                 let keep_quiet = |tx: &_| self.gossip.keep_quiet(tx);
                 self.forks.handle_verdict(&verdict, &mut self.intake, &self.pool, keep_quiet);
             } else {
-                self.drive_door(|door, cx| door.handle_verdict(verdict, cx));
+                self.drive_endpoint(|endpoint, cx| endpoint.handle_verdict(verdict, cx));
             }
         }
         if !verdicts.is_empty() {

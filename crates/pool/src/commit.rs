@@ -4,7 +4,7 @@
 use ferro_chain::Tx;
 use ferro_linearize::FeeRate;
 
-use crate::graph::{Slot, Stage};
+use crate::graph::{Stage, TxSlot};
 use crate::stored::Stored;
 use crate::{AddCause, Change, Pool, RemoveCause};
 
@@ -12,7 +12,7 @@ impl Pool {
     /// Removes `slots` with their descendants.
     pub(crate) fn remove_with_descendants(
         &mut self,
-        slots: impl IntoIterator<Item = Slot>,
+        slots: impl IntoIterator<Item = TxSlot>,
         cause: RemoveCause,
         budget_ops: &mut u64,
     ) {
@@ -33,7 +33,7 @@ impl Pool {
     pub(crate) fn begin_commit(&mut self, stage: &Stage, cause: RemoveCause) {
         if self.displaced.len() > 0 {
             for slot in stage.clusters_with_removals().flatten().filter_map(|node| node.slot) {
-                self.displaced.stir_around(&self.graph.payload(slot).tx);
+                self.displaced.mark_around(&self.graph.payload(slot).tx);
             }
         }
         stage.removed().for_each(|slot| self.note_departure(slot));
@@ -60,19 +60,19 @@ impl Pool {
     }
 
     /// Stores a transaction that will appear when the tip changes.
-    pub(crate) fn store_hidden(&mut self, stored: Stored, feerate: FeeRate) -> Slot {
+    pub(crate) fn store_hidden(&mut self, stored: Stored, feerate: FeeRate) -> TxSlot {
         let slot = self.graph.allocate_hidden(stored, feerate);
         self.index(slot);
         slot
     }
 
-    fn index(&mut self, slot: Slot) {
+    fn index(&mut self, slot: TxSlot) {
         let tx = &self.graph.payload(slot).tx;
         self.lookup.insert(tx, slot);
         self.body_bytes += tx.allocated_bytes();
     }
 
-    pub(crate) fn log_arrival(&mut self, slot: Slot, cause: AddCause) {
+    pub(crate) fn log_arrival(&mut self, slot: TxSlot, cause: AddCause) {
         let tx = self.tx_at(slot).clone();
         self.stats.admitted_txs += 1;
         self.stats.admitted_bytes += u64::from(tx.size());
@@ -80,7 +80,7 @@ impl Pool {
     }
 
     /// Puts `tx` in the place of its detached twin. The lookup tables see no difference.
-    pub(crate) fn swap_witness(&mut self, slot: Slot, tx: &Tx, cause: AddCause) {
+    pub(crate) fn swap_witness(&mut self, slot: TxSlot, tx: &Tx, cause: AddCause) {
         self.log_return(slot);
         let key = self.graph.key(slot);
         let twin = std::mem::replace(&mut self.graph.resize(slot, tx.vsize()).tx, tx.clone());
@@ -90,14 +90,14 @@ impl Pool {
     }
 
     /// Frees a transaction that is detached or hidden, and out of the lookup tables.
-    pub(crate) fn release(&mut self, slot: Slot, cause: RemoveCause) {
+    pub(crate) fn release(&mut self, slot: TxSlot, cause: RemoveCause) {
         self.log_return(slot);
         let (key, tx) = (self.graph.key(slot), self.free(slot));
         self.log(Change::Removed { key, tx, cause });
     }
 
     /// The same, without a word in the log.
-    pub(crate) fn free(&mut self, slot: Slot) -> Tx {
+    pub(crate) fn free(&mut self, slot: TxSlot) -> Tx {
         let tx = self.graph.release(slot).tx;
         self.body_bytes -= tx.allocated_bytes();
         tx

@@ -4,7 +4,7 @@ use ferro_chain::prefetch;
 use ferro_linearize::FeeRate;
 use smallvec::SmallVec;
 
-use crate::graph::{ChunkKey, Slot};
+use crate::graph::{ChunkKey, TxSlot};
 use crate::{Limits, Pool, RemoveCause};
 
 /// The size of package for which the next block's price is quoted: a commitment and its child, with
@@ -81,7 +81,7 @@ impl Pool {
             is_needed
         };
         let victims = self.graph.index().worst_first().take_while(is_needed);
-        for slot in victims.map(|chunk| chunk.slot).collect::<SmallVec<[Slot; 8]>>() {
+        for slot in victims.map(|chunk| chunk.slot).collect::<SmallVec<[TxSlot; 8]>>() {
             self.evict(self.graph.chunk_key(slot), None);
         }
         // The next admissions will evict these chunks, so each drain prefetches one more step of
@@ -106,7 +106,7 @@ impl Pool {
     fn evict_alone(&mut self, chunk: ChunkKey) {
         self.note_departure(chunk.slot);
         let tx = &self.graph.payload(chunk.slot).tx;
-        self.displaced.stir_around(tx);
+        self.displaced.mark_around(tx);
         self.lookup.remove(tx, chunk.slot);
         self.graph.detach_cluster(chunk.slot);
         self.release(chunk.slot, RemoveCause::Evicted);

@@ -6,6 +6,8 @@
 //!   the best order in which to confirm it, and falls into **chunks**: groups that are worth
 //!   confirming together, such as a parent with no fee and the child that pays for it.
 //! - A **package** is what is submitted: connected transactions, accepted together or not at all.
+//! - A child that pays for its parent (CPFP) needs no rule of its own, since the two share a chunk.
+//!   A **replacement** (RBF) may be a whole package, and must improve the feerate diagram.
 //! - The **floor** is the least feerate that a new transaction's chunk must have.
 //! - A transaction is **displaced** when a replacement removes it, and **evicted** when a full pool
 //!   does.
@@ -79,7 +81,7 @@ pub use ferro_linearize::{FeeRate, TxSet};
 pub use graph::TxKey;
 pub use limits::{Defences, Limits};
 pub use lookup::OrderedTable;
-pub use passed_over::Witness;
+pub use passed_over::BlockEvidence;
 pub use pool::{Pool, Stats, Totals};
 pub use reads::{Chunk, ChunkCursor, Entry};
 pub use refusal::{Reason, Refusal};

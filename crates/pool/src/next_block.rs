@@ -6,7 +6,7 @@
 use std::iter::Peekable;
 
 use crate::Pool;
-use crate::graph::{ChunkKey, Slot, Stage};
+use crate::graph::{ChunkKey, Stage, TxSlot};
 use crate::template::Skips;
 
 /// The most chunks that are skipped on the way. Only a pool full of large chunks needs more, and a
@@ -24,7 +24,7 @@ struct Walk<'a, I: Iterator> {
 
 impl Pool {
     /// Whether the next block's template holds this transaction.
-    pub(crate) fn is_in_next_block(&self, slot: Slot) -> bool {
+    pub(crate) fn is_in_next_block(&self, slot: TxSlot) -> bool {
         let chunk = self.graph.chunk_key(slot);
         if chunk.feerate().cmp_rate(self.limits.min_relay_feerate()).is_lt() {
             return false;

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 use ferro_chain::{BlockPrices, OutPoint, Tx};
 use ferro_linearize::{Band, FeeRate};
 
-use crate::graph::{ChunkKey, Slot};
+use crate::graph::{ChunkKey, TxSlot};
 use crate::{Pool, RemoveCause};
 
 /// A transaction counts against a block only if it was pooled this long before the block was made.
@@ -26,7 +26,7 @@ const MAX_BARRED_COINS: usize = 1 << 16;
 
 /// A new block, as evidence of which transactions its builder left out.
 #[derive(Clone, Copy, Debug)]
-pub struct Witness {
+pub struct BlockEvidence {
     /// Its builder's number.
     pub builder: u16,
     /// Its height.
@@ -40,7 +40,7 @@ pub struct Witness {
 #[derive(Default)]
 pub(crate) struct PassedOver {
     /// The newest block, and the newest before it from another builder.
-    witnesses: [Option<Witness>; 2],
+    blocks_seen: [Option<BlockEvidence>; 2],
     /// Present while chunks are being dropped: those ahead of this place are still to be looked at.
     cursor: Option<ChunkKey>,
     /// The coins that dropped transactions spent, with the fee of each and the height when it went.
@@ -51,9 +51,9 @@ pub(crate) struct PassedOver {
 impl Pool {
     /// Takes a block as evidence, on a relay. Call it before
     /// [`note_block_price`](Self::note_block_price), while the pool is as full as the block found it.
-    pub fn note_witness(&mut self, block: Witness) {
+    pub fn note_evidence(&mut self, block: BlockEvidence) {
         let state = &mut self.passed_over;
-        state.witnesses = match state.witnesses {
+        state.blocks_seen = match state.blocks_seen {
             // Blocks that were undone prove nothing.
             [Some(last), _] if last.height >= block.height => [Some(block), None],
             [Some(last), other] if last.builder == block.builder => [Some(block), other],
@@ -61,7 +61,7 @@ impl Pool {
         };
         state.unbar_while(|height, _| height + BARRED_BLOCKS <= block.height);
         let is_refusing = |price: &FeeRate| self.entry_price().cmp_rate(*price).is_gt();
-        let price = self.witnessed_price().filter(is_refusing);
+        let price = self.evidence_price().filter(is_refusing);
         let price = price.filter(|_| self.limits.defences.drop_passed_over);
         self.passed_over.cursor = price.map(ChunkKey::first_of);
     }
@@ -108,9 +108,9 @@ impl Pool {
         if self.is_crowded(total(Tx::vsize)) { fee_sat + relay_sat } else { 0 }
     }
 
-    /// The higher of the two witnesses' prices.
-    fn witnessed_price(&self) -> Option<FeeRate> {
-        let [Some(last), Some(other)] = &self.passed_over.witnesses else { return None };
+    /// The higher of the two blocks' prices.
+    fn evidence_price(&self) -> Option<FeeRate> {
+        let [Some(last), Some(other)] = &self.passed_over.blocks_seen else { return None };
         Some(self.limits.min_relay_feerate().higher(last.prices.price).higher(other.prices.price))
     }
 
@@ -119,39 +119,39 @@ impl Pool {
     fn is_crowded(&self, more_vbytes: u64) -> bool {
         let cap = self.limits.max_vbytes;
         let reserve = self.limits.block_vbytes.saturating_mul(2).clamp(cap / 10, cap / 2);
-        self.witnessed_price().is_some_and(|price| {
+        self.evidence_price().is_some_and(|price| {
             self.graph.index().histogram().at_least(Band::of(price)) + more_vbytes > cap - reserve
         })
     }
 
-    /// The members of `chunk` that both witnesses passed over, with their descendants, or nothing.
+    /// The members of `chunk` that both blocks passed over, with their descendants, or nothing.
     ///
     /// Only members that were there in time are counted, so a new child does not renew old junk.
-    fn passed_over_members(&self, chunk: ChunkKey) -> Vec<Slot> {
-        let [Some(last), Some(first)] = &self.passed_over.witnesses else { return Vec::new() };
-        let was_in_time = |&slot: &Slot| {
+    fn passed_over_members(&self, chunk: ChunkKey) -> Vec<TxSlot> {
+        let [Some(last), Some(first)] = &self.passed_over.blocks_seen else { return Vec::new() };
+        let was_in_time = |&slot: &TxSlot| {
             let stored = self.graph.payload(slot);
             stored.height < first.height && u64::from(stored.unix_s) + GRACE_S <= first.unix_s
         };
-        let old: Vec<Slot> = self.graph.chunk_members(chunk).filter(was_in_time).collect();
+        let old: Vec<TxSlot> = self.graph.chunk_members(chunk).filter(was_in_time).collect();
         let feerate: FeeRate = old.iter().map(|&slot| self.graph.feerate(slot)).sum();
         // A large chunk may only have been skipped, unless it outbid enough of the block to fit.
         let twentieths = (20 * u64::from(feerate.size)).div_ceil(self.limits.block_vbytes.max(1));
         let depth = BlockPrices::DEPTHS.saturating_sub(twentieths.max(1) as usize);
-        let outbid = |block: &Witness| Band::of(feerate) > block.prices.depths[depth];
+        let outbid = |block: &BlockEvidence| Band::of(feerate) > block.prices.depths[depth];
         if old.is_empty() || !outbid(first) || !outbid(last) {
             return Vec::new();
         }
-        let descendants = |&slot: &Slot| self.graph.relatives(slot, |it, at| it.descendants(at));
-        let mut doomed: Vec<Slot> = old.iter().flat_map(descendants).collect();
+        let descendants = |&slot: &TxSlot| self.graph.relatives(slot, |it, at| it.descendants(at));
+        let mut doomed: Vec<TxSlot> = old.iter().flat_map(descendants).collect();
         doomed.sort_unstable();
         doomed.dedup();
         doomed
     }
 
     /// Bars the coins that `doomed` spends from outside itself, and returns how many inputs it has.
-    fn bar_coins(&mut self, doomed: &[Slot]) -> usize {
-        let height = self.passed_over.witnesses[0].map_or(0, |block| block.height);
+    fn bar_coins(&mut self, doomed: &[TxSlot]) -> usize {
+        let height = self.passed_over.blocks_seen[0].map_or(0, |block| block.height);
         let fee_sat = doomed.iter().map(|&slot| self.fee_at(slot)).sum();
         let mut coins: Vec<_> = doomed.iter().flat_map(|&it| self.tx_at(it).outpoints()).collect();
         let inputs = coins.len();

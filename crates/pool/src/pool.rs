@@ -8,7 +8,7 @@ use ferro_linearize::FeeRate;
 
 use crate::admission::SignatureCache;
 use crate::eviction::Floor;
-use crate::graph::{Slot, Solver, TxGraph};
+use crate::graph::{Solver, TxGraph, TxSlot};
 use crate::lookup::Lookup;
 use crate::passed_over::PassedOver;
 use crate::restoration::{Displaced, Vacated};
@@ -171,19 +171,19 @@ impl Pool {
         self.graph.index().vbytes().saturating_sub(self.leftovers.surplus_vbytes)
     }
 
-    pub(crate) fn slot_of(&self, txid: &Txid) -> Option<Slot> {
+    pub(crate) fn slot_of(&self, txid: &Txid) -> Option<TxSlot> {
         self.lookup.slot_of(&self.graph, txid)
     }
 
-    pub(crate) fn spender_of(&self, outpoint: &OutPoint) -> Option<Slot> {
+    pub(crate) fn spender_of(&self, outpoint: &OutPoint) -> Option<TxSlot> {
         self.lookup.spender(&self.graph, outpoint)
     }
 
-    pub(crate) fn tx_at(&self, slot: Slot) -> &Tx {
+    pub(crate) fn tx_at(&self, slot: TxSlot) -> &Tx {
         &self.graph.payload(slot).tx
     }
 
-    pub(crate) fn fee_at(&self, slot: Slot) -> u64 {
+    pub(crate) fn fee_at(&self, slot: TxSlot) -> u64 {
         self.graph.feerate(slot).fee.cast_unsigned()
     }
 }

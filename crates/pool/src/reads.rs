@@ -4,7 +4,7 @@
 use ferro_chain::{OutPoint, Tx, Txid, prefetch};
 use ferro_linearize::{Band, FeeRate, TxSet};
 
-use crate::graph::{ChunkKey, Cluster, Slot};
+use crate::graph::{ChunkKey, Cluster, TxSlot};
 use crate::{Pool, TxKey};
 
 /// One pooled transaction.
@@ -160,7 +160,7 @@ impl Pool {
         self.graph.index().histogram().at_depth(depth_vbytes).0
     }
 
-    pub(crate) fn entry_at(&self, slot: Slot) -> Entry<'_> {
+    pub(crate) fn entry_at(&self, slot: TxSlot) -> Entry<'_> {
         let stored = self.graph.payload(slot);
         Entry {
             key: self.graph.key(slot),
@@ -209,7 +209,7 @@ impl<'a> Chunk<'a> {
         ChunkCursor(Some(self.key))
     }
 
-    fn slots(self) -> impl Iterator<Item = Slot> {
+    fn slots(self) -> impl Iterator<Item = TxSlot> {
         self.pool.graph.chunk_members(self.key)
     }
 }

@@ -11,7 +11,7 @@ use ferro_chain::{Tx, prefetch};
 use ferro_linearize::TxSet;
 
 use crate::Pool;
-use crate::graph::{ChunkKey, Cluster, Slot};
+use crate::graph::{ChunkKey, Cluster, TxSlot};
 use crate::lookup::BATCH_TXS;
 
 /// What one slice of a draft collects: about 8,000 transactions, in a millisecond or two.
@@ -129,8 +129,8 @@ impl Pool {
     }
 
     /// Asking for a batch lets the processor wait for many cache misses at once.
-    fn shares(&self, slots: &[Slot]) -> impl Iterator<Item = (Tx, u64)> {
-        let touch = |batch: &&[Slot]| {
+    fn shares(&self, slots: &[TxSlot]) -> impl Iterator<Item = (Tx, u64)> {
+        let touch = |batch: &&[TxSlot]| {
             batch.iter().for_each(|&slot| self.graph.prefetch(slot));
             batch.iter().for_each(|&slot| prefetch::ids(self.tx_at(slot)));
         };

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(crate) struct Waiters<W, E> {
     /// `None` is never stored. It is where the range of a key starts.
     by_key: BTreeSet<(u64, Option<W>)>,
-    stirred: BTreeMap<u64, E>,
+    marked: BTreeMap<u64, E>,
 }
 
 impl<W: Copy + Ord, E: Copy> Waiters<W, E> {
@@ -33,24 +33,24 @@ impl<W: Copy + Ord, E: Copy> Waiters<W, E> {
     }
 
     /// Notes that something happened to a key. Of several events, the first is kept.
-    pub(crate) fn stir(&mut self, key: u64, event: E) {
+    pub(crate) fn mark(&mut self, key: u64, event: E) {
         if self.first(key).is_some() {
-            self.stirred.entry(key).or_insert(event);
+            self.marked.entry(key).or_insert(event);
         }
     }
 
-    pub(crate) fn is_stirred(&self) -> bool {
-        !self.stirred.is_empty()
+    pub(crate) fn is_marked(&self) -> bool {
+        !self.marked.is_empty()
     }
 
-    /// Takes a waiter off a key that has been stirred. Its other keys stay.
+    /// Takes a waiter off a key that has been marked. Its other keys stay.
     pub(crate) fn next_woken(&mut self) -> Option<(W, E)> {
         loop {
-            let (&key, &event) = self.stirred.first_key_value()?;
+            let (&key, &event) = self.marked.first_key_value()?;
             let waiter = self.first(key);
             self.by_key.remove(&(key, waiter));
             if self.first(key).is_none() {
-                self.stirred.remove(&key);
+                self.marked.remove(&key);
             }
             if let Some(waiter) = waiter {
                 return Some((waiter, event));
@@ -65,6 +65,6 @@ impl<W: Copy + Ord, E: Copy> Waiters<W, E> {
 
 impl<W, E> Default for Waiters<W, E> {
     fn default() -> Self {
-        Self { by_key: BTreeSet::new(), stirred: BTreeMap::new() }
+        Self { by_key: BTreeSet::new(), marked: BTreeMap::new() }
     }
 }

@@ -37,12 +37,12 @@ pub enum Role {
 }
 
 /// Checks `Authorization` headers.
-pub struct Gate {
+pub struct Authenticator {
     /// The credentials as a client encodes them, so that nothing is decoded for each request.
     tokens: Vec<(String, Role)>,
 }
 
-impl Gate {
+impl Authenticator {
     /// Writes the cookie, if there is to be one.
     pub fn new(auth: &Auth) -> io::Result<Self> {
         let token = match auth {
@@ -93,13 +93,13 @@ mod tests {
 
     #[test]
     fn admits_only_the_password() {
-        let gate = Gate::new(&Auth::Password("alice:secret".into())).unwrap();
-        let gate = gate.with_wallets("bob:other");
-        assert_eq!(gate.role(&header("alice:secret")), Some(Role::Operator));
-        assert_eq!(gate.role(&header("bob:other")), Some(Role::Wallet));
-        assert!(gate.role(b"basic YWxpY2U6c2VjcmV0").is_some());
+        let authenticator = Authenticator::new(&Auth::Password("alice:secret".into())).unwrap();
+        let authenticator = authenticator.with_wallets("bob:other");
+        assert_eq!(authenticator.role(&header("alice:secret")), Some(Role::Operator));
+        assert_eq!(authenticator.role(&header("bob:other")), Some(Role::Wallet));
+        assert!(authenticator.role(b"basic YWxpY2U6c2VjcmV0").is_some());
         for wrong in [&header("alice:secre")[..], &header("alice:secrets"), b"", b"Basic "] {
-            assert!(gate.role(wrong).is_none());
+            assert!(authenticator.role(wrong).is_none());
         }
     }
 
@@ -107,8 +107,8 @@ mod tests {
     fn a_cookie_is_private_and_new_at_each_start() {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join(".cookie");
-        let first = Gate::new(&Auth::Cookie(path.clone())).unwrap();
-        let second = Gate::new(&Auth::Cookie(path.clone())).unwrap();
+        let first = Authenticator::new(&Auth::Cookie(path.clone())).unwrap();
+        let second = Authenticator::new(&Auth::Cookie(path.clone())).unwrap();
 
         let cookie = header(&fs::read_to_string(&path).unwrap());
         assert!(second.role(&cookie).is_some() && first.role(&cookie).is_none());

@@ -5,12 +5,12 @@
 //! splits it into calls and addresses each reply or [`error`], and [`events`] streams a log.
 //! The [`client`] is the other end.
 
+mod accept_queue;
 pub mod auth;
 pub mod client;
 pub mod envelope;
 pub mod error;
 pub mod events;
-mod lobby;
 pub mod requests;
 pub mod server;
 mod strangers;

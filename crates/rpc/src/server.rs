@@ -27,8 +27,8 @@ use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::auth::{Gate, Role};
-use crate::lobby::Lobby;
+use crate::accept_queue::AcceptQueue;
+use crate::auth::{Authenticator, Role};
 use crate::strangers::{Caller, MAX_STRANGERS, Strangers};
 
 /// Stops clients from using up the file descriptors that peers and the disk need. Strangers come on
@@ -60,7 +60,7 @@ pub fn bind(address: SocketAddr) -> io::Result<std::net::TcpListener> {
 /// the connection's own, and all else to `routes`.
 pub async fn serve<C, F>(
     listener: TcpListener,
-    gate: Gate,
+    authenticator: Authenticator,
     call: impl Fn(C, Role, Request) -> F + Clone + Send + 'static,
     routes: Router,
     stopping: CancellationToken,
@@ -68,10 +68,10 @@ pub async fn serve<C, F>(
     C: Clone + Default + Send + 'static,
     F: Future<Output = Response> + Send + 'static,
 {
-    let (routes, gate) = (TowerToHyperService::new(routes), Arc::new(gate));
+    let (routes, authenticator) = (TowerToHyperService::new(routes), Arc::new(authenticator));
     let respond = move |caller: &Caller, context: &C, request: Request<Incoming>| {
         let (method, path) = (request.method(), request.uri().path());
-        let role = admit(&gate, caller, request.headers());
+        let role = admit(&authenticator, caller, request.headers());
         // `/health` is open, because the probes that ask it rarely carry credentials, and it shows
         // nothing private.
         let response = match role {
@@ -97,13 +97,14 @@ pub async fn serve<C, F>(
     let slots = Arc::new(Semaphore::new(MAX_CONNECTIONS + MAX_STRANGERS));
     let (strangers, connections) = (Strangers::default(), GracefulShutdown::new());
     let accept = async {
-        let mut lobby = Lobby::new(listener).expect("a new process has a descriptor to spare");
+        let mut accept_queue =
+            AcceptQueue::new(listener).expect("a new process has a descriptor to spare");
         for attempt in 0_u64.. {
             if attempt.is_multiple_of(ACCEPTS_PER_TURN) {
                 yield_now().await;
             }
             let Ok(slot) = slots.clone().acquire_owned().await else { return };
-            let Ok((stream, address)) = lobby.next(strangers.is_full()).await else {
+            let Ok((stream, address)) = accept_queue.next(strangers.is_full()).await else {
                 if !strangers.evict() {
                     sleep(ACCEPT_RETRY).await;
                 }
@@ -129,9 +130,9 @@ pub async fn serve<C, F>(
 }
 
 /// Decided from the head alone, so that a stranger's body is never read.
-fn admit(gate: &Gate, caller: &Caller, headers: &HeaderMap) -> Option<Role> {
+fn admit(authenticator: &Authenticator, caller: &Caller, headers: &HeaderMap) -> Option<Role> {
     caller.note_request();
-    gate.role(headers.get(AUTHORIZATION)?.as_bytes()).inspect(|_| caller.admit())
+    authenticator.role(headers.get(AUTHORIZATION)?.as_bytes()).inspect(|_| caller.admit())
 }
 
 async fn turn_away() -> Response {

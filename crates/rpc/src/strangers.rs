@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use ferro_relay::peers::Crowds;
+use ferro_relay::peers::EvictionOrder;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
@@ -21,12 +21,12 @@ const ANSWER_PATIENCE: Duration = Duration::from_secs(8);
 
 /// All such connections.
 #[derive(Clone, Default)]
-pub(crate) struct Strangers(Arc<Mutex<Places>>);
+pub(crate) struct Strangers(Arc<Mutex<Connections>>);
 
 #[derive(Default)]
-struct Places {
+struct Connections {
     arrivals: u64,
-    crowds: Crowds<u64>,
+    crowds: EvictionOrder<u64>,
     evictions: HashMap<u64, CancellationToken>,
 }
 
@@ -42,13 +42,13 @@ pub(crate) struct Caller {
 impl Strangers {
     /// Takes a new connection, and evicts another if there are too many.
     pub(crate) fn enter(&self, address: SocketAddr) -> Caller {
-        let (mut places, eviction) = (self.places(), CancellationToken::new());
-        places.arrivals += 1;
-        let number = places.arrivals;
-        places.crowds.insert(number, address);
-        places.evictions.insert(number, eviction.clone());
-        if places.crowds.count() > MAX_STRANGERS {
-            places.evict();
+        let (mut connections, eviction) = (self.connections(), CancellationToken::new());
+        connections.arrivals += 1;
+        let number = connections.arrivals;
+        connections.crowds.insert(number, address);
+        connections.evictions.insert(number, eviction.clone());
+        if connections.crowds.count() > MAX_STRANGERS {
+            connections.evict();
         }
         let (has_asked, is_admitted) = Default::default();
         Caller { strangers: self.clone(), number, eviction, has_asked, is_admitted }
@@ -56,20 +56,20 @@ impl Strangers {
 
     /// Whether a newcomer would displace another.
     pub(crate) fn is_full(&self) -> bool {
-        self.places().crowds.count() >= MAX_STRANGERS
+        self.connections().crowds.count() >= MAX_STRANGERS
     }
 
     /// Evicts one, if there is any, and says whether there was.
     pub(crate) fn evict(&self) -> bool {
-        self.places().evict()
+        self.connections().evict()
     }
 
-    fn places(&self) -> MutexGuard<'_, Places> {
+    fn connections(&self) -> MutexGuard<'_, Connections> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
-impl Places {
+impl Connections {
     fn evict(&mut self) -> bool {
         let eviction = self.crowds.victim().and_then(|victim| self.remove(victim));
         eviction.inspect(CancellationToken::cancel).is_some()
@@ -85,7 +85,7 @@ impl Caller {
     /// It has shown the password, so it keeps its connection.
     pub(crate) fn admit(&self) {
         if !self.is_admitted.swap(true, Relaxed) {
-            self.strangers.places().remove(self.number);
+            self.strangers.connections().remove(self.number);
         }
     }
 
@@ -112,7 +112,7 @@ impl Caller {
 
 impl Drop for Caller {
     fn drop(&mut self) {
-        self.strangers.places().remove(self.number);
+        self.strangers.connections().remove(self.number);
     }
 }
 

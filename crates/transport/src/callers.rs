@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use ferro_relay::LinkId;
-use ferro_relay::peers::Crowds;
+use ferro_relay::peers::EvictionOrder;
 
 use crate::schedule::{Class, Position};
 
@@ -14,13 +14,17 @@ const CROWD: usize = 8;
 /// have places of their own, which sockets that are opened for nothing cannot take.
 pub(crate) struct Callers {
     max_unanswered: usize,
-    unanswered: Crowds<LinkId>,
-    answered: Crowds<LinkId>,
+    unanswered: EvictionOrder<LinkId>,
+    answered: EvictionOrder<LinkId>,
 }
 
 impl Callers {
     pub(crate) fn new(max_unanswered: usize) -> Self {
-        Self { max_unanswered, unanswered: Crowds::default(), answered: Crowds::default() }
+        Self {
+            max_unanswered,
+            unanswered: EvictionOrder::default(),
+            answered: EvictionOrder::default(),
+        }
     }
 
     /// Adds a caller, and returns one that has to go.

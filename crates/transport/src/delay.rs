@@ -22,7 +22,7 @@ pub(crate) struct Delayed<S> {
     socket: S,
     outgoing: Line,
     incoming: Line,
-    /// The socket has ended. An empty parcel signals that, after the delay.
+    /// The socket has ended. An empty packet signals that, after the delay.
     ended: bool,
 }
 
@@ -33,7 +33,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Delayed<S> {
 
     /// Writes what has waited long enough. Ready once nothing is left on its way out.
     fn poll_deliver(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        while !self.outgoing.parcels.is_empty() {
+        while !self.outgoing.packets.is_empty() {
             let due = ready!(self.outgoing.poll_due(cx));
             let len = ready!(Pin::new(&mut self.socket).poll_write(cx, due))?;
             self.outgoing.consume(len);
@@ -108,8 +108,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for Delayed<S> {
 /// The bytes on their way in one direction.
 struct Line {
     delay: Duration,
-    parcels: VecDeque<(Instant, Vec<u8>)>,
-    /// How much of the first parcel has been taken.
+    packets: VecDeque<(Instant, Vec<u8>)>,
+    /// How much of the first packet has been taken.
     taken: usize,
     bytes: usize,
     timer: Pin<Box<Sleep>>,
@@ -118,22 +118,22 @@ struct Line {
 impl Line {
     fn new(delay: Duration) -> Self {
         let timer = Box::pin(sleep_until(Instant::now()));
-        Self { delay, parcels: VecDeque::new(), taken: 0, bytes: 0, timer }
+        Self { delay, packets: VecDeque::new(), taken: 0, bytes: 0, timer }
     }
 
-    /// The cost of a parcel counts too, so that one-byte writes cannot multiply the memory.
+    /// The cost of a packet counts too, so that one-byte writes cannot multiply the memory.
     fn is_full(&self) -> bool {
-        self.bytes + self.parcels.len() * size_of::<(Instant, Vec<u8>)>() >= IN_FLIGHT_BYTES
+        self.bytes + self.packets.len() * size_of::<(Instant, Vec<u8>)>() >= IN_FLIGHT_BYTES
     }
 
     fn push(&mut self, bytes: &[u8]) {
         self.bytes += bytes.len();
-        self.parcels.push_back((Instant::now() + self.delay, bytes.to_vec()));
+        self.packets.push_back((Instant::now() + self.delay, bytes.to_vec()));
     }
 
-    /// The rest of the first parcel, once it has arrived.
+    /// The rest of the first packet, once it has arrived.
     fn poll_due(&mut self, cx: &mut Context<'_>) -> Poll<&[u8]> {
-        let Some((due, bytes)) = self.parcels.front() else { return Poll::Pending };
+        let Some((due, bytes)) = self.packets.front() else { return Poll::Pending };
         if Instant::now() < *due {
             if self.timer.deadline() != *due {
                 self.timer.as_mut().reset(*due);
@@ -146,7 +146,7 @@ impl Line {
     fn consume(&mut self, len: usize) {
         self.bytes -= len;
         self.taken += len;
-        if self.parcels.pop_front_if(|(_, bytes)| bytes.len() == self.taken).is_some() {
+        if self.packets.pop_front_if(|(_, bytes)| bytes.len() == self.taken).is_some() {
             self.taken = 0;
         }
     }

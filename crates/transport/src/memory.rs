@@ -17,7 +17,7 @@ pub(crate) struct Holding {
 
 /// Adds up what the links hold, and says which to end when that is too much.
 ///
-/// A link is closed in the class that holds the most memory, so strangers cannot cost a chosen link
+/// A link is closed in the class that holds the most memory, so strangers cannot cost a preferred link
 /// its place. Within that class it is the link whose buffers were last empty longest ago. Closing
 /// the fullest would hit honest links.
 pub(crate) struct Memory {
@@ -100,7 +100,7 @@ mod tests {
             (Memory::new(100_000), BTreeMap::new(), Vec::new());
         for number in 0..1_000 {
             let (class, bytes) =
-                if number == 0 { (Class::Chosen, 30_000) } else { (Class::Strangers, 1_000) };
+                if number == 0 { (Class::Preferred, 30_000) } else { (Class::Strangers, 1_000) };
             let mut holding = Holding::default();
             memory.update(&mut holding, bytes);
             links.insert(LinkId(number), (class, holding));

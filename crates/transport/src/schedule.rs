@@ -14,7 +14,7 @@ use ferro_relay::LinkId;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Class {
     /// Links that we dialled, and links from builders. No stranger can join these.
-    Chosen,
+    Preferred,
     /// Inbound links that have credit left from the fees that they brought.
     Paying,
     /// Other inbound gossip links, of which there are about a hundred at most.
@@ -35,13 +35,13 @@ impl Class {
     pub(crate) const COUNT: usize = Self::Listener as usize + 1;
 
     /// The classes that no free identity can join.
-    pub(crate) const PROVEN: [Self; 2] = [Self::Chosen, Self::Paying];
+    pub(crate) const PROVEN: [Self; 2] = [Self::Preferred, Self::Paying];
 
     /// Its share, when all classes are busy. The proven ones bring what the node is for, and have
     /// seven tenths, so that a node which is short of CPU spends little of it on a flood.
     fn weight(self) -> u64 {
         match self {
-            Self::Chosen | Self::Paying => 16,
+            Self::Preferred | Self::Paying => 16,
             Self::Gossip => 4,
             Self::Newcomers | Self::Brief | Self::Strangers | Self::Handshakes => 2,
             Self::Listener => 1,
@@ -207,7 +207,7 @@ mod tests {
 
     #[test]
     fn other_classes_keep_their_share_whatever_the_size_of_the_flood() {
-        for class in [Class::Chosen, Class::Gossip] {
+        for class in [Class::Preferred, Class::Gossip] {
             let mut flood = Flood::new();
             let link = flood.open(class);
             flood.accounts[link].set_gossip(true);

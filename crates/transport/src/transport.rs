@@ -173,7 +173,7 @@ impl Transport {
         while let Some(id) = self.unflushed.pop() {
             let Some(link) = self.links.get_mut(&id) else { continue };
             let class = link.account.class();
-            if class != Class::Chosen && inbound_time > FLUSH_TIME {
+            if class != Class::Preferred && inbound_time > FLUSH_TIME {
                 link.put_off_flush();
                 continue;
             }
@@ -184,7 +184,7 @@ impl Transport {
             }
             self.recount(id);
             let time = self.charge(id, class);
-            inbound_time += if class == Class::Chosen { Duration::ZERO } else { time };
+            inbound_time += if class == Class::Preferred { Duration::ZERO } else { time };
         }
     }
 
@@ -334,7 +334,7 @@ impl Transport {
         let meter = Arc::default();
         let handshake = handshake(&self.handshaker, Arc::clone(&meter));
         let deadline = Instant::now() + self.config.handshake_timeout;
-        let class = if end.1 == Direction::Outbound { Class::Chosen } else { Class::Handshakes };
+        let class = if end.1 == Direction::Outbound { Class::Preferred } else { Class::Handshakes };
         let (account, waker) = (Account::new(class, self.now()), self.ready.waker(id));
         self.links.insert(id, Box::new(Link::new(end, meter, handshake, deadline, account, waker)));
     }
@@ -400,7 +400,7 @@ impl Transport {
             Poll::Pending | Poll::Ready(Ok(Step::Progress)) => None,
             Poll::Ready(Ok(Step::Connected(peer))) => {
                 let is_chosen = self.dials.remove(&id) || self.config.builders.contains(&peer);
-                let class = if is_chosen { Class::Chosen } else { Class::Newcomers };
+                let class = if is_chosen { Class::Preferred } else { Class::Newcomers };
                 link.account = Account::new(class, self.stopwatch.last_reading());
                 self.callers.remove(id);
                 let remote = Contact { id: peer, address: link.address };

@@ -10,7 +10,7 @@ use ferro_node::{Input, Output};
 use ferro_relay::blocks::BlockMessage;
 use ferro_relay::courier::{CourierMessage, ParcelId, Priority};
 use ferro_relay::gossip::{GossipMessage, Magnitude, Offer, Package, PageEnd, Salt, ShortId};
-use ferro_relay::peers::{Farewell, Hello, PeerMessage};
+use ferro_relay::peers::{GoodbyeReason, Hello, PeerMessage};
 use ferro_relay::wire::{self, Message};
 use ferro_relay::{Clock, CloseReason, Contact, LinkAction, LinkId, Moment, Purpose};
 use rand::{Rng, SeedableRng};
@@ -314,8 +314,8 @@ impl Hands {
         match message {
             Message::Peer(PeerMessage::Hello(_)) => self.open(link),
             Message::Peer(PeerMessage::Ping(nonce)) => self.send(link, PeerMessage::Pong(nonce)),
-            Message::Peer(PeerMessage::Goodbye(farewell)) => {
-                let is_ban = farewell == Farewell::Refused;
+            Message::Peer(PeerMessage::Goodbye(goodbye)) => {
+                let is_ban = goodbye == GoodbyeReason::Refused;
                 self.tally.note(if is_ban { "told_banned" } else { "told_no_room" }, 1);
             }
             Message::Gossip(GossipMessage::Floor { sat_per_kvb }) => {
@@ -328,7 +328,7 @@ impl Hands {
                 self.tips.truncate(REMEMBERED_TIPS - 1);
                 self.tips.push_front(header.hash());
             }
-            Message::Gossip(GossipMessage::Sweep { .. }) => {
+            Message::Gossip(GossipMessage::SyncPool { .. }) => {
                 self.send(link, GossipMessage::Page { end: PageEnd::Last, offers: Vec::new() });
             }
             Message::Gossip(GossipMessage::Fetch { ids, .. }) => {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bitcoin::{OutPoint, Txid};
 
-use crate::{Block, ChainStore, Coin, Place, Step, StoreError, StoredOutput, Tx};
+use crate::{Block, ChainStore, Coin, Step, StoreError, StoredOutput, Tx, TxLocation};
 
 /// The unspent outputs at the tip: the store, plus the blocks that have been connected or undone
 /// since its last commit. Those are kept as they are, with their indexes, so moving the tip copies
@@ -64,10 +64,10 @@ impl Coins {
     }
 
     /// Where `txid` is, if it is confirmed.
-    pub(super) fn locate(&self, txid: &Txid) -> Result<Option<Place>, StoreError> {
+    pub(super) fn locate(&self, txid: &Txid) -> Result<Option<TxLocation>, StoreError> {
         for (height, block) in self.connected() {
             if let Some(index) = block.position(txid) {
-                return Ok(Some(Place { height, index }));
+                return Ok(Some(TxLocation { height, index }));
             }
         }
         Ok(self.store.locate(txid)?.filter(|place| !self.is_undone(place.height)))

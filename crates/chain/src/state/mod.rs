@@ -24,8 +24,8 @@ pub use tree::{HeaderEntry, HeaderId, HeaderTree};
 
 use crate::store::{BlockReader, Source, UndoneBlock, stop};
 use crate::{
-    Block, BlockError, BlockPrices, ChainParams, ChainStore, ChainView, Coin, Place, SignedHeader,
-    StoreError, Tip, Tx, Verifier,
+    Block, BlockError, BlockPrices, ChainParams, ChainStore, ChainView, Coin, SignedHeader,
+    StoreError, Tip, Tx, TxLocation, Verifier,
 };
 
 /// The header tree, and the coins at the tip of its best valid branch.
@@ -321,7 +321,7 @@ impl Chain {
     }
 
     /// Where a confirmed transaction is. Panics as [`coin`](ChainView::coin) does.
-    pub fn locate(&self, txid: &Txid) -> Option<Place> {
+    pub fn locate(&self, txid: &Txid) -> Option<TxLocation> {
         self.coins.locate(txid).unwrap_or_else(stop)
     }
 
@@ -390,7 +390,8 @@ impl ChainView for Chain {
     }
 
     fn confirmed_tx(&self, txid: &Txid, min_height: u32) -> Option<Tx> {
-        let Place { height, index } = self.locate(txid).filter(|it| it.height >= min_height)?;
+        let TxLocation { height, index } =
+            self.locate(txid).filter(|it| it.height >= min_height)?;
         self.reader(self.active[height as usize])?.transactions(index..index + 1).ok()?.pop()
     }
 }

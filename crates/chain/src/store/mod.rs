@@ -36,7 +36,7 @@ pub trait ChainStore: Send + Sync {
     fn prefetch(&self, _outpoints: &[OutPoint]) {}
 
     /// Where a transaction is in the active chain, even if its block is pruned.
-    fn locate(&self, txid: &Txid) -> Result<Option<Place>, StoreError>;
+    fn locate(&self, txid: &Txid) -> Result<Option<TxLocation>, StoreError>;
 
     /// The outline of a stored block.
     fn outline(&self, hash: &BlockHash) -> Result<Arc<Outline>, StoreError>;
@@ -124,7 +124,7 @@ pub struct StoredOutput {
 
 /// Where a confirmed transaction is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Place {
+pub struct TxLocation {
     /// The height of its block.
     pub height: u32,
     /// Its position in that block. The coinbase is at 0.

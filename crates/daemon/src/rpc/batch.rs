@@ -46,7 +46,7 @@ pub(super) async fn run(
     let is_lone_payment =
         matches!(&plans[..], [Plan::Submit(call, _)] if Lane::of(call) == Lane::Payments);
     let caller =
-        (is_lone_payment && may_wait).then(|| backend.company.join(backend.node.turn_gap()));
+        (is_lone_payment && may_wait).then(|| backend.coalescer.join(backend.node.turn_gap()));
     let waits = caller.as_ref().is_some_and(|caller| caller.waits);
     let mut plans = plans.into_iter().peekable();
     while let Some(first) = plans.next() {

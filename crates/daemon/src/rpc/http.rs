@@ -10,7 +10,7 @@ use ferro_node::Stamp;
 use ferro_rpc::auth::Role;
 use ferro_rpc::{CLOCK_HEADER, STAMP_HEADER, unix_us};
 
-use super::company::Rhythm;
+use super::coalescer::CallPattern;
 use super::{Backend, batch, dashboard, events, health, metrics};
 
 pub(super) fn routes(backend: Backend) -> Router {
@@ -24,7 +24,7 @@ pub(super) fn routes(backend: Backend) -> Router {
 
 pub(super) async fn call(
     backend: Backend,
-    rhythm: Rhythm,
+    pattern: CallPattern,
     role: Role,
     request: Request,
 ) -> Response {
@@ -41,8 +41,8 @@ pub(super) async fn call(
         Ok(read) => read,
         Err(rejection) => return rejection.into_response(),
     };
-    let (status, reply) = batch::run(&backend, body, role, stamp, rhythm.note_call()).await;
-    rhythm.note_reply();
+    let (status, reply) = batch::run(&backend, body, role, stamp, pattern.note_call()).await;
+    pattern.note_reply();
     let clock = [(CLOCK_HEADER, HeaderValue::from(unix_us()))];
     (status, [(CONTENT_TYPE, "application/json")], clock, reply).into_response()
 }

@@ -160,7 +160,7 @@ fn chain_and_saved(page: &mut Page, node: &Node) {
 
 #[rustfmt::skip]
 fn courier(page: &mut Page, node: &Node) {
-    let (courier, door) = (node.courier().stats(), node.door().stats());
+    let (courier, endpoint) = (node.courier().stats(), node.endpoint().stats());
     let intake = node.intake().stats();
     page.add_by("ferro_courier_requests_total", "Requests sent to builders.", "kind", [
         ("offer", courier.offers),
@@ -172,16 +172,16 @@ fn courier(page: &mut Page, node: &Node) {
         "Of the 1,024 best open packages, those that under half of those builders hold.",
         node.courier().poorly_held(WATCHED_PACKAGES) as f64);
     page.add("ferro_courier_island_payments_total",
-        "Payments sent by courier because gossip did not deliver them.", node.island_payments() as f64);
+        "Payments sent by courier because gossip did not deliver them.", node.fallback_payments() as f64);
     page.add("ferro_courier_notices_total", "Receipts that a builder took back.",
         courier.notices as f64);
     page.add_by("ferro_door_offers_total", "Parcels that this builder judged.", "outcome", [
-        ("accepted", door.accepted),
-        ("duplicate", door.duplicates),
-        ("refused", door.refused),
+        ("accepted", endpoint.accepted),
+        ("duplicate", endpoint.duplicates),
+        ("refused", endpoint.refused),
     ]);
     page.add("ferro_door_postponed_total", "Requests told to come back later.",
-        door.postponed as f64);
+        endpoint.postponed as f64);
     page.add("ferro_door_pauses_total", "Times a wasteful sender was not read.",
         intake.pauses as f64);
     page.add_by("ferro_intake_operations_total",

@@ -6,7 +6,7 @@
 //! 1. [`ferro_rpc`] takes the connection and checks the credentials, and `http` routes it;
 //! 2. [`envelope`] splits the body into calls;
 //! 3. `methods::table` finds each call's method, which decodes its `args` into a `plan`;
-//! 4. `batch` carries the plans out, as `company` and `admission` let it. This is the only step on
+//! 4. `batch` carries the plans out, as `coalescer` and `admission` let it. This is the only step on
 //!    the main loop, which copies a snapshot or makes a change, and nothing else;
 //! 5. the `json` shapes write the answer, and `reply` sends it.
 //!
@@ -18,7 +18,7 @@ mod admission;
 mod amount;
 mod args;
 mod batch;
-mod company;
+mod coalescer;
 mod dashboard;
 mod events;
 mod health;
@@ -42,7 +42,7 @@ use ferro_rpc::{auth, envelope, error, server};
 use tokio::sync::Mutex;
 use tokio_util::sync::CancellationToken;
 
-pub(crate) use auth::{Auth, Gate};
+pub(crate) use auth::{Auth, Authenticator};
 pub(crate) use events::EventLog;
 pub use methods::table::{method_names, parameters};
 pub(crate) use server::bind;
@@ -68,7 +68,7 @@ struct Shared {
     events: EventLog,
     hosts: Arc<Hosts>,
     admission: admission::Admission,
-    company: company::Company,
+    coalescer: coalescer::Coalescer,
     submissions: metrics::Submissions,
     /// Held while a snapshot that grows with the pool is being taken.
     long_reads: Mutex<()>,
@@ -85,7 +85,7 @@ impl Server {
     /// enough to hold a block.
     pub fn start(
         listener: TcpListener,
-        gate: Gate,
+        authenticator: Authenticator,
         node: NodeHandle,
         events: EventLog,
         hosts: Arc<Hosts>,
@@ -99,7 +99,7 @@ impl Server {
             events,
             hosts,
             admission: admission::Admission::new(),
-            company: company::Company::new(),
+            coalescer: coalescer::Coalescer::new(),
             submissions: metrics::Submissions::new(),
             long_reads: Mutex::default(),
             health_reads: Mutex::default(),
@@ -119,8 +119,8 @@ impl Server {
         let thread = thread::Builder::new().name("rpc".into()).spawn(move || {
             let (stopping, routes) = (backend.stopping.clone(), http::routes(backend.clone()));
             let call =
-                move |rhythm, role, request| http::call(backend.clone(), rhythm, role, request);
-            runtime.block_on(server::serve(listener, gate, call, routes, stopping));
+                move |pattern, role, request| http::call(backend.clone(), pattern, role, request);
+            runtime.block_on(server::serve(listener, authenticator, call, routes, stopping));
             runtime.shutdown_background();
         })?;
         Ok(Self { stopping, thread: Some(thread) })

@@ -4,19 +4,19 @@ use std::time::Duration;
 
 use ferro_chain::ChainParams;
 
-/// The wall clock is cut into slots of one block interval, and slot `n` belongs to builder `n`
+/// The wall clock is cut into rounds of one block interval, and round `n` belongs to builder `n`
 /// modulo their number. If no block comes, the next builder steps in after a grace period, and the
 /// one after that a period later.
 ///
-/// Whether a slot has its block is judged by when a block arrived here. Its timestamp can only say
+/// Whether a round has its block is judged by when a block arrived here. Its timestamp can only say
 /// that it came a little early, so a builder whose clock is hours ahead stalls nobody.
 pub(super) struct Schedule {
     interval_ms: u64,
     grace_ms: u64,
     builders: u64,
     index: u64,
-    /// The slot of the last block. Until there is one, the slot in which the builder started.
-    filled_slot: Option<u64>,
+    /// The round of the last block. Until there is one, the round in which the builder started.
+    filled_round: Option<u64>,
     height: u32,
 }
 
@@ -29,31 +29,32 @@ impl Schedule {
             grace_ms: (interval_ms / 6).clamp(1_000, 10_000),
             builders: params.builders.len() as u64,
             index: index.into(),
-            filled_slot: None,
+            filled_round: None,
             height: 0,
         })
     }
 
     /// Notes the height and timestamp of the best header.
     pub(super) fn observe(&mut self, height: u32, timestamp_s: u32, unix_ms: u64) {
-        if std::mem::replace(&mut self.height, height) < height || self.filled_slot.is_none() {
+        if std::mem::replace(&mut self.height, height) < height || self.filled_round.is_none() {
             let claimed_ms = u64::from(timestamp_s) * 1000;
             let made_ms = claimed_ms.clamp(unix_ms, unix_ms + self.interval_ms / 2);
-            self.filled_slot = Some(made_ms / self.interval_ms);
+            self.filled_round = Some(made_ms / self.interval_ms);
         }
     }
 
-    /// Gives the present slot its block, or gives up on it.
+    /// Gives the present round its block, or gives up on it.
     pub(super) fn fill(&mut self, unix_ms: u64) {
-        self.filled_slot = Some(unix_ms / self.interval_ms);
+        self.filled_round = Some(unix_ms / self.interval_ms);
     }
 
     /// How long until it is worth looking again. Zero means that a block is due.
     pub(super) fn wait(&self, unix_ms: u64) -> Duration {
-        let (slot, elapsed_ms) = (unix_ms / self.interval_ms, unix_ms % self.interval_ms);
-        // A slot further ahead than the next was filled before the clock was set back.
-        let is_filled = self.filled_slot.is_some_and(|filled| (slot..=slot + 1).contains(&filled));
-        let rank = (self.index + self.builders - slot % self.builders) % self.builders;
+        let (round, elapsed_ms) = (unix_ms / self.interval_ms, unix_ms % self.interval_ms);
+        // A round further ahead than the next was filled before the clock was set back.
+        let is_filled =
+            self.filled_round.is_some_and(|filled| (round..=round + 1).contains(&filled));
+        let rank = (self.index + self.builders - round % self.builders) % self.builders;
         let due_ms = if is_filled { self.interval_ms } else { rank * self.grace_ms };
         Duration::from_millis(due_ms.min(self.interval_ms).saturating_sub(elapsed_ms))
     }

@@ -7,7 +7,7 @@ mod going;
 
 use ferro_chain::{ChainView, TipChange};
 use ferro_linearize::FeeRate;
-use ferro_pool::Witness;
+use ferro_pool::BlockEvidence;
 use ferro_relay::courier::Report;
 
 pub use forecast::{Confidence, estimate_feerate};
@@ -71,7 +71,7 @@ impl Node {
             // A builder will mine what it holds, whatever other builders do.
             if !self.is_builder() {
                 let unix_s = block.header().header().time.min(self.clock.unix_s()).into();
-                self.pool.note_witness(Witness {
+                self.pool.note_evidence(BlockEvidence {
                     builder: block.header().builder(),
                     height,
                     unix_s,

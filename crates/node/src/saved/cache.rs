@@ -10,7 +10,7 @@ use ferro_chain::Tx;
 use ferro_chain::table::ShardedMap;
 use ferro_relay::courier::ParcelId;
 
-use super::catalog::{Catalog, Rank, Slot, State};
+use super::catalog::{Catalog, Rank, RecordSlot, State};
 use super::record::Record;
 
 /// The memory for waiting records: about 15,000 commitments with their children. In tests it is so
@@ -45,11 +45,11 @@ pub(crate) enum Effect {
 /// The open records that are in memory.
 #[derive(Debug)]
 pub(super) struct Cache {
-    held: ShardedMap<Slot, Held>,
+    held: ShardedMap<RecordSlot, Held>,
     pooled: BTreeSet<Rank>,
     waiting: BTreeSet<Rank>,
     waiting_bytes: usize,
-    departed: Vec<Slot>,
+    departed: Vec<RecordSlot>,
     parcels_made: u64,
     effects: VecDeque<Effect>,
 }
@@ -84,12 +84,12 @@ impl Cache {
         }
     }
 
-    pub(super) fn get(&self, slot: Slot) -> Option<&Shown> {
+    pub(super) fn get(&self, slot: RecordSlot) -> Option<&Shown> {
         self.held.get(&slot).map(|held| &held.shown)
     }
 
     /// Its name in the courier's hands, if it is there.
-    pub(super) fn parcel(&self, slot: Slot) -> Option<ParcelId> {
+    pub(super) fn parcel(&self, slot: RecordSlot) -> Option<ParcelId> {
         self.held.get(&slot)?.parcel
     }
 
@@ -121,7 +121,7 @@ impl Cache {
     }
 
     /// Some of a record has left the pool.
-    pub(super) fn note_departure(&mut self, slot: Slot) {
+    pub(super) fn note_departure(&mut self, slot: RecordSlot) {
         self.departed.push(slot);
     }
 
@@ -150,7 +150,7 @@ impl Cache {
     }
 
     /// Takes the new contents of a record, if it is here. Its next look counts their size.
-    pub(super) fn replace(&mut self, slot: Slot, record: &Arc<Record>) {
+    pub(super) fn replace(&mut self, slot: RecordSlot, record: &Arc<Record>) {
         if let Some(held) = self.held.get_mut(&slot) {
             held.shown.record = record.clone();
         }
@@ -160,7 +160,7 @@ impl Cache {
         self.pooled.iter().filter_map(|(_, slot)| self.get(*slot))
     }
 
-    pub(super) fn best_waiting(&self) -> impl Iterator<Item = (Slot, &Shown)> {
+    pub(super) fn best_waiting(&self) -> impl Iterator<Item = (RecordSlot, &Shown)> {
         self.waiting.iter().filter_map(|(_, slot)| Some((*slot, self.get(*slot)?)))
     }
 

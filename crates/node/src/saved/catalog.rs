@@ -22,12 +22,12 @@ pub(super) struct Catalog {
     /// By slot, in pages, so that growing copies nothing and holds no more than a page in reserve.
     pages: Vec<Vec<Option<Entry>>>,
     slot_count: usize,
-    free: Vec<Slot>,
+    free: Vec<RecordSlot>,
     /// Each record is filed under its [`subjects`](Record::subjects) for as long as it lasts.
     index: SubjectIndex,
     /// Settled records, by how long they are kept and by the height that settled them. One that a
     /// reorganization has moved stays listed, and is skipped when its turn comes.
-    settled: BTreeMap<(u32, u32), Vec<Slot>>,
+    settled: BTreeMap<(u32, u32), Vec<RecordSlot>>,
     /// The lowest tip at which one of those ends. Every turn of the main loop asks.
     first_end_height: Option<u32>,
     keep_blocks: u32,
@@ -36,10 +36,10 @@ pub(super) struct Catalog {
 
 /// A record's place in the catalog. It is used again after the record ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(super) struct Slot(u32);
+pub(super) struct RecordSlot(u32);
 
 /// Orders records best first.
-pub(super) type Rank = (Reverse<Priority>, Slot);
+pub(super) type Rank = (Reverse<Priority>, RecordSlot);
 
 /// One record, in 48 bytes.
 #[derive(Clone, Copy, Debug)]
@@ -165,7 +165,7 @@ impl Catalog {
         }
     }
 
-    pub(super) fn insert(&mut self, entry: Entry, record: &Record) -> Slot {
+    pub(super) fn insert(&mut self, entry: Entry, record: &Record) -> RecordSlot {
         let slot = self.free.pop().unwrap_or_else(|| self.add_slot());
         self.index.insert(record.subjects(), slot.0);
         self.count(&entry, 1);
@@ -174,7 +174,7 @@ impl Catalog {
     }
 
     /// If the record could not be read, its tags stay in the index as false matches.
-    pub(super) fn remove(&mut self, slot: Slot, record: Option<&Record>) -> Entry {
+    pub(super) fn remove(&mut self, slot: RecordSlot, record: Option<&Record>) -> Entry {
         let entry = self.place_mut(slot).take().expect("the slot is in use");
         self.index.remove(record.into_iter().flat_map(Record::subjects), slot.0);
         self.count(&entry, -1);
@@ -183,13 +183,13 @@ impl Catalog {
     }
 
     /// Files a record under the subjects of its new contents, in place of the old.
-    pub(super) fn reindex(&mut self, slot: Slot, old: Option<&Record>, new: &Record) {
+    pub(super) fn reindex(&mut self, slot: RecordSlot, old: Option<&Record>, new: &Record) {
         self.index.remove(old.into_iter().flat_map(Record::subjects), slot.0);
         self.index.insert(new.subjects(), slot.0);
     }
 
     /// Changes an entry, in anything but its priority.
-    pub(super) fn update(&mut self, slot: Slot, change: impl FnOnce(&mut Entry)) {
+    pub(super) fn update(&mut self, slot: RecordSlot, change: impl FnOnce(&mut Entry)) {
         let old = self[slot];
         let mut new = old;
         change(&mut new);
@@ -204,28 +204,28 @@ impl Catalog {
         *self.place_mut(slot) = Some(new);
     }
 
-    pub(super) fn get(&self, slot: Slot) -> Option<&Entry> {
+    pub(super) fn get(&self, slot: RecordSlot) -> Option<&Entry> {
         self.place(slot).as_ref()
     }
 
-    pub(super) fn rank(&self, slot: Slot) -> Rank {
+    pub(super) fn rank(&self, slot: RecordSlot) -> Rank {
         (Reverse(self[slot].priority), slot)
     }
 
     /// The records that are filed under `subject`, and now and then another.
-    pub(super) fn find(&self, subject: Subject) -> impl Iterator<Item = (Slot, &Entry)> {
-        self.index.find(subject).map(Slot).filter_map(|slot| Some((slot, self.get(slot)?)))
+    pub(super) fn find(&self, subject: Subject) -> impl Iterator<Item = (RecordSlot, &Entry)> {
+        self.index.find(subject).map(RecordSlot).filter_map(|slot| Some((slot, self.get(slot)?)))
     }
 
     /// Shows `visit` what [`find`](Self::find) gives for each of many `subjects`, at less cost.
     pub(super) fn find_all(
         &self,
         subjects: impl Iterator<Item = Subject>,
-        mut visit: impl FnMut(Slot, &Entry),
+        mut visit: impl FnMut(RecordSlot, &Entry),
     ) {
         let slots = self.index.find_all(subjects);
-        let ask = |slot: &u32| prefetch::all_of(self.place(Slot(*slot)));
-        for slot in prefetch::ahead(&slots, ask).copied().map(Slot) {
+        let ask = |slot: &u32| prefetch::all_of(self.place(RecordSlot(*slot)));
+        for slot in prefetch::ahead(&slots, ask).copied().map(RecordSlot) {
             self.get(slot).into_iter().for_each(|entry| visit(slot, entry));
         }
     }
@@ -236,8 +236,8 @@ impl Catalog {
     }
 
     /// The records in these slots.
-    pub(super) fn range(&self, slots: Range<usize>) -> impl Iterator<Item = (Slot, &Entry)> {
-        let slots = (slots.start..slots.end.min(self.slot_count)).map(|at| Slot(at as u32));
+    pub(super) fn range(&self, slots: Range<usize>) -> impl Iterator<Item = (RecordSlot, &Entry)> {
+        let slots = (slots.start..slots.end.min(self.slot_count)).map(|at| RecordSlot(at as u32));
         slots.filter_map(|slot| Some((slot, self.get(slot)?)))
     }
 
@@ -250,7 +250,7 @@ impl Catalog {
     }
 
     /// Whether a record has been settled for so long that it ends.
-    pub(super) fn is_buried(&self, slot: Slot, tip_height: u32) -> bool {
+    pub(super) fn is_buried(&self, slot: RecordSlot, tip_height: u32) -> bool {
         self.get(slot)
             .and_then(|it| self.term(it))
             .is_some_and(|term| end_height(term) <= tip_height)
@@ -262,7 +262,7 @@ impl Catalog {
     }
 
     /// Takes a record that may be buried off the list of settled ones.
-    pub(super) fn next_buried(&mut self, tip_height: u32) -> Option<Slot> {
+    pub(super) fn next_buried(&mut self, tip_height: u32) -> Option<RecordSlot> {
         let term = self.has_buried(tip_height).then(|| self.first_to_end())??;
         let slots = self.settled.get_mut(&term)?;
         let slot = slots.pop();
@@ -274,7 +274,7 @@ impl Catalog {
     }
 
     /// The conflicted records whose conflicts are noted above this height.
-    pub(super) fn conflicted_above(&self, height: u32) -> impl Iterator<Item = Slot> {
+    pub(super) fn conflicted_above(&self, height: u32) -> impl Iterator<Item = RecordSlot> {
         let terms =
             self.settled.range((self.keep_blocks, height + 1)..=(self.keep_blocks, u32::MAX));
         let is_conflicted = |it: &Entry| matches!(it.state, State::Conflicted { .. });
@@ -292,19 +292,20 @@ impl Catalog {
         self.first_term(self.keep_blocks).map(|(_, height)| height)
     }
 
-    fn add_slot(&mut self) -> Slot {
-        let slot = Slot(u32::try_from(self.slot_count).expect("memory runs out before the slots"));
+    fn add_slot(&mut self) -> RecordSlot {
+        let slot =
+            RecordSlot(u32::try_from(self.slot_count).expect("memory runs out before the slots"));
         self.pages.resize_with(self.slot_count / PAGE_SLOTS + 1, Vec::new);
         self.pages[self.slot_count / PAGE_SLOTS].push(None);
         self.slot_count += 1;
         slot
     }
 
-    fn place(&self, slot: Slot) -> &Option<Entry> {
+    fn place(&self, slot: RecordSlot) -> &Option<Entry> {
         &self.pages[slot.0 as usize / PAGE_SLOTS][slot.0 as usize % PAGE_SLOTS]
     }
 
-    fn place_mut(&mut self, slot: Slot) -> &mut Option<Entry> {
+    fn place_mut(&mut self, slot: RecordSlot) -> &mut Option<Entry> {
         &mut self.pages[slot.0 as usize / PAGE_SLOTS][slot.0 as usize % PAGE_SLOTS]
     }
 
@@ -351,10 +352,10 @@ impl Catalog {
     }
 }
 
-impl Index<Slot> for Catalog {
+impl Index<RecordSlot> for Catalog {
     type Output = Entry;
 
-    fn index(&self, slot: Slot) -> &Entry {
+    fn index(&self, slot: RecordSlot) -> &Entry {
         self.get(slot).expect("the slot is in use")
     }
 }

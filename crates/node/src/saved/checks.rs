@@ -15,7 +15,7 @@ pub(super) struct Checks<T> {
 #[derive(Clone, Copy)]
 pub(super) enum Owner {
     Calls,
-    Keeper,
+    Reconciler,
 }
 
 impl<T> Checks<T> {

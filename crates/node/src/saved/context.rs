@@ -33,7 +33,7 @@ pub(crate) struct Coming {
 
 /// A client's package, as the pool is to judge it.
 #[derive(Clone, Debug)]
-pub(super) struct Tender {
+pub(super) struct ClientPackage {
     pub(super) txs: Vec<Tx>,
     /// Its ancestors that are saved here, and that the floor keeps out of the pool.
     pub(super) ancestors: Vec<Tx>,
@@ -44,14 +44,20 @@ pub(super) struct Tender {
 
 impl Context<'_> {
     /// Judges a client's package, with a quote if it is refused, and changes nothing.
-    pub(super) fn test_tender(&mut self, tender: &Tender) -> Result<BidAccepted, Refusal> {
-        let (bid, options) = self.terms_of(tender);
+    pub(super) fn test_package(
+        &mut self,
+        client_package: &ClientPackage,
+    ) -> Result<BidAccepted, Refusal> {
+        let (bid, options) = self.terms_of(client_package);
         self.pool.test_bid(bid, self.chain, options)
     }
 
     /// The same, and admits it if the pool has room.
-    pub(super) fn submit_tender(&mut self, tender: &Tender) -> Result<BidAccepted, Refusal> {
-        let (bid, options) = self.terms_of(tender);
+    pub(super) fn submit_package(
+        &mut self,
+        client_package: &ClientPackage,
+    ) -> Result<BidAccepted, Refusal> {
+        let (bid, options) = self.terms_of(client_package);
         self.pool.submit_bid(bid, self.chain, options)
     }
 
@@ -81,8 +87,8 @@ impl Context<'_> {
         (!self.is_builder).then_some(self.saving_price)
     }
 
-    fn terms_of<'t>(&self, tender: &'t Tender) -> (Bid<'t>, Options) {
-        let Tender { txs, ancestors, max_feerate, is_verified } = tender;
+    fn terms_of<'t>(&self, client_package: &'t ClientPackage) -> (Bid<'t>, Options) {
+        let ClientPackage { txs, ancestors, max_feerate, is_verified } = client_package;
         let options = Options {
             unix_s: self.clock.unix_s().into(),
             max_feerate: *max_feerate,

@@ -7,7 +7,7 @@ use ferro_chain::{BlockHash, Tx, Txid};
 use ferro_pool::Refusal;
 use ferro_relay::NodeId;
 
-use super::catalog::Slot;
+use super::catalog::RecordSlot;
 
 /// Something happened to a saved package.
 ///
@@ -122,11 +122,11 @@ impl Ending {
 pub(super) struct Events {
     events: Vec<Event>,
     /// Where among them each displaced record is. The pool logs a rival after its victims.
-    displacements: BTreeMap<Slot, usize>,
+    displacements: BTreeMap<RecordSlot, usize>,
 }
 
 impl Events {
-    pub(super) fn push(&mut self, slot: Slot, event: Event) {
+    pub(super) fn push(&mut self, slot: RecordSlot, event: Event) {
         if matches!(event.kind, EventKind::Displaced { .. }) {
             self.displacements.insert(slot, self.events.len());
         }
@@ -134,7 +134,7 @@ impl Events {
     }
 
     /// The rivals of a record that has just been displaced, to add to.
-    pub(super) fn rivals_mut(&mut self, slot: Slot) -> Option<&mut Vec<Tx>> {
+    pub(super) fn rivals_mut(&mut self, slot: RecordSlot) -> Option<&mut Vec<Tx>> {
         match &mut self.events[*self.displacements.get(&slot)?].kind {
             EventKind::Displaced { by, .. } => Some(by),
             _ => None,

@@ -10,10 +10,10 @@ use std::sync::Arc;
 use ferro_chain::{ChainView, Txid};
 use ferro_relay::courier::Priority;
 
-use super::catalog::{Catalog, Entry, Slot};
+use super::catalog::{Catalog, Entry, RecordSlot};
 use super::disk::SavedReader;
 use super::disk::format::{Body, Note};
-use super::keeper::Keeper;
+use super::reconciler::Reconciler;
 use super::record::{PackageId, RecordKind, Stamp};
 use super::status::PackageState;
 use super::transfer::Export;
@@ -49,7 +49,7 @@ pub struct Listing {
     position: usize,
     total: u64,
     /// The best so far, with the worst on top.
-    best: BinaryHeap<(u128, Slot)>,
+    best: BinaryHeap<(u128, RecordSlot)>,
     /// Those that have been described, once the walk is over. The worst comes first.
     page: Vec<Listed>,
 }
@@ -126,12 +126,12 @@ impl Listing {
     /// Does one slice. Returns whether that was the last.
     pub(super) fn advance(
         &mut self,
-        keeper: &Keeper,
+        reconciler: &Reconciler,
         chain: &dyn ChainView,
     ) -> Result<bool, StorageError> {
-        let catalog = &keeper.records.catalog;
+        let catalog = &reconciler.records.catalog;
         if let Some(txid) = self.query.txid.take() {
-            for found in keeper.records.named(txid, |_| true) {
+            for found in reconciler.records.named(txid, |_| true) {
                 let (slot, _) = found?;
                 self.consider(slot, &catalog[slot]);
             }
@@ -147,13 +147,13 @@ impl Listing {
         for (cursor, slot) in std::iter::from_fn(|| self.best.pop()).take(SLOTS_PER_SLICE / 2) {
             // The slot may hold another record by now, or none.
             if catalog.get(slot).is_some_and(|entry| self.query.picks(entry)) {
-                self.page.push(Listed::new(cursor, slot, keeper, chain));
+                self.page.push(Listed::new(cursor, slot, reconciler, chain));
             }
         }
         Ok(self.best.is_empty())
     }
 
-    fn consider(&mut self, slot: Slot, entry: &Entry) {
+    fn consider(&mut self, slot: RecordSlot, entry: &Entry) {
         let cursor = self.query.cursor_of(entry);
         if self.query.after.is_some_and(|after| cursor <= after) || !self.query.picks(entry) {
             return;
@@ -192,10 +192,10 @@ impl Query {
 }
 
 impl Listed {
-    fn new(cursor: u128, slot: Slot, keeper: &Keeper, chain: &dyn ChainView) -> Self {
-        let (entry, store) = (&keeper.records.catalog[slot], &keeper.records.store);
+    fn new(cursor: u128, slot: RecordSlot, reconciler: &Reconciler, chain: &dyn ChainView) -> Self {
+        let (entry, store) = (&reconciler.records.catalog[slot], &reconciler.records.store);
         let key = entry.serial.body_key();
-        let ladder = keeper.ladders.get(slot).map(|climb| LadderPosition {
+        let ladder = reconciler.ladders.get(slot).map(|climb| LadderPosition {
             rung: climb.shown(),
             rungs: climb.rung_count(),
             deadline_height: climb.deadline_height,
@@ -205,7 +205,7 @@ impl Listed {
             None => Source::Disk(store.reader().clone()),
         };
         let Entry { id, stamp, kind, priority, .. } = *entry;
-        let (state, note) = (state_of(entry), keeper.note(slot, chain));
+        let (state, note) = (state_of(entry), reconciler.note(slot, chain));
         Self { cursor, id, stamp, kind, state, priority, ladder, key, note, source }
     }
 

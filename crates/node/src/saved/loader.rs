@@ -6,11 +6,11 @@ use std::sync::Arc;
 use ferro_chain::ChainView;
 use ferro_relay::wire::WireError;
 
-use super::catalog::{Entry, Slot};
+use super::catalog::{Entry, RecordSlot};
 use super::disk::format::{Body, Note, Serial};
 use super::disk::legacy::{self, OldRecord};
 use super::event::Ending;
-use super::keeper::Keeper;
+use super::reconciler::Reconciler;
 use crate::StorageError;
 
 /// Saved records that cannot be read. The node refuses to start rather than skip one.
@@ -32,13 +32,13 @@ pub enum LoadError {
 }
 
 struct Loader<'a> {
-    keeper: &'a mut Keeper,
+    reconciler: &'a mut Reconciler,
     /// The last record, until it is known whether a note follows it.
     last: Option<Unfinished>,
     /// Every record so far, in order.
-    slots: Vec<(Serial, Slot)>,
-    ended: Vec<Slot>,
-    abandoned: Vec<Slot>,
+    slots: Vec<(Serial, RecordSlot)>,
+    ended: Vec<RecordSlot>,
+    abandoned: Vec<RecordSlot>,
 }
 
 enum Unfinished {
@@ -48,10 +48,18 @@ enum Unfinished {
 }
 
 /// Returns the first serial that is free.
-pub(super) fn load(keeper: &mut Keeper, chain: &dyn ChainView) -> Result<Serial, LoadError> {
-    let reader = keeper.records.store.reader().clone();
-    let mut loader =
-        Loader { keeper, last: None, slots: Vec::new(), ended: Vec::new(), abandoned: Vec::new() };
+pub(super) fn load(
+    reconciler: &mut Reconciler,
+    chain: &dyn ChainView,
+) -> Result<Serial, LoadError> {
+    let reader = reconciler.records.store.reader().clone();
+    let mut loader = Loader {
+        reconciler,
+        last: None,
+        slots: Vec::new(),
+        ended: Vec::new(),
+        abandoned: Vec::new(),
+    };
     let (mut result, mut next_serial) = (Ok(()), Serial(0));
     reader.scan(&mut |key, bytes| {
         next_serial = Serial(Serial::of_key(key).0 + 1);
@@ -60,7 +68,7 @@ pub(super) fn load(keeper: &mut Keeper, chain: &dyn ChainView) -> Result<Serial,
         }
     })?;
     loader.finish_last();
-    loader.finish_chores(chain);
+    loader.finish_background_writes(chain);
     result.map(|()| next_serial)
 }
 
@@ -90,7 +98,7 @@ impl Loader<'_> {
             }
             _ => {}
         }
-        self.keeper.records.store.delete_later(key);
+        self.reconciler.records.store.delete_later(key);
         Ok(())
     }
 
@@ -101,7 +109,7 @@ impl Loader<'_> {
             return;
         }
         // A higher rung. If its ladder is not being read, an earlier start has converted that.
-        self.keeper.records.store.delete_later(old.serial.body_key());
+        self.reconciler.records.store.delete_later(old.serial.body_key());
         if let Some(Unfinished::Old(rungs)) = &mut self.last
             && rungs[0].serial == old.new_serial()
         {
@@ -115,7 +123,7 @@ impl Loader<'_> {
             Some(Unfinished::Current(entry, body, note)) => (entry, *body, note),
             Some(Unfinished::Old(rungs)) => {
                 let (serial, (body, note)) = (rungs[0].serial, legacy::convert(&rungs));
-                let (store, bytes) = (&mut self.keeper.records.store, body.encode());
+                let (store, bytes) = (&mut self.reconciler.records.store, body.encode());
                 let has_note = note != Note::default();
                 let entry = Entry { has_note, ..Entry::new(serial, &body.record, bytes.len()) };
                 store.put_later(serial.body_key(), bytes);
@@ -130,24 +138,25 @@ impl Loader<'_> {
         };
         self.ended.extend(body.ends.iter().filter_map(slot_of));
         self.abandoned.extend(body.abandons.iter().filter_map(slot_of));
-        self.slots.push((entry.serial, self.keeper.add(entry, &Arc::new(body.record), note, None)));
+        self.slots
+            .push((entry.serial, self.reconciler.add(entry, &Arc::new(body.record), note, None)));
     }
 
     /// Does what a later record says was done to an earlier, if the last run did not get to it.
-    fn finish_chores(self, chain: &dyn ChainView) {
+    fn finish_background_writes(self, chain: &dyn ChainView) {
         for slot in self.abandoned {
-            if !self.keeper.records.catalog[slot].is_abandoned {
-                self.keeper.abandon(slot, Ending::Abandoned, chain);
+            if !self.reconciler.records.catalog[slot].is_abandoned {
+                self.reconciler.abandon(slot, Ending::Abandoned, chain);
             }
         }
         for slot in self.ended {
-            if self.keeper.records.catalog.get(slot).is_some() {
-                let record = self.keeper.records.get(slot).ok();
-                self.keeper.end(slot, record.as_deref(), Ending::Superseded);
+            if self.reconciler.records.catalog.get(slot).is_some() {
+                let record = self.reconciler.records.get(slot).ok();
+                self.reconciler.end(slot, record.as_deref(), Ending::Superseded);
             }
         }
         // Clients are not told that the record ended. They heard it before the restart, and it
         // would be wrong for a record that was only repeated.
-        self.keeper.events.drain().for_each(drop);
+        self.reconciler.events.drain().for_each(drop);
     }
 }

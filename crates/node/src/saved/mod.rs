@@ -1,8 +1,9 @@
 //! Saved packages: what a local client was told would not be lost.
 //!
-//! The rule is one sentence: **every open record that the pool would accept is in it, and every ladder
-//! is on the rung that the specification names.** The [`keeper`] makes that true of one record, from
-//! scratch, each time it looks at it. All the rest is about looking soon enough and seldom enough.
+//! The rule is one sentence: **every open record that the pool would accept is in it, and every
+//! ladder is on the rung that the specification names.** The [`reconciler`] makes that true of one
+//! record, from scratch, each time it looks at it. All the rest is about looking soon enough and
+//! seldom enough.
 //!
 //! Each part uses only those listed before it.
 //!
@@ -13,9 +14,9 @@
 //! | [`index`], [`catalog`], [`cache`] | A small entry for every record, and a way to find it; the transactions of the pooled and the best. |
 //! | [`records`] | Those, in step. |
 //! | [`ladder`] | Where each ladder stands, and which rung it should show. |
-//! | [`agenda`], [`follower`], [`patrol`] | Who is due for a look: by blockers, by blocks, and in turn. |
+//! | [`work_queue`], [`scanner`], [`rechecker`] | Who is due for a look: by blockers, by blocks, and in turn. |
 //! | [`checks`] | Who waits for signatures to be verified. |
-//! | [`keeper`] | One look at one record. |
+//! | [`reconciler`] | One look at one record. |
 //! | [`wakeups`], [`loader`], [`status`], [`listing`] | News from the rest of the node, a start, and reads. |
 //! | [`rivals`] | What a ladder does about a rival that only other nodes hold. |
 //! | [`schedule`] | The background work, a slice at a time. |
@@ -23,7 +24,6 @@
 //!
 //! Only a start and a listing walk over all the records, because a watchtower has a million of them.
 
-mod agenda;
 mod ancestors;
 mod cache;
 mod calls;
@@ -33,17 +33,17 @@ mod context;
 mod disk;
 mod event;
 mod fate;
-mod follower;
 mod index;
-mod keeper;
 mod ladder;
 mod listing;
 mod loader;
 mod offer;
-mod patrol;
+mod rechecker;
+mod reconciler;
 mod record;
 mod records;
 mod rivals;
+mod scanner;
 mod schedule;
 mod settings;
 mod status;
@@ -52,6 +52,7 @@ mod supersede;
 mod tests;
 mod transfer;
 mod wakeups;
+mod work_queue;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -65,7 +66,6 @@ use ferro_relay::courier::{News, ParcelId, Receipts};
 use ferro_relay::gossip::Package;
 
 use crate::{CallId, Output, StorageError, WriteId};
-use agenda::Agenda;
 pub(crate) use cache::Effect;
 use calls::Calls;
 pub(crate) use calls::request::Request;
@@ -77,21 +77,22 @@ use checks::{Checks, Owner};
 pub(crate) use context::{Coming, Context};
 pub use disk::{MemorySaved, SavedReader};
 pub use event::{Ending, Event, EventKind};
-use follower::BlockContents;
-use keeper::{Checked, Keeper};
 pub use ladder::vetting::BadLadder;
 pub use listing::{Digests, LadderPosition, Listed, Listing, Query};
 pub use loader::LoadError;
+use reconciler::{Checked, Reconciler};
 pub use record::{PackageId, RecordKind, Stamp};
 use records::Records;
+use scanner::BlockContents;
 use schedule::Schedule;
 pub use settings::SavedSettings;
 pub use status::{Builders, PackageState, PackageStatus};
 pub use transfer::{Export, Import};
+use work_queue::WorkQueue;
 
 /// Every saved package of one node.
 pub(crate) struct Saved {
-    keeper: Keeper,
+    reconciler: Reconciler,
     calls: Calls,
     schedule: Schedule,
 }
@@ -104,18 +105,18 @@ impl Saved {
         chain: &dyn ChainView,
         seed: u64,
     ) -> Result<Self, LoadError> {
-        let mut keeper = Keeper {
+        let mut reconciler = Reconciler {
             records: Records::new(reader, settings.keep_blocks, seed),
             ladders: Default::default(),
-            agenda: Agenda::new(seed),
-            follower: Default::default(),
+            work_queue: WorkQueue::new(seed),
+            scanner: Default::default(),
             events: Default::default(),
-            checks: Checks::new(Owner::Keeper),
+            checks: Checks::new(Owner::Reconciler),
             restores: settings.restore,
         };
-        let calls = Calls::new(loader::load(&mut keeper, chain)?, settings.quota_bytes, seed);
+        let calls = Calls::new(loader::load(&mut reconciler, chain)?, settings.quota_bytes, seed);
         let schedule = Schedule::new(if settings.restore { settings.rechecks_per_s } else { 0 });
-        Ok(Self { keeper, calls, schedule })
+        Ok(Self { reconciler, calls, schedule })
     }
 
     /// Takes a call. Without a `stamp` it is later than all before it.
@@ -126,7 +127,7 @@ impl Saved {
         stamp: Option<Stamp>,
         cx: &mut Context<'_>,
     ) {
-        self.calls.handle_request(id, request, stamp, &mut self.keeper, cx);
+        self.calls.handle_request(id, request, stamp, &mut self.reconciler, cx);
     }
 
     pub(crate) fn handle_written(
@@ -135,14 +136,14 @@ impl Saved {
         result: Result<(), StorageError>,
         cx: &mut Context<'_>,
     ) {
-        if self.keeper.records.store.handle_written(id, &result, cx.clock) {
-            self.calls.handle_written(id, result, &mut self.keeper, cx);
+        if self.reconciler.records.store.handle_written(id, &result, cx.clock) {
+            self.calls.handle_written(id, result, &mut self.reconciler, cx);
         }
     }
 
     pub(crate) fn handle_pool_change(&mut self, change: &Change, pool: &Pool, now: Moment) {
-        if !self.keeper.records.catalog.is_empty() {
-            wakeups::pool_changed(&mut self.keeper, change, pool, now);
+        if !self.reconciler.records.catalog.is_empty() {
+            wakeups::pool_changed(&mut self.reconciler, change, pool, now);
         }
     }
 
@@ -153,9 +154,9 @@ impl Saved {
         connected: Vec<Arc<dyn BlockContents>>,
         cx: &Context<'_>,
     ) {
-        // The follower must hear if a block that it holds is undone.
-        if !self.keeper.records.catalog.is_empty() || !self.keeper.follower.is_idle() {
-            wakeups::tip_changed(&mut self.keeper, undone, connected, cx);
+        // The block scanner must hear if a block that it holds is undone.
+        if !self.reconciler.records.catalog.is_empty() || !self.reconciler.scanner.is_idle() {
+            wakeups::tip_changed(&mut self.reconciler, undone, connected, cx);
         }
     }
 
@@ -167,42 +168,42 @@ impl Saved {
         builder_count: usize,
         cx: &Context<'_>,
     ) {
-        wakeups::builders_answered(&mut self.keeper, news, receipts, builder_count, cx);
+        wakeups::builders_answered(&mut self.reconciler, news, receipts, builder_count, cx);
     }
 
     /// A neighbour says that `rival` keeps a saved transaction out of another node's pool.
     pub(crate) fn handle_rival(&mut self, loser: Txid, rival: Package, cx: &mut Context<'_>) {
-        rivals::answer(&mut self.keeper, loser, rival, cx);
+        rivals::answer(&mut self.reconciler, loser, rival, cx);
     }
 
     /// Does one slice of the work that is due.
     pub(crate) fn handle_timeout(&mut self, cx: &mut Context<'_>) {
-        self.calls.handle_timeout(&mut self.keeper, cx.clock.now);
-        self.keeper.records.store.start_chores(cx.clock.now);
-        self.schedule.run_slice(&mut self.keeper, cx);
+        self.calls.handle_timeout(&mut self.reconciler, cx.clock.now);
+        self.reconciler.records.store.start_background_writes(cx.clock.now);
+        self.schedule.run_slice(&mut self.reconciler, cx);
     }
 
     pub(crate) fn poll_timeout(&self, is_ready: bool, tip_height: u32) -> Moment {
-        let writes_at = self.calls.poll_timeout().min(self.keeper.records.store.poll_timeout());
-        writes_at.min(self.schedule.poll_timeout(&self.keeper, is_ready, tip_height))
+        let writes_at = self.calls.poll_timeout().min(self.reconciler.records.store.poll_timeout());
+        writes_at.min(self.schedule.poll_timeout(&self.reconciler, is_ready, tip_height))
     }
 
     /// Adds its writes, events and replies to `outputs`. Call it once the pool's changes are told.
     pub(crate) fn drain_outputs(&mut self, outputs: &mut VecDeque<Output>) {
-        let store = &mut self.keeper.records.store;
+        let store = &mut self.reconciler.records.store;
         outputs.extend(std::iter::from_fn(|| store.poll_write()).map(Output::Write));
-        outputs.extend(self.keeper.events.drain().map(Output::Event));
+        outputs.extend(self.reconciler.events.drain().map(Output::Event));
         let replies = std::iter::from_fn(|| self.calls.poll_reply());
         outputs.extend(replies.map(|(id, reply)| Output::Reply(id, reply)));
     }
 
     pub(crate) fn poll_effect(&mut self) -> Option<Effect> {
-        self.keeper.records.cache.poll_effect()
+        self.reconciler.records.cache.poll_effect()
     }
 
     /// The next signatures to verify. The token must come back to [`handle_verified`](Self::handle_verified).
     pub(crate) fn poll_check(&mut self) -> Option<(u64, SignatureCheck)> {
-        self.calls.poll_check().or_else(|| self.keeper.checks.poll())
+        self.calls.poll_check().or_else(|| self.reconciler.checks.poll())
     }
 
     /// Whether `txs` spend from a lone transaction that is still being verified.
@@ -212,10 +213,10 @@ impl Saved {
 
     /// The pool has been told what a check found.
     pub(crate) fn handle_verified(&mut self, token: u64, cx: &mut Context<'_>) {
-        self.calls.handle_verified(token, &mut self.keeper, cx);
-        match self.keeper.checks.finish(token) {
-            Some(Checked::Record(slot)) if self.keeper.records.catalog.get(slot).is_some() => {
-                self.schedule.look(slot, &mut self.keeper, cx);
+        self.calls.handle_verified(token, &mut self.reconciler, cx);
+        match self.reconciler.checks.finish(token) {
+            Some(Checked::Record(slot)) if self.reconciler.records.catalog.get(slot).is_some() => {
+                self.schedule.look(slot, &mut self.reconciler, cx);
             }
             Some(Checked::Rival(loser, rival)) => self.handle_rival(loser, rival, cx),
             _ => {}
@@ -230,7 +231,7 @@ impl Saved {
         max_feerate: Option<FeeRate>,
         cx: &mut Context<'_>,
     ) {
-        self.calls.handle_test(id, txs, max_feerate, &self.keeper, cx);
+        self.calls.handle_test(id, txs, max_feerate, &self.reconciler, cx);
     }
 
     /// The status of the latest package that holds `txid`, and its name in the courier's hands.
@@ -239,18 +240,18 @@ impl Saved {
         txid: Txid,
         cx: &mut Context<'_>,
     ) -> Result<Option<(PackageStatus, Option<ParcelId>)>, StorageError> {
-        status::status(&mut self.keeper, txid, cx)
+        status::status(&mut self.reconciler, txid, cx)
     }
 
     /// The packages and ladders among the `count` best pooled records.
     pub(crate) fn best_packages(&self, count: usize) -> Vec<Arc<[Tx]>> {
-        let best = self.keeper.records.cache.best_pooled().take(count);
+        let best = self.reconciler.records.cache.best_pooled().take(count);
         best.filter(|it| it.record.kind().is_by_courier()).map(|it| it.txs.clone()).collect()
     }
 
     /// Whether an open record may have this transaction, as a member or an ancestor.
     pub(crate) fn holds(&self, txid: &Txid) -> bool {
-        self.keeper.records.catalog.find(Subject::Tx(*txid)).any(|(_, entry)| entry.is_open())
+        self.reconciler.records.catalog.find(Subject::Tx(*txid)).any(|(_, entry)| entry.is_open())
     }
 
     /// A saved transaction that only the floor or the cap keeps out of the pool.
@@ -260,7 +261,7 @@ impl Saved {
         pool: &Pool,
         chain: &dyn ChainView,
     ) -> Result<Vec<Tx>, StorageError> {
-        status::kept_out(&self.keeper, txid, pool, chain)
+        status::kept_out(&self.reconciler, txid, pool, chain)
     }
 
     pub(crate) fn list(
@@ -268,31 +269,31 @@ impl Saved {
         listing: &mut Listing,
         chain: &dyn ChainView,
     ) -> Result<bool, StorageError> {
-        listing.advance(&self.keeper, chain)
+        listing.advance(&self.reconciler, chain)
     }
 
     pub(crate) fn digest(&self, digests: &mut Digests) -> bool {
-        digests.advance(&self.keeper.records.catalog)
+        digests.advance(&self.reconciler.records.catalog)
     }
 
     pub(crate) fn stats(&self) -> SavedStats {
         SavedStats {
             missed_wakeups: self.schedule.missed_wakeups(),
-            ..self.keeper.records.catalog.stats()
+            ..self.reconciler.records.catalog.stats()
         }
     }
 
     pub(crate) fn failed_unix_s(&self) -> Option<u32> {
-        self.keeper.records.store.failed_unix_s()
+        self.reconciler.records.store.failed_unix_s()
     }
 
     pub(crate) fn nearest_deadline(&self) -> Option<u32> {
-        self.keeper.ladders.nearest_deadline()
+        self.reconciler.ladders.nearest_deadline()
     }
 
     /// The lowest block whose undoing could revive a record, leaving confirmed payments aside.
     pub(crate) fn lowest_revivable_height(&self, tip_height: u32) -> Option<u32> {
-        let settled = self.keeper.records.catalog.lowest_revivable_height(tip_height);
-        settled.into_iter().chain(self.keeper.follower.lowest_undone_height()).min()
+        let settled = self.reconciler.records.catalog.lowest_revivable_height(tip_height);
+        settled.into_iter().chain(self.reconciler.scanner.lowest_undone_height()).min()
     }
 }

@@ -8,7 +8,7 @@ use ferro_pool::blockers::Subject;
 
 use super::ancestors::pooled_tx;
 use super::cache::Cache;
-use super::catalog::{Catalog, Entry, Slot};
+use super::catalog::{Catalog, Entry, RecordSlot};
 use super::disk::format::{Body, Note};
 use super::disk::{SavedReader, Store};
 use super::record::Record;
@@ -32,7 +32,7 @@ impl Records {
     }
 
     /// A record, from memory or with one read of the disk.
-    pub(super) fn get(&self, slot: Slot) -> Result<Arc<Record>, StorageError> {
+    pub(super) fn get(&self, slot: RecordSlot) -> Result<Arc<Record>, StorageError> {
         match self.cache.get(slot) {
             Some(shown) => Ok(shown.record.clone()),
             None => Ok(Arc::new(self.read(slot)?.record)),
@@ -40,7 +40,11 @@ impl Records {
     }
 
     /// The same, for a record that may stay in memory. What is pooled of it is not held twice.
-    pub(super) fn get_sharing(&self, slot: Slot, pool: &Pool) -> Result<Arc<Record>, StorageError> {
+    pub(super) fn get_sharing(
+        &self,
+        slot: RecordSlot,
+        pool: &Pool,
+    ) -> Result<Arc<Record>, StorageError> {
         let mut record = self.get(slot)?;
         if let Some(Record { members, ancestors, .. }) = Arc::get_mut(&mut record) {
             for tx in members.iter_mut().chain(ancestors) {
@@ -53,7 +57,7 @@ impl Records {
     }
 
     /// Reads all that the disk has of a record.
-    pub(super) fn read(&self, slot: Slot) -> Result<Body, StorageError> {
+    pub(super) fn read(&self, slot: RecordSlot) -> Result<Body, StorageError> {
         let key = self.catalog[slot].serial.body_key();
         let unreadable = |why| StorageError::Failed(format!("the saved record {key} is {why}"));
         let bytes = self.store.get(key)?.ok_or_else(|| unreadable("missing".into()))?;
@@ -61,7 +65,7 @@ impl Records {
     }
 
     /// The note that the disk has for a record, if it has one that can be read.
-    pub(super) fn read_note(&self, slot: Slot, record: &Record) -> Option<Note> {
+    pub(super) fn read_note(&self, slot: RecordSlot, record: &Record) -> Option<Note> {
         let entry = Some(&self.catalog[slot]).filter(|entry| entry.has_note)?;
         Note::decode(&self.store.get(entry.serial.note_key()).ok()??, record.rung_count()).ok()
     }
@@ -71,7 +75,7 @@ impl Records {
         &self,
         txid: Txid,
         is_wanted: impl Fn(&Entry) -> bool,
-    ) -> impl Iterator<Item = Result<(Slot, Arc<Record>), StorageError>> {
+    ) -> impl Iterator<Item = Result<(RecordSlot, Arc<Record>), StorageError>> {
         let found = self.catalog.find(Subject::Tx(txid)).filter(|(_, entry)| is_wanted(entry));
         let mut found: Vec<_> = found.map(|(slot, it)| (it.stamp, it.serial, slot)).collect();
         found.sort_unstable();
@@ -83,7 +87,7 @@ impl Records {
     /// Adds ancestors to a record, and returns it as it is then.
     pub(super) fn add_ancestors(
         &mut self,
-        slot: Slot,
+        slot: RecordSlot,
         ancestors: Vec<Tx>,
     ) -> Result<Arc<Record>, StorageError> {
         let mut body = self.read(slot)?;
@@ -99,7 +103,7 @@ impl Records {
     }
 
     /// Puts a repeat, which is on disk, in the place of the record that it repeats.
-    pub(super) fn renew(&mut self, slot: Slot, repeat: Entry, record: &Arc<Record>) {
+    pub(super) fn renew(&mut self, slot: RecordSlot, repeat: Entry, record: &Arc<Record>) {
         let old = self.get(slot).ok();
         self.catalog[slot].keys().for_each(|key| self.store.delete_later(key));
         self.catalog.reindex(slot, old.as_deref(), record);
@@ -110,13 +114,13 @@ impl Records {
         });
     }
 
-    pub(super) fn write_note(&mut self, slot: Slot, note: Note) {
+    pub(super) fn write_note(&mut self, slot: RecordSlot, note: Note) {
         self.catalog.update(slot, |entry| entry.has_note = true);
         self.store.put_later(self.catalog[slot].serial.note_key(), note.encode());
     }
 
     /// Forgets a record, and deletes it in the background. `record` is its contents, if readable.
-    pub(super) fn remove(&mut self, slot: Slot, record: Option<&Record>) {
+    pub(super) fn remove(&mut self, slot: RecordSlot, record: Option<&Record>) {
         self.cache.release(self.catalog.rank(slot));
         self.catalog.remove(slot, record).keys().for_each(|key| self.store.delete_later(key));
     }

@@ -13,18 +13,24 @@ use ferro_pool::{Options, Pool};
 use ferro_relay::courier::connected_parts;
 use ferro_relay::gossip::Package;
 
-use super::catalog::Slot;
+use super::catalog::RecordSlot;
 use super::context::Context;
 use super::fate::Outlook;
-use super::keeper::{Checked, Keeper, MAX_CHECKS};
+use super::reconciler::{Checked, MAX_CHECKS, Reconciler};
 
 /// Has the ladders that show `loser` outbid `rival`. If its signatures have to be verified first, this
 /// is called again.
-pub(super) fn answer(keeper: &mut Keeper, loser: Txid, rival: Package, cx: &mut Context<'_>) {
-    let holders = keeper.records.catalog.find(Subject::Tx(loser));
+pub(super) fn answer(
+    reconciler: &mut Reconciler,
+    loser: Txid,
+    rival: Package,
+    cx: &mut Context<'_>,
+) {
+    let holders = reconciler.records.catalog.find(Subject::Tx(loser));
     let open = holders.filter(|(_, entry)| entry.is_open()).map(|(slot, _)| slot);
-    let can_climb = |slot: &Slot| keeper.ladders.get(*slot).is_some_and(|it| !it.is_on_top());
-    let slots: Vec<Slot> = open.filter(can_climb).collect();
+    let can_climb =
+        |slot: &RecordSlot| reconciler.ladders.get(*slot).is_some_and(|it| !it.is_on_top());
+    let slots: Vec<RecordSlot> = open.filter(can_climb).collect();
     if slots.is_empty() || rival.is_empty() {
         return;
     }
@@ -38,18 +44,20 @@ pub(super) fn answer(keeper: &mut Keeper, loser: Txid, rival: Package, cx: &mut 
     match cx.pool.test(&rival, cx.chain, Options { quote: true, ..Options::default() }) {
         Err(refusal) if !refusal.reason.is_fee() => {
             let check = cx.pool.signature_check_for(&refusal, &rival, cx.chain);
-            if let Some(check) = check.filter(|_| keeper.checks.len() < MAX_CHECKS) {
-                keeper.checks.push(check, Checked::Rival(loser, rival));
+            if let Some(check) = check.filter(|_| reconciler.checks.len() < MAX_CHECKS) {
+                reconciler.checks.push(check, Checked::Rival(loser, rival));
             }
         }
-        _ => slots.into_iter().for_each(|slot| outbid(keeper, slot, &mut elsewhere, cx)),
+        _ => slots.into_iter().for_each(|slot| outbid(reconciler, slot, &mut elsewhere, cx)),
     }
 }
 
 /// Raises a ladder to the cheapest rung that `elsewhere` would take. A rival that no rung can replace
 /// is ignored, since climbing would only cost more once it is gone.
-fn outbid(keeper: &mut Keeper, slot: Slot, elsewhere: &mut Pool, cx: &Context<'_>) {
-    let (Some(mut climb), Ok(record)) = (keeper.ladders.get(slot), keeper.records.get(slot)) else {
+fn outbid(reconciler: &mut Reconciler, slot: RecordSlot, elsewhere: &mut Pool, cx: &Context<'_>) {
+    let (Some(mut climb), Ok(record)) =
+        (reconciler.ladders.get(slot), reconciler.records.get(slot))
+    else {
         return;
     };
     let outlook = Outlook::of(&record, cx.pool, cx.chain);
@@ -66,6 +74,6 @@ fn outbid(keeper: &mut Keeper, slot: Slot, elsewhere: &mut Pool, cx: &Context<'_
     } else {
         climb.outbid(rung as u8, cx);
     }
-    keeper.set_climb(slot, climb, None, cx.chain);
-    keeper.agenda.make_due(keeper.records.catalog.rank(slot));
+    reconciler.set_climb(slot, climb, None, cx.chain);
+    reconciler.work_queue.make_due(reconciler.records.catalog.rank(slot));
 }

@@ -1,14 +1,14 @@
 //! The background work, a slice at a time: read new blocks, look at the records that are due, end
-//! those that are buried, and when there is nothing else to do, patrol.
+//! those that are buried, and when there is nothing else to do, recheck the waiting ones.
 
 use ferro_relay::Moment;
 
-use super::catalog::{Slot, State};
+use super::catalog::{RecordSlot, State};
 use super::context::Context;
 use super::event::Ending;
-use super::keeper::Keeper;
 use super::ladder::choice::safe_price;
-use super::patrol::Patrol;
+use super::rechecker::Rechecker;
+use super::reconciler::Reconciler;
 use super::records::Records;
 use super::wakeups;
 
@@ -20,7 +20,7 @@ const OFFER_WORK: usize = 3;
 
 /// Shares out the background work.
 pub(super) struct Schedule {
-    patrol: Patrol,
+    rechecker: Rechecker,
     missed_wakeups: u64,
     /// Whether the last read of a record failed.
     is_read_failing: bool,
@@ -28,93 +28,114 @@ pub(super) struct Schedule {
 
 impl Schedule {
     pub(super) fn new(rechecks_per_s: u32) -> Self {
-        Self { patrol: Patrol::new(rechecks_per_s), missed_wakeups: 0, is_read_failing: false }
+        Self {
+            rechecker: Rechecker::new(rechecks_per_s),
+            missed_wakeups: 0,
+            is_read_failing: false,
+        }
     }
 
     /// Does one slice. A node that is behind the chain offers and ends nothing: it would broadcast
     /// what has confirmed, and act on the word of a stale tip.
-    pub(super) fn run_slice(&mut self, keeper: &mut Keeper, cx: &mut Context<'_>) {
-        read_blocks(keeper, cx);
+    pub(super) fn run_slice(&mut self, reconciler: &mut Reconciler, cx: &mut Context<'_>) {
+        read_blocks(reconciler, cx);
         if !cx.is_ready {
             return;
         }
         let now = cx.clock.now;
-        if keeper.ladders.poll_timeout() <= now {
-            keeper.agenda.make_all_due(keeper.ladders.check_market(safe_price(cx).into(), now));
+        if reconciler.ladders.poll_timeout() <= now {
+            reconciler
+                .work_queue
+                .make_all_due(reconciler.ladders.check_market(safe_price(cx).into(), now));
         }
-        keeper.agenda.begin_slice(&keeper.records.catalog, cx.pool, now);
+        reconciler.work_queue.begin_slice(&reconciler.records.catalog, cx.pool, now);
         let mut work = 0;
         while work < WORK_PER_SLICE
-            && let Some(slot) = keeper.agenda.next(cx.pool, now)
+            && let Some(slot) = reconciler.work_queue.next(cx.pool, now)
         {
-            work += self.look(slot, keeper, cx);
+            work += self.look(slot, reconciler, cx);
         }
-        keeper.records.cache.demote_departed(&keeper.records.catalog);
-        if !keeper.follower.is_reading() && !keeper.agenda.has_due() {
+        reconciler.records.cache.demote_departed(&reconciler.records.catalog);
+        if !reconciler.scanner.is_reading() && !reconciler.work_queue.has_due() {
             // Every record that the blocks concern has had its look, so they are no longer needed.
-            if !std::mem::take(&mut keeper.follower).is_idle() {
-                wakeups::tip_followed(keeper, cx);
+            if !std::mem::take(&mut reconciler.scanner).is_idle() {
+                wakeups::tip_followed(reconciler, cx);
             }
-            work += bury(WORK_PER_SLICE.saturating_sub(work), keeper, cx);
+            work += bury(WORK_PER_SLICE.saturating_sub(work), reconciler, cx);
         }
         if work == 0 {
-            self.patrol(keeper, cx);
+            self.recheck(reconciler, cx);
         }
     }
 
-    pub(super) fn poll_timeout(&self, keeper: &Keeper, is_ready: bool, tip_height: u32) -> Moment {
-        let Keeper { records: Records { catalog, .. }, ladders, agenda, follower, .. } = keeper;
-        if follower.is_reading() {
+    pub(super) fn poll_timeout(
+        &self,
+        reconciler: &Reconciler,
+        is_ready: bool,
+        tip_height: u32,
+    ) -> Moment {
+        let Reconciler { records: Records { catalog, .. }, ladders, work_queue, scanner, .. } =
+            reconciler;
+        if scanner.is_reading() {
             Moment::START
         } else if !is_ready {
             Moment::NEVER
-        } else if !follower.is_idle() || catalog.has_buried(tip_height) {
+        } else if !scanner.is_idle() || catalog.has_buried(tip_height) {
             Moment::START
         } else {
             let may_miss = catalog.stats().waiting > 0 || ladders.nearest_deadline().is_some();
-            let looks_at = agenda.poll_timeout().min(ladders.poll_timeout());
-            looks_at.min(self.patrol.poll_timeout(may_miss))
+            let looks_at = work_queue.poll_timeout().min(ladders.poll_timeout());
+            looks_at.min(self.rechecker.poll_timeout(may_miss))
         }
     }
 
-    /// How often the patrol has brought back a record that nothing had woken.
+    /// How often the rechecker has brought back a record that nothing had woken.
     pub(super) fn missed_wakeups(&self) -> u64 {
         self.missed_wakeups
     }
 
     /// Gives a record a look, and returns the work that took.
-    pub(super) fn look(&mut self, slot: Slot, keeper: &mut Keeper, cx: &mut Context<'_>) -> usize {
-        let read_work = if keeper.records.cache.get(slot).is_some() { 0 } else { READ_WORK };
-        let record = keeper.records.get_sharing(slot, cx.pool);
+    pub(super) fn look(
+        &mut self,
+        slot: RecordSlot,
+        reconciler: &mut Reconciler,
+        cx: &mut Context<'_>,
+    ) -> usize {
+        let read_work = if reconciler.records.cache.get(slot).is_some() { 0 } else { READ_WORK };
+        let record = reconciler.records.get_sharing(slot, cx.pool);
         let was_failing = std::mem::replace(&mut self.is_read_failing, record.is_err());
         match record {
-            Ok(record) => keeper.look(slot, record, false, cx),
+            Ok(record) => reconciler.look(slot, record, false, cx),
             Err(error) => {
                 if !was_failing {
                     tracing::error!(%error, "a saved package cannot be read; will try again");
                 }
-                keeper.agenda.remove(keeper.records.catalog.rank(slot));
-                keeper.agenda.defer(slot, cx.clock.now);
+                reconciler.work_queue.remove(reconciler.records.catalog.rank(slot));
+                reconciler.work_queue.defer(slot, cx.clock.now);
             }
         }
-        let was_offered = keeper.records.catalog.get(slot).is_some_and(|entry| entry.is_open());
-        let rungs = keeper.ladders.get(slot).map_or(1, |climb| climb.rung_count());
+        let was_offered = reconciler.records.catalog.get(slot).is_some_and(|entry| entry.is_open());
+        let rungs = reconciler.ladders.get(slot).map_or(1, |climb| climb.rung_count());
         read_work + rungs * (1 + if was_offered { OFFER_WORK } else { 0 })
     }
 
     /// Looks at records that nothing has woken, until one of them changes the pool.
-    fn patrol(&mut self, keeper: &mut Keeper, cx: &mut Context<'_>) {
+    fn recheck(&mut self, reconciler: &mut Reconciler, cx: &mut Context<'_>) {
         let mut work = 0;
         while work < WORK_PER_SLICE
-            && let Some(slot) =
-                self.patrol.next(&keeper.records.catalog, cx.pool.floor().into(), cx.clock.now)
+            && let Some(slot) = self.rechecker.next(
+                &reconciler.records.catalog,
+                cx.pool.floor().into(),
+                cx.clock.now,
+            )
         {
-            let Some(entry) = keeper.records.catalog.get(slot) else { continue };
-            let is_forgotten = entry.state == State::Waiting && !keeper.agenda.may_come_to(slot);
+            let Some(entry) = reconciler.records.catalog.get(slot) else { continue };
+            let is_forgotten =
+                entry.state == State::Waiting && !reconciler.work_queue.may_come_to(slot);
             let changes = cx.pool.totals().stats.changes;
-            work += self.look(slot, keeper, cx);
-            if keeper.records.catalog.get(slot).is_some() {
-                keeper.records.catalog.update(slot, |entry| entry.vain_wakings = 0);
+            work += self.look(slot, reconciler, cx);
+            if reconciler.records.catalog.get(slot).is_some() {
+                reconciler.records.catalog.update(slot, |entry| entry.vain_wakings = 0);
             }
             if cx.pool.totals().stats.changes != changes {
                 self.missed_wakeups += u64::from(is_forgotten);
@@ -124,29 +145,29 @@ impl Schedule {
     }
 }
 
-fn read_blocks(keeper: &mut Keeper, cx: &Context<'_>) {
+fn read_blocks(reconciler: &mut Reconciler, cx: &Context<'_>) {
     let mut woken = Vec::new();
-    keeper.follower.read_slice(&keeper.records.catalog, |slot| woken.push(slot));
+    reconciler.scanner.read_slice(&reconciler.records.catalog, |slot| woken.push(slot));
     woken.dedup();
     for slot in woken {
-        keeper.agenda.make_due(keeper.records.catalog.rank(slot));
+        reconciler.work_queue.make_due(reconciler.records.catalog.rank(slot));
         // Its look is far off, and by then the height of a conflict would be forgotten.
         if !cx.is_ready {
-            _ = keeper.records.get(slot).and_then(|record| keeper.judge(slot, record, cx));
+            _ = reconciler.records.get(slot).and_then(|record| reconciler.judge(slot, record, cx));
         }
     }
 }
 
 /// Ends records that have been settled for long enough, and returns the work that took. Every
 /// record must have had its look since the last block, so the chain need not be asked again.
-fn bury(max_work: usize, keeper: &mut Keeper, cx: &Context<'_>) -> usize {
+fn bury(max_work: usize, reconciler: &mut Reconciler, cx: &Context<'_>) -> usize {
     let mut work = 0;
     while work < max_work
-        && let Some(slot) = keeper.records.catalog.next_buried(cx.tip_height())
+        && let Some(slot) = reconciler.records.catalog.next_buried(cx.tip_height())
     {
         work += 1 + READ_WORK;
-        if keeper.records.catalog.is_buried(slot, cx.tip_height()) {
-            keeper.end(slot, keeper.records.get(slot).ok().as_deref(), Ending::Buried);
+        if reconciler.records.catalog.is_buried(slot, cx.tip_height()) {
+            reconciler.end(slot, reconciler.records.get(slot).ok().as_deref(), Ending::Buried);
         }
     }
     work

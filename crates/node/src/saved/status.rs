@@ -11,7 +11,7 @@ use ferro_relay::courier::{ParcelId, connected_parts};
 use super::catalog::{Entry, State};
 use super::context::Context;
 use super::fate::RungOutlook;
-use super::keeper::{Judged, Keeper};
+use super::reconciler::{Judged, Reconciler};
 use super::record::{RecordKind, Stamp};
 use crate::StorageError;
 
@@ -86,31 +86,31 @@ impl PackageState {
 /// The status of the latest package that holds `txid`, without the builders' answers, and its name in
 /// the courier's hands. It does not depend on how far the background work has got.
 pub(super) fn status(
-    keeper: &mut Keeper,
+    reconciler: &mut Reconciler,
     txid: Txid,
     cx: &mut Context<'_>,
 ) -> Result<Option<(PackageStatus, Option<ParcelId>)>, StorageError> {
-    let Some(judged) = latest(keeper, txid, cx)? else { return Ok(None) };
+    let Some(judged) = latest(reconciler, txid, cx)? else { return Ok(None) };
     let (slot, record) = (judged.slot, judged.record.clone());
     let mut refusal = None;
-    let mut state = keeper.records.catalog[slot].state;
+    let mut state = reconciler.records.catalog[slot].state;
     if state.settled_height().is_none() {
         let rungs: Vec<_> = judged.outlook.rungs.iter().map(|it| it.unconfirmed.clone()).collect();
         // A ladder must not be found on a rung that the tip rules out. Any other record that is out
         // keeps its turn, or asking would put it ahead of better ones.
         if record.kind() == RecordKind::Ladder || state != State::Pooled && cx.is_pooled(&rungs[0])
         {
-            keeper.place(judged, false, cx);
+            reconciler.place(judged, false, cx);
         }
-        let txs = &rungs[keeper.ladders.shown(slot)];
+        let txs = &rungs[reconciler.ladders.shown(slot)];
         state = if cx.is_pooled(txs) { State::Pooled } else { State::Waiting };
         refusal = (state == State::Waiting).then(|| why_out(txs, cx)).flatten();
         // A block may overtake the record's turn, so listeners hear now what this client is shown.
-        refusal.iter().for_each(|it| keeper.tell_of_refusal(slot, &record, it.clone()));
+        refusal.iter().for_each(|it| reconciler.tell_of_refusal(slot, &record, it.clone()));
     }
     let status = PackageStatus {
         state: PackageState::of(state),
-        txids: record.txids(keeper.ladders.shown(slot)).collect(),
+        txids: record.txids(reconciler.ladders.shown(slot)).collect(),
         stamp: record.stamp,
         confirmations: match state {
             State::Confirmed { height } => cx.tip_height() - height + 1,
@@ -119,19 +119,19 @@ pub(super) fn status(
         refusal,
         builders: Builders { asked: record.kind().is_by_courier(), ..Builders::default() },
     };
-    Ok(Some((status, keeper.records.cache.parcel(slot))))
+    Ok(Some((status, reconciler.records.cache.parcel(slot))))
 }
 
 /// The latest record that has `txid` as a member, and has neither ended nor been abandoned.
 pub(super) fn latest(
-    keeper: &mut Keeper,
+    reconciler: &mut Reconciler,
     txid: Txid,
     cx: &Context<'_>,
 ) -> Result<Option<Judged>, StorageError> {
     loop {
-        let found = keeper.records.named(txid, Entry::is_wanted).next();
+        let found = reconciler.records.named(txid, Entry::is_wanted).next();
         let Some((slot, record)) = found.transpose()? else { return Ok(None) };
-        if let Some(judged) = keeper.judge(slot, record, cx)? {
+        if let Some(judged) = reconciler.judge(slot, record, cx)? {
             return Ok(Some(judged));
         }
     }
@@ -140,17 +140,17 @@ pub(super) fn latest(
 /// A saved transaction that only the floor or the cap keeps out of the pool, followed by its
 /// unconfirmed ancestors. Empty if there is none with this txid.
 pub(super) fn kept_out(
-    keeper: &Keeper,
+    reconciler: &Reconciler,
     txid: Txid,
     pool: &Pool,
     chain: &dyn ChainView,
 ) -> Result<Vec<Tx>, StorageError> {
-    for (slot, entry) in keeper.records.catalog.find(Subject::Tx(txid)) {
+    for (slot, entry) in reconciler.records.catalog.find(Subject::Tx(txid)) {
         // One that has yet to have its look may be such a one too.
         let may_be = entry.is_under_floor || entry.state == State::Unjudged;
         if entry.is_open() && may_be && !pool.contains(&txid) {
-            let record = keeper.records.get(slot)?;
-            let mut shown = record.txids(keeper.ladders.shown(slot));
+            let record = reconciler.records.get(slot)?;
+            let mut shown = record.txids(reconciler.ladders.shown(slot));
             let is_shown =
                 shown.any(|it| it == txid) || record.ancestors.iter().any(|it| it.txid() == txid);
             let outlook = RungOutlook::of([txid], &record, pool, chain);

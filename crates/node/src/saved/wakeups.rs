@@ -10,11 +10,11 @@ use ferro_relay::courier::{News, Priority, Receipts};
 use smallvec::SmallVec;
 
 use super::cache::Effect;
-use super::catalog::{Slot, State};
+use super::catalog::{RecordSlot, State};
 use super::context::Context;
 use super::event::EventKind;
-use super::follower::BlockContents;
-use super::keeper::Keeper;
+use super::reconciler::Reconciler;
+use super::scanner::BlockContents;
 
 /// After this many looks in a row that changed nothing, a record no longer answers each change at once.
 const PROMPT_WAKINGS: u8 = 4;
@@ -22,20 +22,20 @@ const PROMPT_WAKINGS: u8 = 4;
 /// rest, and announcing them all every minute would be a flood.
 const REOFFERS_PER_BLOCK: usize = 64;
 
-type Slots = SmallVec<[Slot; 4]>;
+type Slots = SmallVec<[RecordSlot; 4]>;
 
-pub(super) fn pool_changed(keeper: &mut Keeper, change: &Change, pool: &Pool, now: Moment) {
+pub(super) fn pool_changed(reconciler: &mut Reconciler, change: &Change, pool: &Pool, now: Moment) {
     let mut woken = Slots::new();
-    keeper.agenda.handle_change(change, pool, |slot| woken.push(slot));
+    reconciler.work_queue.handle_change(change, pool, |slot| woken.push(slot));
     match change {
         Change::Added { tx, .. } => {
             // What waits for its own txids and coins is in the catalog already, and is not filed twice.
-            let catalog = &keeper.records.catalog;
-            if catalog.stats().waiting > 0 || keeper.ladders.nearest_deadline().is_some() {
+            let catalog = &reconciler.records.catalog;
+            if catalog.stats().waiting > 0 || reconciler.ladders.nearest_deadline().is_some() {
                 let mut found = Slots::new();
                 pool.subjects_of(change, |it| found.extend(catalog.find(it).map(|it| it.0)));
                 found.dedup();
-                found.iter().for_each(|slot| note_rival(keeper, *slot, tx));
+                found.iter().for_each(|slot| note_rival(reconciler, *slot, tx));
                 woken.extend(found);
             }
         }
@@ -43,19 +43,19 @@ pub(super) fn pool_changed(keeper: &mut Keeper, change: &Change, pool: &Pool, no
         // is added.
         Change::Removed { cause: RemoveCause::Confirmed | RemoveCause::WitnessSwapped, .. } => {}
         Change::Removed { tx, .. } => {
-            let holders = keeper.records.catalog.find(Subject::Tx(tx.txid())).map(|it| it.0);
+            let holders = reconciler.records.catalog.find(Subject::Tx(tx.txid())).map(|it| it.0);
             for slot in holders.collect::<Slots>() {
-                keeper.note_departure(slot, tx.txid());
+                reconciler.note_departure(slot, tx.txid());
                 woken.push(slot);
             }
         }
     }
-    woken.into_iter().for_each(|slot| wake(keeper, slot, now));
+    woken.into_iter().for_each(|slot| wake(reconciler, slot, now));
 }
 
 /// Follows the chain to the tip of `cx`. Both lists are lowest block first.
 pub(super) fn tip_changed(
-    keeper: &mut Keeper,
+    reconciler: &mut Reconciler,
     undone: Vec<Arc<dyn UndoneTxs>>,
     connected: Vec<Arc<dyn BlockContents>>,
     cx: &Context<'_>,
@@ -63,16 +63,18 @@ pub(super) fn tip_changed(
     if !undone.is_empty() {
         // A conflict may be noted at a later block than its own, and must be noted again if that goes.
         let fork_height = cx.tip_height() - connected.len() as u32;
-        keeper.agenda.make_all_due(keeper.records.catalog.conflicted_above(fork_height));
+        reconciler
+            .work_queue
+            .make_all_due(reconciler.records.catalog.conflicted_above(fork_height));
     }
-    keeper.follower.handle_tip_change(undone, connected, cx.tip_height());
-    keeper.agenda.handle_block();
+    reconciler.scanner.handle_tip_change(undone, connected, cx.tip_height());
+    reconciler.work_queue.handle_block();
 }
 
 /// The records have caught up with a new tip. If the block left out our best packages, they may
 /// never have reached the builders, so they are offered again.
-pub(super) fn tip_followed(keeper: &mut Keeper, cx: &Context<'_>) {
-    let (catalog, cache) = (&keeper.records.catalog, &keeper.records.cache);
+pub(super) fn tip_followed(reconciler: &mut Reconciler, cx: &Context<'_>) {
+    let (catalog, cache) = (&reconciler.records.catalog, &reconciler.records.cache);
     let pooled = cache.best_pooled().take(REOFFERS_PER_BLOCK);
     let mut effects: Vec<Effect> = pooled.map(|it| Effect::Remind(it.txs.clone())).collect();
     for (slot, shown) in cache.best_waiting().take(REOFFERS_PER_BLOCK) {
@@ -81,57 +83,57 @@ pub(super) fn tip_followed(keeper: &mut Keeper, cx: &Context<'_>) {
             effects.push(Effect::Push(shown.txs.clone()));
         }
     }
-    keeper.records.cache.ask_for(effects.into_iter().chain([Effect::Audit]));
+    reconciler.records.cache.ask_for(effects.into_iter().chain([Effect::Audit]));
 }
 
 /// Takes the courier's news of a package, with all that the builders now say about it.
 pub(super) fn builders_answered(
-    keeper: &mut Keeper,
+    reconciler: &mut Reconciler,
     news: News,
     receipts: &Receipts,
     builder_count: usize,
     cx: &Context<'_>,
 ) {
-    let (catalog, cache) = (&keeper.records.catalog, &keeper.records.cache);
+    let (catalog, cache) = (&reconciler.records.catalog, &reconciler.records.cache);
     let mut holders = catalog.find(Subject::Tx(news.txid)).map(|(slot, _)| slot);
     let Some(slot) = holders.find(|slot| cache.parcel(*slot) == Some(news.id)) else { return };
     let Some(record) = cache.get(slot).map(|shown| shown.record.clone()) else { return };
     drop(holders);
     let Some((builder, refusal)) = news.refusal else {
-        return keeper.emit(slot, &record, EventKind::Delivered);
+        return reconciler.emit(slot, &record, EventKind::Delivered);
     };
-    keeper.emit(slot, &record, EventKind::BuilderRefused(builder, Box::new(refusal)));
-    if let Some(mut climb) = keeper.ladders.get(slot) {
+    reconciler.emit(slot, &record, EventKind::BuilderRefused(builder, Box::new(refusal)));
+    if let Some(mut climb) = reconciler.ladders.get(slot) {
         let least = climb.least();
         climb.heed_builders(&record, receipts, builder_count, cx);
-        keeper.set_climb(slot, climb, None, cx.chain);
+        reconciler.set_climb(slot, climb, None, cx.chain);
         // The look also puts it back among those that a higher price wakes.
         if climb.least() > least {
-            keeper.agenda.make_due(keeper.records.catalog.rank(slot));
+            reconciler.work_queue.make_due(reconciler.records.catalog.rank(slot));
         } else {
-            keeper.agenda.defer(slot, cx.clock.now);
+            reconciler.work_queue.defer(slot, cx.clock.now);
         }
     }
 }
 
 /// Gives a record a look, if a change in the pool can matter to it.
-fn wake(keeper: &mut Keeper, slot: Slot, now: Moment) {
-    let entry = &keeper.records.catalog[slot];
-    let can_climb = || keeper.ladders.get(slot).is_some_and(|climb| !climb.is_on_top());
-    if !keeper.restores || !entry.is_open() || entry.state != State::Waiting && !can_climb() {
+fn wake(reconciler: &mut Reconciler, slot: RecordSlot, now: Moment) {
+    let entry = &reconciler.records.catalog[slot];
+    let can_climb = || reconciler.ladders.get(slot).is_some_and(|climb| !climb.is_on_top());
+    if !reconciler.restores || !entry.is_open() || entry.state != State::Waiting && !can_climb() {
         return;
     }
     if entry.vain_wakings < PROMPT_WAKINGS {
-        keeper.agenda.make_due(keeper.records.catalog.rank(slot));
+        reconciler.work_queue.make_due(reconciler.records.catalog.rank(slot));
     } else {
-        keeper.agenda.defer(slot, now);
+        reconciler.work_queue.defer(slot, now);
     }
 }
 
 /// `tx` has entered the pool. If it has just displaced this record, the event is to say so.
-fn note_rival(keeper: &mut Keeper, slot: Slot, tx: &Tx) {
-    let Some(rivals) = keeper.events.rivals_mut(slot) else { return };
-    let Some(shown) = keeper.records.cache.get(slot) else { return };
+fn note_rival(reconciler: &mut Reconciler, slot: RecordSlot, tx: &Tx) {
+    let Some(rivals) = reconciler.events.rivals_mut(slot) else { return };
+    let Some(shown) = reconciler.records.cache.get(slot) else { return };
     let is_own = shown.txs.iter().any(|own| own.txid() == tx.txid());
     if !is_own && !rivals.contains(tx) {
         rivals.push(tx.clone());

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use super::package::Package;
 use super::work::{COIN_OPS, OUTPUT_OPS, TX_OPS};
 use crate::eviction::Outlook;
-use crate::graph::Slot;
+use crate::graph::TxSlot;
 use crate::stored::feerate_of;
 use crate::{Pool, Reason, Refusal, policy};
 
@@ -22,7 +22,7 @@ pub struct Resolved<'a> {
     /// be invalid, but costly ones may be unverified.
     pub lighter: Vec<Twin<'a>>,
     /// The pooled transactions that spend the same outputs as a newcomer.
-    pub rivals: SmallVec<[Slot; 4]>,
+    pub rivals: SmallVec<[TxSlot; 4]>,
 }
 
 pub struct Newcomer<'a> {
@@ -37,7 +37,7 @@ pub struct Newcomer<'a> {
 #[derive(Default)]
 pub struct Sources {
     pub coins: SmallVec<[Coin; 2]>,
-    pub pooled_parents: SmallVec<[Slot; 4]>,
+    pub pooled_parents: SmallVec<[TxSlot; 4]>,
     /// Indexes into the newcomers.
     pub new_parents: TxSet,
 }
@@ -46,7 +46,7 @@ pub struct Sources {
 pub struct Twin<'a> {
     pub tx: &'a Tx,
     pub position: usize,
-    pub slot: Slot,
+    pub slot: TxSlot,
 }
 
 /// The pool, as far as an outlook sees it, on top of the chain.
@@ -132,15 +132,15 @@ impl Resolver<'_> {
         Err(Refusal { missing, ..refusal })
     }
 
-    fn pooled(&self, txid: &Txid) -> Option<Slot> {
+    fn pooled(&self, txid: &Txid) -> Option<TxSlot> {
         self.pool.slot_of(txid).filter(|&slot| self.sees(slot))
     }
 
-    fn spender(&self, outpoint: &OutPoint) -> Option<Slot> {
+    fn spender(&self, outpoint: &OutPoint) -> Option<TxSlot> {
         self.pool.spender_of(outpoint).filter(|&slot| self.sees(slot))
     }
 
-    fn sees(&self, slot: Slot) -> bool {
+    fn sees(&self, slot: TxSlot) -> bool {
         self.outlook.horizon.is_none_or(|horizon| self.pool.graph.chunk_key(slot) < horizon)
     }
 }
@@ -156,7 +156,7 @@ impl Resolved<'_> {
     }
 
     /// A member of every cluster that the package could change.
-    pub fn touched(&self) -> impl Iterator<Item = Slot> {
+    pub fn touched(&self) -> impl Iterator<Item = TxSlot> {
         let parents = self.newcomers.iter().flat_map(|new| &new.sources.pooled_parents);
         parents.chain(&self.rivals).copied().chain(self.lighter.iter().map(|twin| twin.slot))
     }

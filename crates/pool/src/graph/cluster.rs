@@ -3,7 +3,7 @@
 use ferro_linearize::{FeeRate, TxSet};
 use smallvec::SmallVec;
 
-use super::{ChunkKey, Slot};
+use super::{ChunkKey, TxSlot};
 
 /// Connected transactions. Every set in it is a set of positions in `members`.
 #[derive(Clone, Debug, Default)]
@@ -20,14 +20,14 @@ pub struct Cluster {
 pub struct ClusterTx {
     fee: i64,
     size: u32,
-    pub slot: Slot,
+    pub slot: TxSlot,
     /// Itself included.
     pub ancestors: TxSet,
 }
 
 impl Cluster {
     /// What a lone transaction would be as a cluster. It is made on demand and never stored.
-    pub fn lone(slot: Slot, feerate: FeeRate, arrival: u64) -> Self {
+    pub fn lone(slot: TxSlot, feerate: FeeRate, arrival: u64) -> Self {
         let mut members = SmallVec::new();
         members.push(ClusterTx::new(slot, feerate, TxSet::single(0)));
         Self { members, chunk_starts: TxSet::single(0), arrival, is_optimal: true }
@@ -37,7 +37,7 @@ impl Cluster {
         TxSet::below(self.members.len())
     }
 
-    pub fn position_of(&self, slot: Slot) -> usize {
+    pub fn position_of(&self, slot: TxSlot) -> usize {
         self.members.iter().position(|tx| tx.slot == slot).expect("it is in its own cluster")
     }
 
@@ -88,13 +88,13 @@ impl Cluster {
         txs.iter().map(|position| self.members[position].feerate()).sum()
     }
 
-    pub fn slots(&self, txs: TxSet) -> impl Iterator<Item = Slot> {
+    pub fn slots(&self, txs: TxSet) -> impl Iterator<Item = TxSlot> {
         txs.iter().map(|position| self.members[position].slot)
     }
 }
 
 impl ClusterTx {
-    pub fn new(slot: Slot, feerate: FeeRate, ancestors: TxSet) -> Self {
+    pub fn new(slot: TxSlot, feerate: FeeRate, ancestors: TxSet) -> Self {
         Self { fee: feerate.fee, size: feerate.size, slot, ancestors }
     }
 

@@ -6,7 +6,7 @@ use std::ops::{Bound, Range};
 use ferro_linearize::{FeeRate, Histogram};
 
 use super::sorted::SortedSet;
-use super::{Slot, SlotSet};
+use super::{TxSlot, TxSlotSet};
 
 /// How far `mark` may be from the end of the next block. That bounds the walk needed to find that
 /// end.
@@ -19,7 +19,7 @@ pub struct ChunkKey {
     fee: i64,
     size: u32,
     /// Its first member.
-    pub slot: Slot,
+    pub slot: TxSlot,
     /// The cluster's arrival number, then a byte each for the positions where it starts and ends.
     rank: u64,
 }
@@ -39,21 +39,21 @@ pub struct ChunkIndex {
 
 impl ChunkKey {
     /// Behind every real chunk.
-    pub const LAST: Self = Self { fee: -1, size: 1, slot: Slot::NONE, rank: 0 };
+    pub const LAST: Self = Self { fee: -1, size: 1, slot: TxSlot::NONE, rank: 0 };
 
-    pub fn new(feerate: FeeRate, slot: Slot, arrival: u64, positions: Range<usize>) -> Self {
+    pub fn new(feerate: FeeRate, slot: TxSlot, arrival: u64, positions: Range<usize>) -> Self {
         let rank = arrival << 16 | (positions.start as u64) << 8 | positions.end as u64;
         Self { fee: feerate.fee, size: feerate.size, slot, rank }
     }
 
     /// Where a chunk would go that is not pooled yet: behind all that pay as much.
     pub fn of_newcomer(feerate: FeeRate) -> Self {
-        Self { fee: feerate.fee, size: feerate.size, slot: Slot::NONE, rank: u64::MAX }
+        Self { fee: feerate.fee, size: feerate.size, slot: TxSlot::NONE, rank: u64::MAX }
     }
 
     /// Ahead of every real chunk of this feerate, and behind all that pay more.
     pub fn first_of(feerate: FeeRate) -> Self {
-        Self::new(feerate, Slot::NONE, 0, 0..0)
+        Self::new(feerate, TxSlot::NONE, 0, 0..0)
     }
 
     pub fn feerate(&self) -> FeeRate {
@@ -130,7 +130,7 @@ impl ChunkIndex {
     }
 
     /// Removes the chunks whose first members are `leaving`, and adds `arriving`, in one pass.
-    pub fn replace(&mut self, leaving: &SlotSet, arriving: SortedSet<ChunkKey>) {
+    pub fn replace(&mut self, leaving: &TxSlotSet, arriving: SortedSet<ChunkKey>) {
         arriving.iter_back().for_each(|key| self.count(key));
         let mut keys = std::mem::take(&mut self.keys);
         let keep = |key: &ChunkKey| {

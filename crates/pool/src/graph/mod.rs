@@ -20,14 +20,14 @@ use ferro_linearize::{FeeRate, TxSet};
 pub use cluster::Cluster;
 pub use index::{ChunkIndex, ChunkKey};
 use slab::Slab;
-pub use slot_set::SlotSet;
+pub use slot_set::TxSlotSet;
 pub use stage::{ClusterLimit, Solver, Stage};
 pub use successor::Successor;
 
 /// Names one pooled transaction. Once that has left, the key names nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct TxKey {
-    slot: Slot,
+    slot: TxSlot,
     generation: u32,
 }
 
@@ -40,9 +40,9 @@ impl TxKey {
 
 /// Where a transaction is stored. The pool's own indexes hold these, at half the size of a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Slot(u32);
+pub struct TxSlot(u32);
 
-impl Slot {
+impl TxSlot {
     /// How many bits its number takes. A pool that used them all would need over 100 GB.
     pub const BITS: u32 = 28;
     /// Stands in for a transaction that is staged but not stored.
@@ -67,9 +67,9 @@ pub struct TxGraph<T> {
     index: ChunkIndex,
     arrivals: u64,
     /// Stored, but in no cluster and unseen by readers: what is about to return, or has just left.
-    hidden: SlotSet,
+    hidden: TxSlotSet,
     /// While a successor is being worked out, the members of the clusters that have changed.
-    touched: Option<Vec<Slot>>,
+    touched: Option<Vec<TxSlot>>,
 }
 
 struct Node<T> {
@@ -91,30 +91,30 @@ impl<T> TxGraph<T> {
             unfinished: BTreeSet::new(),
             index: ChunkIndex::new(block_vbytes),
             arrivals: 0,
-            hidden: SlotSet::default(),
+            hidden: TxSlotSet::default(),
             touched: None,
         }
     }
 
     /// Stores a transaction, which must then be attached as part of a stage.
-    pub fn allocate(&mut self, payload: T, feerate: FeeRate) -> Slot {
+    pub fn allocate(&mut self, payload: T, feerate: FeeRate) -> TxSlot {
         self.arrivals += 1;
         let FeeRate { fee, size } = feerate;
         let node = Node { payload, fee, size, cluster: ALONE, arrival: self.arrivals };
         let number = self.nodes.insert(node);
-        assert!((number + 1) >> Slot::BITS == 0, "memory runs out before the slots do");
-        Slot(number)
+        assert!((number + 1) >> TxSlot::BITS == 0, "memory runs out before the slots do");
+        TxSlot(number)
     }
 
     /// Stores a transaction that is to appear with the graph's successor.
-    pub fn allocate_hidden(&mut self, payload: T, feerate: FeeRate) -> Slot {
+    pub fn allocate_hidden(&mut self, payload: T, feerate: FeeRate) -> TxSlot {
         let slot = self.allocate(payload, feerate);
         self.hidden.insert(slot);
         slot
     }
 
     /// Frees a transaction that is detached or hidden.
-    pub fn release(&mut self, slot: Slot) -> T {
+    pub fn release(&mut self, slot: TxSlot) -> T {
         if self.hidden.remove(slot) {
             self.free_former_cluster(slot);
         }
@@ -122,7 +122,7 @@ impl<T> TxGraph<T> {
     }
 
     /// Gives a detached transaction another size and a new key.
-    pub fn resize(&mut self, slot: Slot, size: u32) -> &mut T {
+    pub fn resize(&mut self, slot: TxSlot, size: u32) -> &mut T {
         self.nodes.renew(slot.0);
         let node = &mut self.nodes[slot.0];
         node.size = size;
@@ -137,7 +137,7 @@ impl<T> TxGraph<T> {
     }
 
     /// Takes out the cluster of `slot`.
-    pub fn detach_cluster(&mut self, slot: Slot) {
+    pub fn detach_cluster(&mut self, slot: TxSlot) {
         let cluster = match self.nodes[slot.0].cluster {
             ALONE => self.lone_cluster(slot),
             number => {
@@ -187,7 +187,7 @@ impl<T> TxGraph<T> {
     }
 
     /// Makes the cluster of `slot` optimal.
-    pub fn optimize(&mut self, slot: Slot, solver: &mut Solver) {
+    pub fn optimize(&mut self, slot: TxSlot, solver: &mut Solver) {
         if self.unfinished.contains(&self.nodes[slot.0].cluster) {
             let mut stage = Stage::default();
             stage.load(self, slot);
@@ -199,45 +199,45 @@ impl<T> TxGraph<T> {
     }
 
     /// A member of some cluster that is not known to be optimal.
-    pub fn any_unfinished(&self) -> Option<Slot> {
+    pub fn any_unfinished(&self) -> Option<TxSlot> {
         self.unfinished.first().map(|&number| self.clusters[number].members[0].slot)
     }
 
     /// Asks for what is stored in `slot`, and does not wait for it.
-    pub fn prefetch(&self, slot: Slot) {
+    pub fn prefetch(&self, slot: TxSlot) {
         self.nodes.prefetch(slot.0);
     }
 
     /// Asks for the cluster that `slot` has, or had before it was hidden.
-    pub fn prefetch_cluster(&self, slot: Slot) {
+    pub fn prefetch_cluster(&self, slot: TxSlot) {
         self.nodes.get(slot.0).into_iter().for_each(|node| self.clusters.prefetch(node.cluster));
     }
 
-    pub fn payload(&self, slot: Slot) -> &T {
+    pub fn payload(&self, slot: TxSlot) -> &T {
         &self.nodes[slot.0].payload
     }
 
-    pub fn payload_mut(&mut self, slot: Slot) -> &mut T {
+    pub fn payload_mut(&mut self, slot: TxSlot) -> &mut T {
         &mut self.nodes[slot.0].payload
     }
 
-    pub fn feerate(&self, slot: Slot) -> FeeRate {
+    pub fn feerate(&self, slot: TxSlot) -> FeeRate {
         let node = &self.nodes[slot.0];
         FeeRate::new(node.fee, node.size)
     }
 
     /// Its place in the order in which transactions were stored.
-    pub fn arrival(&self, slot: Slot) -> u64 {
+    pub fn arrival(&self, slot: TxSlot) -> u64 {
         self.nodes[slot.0].arrival
     }
 
     /// Whether the slot holds a transaction, hidden or not.
-    pub fn is_stored(&self, slot: Slot) -> bool {
+    pub fn is_stored(&self, slot: TxSlot) -> bool {
         self.nodes.generation(slot.0).is_some()
     }
 
     #[inline]
-    pub fn is_hidden(&self, slot: Slot) -> bool {
+    pub fn is_hidden(&self, slot: TxSlot) -> bool {
         self.hidden.contains(slot)
     }
 
@@ -250,34 +250,34 @@ impl<T> TxGraph<T> {
         self.clusters.len()
     }
 
-    pub fn is_alone(&self, slot: Slot) -> bool {
+    pub fn is_alone(&self, slot: TxSlot) -> bool {
         self.nodes[slot.0].cluster == ALONE
     }
 
-    pub fn cluster(&self, slot: Slot) -> Cow<'_, Cluster> {
+    pub fn cluster(&self, slot: TxSlot) -> Cow<'_, Cluster> {
         match self.nodes[slot.0].cluster {
             ALONE => Cow::Owned(self.lone_cluster(slot)),
             number => Cow::Borrowed(&self.clusters[number]),
         }
     }
 
-    fn lone_cluster(&self, slot: Slot) -> Cluster {
+    fn lone_cluster(&self, slot: TxSlot) -> Cluster {
         Cluster::lone(slot, self.feerate(slot), self.nodes[slot.0].arrival)
     }
 
     /// Those of the cluster of `slot` that `select` picks, given the position of `slot`.
     pub fn relatives<F: FnOnce(&Cluster, usize) -> TxSet>(
         &self,
-        slot: Slot,
+        slot: TxSlot,
         select: F,
-    ) -> impl Iterator<Item = Slot> + use<'_, T, F> {
+    ) -> impl Iterator<Item = TxSlot> + use<'_, T, F> {
         let cluster = self.cluster(slot);
         let selected = select(&cluster, cluster.position_of(slot));
         selected.iter().map(move |position| cluster.members[position].slot)
     }
 
     /// The members of a chunk, parents first. Most are their first member alone.
-    pub fn chunk_members(&self, key: ChunkKey) -> impl Iterator<Item = Slot> {
+    pub fn chunk_members(&self, key: ChunkKey) -> impl Iterator<Item = TxSlot> {
         let others = match key.positions() {
             positions if positions.len() == 1 => &[][..],
             positions => &self.clusters[self.nodes[key.slot.0].cluster].members[positions][1..],
@@ -285,22 +285,22 @@ impl<T> TxGraph<T> {
         std::iter::once(key.slot).chain(others.iter().map(|tx| tx.slot))
     }
 
-    pub fn chunk_key(&self, slot: Slot) -> ChunkKey {
+    pub fn chunk_key(&self, slot: TxSlot) -> ChunkKey {
         let cluster = self.cluster(slot);
         cluster.key_of(cluster.chunk_at(cluster.position_of(slot)))
     }
 
-    pub fn key(&self, slot: Slot) -> TxKey {
+    pub fn key(&self, slot: TxSlot) -> TxKey {
         TxKey { slot, generation: self.nodes.generation(slot.0).expect("the slot is in use") }
     }
 
-    pub fn slot(&self, key: TxKey) -> Option<Slot> {
+    pub fn slot(&self, key: TxKey) -> Option<TxSlot> {
         let is_current = self.nodes.generation(key.slot.0) == Some(key.generation);
         (is_current && !self.is_hidden(key.slot)).then_some(key.slot)
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (Slot, &T)> {
-        let all = self.nodes.iter().map(|(index, node)| (Slot(index), &node.payload));
+    pub fn iter(&self) -> impl Iterator<Item = (TxSlot, &T)> {
+        let all = self.nodes.iter().map(|(index, node)| (TxSlot(index), &node.payload));
         all.filter(|(slot, _)| !self.is_hidden(*slot))
     }
 
@@ -311,12 +311,12 @@ impl<T> TxGraph<T> {
     }
 
     /// That number, for the stripe that holds `slot`.
-    pub fn version_of(&self, slot: Slot) -> u32 {
+    pub fn version_of(&self, slot: TxSlot) -> u32 {
         self.nodes.stripe_versions()[slot.0 as usize / slot_set::WORD_SLOTS]
     }
 
-    pub fn stripe(&self, number: usize) -> impl Iterator<Item = Slot> {
-        self.nodes.stripe(number).map(Slot).filter(|&slot| !self.is_hidden(slot))
+    pub fn stripe(&self, number: usize) -> impl Iterator<Item = TxSlot> {
+        self.nodes.stripe(number).map(TxSlot).filter(|&slot| !self.is_hidden(slot))
     }
 
     pub fn index(&self) -> &ChunkIndex {

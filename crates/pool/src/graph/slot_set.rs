@@ -1,25 +1,25 @@
 //! A set of slots, at one bit each, so that even a million of them stay in the cache.
 
-use super::Slot;
+use super::TxSlot;
 
 /// The slots that share a word.
 pub(super) const WORD_SLOTS: usize = 64;
 
 #[derive(Clone, Default)]
-pub struct SlotSet {
+pub struct TxSlotSet {
     words: Vec<u64>,
     len: usize,
 }
 
-impl SlotSet {
+impl TxSlotSet {
     #[inline]
-    pub fn contains(&self, slot: Slot) -> bool {
+    pub fn contains(&self, slot: TxSlot) -> bool {
         let (word, bit) = place(slot);
         self.words.get(word).is_some_and(|word| word & bit != 0)
     }
 
     /// Returns whether it is new.
-    pub fn insert(&mut self, slot: Slot) -> bool {
+    pub fn insert(&mut self, slot: TxSlot) -> bool {
         let (word, bit) = place(slot);
         if word >= self.words.len() {
             self.words.resize(word + 1, 0);
@@ -31,7 +31,7 @@ impl SlotSet {
     }
 
     /// Returns whether it was there.
-    pub fn remove(&mut self, slot: Slot) -> bool {
+    pub fn remove(&mut self, slot: TxSlot) -> bool {
         let was_there = self.contains(slot);
         if was_there {
             let (word, bit) = place(slot);
@@ -42,10 +42,10 @@ impl SlotSet {
     }
 
     /// Takes out the highest slot.
-    pub fn pop(&mut self) -> Option<Slot> {
+    pub fn pop(&mut self) -> Option<TxSlot> {
         while self.words.pop_if(|word| *word == 0).is_some() {}
         let bit = self.words.last()?.ilog2() as usize;
-        let slot = Slot(((self.words.len() - 1) * WORD_SLOTS + bit) as u32);
+        let slot = TxSlot(((self.words.len() - 1) * WORD_SLOTS + bit) as u32);
         self.remove(slot);
         Some(slot)
     }
@@ -60,9 +60,9 @@ impl SlotSet {
         Self { words, len }
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = Slot> {
+    pub fn iter(&self) -> impl Iterator<Item = TxSlot> {
         self.occupied_words().flat_map(|word| {
-            let slots = (word * WORD_SLOTS..(word + 1) * WORD_SLOTS).map(|at| Slot(at as u32));
+            let slots = (word * WORD_SLOTS..(word + 1) * WORD_SLOTS).map(|at| TxSlot(at as u32));
             slots.filter(|&slot| self.contains(slot))
         })
     }
@@ -82,6 +82,6 @@ impl SlotSet {
 }
 
 #[inline]
-fn place(Slot(index): Slot) -> (usize, u64) {
+fn place(TxSlot(index): TxSlot) -> (usize, u64) {
     (index as usize / WORD_SLOTS, 1 << (index as usize % WORD_SLOTS))
 }

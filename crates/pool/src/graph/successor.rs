@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 use super::slab::Slab;
 use super::sorted::SortedSet;
-use super::{ChunkKey, Cluster, Slot, SlotSet, Stage, TxGraph};
+use super::{ChunkKey, Cluster, Stage, TxGraph, TxSlot, TxSlotSet};
 
 /// The group number of a hidden transaction that will be alone. Most are, and they need no record.
 const UNGROUPED: u32 = u32::MAX;
@@ -17,7 +17,7 @@ const UNGROUPED: u32 = u32::MAX;
 pub struct Successor {
     groups: Slab<Group>,
     /// The slots whose future is worked out.
-    planned: SlotSet,
+    planned: TxSlotSet,
     /// By slot, the group of each of those.
     group_of: Vec<u32>,
     /// The chunks that they will form.
@@ -25,7 +25,7 @@ pub struct Successor {
 }
 
 struct Group {
-    members: SmallVec<[Slot; 4]>,
+    members: SmallVec<[TxSlot; 4]>,
     clusters: SmallVec<[Cluster; 1]>,
 }
 
@@ -35,12 +35,12 @@ impl Successor {
         Self { groups: Slab::new(), planned, group_of: Vec::new(), keys }
     }
 
-    pub fn has_planned(&self, slot: Slot) -> bool {
+    pub fn has_planned(&self, slot: TxSlot) -> bool {
         self.planned.contains(slot)
     }
 
     /// Plans for a hidden transaction to appear with no relatives.
-    pub fn add_alone<T>(&mut self, graph: &TxGraph<T>, slot: Slot) {
+    pub fn add_alone<T>(&mut self, graph: &TxGraph<T>, slot: TxSlot) {
         self.note(slot, UNGROUPED);
         graph.lone_cluster(slot).keys().for_each(|key| _ = self.keys.insert(key));
     }
@@ -58,7 +58,7 @@ impl Successor {
     }
 
     /// Forgets the plan for `slot`, if there is one, and returns all the slots that it covered.
-    pub fn dissolve<T>(&mut self, graph: &TxGraph<T>, slot: Slot) -> SmallVec<[Slot; 4]> {
+    pub fn dissolve<T>(&mut self, graph: &TxGraph<T>, slot: TxSlot) -> SmallVec<[TxSlot; 4]> {
         if !self.has_planned(slot) {
             return SmallVec::new();
         }
@@ -74,7 +74,7 @@ impl Successor {
         members
     }
 
-    fn note(&mut self, slot: Slot, number: u32) {
+    fn note(&mut self, slot: TxSlot, number: u32) {
         let at = slot.0 as usize;
         self.group_of.resize(self.group_of.len().max(at + 1), UNGROUPED);
         self.group_of[at] = number;
@@ -89,17 +89,17 @@ impl<T> TxGraph<T> {
     }
 
     /// Takes that list. Some of its slots may be free by now, or have another transaction.
-    pub fn take_touched(&mut self) -> Vec<Slot> {
+    pub fn take_touched(&mut self) -> Vec<TxSlot> {
         self.touched.as_mut().map(std::mem::take).unwrap_or_default()
     }
 
     /// Becomes `successor`: `gone` is hidden, to be released later, and all else appears.
     ///
     /// This reads the index of chunks once, in order, and no transaction.
-    pub fn switch(&mut self, successor: Successor, gone: SlotSet) {
+    pub fn switch(&mut self, successor: Successor, gone: TxSlotSet) {
         let touched = self.touched.take();
         assert!(touched.is_some_and(|slots| slots.is_empty()), "the successor is up to date");
-        let leaving = SlotSet::union([&gone, &successor.planned]);
+        let leaving = TxSlotSet::union([&gone, &successor.planned]);
         let is_leaving = |cluster: &Cluster| leaving.contains(cluster.members[0].slot);
         self.unfinished.retain(|&number| !is_leaving(&self.clusters[number]));
         self.index.replace(&leaving, successor.keys);
@@ -119,7 +119,7 @@ impl<T> TxGraph<T> {
     }
 
     /// Frees the cluster that `slot` had before the switch, if `slot` was its first member.
-    pub(super) fn free_former_cluster(&mut self, slot: Slot) {
+    pub(super) fn free_former_cluster(&mut self, slot: TxSlot) {
         let number = self.nodes[slot.0].cluster;
         if self.clusters.get(number).is_some_and(|cluster| cluster.members[0].slot == slot) {
             self.clusters.remove(number);

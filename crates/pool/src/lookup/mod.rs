@@ -18,7 +18,7 @@ use std::ops::RangeInclusive;
 use ferro_chain::hashing::KeyedHasher;
 use ferro_chain::{OutPoint, Tx, Txid, prefetch};
 
-use crate::graph::{Slot, SlotSet, TxGraph};
+use crate::graph::{TxGraph, TxSlot, TxSlotSet};
 use crate::stored::Stored;
 pub use table::OrderedTable;
 use table::PLACE_BITS;
@@ -26,7 +26,7 @@ use table::PLACE_BITS;
 /// Few enough transactions that what one pass over them loads is still cached for the next.
 pub const BATCH_TXS: usize = 256;
 
-const TAG_BITS: u32 = u64::BITS - PLACE_BITS - Slot::BITS;
+const TAG_BITS: u32 = u64::BITS - PLACE_BITS - TxSlot::BITS;
 const TAGS: u32 = 1 << TAG_BITS;
 /// A transaction with more inputs is rare, and the first of its lines would be gone before their turn.
 const PREFETCHED_INPUTS: usize = 8;
@@ -37,9 +37,9 @@ pub struct Lookup {
     spends: OrderedTable,
 }
 
-/// The next shard of each table that a sweep has yet to visit.
+/// The next shard of each table that a purge has yet to visit.
 #[derive(Default)]
-pub struct SweepCursor {
+pub struct PurgeCursor {
     txids: usize,
     spends: usize,
 }
@@ -54,24 +54,24 @@ impl Lookup {
         Self { hasher, txids: OrderedTable::default(), spends: OrderedTable::default() }
     }
 
-    pub fn slot_of(&self, graph: &TxGraph<Stored>, txid: &Txid) -> Option<Slot> {
+    pub fn slot_of(&self, graph: &TxGraph<Stored>, txid: &Txid) -> Option<TxSlot> {
         self.candidates(self.txid_key(txid))
             .find(|&slot| !graph.is_hidden(slot) && graph.payload(slot).tx.txid() == *txid)
     }
 
-    pub fn any_slot_of(&self, graph: &TxGraph<Stored>, txid: &Txid) -> Option<Slot> {
+    pub fn any_slot_of(&self, graph: &TxGraph<Stored>, txid: &Txid) -> Option<TxSlot> {
         self.candidates(self.txid_key(txid)).find(|&slot| graph.payload(slot).tx.txid() == *txid)
     }
 
     /// [`slot_of`](Self::slot_of) for a batch. One lookup is a chain of three cache misses; taken a
     /// link at a time, the processor waits for many at once.
-    pub fn slots_of(&self, graph: &TxGraph<Stored>, txs: &[Tx]) -> Vec<Option<Slot>> {
+    pub fn slots_of(&self, graph: &TxGraph<Stored>, txs: &[Tx]) -> Vec<Option<TxSlot>> {
         let keys: Vec<_> = prefetch::with_ids(txs).map(|tx| self.txid_key(&tx.txid())).collect();
         keys.iter().for_each(|key| self.txids.prefetch(key.0));
         let guess = |&key: &Key| self.candidates(key).find(|&slot| !graph.is_hidden(slot));
         let guesses: Vec<_> = keys.iter().map(guess).collect();
         guesses.iter().flatten().for_each(|&slot| graph.prefetch(slot));
-        let confirm = |(guess, tx): (Option<Slot>, &Tx)| {
+        let confirm = |(guess, tx): (Option<TxSlot>, &Tx)| {
             let is_right = graph.payload(guess?).tx.txid() == tx.txid();
             if is_right { guess } else { self.slot_of(graph, &tx.txid()) }
         };
@@ -79,18 +79,22 @@ impl Lookup {
     }
 
     /// The transactions whose txids start with `prefix`.
-    pub fn with_prefix(&self, graph: &TxGraph<Stored>, prefix: u32) -> impl Iterator<Item = Slot> {
+    pub fn with_prefix(
+        &self,
+        graph: &TxGraph<Stored>,
+        prefix: u32,
+    ) -> impl Iterator<Item = TxSlot> {
         let slots = self.txids.range(self.place(&prefix).with_any_tag()).map(slot_in);
         slots.filter(move |&slot| {
             !graph.is_hidden(slot) && prefix_of(&graph.payload(slot).tx.txid()) == prefix
         })
     }
 
-    pub fn spender(&self, graph: &TxGraph<Stored>, outpoint: &OutPoint) -> Option<Slot> {
+    pub fn spender(&self, graph: &TxGraph<Stored>, outpoint: &OutPoint) -> Option<TxSlot> {
         self.spenders(graph, outpoint).find(|&slot| !graph.is_hidden(slot))
     }
 
-    pub fn any_spender(&self, graph: &TxGraph<Stored>, outpoint: &OutPoint) -> Option<Slot> {
+    pub fn any_spender(&self, graph: &TxGraph<Stored>, outpoint: &OutPoint) -> Option<TxSlot> {
         self.spenders(graph, outpoint).next()
     }
 
@@ -112,14 +116,14 @@ impl Lookup {
         outpoints.for_each(|outpoint| self.prefetch_prefix(prefix_of(&outpoint.txid)));
     }
 
-    pub fn insert(&mut self, tx: &Tx, slot: Slot) {
+    pub fn insert(&mut self, tx: &Tx, slot: TxSlot) {
         self.txids.insert(self.txid_key(&tx.txid()).entry(slot));
         for (input, outpoint) in (0..).zip(tx.outpoints()) {
             self.spends.insert(self.place(&outpoint).with_tag(input).entry(slot));
         }
     }
 
-    pub fn remove(&mut self, tx: &Tx, slot: Slot) {
+    pub fn remove(&mut self, tx: &Tx, slot: TxSlot) {
         self.prefetch(tx);
         self.txids.remove(self.txid_key(&tx.txid()).entry(slot));
         for (input, outpoint) in (0..).zip(tx.outpoints()) {
@@ -127,11 +131,11 @@ impl Lookup {
         }
     }
 
-    /// Removes `slots` from one more shard. Returns the entries visited, and whether the sweep is over.
+    /// Removes `slots` from one more shard. Returns the entries visited, and whether the purge is over.
     ///
     /// Looking up each entry of a large table misses the cache every time. For a large share of it,
     /// it is cheaper to walk the table in the order of memory.
-    pub fn sweep(&mut self, cursor: &mut SweepCursor, slots: &SlotSet) -> (usize, bool) {
+    pub fn purge(&mut self, cursor: &mut PurgeCursor, slots: &TxSlotSet) -> (usize, bool) {
         let keep = |entry| !slots.contains(slot_in(entry));
         let visited = (self.txids.retain_next(&mut cursor.txids, keep))
             .or_else(|| self.spends.retain_next(&mut cursor.spends, keep));
@@ -139,7 +143,7 @@ impl Lookup {
     }
 
     /// [`remove`](Self::remove), a link at a time.
-    pub fn remove_batch(&mut self, graph: &TxGraph<Stored>, slots: &[Slot]) {
+    pub fn remove_batch(&mut self, graph: &TxGraph<Stored>, slots: &[TxSlot]) {
         slots.iter().for_each(|&slot| self.prefetch(&graph.payload(slot).tx));
         slots.iter().for_each(|&slot| self.remove(&graph.payload(slot).tx, slot));
     }
@@ -158,14 +162,18 @@ impl Lookup {
         self.txids.allocated_bytes() + self.spends.allocated_bytes()
     }
 
-    fn candidates(&self, key: Key) -> impl Iterator<Item = Slot> {
+    fn candidates(&self, key: Key) -> impl Iterator<Item = TxSlot> {
         self.txids.range(key.with_any_slot()).map(slot_in)
     }
 
-    fn spenders(&self, graph: &TxGraph<Stored>, outpoint: &OutPoint) -> impl Iterator<Item = Slot> {
+    fn spenders(
+        &self,
+        graph: &TxGraph<Stored>,
+        outpoint: &OutPoint,
+    ) -> impl Iterator<Item = TxSlot> {
         let spends_it = move |&entry: &u64| {
             let tx = &graph.payload(slot_in(entry)).tx;
-            let tag = (entry >> Slot::BITS) as u32 % TAGS;
+            let tag = (entry >> TxSlot::BITS) as u32 % TAGS;
             let mut inputs = (tag..tx.input_count() as u32).step_by(TAGS as usize);
             inputs.any(|input| tx.outpoint(input) == Some(*outpoint))
         };
@@ -183,10 +191,10 @@ impl Lookup {
 
 impl Key {
     fn with_tag(self, tag: u32) -> Self {
-        Self(self.0 | u64::from(tag % TAGS) << Slot::BITS)
+        Self(self.0 | u64::from(tag % TAGS) << TxSlot::BITS)
     }
 
-    fn entry(self, slot: Slot) -> u64 {
+    fn entry(self, slot: TxSlot) -> u64 {
         self.0 | u64::from(slot.number())
     }
 
@@ -195,12 +203,12 @@ impl Key {
     }
 
     fn with_any_slot(self) -> RangeInclusive<u64> {
-        self.0..=self.0 | ((1 << Slot::BITS) - 1)
+        self.0..=self.0 | ((1 << TxSlot::BITS) - 1)
     }
 }
 
-fn slot_in(entry: u64) -> Slot {
-    Slot::from_number(entry as u32 % (1 << Slot::BITS))
+fn slot_in(entry: u64) -> TxSlot {
+    TxSlot::from_number(entry as u32 % (1 << TxSlot::BITS))
 }
 
 fn prefix_of(txid: &Txid) -> u32 {

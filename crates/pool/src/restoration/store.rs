@@ -6,12 +6,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use ferro_chain::{Tx, Txid};
 use smallvec::SmallVec;
 
-/// What the store's trees spend on a package, and on each of its gates.
+/// What the store's trees spend on a package, and on each of its obstacles.
 const PACKAGE_OVERHEAD_BYTES: usize = 400;
-const GATE_OVERHEAD_BYTES: usize = 650;
+const OBSTACLE_OVERHEAD_BYTES: usize = 650;
 
 /// A displaced transaction, or chunk, with all its unconfirmed ancestors.
-pub struct Exile {
+pub struct DisplacedPackage {
     /// Parents first.
     pub txs: Vec<Tx>,
     /// The fees of them all.
@@ -23,7 +23,7 @@ pub struct Exile {
     pub vain_wakings: u64,
 }
 
-impl Exile {
+impl DisplacedPackage {
     /// How many inputs its transactions have. Each may be an obstacle to look up.
     pub fn inputs(&self) -> usize {
         self.txs.iter().map(Tx::input_count).sum()
@@ -32,15 +32,15 @@ impl Exile {
 
 /// Something that keeps packages out of the pool. They are retried when its level falls.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Gate {
+pub enum Obstacle {
     /// An obstacle at this transaction.
-    At(Txid, Obstacle),
+    At(Txid, ObstacleKind),
     /// Anything that a block may change, such as the floor. Its level falls with every new tip.
     Tip,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Obstacle {
+pub enum ObstacleKind {
     /// The transaction is an ancestor of the package, and is not pooled. If it enters by another
     /// way, the package must be filed again: the ancestor would otherwise be mistaken for a
     /// conflict.
@@ -55,8 +55,8 @@ pub enum Obstacle {
     Spender(u32),
 }
 
-/// A gate, and the level under which a package is worth trying again.
-pub type Wait = (Gate, u64);
+/// An obstacle, and the level under which a package is worth trying again.
+pub type Wait = (Obstacle, u64);
 
 pub struct Displaced {
     entries: BTreeMap<Name, Entry>,
@@ -64,11 +64,11 @@ pub struct Displaced {
     by_worth: BTreeSet<(Worth, Name)>,
     /// The packages that wait at each obstacle, by the level under which each can pass. The one
     /// that can pass soonest is last.
-    queues: BTreeMap<Gate, BTreeSet<(u64, Name)>>,
-    /// The gates whose level may have fallen.
-    stirred: BTreeSet<Gate>,
-    /// Packages whose gates have yet to be found, oldest first.
-    pub unparked: VecDeque<Exile>,
+    queues: BTreeMap<Obstacle, BTreeSet<(u64, Name)>>,
+    /// The obstacles whose level may have fallen.
+    marked: BTreeSet<Obstacle>,
+    /// Packages whose obstacles have yet to be found, oldest first.
+    pub unfiled: VecDeque<DisplacedPackage>,
     tip_level: u64,
     bytes: usize,
     max_bytes: usize,
@@ -78,7 +78,7 @@ pub struct Displaced {
 type Name = (Txid, u8);
 
 struct Entry {
-    exile: Exile,
+    package: DisplacedPackage,
     waits: SmallVec<[Wait; 1]>,
     worth: Worth,
 }
@@ -96,29 +96,29 @@ impl Displaced {
             entries: BTreeMap::new(),
             by_worth: BTreeSet::new(),
             queues: BTreeMap::new(),
-            stirred: BTreeSet::new(),
-            unparked: VecDeque::new(),
+            marked: BTreeSet::new(),
+            unfiled: VecDeque::new(),
             tip_level: u64::MAX,
             bytes: 0,
             max_bytes,
         }
     }
 
-    /// Keeps `exile`, and drops the least valuable packages if that overfills the store.
-    pub fn insert(&mut self, exile: Exile, waits: SmallVec<[Wait; 1]>) {
-        let last = exile.txs.last().expect("a package is not empty");
-        let name = (last.txid(), exile.txs.len() as u8);
+    /// Keeps `package`, and drops the least valuable packages if that overfills the store.
+    pub fn insert(&mut self, package: DisplacedPackage, waits: SmallVec<[Wait; 1]>) {
+        let last = package.txs.last().expect("a package is not empty");
+        let name = (last.txid(), package.txs.len() as u8);
         self.remove(name);
 
-        let body_bytes: usize = exile.txs.iter().map(Tx::allocated_bytes).sum();
-        let bytes = body_bytes + PACKAGE_OVERHEAD_BYTES + waits.len() * GATE_OVERHEAD_BYTES;
-        let worth = Worth { credit_sat: exile.credit_sat, bytes };
+        let body_bytes: usize = package.txs.iter().map(Tx::allocated_bytes).sum();
+        let bytes = body_bytes + PACKAGE_OVERHEAD_BYTES + waits.len() * OBSTACLE_OVERHEAD_BYTES;
+        let worth = Worth { credit_sat: package.credit_sat, bytes };
         self.bytes += bytes;
         self.by_worth.insert((worth, name));
-        for &(gate, level) in &waits {
-            self.queues.entry(gate).or_default().insert((level, name));
+        for &(obstacle, level) in &waits {
+            self.queues.entry(obstacle).or_default().insert((level, name));
         }
-        self.entries.insert(name, Entry { exile, waits, worth });
+        self.entries.insert(name, Entry { package, waits, worth });
 
         while self.bytes > self.max_bytes
             && let Some(&(_, least)) = self.by_worth.first()
@@ -127,47 +127,48 @@ impl Displaced {
         }
     }
 
-    /// Takes out the package that is first in line at `gate`, if it can pass at `level`. If none
-    /// can, the gate is no longer stirred.
-    pub fn take_passing(&mut self, gate: Gate, level: u64) -> Option<Exile> {
-        let queue = self.queues.get(&gate);
+    /// Takes out the package that is first in line at `obstacle`, if it can pass at `level`. If none
+    /// can, the obstacle is no longer marked.
+    pub fn take_passing(&mut self, obstacle: Obstacle, level: u64) -> Option<DisplacedPackage> {
+        let queue = self.queues.get(&obstacle);
         match queue.and_then(BTreeSet::last).filter(|&&(threshold, _)| level < threshold) {
             Some(&(_, name)) => self.remove(name),
             None => {
-                self.stirred.remove(&gate);
+                self.marked.remove(&obstacle);
                 None
             }
         }
     }
 
-    /// Notes that the level of `gate` may have fallen.
-    pub fn stir(&mut self, gate: Gate) {
-        if self.queues.contains_key(&gate) {
-            self.stirred.insert(gate);
+    /// Notes that the level of `obstacle` may have fallen.
+    pub fn mark(&mut self, obstacle: Obstacle) {
+        if self.queues.contains_key(&obstacle) {
+            self.marked.insert(obstacle);
         }
     }
 
     /// Notes that `tx`, or another member of its cluster, is leaving the pool.
-    pub fn stir_around(&mut self, tx: &Tx) {
+    pub fn mark_around(&mut self, tx: &Tx) {
         if self.entries.is_empty() {
             return;
         }
         for outpoint in tx.outpoints() {
-            self.stir(Gate::At(outpoint.txid, Obstacle::Spender(outpoint.vout)));
+            self.mark(Obstacle::At(outpoint.txid, ObstacleKind::Spender(outpoint.vout)));
         }
-        let at_tx = |obstacle| Gate::At(tx.txid(), obstacle);
-        let queues = self.queues.range(at_tx(Obstacle::Child)..=at_tx(Obstacle::ClusterVbytes));
-        self.stirred.extend(queues.map(|(&gate, _)| gate));
+        let at_tx = |kind| Obstacle::At(tx.txid(), kind);
+        let queues =
+            self.queues.range(at_tx(ObstacleKind::Child)..=at_tx(ObstacleKind::ClusterVbytes));
+        self.marked.extend(queues.map(|(&obstacle, _)| obstacle));
     }
 
-    /// Notes a new tip. Looking at every gate is cheaper than looking up a whole block.
-    pub fn stir_all(&mut self) {
+    /// Notes a new tip. Looking at every obstacle is cheaper than looking up a whole block.
+    pub fn mark_all(&mut self) {
         self.tip_level -= 1;
-        self.stirred = self.queues.keys().copied().collect();
+        self.marked = self.queues.keys().copied().collect();
     }
 
-    pub fn next_stirred(&self) -> Option<Gate> {
-        self.stirred.first().copied()
+    pub fn next_marked(&self) -> Option<Obstacle> {
+        self.marked.first().copied()
     }
 
     pub fn tip_level(&self) -> u64 {
@@ -182,19 +183,19 @@ impl Displaced {
         self.bytes
     }
 
-    fn remove(&mut self, name: Name) -> Option<Exile> {
-        let Entry { exile, waits, worth } = self.entries.remove(&name)?;
+    fn remove(&mut self, name: Name) -> Option<DisplacedPackage> {
+        let Entry { package, waits, worth } = self.entries.remove(&name)?;
         self.bytes -= worth.bytes;
         self.by_worth.remove(&(worth, name));
-        for (gate, level) in waits {
-            if let Some(queue) = self.queues.get_mut(&gate)
+        for (obstacle, level) in waits {
+            if let Some(queue) = self.queues.get_mut(&obstacle)
                 && queue.remove(&(level, name))
                 && queue.is_empty()
             {
-                self.queues.remove(&gate);
+                self.queues.remove(&obstacle);
             }
         }
-        Some(exile)
+        Some(package)
     }
 }
 

@@ -10,8 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ferro_chain::{ChainView, OutPoint, Tx, Txid};
 
-use super::store::{Gate, Obstacle};
-use crate::graph::{Slot, Stage};
+use super::store::{Obstacle, ObstacleKind};
+use crate::graph::{Stage, TxSlot};
 use crate::{Pool, Refusal};
 
 /// The most coins that one call of [`Pool::take_vacancies`] names. It stops one
@@ -61,7 +61,7 @@ impl Pool {
         let mut coins = BTreeSet::new();
         for (tx, level) in holders.into_values() {
             let is_cheaper = |coin: &OutPoint| {
-                self.level(Gate::At(coin.txid, Obstacle::Spender(coin.vout))) < level
+                self.level(Obstacle::At(coin.txid, ObstacleKind::Spender(coin.vout))) < level
                     && (self.contains(&coin.txid) || chain.coin(coin).is_some())
             };
             let mut spent = tx.outpoints().peekable();
@@ -89,7 +89,7 @@ impl Pool {
     }
 
     /// Call this before `slot` leaves, for any reason but a block that confirms it.
-    pub(crate) fn note_departure(&mut self, slot: Slot) {
+    pub(crate) fn note_departure(&mut self, slot: TxSlot) {
         if !self.graph.payload(slot).is_winner || !self.limits.defences.restoration {
             return;
         }
@@ -97,7 +97,7 @@ impl Pool {
         let family = cluster.members[cluster.position_of(slot)].ancestors;
         for holder in cluster.slots(family) {
             let tx = &self.graph.payload(holder).tx;
-            let level = self.level_at(holder, Obstacle::Spender(0));
+            let level = self.level_at(holder, ObstacleKind::Spender(0));
             let Vacated { holders, bytes, has_overflowed } = &mut self.vacated;
             if let Some((_, highest)) = holders.get_mut(&tx.txid()) {
                 *highest = level.max(*highest);

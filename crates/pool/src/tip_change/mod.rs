@@ -75,7 +75,7 @@ impl Pool {
         self.graph.switch(successor, leftovers.gone());
         leftovers.measure(self);
         self.leftovers = leftovers;
-        self.displaced.stir_all();
+        self.displaced.mark_all();
         self.stats.changes += 1;
     }
 

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use super::returning::{Undone, txs_of};
 use super::tidying::Fates;
 use super::{BlockTxs, Leftovers, Returning};
-use crate::graph::{Slot, SlotSet, Stage, Successor};
+use crate::graph::{Stage, Successor, TxSlot, TxSlotSet};
 use crate::lookup::BATCH_TXS;
 use crate::stored::{Locks, Stored, feerate_of};
 use crate::{Limits, Pool, RemoveCause};
@@ -43,16 +43,16 @@ pub(crate) struct Plan {
     /// What leaves only because of its group: descendants of the above, and what overfills a cluster.
     group_fates: Fates,
     /// What has yet to be checked against the new chain.
-    unchecked: SlotSet,
+    unchecked: TxSlotSet,
     /// Parents first. Those from `next_returning` on have yet to be planned.
-    returning: Vec<Slot>,
+    returning: Vec<TxSlot>,
     next_returning: usize,
     /// What leaves and has relatives. Relatives mostly lie together, so these are taken in order of slot.
-    leaving_clusters: SlotSet,
+    leaving_clusters: TxSlotSet,
     /// A member of each pooled cluster that may need a plan.
-    to_plan: VecDeque<Slot>,
+    to_plan: VecDeque<TxSlot>,
     /// The same, for those that have changed since the start. They may change again, so they are last.
-    to_replan: VecDeque<Slot>,
+    to_replan: VecDeque<TxSlot>,
     late_slices: usize,
     budget_ops: u64,
     successor: Successor,
@@ -61,10 +61,10 @@ pub(crate) struct Plan {
 /// Transactions that are joined on the old tip or the new one.
 #[derive(Default)]
 struct Group {
-    returning: SmallVec<[Slot; 4]>,
-    pooled: SmallVec<[Slot; 4]>,
+    returning: SmallVec<[TxSlot; 4]>,
+    pooled: SmallVec<[TxSlot; 4]>,
     /// Each child of a returning transaction, with that parent.
-    links: SmallVec<[(Slot, Slot); 4]>,
+    links: SmallVec<[(TxSlot, TxSlot); 4]>,
 }
 
 impl Plan {
@@ -83,10 +83,10 @@ impl Plan {
             next_stripe: 0,
             fates: Fates::default(),
             group_fates: Fates::default(),
-            unchecked: SlotSet::default(),
+            unchecked: TxSlotSet::default(),
             returning: Vec::new(),
             next_returning: 0,
-            leaving_clusters: SlotSet::default(),
+            leaving_clusters: TxSlotSet::default(),
             to_plan: VecDeque::new(),
             to_replan: VecDeque::new(),
             late_slices: 0,
@@ -200,14 +200,14 @@ impl Plan {
         steps
     }
 
-    fn doom(&mut self, pool: &Pool, slot: Slot, cause: RemoveCause) {
+    fn doom(&mut self, pool: &Pool, slot: TxSlot, cause: RemoveCause) {
         self.fates.insert(slot, cause);
         if !pool.graph.is_alone(slot) {
             self.leaving_clusters.insert(slot);
         }
     }
 
-    fn next_to_plan(&mut self, pool: &Pool) -> Option<Slot> {
+    fn next_to_plan(&mut self, pool: &Pool) -> Option<TxSlot> {
         if self.to_plan.is_empty() {
             self.to_plan.extend(std::iter::from_fn(|| self.leaving_clusters.pop()).take(BATCH_TXS));
             self.to_plan.iter().for_each(|&slot| pool.graph.prefetch(slot));
@@ -218,7 +218,7 @@ impl Plan {
         returning.or_else(|| self.to_plan.pop_front())
     }
 
-    fn dissolve(&mut self, pool: &Pool, slot: Slot) {
+    fn dissolve(&mut self, pool: &Pool, slot: TxSlot) {
         for member in self.successor.dissolve(&pool.graph, slot) {
             self.group_fates.remove(member);
             self.to_replan.push_back(member);
@@ -226,7 +226,7 @@ impl Plan {
     }
 
     /// Plans the future of `slot` and of all that is joined to it, and returns the steps that took.
-    fn plan_around(&mut self, pool: &mut Pool, slot: Slot, next: &dyn ChainView) -> usize {
+    fn plan_around(&mut self, pool: &mut Pool, slot: TxSlot, next: &dyn ChainView) -> usize {
         if !pool.graph.is_stored(slot) || pool.graph.is_hidden(slot) {
             self.unchecked.remove(slot);
         }
@@ -264,7 +264,7 @@ impl Plan {
     }
 
     /// Checks a pooled transaction against the new chain, if that is due, and returns the steps.
-    fn check(&mut self, pool: &Pool, slot: Slot, next: &dyn ChainView) -> usize {
+    fn check(&mut self, pool: &Pool, slot: TxSlot, next: &dyn ChainView) -> usize {
         if !self.unchecked.remove(slot) || self.fates.of(slot).is_some() {
             return 0;
         }
@@ -276,9 +276,9 @@ impl Plan {
     }
 
     /// Finds the group of `start`, and dissolves the plans that it overlaps.
-    fn gather(&mut self, pool: &Pool, start: Slot) -> Group {
+    fn gather(&mut self, pool: &Pool, start: TxSlot) -> Group {
         let (mut group, mut seen) = (Group::default(), BTreeSet::new());
-        let mut to_visit = SmallVec::<[Slot; 8]>::from_slice(&[start]);
+        let mut to_visit = SmallVec::<[TxSlot; 8]>::from_slice(&[start]);
         while let Some(slot) = to_visit.pop() {
             self.dissolve(pool, slot);
             let mut reach = |other| {
@@ -314,7 +314,7 @@ impl Plan {
         }
         group.pooled.iter().for_each(|&slot| _ = stage.load(graph, slot));
         let node_of = |slot| {
-            let by_arrival = |&other: &Slot| graph.arrival(other);
+            let by_arrival = |&other: &TxSlot| graph.arrival(other);
             let returning = group.returning.binary_search_by_key(&graph.arrival(slot), by_arrival);
             returning.ok().or_else(|| stage.node_of(graph, slot)).expect("it is in the group")
         };
@@ -367,7 +367,7 @@ fn check_on(next: &dyn ChainView, pool: &Pool, tx: &Tx) -> Result<(), RemoveCaus
         .map_err(|_| RemoveCause::Invalidated)
 }
 
-fn returning_parents(pool: &Pool, slot: Slot) -> impl Iterator<Item = Slot> {
+fn returning_parents(pool: &Pool, slot: TxSlot) -> impl Iterator<Item = TxSlot> {
     let spent = pool.tx_at(slot).outpoints();
     let parents = spent.filter_map(|spent| pool.lookup.any_slot_of(&pool.graph, &spent.txid));
     parents.filter(|&parent| pool.graph.is_hidden(parent))

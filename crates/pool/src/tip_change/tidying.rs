@@ -4,12 +4,12 @@
 use ferro_chain::{Txid, prefetch};
 use ferro_linearize::FeeRate;
 
-use crate::graph::{Slot, SlotSet};
-use crate::lookup::{BATCH_TXS, SweepCursor};
+use crate::graph::{TxSlot, TxSlotSet};
+use crate::lookup::{BATCH_TXS, PurgeCursor};
 use crate::{AddCause, Pool, RemoveCause};
 
 /// Visiting an entry of a table in order costs about this many times less than finding one.
-const SWEEP_ADVANTAGE: usize = 16;
+const PURGE_ADVANTAGE: usize = 16;
 /// Tidying up one confirmed transaction, with telling the node of it, costs about this much linearizing.
 const OPS_PER_TX: u64 = 40;
 /// The cost of logging any other change, as a multiple of a confirmation's. It is higher because it
@@ -20,21 +20,21 @@ const EVICTION_TXS: usize = 8;
 /// Why transactions leave. Each has one cause, the first that it was given.
 #[derive(Default)]
 pub(super) struct Fates {
-    confirmed: SlotSet,
-    conflicted: SlotSet,
-    invalidated: SlotSet,
+    confirmed: TxSlotSet,
+    conflicted: TxSlotSet,
+    invalidated: TxSlotSet,
 }
 
 #[derive(Default)]
 pub(crate) struct Leftovers {
     /// What is hidden and has yet to be freed.
     fates: Fates,
-    /// Present while the confirmed transactions are being swept from the lookup tables.
-    sweep: Option<SweepCursor>,
+    /// Present while the confirmed transactions are being purged from the lookup tables.
+    purge: Option<PurgeCursor>,
     is_swept: bool,
     /// What has returned, parents first, and those of them that the log has yet to show.
-    returned: std::vec::IntoIter<Slot>,
-    unlogged: SlotSet,
+    returned: std::vec::IntoIter<TxSlot>,
+    unlogged: TxSlotSet,
     /// By how much the pool is over its cap. Until that is evicted, verdicts do not count it.
     pub surplus_vbytes: u64,
     /// Whether the surplus is what an old branch gave back.
@@ -44,7 +44,7 @@ pub(crate) struct Leftovers {
 }
 
 impl Fates {
-    pub fn of(&self, slot: Slot) -> Option<RemoveCause> {
+    pub fn of(&self, slot: TxSlot) -> Option<RemoveCause> {
         if self.confirmed.contains(slot) {
             Some(RemoveCause::Confirmed)
         } else if self.conflicted.contains(slot) {
@@ -54,7 +54,7 @@ impl Fates {
         }
     }
 
-    pub fn insert(&mut self, slot: Slot, cause: RemoveCause) {
+    pub fn insert(&mut self, slot: TxSlot, cause: RemoveCause) {
         match cause {
             _ if self.of(slot).is_some() => false,
             RemoveCause::Confirmed => self.confirmed.insert(slot),
@@ -63,7 +63,7 @@ impl Fates {
         };
     }
 
-    pub fn remove(&mut self, slot: Slot) {
+    pub fn remove(&mut self, slot: TxSlot) {
         _ = self.confirmed.remove(slot)
             || self.conflicted.remove(slot)
             || self.invalidated.remove(slot);
@@ -71,9 +71,9 @@ impl Fates {
 
     pub fn union(&self, other: &Self) -> Self {
         Self {
-            confirmed: SlotSet::union([&self.confirmed, &other.confirmed]),
-            conflicted: SlotSet::union([&self.conflicted, &other.conflicted]),
-            invalidated: SlotSet::union([&self.invalidated, &other.invalidated]),
+            confirmed: TxSlotSet::union([&self.confirmed, &other.confirmed]),
+            conflicted: TxSlotSet::union([&self.conflicted, &other.conflicted]),
+            invalidated: TxSlotSet::union([&self.invalidated, &other.invalidated]),
         }
     }
 
@@ -83,21 +83,21 @@ impl Fates {
 }
 
 impl Leftovers {
-    pub(super) fn new(fates: Fates, returned: Vec<Slot>, is_reorganization: bool) -> Self {
-        let mut unlogged = SlotSet::default();
+    pub(super) fn new(fates: Fates, returned: Vec<TxSlot>, is_reorganization: bool) -> Self {
+        let mut unlogged = TxSlotSet::default();
         returned.iter().for_each(|&slot| _ = unlogged.insert(slot));
         let returned = returned.into_iter();
         Self { fates, returned, unlogged, is_reorganization, ..Self::default() }
     }
 
     /// All that leaves.
-    pub(super) fn gone(&self) -> SlotSet {
+    pub(super) fn gone(&self) -> TxSlotSet {
         let Fates { confirmed, conflicted, invalidated } = &self.fates;
-        SlotSet::union([confirmed, conflicted, invalidated])
+        TxSlotSet::union([confirmed, conflicted, invalidated])
     }
 
     /// What was pooled, and leaves without having confirmed.
-    pub(super) fn unconfirmed(&self) -> impl Iterator<Item = Slot> {
+    pub(super) fn unconfirmed(&self) -> impl Iterator<Item = TxSlot> {
         let slots = self.fates.conflicted.iter().chain(self.fates.invalidated.iter());
         slots.filter(|&slot| !self.unlogged.contains(slot))
     }
@@ -106,8 +106,8 @@ impl Leftovers {
     pub(super) fn measure(&mut self, pool: &Pool) {
         self.surplus_vbytes = pool.graph.index().vbytes().saturating_sub(pool.limits.max_vbytes);
         let confirmed = self.fates.confirmed.len();
-        self.is_swept = confirmed > 0 && confirmed * SWEEP_ADVANTAGE >= pool.len();
-        self.sweep = self.is_swept.then(SweepCursor::default);
+        self.is_swept = confirmed > 0 && confirmed * PURGE_ADVANTAGE >= pool.len();
+        self.purge = self.is_swept.then(PurgeCursor::default);
     }
 }
 
@@ -126,15 +126,15 @@ impl Pool {
     pub fn tidy(&mut self, max_txs: usize) {
         let mut done = 0;
         while done < max_txs && self.wants_tidying() {
-            let Leftovers { fates, sweep, returned, unlogged, .. } = &mut self.leftovers;
+            let Leftovers { fates, purge, returned, unlogged, .. } = &mut self.leftovers;
             done += if let Some(slot) = fates.conflicted.pop() {
                 self.free_unconfirmed(slot, RemoveCause::Conflicted)
             } else if let Some(slot) = fates.invalidated.pop() {
                 self.free_unconfirmed(slot, RemoveCause::Invalidated)
-            } else if let Some(cursor) = sweep {
-                let (visited, is_over) = self.lookup.sweep(cursor, &fates.confirmed);
-                *sweep = sweep.take().filter(|_| !is_over);
-                visited / (4 * SWEEP_ADVANTAGE)
+            } else if let Some(cursor) = purge {
+                let (visited, is_over) = self.lookup.purge(cursor, &fates.confirmed);
+                *purge = purge.take().filter(|_| !is_over);
+                visited / (4 * PURGE_ADVANTAGE)
             } else if !fates.confirmed.is_empty() {
                 self.free_confirmed(BATCH_TXS.min(max_txs - done))
             } else if !unlogged.is_empty() {
@@ -151,7 +151,7 @@ impl Pool {
     }
 
     /// Logs that `slot` has returned, unless that is done. It must come before any other news of it.
-    pub(crate) fn log_return(&mut self, slot: Slot) {
+    pub(crate) fn log_return(&mut self, slot: TxSlot) {
         if self.leftovers.unlogged.remove(slot) {
             self.log_arrival(slot, AddCause::Returned);
         }
@@ -168,7 +168,7 @@ impl Pool {
         }
     }
 
-    fn free_unconfirmed(&mut self, slot: Slot, cause: RemoveCause) -> usize {
+    fn free_unconfirmed(&mut self, slot: TxSlot, cause: RemoveCause) -> usize {
         let tx = &self.graph.payload(slot).tx;
         let inputs = tx.input_count();
         self.lookup.remove(tx, slot);
@@ -184,7 +184,7 @@ impl Pool {
     /// The highest slot is freed first, so that the lowest is used again first.
     fn free_confirmed(&mut self, max_txs: usize) -> usize {
         let confirmed = &mut self.leftovers.fates.confirmed;
-        let batch: Vec<Slot> = std::iter::from_fn(|| confirmed.pop()).take(max_txs).collect();
+        let batch: Vec<TxSlot> = std::iter::from_fn(|| confirmed.pop()).take(max_txs).collect();
         batch.iter().for_each(|&slot| self.graph.prefetch(slot));
         for &slot in &batch {
             prefetch::ids(self.tx_at(slot));

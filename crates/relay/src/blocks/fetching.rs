@@ -10,7 +10,7 @@ use ferro_chain::{BlockReader, Chain, ChainView, HeaderId, Outline, Tx};
 use super::download::{Body, Download, IdList, Lie};
 use super::matching::{Matches, Matching};
 use super::message::{BlockMessage, BlockRequest, BlockResponse, FULL_RESPONSE_BYTES};
-use super::neighbour::{Ask, Neighbour};
+use super::neighbour::{Neighbour, SentRequest};
 use super::{Blocks, Context, Misbehaviour};
 use crate::{CloseReason, Direction, LinkId, Moment};
 
@@ -131,7 +131,7 @@ impl Blocks {
     }
 
     /// Stops counting on a request.
-    pub(super) fn release(fetches: &mut BTreeMap<HeaderId, Fetch>, ask: &mut Ask) {
+    pub(super) fn release(fetches: &mut BTreeMap<HeaderId, Fetch>, ask: &mut SentRequest) {
         if !std::mem::replace(&mut ask.is_overdue, true)
             && let Some(fetch) = ask.block.and_then(|block| fetches.get_mut(&block))
         {
@@ -149,7 +149,7 @@ impl Blocks {
         let mut ask = neighbour.asked.pop_front().ok_or(Misbehaviour("unrequested block data"))?;
         let is_available = response != BlockResponse::Unavailable;
         neighbour.awaited_since = context.now;
-        neighbour.has_reneged = false;
+        neighbour.failed_to_serve = false;
         neighbour.strikes =
             neighbour.strikes.saturating_sub((is_available && !ask.is_overdue).into());
         Self::release(&mut self.fetches, &mut ask);
@@ -157,7 +157,7 @@ impl Blocks {
             (BlockRequest::Headers { .. }, _, BlockResponse::Headers(headers)) => {
                 return self.handle_headers(link, &headers, context);
             }
-            (_, Some(_), BlockResponse::Unavailable) => neighbour.renege(context.now),
+            (_, Some(_), BlockResponse::Unavailable) => neighbour.note_unserved(context.now),
             (BlockRequest::Outline(hash), Some(id), BlockResponse::Outline(outline))
                 if outline.hash() == hash =>
             {
@@ -226,7 +226,9 @@ impl Blocks {
         // Junk that never fills a page is never checked, but no block is this long.
         if download.received_bytes() > context.chain.params().block_vbytes.saturating_mul(4) {
             start_over(&mut self.setbacks, id, download);
-            self.neighbours.entry(link).and_modify(|neighbour| neighbour.renege(context.now));
+            self.neighbours
+                .entry(link)
+                .and_modify(|neighbour| neighbour.note_unserved(context.now));
         }
         self.deliver_if_whole(id, context);
     }

@@ -71,7 +71,7 @@ pub struct Blocks {
     /// Whether this node has caught up since it started, and whether any peer has said that it has
     /// caught up too.
     is_caught_up: bool,
-    has_witness: bool,
+    has_caught_up_peer: bool,
     /// When a new piece of the chain last arrived.
     progress_at: Moment,
     wake_at: Moment,
@@ -122,7 +122,7 @@ impl Blocks {
             jobs: VecDeque::new(),
             has_heard: false,
             is_caught_up: false,
-            has_witness: false,
+            has_caught_up_peer: false,
             progress_at: Moment::START,
             wake_at: Moment::NEVER,
             stats: BlockStats::default(),
@@ -154,7 +154,7 @@ impl Blocks {
         let Some(neighbour) = self.neighbours.get_mut(&link) else { return };
         let result = match message {
             BlockMessage::Tip { header, pruned_height, is_caught_up } => {
-                self.has_witness |= is_caught_up;
+                self.has_caught_up_peer |= is_caught_up;
                 (neighbour.pruned_height, neighbour.is_caught_up) = (pruned_height, is_caught_up);
                 self.handle_tip(link, *header, context)
             }

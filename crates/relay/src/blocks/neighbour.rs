@@ -24,7 +24,7 @@ const MAX_STRIKES: u32 = 20;
 /// It stops a flood of old headers, and leaves room for any reorganization.
 const OLD_TIPS: (u64, u64) = (20, 500);
 /// A tie between longer branches than this is left alone. Pruned nodes keep no more.
-const MAX_TIE_DEPTH: u32 = 24;
+const MAX_FORK_DEPTH: u32 = 24;
 /// A peer that we chose, and that is at another height on a link this new, may have been cut off from us.
 const NEW_LINK: Duration = Duration::from_secs(20);
 /// Our pools wait until the heights are equal if the longer branch has more blocks than this.
@@ -43,14 +43,14 @@ pub(super) struct Neighbour {
     pub(super) pruned_height: u32,
     pub(super) search: Option<HeaderSearch>,
     /// Oldest first, which is the order of the responses.
-    pub(super) asked: VecDeque<Ask>,
+    pub(super) asked: VecDeque<SentRequest>,
     /// When it last answered, or was first asked after that. At first, when the link came up.
     pub(super) awaited_since: Moment,
     /// Recent failures. Each good answer takes one away.
     pub(super) strikes: u32,
     pub(super) resting_until: Moment,
     /// Whether its last answer was that it cannot serve what it announced.
-    pub(super) has_reneged: bool,
+    pub(super) failed_to_serve: bool,
     pub(super) needs_our_tip: bool,
     pub(super) client: Client,
 }
@@ -64,7 +64,7 @@ pub(super) struct HeaderSearch {
     pub(super) newer: Option<SignedHeader>,
 }
 
-pub(super) struct Ask {
+pub(super) struct SentRequest {
     pub(super) request: BlockRequest,
     /// The download that it serves, unless it asks for headers.
     pub(super) block: Option<HeaderId>,
@@ -89,7 +89,7 @@ impl Neighbour {
             awaited_since: now,
             strikes: 0,
             resting_until: Moment::START,
-            has_reneged: false,
+            failed_to_serve: false,
             needs_our_tip: false,
             client: Client::default(),
         }
@@ -116,7 +116,7 @@ impl Neighbour {
         let (tree, best) = (chain.tree(), chain.best_block());
         let (rival, height) = (self.claim.filter(|id| *id != best)?, tree[best].height());
         let depth = match tree[rival].height().cmp(&height) {
-            Ordering::Equal => MAX_TIE_DEPTH,
+            Ordering::Equal => MAX_FORK_DEPTH,
             Ordering::Less if self.may_end_partition(now) => MAX_LAG,
             _ => return None,
         };
@@ -166,7 +166,7 @@ impl Neighbour {
         if self.asked.is_empty() {
             self.awaited_since = now;
         }
-        self.asked.push_back(Ask { request, block, at: now, is_overdue: false });
+        self.asked.push_back(SentRequest { request, block, at: now, is_overdue: false });
     }
 
     /// When the oldest request that we still count on becomes overdue.
@@ -180,9 +180,9 @@ impl Neighbour {
     }
 
     /// Notes that it did not deliver what it announced.
-    pub(super) fn renege(&mut self, now: Moment) {
+    pub(super) fn note_unserved(&mut self, now: Moment) {
         self.strike();
-        self.has_reneged = true;
+        self.failed_to_serve = true;
         self.resting_until = now + REST * self.strikes;
     }
 }

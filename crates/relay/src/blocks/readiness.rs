@@ -19,7 +19,7 @@ const INBOUND_WAIT: Duration = Duration::from_secs(10);
 const OUTBOUND_WAIT: Duration = Duration::from_secs(60);
 /// How long a starting node waits to meet a peer that has caught up. If all nodes are starting at
 /// once, none has, and the wait must end.
-const WITNESS_WAIT: Duration = Duration::from_secs(3);
+const CAUGHT_UP_PEER_WAIT: Duration = Duration::from_secs(3);
 const HEARTBEAT: Duration = Duration::from_secs(1);
 
 impl Blocks {
@@ -49,9 +49,9 @@ impl Blocks {
     }
 
     /// Until when to doubt the peers' tips because all of those peers are still catching up.
-    pub fn awaits_witness_until(&self, now: Moment) -> Option<Moment> {
-        let is_in_doubt = self.has_heard && !self.has_witness;
-        Some(self.progress_at + WITNESS_WAIT).filter(|until| is_in_doubt && *until > now)
+    pub fn awaits_caught_up_peer_until(&self, now: Moment) -> Option<Moment> {
+        let is_in_doubt = self.has_heard && !self.has_caught_up_peer;
+        Some(self.progress_at + CAUGHT_UP_PEER_WAIT).filter(|until| is_in_doubt && *until > now)
     }
 
     /// Until when a better chain is worth waiting for if no more of it arrives, or `None` if the
@@ -95,7 +95,7 @@ impl Blocks {
     fn credit_ends_at(&self, neighbour: &Neighbour) -> Moment {
         let is_inbound = neighbour.direction == Direction::Inbound;
         let stalled_at = self.progress_at + if is_inbound { INBOUND_WAIT } else { OUTBOUND_WAIT };
-        if neighbour.has_reneged {
+        if neighbour.failed_to_serve {
             stalled_at.min(self.progress_at + SILENCE)
         } else if neighbour.asked.is_empty() {
             stalled_at

@@ -64,7 +64,7 @@ pub enum Answer {
     Lacking,
     /// The builder's pool refused it.
     Refused(Box<Refusal>),
-    /// It was not judged, because the builder is catching up or its door is crowded.
+    /// It was not judged, because the builder is catching up or its endpoint is crowded.
     Later,
 }
 

@@ -1,22 +1,22 @@
 //! Takes a node's own packages straight to the builders, and brings back receipts.
 //!
 //! The [`Courier`] holds the node's *parcels*, and one *route* to each builder that publishes an
-//! address. A new parcel leaves on every route at once. At the other end the builder's [`Door`]
+//! address. A new parcel leaves on every route at once. At the other end the builder's [`Endpoint`]
 //! hands it to the [`intake`](crate::intake) and says what happened. That answer is the receipt: the link proves who
 //! gave it, so it needs no signature.
 //!
-//! Three things keep a receipt true. The door *watches* what it has answered, and sends a notice
+//! Three things keep a receipt true. The endpoint *watches* what it has answered, and sends a notice
 //! when the pool changes its mind. A lost link voids every receipt that came over it. And after each
-//! block the courier asks again by id, which covers whatever the door had no room to watch.
+//! block the courier asks again by id, which covers whatever the endpoint had no room to watch.
 //!
 //! Routes share nothing but the parcels, so a slow, dead or lying builder spoils only its own.
 
+mod arrival_feed;
 mod arrivals;
-mod crier;
 mod dialer;
-mod door;
-mod lookout;
+mod endpoint;
 mod message;
+mod monitor;
 mod parcel;
 mod repeats;
 mod report;
@@ -28,11 +28,11 @@ mod tests;
 mod watches;
 
 pub use crate::parts::connected_parts;
+pub use arrival_feed::ArrivalFeed;
 pub use arrivals::Arrivals;
-pub use crier::Crier;
-pub use door::{Door, DoorContext, DoorStats};
-pub use lookout::Lookout;
+pub use endpoint::{Endpoint, EndpointContext, EndpointStats};
 pub use message::{Answer, CourierMessage};
+pub use monitor::DeliveryMonitor;
 pub use parcel::{ParcelId, Priority};
 pub use report::Report;
 pub use reporter::Reporter;
@@ -43,7 +43,7 @@ pub use sender::{Courier, News, Receipts};
 #[derive(Clone, Debug, serde::Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
-    /// Whether this node sends its packages by courier. A builder's door is open either way.
+    /// Whether this node sends its packages by courier. A builder's endpoint is open either way.
     pub enabled: bool,
     /// Whether `sendrawtransaction` uses it too, which shows the builders where a payment came from.
     pub every_transaction: bool,

@@ -20,7 +20,7 @@ const WINDOW: Window = Window { requests: 1024, bytes: 2 << 20 };
 /// Repeats stop far earlier, so that a new parcel never queues behind many of them.
 const WINDOW_FOR_REPEATS: Window = Window { requests: 128, bytes: 64 << 10 };
 /// The length of each queue, and the number of refusals kept. The best stay. What falls off a
-/// queue is found again by a sweep, so a dead builder costs no memory for each parcel.
+/// queue is found again by a scan, so a dead builder costs no memory for each parcel.
 const MAX_QUEUED: usize = 4096;
 /// A parcel is offered again at most once in this time. Otherwise a rival's bump loop would make us
 /// send it once every round trip.
@@ -31,7 +31,7 @@ const WASTE_BYTES_PER_S: u64 = 96 << 10;
 const WASTE_BYTES_BURST: u64 = 1 << 20;
 /// How many parcels are asked after when a block arrives. With more, each block takes the next lot.
 const ASKS_PER_BLOCK: usize = 512;
-/// How many parcels a sweep looks at before other inputs get a turn.
+/// How many parcels a scan looks at before other inputs get a turn.
 const STEPS_PER_SLICE: usize = 512;
 /// A builder that owes answers and is silent for this long is dialled afresh.
 const PATIENCE: Duration = Duration::from_secs(15);
@@ -54,11 +54,11 @@ pub(super) struct Route {
     /// One bit for each parcel, by its place.
     holding: Vec<u64>,
     refusals: BTreeMap<ParcelId, Box<Refusal>>,
-    sweep: Sweep,
+    scan: Scan,
 }
 
 /// What a route works with for the length of one call.
-pub(super) struct Errand<'a> {
+pub(super) struct RouteContext<'a> {
     pub(super) parcels: &'a BTreeMap<ParcelId, Parcel>,
     pub(super) stats: &'a mut CourierStats,
     pub(super) outbox: &'a mut Outbox,
@@ -67,7 +67,7 @@ pub(super) struct Errand<'a> {
 
 /// A walk down the parcels, best first, that asks the builder about them by id.
 #[derive(Debug, Default)]
-struct Sweep {
+struct Scan {
     last: Option<ParcelId>,
     /// How many more to ask about, whatever we have heard of them.
     asks_left: usize,
@@ -106,7 +106,7 @@ impl Route {
             owes_since: now,
             holding: Vec::new(),
             refusals: BTreeMap::new(),
-            sweep: Sweep { is_wanted: true, ..Sweep::default() },
+            scan: Scan { is_wanted: true, ..Scan::default() },
         }
     }
 
@@ -120,17 +120,17 @@ impl Route {
 
     pub(super) fn offer_at_once(&mut self, id: ParcelId) {
         self.dialer.hurry();
-        self.sweep.is_wanted |= enqueue(&mut self.fresh, id);
+        self.scan.is_wanted |= enqueue(&mut self.fresh, id);
     }
 
     pub(super) fn offer_next_round(&mut self, id: ParcelId) {
         if self.dialer.link().is_some() {
-            self.sweep.is_wanted |= enqueue(&mut self.resting, id);
+            self.scan.is_wanted |= enqueue(&mut self.resting, id);
         }
     }
 
     pub(super) fn seek_missing_receipts(&mut self) {
-        self.sweep.is_wanted = true;
+        self.scan.is_wanted = true;
     }
 
     pub(super) fn forget(&mut self, id: ParcelId, parcel: &Parcel) {
@@ -140,7 +140,7 @@ impl Route {
     }
 
     pub(super) fn handle_block(&mut self, parcel_count: usize) {
-        self.sweep.asks_left = parcel_count.min(ASKS_PER_BLOCK);
+        self.scan.asks_left = parcel_count.min(ASKS_PER_BLOCK);
     }
 
     /// Voids every receipt: the builder may have restarted, and it no longer watches for us. A parcel
@@ -157,11 +157,16 @@ impl Route {
         }
         self.in_flight_bytes = 0;
         self.repeats.handle_link_down();
-        self.sweep = Sweep { is_wanted: true, ..Sweep::default() };
+        self.scan = Scan { is_wanted: true, ..Scan::default() };
     }
 
     /// Notes an answer, and returns whether it says something new. One to no request is ignored.
-    pub(super) fn handle_receipt(&mut self, id: ParcelId, answer: Answer, at: &Errand<'_>) -> bool {
+    pub(super) fn handle_receipt(
+        &mut self,
+        id: ParcelId,
+        answer: Answer,
+        at: &RouteContext<'_>,
+    ) -> bool {
         let Some(Request { bytes, is_repeat }) = self.in_flight.remove(&id) else { return false };
         if is_repeat {
             self.repeats.note_answer(at.now);
@@ -187,7 +192,7 @@ impl Route {
                 self.refusals.remove(&id);
                 return !was_holding;
             }
-            Answer::Lacking => self.sweep.is_wanted |= enqueue(&mut self.again, id),
+            Answer::Lacking => self.scan.is_wanted |= enqueue(&mut self.again, id),
             Answer::Later => self.offer_next_round(id),
             Answer::Refused(refusal) => {
                 let is_news = self.refusal(id) != Some(&refusal);
@@ -210,7 +215,7 @@ impl Route {
     }
 
     /// Sends all that the windows and the budget allow.
-    pub(super) fn send(&mut self, at: &mut Errand<'_>) {
+    pub(super) fn send(&mut self, at: &mut RouteContext<'_>) {
         let Some(link) = self.dialer.link() else { return };
         if !self.in_flight.is_empty() && at.now - self.owes_since >= PATIENCE {
             return at.outbox.close(link, CloseReason::Unwanted("the builder does not answer"));
@@ -231,7 +236,7 @@ impl Route {
         if !self.resting.is_empty() && at.now >= self.next_round_at {
             self.next_round_at = at.now + ROUND;
             for id in std::mem::take(&mut self.resting) {
-                self.sweep.is_wanted |= enqueue(&mut self.again, id);
+                self.scan.is_wanted |= enqueue(&mut self.again, id);
             }
         }
         if at.now < self.repeats_resume_at() {
@@ -243,10 +248,10 @@ impl Route {
             self.offer(link, id, true, at);
         }
         for _ in 0..STEPS_PER_SLICE {
-            if !self.sweep.is_on() || !self.has_room_for_repeat() {
+            if !self.scan.is_on() || !self.has_room_for_repeat() {
                 break;
             }
-            self.step_sweep(link, at);
+            self.step_scan(link, at);
         }
         if !self.has_repeats() {
             self.repeats.end_run();
@@ -266,7 +271,7 @@ impl Route {
         timers.iter().filter(|(is_set, _)| *is_set).fold(Moment::NEVER, |min, it| min.min(it.1))
     }
 
-    fn offer(&mut self, link: LinkId, id: ParcelId, is_repeat: bool, at: &mut Errand<'_>) {
+    fn offer(&mut self, link: LinkId, id: ParcelId, is_repeat: bool, at: &mut RouteContext<'_>) {
         let Some(parcel) = at.parcels.get(&id) else { return };
         let request = Request { bytes: offer_cost_bytes(&parcel.txs), is_repeat };
         if !self.holds(parcel) && self.begin_request(id, request, at.now) {
@@ -275,20 +280,20 @@ impl Route {
         }
     }
 
-    fn step_sweep(&mut self, link: LinkId, at: &mut Errand<'_>) {
-        let sweep = &mut self.sweep;
-        if sweep.is_wanted && !sweep.is_thorough {
-            (sweep.last, sweep.is_thorough, sweep.is_wanted) = (None, true, false);
+    fn step_scan(&mut self, link: LinkId, at: &mut RouteContext<'_>) {
+        let scan = &mut self.scan;
+        if scan.is_wanted && !scan.is_thorough {
+            (scan.last, scan.is_thorough, scan.is_wanted) = (None, true, false);
         }
-        let start = sweep.last.map_or(Bound::Unbounded, Bound::Excluded);
+        let start = scan.last.map_or(Bound::Unbounded, Bound::Excluded);
         let Some((&id, parcel)) = at.parcels.range((start, Bound::Unbounded)).next() else {
-            (sweep.last, sweep.is_thorough) = (None, false);
-            sweep.asks_left = sweep.asks_left.min(at.parcels.len());
+            (scan.last, scan.is_thorough) = (None, false);
+            scan.asks_left = scan.asks_left.min(at.parcels.len());
             return;
         };
-        sweep.last = Some(id);
-        let is_audited = sweep.asks_left > 0 && !parcel.is_confirmed;
-        sweep.asks_left = sweep.asks_left.saturating_sub(1);
+        scan.last = Some(id);
+        let is_audited = scan.asks_left > 0 && !parcel.is_confirmed;
+        scan.asks_left = scan.asks_left.saturating_sub(1);
         if !is_audited && (self.holds(parcel) || self.refusals.contains_key(&id)) {
             return;
         }
@@ -324,7 +329,7 @@ impl Route {
     }
 
     fn has_repeats(&self) -> bool {
-        !self.again.is_empty() || self.sweep.is_on()
+        !self.again.is_empty() || self.scan.is_on()
     }
 
     fn has_room_for_repeat(&self) -> bool {
@@ -347,7 +352,7 @@ impl Route {
     }
 }
 
-impl Sweep {
+impl Scan {
     fn is_on(&self) -> bool {
         self.is_wanted || self.is_thorough || self.asks_left > 0
     }

@@ -14,7 +14,7 @@ use super::message::MAX_PARCEL_TXS;
 use super::parcel::Parcel;
 use super::parcel::offer_cost_bytes;
 use super::route::CourierStats;
-use super::route::{Errand, Route};
+use super::route::{Route, RouteContext};
 use super::{CourierMessage, ParcelId, Settings};
 use crate::parts::childless;
 use crate::wire::MAX_MESSAGE_BYTES;
@@ -198,7 +198,8 @@ impl Courier {
         let mut news = None;
         match message {
             CourierMessage::Receipt(id, answer) => {
-                let at = Errand { parcels: &self.parcels, stats: &mut self.stats, outbox, now };
+                let at =
+                    RouteContext { parcels: &self.parcels, stats: &mut self.stats, outbox, now };
                 if self.routes[index].handle_receipt(id, answer, &at) {
                     news = self.news(id, &self.routes[index]);
                 }
@@ -315,7 +316,12 @@ impl Courier {
         let need = self.need();
         let route = &mut self.routes[index];
         route.dialer.act(need, now, outbox);
-        route.send(&mut Errand { parcels: &self.parcels, stats: &mut self.stats, outbox, now });
+        route.send(&mut RouteContext {
+            parcels: &self.parcels,
+            stats: &mut self.stats,
+            outbox,
+            now,
+        });
         let timeout = route.poll_timeout().min(route.dialer.poll_timeout(need));
         self.next_timeout = self.next_timeout.min(timeout);
     }

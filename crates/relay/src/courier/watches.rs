@@ -97,9 +97,9 @@ impl Watches {
             Change::Removed { tx, .. } => (tx, Some(Happening::News)),
         };
         let ([refused, held], key) = (&mut self.waiters, self.hasher.hash(&tx.txid()));
-        refused.stir(key, Happening::News);
+        refused.mark(key, Happening::News);
         if let Some(happening) = if_held {
-            held.stir(key, happening);
+            held.mark(key, happening);
         }
     }
 
@@ -108,7 +108,7 @@ impl Watches {
     }
 
     pub(super) fn has_work(&self) -> bool {
-        self.waiters.iter().any(Waiters::is_stirred)
+        self.waiters.iter().any(Waiters::is_marked)
             || !self.closed.is_empty()
             || !self.unwatched.is_empty()
     }

@@ -9,7 +9,7 @@
 //! tell them which branch it was, and any that lacks it syncs with our pool.
 //!
 //! The other side does the same with our blocks, and then offers us what we have confirmed. A
-//! roster of our own side lets gossip ignore that. So pools can be synced across a fork, or with
+//! confirmed set of our own side lets gossip ignore that. So pools can be synced across a fork, or with
 //! a peer that a partition has left at another height, while the blocks are still on their way.
 
 mod backlog;
@@ -23,8 +23,8 @@ use ferro_chain::{BlockHash, BlockReader, Chain, HeaderId, Tx};
 use ferro_pool::{Pool, Standing};
 
 use self::backlog::Backlog;
+use self::reading::{ConfirmedSet, Found, Piece, Work};
 pub use self::reading::{ForkJob, ForkOutcome};
-use self::reading::{Found, Piece, Roster, Work};
 use crate::LinkId;
 use crate::intake::{Arrival, Intake, Origin, Outcome, Verdict};
 
@@ -42,7 +42,7 @@ pub struct Forks {
     round: u64,
     progress: Progress,
     /// What our side has confirmed.
-    roster: Option<Arc<Roster>>,
+    confirmed_set: Option<Arc<ConfirmedSet>>,
     adopted: u64,
     /// The tips of branches whose transactions entered the pool unannounced, and of which the
     /// neighbours have not been told yet.
@@ -57,10 +57,10 @@ struct Progress {
     /// Those of them whose blocks have not all come.
     awaited: Vec<LinkId>,
     awaited_tips: Vec<BlockHash>,
-    /// The lowest of our blocks that the roster has or is about to have.
+    /// The lowest of our blocks that the confirmed set has or is about to have.
     lowest_listed: Option<HeaderId>,
     unlisted: Vec<BlockReader>,
-    /// Whether the roster does reach that far.
+    /// Whether the confirmed set does reach that far.
     is_listed: bool,
     /// How much of each of their blocks has been queued. The coinbase is of no use to a pool, and
     /// counts from the start.
@@ -122,7 +122,7 @@ impl Forks {
             return None;
         }
         let work = if progress.unlisted.is_empty() {
-            Work::Sift(progress.unread.pop_front()?, self.roster.clone())
+            Work::Sift(progress.unread.pop_front()?, self.confirmed_set.clone())
         } else {
             Work::List(std::mem::take(&mut progress.unlisted))
         };
@@ -137,8 +137,8 @@ impl Forks {
         }
         self.progress.is_reading = false;
         match outcome.found {
-            Found::Roster(roster) => {
-                self.roster = Some(Arc::new(roster));
+            Found::ConfirmedSet(confirmed_set) => {
+                self.confirmed_set = Some(Arc::new(confirmed_set));
                 self.progress.is_listed = self.progress.unlisted.is_empty();
             }
             Found::Theirs(txs) => {
@@ -176,10 +176,10 @@ impl Forks {
     }
 
     /// A new tip ends every fork. If our side won, nodes on the other side keep offering its
-    /// transactions until they hear of that. So the roster is kept for one more block.
+    /// transactions until they hear of that. So the confirmed set is kept for one more block.
     pub fn handle_tip_change(&mut self, is_reorganization: bool) {
         if is_reorganization || self.progress.lowest_listed.is_none() {
-            self.roster = None;
+            self.confirmed_set = None;
         }
         self.untold.extend(self.progress.has_untold.then(BlockHash::all_zeros));
         self.round += 1;
@@ -224,7 +224,9 @@ impl Forks {
 
     /// Whether our side has confirmed a transaction with this txid prefix and such a wtxid digest.
     pub fn has_confirmed(&self, prefix: u32, is_digest: impl Fn(u64) -> bool) -> bool {
-        self.roster.as_ref().is_some_and(|roster| roster.contains(prefix, is_digest))
+        self.confirmed_set
+            .as_ref()
+            .is_some_and(|confirmed_set| confirmed_set.contains(prefix, is_digest))
     }
 
     /// Whether a peer is on another side whose blocks have not all come and been judged. What its pool
@@ -261,7 +263,7 @@ impl Progress {
         self.backlog.len() == 0 && self.unread.is_empty() && !self.is_reading
     }
 
-    /// Makes sure that the roster reaches down to `fork`.
+    /// Makes sure that the confirmed set reaches down to `fork`.
     fn list_ours(&mut self, fork: HeaderId, chain: &Chain) {
         let ours = chain.tree().path(fork, chain.tip_id());
         if self.lowest_listed.is_none_or(|lowest| ours.first().is_some_and(|id| *id < lowest)) {

@@ -9,7 +9,7 @@ use crate::fingerprint::Fingerprint;
 
 /// Six ample blocks, in 16 MiB. What a longer branch holds below them is fetched in vain if it is
 /// offered, and charged like any other waste.
-const MAX_ROSTER_TXS: usize = 1 << 20;
+const MAX_CONFIRMED_TXS: usize = 1 << 20;
 
 /// Blocks to read, on any thread.
 #[derive(Debug)]
@@ -20,10 +20,10 @@ pub struct ForkJob {
 
 #[derive(Debug)]
 pub(super) enum Work {
-    /// Make a roster of these blocks of ours, newest first.
+    /// Make a confirmed set of these blocks of ours, newest first.
     List(Vec<BlockReader>),
-    /// Find the transactions in this piece that are not on the roster.
-    Sift(Piece, Option<Arc<Roster>>),
+    /// Find the transactions in this piece that are not in the confirmed set.
+    Sift(Piece, Option<Arc<ConfirmedSet>>),
 }
 
 /// Consecutive transactions of a block of the other side.
@@ -43,7 +43,7 @@ pub struct ForkOutcome {
 
 #[derive(Debug)]
 pub(super) enum Found {
-    Roster(Roster),
+    ConfirmedSet(ConfirmedSet),
     Theirs(Vec<Tx>),
 }
 
@@ -62,7 +62,7 @@ impl ForkJob {
         let found = match self.work {
             Work::List(blocks) => {
                 let txs = blocks.iter().flat_map(|block| read(block, 1..block.tx_count()));
-                Found::Roster(Roster::new(txs.take(MAX_ROSTER_TXS)))
+                Found::ConfirmedSet(ConfirmedSet::new(txs.take(MAX_CONFIRMED_TXS)))
             }
             Work::Sift(piece, ours) => {
                 let mut txs = match piece {
@@ -86,9 +86,9 @@ fn read(block: &BlockReader, positions: Range<u32>) -> impl Iterator<Item = Tx> 
 
 /// The transactions on our side of a fork.
 #[derive(Debug)]
-pub(super) struct Roster(Vec<Fingerprint>);
+pub(super) struct ConfirmedSet(Vec<Fingerprint>);
 
-impl Roster {
+impl ConfirmedSet {
     fn new(txs: impl Iterator<Item = Tx>) -> Self {
         let mut fingerprints: Vec<_> = txs.map(|tx| Fingerprint::of(&tx)).collect();
         fingerprints.sort_unstable_by_key(|fingerprint| fingerprint.prefix);

@@ -21,7 +21,7 @@ use super::listing::Listing;
 use super::message::{GossipMessage, MAX_ITEMS, Offer};
 use super::pacer::{LIGHT_BYTES, LIGHT_SPEED, Pacer};
 use super::requests::REQUEST_BYTES;
-use super::slots::{PerPeer, Slot, SlotSet};
+use super::slots::{PeerSlot, PeerSlotSet, PerPeer};
 use crate::Moment;
 use crate::budget::Budget;
 
@@ -44,7 +44,7 @@ pub(super) struct Announcer {
     pacer: Pacer,
     /// Offers that were held back because they were under some neighbours' floors, with those
     /// neighbours. A block has just come, so those floors are about to fall.
-    under_floors: Vec<(Listing, SlotSet)>,
+    under_floors: Vec<(Listing, PeerSlotSet)>,
     /// Parents that were offered only through a child, which has been displaced since.
     stranded: Vec<Txid>,
     /// What is to be offered again on this tip. Each block starts the list afresh.
@@ -63,7 +63,7 @@ pub(super) struct Announcer {
 /// A listing of this tick, and who is to hear of it.
 struct Announcement {
     listing: Listing,
-    audience: SlotSet,
+    audience: PeerSlotSet,
     again: bool,
 }
 
@@ -82,12 +82,12 @@ impl Announcer {
         }
     }
 
-    pub(super) fn add_peer(&mut self, slot: Slot, common: &Common, cx: &mut Context<'_>) {
+    pub(super) fn add_peer(&mut self, slot: PeerSlot, common: &Common, cx: &mut Context<'_>) {
         self.told_floors.insert(slot, 0);
         self.tell_floor(slot, common, cx);
     }
 
-    pub(super) fn remove_peer(&mut self, slot: Slot) {
+    pub(super) fn remove_peer(&mut self, slot: PeerSlot) {
         self.told_floors.remove(slot);
     }
 
@@ -145,7 +145,7 @@ impl Announcer {
         &mut self,
         common: &mut Common,
         cx: &mut Context<'_>,
-        mut offered: impl FnMut(Slot, u64),
+        mut offered: impl FnMut(PeerSlot, u64),
     ) {
         let tip_age = common.inventory.tip_age(cx.clock.now);
         if tip_age >= TIP_SPREADS {
@@ -160,7 +160,7 @@ impl Announcer {
         common.is_flood = !self.calm.debt().is_zero() || self.pacer.is_busy();
         let listings = self.take_listings(common, cx.pool, cx.clock.now);
         let floor_of = |slot| (common.neighbours[slot].floor_sat_per_kvb, slot);
-        let mut floors: Vec<(u64, Slot)> = everyone.iter().map(floor_of).collect();
+        let mut floors: Vec<(u64, PeerSlot)> = everyone.iter().map(floor_of).collect();
         floors.sort_unstable();
         let mut interested = everyone;
         let mut announcements = self.take_stranded(common, cx.pool);
@@ -192,7 +192,8 @@ impl Announcer {
         let recent = inventory.recent.touch(Fingerprint::of(tx));
         recent.is_displaced = false;
         if again {
-            (recent.again, recent.is_expressed, recent.known) = (true, false, SlotSet::default());
+            (recent.again, recent.is_expressed, recent.known) =
+                (true, false, PeerSlotSet::default());
         }
         self.backlog.push(key);
     }
@@ -203,7 +204,7 @@ impl Announcer {
         common: &mut Common,
         pool: &Pool,
         now: Moment,
-    ) -> Vec<(Listing, SlotSet)> {
+    ) -> Vec<(Listing, PeerSlotSet)> {
         let mut listings = std::mem::take(&mut self.under_floors);
         pool.prefetch_entries(self.backlog.iter().copied());
         let txs = self.backlog.iter().filter_map(|key| pool.tx(*key));
@@ -270,7 +271,7 @@ impl Announcer {
         self.stranded.drain(..).filter_map(announce).collect()
     }
 
-    fn tell_floor(&mut self, slot: Slot, common: &Common, cx: &mut Context<'_>) {
+    fn tell_floor(&mut self, slot: PeerSlot, common: &Common, cx: &mut Context<'_>) {
         let (told, sat_per_kvb) = (&mut self.told_floors[slot], sat_per_kvb(cx.pool.floor()));
         // A full pool's floor creeps up with every eviction, which is not worth a message each.
         if !(*told..=*told + *told / 64).contains(&sat_per_kvb) {
@@ -290,7 +291,7 @@ fn flood_bytes(bytes: u64) -> u64 {
 /// offered to them: that rides along when the listing is fetched.
 fn choose_audience(
     listing: Listing,
-    interested: SlotSet,
+    interested: PeerSlotSet,
     inventory: &mut Inventory,
     pool: &Pool,
 ) -> Option<Announcement> {
@@ -316,7 +317,7 @@ fn choose_audience(
 
 /// Returns the bytes that it offered.
 fn send(
-    slot: Slot,
+    slot: PeerSlot,
     again: bool,
     all: &[Announcement],
     common: &Common,

@@ -7,7 +7,7 @@ use ferro_pool::Pool;
 use super::inventory::Inventory;
 use super::message::GossipMessage;
 use super::neighbour::Neighbours;
-use super::slots::Slot;
+use super::slots::PeerSlot;
 use super::stats::GossipStats;
 use crate::forks::Forks;
 use crate::intake::Intake;
@@ -43,7 +43,7 @@ pub(super) struct Common {
 }
 
 impl Common {
-    pub(super) fn send(&self, slot: Slot, message: GossipMessage, outbox: &mut Outbox) {
+    pub(super) fn send(&self, slot: PeerSlot, message: GossipMessage, outbox: &mut Outbox) {
         outbox.send(self.neighbours[slot].link, message);
     }
 }

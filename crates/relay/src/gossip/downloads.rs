@@ -19,9 +19,9 @@ use super::context::{Common, Context};
 use super::id::{Fingerprint, Magnitude, ShortId, prefix_of};
 use super::inventory::find_pooled;
 use super::message::{GossipMessage, MAX_ITEMS, Offer, Package, Scope, bytes_of};
-use super::requests::{Answered, MAX_WAIT, Needs, Outcome, Question, Source, Tracker, Want};
+use super::requests::{Answered, MAX_WAIT, Needs, Outcome, Question, Source, Tracker, WantedOffer};
 use super::settings::Settings;
-use super::slots::{PerPeer, Slot};
+use super::slots::{PeerSlot, PerPeer};
 use crate::forks::Forks;
 use crate::intake::{self, Arrival, Origin, Verdict};
 use crate::{LinkId, Moment};
@@ -38,22 +38,22 @@ pub(super) struct Downloads {
     pending: Vec<Option<Pending>>,
     free_tokens: Vec<usize>,
     /// Offers that spend from a rival branch which the peer is on, and which we do not have yet.
-    premature: PerPeer<Vec<Want>>,
+    premature: PerPeer<Vec<WantedOffer>>,
     /// Pooled transactions that came by express, and from whom.
-    to_pass_on: Vec<(ShortId, Slot)>,
+    to_pass_on: Vec<(ShortId, PeerSlot)>,
     /// The prefixes of all that was ever refused, if [`Settings::refuse_by_witness`] is off.
     undefended_txids: Option<Vec<u32>>,
 }
 
 struct Pending {
-    slot: Slot,
+    slot: PeerSlot,
     request: Request,
 }
 
 enum Request {
     Answered(Answered),
     /// It was pushed, and this is the offer that would have brought it.
-    Pushed(Want),
+    Pushed(WantedOffer),
 }
 
 /// Answers the tracker's questions from what the node holds.
@@ -61,13 +61,13 @@ struct Lookup<'a> {
     common: &'a mut Common,
     pool: &'a Pool,
     forks: &'a Forks,
-    to_pass_on: &'a mut Vec<(ShortId, Slot)>,
+    to_pass_on: &'a mut Vec<(ShortId, PeerSlot)>,
     undefended_txids: &'a [u32],
 }
 
 impl Lookup<'_> {
     /// Whether we have what is offered. If so, notes that the peer has it too.
-    fn is_held(&mut self, slot: Slot, want: &Want) -> bool {
+    fn is_held(&mut self, slot: PeerSlot, want: &WantedOffer) -> bool {
         let offered @ (id, salt) = (want.offer.id, self.common.neighbours[slot].salt());
         let inventory = &mut self.common.inventory;
         let is_recent = inventory.recent.find_offered(id, salt).is_some_and(|recent| {
@@ -94,7 +94,7 @@ impl Needs for Lookup<'_> {
         self.common.inventory.prefetch(prefixes, self.pool);
     }
 
-    fn question(&mut self, slot: Slot, want: &Want) -> Option<Question> {
+    fn question(&mut self, slot: PeerSlot, want: &WantedOffer) -> Option<Question> {
         let offered @ (id, salt) = (want.offer.id, self.common.neighbours[slot].salt());
         if self.is_held(slot, want) {
             return None;
@@ -133,12 +133,12 @@ impl Downloads {
         }
     }
 
-    pub(super) fn add_peer(&mut self, slot: Slot, link: LinkId, is_stranger: bool) {
+    pub(super) fn add_peer(&mut self, slot: PeerSlot, link: LinkId, is_stranger: bool) {
         self.tracker.add_peer(slot, link, is_stranger);
         self.premature.insert(slot, Vec::new());
     }
 
-    pub(super) fn remove_peer(&mut self, slot: Slot) {
+    pub(super) fn remove_peer(&mut self, slot: PeerSlot) {
         self.tracker.remove_peer(slot);
         self.premature.remove(slot);
         self.to_pass_on.retain(|(_, from)| *from != slot);
@@ -146,7 +146,7 @@ impl Downloads {
 
     pub(super) fn handle_offers(
         &mut self,
-        slot: Slot,
+        slot: PeerSlot,
         (offers, source): (&[Offer], Source),
         common: &mut Common,
         cx: &Context<'_>,
@@ -157,7 +157,7 @@ impl Downloads {
 
     pub(super) fn handle_deliveries(
         &mut self,
-        slot: Slot,
+        slot: PeerSlot,
         packages: Vec<Package>,
         common: &mut Common,
         cx: &mut Context<'_>,
@@ -175,7 +175,7 @@ impl Downloads {
     /// Each package counts as the answer to a request for its offer.
     pub(super) fn handle_eager(
         &mut self,
-        slot: Slot,
+        slot: PeerSlot,
         packages: Vec<(Offer, Package, bool)>,
         common: &mut Common,
         cx: &mut Context<'_>,
@@ -184,7 +184,7 @@ impl Downloads {
             if package.is_empty() {
                 return Err("an empty eager package");
             }
-            let want = Want::new(offer, if again { Source::Again } else { Source::Fresh });
+            let want = WantedOffer::new(offer, if again { Source::Again } else { Source::Fresh });
             let answered = self.tracker.take_eager(slot, want, bytes_of(&package), cx.clock.now);
             self.handle_answer(slot, (answered, package), common, cx)
         })
@@ -193,14 +193,14 @@ impl Downloads {
     /// A push is judged beside the requests, and makes no offer wait.
     pub(super) fn handle_push(
         &mut self,
-        slot: Slot,
+        slot: PeerSlot,
         (target, package): (&Tx, Package),
         common: &mut Common,
         cx: &mut Context<'_>,
     ) {
         let (id, bytes) = (common.neighbours[slot].salt().short_id(target), bytes_of(&package));
         let offer = Offer { id, feerate: Magnitude::MAX, size: Magnitude::of(bytes) };
-        let want = Want::new(offer, Source::Express);
+        let want = WantedOffer::new(offer, Source::Express);
         common.stats.bodies += package.len() as u64;
         // A refusal that we remember does not end it, because it may have to be carried on.
         if !self.split(common, cx).1.is_held(slot, &want) {
@@ -271,7 +271,7 @@ impl Downloads {
                 let offer = Offer { feerate: lookup.floor(), ..want.offer };
                 tracker.pursue(
                     slot,
-                    Want::new(offer, want.source).asking(question),
+                    WantedOffer::new(offer, want.source).asking(question),
                     &mut lookup,
                     now,
                 );
@@ -309,7 +309,7 @@ impl Downloads {
                 let (id, whole_chunks) = (want.offer.id, want.source == Source::Sync);
                 let message = match want.question {
                     Question::Fetch => {
-                        let is_alike = |next: &&Want| {
+                        let is_alike = |next: &&WantedOffer| {
                             next.question == Question::Fetch
                                 && (next.source == Source::Sync) == whole_chunks
                         };
@@ -341,18 +341,19 @@ impl Downloads {
     }
 
     /// Takes what came by express and is pooled, each with its sender.
-    pub(super) fn take_express(&mut self) -> impl Iterator<Item = (ShortId, Slot)> {
+    pub(super) fn take_express(&mut self) -> impl Iterator<Item = (ShortId, PeerSlot)> {
         self.to_pass_on.drain(..)
     }
 
     fn handle_answer(
         &mut self,
-        slot: Slot,
+        slot: PeerSlot,
         (answered, package): (Answered, Package),
         common: &mut Common,
         cx: &mut Context<'_>,
     ) -> Result<(), &'static str> {
-        let (Want { offer, question, .. }, salt) = (answered.want, common.neighbours[slot].salt());
+        let (WantedOffer { offer, question, .. }, salt) =
+            (answered.want, common.neighbours[slot].salt());
         common.stats.bodies += package.len() as u64;
         // A peer may take a request for relatives to mean only those. Its orphan then follows them.
         let relative = package.last().filter(|_| question != Question::Fetch);
@@ -387,7 +388,7 @@ impl Downloads {
 
     fn submit(
         &mut self,
-        slot: Slot,
+        slot: PeerSlot,
         request: Request,
         (target, txs): (&Tx, Package),
         common: &Common,
@@ -417,10 +418,10 @@ impl Downloads {
 
     fn note_accepted(
         &mut self,
-        slot: Slot,
+        slot: PeerSlot,
         verdict: &Verdict,
         accepted: &Accepted,
-        want: Option<Want>,
+        want: Option<WantedOffer>,
         common: &mut Common,
     ) {
         let source = want.map(|want| want.source);
@@ -442,7 +443,7 @@ impl Downloads {
                 common.inventory.refusals.insert_loser(tx);
             }
         }
-        if let Some(Want { offer, source, .. }) = want {
+        if let Some(WantedOffer { offer, source, .. }) = want {
             let feerate = if source == Source::Express { Magnitude(0) } else { offer.feerate };
             common.neighbours[slot].vouch(Offer { feerate, ..offer });
         }
@@ -453,7 +454,7 @@ impl Downloads {
     /// Remembers a refusal, and says what to ask the same peer next.
     fn note_refused(
         &mut self,
-        (slot, want): (Slot, Want),
+        (slot, want): (PeerSlot, WantedOffer),
         verdict: &Verdict,
         (refusal, lacks): (&Refusal, Option<Scope>),
         common: &mut Common,
@@ -514,7 +515,7 @@ impl Downloads {
 }
 
 impl Request {
-    fn want(&self) -> Want {
+    fn want(&self) -> WantedOffer {
         match self {
             Self::Answered(answered) => answered.want,
             Self::Pushed(want) => *want,

@@ -21,7 +21,7 @@ use super::message::{GossipMessage, MAX_ITEMS, Package, bytes_of};
 use super::pacer::LIGHT_BYTES;
 use super::packing;
 use super::requests::Tracker;
-use super::slots::{PerPeer, Slot, SlotSet};
+use super::slots::{PeerSlot, PeerSlotSet, PerPeer};
 use super::stats::PeerStats;
 use crate::{Direction, Moment};
 
@@ -46,7 +46,7 @@ const GAP: Duration = Duration::from_millis(10);
 pub(super) struct Eager {
     links: PerPeer<Link>,
     /// The neighbours that have invited us.
-    hosts: SlotSet,
+    hosts: PeerSlotSet,
     /// What the pool has accepted while there were any, and is yet to be sent.
     fresh: VecDeque<TxKey>,
     next_send: Moment,
@@ -90,11 +90,11 @@ impl Eager {
         Self { links, hosts, fresh, next_send: now }
     }
 
-    pub(super) fn add_peer(&mut self, slot: Slot) {
+    pub(super) fn add_peer(&mut self, slot: PeerSlot) {
         self.links.insert(slot, Link { doubt: DOUBT.1, ..Link::default() });
     }
 
-    pub(super) fn remove_peer(&mut self, slot: Slot) {
+    pub(super) fn remove_peer(&mut self, slot: PeerSlot) {
         self.links.remove(slot);
         self.hosts.remove(slot);
     }
@@ -129,7 +129,7 @@ impl Eager {
     }
 
     /// Counts what a neighbour has sent eagerly against our invitations.
-    pub(super) fn admit(&mut self, slot: Slot, bytes: u64) -> Result<(), &'static str> {
+    pub(super) fn admit(&mut self, slot: PeerSlot, bytes: u64) -> Result<(), &'static str> {
         let link = &mut self.links[slot];
         link.invited_bytes = link.invited_bytes.saturating_sub(bytes);
         link.allowed_bytes =
@@ -137,7 +137,7 @@ impl Eager {
         Ok(())
     }
 
-    pub(super) fn handle_invitation(&mut self, slot: Slot, bytes: u64) {
+    pub(super) fn handle_invitation(&mut self, slot: PeerSlot, bytes: u64) {
         let credit = &mut self.links[slot].credit_bytes;
         if bytes == 0 {
             *credit = 0;

@@ -8,8 +8,8 @@
 //! already had it by another way. **It cannot be clogged.** Pushes on a link stay within what the
 //! receiver reads without charge. Beyond that a package is offered at once instead, which costs one
 //! round trip and an eighth as much of the allowance. The more bytes are ahead of a package in the
-//! [`Crowd`], the more of the allowance it must leave, so junk never takes what a rescue needs. Part is
-//! kept for this node's own packages.
+//! [`Ranker`], the more of the allowance it must leave, so junk never takes what a rescue needs.
+//! Part is kept for this node's own packages.
 //!
 //! Relays' pools can be full of junk that no builder will take. So a package that beats the price of
 //! recent blocks is pushed through floors that refuse it, and a relay that only its own floor keeps
@@ -27,15 +27,15 @@ use ferro_chain::{OutPoint, Tx, Txid};
 use ferro_pool::Pool;
 
 use super::context::{Common, Context};
-use super::crowd::{Crowd, rank};
 use super::id::{Fingerprint, ShortId, sat_per_kvb};
 use super::inventory::find_pooled;
 use super::listing::Listing;
 use super::message::{GossipMessage, MAX_ITEMS, MAX_PACKAGE_TXS, Offer, Package, Scope, bytes_of};
 use super::neighbour::{MESSAGE_COST_BYTES, Neighbour};
 use super::packing;
+use super::ranking::{Ranker, rank};
 use super::routes::Routes;
-use super::slots::{PerPeer, Slot, SlotSet};
+use super::slots::{PeerSlot, PeerSlotSet, PerPeer};
 use super::trails::{Sender, Trails};
 use crate::budget::Budget;
 use crate::intake::{Outcome, Verdict};
@@ -70,17 +70,17 @@ pub(super) struct Express {
     is_builder: bool,
     links: PerPeer<Link>,
     /// What is to be passed on. A slice of the intake adds less than a turn here sends.
-    queue: VecDeque<Parcel>,
+    queue: VecDeque<Outgoing>,
     /// Others' packages that replace one of this tick. They go at the next tick if they are still
     /// there, so a bump loop reaches the builders ten times a second and not version by version.
-    bumps: Vec<Parcel>,
+    bumps: Vec<Outgoing>,
     coins_of_tick: BTreeSet<OutPoint>,
     /// The names of the packages that have been carried on without being pooled, since the last block.
     carried: BTreeSet<u64>,
     /// The coins that those spend. Double spends of them rank last, so one coin cannot make a crowd. They are
     /// not barred, or a counterparty could stop a rescue by having its own spend carried first.
     carried_coins: BTreeSet<OutPoint>,
-    crowd: Crowd,
+    ranking: Ranker,
     trails: Trails,
 }
 
@@ -90,23 +90,23 @@ struct Link {
     offers: Vec<Offer>,
 }
 
-struct Parcel {
-    cargo: Cargo,
+struct Outgoing {
+    payload: Payload,
     /// The neighbour that it came from, unless it is our own.
-    from: Option<Slot>,
+    from: Option<PeerSlot>,
 }
 
-enum Cargo {
+enum Payload {
     Pooled(Txid),
     /// With the transaction that it is about at the end, and its feerate in sat/kvB.
     Unpooled(Package, u64),
 }
 
-/// What a parcel asks of a link's allowance.
+/// What a package asks of a link's allowance.
 #[derive(Clone, Copy)]
 struct Demand {
     bytes: u64,
-    /// Its wait in the crowd, unless it is our own.
+    /// Its wait in the ranking, unless it is our own.
     wait_bytes: Option<u64>,
 }
 
@@ -121,19 +121,19 @@ impl Express {
             coins_of_tick: BTreeSet::new(),
             carried: BTreeSet::new(),
             carried_coins: BTreeSet::new(),
-            crowd: Crowd::new(now),
+            ranking: Ranker::new(now),
             trails: Trails::default(),
         }
     }
 
-    pub(super) fn add_peer(&mut self, slot: Slot, neighbour: &Neighbour, now: Moment) {
+    pub(super) fn add_peer(&mut self, slot: PeerSlot, neighbour: &Neighbour, now: Moment) {
         let is_friend = self.is_builder || neighbour.direction == Direction::Inbound;
         let (per_second, burst) = if is_friend { AS_FRIEND_BYTES } else { AS_STRANGER_BYTES };
         let allowance = Budget::new(per_second, burst, now);
         self.links.insert(slot, Link { allowance, offers: Vec::new() });
     }
 
-    pub(super) fn remove_peer(&mut self, slot: Slot) {
+    pub(super) fn remove_peer(&mut self, slot: PeerSlot) {
         self.links.remove(slot);
     }
 
@@ -143,12 +143,12 @@ impl Express {
             let leaves = childless(part);
             for tx in part.iter().filter(|tx| leaves.contains(&tx.txid())) {
                 if !pool.contains(&tx.txid()) {
-                    let cargo = Cargo::Unpooled(ending_with(tx, part), u64::MAX);
-                    self.queue.push_front(Parcel { cargo, from: None });
+                    let payload = Payload::Unpooled(ending_with(tx, part), u64::MAX);
+                    self.queue.push_front(Outgoing { payload, from: None });
                     break;
                 }
                 common.inventory.recent.touch(Fingerprint::of(tx)).is_expressed = true;
-                self.queue.push_front(Parcel { cargo: Cargo::Pooled(tx.txid()), from: None });
+                self.queue.push_front(Outgoing { payload: Payload::Pooled(tx.txid()), from: None });
             }
         }
     }
@@ -156,7 +156,7 @@ impl Express {
     /// Offers pooled packages of this node's own to one neighbour, and returns their bytes.
     pub(super) fn offer_first(
         &mut self,
-        slot: Slot,
+        slot: PeerSlot,
         packages: &[Arc<[Tx]>],
         common: &Common,
         cx: &mut Context<'_>,
@@ -175,7 +175,13 @@ impl Express {
 
     /// Queues what a neighbour sent by express, or the twin of it that we hold, unless we have passed
     /// that on before.
-    pub(super) fn pass_on(&mut self, id: ShortId, from: Slot, common: &mut Common, pool: &Pool) {
+    pub(super) fn pass_on(
+        &mut self,
+        id: ShortId,
+        from: PeerSlot,
+        common: &mut Common,
+        pool: &Pool,
+    ) {
         let key = find_pooled((id, common.neighbours[from].salt()), pool);
         let key = key.or_else(|| Some(pool.with_prefix(id.prefix).next()?.0));
         let tx = key.and_then(|key| pool.tx(key)).filter(|_| self.goes_on(from, common));
@@ -185,11 +191,11 @@ impl Express {
         if std::mem::replace(&mut recent.is_expressed, true) {
             return;
         }
-        let parcel = Parcel { cargo: Cargo::Pooled(tx.txid()), from: Some(from) };
+        let outgoing = Outgoing { payload: Payload::Pooled(tx.txid()), from: Some(from) };
         if tx.outpoints().any(|coin| self.coins_of_tick.contains(&coin)) {
-            self.bumps.push(parcel);
+            self.bumps.push(outgoing);
         } else {
-            self.queue.push_back(parcel);
+            self.queue.push_back(outgoing);
         }
         if self.coins_of_tick.len() < WATCHED_COINS {
             self.coins_of_tick.extend(tx.outpoints());
@@ -203,8 +209,10 @@ impl Express {
             verdict.bid.filter(|_| from.is_some_and(|it| self.goes_on(it, common)))
         {
             let package = ending_with(&verdict.target, &verdict.txs);
-            self.queue
-                .push_back(Parcel { cargo: Cargo::Unpooled(package, sat_per_kvb(feerate)), from });
+            self.queue.push_back(Outgoing {
+                payload: Payload::Unpooled(package, sat_per_kvb(feerate)),
+                from,
+            });
         }
     }
 
@@ -223,7 +231,7 @@ impl Express {
     /// Passes a rival back along the loser's trail. Returns it if that trail starts at this node.
     pub(super) fn handle_rival(
         &mut self,
-        from: Slot,
+        from: PeerSlot,
         (loser, rival): (Tx, Package),
         common: &Common,
         cx: &mut Context<'_>,
@@ -262,26 +270,26 @@ impl Express {
         routes: &Routes,
         common: &mut Common,
         cx: &mut Context<'_>,
-        mut offered: impl FnMut(Slot, u64),
+        mut offered: impl FnMut(PeerSlot, u64),
     ) {
         let mut sent = 0;
         while sent < SENT_PER_TURN
-            && let Some(Parcel { cargo, from }) = self.queue.pop_front()
+            && let Some(Outgoing { payload, from }) = self.queue.pop_front()
         {
             let mut hops =
                 routes.next_hops(if from.is_none() { SPARES.0 } else { SPARES.1 }, common);
             hops.retain(|slot| Some(*slot) != from);
             sent += 1 + hops.len();
-            let (txid, package, listing, pays) = match cargo {
-                Cargo::Unpooled(package, _)
+            let (txid, package, listing, pays) = match payload {
+                Payload::Unpooled(package, _)
                     if from.is_some() && self.carried.contains(&name_of(&package)) =>
                 {
                     continue;
                 }
-                Cargo::Unpooled(package, pays) => {
+                Payload::Unpooled(package, pays) => {
                     (package[package.len() - 1].txid(), package, None, pays)
                 }
-                Cargo::Pooled(txid) => {
+                Payload::Pooled(txid) => {
                     let Some(key) = cx.pool.key_of(&txid) else { continue };
                     let package = packing::with_relatives(key, Scope::Ancestors, 0, cx.pool);
                     let listing = Listing::with_bytes(key, bytes_of(&package), cx.pool);
@@ -290,7 +298,7 @@ impl Express {
                 }
             };
             let demand = self.weigh(&package, pays, from, cx.clock.now);
-            let (mut trail, mut is_carried) = (SlotSet::default(), false);
+            let (mut trail, mut is_carried) = (PeerSlotSet::default(), false);
             for slot in hops {
                 trail.insert(slot);
                 let link = &mut self.links[slot];
@@ -318,12 +326,12 @@ impl Express {
         }
     }
 
-    /// Finds a package's place in the crowd.
+    /// Finds a package's place in the ranking.
     fn weigh(
         &mut self,
         package: &[Tx],
         sat_per_kvb: u64,
-        from: Option<Slot>,
+        from: Option<PeerSlot>,
         now: Moment,
     ) -> Demand {
         let bytes = bytes_of(package);
@@ -331,8 +339,8 @@ impl Express {
             if package.iter().flat_map(Tx::outpoints).any(|it| self.carried_coins.contains(&it)) {
                 return bytes + YIELDED.1;
             }
-            let wait_bytes = self.crowd.join(sat_per_kvb, bytes, now);
-            self.crowd.vouch((from, None), bytes, wait_bytes)
+            let wait_bytes = self.ranking.join(sat_per_kvb, bytes, now);
+            self.ranking.vouch((from, None), bytes, wait_bytes)
         });
         Demand { bytes, wait_bytes }
     }
@@ -348,7 +356,7 @@ impl Express {
     /// It counts as a push. If the slot has passed to another peer meanwhile, that one ignores it.
     fn send_rival(
         &mut self,
-        to: Slot,
+        to: PeerSlot,
         loser: Tx,
         rival: Package,
         common: &Common,
@@ -364,7 +372,7 @@ impl Express {
     }
 
     /// What one builder sends to another, it has sent to them all.
-    fn goes_on(&self, from: Slot, common: &Common) -> bool {
+    fn goes_on(&self, from: PeerSlot, common: &Common) -> bool {
         self.is_enabled && !(self.is_builder && common.neighbours[from].is_builder)
     }
 }
@@ -385,7 +393,7 @@ impl Link {
     /// Pushes or offers a transaction, or leaves it to the announcer. Returns the bytes that it offered.
     fn send_pooled(
         &mut self,
-        slot: Slot,
+        slot: PeerSlot,
         (listing, demand @ Demand { bytes, wait_bytes }): (Listing, Demand),
         common: &mut Common,
         cx: &mut Context<'_>,
@@ -419,13 +427,19 @@ impl Link {
         bytes
     }
 
-    fn push(&mut self, slot: Slot, package: Package, common: &mut Common, cx: &mut Context<'_>) {
+    fn push(
+        &mut self,
+        slot: PeerSlot,
+        package: Package,
+        common: &mut Common,
+        cx: &mut Context<'_>,
+    ) {
         self.allowance.spend(MESSAGE_COST_BYTES + bytes_of(&package), cx.clock.now);
         common.stats.pushes += 1;
         common.send(slot, GossipMessage::Push(package), cx.outbox);
     }
 
-    fn send_offers(&mut self, slot: Slot, common: &Common, cx: &mut Context<'_>) {
+    fn send_offers(&mut self, slot: PeerSlot, common: &Common, cx: &mut Context<'_>) {
         for offers in std::mem::take(&mut self.offers).chunks(MAX_ITEMS - 1) {
             self.allowance.spend(MESSAGE_COST_BYTES, cx.clock.now);
             common.send(slot, GossipMessage::Express(offers.to_vec()), cx.outbox);

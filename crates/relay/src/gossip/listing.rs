@@ -64,7 +64,7 @@ impl Listing {
         }
     }
 
-    /// The same listing with a [rank](super::crowd::rank) in place of its feerate.
+    /// The same listing with a [rank](super::ranking::rank) in place of its feerate.
     pub(super) fn ranked(self, rank: Magnitude) -> Self {
         Self { feerate: rank, ..self }
     }

@@ -85,7 +85,7 @@ pub enum GossipMessage {
     /// announcement whose first offer is all zeros, which an earlier version takes for a plain one.
     Express(Vec<Offer>),
     /// Asks for a page of offers from the pool, best chunks first.
-    Sweep {
+    SyncPool {
         /// Where the page starts.
         start: PageStart,
         /// The most offers wanted.
@@ -110,7 +110,7 @@ pub enum GossipMessage {
         /// In time, one way.
         millis: u16,
     },
-    /// Answers a [`Sweep`](Self::Sweep).
+    /// Answers a [`SyncPool`](Self::SyncPool).
     Page {
         /// What follows this page.
         end: PageEnd,
@@ -196,7 +196,7 @@ impl GossipMessage {
                     _ => Self::Push(package),
                 }
             }
-            7 => Self::Sweep {
+            7 => Self::SyncPool {
                 start: one_of(reader, [PageStart::Next, PageStart::Top, PageStart::Peek])?,
                 limit: reader.u16()?,
                 height: reader.u32()?,
@@ -242,7 +242,7 @@ impl GossipMessage {
             Self::Rival { loser, rival } => {
                 write_package(writer.u8(6), &rival.iter().chain([loser; 2]).cloned().collect())
             }
-            Self::Sweep { start, limit, height } => {
+            Self::SyncPool { start, limit, height } => {
                 writer.u8(7).u8(*start as u8).u16(*limit).u32(*height)
             }
             Self::Express(offers) => {

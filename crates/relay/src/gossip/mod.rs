@@ -6,7 +6,7 @@
 //! |---|---|
 //! | `announcer` | Offers what the pool accepted, in eight bytes each, once a tick and best first. |
 //! | `pacer` | Holds those offers to a rate, so that junk cannot cross every link at any speed. |
-//! | `crowd` | Ranks packages when there are too many, for the pacer, for express and for the next node. |
+//! | `ranking` | Ranks packages when there are too many, for the pacer, for express and for the next node. |
 //! | `downloads` | Asks for what is offered, and hands it to the intake. Its request tracker (`requests`) chooses the peer, and bounds how long others can delay an offer. |
 //! | `eager` | Skips the tick, the offer and the request on a link whose offers are all needed. |
 //! | `serving` | Answers requests, in metered slices. A transaction goes with the ancestors that the peer lacks. |
@@ -20,7 +20,6 @@
 
 mod announcer;
 mod context;
-mod crowd;
 mod downloads;
 mod eager;
 mod express;
@@ -32,6 +31,7 @@ mod neighbour;
 mod pacer;
 mod packing;
 mod prefix_map;
+mod ranking;
 mod recent;
 mod refusals;
 mod requests;
@@ -71,7 +71,7 @@ use self::routes::{Route, Routes};
 use self::serving::{ListRequest, PackageRequest, Serving};
 pub use self::settings::Settings;
 pub use self::slots::MAX_NEIGHBOURS;
-use self::slots::Slot;
+use self::slots::PeerSlot;
 pub use self::stats::{GossipStats, PeerStats};
 use self::sync::PoolSync;
 use self::ticker::Ticker;
@@ -310,7 +310,7 @@ impl Gossip {
 
     fn dispatch(
         &mut self,
-        slot: Slot,
+        slot: PeerSlot,
         message: GossipMessage,
         cx: &mut Context<'_>,
     ) -> Result<(), &'static str> {
@@ -367,7 +367,7 @@ impl Gossip {
                 let request = PackageRequest::Complete(Box::new((id, scope, have)));
                 self.serving.request_packages(slot, [request].into_iter(), common, cx);
             }
-            (_, GossipMessage::Sweep { start, limit, height }) => {
+            (_, GossipMessage::SyncPool { start, limit, height }) => {
                 let request = ListRequest::Page { start, limit, height };
                 self.serving.request_list(slot, request, common, cx);
             }
@@ -380,7 +380,7 @@ impl Gossip {
         Ok(())
     }
 
-    fn take_offers(&mut self, slot: Slot, offers: &[Offer], source: Source, cx: &Context<'_>) {
+    fn take_offers(&mut self, slot: PeerSlot, offers: &[Offer], source: Source, cx: &Context<'_>) {
         self.common.stats.offers += offers.len() as u64;
         if cx.is_ready {
             self.downloads.handle_offers(slot, (offers, source), &mut self.common, cx);
@@ -394,7 +394,7 @@ impl Gossip {
         self.downloads.work(&mut self.common, cx);
         let credit = |slot, bytes| self.serving.credit(slot, bytes);
         self.express.work(&self.routes, &mut self.common, cx, credit);
-        if self.downloads.tracker.has_flights() || self.express.is_busy() {
+        if self.downloads.tracker.has_active_requests() || self.express.is_busy() {
             self.ticker.wake(cx.clock.now);
         }
     }

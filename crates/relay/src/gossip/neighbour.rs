@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::id::Salt;
 use super::message::Offer;
-use super::slots::{MAX_NEIGHBOURS, PerPeer, Slot, SlotSet};
+use super::slots::{MAX_NEIGHBOURS, PeerSlot, PeerSlotSet, PerPeer};
 use super::stats::PeerStats;
 use crate::budget::Budget;
 use crate::{Direction, LinkId, Moment, Peer};
@@ -61,7 +61,7 @@ impl Neighbour {
 /// All neighbours, by slot and by link.
 pub(super) struct Neighbours {
     table: PerPeer<Neighbour>,
-    by_link: BTreeMap<LinkId, Slot>,
+    by_link: BTreeMap<LinkId, PeerSlot>,
     /// The slot after the last one given out. Slots go round, so that one is seldom reused soon.
     next: usize,
     shared_unasked: Budget,
@@ -74,8 +74,8 @@ impl Neighbours {
     }
 
     /// Gives the peer a slot, unless all are taken.
-    pub(super) fn insert(&mut self, peer: &Peer, our_salt: Salt, now: Moment) -> Option<Slot> {
-        let mut round = (self.next..self.next + MAX_NEIGHBOURS).map(Slot::nth);
+    pub(super) fn insert(&mut self, peer: &Peer, our_salt: Salt, now: Moment) -> Option<PeerSlot> {
+        let mut round = (self.next..self.next + MAX_NEIGHBOURS).map(PeerSlot::nth);
         let slot = round.find(|slot| !self.slots().contains(*slot))?;
         let mut neighbour = Neighbour {
             link: peer.link,
@@ -98,27 +98,27 @@ impl Neighbours {
         Some(slot)
     }
 
-    pub(super) fn remove(&mut self, slot: Slot) {
+    pub(super) fn remove(&mut self, slot: PeerSlot) {
         self.by_link.remove(&self.table.remove(slot).link);
     }
 
-    pub(super) fn slot_of(&self, link: LinkId) -> Option<Slot> {
+    pub(super) fn slot_of(&self, link: LinkId) -> Option<PeerSlot> {
         self.by_link.get(&link).copied()
     }
 
-    pub(super) fn slots(&self) -> SlotSet {
+    pub(super) fn slots(&self) -> PeerSlotSet {
         self.table.slots()
     }
 
-    pub(super) fn select(&self, is_wanted: impl Fn(&Neighbour) -> bool) -> SlotSet {
-        let mut slots = SlotSet::default();
+    pub(super) fn select(&self, is_wanted: impl Fn(&Neighbour) -> bool) -> PeerSlotSet {
+        let mut slots = PeerSlotSet::default();
         self.slots().iter().filter(|slot| is_wanted(&self[*slot])).for_each(|it| slots.insert(it));
         slots
     }
 
     /// Charges a peer for something that we did not ask for. What we did ask for is never charged,
     /// because an honest peer cannot know what we will refuse.
-    pub(super) fn charge(&mut self, slot: Slot, bytes: u64, now: Moment) {
+    pub(super) fn charge(&mut self, slot: PeerSlot, bytes: u64, now: Moment) {
         let neighbour = &mut self.table[slot];
         let is_shared = neighbour.is_stranger()
             && neighbour.unasked.left(now) < bytes
@@ -127,27 +127,27 @@ impl Neighbours {
     }
 
     /// Gives back a charge, because something came of it.
-    pub(super) fn refund(&mut self, slot: Slot, bytes: u64) {
+    pub(super) fn refund(&mut self, slot: PeerSlot, bytes: u64) {
         self.table[slot].unasked.refund(bytes);
     }
 
     /// How long until the peer is within its allowance again.
-    pub(super) fn debt(&self, slot: Slot, now: Moment) -> Duration {
+    pub(super) fn debt(&self, slot: PeerSlot, now: Moment) -> Duration {
         let budget = &self.table[slot].unasked;
         if budget.debt().is_zero() { Duration::ZERO } else { budget.solvent_at() - now }
     }
 }
 
-impl Index<Slot> for Neighbours {
+impl Index<PeerSlot> for Neighbours {
     type Output = Neighbour;
 
-    fn index(&self, slot: Slot) -> &Neighbour {
+    fn index(&self, slot: PeerSlot) -> &Neighbour {
         &self.table[slot]
     }
 }
 
-impl IndexMut<Slot> for Neighbours {
-    fn index_mut(&mut self, slot: Slot) -> &mut Neighbour {
+impl IndexMut<PeerSlot> for Neighbours {
+    fn index_mut(&mut self, slot: PeerSlot) -> &mut Neighbour {
         &mut self.table[slot]
     }
 }

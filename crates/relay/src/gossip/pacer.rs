@@ -1,7 +1,7 @@
 //! Bounds how many bytes a node offers each second, which bounds free relay.
 //!
 //! Each lane here carries far more than blocks could ever confirm. Beyond that rate offers wait, and go
-//! in the order of the [`Crowd`]. A third of the rate goes to the oldest, so that none starves.
+//! in the order of the [`Ranker`]. A third of the rate goes to the oldest, so that none starves.
 //!
 //! It is offers that wait, and never answers, because those go in order and would hold up all that was
 //! asked for after them. A version that is replaced meanwhile is never sent.
@@ -11,10 +11,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use ferro_pool::{Pool, TxKey};
 
-use super::crowd::{Crowd, claimed_wait, rank};
 use super::id::Magnitude;
 use super::listing::Listing;
-use super::slots::Slot;
+use super::ranking::{Ranker, claimed_wait, rank};
+use super::slots::PeerSlot;
 use crate::Moment;
 use crate::budget::Budget;
 
@@ -35,9 +35,9 @@ struct Lane {
     budget: Budget,
     /// How many times faster it is than the slowest lane.
     speed: u64,
-    crowd: Crowd,
+    ranking: Ranker,
     held: BTreeMap<TxKey, Held>,
-    line: BTreeSet<(Place, TxKey)>,
+    line: BTreeSet<(SortKey, TxKey)>,
     /// What is held, oldest first, and some that no longer is.
     by_age: VecDeque<TxKey>,
     /// How far the oldest are behind their third.
@@ -46,7 +46,7 @@ struct Lane {
 }
 
 /// A rank, and the order of arrival.
-type Place = (Reverse<Magnitude>, u64);
+type SortKey = (Reverse<Magnitude>, u64);
 
 #[derive(Clone, Copy)]
 struct Held {
@@ -62,7 +62,7 @@ impl Pacer {
         let lane = |(per_second, burst)| Lane {
             budget: Budget::new(per_second, burst, now),
             speed: per_second / HEAVY_RATE.0,
-            crowd: Crowd::new(now),
+            ranking: Ranker::new(now),
             held: BTreeMap::new(),
             line: BTreeSet::new(),
             by_age: VecDeque::new(),
@@ -94,7 +94,7 @@ impl Pacer {
         if !is_flood && lane.held.is_empty() && lane.budget.try_spend(bytes, now) {
             return Some(listing);
         }
-        let wait_bytes = lane.crowd.join(listing.sat_per_kvb, bytes, now);
+        let wait_bytes = lane.ranking.join(listing.sat_per_kvb, bytes, now);
         lane.arrivals += 1;
         lane.by_age.push_back(listing.key);
         let (own_bytes, arrival) = (listing.bytes(), lane.arrivals);
@@ -104,11 +104,11 @@ impl Pacer {
 
     /// A neighbour, or a local wallet, has brought or offered a transaction. If that is held, it may move up.
     /// So a jammer gains nothing by being the first to bring a rescue.
-    pub(super) fn vouch(&mut self, key: TxKey, (from, feerate): (Option<Slot>, Magnitude)) {
+    pub(super) fn vouch(&mut self, key: TxKey, (from, feerate): (Option<PeerSlot>, Magnitude)) {
         for lane in &mut self.lanes {
             let Some(&held) = lane.held.get(&key) else { continue };
             let voucher = (from, claimed_wait(feerate).map(|wait| wait * lane.speed));
-            let wait_bytes = lane.crowd.vouch(voucher, held.bytes, held.wait_bytes);
+            let wait_bytes = lane.ranking.vouch(voucher, held.bytes, held.wait_bytes);
             if wait_bytes < held.wait_bytes {
                 lane.remove(key);
                 lane.insert(key, Held { wait_bytes, ..held });
@@ -148,7 +148,7 @@ impl Pacer {
 }
 
 impl Lane {
-    fn place(&self, held: Held) -> Place {
+    fn place(&self, held: Held) -> SortKey {
         (Reverse(rank(held.wait_bytes / self.speed)), held.arrival)
     }
 

@@ -7,14 +7,14 @@ use super::id::{Fingerprint, sat_per_kvb};
 use super::listing::is_relayable;
 use super::message::{Package, Scope};
 use super::recent::Recents;
-use super::slots::Slot;
+use super::slots::PeerSlot;
 
 /// A transaction with the ancestors that rode along with its offer, or that the peer has not been
 /// told of. An ancestor that is no longer recent has had time to reach everyone. If the transaction itself
 /// is not recent, the peer has missed it, and gets its whole chunk.
 pub(super) fn with_unknown_ancestors(
     key: TxKey,
-    slot: Slot,
+    slot: PeerSlot,
     recents: &mut Recents,
     pool: &Pool,
 ) -> Package {

@@ -10,7 +10,7 @@ use ferro_chain::hashing::KeyedHasher;
 
 use super::id::{Fingerprint, Salt, ShortId};
 use super::prefix_map::PrefixMap;
-use super::slots::SlotSet;
+use super::slots::PeerSlotSet;
 use crate::Moment;
 
 /// A transaction counts as recent for one to two of these spans, which is longer than it takes to
@@ -24,10 +24,10 @@ const GENERATION_ENTRIES: usize = 100_000;
 pub(super) struct Recent {
     pub(super) fingerprint: Fingerprint,
     /// The neighbours that have it, or that we have told about it.
-    pub(super) known: SlotSet,
+    pub(super) known: PeerSlotSet,
     /// Those of `known` that have only been offered a descendant, with that descendant's prefix.
     /// They get this transaction when they fetch that one.
-    pub(super) rides_to: SlotSet,
+    pub(super) rides_to: PeerSlotSet,
     pub(super) rides_with: u32,
     /// It has been here before, so neighbours may remember refusing it.
     pub(super) again: bool,
@@ -104,7 +104,7 @@ impl Recents {
     }
 
     fn insert(&mut self, fingerprint: Fingerprint) -> usize {
-        let known = SlotSet::default();
+        let known = PeerSlotSet::default();
         let recent = Recent {
             fingerprint,
             known,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::context::Common;
 use super::message::GossipMessage;
-use super::slots::{PerPeer, Slot};
+use super::slots::{PeerSlot, PerPeer};
 use crate::{Direction, Outbox};
 
 /// A longer route is no route. This ends the counting when a loop forms.
@@ -31,7 +31,7 @@ pub(super) struct Routes {
     /// What each neighbour says of itself.
     claimed: PerPeer<Route>,
     /// The neighbours that lead to a builder, best first.
-    ranked: Vec<Slot>,
+    ranked: Vec<PeerSlot>,
     /// What we have said of ourselves.
     ours: Route,
 }
@@ -41,25 +41,25 @@ impl Routes {
         Self { is_builder, claimed: PerPeer::default(), ranked: Vec::new(), ours: Route::NONE }
     }
 
-    pub(super) fn add_peer(&mut self, slot: Slot, common: &Common, outbox: &mut Outbox) {
+    pub(super) fn add_peer(&mut self, slot: PeerSlot, common: &Common, outbox: &mut Outbox) {
         self.claimed.insert(slot, Route::NONE);
         self.tell(slot, common, outbox);
     }
 
-    pub(super) fn remove_peer(&mut self, slot: Slot) {
+    pub(super) fn remove_peer(&mut self, slot: PeerSlot) {
         self.claimed.remove(slot);
         self.ranked.retain(|other| *other != slot);
     }
 
-    pub(super) fn handle_claim(&mut self, slot: Slot, route: Route) {
+    pub(super) fn handle_claim(&mut self, slot: PeerSlot, route: Route) {
         self.claimed[slot] = route;
     }
 
     /// Where a package goes next. From a builder that is every other builder. From a relay it is the
     /// best route, and up to `spares` others, since any relay can claim the best route and drop what
     /// it is given. A builder has proved who it is, so no spare is needed after one.
-    pub(super) fn next_hops(&self, spares: usize, common: &Common) -> Vec<Slot> {
-        let is_builder = |slot: &Slot| common.neighbours[*slot].is_builder;
+    pub(super) fn next_hops(&self, spares: usize, common: &Common) -> Vec<PeerSlot> {
+        let is_builder = |slot: &PeerSlot| common.neighbours[*slot].is_builder;
         if self.is_builder {
             return self.claimed.slots().iter().filter(is_builder).collect();
         }
@@ -75,11 +75,11 @@ impl Routes {
     /// could draw the packages of a whole region.
     pub(super) fn choose(
         &mut self,
-        link: impl Fn(Slot) -> (Option<Duration>, bool),
+        link: impl Fn(PeerSlot) -> (Option<Duration>, bool),
         common: &Common,
         outbox: &mut Outbox,
     ) {
-        let through = |slot: Slot| {
+        let through = |slot: PeerSlot| {
             let neighbour = Some(&common.neighbours[slot]).filter(|it| !it.is_stranger())?;
             let route = if neighbour.is_builder { Route::HERE } else { self.claimed[slot] };
             let (round_trip, is_prompt) = link(slot);
@@ -99,7 +99,7 @@ impl Routes {
         }
     }
 
-    fn tell(&self, slot: Slot, common: &Common, outbox: &mut Outbox) {
+    fn tell(&self, slot: PeerSlot, common: &Common, outbox: &mut Outbox) {
         let Route { hops, millis } = self.ours;
         if common.neighbours[slot].direction == Direction::Inbound && !self.is_builder {
             common.send(slot, GossipMessage::Route { hops, millis }, outbox);

@@ -25,7 +25,7 @@ use super::message::{
 };
 use super::neighbour::Neighbour;
 use super::packing;
-use super::slots::{PerPeer, Slot};
+use super::slots::{PeerSlot, PerPeer};
 use crate::Moment;
 use crate::budget::Budget;
 
@@ -88,7 +88,7 @@ pub(super) enum ListRequest {
 pub(super) struct Serving {
     clients: PerPeer<Client>,
     /// The peers with requests, the one that has waited longest first.
-    line: VecDeque<Slot>,
+    line: VecDeque<PeerSlot>,
     strangers: Budget,
     due: Moment,
     /// Whether this node has a backlog of its own, and when it then lists its next page.
@@ -123,7 +123,7 @@ impl Serving {
         }
     }
 
-    pub(super) fn add_peer(&mut self, slot: Slot, is_stranger: bool, now: Moment) {
+    pub(super) fn add_peer(&mut self, slot: PeerSlot, is_stranger: bool, now: Moment) {
         let client = Client {
             is_stranger,
             packages: VecDeque::new(),
@@ -137,13 +137,13 @@ impl Serving {
         self.clients.insert(slot, client);
     }
 
-    pub(super) fn remove_peer(&mut self, slot: Slot) {
+    pub(super) fn remove_peer(&mut self, slot: PeerSlot) {
         self.clients.remove(slot);
         self.line.retain(|other| *other != slot);
     }
 
     /// We have offered the peer this many bytes.
-    pub(super) fn credit(&mut self, slot: Slot, bytes: u64) {
+    pub(super) fn credit(&mut self, slot: PeerSlot, bytes: u64) {
         if bytes > 0 {
             let credit = &mut self.clients[slot].credit_bytes;
             *credit = bytes.cast_signed() + KEPT_CREDIT_BYTES.min(*credit);
@@ -152,7 +152,7 @@ impl Serving {
 
     pub(super) fn request_packages(
         &mut self,
-        slot: Slot,
+        slot: PeerSlot,
         requests: impl Iterator<Item = PackageRequest>,
         common: &mut Common,
         cx: &mut Context<'_>,
@@ -164,7 +164,7 @@ impl Serving {
 
     pub(super) fn request_list(
         &mut self,
-        slot: Slot,
+        slot: PeerSlot,
         request: ListRequest,
         common: &mut Common,
         cx: &mut Context<'_>,
@@ -184,7 +184,7 @@ impl Serving {
     }
 
     /// Whether the peer has asked for more than we will queue.
-    pub(super) fn is_overfull(&self, slot: Slot) -> bool {
+    pub(super) fn is_overfull(&self, slot: PeerSlot) -> bool {
         self.clients[slot].queued_ids > QUEUED_IDS
     }
 
@@ -198,7 +198,7 @@ impl Serving {
         if now < self.due {
             return;
         }
-        let can_go = |slot: &&Slot| self.goes_free(**slot, now) || self.may_pay(**slot, now);
+        let can_go = |slot: &&PeerSlot| self.goes_free(**slot, now) || self.may_pay(**slot, now);
         if let Some(&slot) = self.line.iter().find(can_go) {
             self.serve_slice(slot, common, cx);
         } else {
@@ -207,7 +207,7 @@ impl Serving {
     }
 
     /// Serves new requests at once, unless that takes from strangers who have waited.
-    fn serve_newcomer(&mut self, slot: Slot, common: &mut Common, cx: &mut Context<'_>) {
+    fn serve_newcomer(&mut self, slot: PeerSlot, common: &mut Common, cx: &mut Context<'_>) {
         let (client, now) = (&self.clients[slot], cx.clock.now);
         if client.queued_ids == 0 {
             return;
@@ -222,7 +222,7 @@ impl Serving {
     }
 
     /// Whether the peer's next request takes nothing from any allowance.
-    fn goes_free(&self, slot: Slot, now: Moment) -> bool {
+    fn goes_free(&self, slot: PeerSlot, now: Moment) -> bool {
         let client = &self.clients[slot];
         client.packages.front().is_some_and(|request| {
             client.credit_bytes > 0 || request.is_sync() && self.is_short(slot, now)
@@ -230,23 +230,23 @@ impl Serving {
     }
 
     /// Whether the peer's next request can be taken from its allowance now.
-    fn may_pay(&self, slot: Slot, now: Moment) -> bool {
+    fn may_pay(&self, slot: PeerSlot, now: Moment) -> bool {
         let Client { packages, lists, .. } = &self.clients[slot];
         let is_page =
             packages.is_empty() && matches!(lists.front(), Some(ListRequest::Page { .. }));
         self.is_allowed(slot, now) && !(is_page && self.is_behind && now < self.next_page)
     }
 
-    fn is_short(&self, slot: Slot, now: Moment) -> bool {
+    fn is_short(&self, slot: PeerSlot, now: Moment) -> bool {
         self.clients[slot].is_stranger && self.strangers.left(now) == 0
     }
 
-    fn is_allowed(&self, slot: Slot, now: Moment) -> bool {
+    fn is_allowed(&self, slot: PeerSlot, now: Moment) -> bool {
         self.clients[slot].allowance.left(now) > 0 && !self.is_short(slot, now)
     }
 
     /// Serves a peer that is in the line. It keeps its place only if it still waits for an allowance.
-    fn serve_slice(&mut self, slot: Slot, common: &mut Common, cx: &mut Context<'_>) {
+    fn serve_slice(&mut self, slot: PeerSlot, common: &mut Common, cx: &mut Context<'_>) {
         let now = cx.clock.now;
         let (is_allowed, is_short) = (self.is_allowed(slot, now), self.is_short(slot, now));
         let (client, mut cost) = (&mut self.clients[slot], 0);
@@ -297,7 +297,7 @@ impl Client {
     /// Sends one message of packages, and returns its cost. If it `defers`, a pool sync gets none.
     fn deliver(
         &mut self,
-        slot: Slot,
+        slot: PeerSlot,
         defers: bool,
         common: &mut Common,
         cx: &mut Context<'_>,

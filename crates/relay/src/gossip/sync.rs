@@ -21,7 +21,7 @@ use rand::Rng;
 use super::context::{Common, Context};
 use super::inventory::TIP_SETTLES;
 use super::message::{GossipMessage, MAX_ITEMS, PageEnd, PageStart};
-use super::slots::{PerPeer, Slot};
+use super::slots::{PeerSlot, PerPeer};
 use crate::Moment;
 use crate::budget::Budget;
 
@@ -105,7 +105,7 @@ impl PoolSync {
         Self { peers: PerPeer::default(), tips: VecDeque::new(), vacancies_due: Moment::NEVER }
     }
 
-    pub(super) fn add_peer(&mut self, slot: Slot, now: Moment) {
+    pub(super) fn add_peer(&mut self, slot: PeerSlot, now: Moment) {
         let progress = Progress {
             due: now,
             asked: now,
@@ -122,7 +122,7 @@ impl PoolSync {
         self.peers.insert(slot, progress);
     }
 
-    pub(super) fn remove_peer(&mut self, slot: Slot) {
+    pub(super) fn remove_peer(&mut self, slot: PeerSlot) {
         self.peers.remove(slot);
     }
 
@@ -136,13 +136,13 @@ impl PoolSync {
         self.peers.values().map(|peer| peer.best_due).max().unwrap_or(Moment::START)
     }
 
-    pub(super) fn round_trip(&self, slot: Slot) -> Option<Duration> {
+    pub(super) fn round_trip(&self, slot: PeerSlot) -> Option<Duration> {
         self.peers[slot].round_trip
     }
 
     /// We may lack something, anywhere in the peer's pool. The best of it must not wait for a
     /// sync that is already far down.
-    pub(super) fn note_missed(&mut self, slot: Slot, now: Moment) {
+    pub(super) fn note_missed(&mut self, slot: PeerSlot, now: Moment) {
         let peer = &mut self.peers[slot];
         peer.peeks_next |= peer.is_running && !peer.is_wanted;
         peer.is_wanted = true;
@@ -171,12 +171,12 @@ impl PoolSync {
         }
     }
 
-    pub(super) fn handle_undone(&mut self, slot: Slot, tip: u64, cx: &Context<'_>) {
+    pub(super) fn handle_undone(&mut self, slot: PeerSlot, tip: u64, cx: &Context<'_>) {
         self.check_branch(slot, (tip, cx.clock.now + BRANCH_WAIT), cx);
     }
 
     /// Syncs with a peer that has pooled the branch of `tip`, unless we have it or soon will.
-    fn check_branch(&mut self, slot: Slot, (tip, until): (u64, Moment), cx: &Context<'_>) {
+    fn check_branch(&mut self, slot: PeerSlot, (tip, until): (u64, Moment), cx: &Context<'_>) {
         let is_among = |tips: &[BlockHash]| tips.iter().any(|it| digest(*it) == tip);
         if self.tips.contains(&tip) || is_among(cx.forks.whole_tips()) {
             return;
@@ -190,7 +190,7 @@ impl PoolSync {
     }
 
     /// Asks a peer for its next pages, if they are due.
-    pub(super) fn ask_if_due(&mut self, slot: Slot, common: &Common, cx: &mut Context<'_>) {
+    pub(super) fn ask_if_due(&mut self, slot: PeerSlot, common: &Common, cx: &mut Context<'_>) {
         for branch in std::mem::take(&mut self.peers[slot].awaited_branches) {
             self.check_branch(slot, branch, cx);
         }
@@ -215,14 +215,14 @@ impl PoolSync {
         let height = cx.view.tip().height.saturating_sub(peer.looks_back.into());
         let height = cx.forks.height_of(common.neighbours[slot].link).unwrap_or(height);
         for _ in &peer.owed {
-            common.send(slot, GossipMessage::Sweep { start, limit, height }, cx.outbox);
+            common.send(slot, GossipMessage::SyncPool { start, limit, height }, cx.outbox);
         }
     }
 
     /// A page has come. Its offers are the caller's to pursue.
     pub(super) fn handle_page(
         &mut self,
-        slot: Slot,
+        slot: PeerSlot,
         (end, is_empty): (PageEnd, bool),
         common: &Common,
         rng: &mut impl Rng,

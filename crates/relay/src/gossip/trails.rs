@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use ferro_chain::Txid;
 
-use super::slots::{Slot, SlotSet};
+use super::slots::{PeerSlot, PeerSlotSet};
 
 /// The trails in one generation. This bounds memory under a flood of pushes, and at the links'
 /// allowances a generation still lasts far longer than an answer takes.
@@ -14,7 +14,7 @@ const GENERATION_TRAILS: usize = 8_192;
 #[derive(Clone, Copy)]
 pub(super) enum Sender {
     Wallet,
-    Neighbour(Slot),
+    Neighbour(PeerSlot),
 }
 
 #[derive(Default)]
@@ -27,11 +27,11 @@ struct Trail {
     /// Absent once a neighbour has been answered, since it would ignore a second answer.
     sender: Option<Sender>,
     /// The next hops that have not answered. Each may do so once, so none can silence another.
-    hops: SlotSet,
+    hops: PeerSlotSet,
 }
 
 impl Trails {
-    pub(super) fn insert(&mut self, txid: Txid, sender: Sender, hops: SlotSet) {
+    pub(super) fn insert(&mut self, txid: Txid, sender: Sender, hops: PeerSlotSet) {
         if self.generations[0].len() >= GENERATION_TRAILS {
             self.generations[1] = std::mem::take(&mut self.generations[0]);
         }
@@ -39,7 +39,7 @@ impl Trails {
     }
 
     /// Who is to hear of the rival that `hop` names for a transaction, if anyone.
-    pub(super) fn follow_back(&mut self, txid: Txid, hop: Slot) -> Option<Sender> {
+    pub(super) fn follow_back(&mut self, txid: Txid, hop: PeerSlot) -> Option<Sender> {
         let trail = self.generations.iter_mut().find_map(|trails| trails.get_mut(&txid))?;
         if !trail.hops.remove(hop) {
             return None;

@@ -12,7 +12,7 @@
 //!    the `orphanage`, and returns to step 1.
 
 mod candidate;
-mod followers;
+mod dependents;
 mod judge;
 mod line;
 mod meter;
@@ -264,9 +264,9 @@ impl Intake {
     pub fn handle_verified(&mut self, outcome: SignatureOutcome, pool: &mut Pool) -> Vec<u64> {
         let mut tokens = Vec::new();
         self.stats.signatures += outcome.signatures() as u64;
-        for (waiter, verified, followers) in self.verifier.finish(outcome) {
+        for (waiter, verified, dependents) in self.verifier.finish(outcome) {
             pool.note_verified(&verified);
-            followers.into_iter().for_each(|follower| self.enqueue(follower));
+            dependents.into_iter().for_each(|follower| self.enqueue(follower));
             match waiter {
                 Waiter::Local(token) => tokens.push(token),
                 Waiter::Remote(mut candidate, most_ops) => {
@@ -354,7 +354,7 @@ impl Intake {
         candidate.spent_ops += ops;
         let missing = answer.as_ref().err().and_then(|refusal| refusal.missing.first());
         let awaited =
-            missing.and_then(|it| self.verifier.followers.check_for(&candidate, &it.txid));
+            missing.and_then(|it| self.verifier.dependents.check_for(&candidate, &it.txid));
         let mut most_ops = 0;
         if let Some(check) = check {
             // It stays in the lane that had room for it, even if less turned out to need verifying.
@@ -362,7 +362,7 @@ impl Intake {
             let waiter = Waiter::Remote(candidate, most_ops);
             self.verifier.push(Lane::of(most_ops), check, most_ops + ops, waiter);
         } else if let Some(check) = awaited {
-            self.verifier.followers.follow(check, candidate);
+            self.verifier.dependents.follow(check, candidate);
         } else if unverified.is_some() {
             self.charge(origin, std::mem::take(&mut candidate.spent_ops), cx.clock.now, cx.outbox);
             self.enqueue(candidate);

@@ -102,16 +102,16 @@ impl Orphanage {
     /// A transaction has entered or left the pool.
     pub fn handle_change(&mut self, txid: &Txid) {
         if !self.waiters.is_empty() {
-            self.waiters.stir(self.hasher.hash(txid), ());
+            self.waiters.mark(self.hasher.hash(txid), ());
         }
     }
 
     pub fn handle_event(&mut self, event: Event) {
-        self.waiters.stir(self.hasher.hash(&event), ());
+        self.waiters.mark(self.hasher.hash(&event), ());
     }
 
     pub fn has_woken(&self) -> bool {
-        self.waiters.is_stirred()
+        self.waiters.is_marked()
     }
 
     pub fn take_woken(&mut self) -> Option<Candidate> {

@@ -10,7 +10,7 @@ use ferro_pool::{SignatureCheck, Verified};
 
 use super::Origin;
 use super::candidate::Candidate;
-use super::followers::Followers;
+use super::dependents::Dependents;
 use super::meter::SIGNATURE_OPS;
 
 /// The most jobs of light checks that run at once. Each needs a thread that nothing else uses.
@@ -64,7 +64,7 @@ pub(super) struct Verifier {
     lanes: [LaneState; 2],
     waiters: BTreeMap<u64, Waiter>,
     checks_made: u64,
-    pub followers: Followers,
+    pub dependents: Dependents,
 }
 
 #[derive(Default)]
@@ -116,7 +116,7 @@ impl Verifier {
         // Only light checks hold back the packages that depend on them. A stranger could use a
         // heavy one to delay those.
         if let (Waiter::Remote(candidate, _), Lane::Light) = (&waiter, lane) {
-            self.followers.lead(self.checks_made, candidate);
+            self.dependents.lead(self.checks_made, candidate);
         }
         self.waiters.insert(self.checks_made, waiter);
     }
@@ -140,17 +140,17 @@ impl Verifier {
         self.lanes[outcome.lane as usize].running_jobs -= 1;
         let end = |(id, verified)| {
             let waiter = self.waiters.remove(&id)?;
-            let followers = match &waiter {
-                Waiter::Remote(leader, _) => self.followers.release(id, leader),
+            let dependents = match &waiter {
+                Waiter::Remote(leader, _) => self.dependents.release(id, leader),
                 Waiter::Local(_) => Vec::new(),
             };
-            Some((waiter, verified, followers))
+            Some((waiter, verified, dependents))
         };
         outcome.results.into_iter().filter_map(end).collect()
     }
 
     pub fn assert_invariants(&self) {
-        self.followers.assert_invariants(|check| self.waiters.contains_key(&check));
+        self.dependents.assert_invariants(|check| self.waiters.contains_key(&check));
     }
 
     /// The most that the checks under way for `origin` can cost.

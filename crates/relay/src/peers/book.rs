@@ -1,6 +1,6 @@
 //! The address book: a small sample of the network that is hard to poison.
 //!
-//! Contacts are shelved by how we know them, and no shelf can overflow into another. On a shelf
+//! Contacts are filed by how we know them, and no table can overflow into another. On a table
 //! each address group has an equal claim, both to space and to being picked, so a flood displaces
 //! only the flooder's own entries. Hearsay is never passed on, so a lie travels one hop.
 
@@ -28,17 +28,17 @@ pub(super) enum Evidence {
     /// It dialled us from that host, and named that port.
     Called,
     /// A peer that we chose told us.
-    Hearsay,
+    Gossiped,
 }
 
 impl Evidence {
-    /// The size of its shelf.
+    /// The size of its table.
     fn capacity(self) -> usize {
         match self {
             Self::Reached => 48,
             // Only a bootstrap node fills this, and newcomers see the network through it.
             Self::Called => 512,
-            Self::Hearsay => 96,
+            Self::Gossiped => 96,
         }
     }
 
@@ -46,13 +46,13 @@ impl Evidence {
     fn patience(self) -> u16 {
         match self {
             Self::Reached => 30,
-            Self::Called | Self::Hearsay => 2,
+            Self::Called | Self::Gossiped => 2,
         }
     }
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Book {
+pub(super) struct AddressBook {
     /// Oldest first.
     entries: Vec<Entry>,
 }
@@ -65,7 +65,7 @@ struct Entry {
     source: Group,
 }
 
-impl Book {
+impl AddressBook {
     /// Adds a contact, unless it is known on evidence as good.
     pub(super) fn add(
         &mut self,
@@ -77,7 +77,7 @@ impl Book {
         if let Some(known) = self.entries.iter_mut().find(|entry| entry.retry.contact == contact)
             && known.evidence <= evidence
         {
-            if evidence != Evidence::Hearsay {
+            if evidence != Evidence::Gossiped {
                 known.retry = Retry::new(contact);
             }
             return;
@@ -86,7 +86,7 @@ impl Book {
         self.entries.retain(|entry| {
             entry.retry.contact.address != contact.address || entry.evidence < evidence
         });
-        if self.shelf(evidence).count() >= evidence.capacity() {
+        if self.table(evidence).count() >= evidence.capacity() {
             self.make_room(evidence, Group::of(teller), rng);
         }
         self.entries.push(Entry {
@@ -117,7 +117,7 @@ impl Book {
     }
 
     /// A contact to dial: of those that are due and not `is_taken`, one whose group has the fewest
-    /// of the `linked`. Within that, each shelf has an equal chance, and then each source.
+    /// of the `linked`. Within that, each table has an equal chance, and then each source.
     pub(super) fn pick(
         &self,
         now: Moment,
@@ -143,7 +143,7 @@ impl Book {
     /// about equally often. Passing on those that we dialled would make well-known nodes better
     /// known still.
     pub(super) fn sample(&self, rng: &mut impl Rng) -> Vec<Contact> {
-        let is_sound = |it: &&Entry| it.evidence != Evidence::Hearsay && it.retry.failures == 0;
+        let is_sound = |it: &&Entry| it.evidence != Evidence::Gossiped && it.retry.failures == 0;
         let mut sound: Vec<&Entry> = self.entries.iter().filter(is_sound).collect();
         sound.shuffle(rng);
         let mut crowds = BTreeMap::<(Evidence, Group), usize>::new();
@@ -158,20 +158,20 @@ impl Book {
 
     /// The contacts that have answered our dials.
     pub(super) fn reached(&self) -> impl Iterator<Item = Contact> {
-        self.shelf(Evidence::Reached).map(|(_, entry)| entry.retry.contact)
+        self.table(Evidence::Reached).map(|(_, entry)| entry.retry.contact)
     }
 
-    fn shelf(&self, evidence: Evidence) -> impl Iterator<Item = (usize, &Entry)> {
+    fn table(&self, evidence: Evidence) -> impl Iterator<Item = (usize, &Entry)> {
         self.entries.iter().enumerate().filter(move |(_, entry)| entry.evidence == evidence)
     }
 
     /// Drops an entry of the source that has the most: the newer of two drawn at random. So the
-    /// shelf holds entries of all ages, and links made from it reach across the whole network and
+    /// table holds entries of all ages, and links made from it reach across the whole network and
     /// not only to those who joined at about the same time.
     fn make_room(&mut self, evidence: Evidence, newcomer: Group, rng: &mut impl Rng) {
-        let sources = self.shelf(evidence).map(|(_, entry)| entry.source).chain([newcomer]);
+        let sources = self.table(evidence).map(|(_, entry)| entry.source).chain([newcomer]);
         let crowded = Group::most_crowded(sources);
-        let mut crowd: Vec<_> = self.shelf(evidence).collect();
+        let mut crowd: Vec<_> = self.table(evidence).collect();
         if crowd.iter().any(|(_, entry)| Some(entry.source) == crowded) {
             crowd.retain(|(_, entry)| Some(entry.source) == crowded);
         }
@@ -210,16 +210,16 @@ mod tests {
 
     #[test]
     fn a_flood_of_hearsay_gets_one_share() {
-        let (mut book, mut rng) = (Book::default(), SmallRng::seed_from_u64(1));
+        let (mut book, mut rng) = (AddressBook::default(), SmallRng::seed_from_u64(1));
         for teller in 1..=3 {
             for host in 0..20 {
                 let told_by = contact(teller, 0).address;
-                book.add(contact(teller, host), Evidence::Hearsay, told_by, &mut rng);
+                book.add(contact(teller, host), Evidence::Gossiped, told_by, &mut rng);
             }
         }
         for host in 0..10_000 {
             let lie = contact(100 + (host % 100) as u8, host);
-            book.add(lie, Evidence::Hearsay, contact(66, 0).address, &mut rng);
+            book.add(lie, Evidence::Gossiped, contact(66, 0).address, &mut rng);
         }
         let is_lie = |contact: Contact| contact.id.0[31] >= 100;
         assert_eq!(book.entries.iter().filter(|it| !is_lie(it.retry.contact)).count(), 60);
@@ -230,7 +230,7 @@ mod tests {
 
     #[test]
     fn picks_go_to_a_group_that_has_no_link_yet() {
-        let (mut book, mut rng) = (Book::default(), SmallRng::seed_from_u64(2));
+        let (mut book, mut rng) = (AddressBook::default(), SmallRng::seed_from_u64(2));
         for caller in (0..40).map(|host| contact(1, host)).chain([contact(2, 0)]) {
             book.add(caller, Evidence::Called, caller.address, &mut rng);
         }

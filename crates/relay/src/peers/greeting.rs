@@ -2,12 +2,12 @@
 
 use super::book::Evidence;
 use super::link::{Link, Role, Stage};
-use super::{Farewell, Hello, PeerMessage, Peers};
+use super::{GoodbyeReason, Hello, PeerMessage, Peers};
 use crate::{CloseReason, Contact, Direction, LinkId, Moment, Outbox, Peer, Purpose, wire};
 
 /// Connections that have shaken hands and not greeted. An honest greeting comes with the end of
 /// the handshake, so the oldest of these is an attacker's.
-const MAX_STRANGERS: usize = 256;
+const MAX_UNGREETED: usize = 256;
 
 impl Peers {
     /// A handshake is done. Returns the peer if the link is up already.
@@ -19,7 +19,7 @@ impl Peers {
         remote: Contact,
     ) -> Option<Peer> {
         let Some(link) = self.links.link_mut(id) else {
-            self.handle_stranger(out, now, id, remote);
+            self.handle_ungreeted(out, now, id, remote);
             return None;
         };
         // If the driver looked up a host name, this differs from the address that we asked for.
@@ -49,18 +49,18 @@ impl Peers {
             || self.bans.contains(peer.id, now)
         {
             self.book.forget(peer.id);
-            Err(Farewell::Refused)
-        } else if role == Role::Stranger {
+            Err(GoodbyeReason::Refused)
+        } else if role == Role::Ungreeted {
             let role = self.admit(out, now, peer, hello);
             role.inspect(|_| out.send(id, self.hello(hello.purpose, false)))
         } else {
             self.learn(now, peer.contact(), Evidence::Reached, peer.address);
-            let is_seated = role == Role::Colleague || self.seat_chosen(out, peer.contact());
-            if is_seated { Ok(role) } else { Err(Farewell::Busy) }
+            let has_slot = role == Role::Persistent || self.take_outbound_slot(out, peer.contact());
+            if has_slot { Ok(role) } else { Err(GoodbyeReason::Busy) }
         };
-        let role = verdict.inspect_err(|farewell| self.dismiss(out, id, *farewell)).ok()?;
-        if role == Role::Colleague {
-            self.shed_guests(out, peer);
+        let role = verdict.inspect_err(|goodbye| self.dismiss(out, id, *goodbye)).ok()?;
+        if role == Role::Persistent {
+            self.evict_extra_inbound(out, peer);
         }
 
         let mut link = self.links.remove(id)?;
@@ -79,17 +79,17 @@ impl Peers {
         Some(peer)
     }
 
-    fn handle_stranger(&mut self, out: &mut Outbox, now: Moment, id: LinkId, remote: Contact) {
+    fn handle_ungreeted(&mut self, out: &mut Outbox, now: Moment, id: LinkId, remote: Contact) {
         if !self.is_active {
             return out.close(id, CloseReason::Unwanted("the network is turned off"));
         }
-        if self.links.count(Role::Stranger) >= MAX_STRANGERS
-            && let Some(oldest) = self.links.with_role(Role::Stranger).next()
+        if self.links.count(Role::Ungreeted) >= MAX_UNGREETED
+            && let Some(oldest) = self.links.with_role(Role::Ungreeted).next()
         {
             out.close(oldest.info.peer.link, CloseReason::Unwanted("it did not greet"));
         }
         let peer = self.peer(id, remote, Direction::Inbound, Purpose::Gossip);
-        self.links.insert(Box::new(Link::new(peer, Stage::Greeting, Role::Stranger, now)));
+        self.links.insert(Box::new(Link::new(peer, Stage::Greeting, Role::Ungreeted, now)));
     }
 
     fn hello(&self, purpose: Purpose, insists: bool) -> PeerMessage {

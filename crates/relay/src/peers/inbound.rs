@@ -7,7 +7,7 @@ use rand::seq::IndexedRandom;
 use super::book::Evidence;
 use super::group::Group;
 use super::link::{Link, Role, Stage};
-use super::{Farewell, Hello, MAX_GOSSIP_LINKS, PeerMessage, Peers};
+use super::{GoodbyeReason, Hello, MAX_GOSSIP_LINKS, PeerMessage, Peers};
 use crate::{Contact, Direction, LinkId, Moment, Outbox, Peer, Purpose};
 
 /// Two dials between the same nodes crossed if they are closer together than this.
@@ -21,7 +21,7 @@ impl Peers {
         now: Moment,
         peer: Peer,
         hello: Hello,
-    ) -> Result<Role, Farewell> {
+    ) -> Result<Role, GoodbyeReason> {
         if hello.purpose == Purpose::Courier {
             return self.admit_courier(out).map(|()| Role::Courier);
         }
@@ -33,17 +33,17 @@ impl Peers {
             self.learn(now, Contact { id: peer.id, address }, Evidence::Called, address);
         }
 
-        let role = if self.is_standing(peer.id) { Role::Colleague } else { Role::Guest };
+        let role = if self.is_persistent(peer.id) { Role::Persistent } else { Role::Inbound };
         let twin = self.links.gossip_with(peer.id);
         if twin.is_some_and(|twin| self.outranks_newcomer(twin, now)) {
-            return Err(Farewell::Duplicate);
+            return Err(GoodbyeReason::Duplicate);
         }
         let twin = twin.map(|twin| (twin.info.peer.link, twin.role));
-        if role == Role::Guest && twin.is_none_or(|(_, role)| role != Role::Guest) {
-            self.admit_guest(out, peer, hello.insists || twin.is_some())?;
+        if role == Role::Inbound && twin.is_none_or(|(_, role)| role != Role::Inbound) {
+            self.admit_inbound(out, peer, hello.insists || twin.is_some())?;
         }
         if let Some((twin, _)) = twin {
-            self.dismiss(out, twin, Farewell::Duplicate);
+            self.dismiss(out, twin, GoodbyeReason::Duplicate);
         }
         Ok(role)
     }
@@ -59,59 +59,64 @@ impl Peers {
         crossed && twin.info.peer.direction == Direction::Outbound && self.me.id < twin.info.peer.id
     }
 
-    fn admit_guest(&mut self, out: &mut Outbox, peer: Peer, insists: bool) -> Result<(), Farewell> {
-        let guests = self.links.count(Role::Guest);
+    fn admit_inbound(
+        &mut self,
+        out: &mut Outbox,
+        peer: Peer,
+        insists: bool,
+    ) -> Result<(), GoodbyeReason> {
+        let inbound = self.links.count(Role::Inbound);
         // A dialler that does not insist is sent elsewhere early, so that well-known nodes do not
         // become hubs.
-        if !insists && guests >= (3 * self.settings.outbound / 2).max(4) {
-            return Err(Farewell::Busy);
+        if !insists && inbound >= (3 * self.settings.outbound / 2).max(4) {
+            return Err(GoodbyeReason::Busy);
         }
-        if guests >= self.guest_limit() {
-            let victim = self.guest_to_evict(peer).filter(|_| self.settings.evict_inbound);
-            self.dismiss(out, victim.ok_or(Farewell::Busy)?, Farewell::Busy);
+        if inbound >= self.inbound_limit() {
+            let victim = self.inbound_to_evict(peer).filter(|_| self.settings.evict_inbound);
+            self.dismiss(out, victim.ok_or(GoodbyeReason::Busy)?, GoodbyeReason::Busy);
         }
         Ok(())
     }
 
     /// Evicts an inbound peer if its slot has since been reserved for a node that the operator added.
-    pub(super) fn shed_guests(&mut self, out: &mut Outbox, added: Peer) {
-        if self.links.count(Role::Guest) > self.guest_limit()
-            && let Some(victim) = self.guest_to_evict(added)
+    pub(super) fn evict_extra_inbound(&mut self, out: &mut Outbox, added: Peer) {
+        if self.links.count(Role::Inbound) > self.inbound_limit()
+            && let Some(victim) = self.inbound_to_evict(added)
         {
-            self.dismiss(out, victim, Farewell::Busy);
+            self.dismiss(out, victim, GoodbyeReason::Busy);
         }
     }
 
-    fn guest_limit(&self) -> usize {
+    fn inbound_limit(&self) -> usize {
         // A link comes up an instant before the one or two that it displaces go down.
         let reserved =
-            self.settings.outbound + self.dialer.colleague_count + self.dialer.added.len() + 2;
+            self.settings.outbound + self.dialer.fellow_builder_count + self.dialer.added.len() + 2;
         self.settings.max_inbound.min(MAX_GOSSIP_LINKS.saturating_sub(reserved))
     }
 
     /// The most useful quarter and then the oldest quarter are safe, since an attacker can only get
     /// among those by serving us or by having come first. Of the rest, one of the most crowded
     /// group goes: any one, so that an honest newcomer is not always the next.
-    fn guest_to_evict(&mut self, newcomer: Peer) -> Option<LinkId> {
-        let mut guests: Vec<&Link> = self.links.with_role(Role::Guest).collect();
-        let quarter = guests.len() / 4;
-        guests.sort_by_key(|guest| std::cmp::Reverse(guest.usefulness));
-        guests.drain(..quarter);
-        guests.sort_by_key(|guest| guest.info.since);
-        guests.drain(..quarter);
-        let crowd = most_crowded(guests, newcomer);
-        crowd.choose(&mut self.rng).map(|guest| guest.info.peer.link)
+    fn inbound_to_evict(&mut self, newcomer: Peer) -> Option<LinkId> {
+        let mut inbound: Vec<&Link> = self.links.with_role(Role::Inbound).collect();
+        let quarter = inbound.len() / 4;
+        inbound.sort_by_key(|link| std::cmp::Reverse(link.usefulness));
+        inbound.drain(..quarter);
+        inbound.sort_by_key(|link| link.info.since);
+        inbound.drain(..quarter);
+        let crowd = most_crowded(inbound, newcomer);
+        crowd.choose(&mut self.rng).map(|link| link.info.peer.link)
     }
 
-    fn admit_courier(&mut self, out: &mut Outbox) -> Result<(), Farewell> {
+    fn admit_courier(&mut self, out: &mut Outbox) -> Result<(), GoodbyeReason> {
         if !self.me.network.is_builder(self.me.id) {
-            return Err(Farewell::Refused);
+            return Err(GoodbyeReason::Refused);
         }
         if self.links.count(Role::Courier) < self.settings.max_couriers {
             return Ok(());
         }
         let victim = self.links.courier_to_evict().filter(|_| self.settings.evict_inbound);
-        self.dismiss(out, victim.ok_or(Farewell::Busy)?, Farewell::Busy);
+        self.dismiss(out, victim.ok_or(GoodbyeReason::Busy)?, GoodbyeReason::Busy);
         Ok(())
     }
 }

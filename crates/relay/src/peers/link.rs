@@ -56,13 +56,13 @@ pub(super) enum Stage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Role {
     /// Outbound gossip, in one of the slots that we fill ourselves.
-    Chosen,
+    Outbound,
     /// Gossip between builders, or with a node that the operator added, whoever dialled.
-    Colleague,
+    Persistent,
     /// Inbound gossip.
-    Guest,
+    Inbound,
     /// Inbound, and has not said what for.
-    Stranger,
+    Ungreeted,
     /// A courier's, ours or theirs.
     Courier,
 }

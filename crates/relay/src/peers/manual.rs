@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use super::backoff::Retry;
 use super::link::Role;
-use super::{Farewell, Peers};
+use super::{GoodbyeReason, Peers};
 use crate::{Contact, LinkId, Moment, NodeId, Outbox, Peer};
 
 /// The most nodes that an operator may add. Their links must fit in
@@ -86,8 +86,8 @@ impl Peers {
     }
 
     /// Whether a link to this node is always kept, and so takes no outbound or inbound slot.
-    pub(super) fn is_standing(&self, id: NodeId) -> bool {
-        self.me.is_colleague(id) || self.is_added(id)
+    pub(super) fn is_persistent(&self, id: NodeId) -> bool {
+        self.me.is_fellow_builder(id) || self.is_added(id)
     }
 
     pub(super) fn add(&mut self, contact: Contact, is_once: bool) -> Result<(), PeerCommandError> {
@@ -112,9 +112,9 @@ impl Peers {
             return Err(PeerCommandError::NotAdded);
         }
         self.dialer.added.retain(|it| it.retry.contact.id != id);
-        let link = self.links.with_role(Role::Colleague).find(|link| link.info.peer.id == id);
-        if let Some(link) = link.filter(|_| !self.is_standing(id)) {
-            self.dismiss(out, link.info.peer.link, Farewell::Busy);
+        let link = self.links.with_role(Role::Persistent).find(|link| link.info.peer.id == id);
+        if let Some(link) = link.filter(|_| !self.is_persistent(id)) {
+            self.dismiss(out, link.info.peer.link, GoodbyeReason::Busy);
         }
         Ok(())
     }
@@ -126,7 +126,7 @@ impl Peers {
     ) -> Result<(), PeerCommandError> {
         let peers = self.links.iter().map(|link| link.info.peer);
         let links: Vec<LinkId> = peers.filter(matches).map(|peer| peer.link).collect();
-        links.iter().for_each(|link| self.dismiss(out, *link, Farewell::Busy));
+        links.iter().for_each(|link| self.dismiss(out, *link, GoodbyeReason::Busy));
         if links.is_empty() { Err(PeerCommandError::NotConnected) } else { Ok(()) }
     }
 }

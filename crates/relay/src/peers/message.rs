@@ -14,7 +14,7 @@ pub enum PeerMessage {
     /// The dialler's first message, and the other end's way of accepting it.
     Hello(Hello),
     /// The link is about to be closed on purpose, and should not be restored.
-    Goodbye(Farewell),
+    Goodbye(GoodbyeReason),
     /// Asks for a [`Pong`](Self::Pong) with the same number.
     Ping(u32),
     /// Answers a [`Ping`](Self::Ping).
@@ -42,7 +42,7 @@ pub struct Hello {
 
 /// Why a link is closed on purpose.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Farewell {
+pub enum GoodbyeReason {
     /// The sender has enough links: try its contacts.
     Busy = 0,
     /// The two nodes have another gossip link.
@@ -62,10 +62,10 @@ impl PeerMessage {
                 insists: reader.flag()?,
             }),
             1 => Self::Goodbye(match reader.u8()? {
-                0 => Farewell::Busy,
-                1 => Farewell::Duplicate,
-                2 => Farewell::Refused,
-                _ => return Err(WireError::Invalid("farewell")),
+                0 => GoodbyeReason::Busy,
+                1 => GoodbyeReason::Duplicate,
+                2 => GoodbyeReason::Refused,
+                _ => return Err(WireError::Invalid("goodbye")),
             }),
             2 => Self::Ping(reader.u32()?),
             3 => Self::Pong(reader.u32()?),
@@ -82,7 +82,7 @@ impl PeerMessage {
                 writer.flag(hello.purpose == Purpose::Courier);
                 writer.u16(hello.listen_port).flag(hello.insists)
             }
-            Self::Goodbye(farewell) => writer.u8(1).u8(*farewell as u8),
+            Self::Goodbye(goodbye) => writer.u8(1).u8(*goodbye as u8),
             Self::Ping(nonce) => writer.u8(2).u32(*nonce),
             Self::Pong(nonce) => writer.u8(3).u32(*nonce),
             Self::WantContacts => writer.u8(4),
@@ -128,7 +128,7 @@ mod tests {
                 listen_port: 3,
                 insists: true,
             }),
-            PeerMessage::Goodbye(Farewell::Duplicate),
+            PeerMessage::Goodbye(GoodbyeReason::Duplicate),
             PeerMessage::Ping(5),
             PeerMessage::Pong(u32::MAX),
             PeerMessage::WantContacts,

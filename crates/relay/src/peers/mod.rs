@@ -13,7 +13,7 @@
 mod backoff;
 mod bans;
 mod book;
-mod crowds;
+mod eviction;
 mod greeting;
 mod group;
 mod inbound;
@@ -33,12 +33,12 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use self::bans::Bans;
-use self::book::{Book, Evidence};
-pub use self::crowds::Crowds;
+use self::book::{AddressBook, Evidence};
+pub use self::eviction::EvictionOrder;
 pub use self::link::PeerInfo;
 use self::link::{Link, Pulse, Role, Stage};
 pub use self::manual::{MAX_ADDED, PeerCommand, PeerCommandError};
-pub use self::message::{Farewell, Hello, MAX_CONTACTS, PeerMessage};
+pub use self::message::{GoodbyeReason, Hello, MAX_CONTACTS, PeerMessage};
 use self::outbound::Dialer;
 pub use self::settings::{MAX_GOSSIP_LINKS, MAX_OUTBOUND, Membership, Network, Settings};
 use self::table::Table;
@@ -70,7 +70,7 @@ pub struct Peers {
     me: Membership,
     is_active: bool,
     links: Table,
-    book: Book,
+    book: AddressBook,
     dialer: Dialer,
     bans: Bans,
     stats: Stats,
@@ -115,7 +115,7 @@ impl Peers {
             me,
             is_active: true,
             links: Table::default(),
-            book: Book::default(),
+            book: AddressBook::default(),
             bans: Bans::default(),
             stats: Stats::default(),
             rng: ChaCha8Rng::from_seed(seed),
@@ -190,13 +190,13 @@ impl Peers {
         }
         match message {
             PeerMessage::Hello(hello) => return self.handle_hello(out, now, id, hello),
-            PeerMessage::Goodbye(farewell) => {
+            PeerMessage::Goodbye(goodbye) => {
                 link.is_dismissed = true;
                 self.was_refused |=
-                    farewell == Farewell::Refused && peer.direction == Direction::Outbound;
+                    goodbye == GoodbyeReason::Refused && peer.direction == Direction::Outbound;
                 out.close(id, CloseReason::Unwanted("the peer said goodbye"));
-                if link.role == Role::Chosen {
-                    self.handle_farewell(now, peer.contact(), farewell);
+                if link.role == Role::Outbound {
+                    self.handle_goodbye(now, peer.contact(), goodbye);
                 }
             }
             PeerMessage::Ping(nonce) if is_up && link.may_answer() => {
@@ -208,7 +208,7 @@ impl Peers {
             }
             PeerMessage::Contacts(contacts) if std::mem::take(&mut link.owes_contacts) => {
                 for contact in contacts {
-                    self.learn(now, contact, Evidence::Hearsay, peer.address);
+                    self.learn(now, contact, Evidence::Gossiped, peer.address);
                 }
             }
             PeerMessage::Ping(_) | PeerMessage::WantContacts | PeerMessage::Contacts(_) => {}
@@ -236,7 +236,7 @@ impl Peers {
                 self.book.forget(peer.id);
             }
         }
-        if !matches!(link.role, Role::Courier | Role::Stranger) {
+        if !matches!(link.role, Role::Courier | Role::Ungreeted) {
             self.handle_gossip_down(now, &link);
         }
         (link.stage == Stage::Up || link.role == Role::Courier).then_some(peer)
@@ -274,7 +274,7 @@ impl Peers {
             return None;
         }
         (self.contacts_changed, self.next_remember) = (false, now + REMEMBER_EVERY);
-        let chosen = self.links.with_role(Role::Chosen).filter(|link| link.stage == Stage::Up);
+        let chosen = self.links.with_role(Role::Outbound).filter(|link| link.stage == Stage::Up);
         let mut contacts: Vec<Contact> = chosen.map(|link| link.info.peer.contact()).collect();
         let others: Vec<Contact> =
             self.book.reached().filter(|it| !contacts.contains(it)).collect();
@@ -390,17 +390,17 @@ impl Peers {
     }
 
     /// Closes a link on purpose, and tells the peer so that it does not try to restore it.
-    fn dismiss(&mut self, out: &mut Outbox, id: LinkId, farewell: Farewell) {
+    fn dismiss(&mut self, out: &mut Outbox, id: LinkId, goodbye: GoodbyeReason) {
         let Some(link) = self.links.link_mut(id) else { return };
         link.is_dismissed = true;
         self.stats.dismissed += 1;
         if link.stage != Stage::Dialling {
-            out.send(id, PeerMessage::Goodbye(farewell));
+            out.send(id, PeerMessage::Goodbye(goodbye));
         }
-        let reason = match farewell {
-            Farewell::Busy => "no room",
-            Farewell::Duplicate => "a second link to the same node",
-            Farewell::Refused => "not welcome",
+        let reason = match goodbye {
+            GoodbyeReason::Busy => "no room",
+            GoodbyeReason::Duplicate => "a second link to the same node",
+            GoodbyeReason::Refused => "not welcome",
         };
         out.close(id, CloseReason::Unwanted(reason));
     }

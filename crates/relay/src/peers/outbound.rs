@@ -12,7 +12,7 @@ use super::backoff::Retry;
 use super::group::Group;
 use super::link::{Link, Role, Stage};
 use super::manual::Added;
-use super::{Farewell, Membership, PeerMessage, Peers, Settings};
+use super::{GoodbyeReason, Membership, PeerMessage, Peers, Settings};
 use crate::{Contact, Direction, LinkId, Moment, NodeId, Outbox, Purpose};
 
 /// How soon a node with something left to dial looks again.
@@ -37,10 +37,10 @@ const ASK_EVERY: Duration = Duration::from_secs(60);
 #[derive(Debug)]
 pub(super) struct Dialer {
     pub(super) next_look: Moment,
-    pub(super) colleague_count: usize,
+    pub(super) fellow_builder_count: usize,
     pub(super) added: Vec<Added>,
     bootstrap: Vec<Retry>,
-    colleagues: Vec<Retry>,
+    fellow_builders: Vec<Retry>,
     /// Outbound peers whose links broke, first loss first. At most twice the slots.
     lost: Vec<Retry>,
     detours: u8,
@@ -58,11 +58,16 @@ impl Dialer {
         let anchors = &remembered[..remembered.len().min(settings.outbound)];
         Self {
             next_look: Moment::START,
-            colleague_count: me.network.builders.iter().filter(|id| me.is_colleague(**id)).count(),
+            fellow_builder_count: me
+                .network
+                .builders
+                .iter()
+                .filter(|id| me.is_fellow_builder(**id))
+                .count(),
             added: Vec::new(),
             bootstrap: retries(&settings.bootstrap, &|_| true),
-            colleagues: retries(&me.network.published, &|id| me.is_colleague(id)),
-            lost: retries(anchors, &|id| !me.is_colleague(id)),
+            fellow_builders: retries(&me.network.published, &|id| me.is_fellow_builder(id)),
+            lost: retries(anchors, &|id| !me.is_fellow_builder(id)),
             detours: 0,
             last_ask: Moment::START,
             ask_wait: LOOK_AGAIN,
@@ -70,7 +75,7 @@ impl Dialer {
     }
 
     pub(super) fn has_configured_peers(&self) -> bool {
-        !self.bootstrap.is_empty() || !self.colleagues.is_empty()
+        !self.bootstrap.is_empty() || !self.fellow_builders.is_empty()
     }
 
     /// Whether the next greeting should insist on a slot.
@@ -94,7 +99,11 @@ impl Dialer {
 
     fn retries(&mut self) -> impl Iterator<Item = &mut Retry> {
         let added = self.added.iter_mut().map(|it| &mut it.retry);
-        self.bootstrap.iter_mut().chain(&mut self.colleagues).chain(&mut self.lost).chain(added)
+        self.bootstrap
+            .iter_mut()
+            .chain(&mut self.fellow_builders)
+            .chain(&mut self.lost)
+            .chain(added)
     }
 }
 
@@ -114,7 +123,7 @@ impl Peers {
 
     /// Whether a dial for gossip is unanswered, or a peer that the node keeps trying has no link.
     pub fn is_missing_peers(&self) -> bool {
-        let mut standing = self.dialer.colleagues.iter().chain(&self.dialer.lost);
+        let mut standing = self.dialer.fellow_builders.iter().chain(&self.dialer.lost);
         standing.any(|retry| self.links.gossip_with(retry.contact.id).is_none())
             || self.links.gossip().any(|link| link.stage != Stage::Up)
     }
@@ -122,7 +131,7 @@ impl Peers {
     /// Dials whoever is missing and due, and decides when to look again.
     pub(super) fn dial_missing(&mut self, out: &mut Outbox, now: Moment) {
         let added = self.dialer.added.iter().map(|it| &it.retry);
-        let standing = self.dialer.colleagues.iter().chain(&self.dialer.lost).chain(added);
+        let standing = self.dialer.fellow_builders.iter().chain(&self.dialer.lost).chain(added);
         let missing: Vec<Retry> = standing
             .filter(|it| self.links.gossip_with(it.contact.id).is_none())
             .copied()
@@ -135,7 +144,7 @@ impl Peers {
         }
         // Slow dials hold no slot, but they are bounded all the same.
         while self.open_slots(now) > 0
-            && self.links.count(Role::Chosen) < 5 * self.settings.outbound
+            && self.links.count(Role::Outbound) < 5 * self.settings.outbound
             && let Some(contact) = self.pick(now)
         {
             self.dial(out, now, contact);
@@ -148,33 +157,34 @@ impl Peers {
     }
 
     /// A link of ours was accepted. Says whether it has a slot, after making room if it deserves one.
-    pub(super) fn seat_chosen(&mut self, out: &mut Outbox, contact: Contact) -> bool {
+    pub(super) fn take_outbound_slot(&mut self, out: &mut Outbox, contact: Contact) -> bool {
         let was_lost = self.dialer.has_lost(contact.id);
         self.dialer.detours = 0;
         self.dialer.ask_wait = LOOK_AGAIN;
         self.contacts_changed = true;
-        let seated = || self.links.with_role(Role::Chosen).filter(|link| link.stage == Stage::Up);
-        if seated().count() < self.settings.outbound {
+        let outbound =
+            || self.links.with_role(Role::Outbound).filter(|link| link.stage == Stage::Up);
+        if outbound().count() < self.settings.outbound {
             return true;
         }
         let is_stand_in = |link: &&Link| was_lost && !self.dialer.has_lost(link.info.peer.id);
-        let newest = || seated().filter(is_stand_in).max_by_key(|link| link.info.since);
-        let Some(victim) = seated().find(|link| link.is_useless).or_else(newest) else {
+        let newest = || outbound().filter(is_stand_in).max_by_key(|link| link.info.since);
+        let Some(victim) = outbound().find(|link| link.is_useless).or_else(newest) else {
             return false;
         };
-        self.dismiss(out, victim.info.peer.link, Farewell::Busy);
+        self.dismiss(out, victim.info.peer.link, GoodbyeReason::Busy);
         true
     }
 
     /// The peer of a link that we dialled closed it on purpose.
-    pub(super) fn handle_farewell(&mut self, now: Moment, contact: Contact, farewell: Farewell) {
-        match farewell {
-            Farewell::Busy => {
+    pub(super) fn handle_goodbye(&mut self, now: Moment, contact: Contact, goodbye: GoodbyeReason) {
+        match goodbye {
+            GoodbyeReason::Busy => {
                 self.dialer.detours = self.dialer.detours.saturating_add(1);
                 self.book.rest(contact, now);
             }
-            Farewell::Duplicate => {}
-            Farewell::Refused => self.book.forget(contact.id),
+            GoodbyeReason::Duplicate => {}
+            GoodbyeReason::Refused => self.book.forget(contact.id),
         }
     }
 
@@ -189,7 +199,7 @@ impl Peers {
         }
         if link.is_dismissed {
             self.dialer.give_up(peer.id);
-        } else if link.role == Role::Chosen && link.stage == Stage::Up {
+        } else if link.role == Role::Outbound && link.stage == Stage::Up {
             let has_room = self.dialer.lost.len() < 2 * self.settings.outbound;
             if has_room && !self.dialer.has_lost(peer.id) {
                 self.dialer.lost.push(Retry::new(contact));
@@ -202,7 +212,7 @@ impl Peers {
             if had_settled {
                 *retry = Retry::new(retry.contact);
             } else if peer.direction == Direction::Outbound {
-                let is_eager = retry.failures < EAGER_REDIALS || link.role == Role::Colleague;
+                let is_eager = retry.failures < EAGER_REDIALS || link.role == Role::Persistent;
                 // The time spent on a dial that nobody answered counts as waiting.
                 let since = if link.stage == Stage::Up { now } else { link.info.since };
                 retry.fail(since, if is_eager { EAGER_WAIT } else { PATIENT_WAIT }, &mut self.rng);
@@ -225,9 +235,9 @@ impl Peers {
     pub(super) fn review_outbound(&mut self, since: Moment) {
         const PLENTY: u64 = 100;
         let gain = |link: &Link| link.usefulness.saturating_sub(link.reviewed_usefulness);
-        let is_busy = self.links.with_role(Role::Chosen).map(gain).sum::<u64>() >= PLENTY;
+        let is_busy = self.links.with_role(Role::Outbound).map(gain).sum::<u64>() >= PLENTY;
         let is_idle = |it: &&Link| it.stage == Stage::Up && it.info.since <= since && gain(it) == 0;
-        let idle = self.links.with_role(Role::Chosen).filter(is_idle).choose(&mut self.rng);
+        let idle = self.links.with_role(Role::Outbound).filter(is_idle).choose(&mut self.rng);
         let idle = idle.filter(|_| is_busy).map(|link| link.info.peer.link);
         for link in self.links.iter_mut_from(LinkId(0)) {
             link.is_useless = Some(link.info.peer.link) == idle;
@@ -238,7 +248,7 @@ impl Peers {
     fn open_slots(&self, now: Moment) -> usize {
         let is_redial =
             |id| self.dialer.lost.iter().any(|it| it.contact.id == id && it.failures > 0);
-        let holders = self.links.with_role(Role::Chosen).filter(|link| match link.stage {
+        let holders = self.links.with_role(Role::Outbound).filter(|link| match link.stage {
             Stage::Up => !link.is_useless,
             _ => now - link.info.since < SLOW_DIAL && !is_redial(link.info.peer.id),
         });
@@ -253,11 +263,11 @@ impl Peers {
                 || dialer.added.iter().any(|it| it.retry.contact.id == contact.id)
                 || dialer.lost.iter().any(|lost| lost.contact == contact)
         };
-        let groups = self.links.with_role(Role::Chosen).map(|it| Group::of(it.info.peer.address));
+        let groups = self.links.with_role(Role::Outbound).map(|it| Group::of(it.info.peer.address));
         let groups: Vec<Group> = groups.collect();
         let from_book = self.book.pick(
             now,
-            |it| is_taken(it) || me.is_colleague(it.id),
+            |it| is_taken(it) || me.is_fellow_builder(it.id),
             &groups,
             &mut self.rng,
         );
@@ -289,7 +299,8 @@ impl Peers {
             let up = self.links.with_role(role).filter(|link| link.stage == Stage::Up);
             up.choose(&mut self.rng).map(|link| link.info.peer.link)
         };
-        let asked = [Role::Chosen, Role::Colleague, Role::Guest].into_iter().find_map(&mut any_up);
+        let asked =
+            [Role::Outbound, Role::Persistent, Role::Inbound].into_iter().find_map(&mut any_up);
         let Some(link) = asked.and_then(|id| self.links.link_mut(id)) else { return };
         link.owes_contacts = true;
         out.send(link.info.peer.link, PeerMessage::WantContacts);
@@ -298,7 +309,7 @@ impl Peers {
     }
 
     fn dial(&mut self, out: &mut Outbox, now: Moment, contact: Contact) {
-        let role = if self.is_standing(contact.id) { Role::Colleague } else { Role::Chosen };
+        let role = if self.is_persistent(contact.id) { Role::Persistent } else { Role::Outbound };
         let peer = self.peer(out.dial(contact), contact, Direction::Outbound, Purpose::Gossip);
         self.links.insert(Box::new(Link::new(peer, Stage::Dialling, role, now)));
     }

@@ -96,7 +96,7 @@ impl Network {
 impl Membership {
     /// Whether we always keep a link to this node. Builders do to each other: to all while there
     /// are up to 65, and beyond that to the 32 on either side in the network's list.
-    pub(super) fn is_colleague(&self, other: NodeId) -> bool {
+    pub(super) fn is_fellow_builder(&self, other: NodeId) -> bool {
         let builders = &self.network.builders;
         let place = |id| builders.iter().position(|builder| *builder == id);
         place(self.id)

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::Crowds;
+use super::EvictionOrder;
 use super::link::{Link, Role};
 use crate::{Direction, LinkId, NodeId};
 
@@ -13,7 +13,7 @@ pub(super) struct Table {
     links: BTreeMap<LinkId, Box<Link>>,
     by_role: [BTreeSet<LinkId>; 5],
     /// Ordered by when each greeted, or last brought the pool something new.
-    inbound_couriers: Crowds<LinkId>,
+    inbound_couriers: EvictionOrder<LinkId>,
 }
 
 impl Table {
@@ -70,7 +70,9 @@ impl Table {
     }
 
     pub(super) fn gossip(&self) -> impl Iterator<Item = &Link> {
-        [Role::Chosen, Role::Colleague, Role::Guest].into_iter().flat_map(|it| self.with_role(it))
+        [Role::Outbound, Role::Persistent, Role::Inbound]
+            .into_iter()
+            .flat_map(|it| self.with_role(it))
     }
 
     /// The gossip link to this node, at whatever stage.

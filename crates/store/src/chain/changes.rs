@@ -3,7 +3,7 @@
 use std::io;
 
 use ferro_chain::{
-    Block, GENESIS_TXID, OutPoint, Place, Tx, Txid, UndoneBlock, UndoneTxs, prefetch,
+    Block, GENESIS_TXID, OutPoint, Tx, TxLocation, Txid, UndoneBlock, UndoneTxs, prefetch,
 };
 
 use super::body::GROUP_TXS;
@@ -62,7 +62,7 @@ impl<'a> Changes<'a> {
                 for number in 0..records {
                     keys.push(secret.pointer_key(&tx.txid(), number * RECORD_OUTPUTS));
                     let is_last = at + 1 == group.len() && number + 1 == records;
-                    if page.add(secret, tx, number, Place { height, index }, self.next_flags)
+                    if page.add(secret, tx, number, TxLocation { height, index }, self.next_flags)
                         || is_last
                     {
                         let extent = page.finish(ledger)?;

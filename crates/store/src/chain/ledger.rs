@@ -12,7 +12,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
-use ferro_chain::{Coin, Output, Place, Tx, Txid};
+use ferro_chain::{Coin, Output, Tx, TxLocation, Txid};
 
 use super::file::{self, Appender, Fault, Fields};
 use super::secret::{RECORD_OUTPUTS, Secret};
@@ -87,7 +87,7 @@ impl Extent {
 
 /// What the ledger says of one outpoint.
 pub struct Found {
-    pub place: Place,
+    pub place: TxLocation,
     pub flags: Flags,
     /// Absent if the transaction has no such output, or it can never be spent.
     pub coin: Option<Coin>,
@@ -148,7 +148,7 @@ impl PageWriter {
         secret: Secret,
         tx: &Tx,
         number: u32,
-        place: Place,
+        place: TxLocation,
         flags: Flags,
     ) -> bool {
         let bytes = &mut self.0;
@@ -184,7 +184,7 @@ impl PageWriter {
 struct Page<'a> {
     unread: Fields<'a>,
     number: u32,
-    place: Place,
+    place: TxLocation,
     flags: Flags,
     /// The flag after that record's, once there is one.
     next_flag: Option<u64>,
@@ -199,7 +199,7 @@ impl<'a> Page<'a> {
     fn open(checksummed: &'a [u8], extent: Extent) -> Result<Self, Fault> {
         let mut fields = Fields::strip_checksum(checksummed, !extent.offset(), DAMAGE)?;
         let number = fields.u32()?;
-        let place = Place { height: fields.u32()?, index: fields.u32()? };
+        let place = TxLocation { height: fields.u32()?, index: fields.u32()? };
         let flags = Flags(fields.u64()?);
         Ok(Self { unread: fields, number, place, flags, next_flag: None })
     }
@@ -226,7 +226,7 @@ impl<'a> Page<'a> {
 }
 
 impl Found {
-    fn new(place: Place, flags: Flags, output: Option<Output>) -> Self {
+    fn new(place: TxLocation, flags: Flags, output: Option<Output>) -> Self {
         let output = output.filter(|output| !output.is_unspendable());
         Self { place, flags, coin: output.map(|it| Coin::new(it, place.height, place.index == 0)) }
     }
@@ -247,7 +247,7 @@ fn find_in_first_format(
     if fields.bytes(32)? != &txid[..] || fields.u32()? != vout / RECORD_OUTPUTS {
         return Ok(None);
     }
-    let place = Place { height: fields.u32()?, index: fields.u32()? };
+    let place = TxLocation { height: fields.u32()?, index: fields.u32()? };
     let flags = Flags(fields.u64()?);
     let mut outputs = std::iter::from_fn(|| {
         let value_sat = fields.u64().ok()?;

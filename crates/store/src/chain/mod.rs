@@ -43,8 +43,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use ferro_chain::{
-    BlockHash, ChainStore, Commit, OutPoint, Outline, Place, StoreError, StoredChain, StoredOutput,
-    Tx, Txid,
+    BlockHash, ChainStore, Commit, OutPoint, Outline, StoreError, StoredChain, StoredOutput, Tx,
+    TxLocation, Txid,
 };
 
 use body::Body;
@@ -136,7 +136,7 @@ impl ChainStore for DiskChainStore {
         self.index().prefetch(outpoints);
     }
 
-    fn locate(&self, txid: &Txid) -> Result<Option<Place>, StoreError> {
+    fn locate(&self, txid: &Txid) -> Result<Option<TxLocation>, StoreError> {
         let found = self.index().find(txid, 0).map_err(|fault| self.report(fault))?;
         Ok(found.map(|found| found.place))
     }

@@ -61,7 +61,7 @@ impl Writer {
 
         let body_files = bodies.iter().map(|(hash, len)| (Body::name(hash), *len));
         let run_files = shapes.iter().map(|shape| (Run::name(shape.id), shape.size_bytes()));
-        let strays = survey(dir, body_files.chain(run_files).collect())?;
+        let leftovers = survey(dir, body_files.chain(run_files).collect())?;
         let runs = shapes.iter().map(|shape| Run::open(dir, *shape).map(Arc::new));
         let runs = runs.collect::<Result<Vec<_>, _>>()?;
         let ledger = Arc::new(file::open_or_create(&dir.join(ledger::FILE))?);
@@ -78,7 +78,7 @@ impl Writer {
             runs,
             merges: Vec::new(),
             superseded: Vec::new(),
-            unfinished: Some(strays),
+            unfinished: Some(leftovers),
         };
         writer.clear_unfinished()?;
         Ok(writer)
@@ -249,7 +249,7 @@ fn update_bodies(bodies: &mut BTreeMap<BlockHash, u64>, record: &LogRecord) {
 
 /// Checks that the `expected` files are there in full, and returns the other blocks and runs.
 fn survey(dir: &Path, mut expected: BTreeMap<String, u64>) -> Result<Vec<String>, Fault> {
-    let mut strays = Vec::new();
+    let mut leftovers = Vec::new();
     for entry in fs::read_dir(dir)? {
         let entry = entry?;
         let name = entry.file_name().to_string_lossy().into_owned();
@@ -257,11 +257,11 @@ fn survey(dir: &Path, mut expected: BTreeMap<String, u64>) -> Result<Vec<String>
             Some(len) if entry.metadata()?.len() < len => {
                 return Err(Fault::Damaged("a file is cut short"));
             }
-            None if name.ends_with(".block") || name.ends_with(".run") => strays.push(name),
+            None if name.ends_with(".block") || name.ends_with(".run") => leftovers.push(name),
             _ => {}
         }
     }
-    if expected.is_empty() { Ok(strays) } else { Err(Fault::Damaged("a file is missing")) }
+    if expected.is_empty() { Ok(leftovers) } else { Err(Fault::Damaged("a file is missing")) }
 }
 
 /// One that cannot be removed only takes room, until the next open tries again.

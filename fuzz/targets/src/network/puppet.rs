@@ -10,7 +10,7 @@ use ferro_relay::courier::{Answer, CourierMessage, ParcelId, Priority};
 use ferro_relay::gossip::{
     GossipMessage, Magnitude, Offer, PageEnd, PageStart, Salt, Scope, ShortId,
 };
-use ferro_relay::peers::{Farewell, Hello, PeerMessage};
+use ferro_relay::peers::{GoodbyeReason, Hello, PeerMessage};
 use ferro_relay::wire::{Message, VERSION};
 
 use super::World;
@@ -119,7 +119,7 @@ impl World {
             GossipMessage::Complete { id, .. } => {
                 GossipMessage::Deliver(vec![deliver(&id, choices)])
             }
-            GossipMessage::Sweep { .. } => self.page(choices),
+            GossipMessage::SyncPool { .. } => self.page(choices),
             GossipMessage::Announce { offers, .. } | GossipMessage::Page { offers, .. } => {
                 let ids: Vec<ShortId> = offers.iter().map(|offer| offer.id).collect();
                 match (choices.below(4), ids.first()) {
@@ -203,7 +203,7 @@ impl World {
                 let start = [PageStart::Next, PageStart::Top, PageStart::Peek];
                 let start = start[choices.number() as usize % start.len()];
                 let height = self.hosts[host].node.chain().tip().height;
-                GossipMessage::Sweep { start, limit: choices.number() as u16, height }
+                GossipMessage::SyncPool { start, limit: choices.number() as u16, height }
             }
             10 => self.page(choices),
             12 => GossipMessage::Undone { tip: choices.number() },
@@ -260,10 +260,10 @@ impl World {
 }
 
 pub(super) fn peer_message(choices: &mut Choices) -> Message {
-    let farewells = [Farewell::Busy, Farewell::Duplicate, Farewell::Refused];
+    let goodbyes = [GoodbyeReason::Busy, GoodbyeReason::Duplicate, GoodbyeReason::Refused];
     match choices.below(6) {
         0 => hello(Purpose::Gossip, choices.flag()),
-        1 => PeerMessage::Goodbye(farewells[choices.below(3)]).into(),
+        1 => PeerMessage::Goodbye(goodbyes[choices.below(3)]).into(),
         2 => PeerMessage::Ping(choices.number() as u32).into(),
         3 => PeerMessage::Pong(choices.number() as u32).into(),
         4 => PeerMessage::WantContacts.into(),

@@ -74,7 +74,7 @@ pub(super) struct Feeder {
     traffic: Arc<Traffic>,
     announced: usize,
     floor_sat_per_kvb: u64,
-    /// Where in the feerate order the node's sweep has got to.
+    /// Where in the feerate order the node's pool sync has got to.
     cursor: usize,
 }
 
@@ -122,7 +122,7 @@ impl Feeder {
                 let package = cluster.filter(|tx| !is_held(tx)).cloned().collect();
                 self.link.send(GossipMessage::Deliver(vec![package]));
             }
-            GossipMessage::Sweep { start, limit, .. } => self.page(start, limit.into()),
+            GossipMessage::SyncPool { start, limit, .. } => self.page(start, limit.into()),
             _ => {}
         }
     }
@@ -194,7 +194,7 @@ pub(super) async fn sink(
                 link.send(GossipMessage::Fetch { whole_chunks: false, ids });
                 continue;
             }
-            GossipMessage::Sweep { .. } => {
+            GossipMessage::SyncPool { .. } => {
                 link.send(GossipMessage::Page { end: PageEnd::Last, offers: Vec::new() });
                 continue;
             }

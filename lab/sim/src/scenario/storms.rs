@@ -14,7 +14,7 @@ use crate::stage::{Role, Stage, have_arrived, holds};
 const BEST_VERSION: &str = "best version";
 /// The time for a loop's last version to get from the attacker to its first node.
 const LAST_HOP: Duration = Duration::from_millis(300);
-/// How often the nodes' parked packages are weighed.
+/// How often the nodes' orphans are weighed.
 const WEIGH_EVERY: Duration = Duration::from_secs(1);
 /// The first attacker's coins: those of the paying bump loop, if there is one.
 const LOOP_COINS: std::ops::Range<u32> = FIRST_ATTACKER_COIN..FIRST_ATTACKER_COIN + (1 << 20);
@@ -24,7 +24,7 @@ pub(super) struct Storms {
     has_begun: bool,
     has_ended: bool,
     next_weighing: Duration,
-    most_parked_bytes: u64,
+    most_orphan_bytes: u64,
     /// The last word of the bump loop, while it is on its way to the builders.
     best_version: Option<Tx>,
 }
@@ -38,16 +38,16 @@ impl Script for Storms {
         }
         if stage.elapsed() >= self.next_weighing && !self.has_ended {
             self.next_weighing += WEIGH_EVERY;
-            let parked = stage
+            let orphan_bytes = stage
                 .network
                 .world
                 .survey(|_, host| Some(host.node()?.intake().orphan_bytes() as u64));
-            self.most_parked_bytes =
-                parked.into_iter().flatten().fold(self.most_parked_bytes, u64::max);
+            self.most_orphan_bytes =
+                orphan_bytes.into_iter().flatten().fold(self.most_orphan_bytes, u64::max);
         }
         if stage.elapsed() >= stage.duration() + LAST_HOP && !self.has_ended {
             self.has_ended = true;
-            stage.figures.insert("most_parked_kib", self.most_parked_bytes as f64 / 1024.0);
+            stage.figures.insert("most_orphan_kib", self.most_orphan_bytes as f64 / 1024.0);
             if is_bumping {
                 self.best_version = measure_loop(stage);
             }

@@ -119,13 +119,13 @@ enum Found {
         #[serde(flatten)]
         tx: Transaction,
         #[serde(flatten)]
-        place: Place,
+        place: Confirmation,
     },
 }
 
 #[skip_serializing_none]
 #[derive(Serialize)]
-struct Place {
+struct Confirmation {
     in_active_chain: Option<bool>,
     blockhash: Id,
     confirmations: u32,
@@ -142,7 +142,7 @@ impl Found {
 fn confirmed(chain: &Chain, block: HeaderId, search: Search, verbosity: u32) -> Outcome {
     let (reader, time) = (body_of(chain, block)?, chain.tree()[block].header().header().time);
     let history = (verbosity > 1 && chain.is_active(block)).then(|| chain.history());
-    let place = Place {
+    let place = Confirmation {
         in_active_chain: matches!(search, Search::Txid(_)).then(|| chain.is_active(block)),
         blockhash: reader.hash().into(),
         confirmations: chain.confirmations(block).unwrap_or(0),

@@ -5,24 +5,32 @@ use std::sync::Arc;
 use super::draft::{Draft, Then, first_rung};
 use super::request::{ImportOutcome, LadderVerdict};
 use crate::Reply;
-use crate::saved::catalog::{Entry, Slot};
+use crate::saved::catalog::{Entry, RecordSlot};
 use crate::saved::context::Context;
 use crate::saved::disk::format::{Note, Progress};
 use crate::saved::event::Ending;
-use crate::saved::keeper::Keeper;
+use crate::saved::reconciler::Reconciler;
 
 /// Brings a ladder's note up to date, and returns whether that changed it. The pool and the tip may
 /// have moved during its write, and a restart must not count from a rung or a height that it never had.
-pub(super) fn revise_note(draft: &mut Draft, keeper: &Keeper, cx: &mut Context<'_>) -> bool {
+pub(super) fn revise_note(
+    draft: &mut Draft,
+    reconciler: &Reconciler,
+    cx: &mut Context<'_>,
+) -> bool {
     let Then::Climb(ladder, ancestors) = &draft.then else { return false };
-    let mut note = Note { progress: progress_before(draft.repeated(keeper), keeper), ..draft.note };
+    let mut note =
+        Note { progress: progress_before(draft.repeated(reconciler), reconciler), ..draft.note };
     first_rung(&draft.body.record, &mut note, ladder, ancestors, cx);
     std::mem::replace(&mut draft.note, note) != note
 }
 
 /// Where the ladder that a call repeats stands. A new one was not shown, so no block has passed it over.
-fn progress_before(repeated: Option<Slot>, keeper: &Keeper) -> Progress {
-    repeated.and_then(|old| keeper.ladders.get(old)).map(|climb| climb.progress).unwrap_or_default()
+fn progress_before(repeated: Option<RecordSlot>, reconciler: &Reconciler) -> Progress {
+    repeated
+        .and_then(|old| reconciler.ladders.get(old))
+        .map(|climb| climb.progress)
+        .unwrap_or_default()
 }
 
 /// Admits a record that is now on disk, and returns the reply. It fails, also with the reply, if
@@ -30,49 +38,53 @@ fn progress_before(repeated: Option<Slot>, keeper: &Keeper) -> Progress {
 pub(super) fn commit(
     entry: Entry,
     draft: Draft,
-    keeper: &mut Keeper,
+    reconciler: &mut Reconciler,
     cx: &mut Context<'_>,
 ) -> Result<Reply, Box<Reply>> {
-    let wanted_before = draft.repeated(keeper);
+    let wanted_before = draft.repeated(reconciler);
     let Draft { body, note: written, relations, then } = draft;
     let (record, mut note) = (Arc::new(body.record), written);
     let is_submission = matches!(then, Then::Admit(_) | Then::Climb(..));
     let ending = if matches!(then, Then::Abandon) { Ending::Abandoned } else { Ending::Superseded };
     let reply = match then {
-        Then::Admit(tender) => {
-            let verdict = cx.submit_tender(&tender).map(|it| it.accepted);
+        Then::Admit(client_package) => {
+            let verdict = cx.submit_package(&client_package).map(|it| it.accepted);
             Reply::Judged(Ok(verdict.map_err(|refusal| Reply::Judged(Err(refusal)))?))
         }
         Then::Climb(ladder, ancestors) => {
-            note.progress = progress_before(wanted_before, keeper);
-            let (rung, tender) = first_rung(&record, &mut note, &ladder, &ancestors, cx);
+            note.progress = progress_before(wanted_before, reconciler);
+            let (rung, client_package) = first_rung(&record, &mut note, &ladder, &ancestors, cx);
             let reply = |verdict| Reply::Ladder(Ok(LadderVerdict { rung, verdict }));
-            reply(Ok(cx.submit_tender(&tender).map_err(|refusal| reply(Err(refusal)))?.accepted))
+            reply(Ok(cx
+                .submit_package(&client_package)
+                .map_err(|refusal| reply(Err(refusal)))?
+                .accepted))
         }
         Then::Abandon => Reply::Abandoned(Ok(())),
         Then::Import if relations.is_superseded => Reply::Imported(ImportOutcome::Superseded),
         Then::Import => Reply::Imported(ImportOutcome::Saved),
     };
     if let Some(old) = wanted_before.filter(|_| note.is_abandoned) {
-        keeper.abandon(old, Ending::Abandoned, cx.chain);
+        reconciler.abandon(old, Ending::Abandoned, cx.chain);
     }
-    let repeats = relations.repeats.and_then(|old| old.slot(&keeper.records.catalog));
-    let slot = keeper.add(entry, &record, note, repeats);
+    let repeats = relations.repeats.and_then(|old| old.slot(&reconciler.records.catalog));
+    let slot = reconciler.add(entry, &record, note, repeats);
     if note != written {
-        keeper.records.write_note(slot, note);
+        reconciler.records.write_note(slot, note);
     }
-    keeper.tell_of_saving(slot, &record, cx);
+    reconciler.tell_of_saving(slot, &record, cx);
     for old in relations.supersedes {
-        if let Some(old) = old.slot(&keeper.records.catalog) {
-            keeper.end(old, keeper.records.get(old).ok().as_deref(), Ending::Superseded);
+        if let Some(old) = old.slot(&reconciler.records.catalog) {
+            reconciler.end(old, reconciler.records.get(old).ok().as_deref(), Ending::Superseded);
         }
     }
     for old in relations.abandons {
-        old.slot(&keeper.records.catalog).inspect(|old| keeper.abandon(*old, ending, cx.chain));
+        old.slot(&reconciler.records.catalog)
+            .inspect(|old| reconciler.abandon(*old, ending, cx.chain));
     }
     // An import waits for its turn, so that the best of many go first.
     if is_submission {
-        keeper.look(slot, record, true, cx);
+        reconciler.look(slot, record, true, cx);
     }
     Ok(reply)
 }

@@ -9,14 +9,14 @@ use super::request::{
     AbandonError, ImportOutcome, LadderSubmission, LadderVerdict, Request, Submission,
 };
 use crate::saved::ancestors::{find_tx, missing_from, parents, pooled_tx, recently_confirmed};
-use crate::saved::catalog::Slot;
-use crate::saved::context::{Context, Tender, worst_chunk};
+use crate::saved::catalog::RecordSlot;
+use crate::saved::context::{ClientPackage, Context, worst_chunk};
 use crate::saved::disk::format::{Body, EncodedTxs, Note};
 use crate::saved::fate::{Fate, Outlook, RungOutlook};
-use crate::saved::keeper::Keeper;
 use crate::saved::ladder::choice::choose;
 use crate::saved::ladder::climb::Climb;
 use crate::saved::ladder::vetting::{BadLadder, vet};
+use crate::saved::reconciler::Reconciler;
 use crate::saved::record::{MAX_RUNGS, Record, RecordKind, Rung, Stamp, Terms};
 use crate::saved::status::{kept_out, latest};
 use crate::saved::transfer::Import;
@@ -34,7 +34,7 @@ pub(super) struct Draft {
 /// The rest of a call.
 #[derive(Debug)]
 pub(super) enum Then {
-    Admit(Tender),
+    Admit(ClientPackage),
     /// Admit the rung to start on, with these ancestors that the pool lacks.
     Climb(LadderSubmission, Vec<Tx>),
     Abandon,
@@ -73,56 +73,57 @@ impl Draft {
     pub fn of(
         request: Request,
         stamping: Stamping,
-        keeper: &mut Keeper,
+        reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
     ) -> Result<Self, Stop> {
         match request {
-            Request::Submit(submission) => Self::package(submission, stamping, keeper, cx),
-            Request::Ladder(ladder) => Self::ladder(ladder, stamping, keeper, cx),
-            Request::Abandon(txid) => Self::abandonment(txid, stamping, keeper, cx),
-            Request::Import(import) => Self::import(*import, keeper, cx),
+            Request::Submit(submission) => Self::package(submission, stamping, reconciler, cx),
+            Request::Ladder(ladder) => Self::ladder(ladder, stamping, reconciler, cx),
+            Request::Abandon(txid) => Self::abandonment(txid, stamping, reconciler, cx),
+            Request::Import(import) => Self::import(*import, reconciler, cx),
         }
     }
 
     /// The wanted record that this one repeats, if it has not ended.
-    pub fn repeated(&self, keeper: &Keeper) -> Option<Slot> {
-        repeated(&self.relations, keeper)
+    pub fn repeated(&self, reconciler: &Reconciler) -> Option<RecordSlot> {
+        repeated(&self.relations, reconciler)
     }
 
     fn package(
         Submission { txs, max_feerate, by_courier }: Submission,
         stamping: Stamping,
-        keeper: &Keeper,
+        reconciler: &Reconciler,
         cx: &mut Context<'_>,
     ) -> Result<Self, Stop> {
-        let ancestors = ancestors_kept_out(&txs, keeper, cx)?;
-        let mut tender = Tender { txs, ancestors, max_feerate, is_verified: false };
-        let accepted = cx.test_tender(&tender).map_err(|it| Reply::Judged(Err(it)))?.accepted;
+        let ancestors = ancestors_kept_out(&txs, reconciler, cx)?;
+        let mut client_package = ClientPackage { txs, ancestors, max_feerate, is_verified: false };
+        let accepted =
+            cx.test_package(&client_package).map_err(|it| Reply::Judged(Err(it)))?.accepted;
         let mut is_verified = true;
-        let members = tender.txs.iter().zip(&accepted.members).map(|(tx, member)| {
+        let members = client_package.txs.iter().zip(&accepted.members).map(|(tx, member)| {
             good_witness(tx, member.standing == Standing::Confirmed, &mut is_verified, cx)
         });
         let members = members.collect();
         let terms = if by_courier { Terms::Package } else { Terms::Payment };
-        let mut record = new_record(stamping, terms, members, &tender.ancestors, cx);
+        let mut record = new_record(stamping, terms, members, &client_package.ancestors, cx);
         record.priority = worst_chunk(&accepted).map(Priority::from).unwrap_or_default();
         record.is_verified = is_verified;
-        tender.is_verified = has_verified(&record, &tender.txs);
+        client_package.is_verified = has_verified(&record, &client_package.txs);
 
-        let relations = relate(&mut record, stamping, keeper, cx)?;
-        let old = repeated(&relations, keeper);
+        let relations = relate(&mut record, stamping, reconciler, cx)?;
+        let old = repeated(&relations, reconciler);
         // If the earlier record used the courier, its repeat does too.
-        if old.is_some_and(|old| keeper.records.catalog[old].kind == RecordKind::Package) {
+        if old.is_some_and(|old| reconciler.records.catalog[old].kind == RecordKind::Package) {
             record.terms = Terms::Package;
         }
-        let note = old.map(|old| keeper.note(old, cx.chain)).unwrap_or_default();
-        Ok(Self { body: body_of(record, cx), note, relations, then: Then::Admit(tender) })
+        let note = old.map(|old| reconciler.note(old, cx.chain)).unwrap_or_default();
+        Ok(Self { body: body_of(record, cx), note, relations, then: Then::Admit(client_package) })
     }
 
     fn ladder(
         ladder: LadderSubmission,
         stamping: Stamping,
-        keeper: &Keeper,
+        reconciler: &Reconciler,
         cx: &mut Context<'_>,
     ) -> Result<Self, Stop> {
         if !(1..=MAX_RUNGS).contains(&ladder.children.len()) {
@@ -134,26 +135,26 @@ impl Draft {
             return Err(refused(0, Refusal::new(Reason::PackageTooManyTransactions, detail)).into());
         }
         let all: Vec<Tx> = ladder.parents.iter().chain(&ladder.children).cloned().collect();
-        let ancestors = ancestors_kept_out(&all, keeper, cx)?;
+        let ancestors = ancestors_kept_out(&all, reconciler, cx)?;
         let mut record = ladder_record(&ladder, stamping, &ancestors, cx);
-        let mut relations = relate(&mut record, stamping, keeper, cx)?;
-        let old = repeated(&relations, keeper);
+        let mut relations = relate(&mut record, stamping, reconciler, cx)?;
+        let old = repeated(&relations, reconciler);
         match old {
             // Some of its rungs may have lost their coins since, so they are not vetted again.
             Some(old) => {
                 record =
-                    Record { stamp: record.stamp, ..Record::clone(&*keeper.records.get(old)?) };
+                    Record { stamp: record.stamp, ..Record::clone(&*reconciler.records.get(old)?) };
                 if let Terms::Ladder { deadline_height, .. } = &mut record.terms {
                     *deadline_height = ladder.deadline_height;
                 }
                 // It may have ancestors that the pool has lost, and with them the values of coins.
-                relations = relate(&mut record, stamping, keeper, cx)?;
+                relations = relate(&mut record, stamping, reconciler, cx)?;
             }
             None => vet_rungs(&mut record, &ladder, &ancestors, cx)?,
         }
-        let mut note = old.map(|old| keeper.note(old, cx.chain)).unwrap_or_default();
-        let (rung, tender) = first_rung(&record, &mut note, &ladder, &ancestors, cx);
-        cx.test_tender(&tender).map_err(|refusal| refused(rung, refusal))?;
+        let mut note = old.map(|old| reconciler.note(old, cx.chain)).unwrap_or_default();
+        let (rung, client_package) = first_rung(&record, &mut note, &ladder, &ancestors, cx);
+        cx.test_package(&client_package).map_err(|refusal| refused(rung, refusal))?;
         Ok(Self {
             body: body_of(record, cx),
             note,
@@ -165,30 +166,30 @@ impl Draft {
     fn abandonment(
         txid: Txid,
         stamping: Stamping,
-        keeper: &mut Keeper,
+        reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
     ) -> Result<Self, Stop> {
         // A gateway's abandonment is kept even then: the package may be on its way here.
-        if latest(keeper, txid, cx)?.is_none() && matches!(stamping, Stamping::Own(_)) {
+        if latest(reconciler, txid, cx)?.is_none() && matches!(stamping, Stamping::Own(_)) {
             return Err(Reply::Abandoned(Err(AbandonError::Unknown)).into());
         }
         let terms = Terms::Abandonment { txid: Box::new(txid), height: cx.tip_height() };
         let mut record = new_record(stamping, terms, Box::default(), &[], cx);
-        let mut holders = keeper.records.named(txid, |_| true);
+        let mut holders = reconciler.records.named(txid, |_| true);
         if let Some((_, holder)) = holders.next().transpose()? {
             record.ancestors =
                 RungOutlook::of([txid], &holder, cx.pool, cx.chain).unconfirmed.into();
         }
-        let relations = relate(&mut record, stamping, keeper, cx)?;
+        let relations = relate(&mut record, stamping, reconciler, cx)?;
         let body = Body::new(record, EncodedTxs::default());
         Ok(Self { body, note: Note::default(), relations, then: Then::Abandon })
     }
 
-    fn import(import: Import, keeper: &Keeper, cx: &Context<'_>) -> Result<Self, Stop> {
+    fn import(import: Import, reconciler: &Reconciler, cx: &Context<'_>) -> Result<Self, Stop> {
         let Import { body, mut note } = import;
-        let relations = Relations::of(&body.record, keeper, cx)?;
+        let relations = Relations::of(&body.record, reconciler, cx)?;
         note.is_abandoned |= relations.is_abandoned;
-        let catalog = &keeper.records.catalog;
+        let catalog = &reconciler.records.catalog;
         if let Some(old) = relations.repeats.and_then(|old| old.slot(catalog))
             && (catalog[old].stamp, catalog[old].is_abandoned)
                 >= (body.record.stamp, note.is_abandoned)
@@ -199,7 +200,8 @@ impl Draft {
             return Err(Reply::Imported(ImportOutcome::Superseded).into());
         }
         note.is_abandoned |= relations.is_superseded;
-        if let Some(climb) = repeated(&relations, keeper).and_then(|old| keeper.ladders.get(old))
+        if let Some(climb) =
+            repeated(&relations, reconciler).and_then(|old| reconciler.ladders.get(old))
             && climb.progress.least >= note.progress.least
         {
             note.progress = climb.progress;
@@ -211,14 +213,14 @@ impl Draft {
 /// The saved ancestors of `txs` that only the floor or the cap keeps out of the pool.
 pub(super) fn ancestors_kept_out(
     txs: &[Tx],
-    keeper: &Keeper,
+    reconciler: &Reconciler,
     cx: &Context<'_>,
 ) -> Result<Vec<Tx>, StorageError> {
     let mut found: Vec<Tx> = Vec::new();
     let is_among = |txs: &[Tx], txid: Txid| txs.iter().any(|tx| tx.txid() == txid);
     // The pool refuses a longer list at once, and looking through it would be slow.
     for parent in txs.iter().take(2 * MAX_RUNGS).flat_map(parents) {
-        let family = kept_out(keeper, parent, cx.pool, cx.chain)?;
+        let family = kept_out(reconciler, parent, cx.pool, cx.chain)?;
         for tx in family {
             if !is_among(txs, tx.txid()) && !is_among(&found, tx.txid()) {
                 found.push(tx);
@@ -235,7 +237,7 @@ pub(super) fn first_rung(
     ladder: &LadderSubmission,
     ancestors: &[Tx],
     cx: &mut Context<'_>,
-) -> (usize, Tender) {
+) -> (usize, ClientPackage) {
     let mut climb = Climb::new(record, note.progress).expect("it is a ladder");
     let outlook = Outlook::of(record, cx.pool, cx.chain);
     let mut rung = record.rung_count() - 1;
@@ -252,12 +254,15 @@ pub(super) fn first_rung(
             }
         }
     }
-    let tender = rung_tender(ladder, rung, ancestors);
-    (rung, Tender { is_verified: has_verified(record, &tender.txs), ..tender })
+    let client_package = rung_package(ladder, rung, ancestors);
+    (
+        rung,
+        ClientPackage { is_verified: has_verified(record, &client_package.txs), ..client_package },
+    )
 }
 
-fn repeated(relations: &Relations, keeper: &Keeper) -> Option<Slot> {
-    let catalog = &keeper.records.catalog;
+fn repeated(relations: &Relations, reconciler: &Reconciler) -> Option<RecordSlot> {
+    let catalog = &reconciler.records.catalog;
     relations.repeats?.slot(catalog).filter(|slot| catalog[*slot].is_wanted())
 }
 
@@ -265,11 +270,11 @@ fn repeated(relations: &Relations, keeper: &Keeper) -> Option<Slot> {
 fn relate(
     record: &mut Record,
     stamping: Stamping,
-    keeper: &Keeper,
+    reconciler: &Reconciler,
     cx: &Context<'_>,
 ) -> Result<Relations, Stop> {
     loop {
-        let relations = Relations::of(record, keeper, cx)?;
+        let relations = Relations::of(record, reconciler, cx)?;
         match (relations.later_stamp, stamping) {
             (None, _) => return Ok(relations),
             (Some(Stamp(later)), Stamping::Own(_)) if later < u64::MAX => {
@@ -320,7 +325,7 @@ fn vet_rungs(
     cx: &mut Context<'_>,
 ) -> Result<(), Stop> {
     for rung in 0..ladder.children.len() {
-        let answer = match cx.test_tender(&rung_tender(ladder, rung, ancestors)) {
+        let answer = match cx.test_package(&rung_package(ladder, rung, ancestors)) {
             Err(refusal) if refusal.reason.is_fee() => continue,
             Ok(_) => continue,
             Err(refusal) if rung == 0 => Ok(LadderVerdict { rung, verdict: Err(refusal) }),
@@ -339,7 +344,7 @@ fn vet_rungs(
 }
 
 /// One rung, with those of `ancestors` that it descends from.
-fn rung_tender(ladder: &LadderSubmission, rung: usize, ancestors: &[Tx]) -> Tender {
+fn rung_package(ladder: &LadderSubmission, rung: usize, ancestors: &[Tx]) -> ClientPackage {
     let mut txs = ladder.package(rung);
     let (own, mut next) = (txs.len(), 0);
     while let Some(tx) = txs.get(next).cloned() {
@@ -349,7 +354,7 @@ fn rung_tender(ladder: &LadderSubmission, rung: usize, ancestors: &[Tx]) -> Tend
         next += 1;
     }
     let ancestors = txs.split_off(own);
-    Tender { txs, ancestors, max_feerate: None, is_verified: false }
+    ClientPackage { txs, ancestors, max_feerate: None, is_verified: false }
 }
 
 /// The version of a member to save. The pool skips one that is confirmed or pooled without looking at

@@ -13,14 +13,14 @@ use smallvec::SmallVec;
 /// that claims one of those, or one of its parents. So a client may send a parent, its child and a
 /// bump without waiting for replies. The line is as long as the RPC server lets calls pile up.
 #[derive(Debug)]
-pub(super) struct Line<T> {
+pub(super) struct CallQueue<T> {
     hasher: KeyedHasher,
     last_claimant: ShardedMap<u64, Ticket>,
-    places: BTreeMap<Ticket, Place<T>>,
+    places: BTreeMap<Ticket, QueuedCall<T>>,
     tickets_issued: u64,
 }
 
-/// A call's place in the [`Line`].
+/// A call's place in the [`CallQueue`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Ticket(u64);
 
@@ -32,7 +32,7 @@ pub(super) struct Footprint {
 }
 
 #[derive(Debug)]
-struct Place<T> {
+struct QueuedCall<T> {
     claims: SmallVec<[u64; 6]>,
     /// Present until the call may start.
     call: Option<T>,
@@ -40,7 +40,7 @@ struct Place<T> {
     followers: Vec<Ticket>,
 }
 
-impl<T> Line<T> {
+impl<T> CallQueue<T> {
     pub(super) fn new(seed: u64) -> Self {
         Self {
             hasher: KeyedHasher::new(seed),
@@ -85,7 +85,7 @@ impl<T> Line<T> {
             self.last_claimant.insert(*hash, ticket);
         }
         let (call, ready) = if waits_for == 0 { (None, Some(call)) } else { (Some(call), None) };
-        let place = Place { claims: footprint.claims, call, waits_for, followers: Vec::new() };
+        let place = QueuedCall { claims: footprint.claims, call, waits_for, followers: Vec::new() };
         self.places.insert(ticket, place);
         ready.map(|call| (ticket, call))
     }
@@ -119,7 +119,7 @@ mod tests {
         let parent = spend(&[Utxo::genesis(0)], 500);
         let other = spend(&[Utxo::genesis(1)], 500);
         let child = spend(&[Utxo::of(&parent, 0), Utxo::genesis(1)], 500);
-        let mut line = Line::new(1);
+        let mut line = CallQueue::new(1);
         let mut enter = |tx: &Tx, name| line.enter(line.footprint([tx], None), name);
 
         let (first, _) = enter(&parent, "parent").unwrap();

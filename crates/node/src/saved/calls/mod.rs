@@ -20,14 +20,14 @@ use ferro_relay::Moment;
 
 use super::catalog::Entry;
 use super::checks::{Checks, Owner};
-use super::context::{Context, Tender};
+use super::context::{ClientPackage, Context};
 use super::disk::format::{Note, Serial};
-use super::keeper::Keeper;
+use super::reconciler::Reconciler;
 use super::record::{RecordKind, Stamp};
 use crate::{CallId, Reply, StorageError, WriteId};
 use commit::{commit, revise_note};
 use draft::{Draft, Stamping, Stop, Then, ancestors_kept_out};
-use line::{Line, Ticket};
+use line::{CallQueue, Ticket};
 use relations::Handle;
 use request::{AbandonError, LadderVerdict, Request};
 
@@ -39,7 +39,7 @@ const MAX_REVISIONS: u8 = 8;
 
 /// The calls that have arrived and have not been answered.
 pub(super) struct Calls {
-    line: Line<Waiting>,
+    line: CallQueue<Waiting>,
     /// The RPC server bounds these.
     checks: Checks<Step>,
     /// What to do when each unfinished write is done, oldest first.
@@ -98,7 +98,7 @@ type Failure = fn(StorageError) -> Reply;
 impl Calls {
     pub(super) fn new(next_serial: Serial, quota_bytes: u64, seed: u64) -> Self {
         Self {
-            line: Line::new(seed),
+            line: CallQueue::new(seed),
             checks: Checks::new(Owner::Calls),
             pending: VecDeque::new(),
             stuck: (Vec::new(), Moment::NEVER),
@@ -115,7 +115,7 @@ impl Calls {
         id: CallId,
         request: Request,
         stamp: Option<Stamp>,
-        keeper: &mut Keeper,
+        reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
     ) {
         let footprint = match &request {
@@ -128,20 +128,20 @@ impl Calls {
             }
         };
         let ready = self.line.enter(footprint, Waiting { id, request, stamp });
-        self.start_all(ready.into_iter().collect(), keeper, cx);
+        self.start_all(ready.into_iter().collect(), reconciler, cx);
     }
 
     pub(super) fn handle_written(
         &mut self,
         id: WriteId,
         result: Result<(), StorageError>,
-        keeper: &mut Keeper,
+        reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
     ) {
         let (oldest, pending) = self.pending.pop_front().expect("a write was asked for");
         assert_eq!(id, oldest, "writes finish in order");
         match (pending, &result) {
-            (Pending::Save(saving), _) => self.finish(saving, result, keeper, cx),
+            (Pending::Save(saving), _) => self.finish(saving, result, reconciler, cx),
             (Pending::Undo(it), Ok(())) => self.replies.push_back((it.id, it.reply)),
             (Pending::Undo(undoing), Err(_)) => {
                 self.stuck.0.push(*undoing);
@@ -156,16 +156,17 @@ impl Calls {
         id: CallId,
         txs: Vec<Tx>,
         max_feerate: Option<FeeRate>,
-        keeper: &Keeper,
+        reconciler: &Reconciler,
         cx: &mut Context<'_>,
     ) {
-        if let Some(check) = signature_check(&txs, keeper, cx) {
+        if let Some(check) = signature_check(&txs, reconciler, cx) {
             return self.checks.push(check, Step::Test(id, txs, max_feerate));
         }
-        let verdict =
-            ancestors_kept_out(&txs, keeper, cx).map_err(storage_refusal).and_then(|ancestors| {
-                cx.test_tender(&Tender { txs, ancestors, max_feerate, is_verified: false })
-            });
+        let verdict = ancestors_kept_out(&txs, reconciler, cx).map_err(storage_refusal).and_then(
+            |ancestors| {
+                cx.test_package(&ClientPackage { txs, ancestors, max_feerate, is_verified: false })
+            },
+        );
         self.replies.push_back((id, Reply::Judged(verdict.map(|it| it.accepted))));
     }
 
@@ -186,14 +187,16 @@ impl Calls {
     pub(super) fn handle_verified(
         &mut self,
         token: u64,
-        keeper: &mut Keeper,
+        reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
     ) {
         match self.checks.finish(token) {
-            Some(Step::Start(ticket, call)) => self.start_all([(ticket, call)].into(), keeper, cx),
-            Some(Step::Commit(saving)) => self.finish(saving, Ok(()), keeper, cx),
+            Some(Step::Start(ticket, call)) => {
+                self.start_all([(ticket, call)].into(), reconciler, cx)
+            }
+            Some(Step::Commit(saving)) => self.finish(saving, Ok(()), reconciler, cx),
             Some(Step::Test(id, txs, max_feerate)) => {
-                self.handle_test(id, txs, max_feerate, keeper, cx)
+                self.handle_test(id, txs, max_feerate, reconciler, cx)
             }
             None => {}
         }
@@ -204,13 +207,13 @@ impl Calls {
         &mut self,
         mut saving: Box<Saving>,
         result: Result<(), StorageError>,
-        keeper: &mut Keeper,
+        reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
     ) {
         let unverified = match &saving.draft.then {
             _ if result.is_err() => Vec::new(),
-            Then::Admit(tender) if !tender.is_verified => {
-                [&*tender.txs, &tender.ancestors].concat()
+            Then::Admit(client_package) if !client_package.is_verified => {
+                [&*client_package.txs, &client_package.ancestors].concat()
             }
             Then::Climb(it, ancestors) => [&*it.parents, &it.children, ancestors].concat(),
             _ => Vec::new(),
@@ -220,35 +223,37 @@ impl Calls {
         }
         if result.is_ok()
             && saving.revisions < MAX_REVISIONS
-            && revise_note(&mut saving.draft, keeper, cx)
+            && revise_note(&mut saving.draft, reconciler, cx)
         {
             (saving.entry.has_note, saving.revisions) = (true, saving.revisions + 1);
             let note = (saving.entry.serial.note_key(), Some(saving.draft.note.encode()));
-            let write = keeper.records.store.write(vec![note]);
+            let write = reconciler.records.store.write(vec![note]);
             return self.pending.push_back((write, Pending::Save(saving)));
         }
         let Saving { id, ticket, failure, entry, draft, revisions } = *saving;
         self.writing_bytes -= u64::from(entry.disk_bytes);
-        match result.map(|()| commit(entry, draft, keeper, cx)) {
+        match result.map(|()| commit(entry, draft, reconciler, cx)) {
             Ok(Ok(reply)) => self.replies.push_back((id, reply)),
             Ok(Err(reply)) => {
-                self.undo(Undoing { id, reply: *reply, keys: entry.keys().collect() }, keeper)
+                self.undo(Undoing { id, reply: *reply, keys: entry.keys().collect() }, reconciler)
             }
-            Err(error) if revisions > 0 => self
-                .undo(Undoing { id, reply: failure(error), keys: entry.keys().collect() }, keeper),
+            Err(error) if revisions > 0 => self.undo(
+                Undoing { id, reply: failure(error), keys: entry.keys().collect() },
+                reconciler,
+            ),
             Err(error @ StorageError::InDoubt(_)) => {
                 self.replies.push_back((id, Reply::InDoubt(error)))
             }
             Err(error) => self.replies.push_back((id, failure(error))),
         }
         let ready = self.line.leave(ticket);
-        self.start_all(ready.into(), keeper, cx);
+        self.start_all(ready.into(), reconciler, cx);
     }
 
-    pub(super) fn handle_timeout(&mut self, keeper: &mut Keeper, now: Moment) {
+    pub(super) fn handle_timeout(&mut self, reconciler: &mut Reconciler, now: Moment) {
         if self.poll_timeout() <= now {
             let (stuck, _) = std::mem::replace(&mut self.stuck, (Vec::new(), Moment::NEVER));
-            stuck.into_iter().for_each(|undoing| self.undo(undoing, keeper));
+            stuck.into_iter().for_each(|undoing| self.undo(undoing, reconciler));
         }
     }
 
@@ -264,14 +269,14 @@ impl Calls {
     fn start_all(
         &mut self,
         mut ready: VecDeque<(Ticket, Waiting)>,
-        keeper: &mut Keeper,
+        reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
     ) {
         while let Some((ticket, Waiting { id, request, stamp })) = ready.pop_front() {
             let check = match &request {
-                Request::Submit(submission) => signature_check(&submission.txs, keeper, cx),
+                Request::Submit(submission) => signature_check(&submission.txs, reconciler, cx),
                 Request::Ladder(it) => {
-                    signature_check(&[&*it.parents, &it.children].concat(), keeper, cx)
+                    signature_check(&[&*it.parents, &it.children].concat(), reconciler, cx)
                 }
                 Request::Abandon(_) | Request::Import(_) => None,
             };
@@ -281,8 +286,8 @@ impl Calls {
             }
             let failure = failure_of(&request);
             let stamping = stamp.map_or_else(|| Stamping::Own(self.own_stamp(cx)), Stamping::Given);
-            let draft = Draft::of(request, stamping, keeper, cx);
-            let reply = match draft.and_then(|draft| self.write(draft, keeper)) {
+            let draft = Draft::of(request, stamping, reconciler, cx);
+            let reply = match draft.and_then(|draft| self.write(draft, reconciler)) {
                 Ok((write, entry, draft)) => {
                     let saving = Saving { id, ticket, failure, entry, draft, revisions: 0 };
                     self.pending.push_back((write, Pending::Save(Box::new(saving))));
@@ -304,7 +309,7 @@ impl Calls {
     fn write(
         &mut self,
         mut draft: Draft,
-        keeper: &mut Keeper,
+        reconciler: &mut Reconciler,
     ) -> Result<(WriteId, Entry, Draft), Stop> {
         let relations = &draft.relations;
         let ended = relations.repeats.iter().chain(&relations.supersedes);
@@ -314,7 +319,7 @@ impl Calls {
         let has_note = draft.note != Note::default();
         let entry = Entry { has_note, ..Entry::new(serial, &draft.body.record, bytes.len()) };
 
-        let catalog = &keeper.records.catalog;
+        let catalog = &reconciler.records.catalog;
         let entry_of = |old: &Handle| old.slot(catalog).map(|slot| catalog[slot]);
         let mut beaten = relations.supersedes.iter().chain(&relations.abandons);
         let makes_room = beaten.any(|old| entry_of(old).is_some_and(|it| it.is_wanted()))
@@ -326,7 +331,7 @@ impl Calls {
         self.writing_bytes += u64::from(entry.disk_bytes);
         let mut changes = vec![(serial.body_key(), Some(bytes))];
         changes.extend(has_note.then(|| (serial.note_key(), Some(draft.note.encode()))));
-        Ok((keeper.records.store.write(changes), entry, draft))
+        Ok((reconciler.records.store.write(changes), entry, draft))
     }
 
     fn check_quota(&self, entry: &Entry, open_bytes: u64) -> Result<(), StorageError> {
@@ -340,16 +345,20 @@ impl Calls {
         Err(StorageError::Failed(format!("open records fill the {quota_bytes} bytes that {whose}")))
     }
 
-    fn undo(&mut self, undoing: Undoing, keeper: &mut Keeper) {
+    fn undo(&mut self, undoing: Undoing, reconciler: &mut Reconciler) {
         let write =
-            keeper.records.store.write(undoing.keys.iter().map(|key| (*key, None)).collect());
+            reconciler.records.store.write(undoing.keys.iter().map(|key| (*key, None)).collect());
         self.pending.push_back((write, Pending::Undo(Box::new(undoing))));
     }
 }
 
 /// What must be verified before the pool can judge `txs` with their saved ancestors.
-fn signature_check(txs: &[Tx], keeper: &Keeper, cx: &Context<'_>) -> Option<SignatureCheck> {
-    match ancestors_kept_out(txs, keeper, cx).unwrap_or_default() {
+fn signature_check(
+    txs: &[Tx],
+    reconciler: &Reconciler,
+    cx: &Context<'_>,
+) -> Option<SignatureCheck> {
+    match ancestors_kept_out(txs, reconciler, cx).unwrap_or_default() {
         ancestors if ancestors.is_empty() => cx.pool.signature_check(txs, cx.chain),
         ancestors => cx.pool.signature_check(&[txs, &ancestors].concat(), cx.chain),
     }

@@ -9,13 +9,13 @@ use ferro_pool::blockers::Subject;
 
 use crate::StorageError;
 use crate::saved::ancestors::pooled_tx;
-use crate::saved::catalog::{Catalog, Entry, Slot};
+use crate::saved::catalog::{Catalog, Entry, RecordSlot};
 use crate::saved::context::Context;
 use crate::saved::disk::format::Serial;
-use crate::saved::follower::Follower;
-use crate::saved::keeper::Keeper;
+use crate::saved::reconciler::Reconciler;
 use crate::saved::record::{Record, RecordKind, Stamp};
 use crate::saved::records::Records;
+use crate::saved::scanner::BlockScanner;
 use crate::saved::supersede::{supersedes, telling_coins};
 
 /// A coin that this many records spend is not worth counting further.
@@ -24,7 +24,7 @@ const CROWD: usize = 8;
 /// A record that may end while a write is under way.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Handle {
-    slot: Slot,
+    slot: RecordSlot,
     pub serial: Serial,
 }
 
@@ -50,20 +50,24 @@ pub(super) struct Relations {
 
 impl Handle {
     /// Where the record is, if it has not ended.
-    pub fn slot(self, catalog: &Catalog) -> Option<Slot> {
+    pub fn slot(self, catalog: &Catalog) -> Option<RecordSlot> {
         catalog.get(self.slot).filter(|entry| entry.serial == self.serial).map(|_| self.slot)
     }
 }
 
 impl Relations {
-    pub fn of(record: &Record, keeper: &Keeper, cx: &Context<'_>) -> Result<Self, StorageError> {
-        let (mut relations, records) = (Self::default(), &keeper.records);
+    pub fn of(
+        record: &Record,
+        reconciler: &Reconciler,
+        cx: &Context<'_>,
+    ) -> Result<Self, StorageError> {
+        let (mut relations, records) = (Self::default(), &reconciler.records);
         relations.find_repeat(record, records)?;
         if record.kind() == RecordKind::Abandonment {
             relations.find_holders(record, records)?;
         } else {
             relations.find_abandonments(record, records)?;
-            relations.find_rivals(record, keeper, cx)?;
+            relations.find_rivals(record, reconciler, cx)?;
         }
         Ok(relations)
     }
@@ -111,10 +115,10 @@ impl Relations {
     fn find_rivals(
         &mut self,
         record: &Record,
-        keeper: &Keeper,
+        reconciler: &Reconciler,
         cx: &Context<'_>,
     ) -> Result<(), StorageError> {
-        let records = &keeper.records;
+        let records = &reconciler.records;
         let spenders = |coin: OutPoint| {
             let filed = records.catalog.find(Subject::Coin(coin));
             filed.filter(|(_, entry)| entry.kind != RecordKind::Abandonment)
@@ -128,8 +132,8 @@ impl Relations {
         let earlier = coins.into_iter().flat_map(spenders);
         let earlier = earlier.filter(|(_, it)| it.is_wanted() || it.kind != RecordKind::Ladder);
         let later = all_spenders().filter(|(_, entry)| entry.stamp > record.stamp);
-        let value_sat = |coin: &OutPoint| value_sat(coin, &keeper.follower, cx);
-        for slot in earlier.chain(later).map(|(slot, _)| slot).collect::<BTreeSet<Slot>>() {
+        let value_sat = |coin: &OutPoint| value_sat(coin, &reconciler.scanner, cx);
+        for slot in earlier.chain(later).map(|(slot, _)| slot).collect::<BTreeSet<RecordSlot>>() {
             let other = records.get(slot)?;
             if other.stamp > record.stamp && supersedes(&other, record, value_sat) {
                 self.is_superseded = true;
@@ -150,16 +154,16 @@ impl Relations {
     }
 }
 
-fn handle(slot: Slot, records: &Records) -> Handle {
+fn handle(slot: RecordSlot, records: &Records) -> Handle {
     Handle { slot, serial: records.catalog[slot].serial }
 }
 
 /// What a coin is worth, spent or not, if its transaction can still be found.
-fn value_sat(coin: &OutPoint, follower: &Follower, cx: &Context<'_>) -> Option<u64> {
+fn value_sat(coin: &OutPoint, scanner: &BlockScanner, cx: &Context<'_>) -> Option<u64> {
     let genesis = (coin.txid == *GENESIS_TXID).then(Coin::genesis);
     genesis.or_else(|| cx.chain.coin(coin)).map(|coin| coin.value_sat).or_else(|| {
         let parent = pooled_tx(cx.pool, &coin.txid)
-            .or_else(|| follower.undone_tx(&coin.txid))
+            .or_else(|| scanner.undone_tx(&coin.txid))
             .or_else(|| cx.chain.confirmed_tx(&coin.txid, 0))?;
         Some(parent.output(coin.vout)?.value_sat)
     })

@@ -1,7 +1,8 @@
 //! Keys and bytes on their way to the disk.
 //!
-//! A write that a client waits for goes out at once. The others are chores: notes, added ancestors,
-//! and deleting what has ended. They go out in the background, and are tried again until they succeed.
+//! A write that a client waits for goes out at once. The others are background writes: notes, added
+//! ancestors, and deleting what has ended. They go out in the background, and are tried again until
+//! they succeed.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -12,21 +13,21 @@ use ferro_relay::{Clock, Moment};
 use super::SavedReader;
 use crate::{StorageError, Write, WriteId};
 
-/// Submissions share the disk with chores, so a block that ends 100,000 records is written in
-/// pieces, one at a time.
+/// Submissions share the disk with background writes, so a block that ends 100,000 records is
+/// written in pieces, one at a time.
 const CHANGES_PER_WRITE: usize = 512;
 /// How long to leave a failing disk alone.
 const RETRY: Duration = Duration::from_secs(1);
 
-/// The disk, seen through the chores that have yet to reach it.
+/// The disk, seen through the background writes that have yet to reach it.
 #[derive(Debug)]
 pub(in crate::saved) struct Store {
     reader: Arc<dyn SavedReader>,
-    /// The chores. Each stays until it is synced. They are done in order of key, so a record is
-    /// deleted before any later one that lists it as ended.
+    /// The background writes. Each stays until it is synced. They are done in order of key, so a
+    /// record is deleted before any later one that lists it as ended.
     puts: BTreeMap<u64, Arc<[u8]>>,
     deletions: BTreeSet<u64>,
-    writing: Option<Chores>,
+    writing: Option<BackgroundWrites>,
     not_before: Moment,
     writes: VecDeque<Write>,
     next_write: WriteId,
@@ -34,9 +35,9 @@ pub(in crate::saved) struct Store {
     failed_unix_s: Option<u32>,
 }
 
-/// The chores of one write.
+/// The background writes of one write.
 #[derive(Debug)]
-struct Chores {
+struct BackgroundWrites {
     id: WriteId,
     puts: Vec<(u64, Arc<[u8]>)>,
     deletions: Vec<u64>,
@@ -60,7 +61,7 @@ impl Store {
         &self.reader
     }
 
-    /// The value under `key`, if a chore has yet to write it.
+    /// The value under `key`, if a background write has yet to write it.
     pub fn unwritten(&self, key: u64) -> Option<&Arc<[u8]>> {
         self.puts.get(&key)
     }
@@ -91,7 +92,7 @@ impl Store {
         self.deletions.insert(key);
     }
 
-    pub fn start_chores(&mut self, now: Moment) {
+    pub fn start_background_writes(&mut self, now: Moment) {
         if self.poll_timeout() > now {
             return;
         }
@@ -105,7 +106,7 @@ impl Store {
         let deletions: Vec<u64> = self.deletions.iter().copied().take(room).collect();
         let changes = puts.iter().map(|(key, bytes)| (*key, Some(bytes.to_vec())));
         let id = self.write(changes.chain(deletions.iter().map(|key| (*key, None))).collect());
-        self.writing = Some(Chores { id, puts, deletions });
+        self.writing = Some(BackgroundWrites { id, puts, deletions });
     }
 
     /// Takes the outcome of any write. Returns whether a client waits for that one.
@@ -121,17 +122,19 @@ impl Store {
             (Some(_), Ok(())) => tracing::info!("packages are being saved again"),
             _ => {}
         }
-        let Some(chores) = self.writing.take_if(|chores| chores.id == id) else { return true };
+        let Some(background) = self.writing.take_if(|background| background.id == id) else {
+            return true;
+        };
         if result.is_err() {
             self.not_before = clock.now + RETRY;
             return false;
         }
-        for (key, bytes) in chores.puts {
+        for (key, bytes) in background.puts {
             if self.puts.get(&key).is_some_and(|wanted| Arc::ptr_eq(wanted, &bytes)) {
                 self.puts.remove(&key);
             }
         }
-        chores.deletions.iter().for_each(|key| _ = self.deletions.remove(key));
+        background.deletions.iter().for_each(|key| _ = self.deletions.remove(key));
         false
     }
 

@@ -13,7 +13,7 @@ use std::time::Duration;
 use ferro_relay::Moment;
 use ferro_relay::courier::Priority;
 
-use super::catalog::Slot;
+use super::catalog::RecordSlot;
 use climb::Climb;
 
 /// How often the ladders that could still climb are compared with the price of the next block.
@@ -22,10 +22,10 @@ const MARKET_CHECK: Duration = Duration::from_millis(500);
 /// Where every ladder stands.
 #[derive(Debug, Default)]
 pub(super) struct Ladders {
-    by_slot: BTreeMap<Slot, Ladder>,
+    by_slot: BTreeMap<RecordSlot, Ladder>,
     /// The open ones, by deadline.
-    deadlines: BTreeSet<(u32, Slot)>,
-    alarms: BTreeSet<(Alarm, Slot)>,
+    deadlines: BTreeSet<(u32, RecordSlot)>,
+    alarms: BTreeSet<(Alarm, RecordSlot)>,
     next_check_at: Moment,
 }
 
@@ -46,24 +46,30 @@ pub(super) enum Alarm {
 }
 
 impl Ladders {
-    pub(super) fn get(&self, slot: Slot) -> Option<Climb> {
+    pub(super) fn get(&self, slot: RecordSlot) -> Option<Climb> {
         self.by_slot.get(&slot).map(|ladder| ladder.climb)
     }
 
     /// The rung that a record shows. That is 0 if it is not a ladder.
-    pub(super) fn shown(&self, slot: Slot) -> usize {
+    pub(super) fn shown(&self, slot: RecordSlot) -> usize {
         self.get(slot).map_or(0, |climb| climb.shown())
     }
 
     /// Notes where a ladder stands.
-    pub(super) fn set(&mut self, slot: Slot, climb: Climb, is_open: bool, alarm: Option<Alarm>) {
+    pub(super) fn set(
+        &mut self,
+        slot: RecordSlot,
+        climb: Climb,
+        is_open: bool,
+        alarm: Option<Alarm>,
+    ) {
         self.remove(slot);
         self.deadlines.extend(is_open.then_some((climb.deadline_height, slot)));
         self.alarms.extend(alarm.map(|alarm| (alarm, slot)));
         self.by_slot.insert(slot, Ladder { climb, alarm });
     }
 
-    pub(super) fn remove(&mut self, slot: Slot) {
+    pub(super) fn remove(&mut self, slot: RecordSlot) {
         let Some(Ladder { climb, alarm }) = self.by_slot.remove(&slot) else { return };
         self.deadlines.remove(&(climb.deadline_height, slot));
         alarm.map(|alarm| self.alarms.remove(&(alarm, slot)));
@@ -74,7 +80,7 @@ impl Ladders {
     }
 
     /// Takes the ladders whose alarms `price` sets off. Those are at the two ends of the order.
-    pub(super) fn check_market(&mut self, price: Priority, now: Moment) -> Vec<Slot> {
+    pub(super) fn check_market(&mut self, price: Priority, now: Moment) -> Vec<RecordSlot> {
         self.next_check_at = now + MARKET_CHECK;
         let mut slots = Vec::new();
         while self.alarms.first().is_some_and(|(alarm, _)| *alarm <= Alarm::RisesTo(price)) {

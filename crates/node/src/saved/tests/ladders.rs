@@ -37,7 +37,7 @@ impl Rig {
     }
 
     fn hear(&mut self, refusing: Vec<(NodeId, Refusal)>, builder_count: usize) {
-        let records = &self.saved.keeper.records;
+        let records = &self.saved.reconciler.records;
         let id =
             records.catalog.range(0..9).find_map(|(slot, _)| records.cache.parcel(slot)).unwrap();
         let news = News { id, txid: rung(0).txid(), refusal: refusing.first().cloned() };

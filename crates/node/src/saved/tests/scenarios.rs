@@ -47,7 +47,7 @@ fn a_bump_loop_costs_few_offers_and_its_end_is_noticed() {
         assert!(rig.relay(&[&rescue(10_000 + 300 * bump, 2).1]));
         rig.run_for(Duration::from_millis(2));
     }
-    let (_, entry) = rig.saved.keeper.records.catalog.range(0..1).next().unwrap();
+    let (_, entry) = rig.saved.reconciler.records.catalog.range(0..1).next().unwrap();
     assert!(entry.vain_wakings <= 15);
     assert!(rig.relay(&[&spend(&[coin(2)], 500_000).build()]));
     rig.run_for(Duration::from_millis(100));

@@ -32,7 +32,7 @@ pub struct Setup {
     /// Whether calls carry a gateway's stamps, which are out of order.
     pub is_stamped: bool,
     /// Whether the slow pass over waiting records runs. It hides missed wake-ups.
-    pub has_patrol: bool,
+    pub has_rechecks: bool,
     /// The longest that a write takes.
     pub write_ms: u64,
     /// The chance that a transaction with no unconfirmed parent has version 3.
@@ -73,7 +73,7 @@ impl Setup {
             keep_blocks: pick(rng, &[24, 30, 50, 144]),
             quota_bytes: pick(rng, &[4_000, 12_000, 1 << 30, 1 << 30, 1 << 30]),
             is_stamped: rng.random_bool(0.3),
-            has_patrol: rng.random_bool(0.2),
+            has_rechecks: rng.random_bool(0.2),
             write_ms: pick(rng, &[0, 5, 300]),
             version_3: pick(rng, &[0.0, 0.3, 0.8]),
             large_txs: pick(rng, &[0.0, 0.1, 0.5, 0.9]),
@@ -98,7 +98,7 @@ impl Setup {
         subject.chain.keep_blocks = self.is_pruned.then_some(24);
         subject.saved.keep_blocks = self.keep_blocks;
         subject.saved.quota_bytes = self.quota_bytes;
-        subject.saved.rechecks_per_s = if self.has_patrol { 4 } else { 0 };
+        subject.saved.rechecks_per_s = if self.has_rechecks { 4 } else { 0 };
         subject.pool.max_vbytes = self.pool_vbytes;
         subject.pool.cluster_txs = self.cluster_txs;
         subject.pool.cluster_vbytes = (self.pool_vbytes / 2).clamp(1_500, 101_000) as u32;

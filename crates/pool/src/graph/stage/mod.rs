@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 pub use self::overflow::ClusterLimit;
 use self::solve::Part;
 pub use self::solve::Solver;
-use super::{ChunkKey, Slot, TxGraph};
+use super::{ChunkKey, TxGraph, TxSlot};
 
 /// Copied and new transactions, known by their index, with parents always before their children.
 ///
@@ -29,7 +29,7 @@ pub struct Stage {
 
 pub struct Staged {
     /// `None` for a new transaction, until it is stored.
-    pub slot: Option<Slot>,
+    pub slot: Option<TxSlot>,
     pub feerate: FeeRate,
     /// Enough of its parents to imply all its ancestors. A new transaction has them all.
     pub parents: SmallVec<[usize; 2]>,
@@ -48,7 +48,7 @@ impl Stage {
     }
 
     /// Copies the cluster of `slot`, unless it is here already, and returns the node of `slot`.
-    pub fn load<T>(&mut self, graph: &TxGraph<T>, slot: Slot) -> usize {
+    pub fn load<T>(&mut self, graph: &TxGraph<T>, slot: TxSlot) -> usize {
         let cluster = graph.cluster(slot);
         let loaded = self.loaded.entry(cluster.arrival).or_insert_with(|| {
             let start = self.nodes.len();
@@ -72,7 +72,7 @@ impl Stage {
     }
 
     /// The node of `slot`, if its cluster has been copied.
-    pub fn node_of<T>(&self, graph: &TxGraph<T>, slot: Slot) -> Option<usize> {
+    pub fn node_of<T>(&self, graph: &TxGraph<T>, slot: TxSlot) -> Option<usize> {
         let cluster = graph.cluster(slot);
         Some(self.loaded.get(&cluster.arrival)?.start + cluster.position_of(slot))
     }
@@ -107,7 +107,7 @@ impl Stage {
     }
 
     /// Removes the stored transactions that are doomed.
-    pub fn remove_where(&mut self, is_doomed: impl Fn(Slot) -> bool) {
+    pub fn remove_where(&mut self, is_doomed: impl Fn(TxSlot) -> bool) {
         for node in &mut self.nodes {
             node.is_removed |= node.slot.is_some_and(&is_doomed);
         }
@@ -141,7 +141,7 @@ impl Stage {
     }
 
     /// Says where a new transaction has been stored.
-    pub fn assign(&mut self, node: usize, slot: Slot) {
+    pub fn assign(&mut self, node: usize, slot: TxSlot) {
         self.nodes[node].slot = Some(slot);
     }
 
@@ -150,7 +150,7 @@ impl Stage {
     }
 
     /// The graph's transactions that this stage removes, parents first.
-    pub fn removed(&self) -> impl DoubleEndedIterator<Item = Slot> {
+    pub fn removed(&self) -> impl DoubleEndedIterator<Item = TxSlot> {
         self.nodes.iter().filter(|node| node.is_removed).filter_map(|node| node.slot)
     }
 
@@ -174,7 +174,7 @@ impl Stage {
     }
 
     /// One member of each copied cluster.
-    pub(super) fn loaded_clusters(&self) -> impl Iterator<Item = Slot> {
+    pub(super) fn loaded_clusters(&self) -> impl Iterator<Item = TxSlot> {
         self.loaded.values().filter_map(|nodes| self.nodes[nodes.start].slot)
     }
 }

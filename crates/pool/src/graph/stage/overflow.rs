@@ -12,7 +12,7 @@ use ferro_linearize::FeeRate;
 use smallvec::SmallVec;
 
 use super::{Stage, Staged};
-use crate::graph::{ChunkKey, Slot};
+use crate::graph::{ChunkKey, TxSlot};
 
 /// The most that a cluster may hold.
 #[derive(Clone, Copy)]
@@ -111,7 +111,7 @@ impl Staged {
     /// the transaction pays once its children are gone: `burdened`, or its chunk's feerate if it
     /// was paying for further ancestors.
     fn worth(&self, burdened: FeeRate) -> ChunkKey {
-        let own = ChunkKey::new(burdened, Slot::NONE, 0, 0..1);
+        let own = ChunkKey::new(burdened, TxSlot::NONE, 0, 0..1);
         self.old_chunk.map_or(own, |chunk| chunk.max(own))
     }
 }

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use super::overflow::Groups;
 use super::{Stage, Staged};
 use crate::graph::cluster::ClusterTx;
-use crate::graph::{Cluster, Slot};
+use crate::graph::{Cluster, TxSlot};
 
 /// The linearizer with its working memory, and a count of the work done.
 pub struct Solver {
@@ -113,7 +113,7 @@ impl Part {
         }
         solver.spent_ops += self.nodes.len() as u64;
         if let [node] = self.nodes[..] {
-            self.cluster = Some(Cluster::lone(Slot::NONE, staged[node].feerate, 0));
+            self.cluster = Some(Cluster::lone(TxSlot::NONE, staged[node].feerate, 0));
             return;
         }
         let (chunk_starts, is_optimal) = match self.inherited_chunk_starts(staged) {
@@ -125,7 +125,7 @@ impl Part {
         for (position, &node) in self.nodes.iter().enumerate() {
             let ancestors = (self.positions_of(&staged[node].parents, solver).iter())
                 .fold(TxSet::single(position), |set, parent| set | members[parent].ancestors);
-            members.push(ClusterTx::new(Slot::NONE, staged[node].feerate, ancestors));
+            members.push(ClusterTx::new(TxSlot::NONE, staged[node].feerate, ancestors));
         }
         self.cluster = Some(Cluster { members, chunk_starts, arrival: 0, is_optimal });
     }

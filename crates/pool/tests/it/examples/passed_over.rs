@@ -1,7 +1,7 @@
 //! Dropping what blocks pass over (rule 6).
 
 use ferro_chain::{ChainView, FeeTally};
-use ferro_pool::{FeeRate, Witness};
+use ferro_pool::{BlockEvidence, FeeRate};
 
 use super::*;
 
@@ -22,7 +22,7 @@ fn pass(rig: &mut Rig, builder: u16, price: u64, unix_s: u64, saved: &[&Tx]) {
     let mut tally = FeeTally::default();
     (0..BLOCK_TXS).for_each(|_| tally.push(price * VBYTES, VBYTES as u32, []));
     let (height, prices) = (rig.chain.tip().height + 1, tally.prices(BLOCK_TXS * VBYTES));
-    rig.pool.note_witness(Witness { builder, height, unix_s, prices });
+    rig.pool.note_evidence(BlockEvidence { builder, height, unix_s, prices });
     rig.pool.note_block_price(prices.price);
     rig.mine(&[]);
     while rig.pool.wants_to_drop() {

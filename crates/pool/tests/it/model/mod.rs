@@ -30,7 +30,7 @@ use rand::{Rng, SeedableRng};
 use chain::Chain;
 use ledger::{Ledger, Rate};
 use passed_over::Evidence;
-use restoration::Exiles;
+use restoration::DisplacedPackages;
 use rules::Model;
 use traffic::Traffic;
 
@@ -163,7 +163,7 @@ struct Run {
     step: usize,
     pool: Pool,
     model: Model,
-    exiles: Exiles,
+    packages: DisplacedPackages,
     chain: Chain,
     traffic: Traffic,
     reached: Reached,
@@ -191,7 +191,7 @@ impl Run {
                 ranking: Vec::new(),
                 evidence: Evidence::default(),
             },
-            exiles: Exiles::default(),
+            packages: DisplacedPackages::default(),
             chain,
             traffic,
             reached: Reached::new(),

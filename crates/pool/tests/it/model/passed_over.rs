@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use ferro_chain::{BlockPrices, ChainView, OutPoint, Tx, Txid};
 use ferro_linearize::Band;
-use ferro_pool::{Change, FeeRate, RemoveCause, Witness};
+use ferro_pool::{BlockEvidence, Change, FeeRate, RemoveCause};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -66,7 +66,7 @@ impl Evidence {
     }
 
     /// The newest block, and the newest of any other builder.
-    fn witnesses(&self) -> Option<[&Block; 2]> {
+    fn blocks_seen(&self) -> Option<[&Block; 2]> {
         let last = self.blocks.last()?;
         Some([last, self.blocks.iter().rfind(|block| block.builder != last.builder)?])
     }
@@ -85,9 +85,9 @@ impl Model {
         bars.any(|bar| fee_sat < bar.fee_sat + relay_sat) && self.is_crowded(total(Tx::vsize))
     }
 
-    fn witnessed_price(&self) -> Option<Rate> {
+    fn evidence_price(&self) -> Option<Rate> {
         let price = |block: &Block| paid_at(&block.chunks, 95, self.limits.block_vbytes);
-        Some(self.evidence.witnesses()?.into_iter().map(price).fold(self.min_relay(), Rate::max))
+        Some(self.evidence.blocks_seen()?.into_iter().map(price).fold(self.min_relay(), Rate::max))
     }
 
     /// Whether the floor, or the chunks that fill the pool, keep out a small package of this feerate.
@@ -105,7 +105,7 @@ impl Model {
     /// Whether what pays the blocks' price, with `more_vbytes`, leaves no room for two blocks. That
     /// room counts as at least a tenth of the pool, and at most half.
     fn is_crowded(&self, more_vbytes: i128) -> bool {
-        let Some(price) = self.witnessed_price() else { return false };
+        let Some(price) = self.evidence_price() else { return false };
         let rates = self.ledger.all_chunks().into_iter().map(|chunk| chunk.rate);
         let vbytes: i128 = rates.filter(|it| band(*it) >= band(price)).map(|it| it.size).sum();
         let cap = self.limits.max_vbytes;
@@ -113,13 +113,13 @@ impl Model {
         vbytes + more_vbytes + i128::from(room) > cap.into()
     }
 
-    /// What goes if `chunk` is dropped: its members that both witnesses passed over, with their
+    /// What goes if `chunk` is dropped: its members that both blocks passed over, with their
     /// descendants.
     fn passed_over(&self, chunk: &Chunk) -> Txids {
-        let Some(witnesses) = self.evidence.witnesses() else { return Txids::new() };
+        let Some(blocks_seen) = self.evidence.blocks_seen() else { return Txids::new() };
         let was_in_time = |txid: &&Txid| {
             let (height, unix_s) = self.evidence.arrivals[*txid];
-            height < witnesses[1].height && unix_s + GRACE_S <= witnesses[1].unix_s
+            height < blocks_seen[1].height && unix_s + GRACE_S <= blocks_seen[1].unix_s
         };
         let old: Txids = chunk.txids.iter().filter(was_in_time).copied().collect();
         let (rate, block_vbytes) = (self.ledger.rate(&old), self.limits.block_vbytes);
@@ -127,7 +127,7 @@ impl Model {
         let fits = |percent: &i128| 100 * rate.size <= (100 - percent) * i128::from(block_vbytes);
         let percent = (1..=19).map(|step| 5 * step).rfind(fits).unwrap_or(5);
         let outbid = |it: &Block| band(rate) > band(paid_at(&it.chunks, percent, block_vbytes));
-        if old.is_empty() || !witnesses.into_iter().all(outbid) {
+        if old.is_empty() || !blocks_seen.into_iter().all(outbid) {
             return Txids::new();
         }
         self.ledger.with_descendants(old)
@@ -141,7 +141,7 @@ impl Model {
         let chunks = self.ledger.all_chunks().into_iter().rev();
         let mut found: Vec<_> = chunks.map(|it| (it.clone(), self.passed_over(&it))).collect();
         found.retain(|(chunk, doomed)| {
-            Some(chunk.rate) > self.witnessed_price()
+            Some(chunk.rate) > self.evidence_price()
                 && !doomed.is_empty()
                 && !doomed.iter().any(is_saved)
         });
@@ -166,7 +166,7 @@ impl Run {
         let rng = &mut self.traffic.rng;
         let (builder, height) = (rng.random_range(0..3), self.chain.tip().height + 1);
         let unix_s = self.unix_s().saturating_sub(self.traffic.rng.random_range(0..3));
-        self.pool.note_witness(Witness { builder, height, unix_s, prices });
+        self.pool.note_evidence(BlockEvidence { builder, height, unix_s, prices });
 
         let Evidence { blocks, bars, .. } = &mut self.model.evidence;
         if blocks.last().is_some_and(|last| last.height >= height) {
@@ -176,7 +176,7 @@ impl Run {
         let expired = bars.iter().take_while(|bar| bar.height + BARRED_BLOCKS <= height).count();
         bars.drain(..expired);
         self.model.evidence.is_refusing =
-            self.model.witnessed_price().is_some_and(|price| self.model.refuses(price));
+            self.model.evidence_price().is_some_and(|price| self.model.refuses(price));
         if expired > 0 {
             self.reach("a bar expired");
         }

@@ -10,7 +10,7 @@ use super::{Run, SMALL_STORE_BYTES};
 
 /// What replacements have displaced.
 #[derive(Default)]
-pub struct Exiles {
+pub struct DisplacedPackages {
     /// All that was in a chunk that made the next block, or tied with one, and its ancestors.
     may_return: Txids,
     owed: Vec<Owed>,
@@ -24,7 +24,7 @@ struct Owed {
     is_blocked: Option<bool>,
 }
 
-impl Exiles {
+impl DisplacedPackages {
     /// Notes what `verdict` is about to displace.
     pub fn note(&mut self, model: &Model, verdict: &Verdict) {
         let ledger = &model.ledger;
@@ -87,7 +87,7 @@ impl Run {
         self.due(false);
         if self.model.limits.displaced_bytes != SMALL_STORE_BYTES {
             for package in due {
-                assert!(!is_free(&self.judge_exile(&package)), "not restored: {package:?}");
+                assert!(!is_free(&self.judge_displaced(&package)), "not restored: {package:?}");
                 self.reach("was due");
             }
         } else if self.pool.totals().displaced_bytes > SMALL_STORE_BYTES * 3 / 4 {
@@ -98,7 +98,7 @@ impl Run {
     /// One package came back, and it must have passed the same rules as any other.
     fn follow_restoration(&mut self, changes: &[Change]) {
         let package = added(changes);
-        let may_return = |tx: &Tx| self.exiles.may_return.contains(&tx.txid());
+        let may_return = |tx: &Tx| self.packages.may_return.contains(&tx.txid());
         assert!(package.iter().all(may_return), "it would not have made the next block");
         let swapped = removed(changes, RemoveCause::WitnessSwapped);
         let swaps: Vec<_> = package.iter().filter(|tx| swapped.contains(&tx.txid())).collect();
@@ -119,10 +119,10 @@ impl Run {
                 Change::Added { tx, .. } => {
                     let fee_sat = self.chain.validate(tx, ledger.txs()).expect("it is valid");
                     ledger.insert(Entry { tx: tx.clone(), fee_sat });
-                    self.exiles.owed.retain(|owed| !owed.displaced.contains(&tx.txid()));
+                    self.packages.owed.retain(|owed| !owed.displaced.contains(&tx.txid()));
                 }
                 Change::Removed { tx, .. } => {
-                    self.exiles.may_return.extend(ledger.txids());
+                    self.packages.may_return.extend(ledger.txids());
                     ledger.remove(&[tx.txid()].into());
                 }
             }
@@ -134,8 +134,8 @@ impl Run {
     /// One that lost its conflicts earlier, but was then under the floor, may wait for a block.
     fn due(&mut self, tip_has_moved: bool) -> Vec<Vec<Tx>> {
         let mut due = Vec::new();
-        for mut owed in std::mem::take(&mut self.exiles.owed) {
-            let verdict = self.judge_exile(&owed.package);
+        for mut owed in std::mem::take(&mut self.packages.owed) {
+            let verdict = self.judge_displaced(&owed.package);
             if verdict.is_accepted() && verdict.added.is_empty() {
                 continue;
             }
@@ -145,13 +145,13 @@ impl Run {
             }
             owed.is_blocked = Some(was_blocked && !verdict.conflicts.is_empty());
             if !verdict.faults.contains(&Reason::MissingInputs) {
-                self.exiles.owed.push(owed);
+                self.packages.owed.push(owed);
             }
         }
         due
     }
 
-    fn judge_exile(&self, package: &[Tx]) -> Verdict {
+    fn judge_displaced(&self, package: &[Tx]) -> Verdict {
         self.model.judge_swapping(package, &[], &self.chain).remove(0)
     }
 }

@@ -126,7 +126,7 @@ impl Run {
         assert_eq!(Txids::from_iter(replaced), verdict.conflicts);
         let arrived: Txids = added(changes).iter().map(Tx::txid).collect();
         assert_eq!(arrived, &txids_of(&verdict.added) | &txids_of(&verdict.swapped));
-        self.exiles.note(&self.model, verdict);
+        self.packages.note(&self.model, verdict);
         self.model.ledger = verdict.apply(&self.model.ledger);
 
         let evicted = removed(changes, RemoveCause::Evicted);

@@ -97,15 +97,15 @@ fn a_pin_is_outlasted_though_strangers_hold_every_watch() {
     pins.iter().for_each(|pin| network.plant(0, std::slice::from_ref(pin)));
     let others: Vec<Tx> = (100..164).flat_map(|coin| payment(coin, 1_000)).collect();
     others.iter().for_each(|tx| network.plant(0, std::slice::from_ref(tx)));
-    let Builder { door, intake, pool, .. } = &mut network.builders[0];
+    let Builder { endpoint, intake, pool, .. } = &mut network.builders[0];
     let (now, view, outbox) = (network.now, &network.chain, &mut Outbox::default());
     for serial in 0..3_200 {
         let ask = CourierMessage::Ask(
             ParcelId { serial, ..FIRST },
             others.iter().map(Tx::txid).collect(),
         );
-        let mut cx = DoorContext { now, intake, pool, view, is_ready: true, outbox };
-        door.handle_message(LinkId(CROWD.start), ask, &mut cx);
+        let mut cx = EndpointContext { now, intake, pool, view, is_ready: true, outbox };
+        endpoint.handle_message(LinkId(CROWD.start), ask, &mut cx);
     }
 
     let ours = TxBuilder::new((0..10).map(Utxo::genesis)).fee_sat(20_000).build();
@@ -123,5 +123,5 @@ fn an_offer_of_more_parts_than_a_package_has_is_not_kept() {
     builder.open(LinkId(1), Moment::START);
     let offer = CourierMessage::Offer(FIRST, (0..65).flat_map(|it| payment(it, 1_000)).collect());
     builder.step(Some((LinkId(1), offer)), &view, Moment::START);
-    assert_eq!((builder.door.stats().refused, builder.pool.len()), (1, 0));
+    assert_eq!((builder.endpoint.stats().refused, builder.pool.len()), (1, 0));
 }

@@ -1,4 +1,4 @@
-//! One courier and some builders' doors, joined by links that take time and carry real bytes.
+//! One courier and some builders' endpoints, joined by links that take time and carry real bytes.
 
 mod hostile;
 
@@ -19,7 +19,7 @@ const ONE_WAY: Duration = Duration::from_millis(50);
 const FIRST: ParcelId = ParcelId { priority: Priority(0), serial: 0 };
 
 struct Builder {
-    door: Door,
+    endpoint: Endpoint,
     intake: Intake,
     pool: Pool,
     link: Option<LinkId>,
@@ -29,7 +29,7 @@ struct Builder {
 
 enum Packet {
     Up(LinkId),
-    ToDoor(LinkId, CourierMessage),
+    ToEndpoint(LinkId, CourierMessage),
     ToCourier(LinkId, CourierMessage),
 }
 
@@ -46,8 +46,8 @@ struct Network {
 impl Builder {
     fn new() -> Self {
         let pool = Pool::new(Limits::default(), Arc::new(StandInVerifier::new(0)), 1);
-        let (door, intake) = (Door::new(1), Intake::new(1, Moment::START));
-        Self { door, intake, pool, link: None, is_ready: true, is_frozen: false }
+        let (endpoint, intake) = (Endpoint::new(1), Intake::new(1, Moment::START));
+        Self { endpoint, intake, pool, link: None, is_ready: true, is_frozen: false }
     }
 
     fn open(&mut self, link: LinkId, now: Moment) {
@@ -66,13 +66,13 @@ impl Builder {
         view: &MemoryView,
         now: Moment,
     ) -> Vec<LinkAction> {
-        let Self { door, intake, pool, is_ready, .. } = self;
+        let Self { endpoint, intake, pool, is_ready, .. } = self;
         let (is_ready, outbox) = (*is_ready, &mut Outbox::default());
         if let Some((link, message)) = message {
-            door.handle_message(
+            endpoint.handle_message(
                 link,
                 message,
-                &mut DoorContext { now, intake, pool, view, is_ready, outbox },
+                &mut EndpointContext { now, intake, pool, view, is_ready, outbox },
             );
         }
         intake.handle_timeout(&mut Context {
@@ -82,13 +82,13 @@ impl Builder {
             outbox,
         });
         for verdict in intake.take_verdicts() {
-            door.handle_verdict(
+            endpoint.handle_verdict(
                 verdict,
-                &mut DoorContext { now, intake, pool, view, is_ready, outbox },
+                &mut EndpointContext { now, intake, pool, view, is_ready, outbox },
             );
         }
-        pool.drain_changes().iter().for_each(|change| door.handle_pool_change(change));
-        door.handle_timeout(outbox);
+        pool.drain_changes().iter().for_each(|change| endpoint.handle_pool_change(change));
+        endpoint.handle_timeout(outbox);
         intake.assert_invariants();
         let is_credit = |action: &LinkAction| matches!(action, LinkAction::Credit { .. });
         std::iter::from_fn(|| outbox.poll()).filter(|action| !is_credit(action)).collect()
@@ -124,7 +124,7 @@ impl Network {
             let doors = self
                 .builders
                 .iter()
-                .map(|builder| builder.door.poll_timeout().min(builder.intake.poll_timeout()));
+                .map(|builder| builder.endpoint.poll_timeout().min(builder.intake.poll_timeout()));
             let packet = self.packets.front().map(|(at, _)| *at);
             let next = doors.chain(packet).fold(self.courier.poll_timeout(), Moment::min);
             self.now = self.now.max(next).min(end);
@@ -135,7 +135,7 @@ impl Network {
                 Some((_, packet)) => self.deliver(packet),
                 None => {
                     self.courier.handle_timeout(&mut self.outbox, self.now);
-                    (0..self.builders.len()).for_each(|at| self.at_door(at, None));
+                    (0..self.builders.len()).for_each(|at| self.at_endpoint(at, None));
                 }
             }
         }
@@ -151,7 +151,9 @@ impl Network {
                     builder.open(link, self.now);
                     Packet::Up(link)
                 }
-                LinkAction::Send { link, message } => Packet::ToDoor(link, over_the_wire(&message)),
+                LinkAction::Send { link, message } => {
+                    Packet::ToEndpoint(link, over_the_wire(&message))
+                }
                 LinkAction::Close { link, .. } | LinkAction::Pause { link, .. } => {
                     self.cut(link);
                     continue;
@@ -168,17 +170,17 @@ impl Network {
             Packet::ToCourier(link, message) => {
                 self.courier.handle_message(link, message, &mut self.outbox, self.now);
             }
-            Packet::ToDoor(link, message) => {
+            Packet::ToEndpoint(link, message) => {
                 let hears = |builder: &Builder| builder.link == Some(link) && !builder.is_frozen;
                 if let Some(at) = self.builders.iter().position(hears) {
-                    self.at_door(at, Some((link, message)));
+                    self.at_endpoint(at, Some((link, message)));
                 }
             }
         }
     }
 
     /// An honest courier must never be paused or thrown out.
-    fn at_door(&mut self, at: usize, message: Option<(LinkId, CourierMessage)>) {
+    fn at_endpoint(&mut self, at: usize, message: Option<(LinkId, CourierMessage)>) {
         for action in self.builders[at].step(message, &self.chain, self.now) {
             let LinkAction::Send { link, message } = action else { panic!("{action:?}") };
             let packet = Packet::ToCourier(link, over_the_wire(&message));
@@ -189,7 +191,7 @@ impl Network {
     /// Puts a package in one builder's pool, as gossip would.
     fn plant(&mut self, at: usize, txs: &[Tx]) {
         self.builders[at].pool.submit(txs, &self.chain, Options::default()).unwrap();
-        self.at_door(at, None);
+        self.at_endpoint(at, None);
     }
 
     fn cut(&mut self, link: LinkId) {
@@ -197,7 +199,7 @@ impl Network {
         for builder in &mut self.builders {
             builder.link.take_if(|it| *it == link);
             builder.intake.handle_peer_down(link);
-            builder.door.handle_peer_down(link);
+            builder.endpoint.handle_peer_down(link);
         }
     }
 

@@ -29,14 +29,14 @@ use ferro_chain::hashing::KeyedHasher;
 use smallvec::SmallVec;
 
 use self::want::Queue;
-pub(super) use self::want::{Question, Source, Want};
+pub(super) use self::want::{Question, Source, WantedOffer};
 pub(super) use self::window::{Answered, Outcome};
 use self::window::{Record, Window};
 use super::id::{Magnitude, ShortId};
 use super::message::{MAX_ITEMS, Offer};
 use super::prefix_map::PrefixMap;
 use super::settings::Settings;
-use super::slots::{PerPeer, Slot, SlotSet};
+use super::slots::{PeerSlot, PeerSlotSet, PerPeer};
 use crate::{LinkId, Moment};
 
 /// The least that a request counts for, so that lying about sizes wins at most 4,096 of them.
@@ -59,9 +59,10 @@ const LOOKED_UP_AT_ONCE: usize = 64;
 /// The most offers from one peer that wait under one prefix. Only a peer that grinds txids has
 /// more, and those do not wait.
 const WAITING_PER_PEER: usize = 2;
-/// Past this many flights, a request to a stranger is not tracked as one, so other offers do not
-/// wait for it. That bounds the memory that bogus offers take, and the time to grow the table.
-const STRANGERS_FLIGHTS: usize = 49_152;
+/// Past this many active requests, a request to a stranger is not tracked as one, so other offers
+/// do not wait for it. That bounds the memory that bogus offers take, and the time to grow the
+/// table.
+const MAX_ACTIVE_FOR_STRANGERS: usize = 49_152;
 /// A peer that owes an answer for this long will never be asked again, so its link is useless.
 const ABANDON: Duration = Duration::from_secs(30);
 /// The requests that all peers together may owe, if [`Settings::limit_each_peer`] is off.
@@ -74,25 +75,25 @@ pub(super) trait Needs {
     /// Warms the cache for [`question`](Self::question).
     fn prefetch(&self, prefixes: impl Iterator<Item = u32> + Clone);
     /// What to ask this peer about its offer, if that could bring anything.
-    fn question(&mut self, slot: Slot, want: &Want) -> Option<Question>;
+    fn question(&mut self, slot: PeerSlot, want: &WantedOffer) -> Option<Question>;
 }
 
 pub(super) struct Tracker {
     settings: Settings,
     peers: PerPeer<Peer>,
     /// At most one for each prefix.
-    flights: PrefixMap<Flight>,
-    /// When to look at each flight that has someone waiting. Stale entries are skipped.
+    active_requests: PrefixMap<ActiveRequest>,
+    /// When to look at each active request that has someone waiting. Stale entries are skipped.
     timers: BinaryHeap<Reverse<(Moment, u32)>>,
     /// Timers up to here are due. It is the time of the last tick, less the grace.
     horizon: Moment,
     grace: Duration,
     offers_seen: u32,
     /// The peers that have requests to be sent, and those whose queue can go on.
-    unsent: SlotSet,
-    draining: SlotSet,
+    unsent: PeerSlotSet,
+    draining: PeerSlotSet,
     /// The peers whose offers have been dropped, and how many offers.
-    shed: (SlotSet, u64),
+    shed: (PeerSlotSet, u64),
 }
 
 struct Peer {
@@ -105,9 +106,9 @@ struct Peer {
 }
 
 /// The request that offers with one prefix wait for.
-struct Flight {
+struct ActiveRequest {
     /// Who was asked last, and for what. It is nobody while an orphan waits for its parent.
-    asked: Option<(Slot, ShortId)>,
+    asked: Option<(PeerSlot, ShortId)>,
     /// When that has taken too long.
     until: Moment,
     /// The earliest of its entries in `timers`.
@@ -117,18 +118,18 @@ struct Flight {
 
 #[derive(Clone, Copy)]
 struct Waiting {
-    slot: Slot,
+    slot: PeerSlot,
     /// Tells the peer from a later one in the same slot.
     link: LinkId,
-    want: Want,
+    want: WantedOffer,
 }
 
-impl Flight {
+impl ActiveRequest {
     fn new() -> Self {
         Self { asked: None, until: Moment::START, timer: Moment::NEVER, waiting: SmallVec::new() }
     }
 
-    fn is_asking(&self, slot: Slot) -> bool {
+    fn is_asking(&self, slot: PeerSlot) -> bool {
         self.asked.is_some_and(|(asked, _)| asked == slot)
     }
 
@@ -136,7 +137,7 @@ impl Flight {
         self.waiting.iter().map(|it| it.want.deadline).fold(self.until, Moment::min)
     }
 
-    /// Makes sure that the flight is looked at by `when`.
+    /// Makes sure that the active request is looked at by `when`.
     fn wake(&mut self, prefix: u32, when: Moment, timers: &mut BinaryHeap<Reverse<(Moment, u32)>>) {
         if when < self.timer {
             self.timer = when;
@@ -150,24 +151,24 @@ impl Tracker {
         Self {
             settings: settings.clone(),
             peers: PerPeer::default(),
-            flights: PrefixMap::new(KeyedHasher::new(seed)),
+            active_requests: PrefixMap::new(KeyedHasher::new(seed)),
             timers: BinaryHeap::new(),
             horizon: Moment::START,
             grace: Duration::ZERO,
             offers_seen: 0,
-            unsent: SlotSet::default(),
-            draining: SlotSet::default(),
+            unsent: PeerSlotSet::default(),
+            draining: PeerSlotSet::default(),
             shed: Default::default(),
         }
     }
 
-    pub(super) fn add_peer(&mut self, slot: Slot, link: LinkId, is_stranger: bool) {
+    pub(super) fn add_peer(&mut self, slot: PeerSlot, link: LinkId, is_stranger: bool) {
         let (window, queue) = (Window::new(is_stranger), Queue::default());
         self.peers.insert(slot, Peer { link, is_stranger, window, queue, waiting: 0 });
     }
 
     /// Forgets a peer. Whoever waited for what it owed goes on.
-    pub(super) fn remove_peer(&mut self, slot: Slot) {
+    pub(super) fn remove_peer(&mut self, slot: PeerSlot) {
         self.unsent.remove(slot);
         self.draining.remove(slot);
         self.shed.0.remove(slot);
@@ -179,7 +180,7 @@ impl Tracker {
     /// Takes a message's worth of offers.
     pub(super) fn offer(
         &mut self,
-        slot: Slot,
+        slot: PeerSlot,
         offers: &[Offer],
         source: Source,
         needs: &mut impl Needs,
@@ -196,7 +197,7 @@ impl Tracker {
         let mut wants = Vec::with_capacity(offers.size_hint().1.unwrap_or(0));
         for &offer in offers {
             self.offers_seen = self.offers_seen.wrapping_add(1);
-            let want = Want { serial: self.offers_seen, ..Want::new(offer, source) };
+            let want = WantedOffer { serial: self.offers_seen, ..WantedOffer::new(offer, source) };
             // Behind a backlog, an offer costs nothing until its turn comes. An express one is passed on if we hold it.
             if source != Source::Express && self.peers[slot].queue.buries(&want) {
                 self.enqueue(slot, want);
@@ -209,7 +210,13 @@ impl Tracker {
     }
 
     /// Drops a want, lets it wait, asks for it or queues it, whichever comes first.
-    pub(super) fn pursue(&mut self, slot: Slot, want: Want, needs: &mut impl Needs, now: Moment) {
+    pub(super) fn pursue(
+        &mut self,
+        slot: PeerSlot,
+        want: WantedOffer,
+        needs: &mut impl Needs,
+        now: Moment,
+    ) {
         let Some(want) = needs.question(slot, &want).map(|it| want.asking(it)) else { return };
         let owed = || self.peers.values().map(|peer| peer.window.owed().len()).sum::<usize>();
         if !self.settings.limit_each_peer && owed() >= UNDEFENDED_WINDOW {
@@ -217,29 +224,29 @@ impl Tracker {
         }
         let (id, peer, capacity) = (want.offer.id, &self.peers[slot], self.queue_capacity(slot));
         let may_ask = peer.window.has_room() && !peer.queue.outranks(&want);
-        if let Some(flight) = self.flights.get_mut(id.prefix) {
+        if let Some(active) = self.active_requests.get_mut(id.prefix) {
             let record = |slot| self.peers.get(slot).map(|peer| peer.window.record(now));
-            let is_worth_waiting = self.horizon < flight.until.min(want.deadline)
+            let is_worth_waiting = self.horizon < active.until.min(want.deadline)
                 && (!may_ask
                     || !peer.queue.is_empty()
-                    || flight.asked.is_none_or(|(asked, _)| record(asked) <= record(slot)))
-                && flight.waiting.iter().filter(|it| it.slot == slot).count() < WAITING_PER_PEER
+                    || active.asked.is_none_or(|(asked, _)| record(asked) <= record(slot)))
+                && active.waiting.iter().filter(|it| it.slot == slot).count() < WAITING_PER_PEER
                 && peer.waiting < capacity;
-            if flight.asked == Some((slot, id)) && want.source == Source::Sync {
+            if active.asked == Some((slot, id)) && want.source == Source::Sync {
                 return;
             }
             if is_worth_waiting || !self.settings.move_on {
                 let deadline = want.deadline.min(now + MAX_WAIT);
-                let want = Want { deadline, ..want };
-                flight.waiting.push(Waiting { slot, link: peer.link, want });
+                let want = WantedOffer { deadline, ..want };
+                active.waiting.push(Waiting { slot, link: peer.link, want });
                 self.peers[slot].waiting += 1;
-                return flight.wake(id.prefix, flight.until.min(deadline), &mut self.timers);
+                return active.wake(id.prefix, active.until.min(deadline), &mut self.timers);
             }
         }
         if may_ask {
-            if !peer.is_stranger || self.flights.len() < STRANGERS_FLIGHTS {
-                let flight = self.flights.get_or_insert_with(id.prefix, Flight::new);
-                (flight.asked, flight.until) = (Some((slot, id)), now + peer.window.patience());
+            if !peer.is_stranger || self.active_requests.len() < MAX_ACTIVE_FOR_STRANGERS {
+                let active = self.active_requests.get_or_insert_with(id.prefix, ActiveRequest::new);
+                (active.asked, active.until) = (Some((slot, id)), now + peer.window.patience());
             }
             self.peers[slot].queue.note_asked(&want);
             self.peers[slot].window.ask(want, now);
@@ -250,7 +257,7 @@ impl Tracker {
     }
 
     /// Queues a want without looking it up.
-    pub(super) fn enqueue(&mut self, slot: Slot, want: Want) {
+    pub(super) fn enqueue(&mut self, slot: PeerSlot, want: WantedOffer) {
         let capacity = self.queue_capacity(slot);
         let shed = self.peers[slot].queue.push(want, capacity);
         if shed > 0 {
@@ -262,39 +269,41 @@ impl Tracker {
 
     /// Stops waiting for one peer's answer. Offers of the prefix wait until `until` instead, unless
     /// another peer is being asked.
-    pub(super) fn hold(&mut self, answered_by: Slot, prefix: u32, until: Moment) {
-        if let Some(flight) = self.flights.get_mut(prefix).filter(|it| it.is_asking(answered_by)) {
-            (flight.asked, flight.until) = (None, until);
-            flight.wake(prefix, until, &mut self.timers);
+    pub(super) fn hold(&mut self, answered_by: PeerSlot, prefix: u32, until: Moment) {
+        if let Some(active) =
+            self.active_requests.get_mut(prefix).filter(|it| it.is_asking(answered_by))
+        {
+            (active.asked, active.until) = (None, until);
+            active.wake(prefix, until, &mut self.timers);
         }
     }
 
     /// Ends a [`hold`](Self::hold) early.
     pub(super) fn end_hold(&mut self, prefix: u32) {
-        if let Some(flight) = self.flights.get_mut(prefix).filter(|it| it.asked.is_none()) {
-            flight.until = Moment::START;
-            flight.wake(prefix, Moment::START, &mut self.timers);
+        if let Some(active) = self.active_requests.get_mut(prefix).filter(|it| it.asked.is_none()) {
+            active.until = Moment::START;
+            active.wake(prefix, Moment::START, &mut self.timers);
         }
     }
 
     /// A message of answers has come from a peer.
-    pub(super) fn time_answers(&mut self, slot: Slot, now: Moment) {
+    pub(super) fn time_answers(&mut self, slot: PeerSlot, now: Moment) {
         self.peers[slot].window.time_answers(now);
     }
 
     /// Warms the cache for a peer's next `count` answers.
-    pub(super) fn prefetch_owed(&self, slot: Slot, count: usize, needs: &impl Needs) {
+    pub(super) fn prefetch_owed(&self, slot: PeerSlot, count: usize, needs: &impl Needs) {
         let owed = self.peers[slot].window.owed().take(count);
         self.prefetch(owed.map(|want| want.offer.id.prefix), needs);
     }
 
     /// Takes the request that a peer's next answer is for. It must come back to
     /// [`finish`](Self::finish). Until then others wait for its verdict, each until its own deadline.
-    pub(super) fn answer(&mut self, slot: Slot, bytes: u64, now: Moment) -> Option<Answered> {
+    pub(super) fn answer(&mut self, slot: PeerSlot, bytes: u64, now: Moment) -> Option<Answered> {
         let answered = self.peers[slot].window.answer(bytes, now)?;
-        let flight = self.flights.get_mut(answered.want.offer.id.prefix);
-        if let Some(flight) = flight.filter(|it| it.is_asking(slot)) {
-            flight.until = Moment::NEVER;
+        let active = self.active_requests.get_mut(answered.want.offer.id.prefix);
+        if let Some(active) = active.filter(|it| it.is_asking(slot)) {
+            active.until = Moment::NEVER;
         }
         self.note_room(slot);
         Some(answered)
@@ -303,14 +312,14 @@ impl Tracker {
     /// As [`answer`](Self::answer), for a package that came with its offer.
     pub(super) fn take_eager(
         &mut self,
-        slot: Slot,
-        want: Want,
+        slot: PeerSlot,
+        want: WantedOffer,
         bytes: u64,
         now: Moment,
     ) -> Answered {
         let asked = Some((slot, want.offer.id));
-        let flight = || Flight { asked, until: Moment::NEVER, ..Flight::new() };
-        self.flights.get_or_insert_with(want.offer.id.prefix, flight);
+        let active = || ActiveRequest { asked, until: Moment::NEVER, ..ActiveRequest::new() };
+        self.active_requests.get_or_insert_with(want.offer.id.prefix, active);
         self.peers[slot].window.take_unasked(want, bytes, now)
     }
 
@@ -318,7 +327,7 @@ impl Tracker {
     /// the first turn. Then those who waited go on.
     pub(super) fn finish(
         &mut self,
-        slot: Slot,
+        slot: PeerSlot,
         answered: Answered,
         (outcome, further): (Outcome, Option<Question>),
         needs: &mut impl Needs,
@@ -327,8 +336,9 @@ impl Tracker {
         let Peer { window, queue, .. } = &mut self.peers[slot];
         window.finish(&answered, outcome, !queue.is_empty(), now);
         let prefix = answered.want.offer.id.prefix;
-        let is_over = |flight: &Flight| flight.is_asking(slot) || outcome.is_pooled();
-        let waiting = self.flights.remove(prefix, is_over).map(|it| it.waiting).unwrap_or_default();
+        let is_over = |active: &ActiveRequest| active.is_asking(slot) || outcome.is_pooled();
+        let waiting =
+            self.active_requests.remove(prefix, is_over).map(|it| it.waiting).unwrap_or_default();
         if let Some(question) = further {
             self.pursue(slot, answered.want.asking(question), needs, now);
         }
@@ -342,10 +352,10 @@ impl Tracker {
         &mut self,
         now: Moment,
         late_by: Duration,
-        mut report_late: impl FnMut(Slot, u64),
-    ) -> SlotSet {
+        mut report_late: impl FnMut(PeerSlot, u64),
+    ) -> PeerSlotSet {
         self.grace = late_by.saturating_mul(GRACE.0).min(GRACE.1).max(self.grace * 15 / 16);
-        let mut silent = SlotSet::default();
+        let mut silent = PeerSlotSet::default();
         // After a long stall of our own, the answers may be waiting unread.
         if late_by > GRACE.1 || !self.settings.move_on {
             return silent;
@@ -375,15 +385,16 @@ impl Tracker {
         {
             self.timers.pop();
             done += 1;
-            let Some(flight) = self.flights.get_mut(prefix).filter(|it| it.timer == when) else {
+            let Some(active) = self.active_requests.get_mut(prefix).filter(|it| it.timer == when)
+            else {
                 continue;
             };
-            flight.timer = Moment::NEVER;
-            if flight.end() > self.horizon {
-                flight.wake(prefix, flight.end(), &mut self.timers);
-            } else if let Some(flight) = self.flights.remove(prefix, |_| true) {
-                done += flight.waiting.len();
-                self.release(flight.waiting, false, needs, now);
+            active.timer = Moment::NEVER;
+            if active.end() > self.horizon {
+                active.wake(prefix, active.end(), &mut self.timers);
+            } else if let Some(active) = self.active_requests.remove(prefix, |_| true) {
+                done += active.waiting.len();
+                self.release(active.waiting, false, needs, now);
             }
         }
         let share = WANTS_PER_TURN / self.draining.len().max(1) as usize;
@@ -395,7 +406,7 @@ impl Tracker {
     /// Hands over the requests that are yet to be sent, each peer's in order.
     pub(super) fn take_unsent(
         &mut self,
-        mut send: impl FnMut(Slot, &mut dyn Iterator<Item = &Want>),
+        mut send: impl FnMut(PeerSlot, &mut dyn Iterator<Item = &WantedOffer>),
     ) {
         for slot in std::mem::take(&mut self.unsent).iter() {
             send(slot, &mut self.peers[slot].window.take_unsent());
@@ -403,22 +414,23 @@ impl Tracker {
     }
 
     /// The peers whose offers have been dropped since the last call, and how many offers.
-    pub(super) fn take_shed(&mut self) -> (SlotSet, u64) {
+    pub(super) fn take_shed(&mut self) -> (PeerSlotSet, u64) {
         std::mem::take(&mut self.shed)
     }
 
     /// Whether something with this prefix is on its way, and if so, whether it has been delivered.
     pub(super) fn has_come(&self, prefix: u32) -> Option<bool> {
-        self.flights.get(prefix).map(|it| it.asked.is_none() || it.until == Moment::NEVER)
+        self.active_requests.get(prefix).map(|it| it.asked.is_none() || it.until == Moment::NEVER)
     }
 
-    pub(super) fn has_flights(&self) -> bool {
-        !self.flights.is_empty()
+    pub(super) fn has_active_requests(&self) -> bool {
+        !self.active_requests.is_empty()
     }
 
     /// Whether any request is open, so that ticks are needed.
     pub(super) fn is_busy(&self) -> bool {
-        !self.flights.is_empty() || self.peers.values().any(|peer| peer.window.owed().len() > 0)
+        !self.active_requests.is_empty()
+            || self.peers.values().any(|peer| peer.window.owed().len() > 0)
     }
 
     /// Whether we have a backlog with over a quarter of the peers that we chose.
@@ -427,29 +439,29 @@ impl Tracker {
         4 * chosen().filter(|peer| peer.queue.is_long()).count() > chosen().count()
     }
 
-    pub(super) fn has_queue(&self, slot: Slot) -> bool {
+    pub(super) fn has_queue(&self, slot: PeerSlot) -> bool {
         !self.peers[slot].queue.is_empty()
     }
 
-    pub(super) fn is_prompt(&self, slot: Slot, now: Moment) -> bool {
+    pub(super) fn is_prompt(&self, slot: PeerSlot, now: Moment) -> bool {
         self.peers[slot].window.is_prompt(now)
     }
 
-    pub(super) fn has_bad_record(&self, slot: Slot, now: Moment) -> bool {
+    pub(super) fn has_bad_record(&self, slot: PeerSlot, now: Moment) -> bool {
         self.peers[slot].window.record(now) == Record::Bad
     }
 
     /// How much more could be asked of a peer at once, beside all that it has offered.
-    pub(super) fn room_bytes(&self, slot: Slot) -> u64 {
+    pub(super) fn room_bytes(&self, slot: PeerSlot) -> u64 {
         if self.has_queue(slot) { 0 } else { self.peers[slot].window.room_bytes() }
     }
 
-    pub(super) fn is_overfull(&self, slot: Slot) -> bool {
+    pub(super) fn is_overfull(&self, slot: PeerSlot) -> bool {
         self.peers[slot].window.is_overfull()
     }
 
-    /// Lets the wants of an ended flight go on. The best peer is asked, and the others wait again if
-    /// their deadlines allow.
+    /// Lets the wants of an ended active request go on. The best peer is asked, and the others wait
+    /// again if their deadlines allow.
     fn release(
         &mut self,
         mut waiting: SmallVec<[Waiting; 3]>,
@@ -469,7 +481,7 @@ impl Tracker {
         waiting.into_iter().for_each(|it| self.pursue(it.slot, it.want, needs, now));
     }
 
-    fn drain(&mut self, slot: Slot, most: usize, needs: &mut impl Needs, now: Moment) {
+    fn drain(&mut self, slot: PeerSlot, most: usize, needs: &mut impl Needs, now: Moment) {
         let floor = needs.floor();
         let mut looked_up = 0;
         while looked_up < most {
@@ -481,7 +493,7 @@ impl Tracker {
             let count = window.room().max(looked_up).min(LOOKED_UP_AT_ONCE);
             looked_up += count;
             let best = std::iter::from_fn(|| queue.pop()).take(count);
-            let best: Vec<Want> = best.filter(|want| want.offer.feerate >= floor).collect();
+            let best: Vec<WantedOffer> = best.filter(|want| want.offer.feerate >= floor).collect();
             self.prefetch(best.iter().map(|want| want.offer.id.prefix), needs);
             best.into_iter().for_each(|want| self.pursue(slot, want, needs, now));
         }
@@ -490,19 +502,19 @@ impl Tracker {
     }
 
     fn prefetch(&self, prefixes: impl Iterator<Item = u32> + Clone, needs: &impl Needs) {
-        prefixes.clone().for_each(|prefix| self.flights.prefetch_cell(prefix));
+        prefixes.clone().for_each(|prefix| self.active_requests.prefetch_cell(prefix));
         needs.prefetch(prefixes.clone());
-        prefixes.for_each(|prefix| _ = self.flights.prefetch_value(prefix));
+        prefixes.for_each(|prefix| _ = self.active_requests.prefetch_value(prefix));
     }
 
-    fn note_room(&mut self, slot: Slot) {
+    fn note_room(&mut self, slot: PeerSlot) {
         if self.peers[slot].window.has_room() && self.has_queue(slot) {
             self.draining.insert(slot);
         }
     }
 
     /// A flood of links shrinks only the strangers' queues. The other peers are few.
-    fn queue_capacity(&self, slot: Slot) -> usize {
+    fn queue_capacity(&self, slot: PeerSlot) -> usize {
         if !self.peers[slot].is_stranger {
             return QUEUED_WANTS.0;
         }
@@ -511,7 +523,10 @@ impl Tracker {
 
     /// `answered` is what has been answered and not yet finished.
     #[cfg(test)]
-    pub(super) fn assert_invariants(&self, answered: impl Iterator<Item = (Slot, Want)>) {
+    pub(super) fn assert_invariants(
+        &self,
+        answered: impl Iterator<Item = (PeerSlot, WantedOffer)>,
+    ) {
         use std::collections::BTreeSet;
         let mut open: BTreeSet<_> = answered.map(|(slot, want)| (slot, want.offer.id)).collect();
         for slot in self.peers.slots().iter() {
@@ -522,18 +537,21 @@ impl Tracker {
             assert!(!is_stuck, "a queue is not drained though its window has room");
         }
         for slot in self.peers.slots().iter() {
-            let all = self.flights.iter().flat_map(|(_, flight)| &flight.waiting);
+            let all = self.active_requests.iter().flat_map(|(_, active)| &active.waiting);
             assert_eq!(
                 all.filter(|it| it.link == self.peers[slot].link).count(),
                 self.peers[slot].waiting
             );
         }
         let timers: BTreeSet<_> = self.timers.iter().map(|it| it.0).collect();
-        for (prefix, flight) in self.flights.iter() {
-            assert!(flight.asked.is_none_or(|asked| open.contains(&asked)), "a flight has leaked");
-            if flight.asked.is_none() || !flight.waiting.is_empty() {
-                assert!(timers.contains(&(flight.timer, *prefix)), "a wait has no timer");
-                assert!(flight.waiting.iter().all(|it| flight.timer <= it.want.deadline));
+        for (prefix, active) in self.active_requests.iter() {
+            assert!(
+                active.asked.is_none_or(|asked| open.contains(&asked)),
+                "an active request has leaked"
+            );
+            if active.asked.is_none() || !active.waiting.is_empty() {
+                assert!(timers.contains(&(active.timer, *prefix)), "a wait has no timer");
+                assert!(active.waiting.iter().all(|it| active.timer <= it.want.deadline));
             }
         }
     }

@@ -21,7 +21,7 @@ impl Needs for Empty {
 
     fn prefetch(&self, _: impl Iterator<Item = u32> + Clone) {}
 
-    fn question(&mut self, _: Slot, want: &Want) -> Option<Question> {
+    fn question(&mut self, _: PeerSlot, want: &WantedOffer) -> Option<Question> {
         Some(want.question)
     }
 }
@@ -72,14 +72,14 @@ struct Rig {
     links: u64,
     bogus: u32,
     unjudged: Vec<VecDeque<Answered>>,
-    asked: Vec<(Slot, ShortId)>,
+    asked: Vec<(PeerSlot, ShortId)>,
 }
 
 impl Rig {
     fn new(peers: usize, is_stranger: bool) -> Self {
         let mut tracker = Tracker::new(&Settings::default(), 1);
-        (1..peers).for_each(|n| tracker.add_peer(Slot::nth(n), LinkId(n as u64), is_stranger));
-        tracker.add_peer(Slot::nth(0), LinkId(u64::MAX), true);
+        (1..peers).for_each(|n| tracker.add_peer(PeerSlot::nth(n), LinkId(n as u64), is_stranger));
+        tracker.add_peer(PeerSlot::nth(0), LinkId(u64::MAX), true);
         let unjudged = (0..peers).map(|_| VecDeque::new()).collect();
         Self {
             tracker,
@@ -97,7 +97,7 @@ impl Rig {
     }
 
     fn play(&mut self, peer: usize, action: &Move) {
-        let (tracker, slot, now) = (&mut self.tracker, Slot::nth(peer), self.now);
+        let (tracker, slot, now) = (&mut self.tracker, PeerSlot::nth(peer), self.now);
         match *action {
             Move::Offer(offer, source) => tracker.offer(slot, &[offer], source, &mut Empty, now),
             Move::Flood(count) => {
@@ -143,7 +143,7 @@ impl Rig {
             self.tracker.tick(self.now, Duration::ZERO, |_, _| {});
             let unjudged = self.unjudged.iter().enumerate();
             let unjudged =
-                unjudged.flat_map(|(n, all)| all.iter().map(move |it| (Slot::nth(n), it.want)));
+                unjudged.flat_map(|(n, all)| all.iter().map(move |it| (PeerSlot::nth(n), it.want)));
             self.tracker.assert_invariants(unjudged);
         }
         self.work();
@@ -160,7 +160,7 @@ impl Rig {
     }
 
     fn has_asked(&self, peer: usize) -> bool {
-        self.asked.contains(&(Slot::nth(peer), RESCUE))
+        self.asked.contains(&(PeerSlot::nth(peer), RESCUE))
     }
 
     /// Peer 0 offers the rescue. Returns how long it is until that peer is asked, if that is within
@@ -225,7 +225,7 @@ fn a_peer_with_a_record_does_not_wait_for_new_strangers() {
 #[test]
 fn one_late_peer_passes_the_turn_to_one_other() {
     let mut rig = Rig::new(9, false);
-    rig.tracker.time_answers(Slot::nth(1), rig.now);
+    rig.tracker.time_answers(PeerSlot::nth(1), rig.now);
     (1..9).for_each(|peer| rig.offer(peer, RESCUE));
     while rig.asked.len() == 1 {
         rig.step();

@@ -5,13 +5,13 @@ use std::collections::BinaryHeap;
 
 use super::REQUEST_BYTES;
 use crate::Moment;
-use crate::gossip::crowd::claimed_wait;
 use crate::gossip::id::Magnitude;
 use crate::gossip::message::{Offer, Scope};
+use crate::gossip::ranking::claimed_wait;
 
 /// One peer's offer of something that we lack.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(in crate::gossip) struct Want {
+pub(in crate::gossip) struct WantedOffer {
     pub(in crate::gossip) offer: Offer,
     pub(in crate::gossip) source: Source,
     pub(in crate::gossip) question: Question,
@@ -21,7 +21,7 @@ pub(in crate::gossip) struct Want {
     pub(super) serial: u32,
 }
 
-impl Want {
+impl WantedOffer {
     pub(in crate::gossip) fn new(offer: Offer, source: Source) -> Self {
         Self { offer, source, question: Question::Fetch, deadline: Moment::NEVER, serial: 0 }
     }
@@ -70,12 +70,12 @@ const MOST_LEAD_BYTES: i64 = 128 << 10;
 
 /// The wants that a peer's window has no room for yet, best first.
 ///
-/// A feerate cannot be compared with a [rank](crate::gossip::crowd), so the two kinds take turns by bytes.
-/// Otherwise what was offered before or after a flood would wait for all of it.
+/// A feerate cannot be compared with a [rank](crate::gossip::ranking), so the two kinds take turns
+/// by bytes. Otherwise what was offered before or after a flood would wait for all of it.
 #[derive(Default)]
 pub(super) struct Queue {
     /// Those with feerates, and those with ranks.
-    heaps: [BinaryHeap<Want>; 2],
+    heaps: [BinaryHeap<WantedOffer>; 2],
     ranked_lead_bytes: i64,
     /// The best feerate that was dropped, while the queue is still long.
     shed: Option<Magnitude>,
@@ -83,7 +83,7 @@ pub(super) struct Queue {
 
 impl Queue {
     /// Adds a want. At `capacity` the worse half of the commoner kind is dropped, and their number is returned.
-    pub(super) fn push(&mut self, want: Want, capacity: usize) -> usize {
+    pub(super) fn push(&mut self, want: WantedOffer, capacity: usize) -> usize {
         self.heaps[want.kind()].push(want);
         if self.len() < capacity {
             return 0;
@@ -98,7 +98,7 @@ impl Queue {
         len - len / 2
     }
 
-    pub(super) fn pop(&mut self) -> Option<Want> {
+    pub(super) fn pop(&mut self) -> Option<WantedOffer> {
         let turn = usize::from(self.ranked_lead_bytes <= 0);
         let heap = &mut self.heaps[if self.heaps[turn].is_empty() { 1 - turn } else { turn }];
         // A flood's memory is given back.
@@ -106,7 +106,7 @@ impl Queue {
     }
 
     /// Counts a request against its kind.
-    pub(super) fn note_asked(&mut self, want: &Want) {
+    pub(super) fn note_asked(&mut self, want: &WantedOffer) {
         let bytes = want.offer.size.value().max(REQUEST_BYTES).cast_signed();
         let lead = self.ranked_lead_bytes + if want.kind() == RANKED { bytes } else { -bytes };
         self.ranked_lead_bytes = lead.clamp(-MOST_LEAD_BYTES, MOST_LEAD_BYTES);
@@ -117,12 +117,12 @@ impl Queue {
     }
 
     /// Whether something of the same kind is better.
-    pub(super) fn outranks(&self, want: &Want) -> bool {
+    pub(super) fn outranks(&self, want: &WantedOffer) -> bool {
         self.heaps[want.kind()].peek().is_some_and(|best| best.offer.feerate > want.offer.feerate)
     }
 
     /// Whether the queue is long and has something better, so that the want's turn is far off.
-    pub(super) fn buries(&self, want: &Want) -> bool {
+    pub(super) fn buries(&self, want: &WantedOffer) -> bool {
         self.is_long() && self.outranks(want)
     }
 
@@ -141,14 +141,14 @@ impl Queue {
     }
 }
 
-impl Ord for Want {
+impl Ord for WantedOffer {
     fn cmp(&self, other: &Self) -> Ordering {
         let rank = |it: &Self| (it.offer.feerate, Reverse(it.serial));
         rank(self).cmp(&rank(other))
     }
 }
 
-impl PartialOrd for Want {
+impl PartialOrd for WantedOffer {
     fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
         Some(self.cmp(other))
     }

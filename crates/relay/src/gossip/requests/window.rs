@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use super::REQUEST_BYTES;
 use super::quota::Quota;
-use super::want::{Question, Want};
+use super::want::{Question, WantedOffer};
 use crate::Moment;
 
 /// The window of a new link, in bytes. It is never narrower.
@@ -38,7 +38,7 @@ const BAD_RECORD: u16 = 64;
 /// A request that has been answered, and keeps its room in the window until it has an [`Outcome`].
 #[derive(Debug)]
 pub(in crate::gossip) struct Answered {
-    pub(in crate::gossip) want: Want,
+    pub(in crate::gossip) want: WantedOffer,
     bytes: u64,
 }
 
@@ -74,7 +74,7 @@ pub(super) enum Record {
 
 pub(super) struct Window {
     /// With the time that each was sent, oldest first.
-    owed: VecDeque<(Want, Moment)>,
+    owed: VecDeque<(WantedOffer, Moment)>,
     /// How many at the back are yet to be put in a message.
     unsent: usize,
     /// What is owed, and what awaits its outcome.
@@ -128,7 +128,7 @@ impl Window {
         self.used_bytes > 2 * MOST_BYTES
     }
 
-    pub(super) fn owed(&self) -> impl ExactSizeIterator<Item = &Want> + Clone {
+    pub(super) fn owed(&self) -> impl ExactSizeIterator<Item = &WantedOffer> + Clone {
         self.owed.iter().map(|(want, _)| want)
     }
 
@@ -155,14 +155,14 @@ impl Window {
         self.owed.front().map_or(Duration::ZERO, |(_, sent)| now - *sent)
     }
 
-    pub(super) fn ask(&mut self, want: Want, now: Moment) {
+    pub(super) fn ask(&mut self, want: WantedOffer, now: Moment) {
         self.used_bytes += offered_bytes(&want);
         self.owed.push_back((want, now));
         self.unsent += 1;
         self.quota.note_request();
     }
 
-    pub(super) fn take_unsent(&mut self) -> impl Iterator<Item = &Want> {
+    pub(super) fn take_unsent(&mut self) -> impl Iterator<Item = &WantedOffer> {
         let sent = self.owed.len() - std::mem::take(&mut self.unsent);
         self.owed.range(sent..).map(|(want, _)| want)
     }
@@ -188,13 +188,13 @@ impl Window {
     }
 
     /// Counts a package that came unasked as if it answered a request.
-    pub(super) fn take_unasked(&mut self, want: Want, bytes: u64, now: Moment) -> Answered {
+    pub(super) fn take_unasked(&mut self, want: WantedOffer, bytes: u64, now: Moment) -> Answered {
         self.quota.note_request();
         self.hold_room(want, bytes, now)
     }
 
     /// A package has come, and keeps its room until it is [finished](Self::finish).
-    fn hold_room(&mut self, want: Want, bytes: u64, now: Moment) -> Answered {
+    fn hold_room(&mut self, want: WantedOffer, bytes: u64, now: Moment) -> Answered {
         let bytes = bytes.max(REQUEST_BYTES);
         self.used_bytes += bytes;
         self.quota.note_answer(now);
@@ -253,7 +253,7 @@ impl Window {
     }
 }
 
-fn offered_bytes(want: &Want) -> u64 {
+fn offered_bytes(want: &WantedOffer) -> u64 {
     let digests = if let Question::Compare(_, digests) = want.question { digests } else { 0 };
     want.offer.size.value().clamp(REQUEST_BYTES + DIGEST_BYTES * u64::from(digests), MOST_BYTES)
 }

@@ -138,7 +138,7 @@ fn a_rival_s_pool_crosses_ahead_of_its_block_and_its_orphans_follow_that() {
 }
 
 #[test]
-fn early_orphans_that_were_too_many_to_park_do_not_wait_for_a_sweep() {
+fn early_orphans_that_were_too_many_to_keep_do_not_wait_for_a_sync() {
     let mut mesh = Mesh::new(2);
     for tx in (10_000..60_000).map(|coin| payment(coin, 5_000)) {
         (0..2).for_each(|index| mesh.submit(index, &[&tx]));

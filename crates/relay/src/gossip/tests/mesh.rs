@@ -83,7 +83,7 @@ impl Mesh {
         }
     }
 
-    /// Members in a row, with their first sweeps behind them.
+    /// Members in a row, with their first pool syncs behind them.
     pub(super) fn line(count: u8) -> Self {
         let mut mesh = Self::new(count);
         (1..usize::from(count)).for_each(|index| mesh.link(index - 1, index));

@@ -1,4 +1,4 @@
-//! How soon a full sweep ends, and what it may cost.
+//! How soon a full pool sync ends, and what it may cost.
 
 use super::mesh::Mesh;
 use super::*;
@@ -50,7 +50,7 @@ fn a_peer_that_stays_a_block_behind_is_not_swept_once_we_have_forgotten_that_blo
 }
 
 #[test]
-fn whoever_causes_one_sweep_after_another_soon_gets_them_at_the_slow_pace() {
+fn whoever_causes_one_sync_after_another_soon_gets_them_at_the_slow_pace() {
     let (mut mesh, _) = sharing(30_000);
     mesh.link(0, 1);
     mesh.run_ms(100);
@@ -67,12 +67,16 @@ fn whoever_causes_one_sweep_after_another_soon_gets_them_at_the_slow_pace() {
 }
 
 #[test]
-fn a_peer_that_sweeps_too_fast_gets_empty_pages_and_is_still_read() {
+fn a_peer_that_syncs_too_fast_gets_empty_pages_and_is_still_read() {
     let (mut mesh, _) = sharing(3_000);
     mesh.link(9, 0);
     mesh.say(9, 0, GossipMessage::Open(Salt(1)));
     for _ in 0..200 {
-        mesh.say(9, 0, GossipMessage::Sweep { start: PageStart::Next, limit: u16::MAX, height: 0 });
+        mesh.say(
+            9,
+            0,
+            GossipMessage::SyncPool { start: PageStart::Next, limit: u16::MAX, height: 0 },
+        );
     }
     let empty = GossipMessage::Page { end: PageEnd::More, offers: Vec::new() };
     assert_eq!(mesh.to_puppets.last(), Some(&(9, empty)));

@@ -9,7 +9,7 @@ use super::mesh::Mesh;
 use super::*;
 use crate::gossip::GossipMessage;
 
-/// Longer than anything stays parked.
+/// Longer than anything stays in the orphanage.
 const LONG_MS: u64 = 15_000;
 const ALLOWED_MS: u64 = 2_000;
 
@@ -17,7 +17,7 @@ fn spend(coins: impl IntoIterator<Item = u32>) -> TxBuilder {
     TxBuilder::new(coins.into_iter().map(Utxo::genesis))
 }
 
-/// A line whose pools hold more than a sweep's pages show, all of it better than any victim here,
+/// A line whose pools hold more than a pool sync's pages show, all of it better than any victim here,
 /// and whose blocks are too small for a victim to be worth restoring.
 fn crowded_line(count: u8) -> Mesh {
     let mut mesh = Mesh::new(count);
@@ -64,7 +64,7 @@ fn a_refused_package_gets_in_when_only_its_rival_s_child_goes() {
 }
 
 #[test]
-fn a_parked_package_gets_in_when_a_conflict_that_it_does_not_watch_goes() {
+fn an_orphan_gets_in_when_a_conflict_that_it_does_not_watch_goes() {
     let pins =
         [0, 1, 2, 3, 4].map(|coin| spend([coin, 10 + coin]).fee_sat(9_000).pad(5_000).build());
     let (pins, victim) = (pins.each_ref().map(|pin| [pin]), spend(0..5).fee_sat(40_000).build());

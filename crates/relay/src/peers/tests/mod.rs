@@ -116,12 +116,12 @@ fn a_nodes_only_way_out_is_never_rotated() {
 }
 
 /// One builder, greeted by hand.
-struct Door {
+struct Endpoint {
     peers: Peers,
     out: Outbox,
 }
 
-impl Door {
+impl Endpoint {
     fn new(settings: Settings) -> Self {
         let id = crate::NodeId([0xff; 32]);
         let network = Network { builders: vec![id], ..Network::default() }.into();
@@ -154,43 +154,43 @@ impl Door {
 fn filling_the_slots_evicts_only_the_fillers_own_links() {
     for purpose in [Purpose::Gossip, Purpose::Courier] {
         let settings = Settings { max_inbound: 1_000, max_couriers: 118, ..Settings::default() };
-        let mut door = Door::new(settings);
+        let mut endpoint = Endpoint::new(settings);
         let mut honest = BTreeSet::new();
         for number in 0..2_000 {
             let group = if number % 100 == 99 { 1 + (number / 100) as u8 } else { 0 };
-            let peer = door.knock(number, group, |hello| hello.purpose = purpose).unwrap();
+            let peer = endpoint.knock(number, group, |hello| hello.purpose = purpose).unwrap();
             honest.extend((group != 0).then_some(peer.link));
         }
-        assert!(honest.iter().all(|link| door.peers.info(*link).is_some()));
-        assert_eq!(door.peers.iter().count(), MAX_GOSSIP_LINKS - 8 - 2);
+        assert!(honest.iter().all(|link| endpoint.peers.info(*link).is_some()));
+        assert_eq!(endpoint.peers.iter().count(), MAX_GOSSIP_LINKS - 8 - 2);
     }
 }
 
 #[test]
 fn a_courier_that_brings_fees_outlasts_a_flood_from_its_own_address() {
-    let mut door = Door::new(Settings { max_couriers: 100, ..Settings::default() });
+    let mut endpoint = Endpoint::new(Settings { max_couriers: 100, ..Settings::default() });
     let as_courier = |hello: &mut Hello| hello.purpose = Purpose::Courier;
-    let wallet = door.knock(0, 0, as_courier).unwrap();
+    let wallet = endpoint.knock(0, 0, as_courier).unwrap();
     for number in 1..1_000 {
-        door.knock(number, 0, as_courier).unwrap();
+        endpoint.knock(number, 0, as_courier).unwrap();
         if number % 50 == 0 {
-            door.peers.handle_credit(wallet.link);
+            endpoint.peers.handle_credit(wallet.link);
         }
     }
-    assert!(door.peers.info(wallet.link).is_some());
+    assert!(endpoint.peers.info(wallet.link).is_some());
 }
 
 #[test]
 fn a_tick_visits_thousands_of_links_a_few_at_a_time() {
-    let mut door = Door::new(Settings::default());
+    let mut endpoint = Endpoint::new(Settings::default());
     for number in 0..3_000 {
-        door.knock(number, 0, |hello| hello.purpose = Purpose::Courier).unwrap();
+        endpoint.knock(number, 0, |hello| hello.purpose = Purpose::Courier).unwrap();
     }
     let mut pings = 0;
     for now in (1..=31).map(|second| Moment::START + second * SECOND) {
-        while door.peers.poll_timeout() <= now {
-            door.peers.handle_timeout(&mut door.out, now, |_| 0);
-            let actions = std::iter::from_fn(|| door.out.poll()).count();
+        while endpoint.peers.poll_timeout() <= now {
+            endpoint.peers.handle_timeout(&mut endpoint.out, now, |_| 0);
+            let actions = std::iter::from_fn(|| endpoint.out.poll()).count();
             assert!(actions <= LINKS_PER_SLICE);
             pings += actions;
         }
@@ -200,13 +200,17 @@ fn a_tick_visits_thousands_of_links_a_few_at_a_time() {
 
 #[test]
 fn other_versions_other_networks_and_the_banned_are_refused() {
-    let mut door = Door::new(Settings::default());
-    assert_eq!(door.knock(1, 1, |hello| hello.version += 1), None);
-    assert_eq!(door.knock(1, 1, |hello| hello.network += 1), None);
-    let peer = door.knock(1, 1, |_| {}).unwrap();
-    door.peers.handle_link_down(Moment::START, peer.link, Some(CloseReason::Misbehaved("test")));
-    assert_eq!(door.knock(1, 1, |_| {}), None);
-    assert!(door.knock(2, 1, |_| {}).is_some(), "its neighbour is not");
+    let mut endpoint = Endpoint::new(Settings::default());
+    assert_eq!(endpoint.knock(1, 1, |hello| hello.version += 1), None);
+    assert_eq!(endpoint.knock(1, 1, |hello| hello.network += 1), None);
+    let peer = endpoint.knock(1, 1, |_| {}).unwrap();
+    endpoint.peers.handle_link_down(
+        Moment::START,
+        peer.link,
+        Some(CloseReason::Misbehaved("test")),
+    );
+    assert_eq!(endpoint.knock(1, 1, |_| {}), None);
+    assert!(endpoint.knock(2, 1, |_| {}).is_some(), "its neighbour is not");
 }
 
 /// `cargo test --release -p ferro-relay shape_at_full_size -- --ignored --nocapture`
@@ -258,7 +262,7 @@ fn an_added_node_is_linked_besides_the_slots_and_redialled_until_it_is_removed()
     command(&mut net, 59, PeerCommand::Add(plan.contact(kept))).unwrap();
     command(&mut net, 59, PeerCommand::TryOnce(plan.contact(tried))).unwrap();
     assert_eq!(is_linked(&net), [true, true]);
-    assert_eq!(net.peers(59).links.count(Role::Chosen), 2);
+    assert_eq!(net.peers(59).links.count(Role::Outbound), 2);
     let again = command(&mut net, 59, PeerCommand::Add(plan.contact(kept)));
     assert_eq!(again, Err(PeerCommandError::AlreadyAdded));
 

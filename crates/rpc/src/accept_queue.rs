@@ -19,14 +19,14 @@ const PEEK_BYTES: usize = 2_048;
 const CLOSED_PER_TURN: usize = 64;
 
 /// Connections that have been accepted, and cost nothing more until they are served.
-pub(crate) struct Lobby {
+pub(crate) struct AcceptQueue {
     listener: tokio::net::TcpListener,
     /// The same socket. What it accepts is not yet known to the runtime.
     unwatched: TcpListener,
     waiting: VecDeque<(TcpStream, SocketAddr)>,
 }
 
-impl Lobby {
+impl AcceptQueue {
     pub(crate) fn new(listener: tokio::net::TcpListener) -> io::Result<Self> {
         let unwatched = listener.as_fd().try_clone_to_owned()?.into();
         Ok(Self { listener, unwatched, waiting: VecDeque::new() })
@@ -84,7 +84,8 @@ mod tests {
     async fn first_served(callers: usize, is_crowded: bool) -> usize {
         let listener = crate::server::bind(([127, 0, 0, 1], 0).into()).unwrap();
         let address = listener.local_addr().unwrap();
-        let mut lobby = Lobby::new(tokio::net::TcpListener::from_std(listener).unwrap()).unwrap();
+        let mut accept_queue =
+            AcceptQueue::new(tokio::net::TcpListener::from_std(listener).unwrap()).unwrap();
         let call = |nth| {
             let mut stream = TcpStream::connect(address).unwrap();
             let rest = if nth == 9 { "\r\n" } else { "X: " };
@@ -92,7 +93,7 @@ mod tests {
             stream
         };
         let crowd: Vec<_> = (0..callers).map(call).collect();
-        let (_, served) = lobby.next(is_crowded).await.unwrap();
+        let (_, served) = accept_queue.next(is_crowded).await.unwrap();
         crowd.iter().position(|it| it.local_addr().unwrap() == served).unwrap()
     }
 

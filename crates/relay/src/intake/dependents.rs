@@ -15,14 +15,14 @@ const MAX_WAITS: u8 = 24;
 const MAX_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
-pub(super) struct Followers {
+pub(super) struct Dependents {
     /// The check that each transaction is in, or follows.
     checks: BTreeMap<Txid, u64>,
     by_check: BTreeMap<u64, Vec<Candidate>>,
     bytes: usize,
 }
 
-impl Followers {
+impl Dependents {
     /// Notes that `check` has to end before anything can spend from `leader`.
     pub fn lead(&mut self, check: u64, leader: &Candidate) {
         self.checks.extend(leader.txs.iter().map(|tx| (tx.txid(), check)));
@@ -43,14 +43,14 @@ impl Followers {
 
     /// Takes those that waited for a check, in the order in which they came.
     pub fn release(&mut self, check: u64, leader: &Candidate) -> Vec<Candidate> {
-        let followers = self.by_check.remove(&check).unwrap_or_default();
-        self.bytes -= followers.iter().map(Candidate::allocated_bytes).sum::<usize>();
-        for tx in followers.iter().chain([leader]).flat_map(|it| &it.txs) {
+        let dependents = self.by_check.remove(&check).unwrap_or_default();
+        self.bytes -= dependents.iter().map(Candidate::allocated_bytes).sum::<usize>();
+        for tx in dependents.iter().chain([leader]).flat_map(|it| &it.txs) {
             if self.checks.get(&tx.txid()) == Some(&check) {
                 self.checks.remove(&tx.txid());
             }
         }
-        followers
+        dependents
     }
 
     /// Panics unless every check that it names `is_running`.

@@ -9,7 +9,7 @@ use ferro_pool::blockers::{Blockers, WaitList};
 use ferro_pool::{Change, Pool};
 use ferro_relay::Moment;
 
-use super::catalog::{Catalog, Rank, Slot};
+use super::catalog::{Catalog, Rank, RecordSlot};
 
 /// How long a deferred record rests. A rival that is bumped 500 times a second then costs ten
 /// refusals a second, and its withdrawal is still noticed within this time.
@@ -21,20 +21,20 @@ const BACKLOG_PER_SLICE: usize = if cfg!(test) { 2 } else { 2_048 };
 
 /// The records that need a look, now or when something changes.
 #[derive(Debug)]
-pub(super) struct Agenda {
+pub(super) struct WorkQueue {
     due: BTreeSet<Rank>,
     /// Records that fell due all at once, and have yet to take their places in `due`.
-    backlog: Vec<Slot>,
-    deferred: BTreeSet<(Moment, Slot)>,
-    deferred_until: BTreeMap<Slot, Moment>,
-    waits: WaitList<Slot>,
+    backlog: Vec<RecordSlot>,
+    deferred: BTreeSet<(Moment, RecordSlot)>,
+    deferred_until: BTreeMap<RecordSlot, Moment>,
+    waits: WaitList<RecordSlot>,
     /// The earliest start of the next round through the records that wait for room.
     next_round_at: Moment,
     /// That round and the due records take turns, so that neither can hold up the other.
     is_rounds_turn: bool,
 }
 
-impl Agenda {
+impl WorkQueue {
     pub(super) fn new(seed: u64) -> Self {
         Self {
             due: BTreeSet::new(),
@@ -52,12 +52,12 @@ impl Agenda {
     }
 
     /// Makes any number of records due, a slice at a time.
-    pub(super) fn make_all_due(&mut self, slots: impl IntoIterator<Item = Slot>) {
+    pub(super) fn make_all_due(&mut self, slots: impl IntoIterator<Item = RecordSlot>) {
         self.backlog.extend(slots);
     }
 
     /// Gives a record a look a little later, and stops watching for it until then.
-    pub(super) fn defer(&mut self, slot: Slot, now: Moment) {
+    pub(super) fn defer(&mut self, slot: RecordSlot, now: Moment) {
         if !self.deferred_until.contains_key(&slot) {
             let last = self.deferred.last().map_or(now, |(until, _)| *until + PACE);
             let until = last.max(now + REST);
@@ -68,7 +68,7 @@ impl Agenda {
     }
 
     /// Watches what `blockers` lists, for a record that has just had its look.
-    pub(super) fn wait(&mut self, slot: Slot, blockers: &Blockers, now: Moment) {
+    pub(super) fn wait(&mut self, slot: RecordSlot, blockers: &Blockers, now: Moment) {
         if blockers.is_incomplete {
             self.defer(slot, now);
         } else {
@@ -87,7 +87,12 @@ impl Agenda {
     }
 
     /// Shows `wake` the records that watch something that `change` concerns.
-    pub(super) fn handle_change(&mut self, change: &Change, pool: &Pool, wake: impl FnMut(Slot)) {
+    pub(super) fn handle_change(
+        &mut self,
+        change: &Change,
+        pool: &Pool,
+        wake: impl FnMut(RecordSlot),
+    ) {
         self.waits.handle_change(change, pool, wake);
     }
 
@@ -110,7 +115,7 @@ impl Agenda {
     }
 
     /// The record to look at now. The caller must [`remove`](Self::remove) it.
-    pub(super) fn next(&mut self, pool: &Pool, now: Moment) -> Option<Slot> {
+    pub(super) fn next(&mut self, pool: &Pool, now: Moment) -> Option<RecordSlot> {
         if let Some((_, slot)) = self.deferred.first().filter(|(until, _)| *until <= now) {
             return Some(*slot);
         }
@@ -129,7 +134,7 @@ impl Agenda {
     }
 
     /// Whether this record might have a look soon even if nothing more changed.
-    pub(super) fn may_come_to(&self, slot: Slot) -> bool {
+    pub(super) fn may_come_to(&self, slot: RecordSlot) -> bool {
         self.has_due()
             || self.waits.wants_round()
             || self.waits.is_in_round()

@@ -5,7 +5,7 @@ use std::time::Duration;
 use ferro_relay::Moment;
 use ferro_relay::courier::Priority;
 
-use super::catalog::{Catalog, Slot, State};
+use super::catalog::{Catalog, RecordSlot, State};
 use super::record::RecordKind;
 
 const PERIOD: Duration = Duration::from_secs(1);
@@ -17,16 +17,16 @@ const LAPS_PER_LONG_SHOT: u32 = 8;
 
 /// Goes round the catalog, for ever.
 #[derive(Debug)]
-pub(super) struct Patrol {
+pub(super) struct Rechecker {
     records_per_period: usize,
     position: usize,
     laps: u32,
     /// The records of this period that have yet to be looked at.
-    picked: Vec<Slot>,
+    picked: Vec<RecordSlot>,
     next_period_at: Moment,
 }
 
-impl Patrol {
+impl Rechecker {
     pub(super) fn new(records_per_s: u32) -> Self {
         Self {
             records_per_period: records_per_s as usize,
@@ -38,7 +38,12 @@ impl Patrol {
     }
 
     /// The next record to look at, if it is time. It may have ended since it was picked.
-    pub(super) fn next(&mut self, catalog: &Catalog, floor: Priority, now: Moment) -> Option<Slot> {
+    pub(super) fn next(
+        &mut self,
+        catalog: &Catalog,
+        floor: Priority,
+        now: Moment,
+    ) -> Option<RecordSlot> {
         if self.picked.is_empty() && self.next_period_at <= now {
             self.next_period_at = now + PERIOD;
             self.pick(catalog, floor);

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use ferro_chain::{Block, OutPoint, Tx, Txid, UndoneTxs, prefetch};
 use ferro_pool::blockers::Subject;
 
-use super::catalog::{Catalog, Slot};
+use super::catalog::{Catalog, RecordSlot};
 
 /// About a millisecond. In tests, so few that everything happens between two slices.
 const TXS_PER_SLICE: usize = if cfg!(test) { 1 } else { 1_024 };
@@ -27,7 +27,7 @@ pub(crate) trait BlockContents: Send + Sync {
 
 /// The blocks that have lately joined or left the chain.
 #[derive(Default)]
-pub(super) struct Follower {
+pub(super) struct BlockScanner {
     unread: VecDeque<Reading>,
     /// With their heights, lowest first.
     connected: VecDeque<(u32, Arc<dyn BlockContents>)>,
@@ -48,7 +48,7 @@ enum Unread {
     Undone(Arc<dyn UndoneTxs>),
 }
 
-impl Follower {
+impl BlockScanner {
     /// Follows the chain to a tip of this height. Both lists are lowest block first.
     pub(super) fn handle_tip_change(
         &mut self,
@@ -80,7 +80,7 @@ impl Follower {
     }
 
     /// Shows `wake` the records that the next slice of transactions concerns.
-    pub(super) fn read_slice(&mut self, catalog: &Catalog, mut wake: impl FnMut(Slot)) {
+    pub(super) fn read_slice(&mut self, catalog: &Catalog, mut wake: impl FnMut(RecordSlot)) {
         let mut txs_left = TXS_PER_SLICE;
         while let Some(reading) = self.unread.front_mut().filter(|_| txs_left > 0) {
             let start = reading.position;

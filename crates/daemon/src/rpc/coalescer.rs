@@ -5,7 +5,7 @@
 //! since gossip speaks only at its ticks. But a client that sends one call after another would be
 //! held to one in each turn. So payments wait only while that is seen to bring them company: while
 //! some come long after the last replies, which such clients do not. And a connection whose
-//! [`Rhythm`] suggests such a client never waits, nor does a new one.
+//! [`CallPattern`] suggests such a client never waits, nor does a new one.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -26,7 +26,7 @@ const PROMPT_CALLS: u8 = 4;
 /// pooled connections have short runs all the time, and must not be taken for such a client.
 const HICCUP_CALLS: u8 = 16;
 
-pub(super) struct Company(Mutex<State>);
+pub(super) struct Coalescer(Mutex<State>);
 
 struct State {
     /// The payments that have no reply yet.
@@ -38,15 +38,15 @@ struct State {
 
 /// Counts as a caller until it is dropped.
 pub(super) struct Caller<'a> {
-    company: &'a Company,
+    coalescer: &'a Coalescer,
     pub(super) waits: bool,
 }
 
 /// When one connection last had a reply, and the length of its run of prompt calls.
 #[derive(Clone, Default)]
-pub(super) struct Rhythm(Arc<Mutex<(Option<Instant>, u8)>>);
+pub(super) struct CallPattern(Arc<Mutex<(Option<Instant>, u8)>>);
 
-impl Company {
+impl Coalescer {
     pub(super) fn new() -> Self {
         let now = Instant::now();
         Self(Mutex::new(State { callers: 0, last_reply: now, waits_until: now, next_trial: now }))
@@ -63,18 +63,18 @@ impl Company {
             state.next_trial = now + gap * TRIAL_TURNS.1;
         }
         state.callers += 1;
-        Caller { company: self, waits: now < state.waits_until }
+        Caller { coalescer: self, waits: now < state.waits_until }
     }
 }
 
 impl Drop for Caller<'_> {
     fn drop(&mut self) {
-        let mut state = lock(&self.company.0);
+        let mut state = lock(&self.coalescer.0);
         (state.callers, state.last_reply) = (state.callers - 1, Instant::now());
     }
 }
 
-impl Rhythm {
+impl CallPattern {
     /// Notes a call, and says whether it may be held back to share a turn with others.
     pub(super) fn note_call(&self) -> bool {
         let (replied, run) = &mut *lock(&self.0);
@@ -107,10 +107,10 @@ mod tests {
 
     /// Sends payments one after another to a node whose first turn was at `started`. Returns how
     /// long they waited for turns.
-    async fn client(company: &Company, started: Instant, payments: usize) -> Duration {
+    async fn client(coalescer: &Coalescer, started: Instant, payments: usize) -> Duration {
         let mut waited = Duration::ZERO;
         for _ in 0..payments {
-            let (arrived, caller) = (Instant::now(), company.join(GAP));
+            let (arrived, caller) = (Instant::now(), coalescer.join(GAP));
             if caller.waits {
                 let turns = started.elapsed().div_duration_f64(GAP).ceil();
                 sleep_until(started + GAP * turns as u32).await;
@@ -124,8 +124,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn clients_that_wait_for_their_replies_are_not_held_to_the_turns() {
         for count in [1, 2, 5, 100] {
-            let (company, started) = (Company::new(), Instant::now());
-            let waits = join_all((0..count).map(|_| client(&company, started, 5_000))).await;
+            let (coalescer, started) = (Coalescer::new(), Instant::now());
+            let waits = join_all((0..count).map(|_| client(&coalescer, started, 5_000))).await;
             let most = if count == 1 { Duration::ZERO } else { 5_000 * SYNC / 10 };
             assert!(waits.iter().all(|waited| *waited <= most), "{count} clients: {waits:?}");
         }
@@ -133,20 +133,20 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_passing_stranger_costs_a_client_three_gaps_at_most() {
-        let (company, started) = (Company::new(), Instant::now());
+        let (coalescer, started) = (Coalescer::new(), Instant::now());
         let stranger = async {
             sleep(5 * SYNC / 2).await;
-            client(&company, started, 1).await
+            client(&coalescer, started, 1).await
         };
-        assert!(join(client(&company, started, 200), stranger).await.0 <= 3 * GAP);
+        assert!(join(client(&coalescer, started, 200), stranger).await.0 <= 3 * GAP);
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_stream_of_payments_goes_in_with_the_turns() {
-        let (company, started) = (&Company::new(), Instant::now());
+        let (coalescer, started) = (&Coalescer::new(), Instant::now());
         let payment = async |number| {
             sleep(SYNC / 2 * number).await;
-            started + SYNC / 2 * number + client(company, started, 1).await
+            started + SYNC / 2 * number + client(coalescer, started, 1).await
         };
         let mut departures = join_all((0..1_000).map(payment)).await;
         departures.dedup();
@@ -155,11 +155,11 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_connection_may_wait_unless_its_calls_keep_following_its_replies() {
-        let (rhythm, mut may_wait) = (Rhythm::default(), Vec::new());
+        let (pattern, mut may_wait) = (CallPattern::default(), Vec::new());
         for pause_ms in [0, 30, 1, 1, 1, 1].into_iter().chain([1; 20]).chain([30, 30]) {
             sleep(Duration::from_millis(pause_ms)).await;
-            may_wait.push(rhythm.note_call());
-            rhythm.note_reply();
+            may_wait.push(pattern.note_call());
+            pattern.note_reply();
         }
         assert_eq!(may_wait, [&[false], &[true; 4][..], &[false; 22], &[true]].concat());
     }

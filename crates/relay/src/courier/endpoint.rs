@@ -16,8 +16,8 @@ const REQUEST_OPS: u64 = 600;
 /// Looking for one transaction in the pool and the chain, or setting and ending a watch on one.
 const TXID_OPS: u64 = 100;
 
-/// The rest of the node, as the door sees it for the length of one call.
-pub struct DoorContext<'a> {
+/// The rest of the node, as the endpoint sees it for the length of one call.
+pub struct EndpointContext<'a> {
     /// The time.
     pub now: Moment,
     /// What judges the parcels, and keeps each sender's account.
@@ -35,12 +35,12 @@ pub struct DoorContext<'a> {
 /// A builder's end of every courier link. It hands offers to the [`Intake`], turns the verdicts into
 /// receipts, and watches what it has answered.
 #[derive(Debug)]
-pub struct Door {
+pub struct Endpoint {
     /// The offers that the intake has parts of, by token. Its queue bounds them.
     offers: BTreeMap<u64, OpenOffer>,
     tokens: u64,
     watches: Watches,
-    stats: DoorStats,
+    stats: EndpointStats,
 }
 
 #[derive(Debug)]
@@ -55,7 +55,7 @@ struct OpenOffer {
 
 /// Totals since the start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct DoorStats {
+pub struct EndpointStats {
     /// Offers that brought the pool something new.
     pub accepted: u64,
     /// Offers of what it held already.
@@ -66,8 +66,8 @@ pub struct DoorStats {
     pub postponed: u64,
 }
 
-impl Door {
-    /// A door that nobody has come to yet. `seed` must be secret.
+impl Endpoint {
+    /// An endpoint that nobody has come to yet. `seed` must be secret.
     pub fn new(seed: u64) -> Self {
         let (offers, stats) = Default::default();
         Self { offers, tokens: 0, watches: Watches::new(seed), stats }
@@ -78,7 +78,7 @@ impl Door {
         &mut self,
         link: LinkId,
         message: CourierMessage,
-        cx: &mut DoorContext<'_>,
+        cx: &mut EndpointContext<'_>,
     ) {
         match message {
             CourierMessage::Offer(id, txs) if cx.is_ready => self.submit(link, id, &txs, cx),
@@ -91,7 +91,7 @@ impl Door {
     }
 
     /// Takes the verdict on one part of an offer, and sends the receipt if that was the last.
-    pub fn handle_verdict(&mut self, verdict: Verdict, cx: &mut DoorContext<'_>) {
+    pub fn handle_verdict(&mut self, verdict: Verdict, cx: &mut EndpointContext<'_>) {
         let (Origin::Courier(link), Some(token)) = (verdict.origin, verdict.token) else { return };
         let offer = self.offers.get_mut(&token).expect("each part gets one verdict");
         match verdict.outcome {
@@ -142,14 +142,14 @@ impl Door {
     }
 
     /// Totals since the start.
-    pub fn stats(&self) -> DoorStats {
+    pub fn stats(&self) -> EndpointStats {
         self.stats
     }
 
     /// Charges the sender for an answered request that added nothing to the pool, plus `ops`. Other
     /// senders can shrink its share, so it is warned when little is left: a pause would delay its
     /// next rescue.
-    pub fn charge(link: LinkId, ops: u64, cx: &mut DoorContext<'_>) {
+    pub fn charge(link: LinkId, ops: u64, cx: &mut EndpointContext<'_>) {
         let origin = Origin::Courier(link);
         cx.intake.charge(origin, REQUEST_OPS + ops, cx.now, cx.outbox);
         if let Some(until) = cx.intake.paused_until(origin) {
@@ -159,7 +159,7 @@ impl Door {
         }
     }
 
-    fn submit(&mut self, link: LinkId, id: ParcelId, txs: &[Tx], cx: &mut DoorContext<'_>) {
+    fn submit(&mut self, link: LinkId, id: ParcelId, txs: &[Tx], cx: &mut EndpointContext<'_>) {
         let childless = childless(txs);
         if childless.len() > MAX_TXIDS {
             return self.refuse_oversized(link, id, receiving_ops(txs), cx);
@@ -177,7 +177,7 @@ impl Door {
         }
     }
 
-    fn answer_offer(&mut self, link: LinkId, offer: OpenOffer, cx: &mut DoorContext<'_>) {
+    fn answer_offer(&mut self, link: LinkId, offer: OpenOffer, cx: &mut EndpointContext<'_>) {
         let OpenOffer { id, childless, has_added, failure, .. } = offer;
         let watched = match failure {
             Some((answer @ Answer::Refused(_), blockers)) => {
@@ -200,7 +200,13 @@ impl Door {
 
     /// No package has more childless members than can be watched. Without this bound, each of thousands
     /// of links could have 512 txids kept, or looked up on the disk, for one request.
-    fn refuse_oversized(&mut self, link: LinkId, id: ParcelId, ops: u64, cx: &mut DoorContext<'_>) {
+    fn refuse_oversized(
+        &mut self,
+        link: LinkId,
+        id: ParcelId,
+        ops: u64,
+        cx: &mut EndpointContext<'_>,
+    ) {
         self.stats.refused += 1;
         let detail = format!("over {MAX_TXIDS} of its transactions have no child");
         let refusal = Refusal::new(Reason::PackageTooManyTransactions, detail);
@@ -213,7 +219,7 @@ impl Door {
         link: LinkId,
         id: ParcelId,
         txids: Vec<Txid>,
-        cx: &mut DoorContext<'_>,
+        cx: &mut EndpointContext<'_>,
     ) {
         let ops = TXID_OPS * txids.len() as u64;
         if txids.len() > MAX_TXIDS {
@@ -232,20 +238,20 @@ impl Door {
         link: LinkId,
         id: ParcelId,
         mut childless: Vec<Txid>,
-        cx: &mut DoorContext<'_>,
+        cx: &mut EndpointContext<'_>,
     ) -> usize {
         childless.retain(|txid| cx.pool.contains(txid));
         cx.outbox.send(link, CourierMessage::Receipt(id, Answer::Holding));
         self.watches.set(link, id, &childless, true)
     }
 
-    fn postpone(&mut self, link: LinkId, id: ParcelId, ops: u64, cx: &mut DoorContext<'_>) {
+    fn postpone(&mut self, link: LinkId, id: ParcelId, ops: u64, cx: &mut EndpointContext<'_>) {
         self.stats.postponed += 1;
         cx.outbox.send(link, CourierMessage::Receipt(id, Answer::Later));
         Self::charge(link, ops, cx);
     }
 }
 
-fn is_held(txids: &[Txid], cx: &DoorContext<'_>) -> bool {
+fn is_held(txids: &[Txid], cx: &EndpointContext<'_>) -> bool {
     txids.iter().all(|txid| cx.pool.contains(txid) || cx.view.confirmed_height(txid).is_some())
 }

@@ -13,7 +13,7 @@ use super::group::Group;
 /// chosen. So the newest quarter is always safe: with `n` places, nobody is displaced until `n / 4`
 /// others have arrived.
 #[derive(Debug)]
-pub struct Crowds<K> {
+pub struct EvictionOrder<K> {
     arrivals: u64,
     members: BTreeMap<K, (Group, u64)>,
     by_age: BTreeMap<u64, K>,
@@ -22,7 +22,7 @@ pub struct Crowds<K> {
     by_size: BTreeSet<(usize, Group)>,
 }
 
-impl<K: Copy + Ord> Crowds<K> {
+impl<K: Copy + Ord> EvictionOrder<K> {
     /// Adds a member as the newest, even if it was there already.
     pub fn insert(&mut self, key: K, address: SocketAddr) {
         self.remove(key);
@@ -73,7 +73,7 @@ impl<K: Copy + Ord> Crowds<K> {
     }
 }
 
-impl<K> Default for Crowds<K> {
+impl<K> Default for EvictionOrder<K> {
     fn default() -> Self {
         Self {
             arrivals: 0,
@@ -98,7 +98,7 @@ mod tests {
     /// Lets in one caller from each of `hosts`, and returns each victim with the caller that
     /// displaced it.
     fn displaced(hosts: impl Iterator<Item = u16>) -> Vec<(usize, usize)> {
-        let (mut crowds, mut victims) = (Crowds::default(), Vec::new());
+        let (mut crowds, mut victims) = (EvictionOrder::default(), Vec::new());
         for (caller, host) in hosts.enumerate() {
             let [high, low] = host.to_be_bytes();
             crowds.insert(caller, ([127, 0, high, low], 1).into());

@@ -1,7 +1,7 @@
 //! A builder tells its subscribers, once a second, which transactions have reached its pool.
 //!
 //! That lets a node check that its payments arrive by gossip without naming them: every subscriber
-//! gets the same summary, of everyone's transactions. See [`Lookout`](super::Lookout).
+//! gets the same summary, of everyone's transactions. See [`DeliveryMonitor`](super::DeliveryMonitor).
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Bound;
@@ -28,7 +28,7 @@ const SENT_AT_ONCE: (usize, Duration) = (32, Duration::from_millis(10));
 
 /// Makes a builder's summaries, and sends them.
 #[derive(Debug)]
-pub struct Crier {
+pub struct ArrivalFeed {
     /// What has arrived since the last summary.
     names: Vec<u64>,
     /// The latest summaries, oldest first.
@@ -40,7 +40,7 @@ pub struct Crier {
     rng: ChaCha8Rng,
 }
 
-impl Crier {
+impl ArrivalFeed {
     /// `seed` must be secret.
     pub fn new(seed: [u8; 32], now: Moment) -> Self {
         Self {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ferro_chain::{Tx, Txid};
 use ferro_linearize::FeeRate;
-use ferro_relay::courier::{Arrivals, Lookout, ParcelId};
+use ferro_relay::courier::{Arrivals, DeliveryMonitor, ParcelId};
 use ferro_relay::{LinkId, Moment};
 
 use crate::{Node, Submission};
@@ -19,22 +19,22 @@ const CARRIED_PAYMENTS: usize = 4_096;
 /// The payments handed to the courier in one turn. Each goes to every builder.
 const SENT_PER_TURN: usize = 16;
 
-pub(crate) struct Islands {
-    lookout: Lookout,
-    /// What gossip has failed to deliver. The lookout's own bound holds for it.
+pub(crate) struct CourierFallback {
+    monitor: DeliveryMonitor,
+    /// What gossip has failed to deliver. The delivery monitor's own bound holds for it.
     lost: VecDeque<Txid>,
     /// What the courier has, and since when.
     carried: VecDeque<(ParcelId, Moment)>,
     sent: u64,
 }
 
-impl Islands {
-    pub fn new(lookout: Lookout) -> Self {
-        Self { lookout, lost: VecDeque::new(), carried: VecDeque::new(), sent: 0 }
+impl CourierFallback {
+    pub fn new(monitor: DeliveryMonitor) -> Self {
+        Self { monitor, lost: VecDeque::new(), carried: VecDeque::new(), sent: 0 }
     }
 
     pub fn handle_arrivals(&mut self, link: LinkId, arrivals: &Arrivals, now: Moment) {
-        self.lost.extend(self.lookout.handle_arrivals(link, arrivals, now));
+        self.lost.extend(self.monitor.handle_arrivals(link, arrivals, now));
     }
 
     pub fn owns(parcel: ParcelId) -> bool {
@@ -42,14 +42,14 @@ impl Islands {
     }
 
     pub fn poll_timeout(&self) -> Moment {
-        if self.lost.is_empty() { self.lookout.poll_timeout() } else { Moment::START }
+        if self.lost.is_empty() { self.monitor.poll_timeout() } else { Moment::START }
     }
 }
 
 impl Node {
     /// The payments that went by courier because gossip did not deliver them, since the start.
-    pub fn island_payments(&self) -> u64 {
-        self.islands.sent
+    pub fn fallback_payments(&self) -> u64 {
+        self.fallback.sent
     }
 
     pub(crate) fn watch_payment(&mut self, submission: &Submission) {
@@ -58,40 +58,40 @@ impl Node {
             // their summaries begin. One that first came by gossip is watched, since a counterparty
             // could have sent it to this node alone.
             if !(self.pool.contains(&txid) && self.saved.holds(&txid)) {
-                self.islands.lookout.watch(txid, self.clock.now);
+                self.fallback.monitor.watch(txid, self.clock.now);
             }
         }
     }
 
-    pub(crate) fn handle_islands_timeout(&mut self) {
+    pub(crate) fn handle_fallback_timeout(&mut self) {
         let now = self.clock.now;
-        if now >= self.islands.lookout.poll_timeout() {
+        if now >= self.fallback.monitor.poll_timeout() {
             // A node that has gossip links to most of the builders is not cut off from them. It can
             // still need the courier: gossip carries little of what full relays have no room for,
             // and after a reorganization that can be a lot.
             let at_risk = 2 * self.gossip.builder_peers() <= self.courier.builder_count()
                 || self.going.is_holding();
-            let lookout = &mut self.islands.lookout;
-            lookout.review(at_risk, &self.courier.open_links(), &mut self.outbox, now);
-            if lookout.is_watching() {
+            let monitor = &mut self.fallback.monitor;
+            monitor.review(at_risk, &self.courier.open_links(), &mut self.outbox, now);
+            if monitor.is_watching() {
                 self.courier.warm_up(now);
             }
         }
         for _ in 0..SENT_PER_TURN {
-            let Some(txid) = self.islands.lost.pop_front() else { break };
+            let Some(txid) = self.fallback.lost.pop_front() else { break };
             let Some((txs, feerate)) = self.lost_payment(txid) else { continue };
-            let islands = &mut self.islands;
-            let id = ParcelId { priority: feerate.into(), serial: FIRST_SERIAL + islands.sent };
+            let fallback = &mut self.fallback;
+            let id = ParcelId { priority: feerate.into(), serial: FIRST_SERIAL + fallback.sent };
             self.courier.send(id, txs.into(), &mut self.outbox, now);
-            islands.carried.push_back((id, now));
-            islands.sent += 1;
+            fallback.carried.push_back((id, now));
+            fallback.sent += 1;
         }
-        let islands = &mut self.islands;
-        while let Some(&(id, since)) = islands.carried.front()
-            && (now - since > CARRIED_FOR || islands.carried.len() > CARRIED_PAYMENTS)
+        let fallback = &mut self.fallback;
+        while let Some(&(id, since)) = fallback.carried.front()
+            && (now - since > CARRIED_FOR || fallback.carried.len() > CARRIED_PAYMENTS)
         {
             self.courier.forget(id);
-            islands.carried.pop_front();
+            fallback.carried.pop_front();
         }
     }
 

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::id::Magnitude;
-use super::slots::Slot;
+use super::slots::PeerSlot;
 use crate::Moment;
 
 /// What has come counts half as much after each of these.
@@ -30,9 +30,9 @@ const FIRST_BYTES: u64 = 32 << 10;
 const LEAD: u64 = 8;
 
 /// What has lately come.
-pub(super) struct Crowd {
+pub(super) struct Ranker {
     /// A new link inherits its slot's tally, so a new identity is no fresh start.
-    by_link: BTreeMap<Option<Slot>, Tally<CLAIMS>>,
+    by_link: BTreeMap<Option<PeerSlot>, Tally<CLAIMS>>,
     by_feerate: Tally<64>,
     by_size: Tally<64>,
     halved: Moment,
@@ -41,7 +41,7 @@ pub(super) struct Crowd {
 /// Bytes in each of `N` classes, best first.
 struct Tally<const N: usize>([u64; N]);
 
-impl Crowd {
+impl Ranker {
     pub(super) fn new(now: Moment) -> Self {
         let (by_feerate, by_size) = (Tally([0; 64]), Tally([0; 64]));
         Self { by_link: BTreeMap::new(), by_feerate, by_size, halved: now }
@@ -60,7 +60,7 @@ impl Crowd {
     /// claims. If its wait is shorter there, counts it there. Returns the shorter wait.
     pub(super) fn vouch(
         &mut self,
-        (from, claim): (Option<Slot>, Option<u64>),
+        (from, claim): (Option<PeerSlot>, Option<u64>),
         bytes: u64,
         wait: u64,
     ) -> u64 {

@@ -14,7 +14,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 
-use super::crier::{HISTORY, PERIOD};
+use super::arrival_feed::{HISTORY, PERIOD};
 use super::{Arrivals, CourierMessage};
 use crate::{LinkId, Moment, Outbox};
 
@@ -34,7 +34,7 @@ const WATCHED_PAYMENTS: usize = 100_000;
 
 /// One node's watch over its payments.
 #[derive(Debug)]
-pub struct Lookout {
+pub struct DeliveryMonitor {
     /// How many builders must lack a payment.
     majority: usize,
     sources: Vec<Option<Source>>,
@@ -60,7 +60,7 @@ struct Payment {
     misses: [Option<u8>; SOURCES],
 }
 
-impl Lookout {
+impl DeliveryMonitor {
     /// For a node whose courier may dial this many builders.
     pub fn new(builders: usize, seed: u64, now: Moment) -> Self {
         let count = builders.min(SOURCES);
@@ -147,32 +147,32 @@ mod tests {
 
     use super::*;
     use crate::LinkAction;
-    use crate::courier::Crier;
+    use crate::courier::ArrivalFeed;
     use crate::wire::Message;
 
     /// A payment is sent at 3 s, and builder `n` gets it after `delays_ms[n]`. Returns how long it was
     /// until the node gave up on gossip. The builders in `silent` send nothing.
     fn time_to_notice(delays_ms: &[Option<u64>], silent: &[usize]) -> Option<u64> {
         let links: Vec<LinkId> = (0..delays_ms.len() as u64).map(LinkId).collect();
-        let mut criers: Vec<Crier> =
-            links.iter().map(|link| Crier::new([link.0 as u8; 32], Moment::START)).collect();
-        let (mut lookout, mut outbox) =
-            (Lookout::new(links.len(), 1, Moment::START), Outbox::default());
+        let mut criers: Vec<ArrivalFeed> =
+            links.iter().map(|link| ArrivalFeed::new([link.0 as u8; 32], Moment::START)).collect();
+        let (mut monitor, mut outbox) =
+            (DeliveryMonitor::new(links.len(), 1, Moment::START), Outbox::default());
         let txid = |number: u64| Txid::hash(&number.to_le_bytes());
         for millis in (0..20_000).step_by(10) {
             let now = Moment::from_micros(millis * 1_000);
             if millis == 3_000 {
-                lookout.watch(txid(u64::MAX), now);
+                monitor.watch(txid(u64::MAX), now);
             }
-            if lookout.poll_timeout() <= now {
-                lookout.review(true, &links, &mut outbox, now);
+            if monitor.poll_timeout() <= now {
+                monitor.review(true, &links, &mut outbox, now);
             }
-            for (crier, delay) in criers.iter_mut().zip(delays_ms) {
-                crier.note(&txid(millis));
+            for (arrival_feed, delay) in criers.iter_mut().zip(delays_ms) {
+                arrival_feed.note(&txid(millis));
                 if delay.is_some_and(|delay| millis == 3_000 + delay) {
-                    crier.note(&txid(u64::MAX));
+                    arrival_feed.note(&txid(u64::MAX));
                 }
-                crier.handle_timeout(&mut outbox, now);
+                arrival_feed.handle_timeout(&mut outbox, now);
             }
             while let Some(LinkAction::Send { link, message }) = outbox.poll() {
                 let (mut bytes, builder) = (Vec::new(), link.0 as usize);
@@ -184,7 +184,7 @@ mod tests {
                         criers[builder].subscribe(link, &mut outbox);
                     }
                     Message::Courier(CourierMessage::Arrivals(summary)) => {
-                        if !lookout.handle_arrivals(link, &summary, now).is_empty() {
+                        if !monitor.handle_arrivals(link, &summary, now).is_empty() {
                             return Some(millis - 3_000);
                         }
                     }
@@ -192,7 +192,7 @@ mod tests {
                 }
             }
         }
-        assert!(!lookout.is_watching());
+        assert!(!monitor.is_watching());
         None
     }
 

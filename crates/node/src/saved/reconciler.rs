@@ -11,22 +11,22 @@ use ferro_pool::blockers::Blockers;
 use ferro_pool::{Reason, Refusal};
 use ferro_relay::gossip::Package;
 
-use super::agenda::Agenda;
 use super::ancestors::{find_tx, missing_from, pooled_tx};
 use super::cache::{Effect, Shown};
-use super::catalog::{Entry, Slot, State, Told};
+use super::catalog::{Entry, RecordSlot, State, Told};
 use super::checks::Checks;
 use super::context::Context;
 use super::disk::format::Note;
 use super::event::{Ending, Event, EventKind, Events};
 use super::fate::{Fate, Outlook, RungOutlook};
-use super::follower::Follower;
 use super::ladder::choice::choose;
 use super::ladder::climb::Climb;
 use super::ladder::{Alarm, Ladders};
 use super::offer::offer;
 use super::record::{Record, RecordKind, Terms};
 use super::records::Records;
+use super::scanner::BlockScanner;
+use super::work_queue::WorkQueue;
 use crate::StorageError;
 
 /// The records whose signatures are being verified at once. A million imports must not queue ahead of
@@ -34,11 +34,11 @@ use crate::StorageError;
 pub(super) const MAX_CHECKS: usize = 32;
 
 /// Owns the records, and keeps the pool, the courier and the clients' events in step with them.
-pub(super) struct Keeper {
+pub(super) struct Reconciler {
     pub(super) records: Records,
     pub(super) ladders: Ladders,
-    pub(super) agenda: Agenda,
-    pub(super) follower: Follower,
+    pub(super) work_queue: WorkQueue,
+    pub(super) scanner: BlockScanner,
     pub(super) events: Events,
     pub(super) checks: Checks<Checked>,
     /// See [`SavedSettings::restore`](crate::SavedSettings::restore).
@@ -47,14 +47,14 @@ pub(super) struct Keeper {
 
 /// Whose signatures are being verified.
 pub(super) enum Checked {
-    Record(Slot),
+    Record(RecordSlot),
     /// A package that keeps this transaction out of another node's pool.
     Rival(Txid, Package),
 }
 
 /// A record, and how it stands to the chain at this moment.
 pub(super) struct Judged {
-    pub(super) slot: Slot,
+    pub(super) slot: RecordSlot,
     pub(super) record: Arc<Record>,
     pub(super) outlook: Outlook,
 }
@@ -70,15 +70,15 @@ struct Placement {
     was_readmitted: bool,
 }
 
-impl Keeper {
+impl Reconciler {
     /// Takes a record that is on disk with `note`, in the place of the one that it repeats, if any.
     pub(super) fn add(
         &mut self,
         entry: Entry,
         record: &Arc<Record>,
         note: Note,
-        repeats: Option<Slot>,
-    ) -> Slot {
+        repeats: Option<RecordSlot>,
+    ) -> RecordSlot {
         let entry = Entry { is_abandoned: note.is_abandoned, ..entry };
         let slot = repeats.unwrap_or_else(|| self.records.catalog.insert(entry, record));
         if repeats.is_some() {
@@ -90,26 +90,32 @@ impl Keeper {
         if note.is_abandoned {
             self.withdraw(slot);
         }
-        self.agenda.make_due(self.records.catalog.rank(slot));
+        self.work_queue.make_due(self.records.catalog.rank(slot));
         slot
     }
 
     /// Gives a record a whole look. If it `is_new`, a client has just submitted it.
-    pub(super) fn look(&mut self, slot: Slot, record: Arc<Record>, is_new: bool, cx: &mut Context) {
-        self.agenda.remove(self.records.catalog.rank(slot));
+    pub(super) fn look(
+        &mut self,
+        slot: RecordSlot,
+        record: Arc<Record>,
+        is_new: bool,
+        cx: &mut Context,
+    ) {
+        self.work_queue.remove(self.records.catalog.rank(slot));
         match self.judge(slot, record, cx) {
             Ok(Some(judged)) if self.records.catalog[slot].is_open() => {
                 self.place(judged, is_new, cx)
             }
             Ok(_) => {}
-            Err(_) => self.agenda.defer(slot, cx.clock.now),
+            Err(_) => self.work_queue.defer(slot, cx.clock.now),
         }
     }
 
     /// The first half of a look: what the chain says. Returns `None` if that has ended the record.
     pub(super) fn judge(
         &mut self,
-        slot: Slot,
+        slot: RecordSlot,
         record: Arc<Record>,
         cx: &Context<'_>,
     ) -> Result<Option<Judged>, StorageError> {
@@ -137,7 +143,7 @@ impl Keeper {
     /// The second half, for an open record: leaves it in the pool, or waiting for what keeps it out.
     pub(super) fn place(&mut self, judged: Judged, is_new: bool, cx: &mut Context<'_>) {
         let Judged { slot, record, mut outlook } = judged;
-        self.agenda.remove(self.records.catalog.rank(slot));
+        self.work_queue.remove(self.records.catalog.rank(slot));
         // A client's call has just had its signatures verified.
         if !record.is_verified && !is_new && self.awaits_check(slot, &outlook, cx) {
             return;
@@ -167,7 +173,7 @@ impl Keeper {
             blockers.add_clusters_around(&txs, cx.pool);
             blockers.next_block = true;
         }
-        self.agenda.wait(slot, &blockers, cx.clock.now);
+        self.work_queue.wait(slot, &blockers, cx.clock.now);
         if has_climbed {
             let ahead_of = self.ladders.get(slot).and_then(|climb| climb.ahead_of());
             self.emit(slot, &record, EventKind::Climbed { rung, ahead_of });
@@ -182,7 +188,7 @@ impl Keeper {
     }
 
     /// A transaction that this record may be showing has left the pool.
-    pub(super) fn note_departure(&mut self, slot: Slot, txid: Txid) {
+    pub(super) fn note_departure(&mut self, slot: RecordSlot, txid: Txid) {
         let shown = self.records.cache.get(slot);
         let Some(shown) = shown.filter(|it| it.txs.iter().any(|tx| tx.txid() == txid)) else {
             return;
@@ -200,7 +206,12 @@ impl Keeper {
 
     /// Tells clients that a record is saved. That means pooled unless another event follows, so a
     /// repeat tells again of its refusal, or of what the chain has made of it.
-    pub(super) fn tell_of_saving(&mut self, slot: Slot, record: &Arc<Record>, cx: &Context<'_>) {
+    pub(super) fn tell_of_saving(
+        &mut self,
+        slot: RecordSlot,
+        record: &Arc<Record>,
+        cx: &Context<'_>,
+    ) {
         self.emit(slot, record, EventKind::Saved);
         let Entry { state, told, .. } = self.records.catalog[slot];
         if told == Told::Waiting {
@@ -223,7 +234,7 @@ impl Keeper {
     }
 
     /// Tells clients that a record is refused, unless they know.
-    pub(super) fn tell_of_refusal(&mut self, slot: Slot, record: &Record, refusal: Refusal) {
+    pub(super) fn tell_of_refusal(&mut self, slot: RecordSlot, record: &Record, refusal: Refusal) {
         if self.records.catalog[slot].told != Told::Waiting {
             self.records.catalog.update(slot, |entry| entry.told = Told::Waiting);
             self.emit(slot, record, EventKind::Waiting(Box::new(refusal)));
@@ -231,7 +242,7 @@ impl Keeper {
     }
 
     /// Stops offering and showing a record. It stays until blocks end it.
-    pub(super) fn abandon(&mut self, slot: Slot, ending: Ending, chain: &dyn ChainView) {
+    pub(super) fn abandon(&mut self, slot: RecordSlot, ending: Ending, chain: &dyn ChainView) {
         if let Ok(record) = self.records.get(slot) {
             self.emit(slot, &record, EventKind::Ended(ending));
         }
@@ -241,17 +252,17 @@ impl Keeper {
     }
 
     /// Forgets a record for good. `record` is its contents, if they can be read.
-    pub(super) fn end(&mut self, slot: Slot, record: Option<&Record>, ending: Ending) {
+    pub(super) fn end(&mut self, slot: RecordSlot, record: Option<&Record>, ending: Ending) {
         if let Some(record) = record {
             self.emit(slot, record, EventKind::Ended(ending));
         }
-        self.agenda.remove(self.records.catalog.rank(slot));
+        self.work_queue.remove(self.records.catalog.rank(slot));
         self.ladders.remove(slot);
         self.records.remove(slot, record);
     }
 
     /// What the note of a record should say now.
-    pub(super) fn note(&self, slot: Slot, chain: &dyn ChainView) -> Note {
+    pub(super) fn note(&self, slot: RecordSlot, chain: &dyn ChainView) -> Note {
         let entry = &self.records.catalog[slot];
         let conflict = match entry.state {
             State::Conflicted { height } => chain.hash_at(height).map(|hash| (height, hash)),
@@ -270,7 +281,7 @@ impl Keeper {
     /// Notes where a ladder stands, on disk too if that has changed.
     pub(super) fn set_climb(
         &mut self,
-        slot: Slot,
+        slot: RecordSlot,
         climb: Climb,
         alarm: Option<Alarm>,
         chain: &dyn ChainView,
@@ -282,7 +293,7 @@ impl Keeper {
         }
     }
 
-    pub(super) fn emit(&mut self, slot: Slot, record: &Record, kind: EventKind) {
+    pub(super) fn emit(&mut self, slot: RecordSlot, record: &Record, kind: EventKind) {
         if self.records.catalog[slot].is_wanted() {
             self.events.push(
                 slot,
@@ -292,14 +303,14 @@ impl Keeper {
     }
 
     /// Has any signatures verified that the pool would ask for. The record then gets another look.
-    fn awaits_check(&mut self, slot: Slot, outlook: &Outlook, cx: &Context<'_>) -> bool {
+    fn awaits_check(&mut self, slot: RecordSlot, outlook: &Outlook, cx: &Context<'_>) -> bool {
         let txs: Vec<Tx> = outlook.rungs.iter().flat_map(|rung| rung.unconfirmed.clone()).collect();
         match cx.pool.signature_check(&txs, cx.chain) {
             None => return false,
             Some(check) if self.checks.len() < MAX_CHECKS => {
                 self.checks.push(check, Checked::Record(slot))
             }
-            Some(_) => self.agenda.defer(slot, cx.clock.now),
+            Some(_) => self.work_queue.defer(slot, cx.clock.now),
         }
         true
     }
@@ -307,18 +318,18 @@ impl Keeper {
     /// Judges a record, after saving with it any ancestors that have become unconfirmed.
     fn with_ancestors(
         &mut self,
-        slot: Slot,
+        slot: RecordSlot,
         mut record: Arc<Record>,
         cx: &Context<'_>,
     ) -> Result<Judged, StorageError> {
-        let height_of = |txid: &Txid| self.follower.height_in_tip(txid);
+        let height_of = |txid: &Txid| self.scanner.height_in_tip(txid);
         let mut outlook = Outlook::knowing(&record, height_of, cx.pool, cx.chain);
         if outlook.unknown_parents().next().is_some() {
             let once_confirmed = self.records.read(slot)?.confirmed_ancestors.decode();
             let found = missing_from(&record, |txid| {
                 pooled_tx(cx.pool, txid).or_else(|| {
                     let tx =
-                        find_tx(&once_confirmed, txid).or_else(|| self.follower.undone_tx(txid));
+                        find_tx(&once_confirmed, txid).or_else(|| self.scanner.undone_tx(txid));
                     tx.filter(|_| cx.chain.confirmed_height(txid).is_none())
                 })
             });
@@ -335,14 +346,14 @@ impl Keeper {
     fn conflict(&self, judged: &Judged, chain: &dyn ChainView) -> (u32, Vec<Tx>) {
         let known = match self.records.catalog[judged.slot].state {
             State::Conflicted { height } => {
-                Some(height).filter(|it| !self.follower.is_in_doubt(*it))
+                Some(height).filter(|it| !self.scanner.is_in_doubt(*it))
             }
             _ => (self.records.read_note(judged.slot, &judged.record))
                 .and_then(|note| note.conflict_height(chain)),
         };
         let mut by = Vec::new();
         let mut first_conflict = |rung: &RungOutlook| {
-            let spenders = rung.lost_coins.iter().filter_map(|coin| self.follower.spender(coin));
+            let spenders = rung.lost_coins.iter().filter_map(|coin| self.scanner.spender(coin));
             let heights = spenders.map(|(height, tx)| {
                 by.extend((!by.contains(tx)).then(|| tx.clone()));
                 height
@@ -368,7 +379,7 @@ impl Keeper {
             self.revive(judged);
             self.records.catalog.update(slot, |entry| entry.state = state);
             let rank = self.records.catalog.rank(slot);
-            self.agenda.remove(rank);
+            self.work_queue.remove(rank);
             if confirmed_rung.is_some() && is_same_rung {
                 self.records.cache.release_confirmed(rank);
             } else {
@@ -394,13 +405,13 @@ impl Keeper {
         if self.records.catalog[*slot].state.settled_height().is_some() {
             let forget = |it: &mut Entry| (it.state, it.told) = (State::Unjudged, Told::Nothing);
             self.records.catalog.update(*slot, forget);
-            self.agenda.make_due(self.records.catalog.rank(*slot));
+            self.work_queue.make_due(self.records.catalog.rank(*slot));
             self.emit(*slot, record, EventKind::Revived);
         }
     }
 
     /// Takes an abandoned record out of the courier's hands, and stops its ladder.
-    fn withdraw(&mut self, slot: Slot) {
+    fn withdraw(&mut self, slot: RecordSlot) {
         self.records.cache.release(self.records.catalog.rank(slot));
         self.records.catalog.update(slot, |entry| {
             entry.told = Told::Nothing;
@@ -416,7 +427,7 @@ impl Keeper {
     /// Moves a ladder to the rung that it should show. Returns what keeps out any better one.
     fn review_ladder(
         &mut self,
-        slot: Slot,
+        slot: RecordSlot,
         record: &Record,
         outlook: &Outlook,
         cx: &mut Context<'_>,
@@ -430,7 +441,7 @@ impl Keeper {
     }
 
     /// Tells the catalog, the courier, gossip and clients where a look has left a record.
-    fn publish(&mut self, slot: Slot, placement: Placement) {
+    fn publish(&mut self, slot: RecordSlot, placement: Placement) {
         let Placement { shown, is_pooled, refusal, is_news, was_readmitted } = placement;
         let Records { catalog, cache, .. } = &mut self.records;
         let (old, state) = (catalog[slot], if is_pooled { State::Pooled } else { State::Waiting });
