@@ -7,7 +7,7 @@
 //! An honest package can look the same, if it has yet to reach the builders. So nothing is dropped
 //! unless the pool is refusing what blocks take, and then only enough to make room for that.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use ferro_chain::{BlockPrices, OutPoint, Tx};
 use ferro_linearize::{Band, FeeRate};
@@ -81,14 +81,34 @@ impl Pool {
             let next = self.graph.index().ahead_of(cursor).filter(|_| self.is_crowded(0));
             self.passed_over.cursor = next;
             let Some(chunk) = next else { return };
+            steps += self.drop_with_ties(chunk, &is_saved);
+        }
+    }
+
+    /// Looks at the chunk under the cursor, and returns the steps that this took.
+    ///
+    /// Ties go by a cluster's oldest member. So a drop that splits a cluster can move chunks that pay
+    /// the same behind the cursor, and those are looked at too. Junk could otherwise be shaped to
+    /// lose only one piece at each block.
+    fn drop_with_ties(&mut self, cursor: ChunkKey, is_saved: impl Fn(&Tx) -> bool) -> usize {
+        let mut cluster: Vec<TxSlot> =
+            self.graph.relatives(cursor.slot, |it, _| it.all()).collect();
+        let (mut chunks, mut steps) = (BTreeSet::from([cursor]), 0);
+        while let Some(chunk) = chunks.pop_last().filter(|_| self.is_crowded(0)) {
             let doomed = self.passed_over_members(chunk);
             steps += 1 + doomed.len();
-            if !doomed.is_empty() && !doomed.iter().any(|&slot| is_saved(self.tx_at(slot))) {
-                steps += self.bar_coins(&doomed);
-                self.stats.passed_over_txs += doomed.len() as u64;
-                self.remove_with_descendants(doomed, RemoveCause::Evicted, &mut { u64::MAX });
+            if doomed.is_empty() || doomed.iter().any(|&slot| is_saved(self.tx_at(slot))) {
+                continue;
             }
+            steps += self.bar_coins(&doomed);
+            self.stats.passed_over_txs += doomed.len() as u64;
+            cluster.retain(|slot| !doomed.contains(slot));
+            self.remove_with_descendants(doomed, RemoveCause::Evicted, &mut { u64::MAX });
+            let is_missed =
+                |key: &ChunkKey| *key >= cursor && key.feerate().cmp_rate(cursor.feerate()).is_eq();
+            chunks = cluster.iter().map(|&it| self.graph.chunk_key(it)).filter(is_missed).collect();
         }
+        steps
     }
 
     /// The least total fee for new transactions that spend the coins of dropped ones: what it would

@@ -189,10 +189,10 @@ impl Run {
     }
 
     /// Lets the pool drop what it will. Each drop must be allowed at its moment, and they must go
-    /// from cheap to dear and miss nothing. A drop can make new chunks in its cluster, and reorder
-    /// those that tie with it. These may wait for the next block.
+    /// from cheap to dear and miss nothing. A drop can make new chunks in its cluster, and only
+    /// these may wait for the next block.
     pub fn drop_passed_over(&mut self) {
-        let mut owed: Vec<_> = self.model.droppable().into_iter().map(|it| it.0).collect();
+        let owed: Vec<_> = self.model.droppable().into_iter().map(|it| it.0).collect();
         while self.pool.wants_to_drop() {
             self.pool.drop_passed_over(|tx| is_saved(&tx.txid()));
         }
@@ -220,8 +220,6 @@ impl Run {
                 false if doomed.is_superset(&chunk.txids) => "dropped a chunk's descendants",
                 false => "dropped part of a chunk",
             });
-            let cluster = self.model.ledger.clusters(doomed).remove(0);
-            owed.retain(|it| it.rate != chunk.rate || it.txids.is_disjoint(&cluster));
             self.model.drop_and_bar(doomed);
             (dropped, reached) = (&dropped[doomed.len()..], chunk.rate);
         }
