@@ -17,7 +17,7 @@ use tokio::time::Instant;
 const TURNS_EARNED: (u32, u32) = (3, 10);
 /// While waiting is off, we cannot see whether it would help. So when calls overlap, it is tried
 /// for this many turns, once in this many.
-const TRIAL_TURNS: (u32, u32) = (2, 40);
+const TRIAL_TURNS: (u32, u32) = (1, 40);
 /// A call that comes this soon after the connection's last reply may have been waiting for it.
 const PROMPT: Duration = Duration::from_millis(5);
 /// So many of those in a row are no chance. A new connection is taken to have made them.
@@ -132,13 +132,13 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_passing_stranger_costs_a_client_three_gaps_at_most() {
+    async fn a_passing_stranger_costs_a_client_two_gaps_at_most() {
         let (coalescer, started) = (Coalescer::new(), Instant::now());
         let stranger = async {
             sleep(5 * SYNC / 2).await;
             client(&coalescer, started, 1).await
         };
-        assert!(join(client(&coalescer, started, 200), stranger).await.0 <= 3 * GAP);
+        assert!(join(client(&coalescer, started, 200), stranger).await.0 <= 2 * GAP);
     }
 
     #[tokio::test(start_paused = true)]
