@@ -1,11 +1,11 @@
 //! Random faults, and then a healed network in which nothing acknowledged may be missing and the
 //! pools must agree.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ferro_chain::wallet::TxBuilder;
-use ferro_chain::{ChainView, Script as Payout, Tx};
+use ferro_chain::{ChainView, Script as Payout, Tx, Txid};
 use ferro_linearize::FeeRate;
 use ferro_node::{BlockCall, Call, Node, Reply};
 use ferro_pool::Pool;
@@ -67,16 +67,13 @@ impl Script for Faults {
     fn finish(&mut self, stage: &mut Stage) {
         stage.figures.insert("faults", self.injected.into());
         let submissions = stage.submissions.take().unwrap_or_default();
+        let sent = submissions.values().flat_map(|it| &it.txs);
+        let sent: BTreeMap<_, _> = sent.map(|tx| (tx.txid(), tx.clone())).collect();
         let acknowledged: Vec<_> =
             submissions.into_values().filter(|it| it.is_acknowledged).collect();
         stage.figures.insert("acknowledged", acknowledged.len() as f64);
         for saved in acknowledged.iter().filter(|it| !self.robbed.contains(&it.host)) {
-            check_not_wanting(
-                stage,
-                saved.host,
-                saved.txs.clone(),
-                "promise 4 or 6: a saved package",
-            );
+            check_saved(stage, saved, &sent);
         }
         let heights = stage.network.world.survey(|_, host| {
             host.node().filter(|node| node.is_ready()).map(|node| node.chain().tip().height)
@@ -273,11 +270,34 @@ fn packages_of(pool: &Pool) -> impl Iterator<Item = (Vec<Tx>, FeeRate)> {
     })
 }
 
-/// A node may lack a package only if it would refuse it.
+/// A saved package is pooled if the pool would take it. If it beats only the going price, it waits, and
+/// the courier must have brought it to every builder that would take it (§4).
+fn check_saved(stage: &mut Stage, saved: &Submitted, sent: &BTreeMap<Txid, Tx>) {
+    let host = stage.network.world.host_mut(saved.host);
+    let Some(node) = host.node() else { return };
+    let mut family = saved.txs.clone();
+    let lacking_parent = |family: &[Tx]| {
+        let parents = family.iter().flat_map(Tx::outpoints).filter_map(|coin| sent.get(&coin.txid));
+        parents.filter(|tx| !holds(node, &tx.txid())).find(|tx| !family.contains(tx))
+    };
+    while let Some(parent) = lacking_parent(&family) {
+        family.push(parent.clone());
+    }
+    if !host.keeps_out(&family) {
+        check_not_wanting(stage, saved.host, saved.txs.clone(), "promise 4 or 6: a saved package");
+    } else if stage.plan.courier && saved.by_courier {
+        for builder in 0..stage.network.builders {
+            check_not_wanting(stage, builder, family.clone(), "§4: a package that waits for room");
+        }
+    }
+}
+
+/// A node may lack a package only if its pool would refuse it.
 fn check_not_wanting(stage: &mut Stage, index: usize, txs: Vec<Tx>, what: &str) {
     let host = stage.network.world.host_mut(index);
     let lacking = host.node().and_then(|node| txs.iter().map(Tx::txid).find(|id| !holds(node, id)));
     if let Some(txid) = lacking
+        && !host.keeps_out(&txs)
         && let Some(Reply::Judged(Ok(_))) = host.ask(Call::Test { txs, max_feerate: None })
     {
         stage.violations.push(format!("{what} is acceptable to node {index}, which lacks {txid}"));

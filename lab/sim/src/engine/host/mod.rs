@@ -7,6 +7,7 @@ use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use ferro_attack::Move;
+use ferro_chain::Tx;
 use ferro_node::{Call, CallId, Input, Node, Output, Reply};
 use ferro_relay::wire::{MAX_MESSAGE_BYTES, Message, WireError};
 use ferro_relay::{Clock, LinkId, Moment};
@@ -158,6 +159,12 @@ impl Host {
             Output::Reply(answered, reply) if answered == id => Some(reply),
             _ => None,
         })
+    }
+
+    /// Whether its node would save a package for the builders, although its pool has no room.
+    pub fn keeps_out(&mut self, txs: &[Tx]) -> bool {
+        let Some(Process::Honest(node)) = &mut self.process else { return false };
+        node.dry_run(txs).is_ok_and(|it| it.kept_out.is_some())
     }
 
     /// Forgets the longest turn so far.
