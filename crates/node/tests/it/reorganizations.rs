@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{ChainView, Script, Tx};
-use ferro_node::{BlockCall, Call, Reply, Submission};
+use ferro_node::{BlockCall, Call, PackageState, Reply, Submission};
 
 use crate::rig::{Rig, network};
 
@@ -72,4 +72,32 @@ fn a_relay_that_undone_blocks_overfill_goes_on_sending_what_it_took_before() {
     // A backlog that outlasts as many blocks as were undone is the market's.
     (0..3).for_each(|_| make_block(&mut rig, Vec::new()));
     assert!(!takes(&mut rig, 102));
+}
+
+#[test]
+fn a_pruned_relay_keeps_an_undone_block_until_it_has_read_it() {
+    let mut settings = network(1, 1, 1_000_000, true);
+    settings[RELAY].chain.keep_blocks = Some(24);
+    let mut rig = Rig::new(settings, 1);
+    run(&mut rig);
+    // It takes several slices to read, and the saved payment is in the last.
+    let saved = payment(0, 1_000);
+    let submission = Submission { txs: vec![saved.clone()], max_feerate: None, by_courier: false };
+    call(&mut rig, RELAY, Call::Submit(submission));
+    make_block(&mut rig, (0..5_000).rev().map(|coin| payment(coin, 1_000)).collect());
+    (1..24).for_each(|_| make_block(&mut rig, Vec::new()));
+
+    // One move undoes the block and leaves it deep enough to be pruned.
+    call(&mut rig, RELAY, Call::SetNetworkActive(false));
+    let first = rig.node(BUILDER).chain().hash_at(1).unwrap();
+    call(&mut rig, BUILDER, Call::Block(BlockCall::Invalidate(first)));
+    (0..40).for_each(|_| make_block(&mut rig, Vec::new()));
+    call(&mut rig, RELAY, Call::SetNetworkActive(true));
+    (0..4).for_each(|_| run(&mut rig));
+    assert_eq!(rig.node(RELAY).chain().tip().height, 40);
+    let status = call(&mut rig, RELAY, Call::PackageStatus(saved.txid()));
+    assert!(matches!(status, Reply::PackageStatus(Some(it)) if it.state == PackageState::Pooled));
+
+    make_block(&mut rig, Vec::new());
+    assert_eq!(rig.node(RELAY).chain().pruned_height(), 41 - 24);
 }
