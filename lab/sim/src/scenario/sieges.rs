@@ -46,7 +46,11 @@ pub(super) struct OneHonestRelay;
 impl Script for OneHonestRelay {
     fn prepare(&mut self, stage: &mut Stage) {
         let (_, honest) = draw_honest_links(stage);
-        besiege(stage, &honest, stage.network.builders);
+        let builders = stage.network.builders;
+        besiege(stage, &honest, builders);
+        let joined: Vec<_> = (0..builders).map(|builder| joined_to(builder, &honest)).collect();
+        let islanders = (0..honest.len()).filter(|index| joined.iter().all(|it| !it[*index]));
+        stage.figures.insert("islanders", islanders.count() as f64);
     }
 }
 
