@@ -107,7 +107,7 @@ impl Announcer {
             Change::Added { key, ref tx, cause } => {
                 let again =
                     cause == AddCause::Restored || inventory.refusals.contains(Fingerprint::of(tx));
-                self.fresh_bytes += if again { 0 } else { flood_bytes(tx.size().into()) };
+                self.fresh_bytes += flood_bytes(tx.size().into());
                 self.queue(key, tx, again, inventory);
             }
             Change::Removed { ref tx, .. } => {

@@ -158,14 +158,7 @@ impl Gossip {
             cx.outbox.close(link, CloseReason::Misbehaved(offence));
         }
         self.work(cx);
-        let debt = self.common.neighbours.debt(slot, cx.clock.now);
-        let is_overfull =
-            self.serving.is_overfull(slot) || self.downloads.tracker.is_overfull(slot);
-        if !debt.is_zero() || is_overfull {
-            // A longer pause than the debt lets the peer's messages be read in batches.
-            cx.outbox.pause(link, cx.clock.now + debt + self.ticker.period);
-            self.common.stats.pauses += 1;
-        }
+        self.common.stats.pauses += u64::from(self.pause_if_due(slot, self.ticker.period, cx));
     }
 
     /// The intake has judged packages that came by gossip.
@@ -389,6 +382,21 @@ impl Gossip {
         }
     }
 
+    /// Stops reading a peer that is in debt or has too much waiting here, and says whether it did. A pause
+    /// that is `longer` than the debt lets the peer's messages be read in batches.
+    fn pause_if_due(&self, slot: PeerSlot, longer: Duration, cx: &mut Context<'_>) -> bool {
+        let debt = self.common.neighbours.debt(slot, cx.clock.now);
+        let is_due = !debt.is_zero() || self.is_overfull(slot);
+        if is_due {
+            cx.outbox.pause(self.common.neighbours[slot].link, cx.clock.now + debt + longer);
+        }
+        is_due
+    }
+
+    fn is_overfull(&self, slot: PeerSlot) -> bool {
+        self.serving.is_overfull(slot) || self.downloads.tracker.is_overfull(slot)
+    }
+
     /// Sends what the last event has made ready, or a slice of it.
     fn work(&mut self, cx: &mut Context<'_>) {
         self.downloads.work(&mut self.common, cx);
@@ -425,7 +433,12 @@ impl Gossip {
         let link = |slot| (self.sync.round_trip(slot), tracker.is_prompt(slot, now));
         self.routes.choose(link, common, cx.outbox);
         common.inventory.age(now);
-        self.ticker.rest(tracker.is_busy() || self.announcer.is_busy() || self.sync.is_busy(), now);
+        let mut is_busy = tracker.is_busy() || self.announcer.is_busy() || self.sync.is_busy();
+        // Otherwise it could add a message after each pause, faster than its queue drains.
+        for slot in self.common.neighbours.slots().iter().filter(|slot| self.is_overfull(*slot)) {
+            is_busy |= self.pause_if_due(slot, 2 * self.ticker.period, cx);
+        }
+        self.ticker.rest(is_busy, now);
     }
 
     #[cfg(test)]

@@ -8,7 +8,8 @@
 //! that short by going by the sizes in our offers. Only a request for relatives can bring far more than
 //! was offered, so those have a small allowance of their own, and past it get only the offered chunk.
 //! And what a stranger asks for in a pool sync never waits for other strangers: it is answered with
-//! nothing, and offered again when its turn has come and paid for it.
+//! nothing, and offered again when its turn has come and paid for it. Nor does its request for relatives,
+//! since anyone can give an honest stranger cause for those: that gets what its own credit covers, or nothing.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -44,6 +45,10 @@ const RELATIVES_MARGIN: u64 = 8;
 /// What we offer a peer is free for it to fetch. This much of that credit is carried over when we
 /// make new offers.
 const KEPT_CREDIT_BYTES: i64 = 2 << 20;
+/// A stranger's credit also grows by this much each second, so that even a quiet link has some for relatives.
+const EARNED_CREDIT_BYTES: u64 = 64 << 10;
+/// While little is left for strangers, a request for relatives needs this many times its bytes in credit.
+const CREDIT_MARGIN: u64 = 4;
 /// One slice, which is also one message. It leaves room in that for the heaviest package.
 const SLICE_BYTES: u64 = 64 << 10;
 /// How soon to look again when all who wait have used up their allowances.
@@ -105,6 +110,7 @@ struct Client {
     /// What we have offered it, less what it has fetched. It is negative while the peer has taken
     /// more than that, and its allowance has not yet covered the rest.
     credit_bytes: i64,
+    earned_until: Moment,
     allowance: Budget,
     relatives: Budget,
     /// Where in our pool its next page starts.
@@ -130,6 +136,7 @@ impl Serving {
             lists: VecDeque::new(),
             queued_ids: 0,
             credit_bytes: 0,
+            earned_until: now,
             allowance: Budget::new(ALLOWANCE_BYTES.0, ALLOWANCE_BYTES.1, now),
             relatives: Budget::new(RELATIVES_BYTES.0, RELATIVES_BYTES.1, now),
             cursor: ChunkCursor::default(),
@@ -158,6 +165,7 @@ impl Serving {
         cx: &mut Context<'_>,
     ) {
         let client = &mut self.clients[slot];
+        client.earn(cx.clock.now);
         client.packages.extend(requests.inspect(|request| client.queued_ids += request.ids()));
         self.serve_newcomer(slot, common, cx);
     }
@@ -225,7 +233,7 @@ impl Serving {
     fn goes_free(&self, slot: PeerSlot, now: Moment) -> bool {
         let client = &self.clients[slot];
         client.packages.front().is_some_and(|request| {
-            client.credit_bytes > 0 || request.is_sync() && self.is_short(slot, now)
+            client.credit_bytes > 0 || request.never_waits() && self.is_short(slot, now)
         })
     }
 
@@ -251,7 +259,9 @@ impl Serving {
         let (is_allowed, is_short) = (self.is_allowed(slot, now), self.is_short(slot, now));
         let (client, mut cost) = (&mut self.clients[slot], 0);
         if !client.packages.is_empty() {
-            client.credit_bytes -= client.deliver(slot, is_short, common, cx).cast_signed();
+            let is_scarce = client.is_stranger && self.strangers.left(now) < STRANGERS_BYTES.1 / 2;
+            client.credit_bytes -=
+                client.deliver(slot, (is_short, is_scarce), common, cx).cast_signed();
             if is_allowed && client.credit_bytes < 0 {
                 cost = std::mem::take(&mut client.credit_bytes).unsigned_abs();
             }
@@ -294,11 +304,20 @@ impl Serving {
 }
 
 impl Client {
-    /// Sends one message of packages, and returns its cost. If it `defers`, a pool sync gets none.
+    fn earn(&mut self, now: Moment) {
+        let micros = (now - std::mem::replace(&mut self.earned_until, now)).as_micros() as u64;
+        if self.is_stranger && self.credit_bytes < KEPT_CREDIT_BYTES {
+            let earned = micros.saturating_mul(EARNED_CREDIT_BYTES) / 1_000_000;
+            self.credit_bytes = KEPT_CREDIT_BYTES.min(self.credit_bytes + earned.cast_signed());
+        }
+    }
+
+    /// Sends one message of packages, and returns its cost. If it `defers`, a pool sync gets none. If
+    /// what strangers share `is_scarce`, a request for relatives leaves most of the credit to what was offered.
     fn deliver(
         &mut self,
         slot: PeerSlot,
-        defers: bool,
+        (defers, is_scarce): (bool, bool),
         common: &mut Common,
         cx: &mut Context<'_>,
     ) -> u64 {
@@ -308,7 +327,7 @@ impl Client {
         self.packages.iter().take(256).for_each(|it| pool.prefetch_prefix(it.id().prefix));
         let (mut packages, mut cost) = (Vec::with_capacity(most), 0);
         let (mut deferred, has_credit) = (VecDeque::new(), self.credit_bytes > 0);
-        let can_go = |request: &mut PackageRequest| !defers || has_credit || request.is_sync();
+        let can_go = |request: &mut PackageRequest| !defers || has_credit || request.never_waits();
         while cost < SLICE_BYTES
             && packages.len() < most
             && let Some(request) = self.packages.pop_front_if(can_go)
@@ -319,6 +338,10 @@ impl Client {
                 continue;
             }
             self.queued_ids -= request.ids();
+            if defers && !has_credit {
+                packages.push(Package::new());
+                continue;
+            }
             let may_relay =
                 |key: &TxKey| pool.chunk_feerate(*key).is_some_and(|it| is_relayable(it, pool));
             let key = find_pooled((request.id(), neighbour.our_salt), pool).filter(may_relay);
@@ -334,7 +357,9 @@ impl Client {
                     let mut package =
                         packing::with_relatives(key, scope, neighbour.floor_sat_per_kvb, pool);
                     package.retain(|tx| !have.contains(&Fingerprint::of(tx).digest));
-                    self.trim_relatives(&mut package, key, pool, cx.clock.now);
+                    let credit = self.credit_bytes.max(0).unsigned_abs().saturating_sub(cost);
+                    let most_bytes = if is_scarce { credit / CREDIT_MARGIN } else { u64::MAX };
+                    self.trim_relatives(&mut package, (key, most_bytes), pool, cx.clock.now);
                     package
                 }
             });
@@ -356,15 +381,25 @@ impl Client {
         }
     }
 
-    /// Leaves only the members of `key`'s chunk, unless the allowance for relatives covers the others.
-    fn trim_relatives(&mut self, package: &mut Package, key: TxKey, pool: &Pool, now: Moment) {
+    /// Leaves only the members of `key`'s chunk, unless the allowance for relatives covers the others
+    /// and all are within `most_bytes`. Leaves nothing if the chunk itself is not.
+    fn trim_relatives(
+        &mut self,
+        package: &mut Package,
+        (key, most_bytes): (TxKey, u64),
+        pool: &Pool,
+        now: Moment,
+    ) {
         let chunk = packing::whole_chunk(key, pool);
         let others = package.iter().filter(|tx| !chunk.contains(tx));
         let bytes: u64 = others.map(|tx| u64::from(tx.size())).sum();
-        if bytes * RELATIVES_MARGIN <= self.relatives.left(now) {
+        if bytes * RELATIVES_MARGIN <= self.relatives.left(now) && bytes_of(package) <= most_bytes {
             self.relatives.spend(bytes, now);
         } else {
             package.retain(|tx| chunk.contains(tx));
+        }
+        if bytes_of(package) > most_bytes {
+            package.clear();
         }
     }
 
@@ -419,6 +454,10 @@ impl PackageRequest {
 
     fn is_sync(&self) -> bool {
         matches!(self, Self::Fetch { whole_chunk: true, .. })
+    }
+
+    fn never_waits(&self) -> bool {
+        !matches!(self, Self::Fetch { whole_chunk: false, .. })
     }
 
     /// The memory that it takes, counted in plain requests.

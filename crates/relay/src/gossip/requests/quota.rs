@@ -18,6 +18,8 @@ const IDLE: usize = 64;
 const BACKLOG: Duration = Duration::from_millis(100);
 /// The outcomes over which their pace is averaged.
 const SMOOTHING: u32 = 64;
+/// The second copies that one slow outcome can explain, and the most that are remembered.
+const EXPLAINED_COPIES: (usize, usize) = (8, 512);
 
 pub(super) struct Quota {
     /// In halves of a request.
@@ -29,12 +31,14 @@ pub(super) struct Quota {
     /// long each one waited would say little.
     pace: Duration,
     waiting_since: Moment,
+    /// How many more second copies are put down to our own slowness.
+    explained_copies: usize,
 }
 
 impl Quota {
     pub(super) fn new() -> Self {
-        let (open, answered, pace, waiting_since) = Default::default();
-        Self { halves: 2 * FIRST, open, answered, pace, waiting_since }
+        let (open, answered, pace, waiting_since, explained_copies) = Default::default();
+        Self { halves: 2 * FIRST, open, answered, pace, waiting_since, explained_copies }
     }
 
     /// How many more requests may be opened.
@@ -66,8 +70,19 @@ impl Quota {
         self.answered -= 1;
     }
 
-    /// A second copy is quickly dropped, but it shows that too much is open.
-    pub(super) fn note_duplicate(&mut self) {
+    /// A request took so long to reach its outcome that other peers may have been asked too.
+    pub(super) fn note_slowness(&mut self) {
+        self.explained_copies =
+            (self.explained_copies + EXPLAINED_COPIES.0).min(EXPLAINED_COPIES.1);
+    }
+
+    /// A second copy is quickly dropped, but after slow outcomes it shows that too much is open. Otherwise
+    /// it shows nothing: anyone can cause one, with a twin or by being quicker.
+    pub(super) fn note_duplicate(&mut self, round_trip: Duration, is_wanted: bool, now: Moment) {
+        if self.explained_copies == 0 {
+            return self.note_outcome(round_trip, is_wanted, now);
+        }
+        self.explained_copies -= 1;
         self.shrink();
         self.open -= 1;
         self.answered -= 1;

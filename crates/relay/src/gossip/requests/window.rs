@@ -10,9 +10,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::REQUEST_BYTES;
 use super::quota::Quota;
 use super::want::{Question, WantedOffer};
+use super::{MAX_WAIT, REQUEST_BYTES};
 use crate::Moment;
 
 /// The window of a new link, in bytes. It is never narrower.
@@ -40,6 +40,7 @@ const BAD_RECORD: u16 = 64;
 pub(in crate::gossip) struct Answered {
     pub(in crate::gossip) want: WantedOffer,
     bytes: u64,
+    asked: Moment,
 }
 
 /// What came of an answer.
@@ -181,10 +182,10 @@ impl Window {
     /// Takes the request that the next answer, of this many bytes, is for.
     pub(super) fn answer(&mut self, bytes: u64, now: Moment) -> Option<Answered> {
         let is_sent = self.owed.len() > self.unsent;
-        let (want, _) = self.owed.pop_front_if(|_| is_sent)?;
+        let (want, asked) = self.owed.pop_front_if(|_| is_sent)?;
         self.used_bytes -= offered_bytes(&want);
         self.overdue = self.overdue.saturating_sub(1);
-        Some(self.hold_room(want, bytes, now))
+        Some(Answered { asked, ..self.hold_room(want, bytes, now) })
     }
 
     /// Counts a package that came unasked as if it answered a request.
@@ -198,7 +199,7 @@ impl Window {
         let bytes = bytes.max(REQUEST_BYTES);
         self.used_bytes += bytes;
         self.quota.note_answer(now);
-        Answered { want, bytes }
+        Answered { want, bytes, asked: now }
     }
 
     pub(super) fn finish(
@@ -210,10 +211,14 @@ impl Window {
     ) {
         let bytes = answered.bytes;
         let is_wanted = has_queue && self.used_bytes < self.width_bytes;
+        let round_trip = self.usual_answer.unwrap_or_default();
+        if now - answered.asked > self.patience().min(MAX_WAIT) {
+            self.quota.note_slowness();
+        }
         if outcome == Outcome::Duplicate {
-            self.quota.note_duplicate();
+            self.quota.note_duplicate(round_trip, is_wanted, now);
         } else {
-            self.quota.note_outcome(self.usual_answer.unwrap_or_default(), is_wanted, now);
+            self.quota.note_outcome(round_trip, is_wanted, now);
         }
         self.used_bytes -= bytes;
         self.width_bytes = if self.is_queueing {

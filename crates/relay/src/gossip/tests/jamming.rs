@@ -16,7 +16,7 @@ use crate::gossip::{GossipMessage, MAX_ITEMS, Magnitude, Offer, Package, ShortId
 
 /// Runs until a member holds `txs`, with `attack` called every 10 ms. Fails if that takes over
 /// `most_ms`, and then says how long it did take.
-fn assert_arrives(
+pub(super) fn assert_arrives(
     mesh: &mut Mesh,
     (member, txs): (usize, &[&Tx]),
     most_ms: u64,

@@ -9,14 +9,12 @@ use ferro_linearize::FeeRate;
 use ferro_pool::{Limits, Options, Pool};
 
 use crate::forks::Forks;
-use crate::gossip::{Context, Gossip, GossipMessage, Settings};
+use crate::gossip::{Context, Gossip, GossipMessage, Settings, ShortId};
 use crate::intake::{self, Intake, Origin, SignatureJob};
 use crate::wire::Message;
 use crate::{
     Clock, CloseReason, Direction, LinkAction, LinkId, Moment, NodeId, Outbox, Peer, Purpose,
 };
-
-const DELAY: Duration = Duration::from_millis(30);
 
 pub(super) struct Member {
     pub(super) pool: Pool,
@@ -39,6 +37,8 @@ pub(super) struct Mesh {
     pub(super) members: Vec<Member>,
     builders: usize,
     pub(super) block_price: FeeRate,
+    /// Of every link, one way.
+    pub(super) delay: Duration,
     now: Moment,
     in_flight: BTreeMap<(Moment, u64), (usize, usize, GossipMessage)>,
     sent: u64,
@@ -46,6 +46,7 @@ pub(super) struct Mesh {
     pub(super) to_puppets: Vec<(usize, GossipMessage)>,
     /// Who paused the link to whom. The mesh goes on delivering all the same.
     pub(super) paused: BTreeSet<(usize, usize)>,
+    pause_ends: BTreeMap<(usize, usize), Moment>,
     /// Who closed the link to whom, and why.
     pub(super) closed: Vec<(usize, usize, CloseReason)>,
 }
@@ -73,12 +74,14 @@ impl Mesh {
             members: (0..count).map(member).collect(),
             builders: builders.into(),
             block_price: FeeRate::new(1, 1),
+            delay: Duration::from_millis(30),
             now: Moment::START,
             in_flight: BTreeMap::new(),
             sent: 0,
             links: BTreeSet::new(),
             to_puppets: Vec::new(),
             paused: BTreeSet::new(),
+            pause_ends: BTreeMap::new(),
             closed: Vec::new(),
         }
     }
@@ -176,6 +179,19 @@ impl Mesh {
         self.drive(to, |gossip, cx| gossip.handle_message(link, message, cx));
     }
 
+    /// Whether a real transport would now read what `from` says to `to`.
+    pub(super) fn is_read(&self, from: usize, to: usize) -> bool {
+        self.pause_ends.get(&(to, from)).is_none_or(|end| *end <= self.now)
+    }
+
+    /// The ids in the requests that are on their way to a member.
+    pub(super) fn asked_of(&self, index: usize) -> impl Iterator<Item = &ShortId> {
+        self.in_flight.values().flat_map(move |(_, to, message)| match message {
+            GossipMessage::Fetch { ids, .. } if *to == index => &ids[..],
+            _ => &[],
+        })
+    }
+
     pub(super) fn holds(&self, index: usize, txs: &[&Tx]) -> bool {
         let pool = &self.members[index].pool;
         txs.iter().all(|&tx| pool.key_of(&tx.txid()).and_then(|key| pool.tx(key)) == Some(tx))
@@ -244,7 +260,10 @@ impl Mesh {
         while let Some(action) = self.members[index].outbox.poll() {
             match action {
                 LinkAction::Send { link, message } => self.carry(index, link.0 as usize, &message),
-                LinkAction::Pause { link, .. } => _ = self.paused.insert((index, link.0 as usize)),
+                LinkAction::Pause { link, until } => {
+                    self.paused.insert((index, link.0 as usize));
+                    self.pause_ends.insert((index, link.0 as usize), until);
+                }
                 LinkAction::Close { link, reason } => self.close(index, link, reason),
                 LinkAction::Dial { .. } | LinkAction::Credit { .. } => {}
             }
@@ -269,7 +288,7 @@ impl Mesh {
         if to >= self.members.len() {
             self.to_puppets.push((to, decoded));
         } else if self.links.contains(&(from, to)) {
-            self.in_flight.insert((self.now + DELAY, self.sent), (from, to, decoded));
+            self.in_flight.insert((self.now + self.delay, self.sent), (from, to, decoded));
         }
     }
 }

@@ -10,6 +10,7 @@ mod jamming;
 mod mesh;
 mod overload;
 mod sync;
+mod throttling;
 mod vacancies;
 
 use ferro_chain::Tx;
