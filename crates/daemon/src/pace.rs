@@ -14,7 +14,8 @@ use ferro_relay::wire::Message;
 /// A relay in a hurry rests this many times less, and a builder not at all. That is also all that a
 /// peer can make them do.
 const HURRY: u32 = 8;
-/// The same for a wary relay, and for a builder at its most patient.
+/// The same divisor for a relay whose peers have lately been failing, and for a builder that is in
+/// no hurry.
 const WARY: u32 = 2;
 const WARY_AFTER_FAILURE: Duration = Duration::from_secs(10);
 /// A nap delays only receipts, and the start of verifying real signatures.

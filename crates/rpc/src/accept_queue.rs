@@ -11,7 +11,8 @@ use std::os::fd::AsFd;
 
 use tokio::task::yield_now;
 
-/// A connection with this many behind it has had time to send its head.
+/// The length of the queue. A connection with this many others behind it has had time to send its
+/// request's head.
 const PLACES: usize = 256;
 /// A head that is longer than this is served as if it were whole.
 const PEEK_BYTES: usize = 2_048;

@@ -37,8 +37,9 @@ impl Class {
     /// The classes that no free identity can join.
     pub(crate) const PROVEN: [Self; 2] = [Self::Preferred, Self::Paying];
 
-    /// Its share, when all classes are busy. The proven ones bring what the node is for, and have
-    /// seven tenths, so that a node which is short of CPU spends little of it on a flood.
+    /// Its share of the time when all classes are busy. The links that we chose or that have
+    /// brought fees get seven tenths, so that a node which is short of CPU spends little of it on a
+    /// flood.
     fn weight(self) -> u64 {
         match self {
             Self::Preferred | Self::Paying => 16,

@@ -20,7 +20,8 @@ const TURNS_EARNED: (u32, u32) = (3, 10);
 const TRIAL_TURNS: (u32, u32) = (1, 40);
 /// A call that comes this soon after the connection's last reply may have been waiting for it.
 const PROMPT: Duration = Duration::from_millis(5);
-/// So many of those in a row are no chance. A new connection is taken to have made them.
+/// This many such calls in a row show a client that waits for each reply. A new connection starts
+/// as if it had made them.
 const PROMPT_CALLS: u8 = 4;
 /// After this many, one slow call is a hiccup and only shortens the run by as much. A busy server's
 /// pooled connections have short runs all the time, and must not be taken for such a client.

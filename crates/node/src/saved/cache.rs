@@ -125,8 +125,9 @@ impl Cache {
         self.departed.push(slot);
     }
 
-    /// Counts among the waiting the records that have left the pool and have not had their look. Calls
-    /// can evict faster than those looks are done, and each would keep its transactions meanwhile.
+    /// Moves records that have left the pool into the memory limit for waiting ones, without
+    /// waiting for their next look. Calls can evict records faster than looks are done, and each
+    /// would keep its transactions in memory meanwhile.
     pub(super) fn demote_departed(&mut self, catalog: &Catalog) {
         while let Some(slot) = self.departed.pop() {
             if let Some(held) = self.held.get(&slot).filter(|held| held.bytes == 0)

@@ -9,8 +9,9 @@ use smallvec::SmallVec;
 /// The half of a word that holds the number of a slot. The other is a keyed hash of a subject.
 const SLOT_BITS: u64 = u32::MAX as u64;
 
-/// A lookup never misses a slot. With five million entries about one lookup in a thousand also yields
-/// a stranger, so callers check what they find, or do something that is harmless to repeat.
+/// A lookup never misses a slot. With five million entries, about one lookup in a thousand also
+/// yields a false match. So callers check what they find, or do something that is harmless to
+/// repeat.
 #[derive(Debug)]
 pub(super) struct SubjectIndex {
     hasher: KeyedHasher,

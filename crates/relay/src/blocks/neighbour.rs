@@ -27,7 +27,8 @@ const OLD_TIPS: (u64, u64) = (20, 500);
 const MAX_FORK_DEPTH: u32 = 24;
 /// A peer that we chose, and that is at another height on a link this new, may have been cut off from us.
 const NEW_LINK: Duration = Duration::from_secs(20);
-/// Our pools wait until the heights are equal if the longer branch has more blocks than this.
+/// The longest branch, counted from the fork, across which pools are synced before the two
+/// heights are equal.
 const MAX_LAG: u32 = 4;
 
 pub(super) struct Neighbour {

@@ -64,13 +64,13 @@ struct Link {
 }
 
 /// What goes to each neighbour that lacks a transaction, beside its ancestors.
-struct Parcel {
+struct Outgoing {
     listing: Listing,
     mates: Package,
     most_bytes: u64,
 }
 
-impl Parcel {
+impl Outgoing {
     /// Children may pay for a parent only together, so the first of each chunk takes the others along. They
     /// follow by themselves too, or a child that is refused would hide them.
     fn new(listing: Listing, chunks: &mut BTreeSet<ChunkCursor>, pool: &Pool) -> Self {
@@ -169,8 +169,8 @@ impl Eager {
         let count = self.fresh.len().min(MAX_ITEMS / self.hosts.len().max(1) as usize);
         let mut chunks = BTreeSet::new();
         let listings = self.fresh.drain(..count).filter_map(|key| Listing::of(key, cx.pool));
-        let parcels: Vec<Parcel> =
-            listings.map(|it| Parcel::new(it, &mut chunks, cx.pool)).collect();
+        let outgoing: Vec<Outgoing> =
+            listings.map(|it| Outgoing::new(it, &mut chunks, cx.pool)).collect();
         if self.fresh.is_empty() {
             self.next_send = cx.clock.now + GAP;
         }
@@ -179,7 +179,7 @@ impl Eager {
                 (&mut self.links[slot].credit_bytes, &common.neighbours[slot]);
             let recents = &mut common.inventory.recent;
             let (mut packages, mut sent_bytes) = (Vec::new(), 0);
-            for &Parcel { listing, ref mates, most_bytes } in &parcels {
+            for &Outgoing { listing, ref mates, most_bytes } in &outgoing {
                 let recent = recents.touch(listing.fingerprint);
                 let again = recent.again;
                 if recent.known.contains(slot)

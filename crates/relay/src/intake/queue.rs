@@ -28,8 +28,9 @@ const CLASS_BYTES: usize = 24 << 20;
 /// dropping what a closed link had queued.
 const LINE_BYTES: usize = 4 << 20;
 const ORDERS: usize = 2;
-/// What a gossip link's rank gains for each step in the magnitude of its best offer. Twice the feerate
-/// makes up for five signatures, and the boldest lie for a few milliseconds of waste.
+/// How much a gossip link's rank improves for each step in the magnitude of its best offer's
+/// feerate. Doubling the feerate is worth as much as five signatures cost. So the highest feerate
+/// that a liar can claim buys it only a few milliseconds of waste.
 const OPS_PER_STEP: u64 = 2_000;
 
 #[derive(Default)]

@@ -198,7 +198,9 @@ impl Tracker {
         for &offer in offers {
             self.offers_seen = self.offers_seen.wrapping_add(1);
             let want = WantedOffer { serial: self.offers_seen, ..WantedOffer::new(offer, source) };
-            // Behind a backlog, an offer costs nothing until its turn comes. An express one is passed on if we hold it.
+            // With a backlog, an offer is queued without being looked up, which costs nothing until
+            // its turn comes. Express offers are looked up at once, because we must pass them on if
+            // we hold them.
             if source != Source::Express && self.peers[slot].queue.buries(&want) {
                 self.enqueue(slot, want);
             } else {
@@ -489,7 +491,8 @@ impl Tracker {
             if !window.has_room() || queue.is_empty() {
                 break;
             }
-            // What the window has no room for is looked up in vain, unless most is held already.
+            // Looking up an offer that the window has no room for is wasted work, unless we already
+            // hold most of what is offered.
             let count = window.room().max(looked_up).min(LOOKED_UP_AT_ONCE);
             looked_up += count;
             let best = std::iter::from_fn(|| queue.pop()).take(count);

@@ -88,12 +88,14 @@ impl Quota {
         self.answered -= 1;
     }
 
-    /// What is not used fades. Otherwise every idle peer could add a full queue to an overload.
+    /// Shrinks a quota that is not being used. Otherwise every idle peer could add a full queue to
+    /// an overload.
     pub(super) fn tick(&mut self) {
         self.halves -= self.halves.saturating_sub(self.halves_in_use()) / 16;
     }
 
-    /// It shrinks half as fast as it is freed, so requests never stop.
+    /// Lowers the quota at half the rate at which requests finish, so that new requests never stop
+    /// altogether.
     fn shrink(&mut self) {
         self.halves = (self.halves - 1).max(2 * LEAST);
     }
