@@ -142,6 +142,7 @@ impl Node {
 
     /// Takes one input.
     pub fn handle(&mut self, clock: Clock, input: Input) {
+        self.notice_pause(clock.now);
         self.clock = clock;
         match input {
             Input::Timer => self.handle_timeout(),

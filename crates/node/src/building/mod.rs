@@ -29,6 +29,9 @@ const MAX_FUTURE_S: u32 = 2 * 60 * 60;
 /// The longest that a builder which has just started waits for its pool to refill. A peer that never
 /// answers can delay one block by this much.
 const MAX_REFILL_WAIT: Duration = Duration::from_secs(2);
+/// A builder whose timer comes this late has been paused, and its pool is as stale as a new one's. It
+/// waits at least this long, to fetch what its peers offered meanwhile.
+const PAUSE: Duration = Duration::from_secs(1);
 /// How often it looks meanwhile.
 const REFILL_LOOK: Duration = Duration::from_millis(20);
 
@@ -50,8 +53,8 @@ pub(crate) struct Orders {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Refill {
     NotBegun,
-    /// The best of the peers' pools is awaited, until this moment at the latest.
-    Until(Moment),
+    /// The best of the peers' pools is awaited, until some moment between these.
+    Between(Moment, Moment),
     Over,
 }
 
@@ -135,18 +138,32 @@ impl Node {
         self.follow();
     }
 
+    /// Call this before the clock moves on to `now`.
+    pub(crate) fn notice_pause(&mut self, now: Moment) {
+        let is_long_ago = |moment: Moment| moment < now && now - moment > PAUSE;
+        if !self.is_builder() || !is_long_ago(self.clock.now) {
+            return;
+        }
+        // A wait is never extended, or repeated stalls could keep a builder from its blocks.
+        let was_waiting =
+            matches!(self.orders.refill, Refill::Between(_, until) if self.clock.now < until);
+        if !was_waiting && is_long_ago(self.poll_timeout()) {
+            self.orders.refill = Refill::Between(now + PAUSE, now + MAX_REFILL_WAIT);
+        }
+    }
+
     /// Says when to look again at whether the pool has refilled.
     fn await_refill(&mut self) -> Moment {
         let now = self.clock.now;
-        let until = match self.orders.refill {
-            Refill::NotBegun if self.is_builder() => now + MAX_REFILL_WAIT,
-            Refill::Until(until) => until,
+        let (least, until) = match self.orders.refill {
+            Refill::NotBegun if self.is_builder() => (now, now + MAX_REFILL_WAIT),
+            Refill::Between(least, until) => (least, until),
             Refill::NotBegun | Refill::Over => return Moment::NEVER,
         };
         // While a peer is missing, those that have answered may be cut off, or have just started too.
         let has_all = !self.peers.is_missing_peers() && self.gossip.best_of_pools_due() <= now;
-        let is_over = has_all || until <= now;
-        self.orders.refill = if is_over { Refill::Over } else { Refill::Until(until) };
+        let is_over = has_all && least <= now || until <= now;
+        self.orders.refill = if is_over { Refill::Over } else { Refill::Between(least, until) };
         if is_over { Moment::NEVER } else { now + REFILL_LOOK }
     }
 

@@ -1,4 +1,4 @@
-//! What a reorganization gives back does not keep a wallet's package from the builders.
+//! Neither what a reorganization gives back, nor a pause, keeps a wallet's package out of a block.
 
 use std::time::Duration;
 
@@ -100,4 +100,19 @@ fn a_pruned_relay_keeps_an_undone_block_until_it_has_read_it() {
 
     make_block(&mut rig, Vec::new());
     assert_eq!(rig.node(RELAY).chain().pruned_height(), 41 - 24);
+}
+
+#[test]
+fn a_builder_that_was_paused_fetches_what_it_missed_before_it_makes_a_block() {
+    let mut rig = Rig::new(network(1, 1, 2_000, true), 1);
+    run(&mut rig);
+    rig.hosts[BUILDER].is_paused = true;
+    let tx = payment(0, 1_000);
+    let submission = Submission { txs: vec![tx.clone()], max_feerate: None, by_courier: false };
+    call(&mut rig, RELAY, Call::Submit(submission));
+
+    rig.hosts[BUILDER].is_paused = false;
+    let order = BlockCall::Generate { payout: Script::faucet(), txs: None, submit: true };
+    call(&mut rig, BUILDER, Call::Block(order));
+    assert_eq!(rig.node(BUILDER).chain().confirmed_height(&tx.txid()), Some(1));
 }
