@@ -84,6 +84,15 @@ pub(super) fn package(pooled: &[Vec<Tx>], most: usize, choices: &mut Choices) ->
     txs
 }
 
+/// A parent, and a child whose every input takes one byte in a compact message.
+pub(super) fn compressible(choices: &mut Choices) -> Vec<Tx> {
+    let parent = TxBuilder::new([Utxo::genesis(FREE_COINS)]).outputs(7).build();
+    let mut child = TxBuilder::new([Utxo::of(&parent, 0)]).build().to_bitcoin();
+    child.input[0].witness.clear();
+    child.input = vec![child.input[0].clone(); count(14, choices)];
+    vec![parent, Tx::try_from(&child).expect("it has inputs")]
+}
+
 fn sign(recipe: TxBuilder, witness: usize) -> Tx {
     match witness {
         0..4 => {

@@ -1,7 +1,7 @@
 //! What one kind of message from a stranger costs a builder, for the bytes that it took to send.
 //!
 //! An input chooses what is pooled, and one message. That is sent until 4 kB have gone or the link is
-//! ended. Pauses are ignored, so the figures say what the meters have to hold back.
+//! ended. Transactions are compact. Pauses are ignored, so the figures say what the meters have to hold back.
 
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use ferro_relay::wire::{MAX_MESSAGE_BYTES, Message};
 use ferro_relay::{LinkAction, LinkId, Purpose};
 
 use super::host::contact;
-use super::puppet::{SALT, hello, peer_message};
+use super::puppet::{SALT, earn_invitation, hello, peer_message};
 use super::{World, bulk};
 use crate::choices::Choices;
 
@@ -26,6 +26,7 @@ const FRAME_BYTES: usize = 4;
 const DIAL_BYTES: usize = 240;
 /// Long enough for gossip's next tick.
 const AFTERMATH: Duration = Duration::from_millis(300);
+const EAGER: usize = 16;
 const PARCEL: ParcelId = ParcelId { priority: Priority(0), serial: 0 };
 
 /// What an input cost.
@@ -58,7 +59,8 @@ struct Trial {
 /// Runs one input. `heap_rise` says how far the heap has risen since it was last called.
 pub fn cost_of(input: &[u8], heap_rise: &mut dyn FnMut() -> usize) -> Option<Cost> {
     let choices = &mut Choices(input);
-    let (kind, pooled) = (choices.below(16), bulk::clusters(choices));
+    let (kind, pooled) = (choices.below(256), bulk::clusters(choices));
+    let kind = if kind < 224 { kind % 16 } else { 16 + kind % 4 };
     let mut world = World::new(0);
     world.run_for(3, Duration::from_millis(100));
     let mut trial =
@@ -71,12 +73,16 @@ pub fn cost_of(input: &[u8], heap_rise: &mut dyn FnMut() -> usize) -> Option<Cos
             .feed(Input::Message(filler, CourierMessage::Offer(PARCEL, cluster[..].into()).into()));
         trial.run_for(Duration::ZERO);
     }
+    for push in earn_invitation(0).filter(|_| kind == EAGER) {
+        trial.feed(Input::Message(trial.link, push.into()));
+    }
     trial.run_for(AFTERMATH);
     trial.cost = Cost::default();
     trial.run_for(AFTERMATH);
     let idle = std::mem::take(&mut trial.cost).cpu;
 
     let messages = trial.messages(kind, &pooled, choices);
+    let kind = name_of(messages.last()?);
     let encoded: Vec<Vec<u8>> = messages.iter().map(encode).collect();
     if encoded.iter().any(|it| it.len() > MAX_MESSAGE_BYTES || Message::decode(it).is_err()) {
         return None;
@@ -94,7 +100,7 @@ pub fn cost_of(input: &[u8], heap_rise: &mut dyn FnMut() -> usize) -> Option<Cos
     trial.run_for(AFTERMATH);
     Some(Cost {
         memory_bytes: heap_rise(),
-        kind: name_of(messages.last()?),
+        kind,
         bytes: trial.cost.bytes + if trial.is_closed { DIAL_BYTES } else { 0 },
         cpu: trial.cost.cpu.saturating_sub(idle),
         is_paid: changes(&trial) != changes_before,
@@ -159,7 +165,20 @@ impl Trial {
             11 | 12 => self.world.gossip_message(0, choices).into(),
             13 => self.world.block_message(choices).into(),
             14 => PeerMessage::Ping(0).into(),
-            _ => peer_message(choices),
+            15 => peer_message(choices),
+            EAGER => {
+                let txs = bulk::package(pooled, 64, choices);
+                let offer = txs.last().map(|tx| offer(SALT.short_id(tx)));
+                GossipMessage::Eager(offer.map(|it| (it, txs.into(), false)).into_iter().collect())
+                    .into()
+            }
+            17 => GossipMessage::Invite(Magnitude(choices.byte())).into(),
+            18 => GossipMessage::Push(bulk::compressible(choices).into()).into(),
+            _ => {
+                let mut rival = bulk::package(pooled, 63, choices);
+                let Some(loser) = rival.pop() else { return Vec::new() };
+                GossipMessage::Rival { loser, rival: rival.into() }.into()
+            }
         };
         vec![message]
     }
@@ -218,7 +237,7 @@ impl Trial {
 
 fn encode(message: &Message) -> Vec<u8> {
     let mut bytes = Vec::new();
-    message.encode(&mut bytes);
+    message.encode_compact(&mut bytes);
     bytes
 }
 

@@ -41,8 +41,7 @@ impl World {
                 self.links.insert(End { host, link }, dialling);
             }
             LinkAction::Send { link, message } => {
-                let mut bytes = Vec::new();
-                message.encode(&mut bytes);
+                let bytes = encode(&message, link);
                 assert!(bytes.len() <= MAX_MESSAGE_BYTES, "a message of {} bytes", bytes.len());
                 let message = Message::decode(&bytes).expect("a node sends only what nodes read");
                 let Some(near) = self.links.get_mut(&End { host, link }) else { return };
@@ -113,8 +112,7 @@ impl World {
 
     /// Gives a node a message of the fuzzer's, perhaps damaged, if its link is up.
     pub(super) fn inject(&mut self, end: End, message: &Message, choices: &mut Choices) {
-        let mut bytes = Vec::new();
-        message.encode(&mut bytes);
+        let mut bytes = encode(message, end.link);
         for _ in 0..choices.below(8).saturating_sub(5) {
             let at = choices.below(bytes.len());
             choices.damage(&mut bytes, at);
@@ -172,4 +170,12 @@ impl World {
         self.feed(end.host, input);
         true
     }
+}
+
+/// Every other link carries compact transactions.
+fn encode(message: &Message, link: LinkId) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    let encode = if link.0 % 2 == 1 { Message::encode_compact } else { Message::encode };
+    encode(message, &mut bytes);
+    bytes
 }

@@ -118,6 +118,7 @@ impl World {
             17 => self.finish_write(index, !choices.flag()),
             18 => self.mishap(index, choices),
             19..22 => self.meddle(choices),
+            22 if action >= 192 => self.connect_eager_stranger(index, choices),
             22 => self.connect_stranger(index, choices),
             23..28 => self.speak(choices),
             28..31 => self.answer(choices),

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
+use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{Block, BlockHash, BuilderKey, ChainView, Draft, Script, Tip, Tx};
 use ferro_pool::{MAX_VACANCIES, Reason, Refusal};
 use ferro_relay::Purpose;
 use ferro_relay::blocks::{self, BlockMessage, BlockRequest, BlockResponse};
 use ferro_relay::courier::{Answer, CourierMessage, ParcelId, Priority};
 use ferro_relay::gossip::{
-    GossipMessage, Magnitude, Offer, PageEnd, PageStart, Salt, Scope, ShortId,
+    GossipMessage, Magnitude, Offer, Package, PageEnd, PageStart, Salt, Scope, ShortId,
 };
 use ferro_relay::peers::{GoodbyeReason, Hello, PeerMessage};
 use ferro_relay::wire::{Message, VERSION};
@@ -24,6 +25,17 @@ impl World {
         let end = self.accept(index, contact(PUPPET_BUILDER + choices.below(16)), None);
         let purpose = if choices.flag() { Purpose::Courier } else { Purpose::Gossip };
         self.inject(end, &hello(purpose, choices.flag()), choices);
+    }
+
+    /// A stranger brings enough payments to be invited, and invites the node in turn.
+    pub(super) fn connect_eager_stranger(&mut self, index: usize, choices: &mut Choices) {
+        let end = self.accept(index, contact(PUPPET_BUILDER + choices.below(16)), None);
+        let first_coin = self.calls_made as u32 * 256 + u32::from(choices.byte());
+        let gossip = [GossipMessage::Open(SALT), GossipMessage::Invite(Magnitude::MAX)];
+        let gossip = gossip.into_iter().chain(earn_invitation(first_coin)).map(Message::from);
+        for message in [hello(Purpose::Gossip, true)].into_iter().chain(gossip) {
+            self.inject(end, &message, &mut Choices(&[]));
+        }
     }
 
     /// Says something unasked, on any link.
@@ -120,6 +132,7 @@ impl World {
                 GossipMessage::Deliver(vec![deliver(&id, choices)])
             }
             GossipMessage::SyncPool { .. } => self.page(choices),
+            GossipMessage::Invite(_) => self.eager(choices),
             GossipMessage::Announce { offers, .. } | GossipMessage::Page { offers, .. } => {
                 let ids: Vec<ShortId> = offers.iter().map(|offer| offer.id).collect();
                 match (choices.below(4), ids.first()) {
@@ -185,7 +198,8 @@ impl World {
     pub(super) fn gossip_message(&mut self, host: usize, choices: &mut Choices) -> GossipMessage {
         let ids = |txs: Vec<Tx>| txs.iter().map(|tx| SALT.short_id(tx)).collect::<Vec<_>>();
         let mut package = |it: &mut Choices| self.wallet.package(it).into_iter().take(64).collect();
-        match choices.below(14) {
+        let kind = choices.byte();
+        match if kind < 224 { kind % 14 } else { 14 + kind % 4 } {
             0 => GossipMessage::Open(Salt(choices.number())),
             1 => GossipMessage::Floor { sat_per_kvb: choices.number() },
             2 => GossipMessage::Route { hops: choices.byte(), millis: choices.number() as u16 },
@@ -212,8 +226,30 @@ impl World {
                 let coins = txs.iter().flat_map(Tx::outpoints).take(MAX_VACANCIES);
                 GossipMessage::Vacant(coins.collect())
             }
+            14 => GossipMessage::Invite(Magnitude(choices.byte())),
+            15 => self.eager(choices),
+            16 => GossipMessage::Express(self.offers(choices)),
+            17 => {
+                let (rival, losers) = (self.wallet.package(choices), self.wallet.old(choices));
+                let rival = rival.into_iter().take(62).collect();
+                match losers.into_iter().next_back() {
+                    Some(loser) => GossipMessage::Rival { loser, rival },
+                    None => GossipMessage::Push(rival),
+                }
+            }
             _ => GossipMessage::Announce { again: choices.flag(), offers: self.offers(choices) },
         }
+    }
+
+    fn eager(&mut self, choices: &mut Choices) -> GossipMessage {
+        GossipMessage::Eager(choices.list(4, |choices| {
+            let package: Package = self.wallet.package(choices).into_iter().take(64).collect();
+            let id = choices
+                .pick(&package)
+                .map_or(ShortId { prefix: 0, tag: 0 }, |tx| SALT.short_id(tx));
+            let (feerate, size) = (Magnitude(!choices.byte()), Magnitude(choices.byte()));
+            (Offer { id, feerate, size }, package, choices.flag())
+        }))
     }
 
     fn page(&mut self, choices: &mut Choices) -> GossipMessage {
@@ -257,6 +293,14 @@ impl World {
             })),
         }
     }
+}
+
+/// Pushes of enough new payments that their sender is invited to relay eagerly.
+pub(super) fn earn_invitation(batch: u32) -> impl Iterator<Item = GossipMessage> {
+    (0..40).map(move |nth| {
+        let tx = TxBuilder::new([Utxo::genesis((1 << 30) + batch * 40 + nth)]).fee_sat(500).build();
+        GossipMessage::Push([tx].into_iter().collect())
+    })
 }
 
 pub(super) fn peer_message(choices: &mut Choices) -> Message {
