@@ -136,7 +136,9 @@ impl Pool {
         match accepted.replacement {
             Some(Replacement { fee_gain_sat, bytes }) => {
                 self.stats.replacements += 1;
-                self.stats.replacement_gain_sat += fee_gain_sat;
+                // The same coins can bid again after each block, so this sum has no bound.
+                self.stats.replacement_gain_sat =
+                    self.stats.replacement_gain_sat.saturating_add(fee_gain_sat);
                 self.stats.replacement_bytes += bytes;
             }
             None => self.drain(),
