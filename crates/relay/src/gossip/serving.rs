@@ -9,7 +9,7 @@
 //! was offered, so those have a small allowance of their own, and past it get only the offered chunk.
 //! And what a stranger asks for in a pool sync never waits for other strangers: it is answered with
 //! nothing, and offered again when its turn has come and paid for it. Nor does its request for relatives,
-//! since anyone can give an honest stranger cause for those: that gets what its own credit covers, or nothing.
+//! since anyone can give an honest stranger cause for those: that gets what a small reserve covers, or nothing.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -45,10 +45,11 @@ const RELATIVES_MARGIN: u64 = 8;
 /// What we offer a peer is free for it to fetch. This much of that credit is carried over when we
 /// make new offers.
 const KEPT_CREDIT_BYTES: i64 = 2 << 20;
-/// A stranger's credit also grows by this much each second, so that even a quiet link has some for relatives.
-const EARNED_CREDIT_BYTES: u64 = 64 << 10;
-/// While little is left for strangers, a request for relatives needs this many times its bytes in credit.
-const CREDIT_MARGIN: u64 = 4;
+/// While little is left for strangers, each has this for its requests for relatives, so that those need not
+/// wait. It starts empty, so a new identity gains nothing.
+const RESERVE_BYTES: (u64, u64) = (128 << 10, 2 << 20);
+/// Such a request needs this many times its bytes left of that, so heavy ones leave enough for light ones.
+const RESERVE_MARGIN: u64 = 4;
 /// One slice, which is also one message. It leaves room in that for the heaviest package.
 const SLICE_BYTES: u64 = 64 << 10;
 /// How soon to look again when all who wait have used up their allowances.
@@ -110,9 +111,9 @@ struct Client {
     /// What we have offered it, less what it has fetched. It is negative while the peer has taken
     /// more than that, and its allowance has not yet covered the rest.
     credit_bytes: i64,
-    earned_until: Moment,
     allowance: Budget,
     relatives: Budget,
+    reserve: Budget,
     /// Where in our pool its next page starts.
     cursor: ChunkCursor,
 }
@@ -130,15 +131,17 @@ impl Serving {
     }
 
     pub(super) fn add_peer(&mut self, slot: PeerSlot, is_stranger: bool, now: Moment) {
+        let mut reserve = Budget::new(RESERVE_BYTES.0, RESERVE_BYTES.1, now);
+        reserve.spend(RESERVE_BYTES.1, now);
         let client = Client {
             is_stranger,
             packages: VecDeque::new(),
             lists: VecDeque::new(),
             queued_ids: 0,
             credit_bytes: 0,
-            earned_until: now,
             allowance: Budget::new(ALLOWANCE_BYTES.0, ALLOWANCE_BYTES.1, now),
             relatives: Budget::new(RELATIVES_BYTES.0, RELATIVES_BYTES.1, now),
+            reserve,
             cursor: ChunkCursor::default(),
         };
         self.clients.insert(slot, client);
@@ -165,7 +168,6 @@ impl Serving {
         cx: &mut Context<'_>,
     ) {
         let client = &mut self.clients[slot];
-        client.earn(cx.clock.now);
         client.packages.extend(requests.inspect(|request| client.queued_ids += request.ids()));
         self.serve_newcomer(slot, common, cx);
     }
@@ -304,16 +306,8 @@ impl Serving {
 }
 
 impl Client {
-    fn earn(&mut self, now: Moment) {
-        let micros = (now - std::mem::replace(&mut self.earned_until, now)).as_micros() as u64;
-        if self.is_stranger && self.credit_bytes < KEPT_CREDIT_BYTES {
-            let earned = micros.saturating_mul(EARNED_CREDIT_BYTES) / 1_000_000;
-            self.credit_bytes = KEPT_CREDIT_BYTES.min(self.credit_bytes + earned.cast_signed());
-        }
-    }
-
     /// Sends one message of packages, and returns its cost. If it `defers`, a pool sync gets none. If
-    /// what strangers share `is_scarce`, a request for relatives leaves most of the credit to what was offered.
+    /// what strangers share `is_scarce`, a request for relatives is paid from the reserve.
     fn deliver(
         &mut self,
         slot: PeerSlot,
@@ -326,6 +320,7 @@ impl Client {
         let most = self.packages.len().min(MAX_ITEMS);
         self.packages.iter().take(256).for_each(|it| pool.prefetch_prefix(it.id().prefix));
         let (mut packages, mut cost) = (Vec::with_capacity(most), 0);
+        let (mut reserved, now) = (0, cx.clock.now);
         let (mut deferred, has_credit) = (VecDeque::new(), self.credit_bytes > 0);
         let can_go = |request: &mut PackageRequest| !defers || has_credit || request.never_waits();
         while cost < SLICE_BYTES
@@ -338,10 +333,8 @@ impl Client {
                 continue;
             }
             self.queued_ids -= request.ids();
-            if defers && !has_credit {
-                packages.push(Package::new());
-                continue;
-            }
+            let is_reserved = is_scarce && matches!(request, PackageRequest::Complete(_));
+            let cost_before = cost;
             let may_relay =
                 |key: &TxKey| pool.chunk_feerate(*key).is_some_and(|it| is_relayable(it, pool));
             let key = find_pooled((request.id(), neighbour.our_salt), pool).filter(may_relay);
@@ -354,22 +347,29 @@ impl Client {
                 PackageRequest::Complete(request) => {
                     let (_, scope, have) = *request;
                     cost += pool.cluster_of(key).count() as u64 * LISTING_COST_BYTES;
+                    let most_bytes = if is_reserved {
+                        self.reserve.left(now) / RESERVE_MARGIN
+                    } else {
+                        u64::MAX
+                    };
                     let mut package =
                         packing::with_relatives(key, scope, neighbour.floor_sat_per_kvb, pool);
                     package.retain(|tx| !have.contains(&Fingerprint::of(tx).digest));
-                    let credit = self.credit_bytes.max(0).unsigned_abs().saturating_sub(cost);
-                    let most_bytes = if is_scarce { credit / CREDIT_MARGIN } else { u64::MAX };
-                    self.trim_relatives(&mut package, (key, most_bytes), pool, cx.clock.now);
+                    self.trim_relatives(&mut package, (key, most_bytes), pool, now);
                     package
                 }
             });
             cost += bytes_of(&package).max(LOOKUP_COST_BYTES);
+            if is_reserved {
+                self.reserve.spend(bytes_of(&package), now);
+                reserved += cost - cost_before;
+            }
             package.iter().for_each(prefetch::bytes);
             packages.push(package);
         }
         self.defer(deferred);
         common.send(slot, GossipMessage::Deliver(packages), cx.outbox);
-        cost
+        cost - reserved
     }
 
     /// These go before its next page, so a pool sync gets no further meanwhile.

@@ -124,6 +124,14 @@ struct Waiting {
     want: WantedOffer,
 }
 
+impl Peer {
+    /// Whether something in its queue can be asked for now.
+    fn can_drain(&self) -> bool {
+        let Self { window, queue, .. } = self;
+        window.has_room() && (queue.has_fetches() || !queue.is_empty() && window.takes_follow_ups())
+    }
+}
+
 impl ActiveRequest {
     fn new() -> Self {
         Self { asked: None, until: Moment::START, timer: Moment::NEVER, waiting: SmallVec::new() }
@@ -219,13 +227,26 @@ impl Tracker {
         needs: &mut impl Needs,
         now: Moment,
     ) {
+        self.pursue_in_turn(slot, (want, false), needs, now);
+    }
+
+    /// A question about relatives waits for plain requests, unless the queue says that it `has_turn`.
+    fn pursue_in_turn(
+        &mut self,
+        slot: PeerSlot,
+        (want, has_turn): (WantedOffer, bool),
+        needs: &mut impl Needs,
+        now: Moment,
+    ) {
         let Some(want) = needs.question(slot, &want).map(|it| want.asking(it)) else { return };
         let owed = || self.peers.values().map(|peer| peer.window.owed().len()).sum::<usize>();
         if !self.settings.limit_each_peer && owed() >= UNDEFENDED_WINDOW {
             return;
         }
         let (id, peer, capacity) = (want.offer.id, &self.peers[slot], self.queue_capacity(slot));
-        let may_ask = peer.window.has_room() && !peer.queue.outranks(&want);
+        let yields = want.is_follow_up()
+            && (!peer.window.takes_follow_ups() || !has_turn && peer.queue.has_fetches());
+        let may_ask = peer.window.has_room() && !peer.queue.outranks(&want) && !yields;
         if let Some(active) = self.active_requests.get_mut(id.prefix) {
             let record = |slot| self.peers.get(slot).map(|peer| peer.window.record(now));
             let is_worth_waiting = self.horizon < active.until.min(want.deadline)
@@ -325,8 +346,8 @@ impl Tracker {
         self.peers[slot].window.take_unasked(want, bytes, now)
     }
 
-    /// Frees an answer's room in the window. If the peer is to be asked a further question, that has
-    /// the first turn. Then those who waited go on.
+    /// Frees an answer's room in the window. If the peer is to be asked a further question, that is
+    /// pursued first. Then those who waited go on.
     pub(super) fn finish(
         &mut self,
         slot: PeerSlot,
@@ -486,19 +507,18 @@ impl Tracker {
     fn drain(&mut self, slot: PeerSlot, most: usize, needs: &mut impl Needs, now: Moment) {
         let floor = needs.floor();
         let mut looked_up = 0;
-        while looked_up < most {
+        while looked_up < most && self.peers[slot].can_drain() {
             let Peer { window, queue, .. } = &mut self.peers[slot];
-            if !window.has_room() || queue.is_empty() {
-                break;
-            }
             // Looking up an offer that the window has no room for is wasted work, unless we already
             // hold most of what is offered.
             let count = window.room().max(looked_up).min(LOOKED_UP_AT_ONCE);
             looked_up += count;
-            let best = std::iter::from_fn(|| queue.pop()).take(count);
+            let best = std::iter::from_fn(|| queue.pop(window.takes_follow_ups())).take(count);
             let best: Vec<WantedOffer> = best.filter(|want| want.offer.feerate >= floor).collect();
             self.prefetch(best.iter().map(|want| want.offer.id.prefix), needs);
-            best.into_iter().for_each(|want| self.pursue(slot, want, needs, now));
+            for want in best {
+                self.pursue_in_turn(slot, (want, want.is_follow_up()), needs, now);
+            }
         }
         self.draining.remove(slot);
         self.note_room(slot);
@@ -511,7 +531,7 @@ impl Tracker {
     }
 
     fn note_room(&mut self, slot: PeerSlot) {
-        if self.peers[slot].window.has_room() && self.has_queue(slot) {
+        if self.peers[slot].can_drain() {
             self.draining.insert(slot);
         }
     }
@@ -533,10 +553,10 @@ impl Tracker {
         use std::collections::BTreeSet;
         let mut open: BTreeSet<_> = answered.map(|(slot, want)| (slot, want.offer.id)).collect();
         for slot in self.peers.slots().iter() {
-            let Peer { window, queue, .. } = &self.peers[slot];
+            let window = &self.peers[slot].window;
             window.assert_invariants();
             open.extend(window.owed().map(|want| (slot, want.offer.id)));
-            let is_stuck = window.has_room() && !queue.is_empty() && !self.draining.contains(slot);
+            let is_stuck = self.peers[slot].can_drain() && !self.draining.contains(slot);
             assert!(!is_stuck, "a queue is not drained though its window has room");
         }
         for slot in self.peers.slots().iter() {

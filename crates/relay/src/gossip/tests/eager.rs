@@ -81,3 +81,17 @@ fn a_package_that_was_not_invited_ends_the_link() {
     mesh.say(2, 1, GossipMessage::Eager(vec![(offer, smallvec![tx], false)]));
     assert!(matches!(mesh.closed[..], [(1, 2, CloseReason::Misbehaved(_))]));
 }
+
+#[test]
+#[ignore = "a few double spends make every link's offers look needless: see docs/threat-model.md"]
+fn double_spends_do_not_end_the_invitations_on_a_path_that_carries_everything() {
+    let mut mesh = Mesh::line(8);
+    run_traffic(&mut mesh, &[0], 1);
+    for coin in 1_000..1_020 {
+        (0..8).for_each(|member| mesh.submit(member, &[&payment(coin, 1_000 + member as u64)]));
+        mesh.run_ms(100);
+    }
+    let rescue = payment(0, 2_000);
+    mesh.submit(0, &[&rescue]);
+    super::jamming::assert_arrives(&mut mesh, (7, &[&rescue]), 7 * 33, |_| {});
+}

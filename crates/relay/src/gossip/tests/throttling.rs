@@ -158,6 +158,22 @@ fn junk_that_was_once_refused_counts_toward_a_flood() {
     });
 }
 
+/// Each step gives member 0 so many orphans. Fifty share a parent, which member 1 refuses.
+fn orphans(parent_pad: usize, per_step: usize) -> impl FnMut(&mut Mesh) {
+    let (mut coins, mut parent) = (50.., payment(0, 0));
+    move |mesh: &mut Mesh| {
+        for coin in coins.by_ref().take(per_step) {
+            if coin % 50 == 0 {
+                parent = junk(coin).outputs(50).witness_pad(parent_pad).fee_sat(900_000).build();
+                mesh.submit(1, &[&junk(coin).fee_sat(900_000).build()]);
+                mesh.submit_verified(0, &parent);
+            }
+            mesh.submit_verified(0, &child(&parent, coin % 50, 20_000));
+        }
+        mesh.to_puppets.clear();
+    }
+}
+
 /// A counterparty's child has paid for the commitment at member 0, and member 1 has refused that child.
 /// So the rescue is a chunk by itself, and member 1 has to ask for its parent.
 fn cross_with_a_parent_that_must_be_asked_for(
@@ -166,20 +182,9 @@ fn cross_with_a_parent_that_must_be_asked_for(
 ) {
     let commitment = TxBuilder::new([Utxo::genesis(0)]).outputs(2).pad(2_000).build();
     let coins = [Utxo::of(&commitment, 1), Utxo::genesis(1 << 29)];
-    mesh.submit(1, &[&junk(1 << 29).fee_sat(900_000).build()]);
+    mesh.submit(1, &[&junk(1 << 29).fee_sat(500_000).build()]);
     mesh.submit(0, &[&commitment, &TxBuilder::new(coins).fee_sat(500_000).build()]);
-    let (mut coins, mut parent) = (50.., commitment.clone());
-    let mut attack = |mesh: &mut Mesh| {
-        for coin in coins.by_ref().take(per_step) {
-            if coin % 50 == 0 {
-                parent = junk(coin).outputs(50).witness_pad(junk_pad).fee_sat(900_000).build();
-                mesh.submit(1, &[&junk(coin).fee_sat(900_000).build()]);
-                mesh.submit_verified(0, &parent);
-            }
-            mesh.submit_verified(0, &child(&parent, coin % 50, 20_000));
-        }
-        mesh.to_puppets.clear();
-    };
+    let mut attack = orphans(junk_pad, per_step);
     for _ in 0..800 {
         attack(&mut mesh);
         mesh.run_ms(10);
@@ -199,4 +204,39 @@ fn a_stranger_gets_a_rescue_s_parent_while_heavier_junk_and_greedy_strangers_tak
 #[ignore = "junk whose parents are no heavier uses up the allowance for relatives: see docs/threat-model.md"]
 fn orphans_of_light_parents_do_not_keep_back_a_rescue_s_parent() {
     cross_with_a_parent_that_must_be_asked_for(Mesh::line(2), (0, 15));
+}
+
+#[test]
+fn answers_about_vacant_coins_do_not_put_a_link_in_line_with_greedy_strangers() {
+    let (mut mesh, mut step) = (among_greedy_strangers(), 0);
+    let (cycled, pinned) = (1..=20, 100);
+    for coin in cycled.clone() {
+        mesh.submit(1, &[&junk(pinned + coin).fee_sat(9_000_000).build()]);
+        let heavy = TxBuilder::new([coin, pinned + coin].map(Utxo::genesis)).witness_pad(100_000);
+        mesh.submit(0, &[&heavy.fee_sat(9_000_000).build()]);
+    }
+    mesh.run_ms(10_000);
+    let mut attack = |mesh: &mut Mesh| {
+        step += 1;
+        if step % 60 == 0 {
+            let coins = cycled.clone().chain([1_000 + step]).map(Utxo::genesis);
+            mesh.submit_verified(1, &TxBuilder::new(coins).fee_sat(9_000_000).build());
+        } else if step % 60 == 1 && step > 1 {
+            mesh.submit_verified(1, &junk(999 + step).fee_sat(9_100_000).build());
+        }
+        mesh.to_puppets.clear();
+    };
+    for _ in 0..1_000 {
+        attack(&mut mesh);
+        mesh.run_ms(10);
+    }
+    cross(&mut mesh, 500, attack);
+}
+
+#[test]
+fn orphans_in_large_clusters_do_not_use_up_what_the_link_is_served() {
+    for (per_step, is_stranger) in [(15, false), (60, false), (15, true)] {
+        let mut mesh = if is_stranger { among_greedy_strangers() } else { Mesh::line(2) };
+        cross(&mut mesh, 1_000, orphans(0, per_step));
+    }
 }
