@@ -59,6 +59,8 @@ const RECHECK: Duration = Duration::from_millis(5);
 const QUEUED_IDS: usize = 40_960;
 /// The questions about coins that one peer can have waiting. The oldest makes way.
 const QUEUED_QUESTIONS: usize = 4;
+/// The most that the answer to one of them offers, and the same while little is left for strangers.
+const SPENDERS_BYTES: (u64, u64) = (2 << 20, 512 << 10);
 /// What looking at one transaction is charged.
 const LOOKUP_COST_BYTES: u64 = 32;
 /// What listing one is charged, so that a peer cannot have us walk the pool for ever.
@@ -260,8 +262,8 @@ impl Serving {
         let now = cx.clock.now;
         let (is_allowed, is_short) = (self.is_allowed(slot, now), self.is_short(slot, now));
         let (client, mut cost) = (&mut self.clients[slot], 0);
+        let is_scarce = client.is_stranger && self.strangers.left(now) < STRANGERS_BYTES.1 / 2;
         if !client.packages.is_empty() {
-            let is_scarce = client.is_stranger && self.strangers.left(now) < STRANGERS_BYTES.1 / 2;
             client.credit_bytes -=
                 client.deliver(slot, (is_short, is_scarce), common, cx).cast_signed();
             if is_allowed && client.credit_bytes < 0 {
@@ -270,7 +272,7 @@ impl Serving {
         } else if let Some(request) = client.lists.pop_front() {
             client.queued_ids -= request.ids();
             let mut list = List::new(&common.neighbours[slot], cx.pool, &common.inventory.quiet);
-            let answer = client.list(request, &mut list, cx.view.tip().height, now);
+            let answer = client.list((request, is_scarce), &mut list, cx.view.tip().height, now);
             cost = list.cost_bytes;
             self.next_page = now + PAGE_GAP * (cost / LISTING_COST_BYTES) as u32 / MAX_ITEMS as u32;
             answer.into_iter().for_each(|answer| common.send(slot, answer, cx.outbox));
@@ -405,7 +407,7 @@ impl Client {
 
     fn list(
         &mut self,
-        request: ListRequest,
+        (request, is_scarce): (ListRequest, bool),
         list: &mut List<'_>,
         our_height: u32,
         now: Moment,
@@ -413,6 +415,9 @@ impl Client {
         let end = match request {
             ListRequest::Spenders(coins) => {
                 list.add_spenders(&coins);
+                // These are paid for now, so that no request waits behind those for them.
+                let most_bytes = if is_scarce { SPENDERS_BYTES.1 } else { SPENDERS_BYTES.0 };
+                self.credit_bytes += list.pay_for_lightest(most_bytes).cast_signed();
                 let offers = std::mem::take(&mut list.offers);
                 return (!offers.is_empty())
                     .then_some(GossipMessage::Announce { again: true, offers });
@@ -526,6 +531,20 @@ impl<'a> List<'a> {
             self.offers.extend(offer);
         }
         self.cost_bytes
+    }
+
+    /// Keeps the lightest offers, up to `most_bytes`, and counts their bytes as a cost. Returns those bytes.
+    fn pay_for_lightest(&mut self, most_bytes: u64) -> u64 {
+        let mut bytes = 0;
+        self.offers.sort_by_key(|offer| offer.size);
+        self.offers.retain(|offer| {
+            let cost = offer.most_bytes() + LOOKUP_COST_BYTES;
+            let fits = bytes + cost <= most_bytes;
+            bytes += if fits { cost } else { 0 };
+            fits
+        });
+        self.cost_bytes += bytes;
+        bytes
     }
 
     /// Adds the clusters that spend these coins, or that they come from.

@@ -208,17 +208,28 @@ fn orphans_of_light_parents_do_not_keep_back_a_rescue_s_parent() {
 
 #[test]
 fn answers_about_vacant_coins_do_not_put_a_link_in_line_with_greedy_strangers() {
-    let (mut mesh, mut step) = (among_greedy_strangers(), 0);
+    cross_vacancies(among_greedy_strangers(), 100_000);
+}
+
+#[test]
+fn answers_about_vacant_coins_do_not_use_up_what_the_link_is_served() {
+    cross_vacancies(Mesh::line(2), 390_000);
+}
+
+/// Member 1 keeps seeing coins freed, and is then offered heavy junk that it still refuses.
+fn cross_vacancies(mut mesh: Mesh, pad: usize) {
+    let mut step = 0;
     let (cycled, pinned) = (1..=20, 100);
     for coin in cycled.clone() {
         mesh.submit(1, &[&junk(pinned + coin).fee_sat(9_000_000).build()]);
-        let heavy = TxBuilder::new([coin, pinned + coin].map(Utxo::genesis)).witness_pad(100_000);
+        let heavy = TxBuilder::new([coin, pinned + coin].map(Utxo::genesis)).witness_pad(pad);
         mesh.submit(0, &[&heavy.fee_sat(9_000_000).build()]);
     }
     mesh.run_ms(10_000);
     let mut attack = |mesh: &mut Mesh| {
         step += 1;
         if step % 60 == 0 {
+            mesh.submit_verified(1, &junk(1_000 + step).build());
             let coins = cycled.clone().chain([1_000 + step]).map(Utxo::genesis);
             mesh.submit_verified(1, &TxBuilder::new(coins).fee_sat(9_000_000).build());
         } else if step % 60 == 1 && step > 1 {
