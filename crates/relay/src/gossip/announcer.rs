@@ -20,6 +20,7 @@ use super::inventory::{Inventory, TIP_SETTLES, find_pooled};
 use super::listing::Listing;
 use super::message::{GossipMessage, MAX_ITEMS, Offer};
 use super::pacer::{LIGHT_BYTES, LIGHT_SPEED, Pacer};
+use super::ranking::Way;
 use super::requests::REQUEST_BYTES;
 use super::slots::{PeerSlot, PeerSlotSet, PerPeer};
 use crate::Moment;
@@ -39,6 +40,7 @@ const FLOOD_BYTES: (u64, u64) = (5 << 20, 2 << 20);
 const FLOOD_LINGERS: Duration = Duration::from_secs(8);
 
 pub(super) struct Announcer {
+    is_builder: bool,
     /// What the pool has accepted since the last tick.
     backlog: Vec<TxKey>,
     pacer: Pacer,
@@ -68,8 +70,9 @@ struct Announcement {
 }
 
 impl Announcer {
-    pub(super) fn new(now: Moment) -> Self {
+    pub(super) fn new(is_builder: bool, now: Moment) -> Self {
         Self {
+            is_builder,
             backlog: Vec::new(),
             pacer: Pacer::new(now),
             under_floors: Vec::new(),
@@ -218,22 +221,39 @@ impl Announcer {
             let parents = parents.filter_map(|key| Listing::without_descendants(*key, pool));
             due.extend(parents.filter_map(|it| admit(&mut self.pacer, it)));
         }
+        if common.is_flood {
+            self.vouch(common, pool);
+        }
         self.backlog.clear();
-        for slot in common.neighbours.slots().iter() {
-            let neighbour = &mut common.neighbours[slot];
-            for offer in neighbour.vouched.iter().filter(|_| common.is_flood) {
-                let key = find_pooled((offer.id, neighbour.salt()), pool);
-                key.inspect(|key| self.pacer.vouch(*key, (Some(slot), offer.feerate)));
-            }
-            neighbour.vouched.clear();
-        }
-        for key in self.own.iter().filter(|_| common.is_flood).filter_map(|it| pool.key_of(&it.0)) {
-            self.pacer.vouch(key, (None, Magnitude(0)));
-        }
+        common.neighbours.slots().iter().for_each(|slot| common.neighbours[slot].vouched.clear());
         self.pacer.release(pool, now, &mut due);
         listings.extend(due.into_iter().map(|listing| (listing, self.told_floors.slots())));
         listings.sort_by_key(|(listing, _)| Reverse(listing.sat_per_kvb));
         listings
+    }
+
+    /// Tells the pacer how this tick's packages came.
+    ///
+    /// Builders all gossip with each other. So what a colleague brings gains nothing by that: the others
+    /// have been offered it too, and are waiting for what only this builder has.
+    fn vouch(&mut self, common: &mut Common, pool: &Pool) {
+        for slot in common.neighbours.select(|it| !(self.is_builder && it.is_builder)).iter() {
+            let neighbour = &common.neighbours[slot];
+            for offer in &neighbour.vouched {
+                let key = find_pooled((offer.id, neighbour.salt()), pool);
+                key.inspect(|key| self.pacer.vouch(*key, (Way::Link(slot), offer.feerate)));
+            }
+        }
+        for key in self.own.iter().filter_map(|it| pool.key_of(&it.0)) {
+            self.pacer.vouch(key, (Way::Wallet, Magnitude(0)));
+        }
+        for &key in self.backlog.iter().filter(|_| self.is_builder) {
+            let recent =
+                pool.tx(key).and_then(|tx| common.inventory.recent.find(Fingerprint::of(tx)));
+            if recent.is_some_and(|it| it.known.is_empty()) {
+                self.pacer.vouch(key, (Way::Courier, Magnitude(0)));
+            }
+        }
     }
 
     /// During a flood, puts our own transactions first.

@@ -33,7 +33,7 @@ use super::listing::Listing;
 use super::message::{GossipMessage, MAX_ITEMS, MAX_PACKAGE_TXS, Offer, Package, Scope, bytes_of};
 use super::neighbour::{MESSAGE_COST_BYTES, Neighbour};
 use super::packing;
-use super::ranking::{Ranker, rank};
+use super::ranking::{Ranker, Way, rank};
 use super::routes::Routes;
 use super::slots::{PeerSlot, PeerSlotSet, PerPeer};
 use super::trails::{Sender, Trails};
@@ -340,7 +340,7 @@ impl Express {
                 return bytes + YIELDED.1;
             }
             let wait_bytes = self.ranking.join(sat_per_kvb, bytes, now);
-            self.ranking.vouch((from, None), bytes, wait_bytes)
+            self.ranking.vouch((from.map_or(Way::Wallet, Way::Link), None), bytes, wait_bytes)
         });
         Demand { bytes, wait_bytes }
     }

@@ -107,7 +107,7 @@ impl Gossip {
                 is_flood: false,
                 stats: GossipStats::default(),
             },
-            announcer: Announcer::new(now),
+            announcer: Announcer::new(is_builder, now),
             downloads: Downloads::new(&settings, rng.random()),
             eager: Eager::new(now),
             serving: Serving::new(now),

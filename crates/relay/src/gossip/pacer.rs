@@ -13,8 +13,7 @@ use ferro_pool::{Pool, TxKey};
 
 use super::id::Magnitude;
 use super::listing::Listing;
-use super::ranking::{Ranker, claimed_wait, rank};
-use super::slots::PeerSlot;
+use super::ranking::{Ranker, Way, claimed_wait, rank};
 use crate::Moment;
 use crate::budget::Budget;
 
@@ -102,9 +101,9 @@ impl Pacer {
         None
     }
 
-    /// A neighbour, or a local wallet, has brought or offered a transaction. If that is held, it may move up.
+    /// Somebody has brought or offered a transaction. If that is held, it may move up.
     /// So a jammer gains nothing by being the first to bring a rescue.
-    pub(super) fn vouch(&mut self, key: TxKey, (from, feerate): (Option<PeerSlot>, Magnitude)) {
+    pub(super) fn vouch(&mut self, key: TxKey, (from, feerate): (Way, Magnitude)) {
         for lane in &mut self.lanes {
             let Some(&held) = lane.held.get(&key) else { continue };
             let voucher = (from, claimed_wait(feerate).map(|wait| wait * lane.speed));

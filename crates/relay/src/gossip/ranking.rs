@@ -29,10 +29,19 @@ const FIRST_BYTES: u64 = 32 << 10;
 /// By feerate, a package counts this many times less of its own bytes, so crumbs cannot starve the best payer.
 const LEAD: u64 = 8;
 
+/// How a package came.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Way {
+    Link(PeerSlot),
+    Wallet,
+    /// To a builder, from no neighbour. Nearly all of that is by courier.
+    Courier,
+}
+
 /// What has lately come.
 pub(super) struct Ranker {
     /// A new link inherits its slot's tally, so a new identity is no fresh start.
-    by_link: BTreeMap<Option<PeerSlot>, Tally<CLAIMS>>,
+    by_link: BTreeMap<Way, Tally<CLAIMS>>,
     by_feerate: Tally<64>,
     by_size: Tally<64>,
     halved: Moment,
@@ -56,11 +65,11 @@ impl Ranker {
         by_feerate.min(self.by_size.join((Magnitude::of(bytes).0 / 4).into(), bytes) + bytes)
     }
 
-    /// A package has come from a link, or else from a local wallet, perhaps with a wait that the sender
-    /// claims. If its wait is shorter there, counts it there. Returns the shorter wait.
+    /// A package has come one way, perhaps with a wait that the sender claims. If its wait is shorter
+    /// there, counts it there. Returns the shorter wait.
     pub(super) fn vouch(
         &mut self,
-        (from, claim): (Option<PeerSlot>, Option<u64>),
+        (from, claim): (Way, Option<u64>),
         bytes: u64,
         wait: u64,
     ) -> u64 {
