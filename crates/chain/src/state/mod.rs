@@ -7,6 +7,7 @@ mod next_tip;
 mod saving;
 mod tree;
 mod validate;
+mod witnesses;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

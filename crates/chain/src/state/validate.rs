@@ -3,6 +3,7 @@
 use smallvec::SmallVec;
 
 use super::coins::Coins;
+use super::witnesses::Witnesses;
 use crate::block::{MAX_TX_BYTES, height_script};
 use crate::{
     Block, BlockError, BlockPrices, Coin, FeeTally, StoreError, Tip, Tx, Verifier, prefetch, rules,
@@ -56,6 +57,7 @@ impl Validator<'_> {
             (prefetch::without_witnesses(&block.txs()[1..]), block.parents());
         let (mut inputs, mut older) = (Vec::new(), Vec::new());
         let mut is_verified = verified.iter().skip(1).copied();
+        let mut witnesses = Witnesses::new(self.verifier);
         for batch in block.txs()[1..].chunks(prefetch::BATCH) {
             let outpoints = fetched.by_ref().take(batch.len()).flat_map(Tx::outpoints);
             inputs.extend(outpoints.zip(&mut earlier));
@@ -74,24 +76,24 @@ impl Validator<'_> {
                     parents.extend(parent.and_then(|parent| parent.checked_sub(1)));
                     spent.push(coin.ok_or_else(|| BlockError::MissingInput(tx.txid()))?);
                 }
-                let tx_fee_sat = self.check_spends(tx, &spent, is_verified.next() == Some(true))?;
+                let tx_fee_sat = self.check_spends(tx, &spent)?;
+                if is_verified.next() != Some(true) {
+                    witnesses.check(tx, &spent)?;
+                }
                 fee_sat = fee_sat.saturating_add(tx_fee_sat);
                 tally.push(tx_fee_sat, tx.vsize(), parents.drain(..));
             }
         }
         self.check_coinbase(block.outline().coinbase(), fee_sat)?;
+        witnesses.finish()?;
         Ok(tally.prices(self.block_vbytes))
     }
 
     /// Returns the fee.
-    fn check_spends(&self, tx: &Tx, spent: &[Coin], is_verified: bool) -> Result<u64, BlockError> {
-        let fee_sat = rules::check_locks(tx, spent, &self.tip, |at| self.median_times[at as usize])
+    fn check_spends(&self, tx: &Tx, spent: &[Coin]) -> Result<u64, BlockError> {
+        rules::check_locks(tx, spent, &self.tip, |at| self.median_times[at as usize])
             .and_then(|()| rules::fee_sat(tx, spent))
-            .map_err(|error| BlockError::Transaction(tx.txid(), error))?;
-        if !is_verified {
-            self.verifier.verify(tx, spent).map_err(|e| BlockError::Witness(tx.txid(), e))?;
-        }
-        Ok(fee_sat)
+            .map_err(|error| BlockError::Transaction(tx.txid(), error))
     }
 
     fn check_coinbase(&self, coinbase: &Tx, fee_sat: u64) -> Result<(), BlockError> {
