@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_node::Node;
-use ferro_relay::intake::MAX_LIGHT_JOBS;
+use ferro_relay::intake::LIGHT_THREADS;
 use ferro_transport::{Identity, Transport};
 use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
@@ -44,7 +44,7 @@ pub fn run(config: Config) -> Result<(), StartError> {
         .build()?;
     // Only its threads are used. They never give way, because a rescue may be waiting.
     let verifiers = tokio::runtime::Builder::new_current_thread()
-        .max_blocking_threads(MAX_LIGHT_JOBS)
+        .max_blocking_threads(LIGHT_THREADS)
         .thread_name("verifier")
         .build()?;
     runtime.block_on(serve(config, verifiers.handle().clone()))

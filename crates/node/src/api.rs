@@ -167,7 +167,7 @@ impl Job {
     }
 
     /// Whether a rescue may be waiting for it, so that it must not queue behind other jobs. Such jobs
-    /// are short, and at most [`intake::MAX_LIGHT_JOBS`] run at once.
+    /// are short, and need [`intake::LIGHT_THREADS`] threads.
     pub fn is_urgent(&self) -> bool {
         matches!(self, Self::Verify(job) if job.is_light())
     }

@@ -42,8 +42,8 @@ use self::queue::{Claim, Queue};
 use self::turns::Turns;
 use self::unpaid::Unpaid;
 pub use self::verdict::{Arrival, Origin, Outcome, Package, Scope, Verdict};
+pub use self::verifier::{LIGHT_THREADS, MAX_LIGHT_JOBS, SignatureJob, SignatureOutcome};
 use self::verifier::{Lane, Verifier, Waiter};
-pub use self::verifier::{MAX_LIGHT_JOBS, SignatureJob, SignatureOutcome};
 use crate::{Clock, Direction, LinkId, Moment, Outbox, Peer, Purpose};
 
 /// A slice starts no package after this much work, which is about 1.5 ms.
@@ -52,7 +52,7 @@ const SLICE_OPS: u64 = 100_000;
 const TURN_OPS: u64 = 150;
 /// Wasted work takes this many times as much of its class's share. So while the node is behind, most of
 /// its time goes to the classes that add to the pool.
-const WASTE_WEIGHT: u64 = 4;
+const WASTE_WEIGHT: u64 = 12;
 /// The most that a courier's quote may take. It is about half a millisecond.
 const QUOTE_OPS: u64 = 30_000;
 /// While more couriers than this are waiting in a class, a quote may take no more work than its

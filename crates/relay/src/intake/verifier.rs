@@ -13,8 +13,11 @@ use super::candidate::Candidate;
 use super::dependents::Dependents;
 use super::meter::SIGNATURE_OPS;
 
-/// The most jobs of light checks that run at once. Each needs a thread that nothing else uses.
-pub const MAX_LIGHT_JOBS: usize = 4;
+/// The threads that light checks need. Nothing else may use them.
+pub const LIGHT_THREADS: usize = 4;
+/// The most jobs of light checks that are out at once. With one for each thread, a main loop that is
+/// waiting for a core would leave them all idle.
+pub const MAX_LIGHT_JOBS: usize = 4 * LIGHT_THREADS;
 /// A job is full at this much work, which is about 1.5 ms. A package that needs more is heavy.
 const JOB_OPS: u64 = 32 * SIGNATURE_OPS;
 
