@@ -52,7 +52,7 @@ const SLICE_OPS: u64 = 100_000;
 const TURN_OPS: u64 = 150;
 /// Wasted work takes this many times as much of its class's share. So while the node is behind, most of
 /// its time goes to the classes that add to the pool.
-const WASTE_WEIGHT: u64 = 12;
+const WASTE_WEIGHT: u64 = 4;
 /// The most that a courier's quote may take. It is about half a millisecond.
 const QUOTE_OPS: u64 = 30_000;
 /// While more couriers than this are waiting in a class, a quote may take no more work than its
