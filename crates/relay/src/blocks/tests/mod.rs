@@ -56,7 +56,7 @@ fn the_largest_transactions_travel_one_to_a_message() {
 #[test]
 fn heavy_transactions_fill_the_window_of_every_outbound_peer() {
     let mut net = Net::new(4);
-    (0..3).for_each(|source| _ = net.link(3, source));
+    (0..3).for_each(|source| net.link(3, source));
     net.nodes[3].pool = payments(1_000..2_000);
     let heavy = |coin| TxBuilder::new([Utxo::genesis(coin)]).witness_pad(30_000).build();
     net.mine(&[0, 1, 2], (0..120).map(heavy).collect());
