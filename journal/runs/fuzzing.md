@@ -10,50 +10,59 @@ with the most CPU time and memory for each byte and with the longest step of the
 
     cargo run --release -p ferro-fuzz --example dearest -- 300 1 results/dearest.hex > found.hex
 
-These come from 32,000 inputs, in 15 minutes on three or four cores of a busy machine. Each figure is the least of four runs, with a
+These are of c247dd6. They come from the records of an earlier search of 32,000 inputs and from 10,581 more, in 19 CPU-minutes
+of a busy machine. Transactions are now sent compact, so there are fewer bytes to divide by. Each figure is the least of four runs, with a
 counting allocator that is slower than the node's, and without encryption. [The inputs are in `results/`](../../results/dearest.hex).
 *Paid* means that the pool changed. A figure with † ended its link, and is for the message and a 240-byte handshake together.
-Up to 0.2 ms, and 9 bytes for each byte, is what the node's timers take anyway.
+Up to 0.2 ms, and 14 bytes for each byte, is what the node's timers take anyway.
 
 | Message | ns of CPU for each byte | Bytes of heap for each byte | Longest step, ms |
 |---|---|---|---|
-| Gossip `Sweep` | 11,046 | 35 | 1.9 |
-| Courier `Offer`, paid | 10,246 | 1,274 | 10.6 |
-| Gossip `Push`, paid | 8,156 | 1,258 | 9.6 |
-| Gossip `Deliver`, paid | 7,698 | 1,256 | 6.9 |
-| Gossip `Complete` | 1,073 | 99 | 0.2 |
-| Gossip `Fetch` | 1,000 | 77 | 0.2 |
-| Gossip `Push` | 811 † | 252 | 5.4 |
-| Gossip `Page` | 797 † | 127 † | 0.4 |
-| Gossip `Open` | 719 † | 139 † | 0.2 |
-| Gossip `Deliver` | 695 † | 237 | 5.3 |
-| Courier `Receipt` | 623 † | 124 † | 0.2 |
-| Peer `Goodbye` | 611 † | 148 † | 0.2 |
-| Block `Response` | 578 † | 151 † | 0.1 |
-| Gossip `Vacant` | 538 | 44 | 1.3 |
-| Courier `Notice` | 508 † | 129 † | 0.1 |
-| Courier `WantPrices` | 456 † | 101 † | 0.2 |
-| Courier `Offer` | 262 | 233 | 4.0 |
-| Gossip `Route` | 118 | 9 | 0.3 |
-| Gossip `Express` | 98 | 39 | 0.4 |
-| Peer `WantContacts` | 91 | 9 | 0.1 |
-| Gossip `Floor` | 90 | 29 | 0.2 |
-| Peer `Contacts` | 80 | 9 | 0.1 |
-| Gossip `Announce` | 79 | 39 | 0.3 |
-| Block `Request` | 72 | 9 | 0.1 |
-| Peer `Ping` | 69 | 9 | 0.1 |
-| Peer `Pong` | 67 | 9 | 0.1 |
-| Gossip `Undone` | 57 | 9 | 0.2 |
-| Courier `WantArrivals` | 57 | 14 | 0.2 |
-| Courier `Ask` | 52 | 10 | 0.1 |
-| Peer `Hello` | 48 | 9 | 0.1 |
-| Block `Tip` | 40 | 9 | 0.1 |
+| Courier `Offer`, paid | 8,166 | 1,596 | 7.1 |
+| Gossip `SyncPool` | 6,424 | 40 | 1.9 |
+| Gossip `Deliver`, paid | 6,336 | 1,597 | 10.0 |
+| Gossip `Eager`, paid | 6,273 | 1,591 | 8.2 |
+| Gossip `Push`, paid | 6,086 | 1,598 | 7.6 |
+| Gossip `Fetch` | 1,524 | 77 | 0.2 |
+| Gossip `Complete` | 1,144 | 35 | 0.1 |
+| Block `Response` | 1,064 † | 232 † | 0.1 |
+| Gossip `Open` | 1,029 † | 224 † | 0.1 |
+| Gossip `Push` | 769 † | 287 † | 3.8 |
+| Courier `SlowDown` | 757 † | 218 † | 0.1 |
+| Courier `Notice` | 734 † | 212 † | 0.1 |
+| Gossip `Page` | 725 † | 223 † | 0.3 |
+| Peer `Goodbye` | 717 † | 232 † | 0.1 |
+| Gossip `Deliver` | 623 † | 295 † | 4.0 |
+| Courier `Receipt` | 579 † | 225 † | 0.1 |
+| Gossip `Vacant` | 476 | 44 | 1.0 |
+| Courier `WantPrices` | 474 † | 165 † | 0.1 |
+| Courier `Prices` | 349 † | 171 † | 0.1 |
+| Courier `Offer` | 228 | 359 † | 3.4 |
+| Gossip `Eager` | 192 | 286 † | 0.8 |
+| Peer `WantContacts` | 178 | 14 | 0.1 |
+| Peer `Contacts` | 137 | 14 | 0.1 |
+| Gossip `Route` | 124 | 14 | 0.1 |
+| Peer `Ping` | 119 | 14 | 0.1 |
+| Peer `Pong` | 119 | 14 | 0.1 |
+| Gossip `Floor` | 112 | 21 | 0.1 |
+| Gossip `Announce` | 109 | 26 | 0.2 |
+| Gossip `Invite` | 106 | 14 | 0.1 |
+| Block `Request` | 97 | 14 | 0.1 |
+| Gossip `Undone` | 89 | 14 | 0.1 |
+| Gossip `Express` | 86 | 31 | 0.3 |
+| Peer `Hello` | 76 | 14 | 0.1 |
+| Block `Tip` | 65 | 14 | 0.1 |
+| Courier `WantArrivals` | 62 | 16 | 0.1 |
+| Courier `Ask` | 58 | 15 | 0.1 |
+| Gossip `Rival` | 45 | 14 | 0.7 |
 
-- **No message without a fee took over 5.4 ms.** Those that came near have nearly 500 kB.
+- **No message without a fee took over 4.0 ms.** Those that came near have about 440 kB.
 - **The paid ones replace thousands of pooled transactions.** The first search found steps of 20 to 54 ms, spent on storing the victims
   for restoration. That is now done in slices, and the same inputs take 2 to 4 ms. The largest replacement that the rules allow is still
-  applied in one step, **and is just over the goal of 10 ms**. The search did not reach it by itself: it was given one made by hand.
-- **`Sweep` is the dearest free message, by ten times.** Only the limits on serving hold it back.
+  applied in one step, **and is at the goal of 10 ms**: 7 to 10 ms here, and 10.6 ms in the earlier search. The search did not reach it by itself: it was given one made by hand.
+- **`SyncPool` is the dearest free message, by four times.** Only the limits on serving hold it back.
+- `Eager` costs what `Deliver` does. An `Invite` costs nothing by itself, and the target has no later traffic to send for it.
+- A compact message can expand 41 times. The target tries that, and it set no record.
 - The target has no blocks to serve, a pool that is never full, and coins that are all in memory. The block messages' figures say little.
 
 ## Results
