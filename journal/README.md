@@ -109,7 +109,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Rescue time](rescue-time-from-outside.md) | It is observed from outside, with one call to a builder for everything on its way. |
 | [Judging the promises](judging-from-outside.md) | Record what clients saw first, and judge the record afterwards. |
 | [One excuse](one-excuse.md) | A package's clock stops while a fault cuts it off, and nothing else excuses lateness or a missed deadline. |
-| [Reviewing the checks](reviewing-the-checks.md) | Every changed test was compared with the one before it. Five were made strict again, and new checks found a wrong event. |
+| [Reviewing the checks](reviewing-the-checks.md) | Every changed test was compared with the one before it. Five were made strict again, and new checks found a wrong event. A second review found a weakened attacker and a bug in the pool. |
 | [Pins](pins.md) | Each attack runs against full blocks, and again with its defence off, where the rescue must fail. |
 | [Simulator](simulator.md) | The real node code runs in windows of time, with the same result on any number of threads. |
 | [Strict scenarios](strict-scenarios.md) | A rescue whose rival confirms has not arrived, contests keep clear of blocks beforehand, and every plant must fail each scenario that claims it. |

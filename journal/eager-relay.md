@@ -41,8 +41,9 @@ The output is in [`results/crowds/`](../results/crowds).
 slowest payment from 2.42 to 2.04 s. With `--nodes 12000 --courier on --seed 1` nothing was late, and the median payment took 1.7 s. The slowest took 8.5 s, which is the time
 of an [island](islands.md), and 846 nodes were on one. The run does not time the others apart, so it **cannot be compared** with the 3.8 to 6.5 s of e160449, which left islands out.
 
-**One run of `tools/storms` now fails:** `one-honest-relay` at 1,000 nodes with no courier and seed 1. The new graph has eight nodes with no honest path to any builder. A payment from
+**One run of `tools/storms` then failed:** `one-honest-relay` at 1,000 nodes with no courier and seed 1. The new graph has eight nodes with no honest path to any builder. A payment from
 one of them, node 886, never arrives, and nor does one rescue. No protocol could deliver from there. We changed neither the scenario nor the list of expected failures.
+Later changes [drew another graph](reviewing-the-checks.md#traced-and-left-as-they-are), with no island.
 
 ## What failed, and our wrong guesses
 

@@ -37,6 +37,10 @@ resumed the wallet's node a second later. The block lacked the package in every 
 
 With all three it had the package in four tries of four. The limit is still two seconds. We had raised it to three on a guess, and put it back.
 
+**A fourth hole was a pause.** In seed 421 a builder was paused for five seconds, and blocks were ordered from it meanwhile. It made two within 43 ms of waking, before it had
+fetched what its peers had offered, and twelve rescues missed their deadline. A builder whose timer comes over a second late now waits as if it had just started, and for a second at least
+(58c6e7d). A wait is never extended, so stalls cannot keep a builder from its blocks.
+
 ## `rescues/outrun`: smaller, and still expected
 
 Most of these rescues met a second split that began as the first ended, and three or four ordered blocks within about a second. Nothing that is

@@ -48,3 +48,49 @@ admit and the specification does not. We named the failure and did not excuse it
 The wrong answer came from an accident. A disk was rolled back past an abandonment, so a stale submission that should have been turned away
 became a repeat of a confirmed package. No wallet of the fault run had ever repeated one. The node said `saved` and nothing more, so a
 wallet that only listens would have taken it for pooled. The model missed this because it asks for an event only when the state changes.
+
+## The second review, from b0271ac on
+
+Again the reader had written none of the code or tests. The five changes under "Made strict again" were read too. Each is as strict as it says, and the siege
+at full size still has just its five named misses.
+
+### Eased, and put right
+
+| What had been eased | What we found | Now |
+|---|---|---|
+| The lab's withholders did not know [eager relay](eager-relay.md). | Their code had not changed, so no diff showed it. But one that was invited would pass on every rescue. | They decline invitations (6ceea87). Hostile figures from 8ebebaa up to there had this weaker attacker. |
+| The pool's model let junk stay if it tied with a dropped chunk of its cluster. | A bug. Ties go by a cluster's oldest member, so a part that split off fell behind the cursor. By our reading, junk could be shaped to lose one piece a block. | The pool looks at those parts too. The excuse is gone, and ten times the usual histories pass. |
+| A passing stranger could cost a client three turns of the main loop, where it had been two. | The trial of waiting lasted two turns, and began inside a third. | It lasts one, and the limit is two again. A turn is longer than it was. |
+| A test of ties no longer held a rival's orphans back. | That is [the new design](crossing-once.md), but nothing counted its price: 2,488 of 3,000 orphans cross twice. | The test bounds that. It stays looser than it was. |
+
+Nothing tested that a pruned relay keeps an undone block until it has read it. Now a test does, and without the hold the node stops.
+
+### A check that was wrong
+
+`ferro sim faults --nodes 16 --seed 3` failed, at b0271ac too, with 955 saved packages that were "acceptable" and not pooled. The check asked `testmempoolaccept`, which goes by the
+cheaper way in. A package that beats only the going price is rightly `waiting` (§4). The check now asks the pool itself, and demands something new of such a
+package: if it went by courier, every builder that would take it must have it.
+
+### Changed, and as strict
+
+- **`climbs`** accepts a block's hash in a `climbed` event as proof that the block came first. A hash cannot be guessed, and naming another block earns nothing.
+- **A quota** explains `storage-failed` only under `--quota-bytes`, only if it can have been full, and never to a bump.
+- **Health** is not read across a restart. Such a reading was of two processes.
+- **The judge's rule for superseding** did not change, and the model's demands more. The model allows either outcome in the one step in which blocks end a record.
+- **Four ignored tests of jamming** now run, with their limits unchanged. The table whose length gossip asserted no longer exists.
+- **A message has two encodings** now. The fuzzer still demands one plain form, and that both decode alike. The simulator counts the compact bytes, as a link does. Keys, signatures and
+  filler are copied as they are. Its hostile links swallow eager messages too.
+- **Clients that wait for each reply** may lose a tenth of their time to the coalescer. The old test allowed as much time again.
+- The benchmarks' workloads, limits and clocks did not change. `benches/blocks.rs` now uses the node's allocator, so its old and new times differ for that reason too.
+
+### Traced, and left as they are
+
+**`one-honest-relay` without a courier** fails if its graph has an island. The nodes build that graph by running the protocol, so a change to their timing can draw another one, even with the same
+seed. The run now counts the nodes that have no honest path to a builder. At d2006b7, seeds 1, 3 and 4 have none and pass, and seed 2 has 23 and fails. `tools/storms` runs seed 1,
+so nothing is listed as expected.
+
+    ferro sim one-honest-relay --nodes 1000 --seconds 14 --tx-per-s 179 --courier off --seed 2
+
+**The saved packages' model reports "overpays"** in 4 of 100,000 histories. We printed the pool at each climb in two of them. In seed 23632 the pool had just restored a rival of the parent.
+In seed 18836 a builder's pool was half refilled after a restart, and its template then had no room for the cheaper rung. Each ladder was right for a pool that the model never sees, and paid
+one rung more than it needed a moment later. We did not ease the model.
