@@ -20,6 +20,7 @@ mod budget;
 pub mod courier;
 mod fingerprint;
 pub mod forks;
+mod generations;
 pub mod gossip;
 pub mod intake;
 mod link;
@@ -30,6 +31,7 @@ mod time;
 mod waiters;
 pub mod wire;
 
+pub use generations::Generations;
 pub use link::{CloseReason, Contact, Direction, LinkId, NodeId, ParseNameError, Peer, Purpose};
 pub use outbox::{CONNECT_AGAIN, LinkAction, Outbox};
 pub use time::{Clock, Moment};

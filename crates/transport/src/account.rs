@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use ferro_relay::Moment;
 
+use crate::credit::Credit;
 use crate::schedule::{Class, Position};
 
 /// An inbound link is a newcomer until it has used this much time or reached this age. That covers
@@ -20,11 +21,6 @@ const GOSSIP_ENTRY_TIME: Duration = Duration::from_millis(4);
 const BRIEF_TURNS: u32 = 4;
 const BRIEF_BYTES: u64 = 2_000;
 
-/// The time that a link earns for each satoshi of fees that it brings, and the most that it can
-/// save up. A rescue buys a hundred times what it costs to read.
-const CREDIT_PER_SAT: Duration = Duration::from_micros(1);
-const MAX_CREDIT: Duration = Duration::from_secs(1);
-
 #[derive(Debug)]
 pub(crate) struct Account {
     class: Class,
@@ -34,7 +30,7 @@ pub(crate) struct Account {
     /// ranks taken at different times can be compared, and a queue never has to be sorted again.
     log_usage: f64,
     total: Duration,
-    credit: Duration,
+    credit: Credit,
     /// The turns and bytes since it last had nothing waiting.
     burst: (u32, u64),
 }
@@ -61,10 +57,10 @@ impl Account {
             Class::Gossip if !self.is_gossip => {
                 self.move_to(Class::Strangers, GOSSIP_ENTRY_TIME, now)
             }
-            Class::Paying if self.credit.is_zero() && self.is_gossip => {
+            Class::Paying if self.credit.is_spent() && self.is_gossip => {
                 self.move_to(Class::Gossip, GOSSIP_ENTRY_TIME, now)
             }
-            Class::Paying if self.credit.is_zero() => {
+            Class::Paying if self.credit.is_spent() => {
                 self.move_to(Class::Strangers, Duration::ZERO, now)
             }
             _ => {}
@@ -78,7 +74,7 @@ impl Account {
 
     pub(crate) fn charge(&mut self, time: Duration, now: Moment) {
         self.total += time;
-        self.credit = self.credit.saturating_sub(time);
+        self.credit.spend(time);
         self.add_usage(time, now);
     }
 
@@ -92,11 +88,20 @@ impl Account {
         self.burst = (0, 0);
     }
 
+    pub(crate) fn has_credit(&self) -> bool {
+        !self.credit.is_spent()
+    }
+
+    /// From now on it earns and spends this balance.
+    pub(crate) fn draw_on(&mut self, credit: Credit, now: Moment) {
+        self.credit = credit;
+        self.credit(0, now);
+    }
+
     pub(crate) fn credit(&mut self, fee_sat: u64, now: Moment) {
-        let earned = CREDIT_PER_SAT.saturating_mul(fee_sat.try_into().unwrap_or(u32::MAX));
-        self.credit = (self.credit + earned).min(MAX_CREDIT);
+        self.credit.earn(fee_sat);
         if matches!(self.class, Class::Newcomers | Class::Gossip | Class::Strangers)
-            && !self.credit.is_zero()
+            && self.has_credit()
         {
             self.move_to(Class::Paying, Duration::ZERO, now);
         }
@@ -106,8 +111,12 @@ impl Account {
         self.is_gossip
     }
 
-    /// Says whether the link counts toward the node's cap on gossip links.
+    /// Says whether the link counts toward the node's cap on gossip links. Such a link has a balance
+    /// of its own, since others decide how much it carries in vain.
     pub(crate) fn set_gossip(&mut self, is_gossip: bool) {
+        if is_gossip {
+            self.credit = Credit::default();
+        }
         self.is_gossip = is_gossip;
     }
 

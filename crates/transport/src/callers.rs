@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use ferro_relay::LinkId;
 use ferro_relay::peers::EvictionOrder;
 
+use crate::link::Link;
 use crate::schedule::{Class, Position};
 
 /// An address group with more unanswered callers than this waits behind the others.
@@ -46,10 +47,17 @@ impl Callers {
         self.answered.remove(link);
     }
 
-    /// Handshakes that are half done are finished first, and crowded addresses wait for the others.
-    pub(crate) fn position(&self, address: SocketAddr, is_answered: bool) -> Position {
-        let is_in_crowd = self.unanswered.count_near(address) > CROWD;
-        let rank = if is_answered { 0 } else { 1 + i64::from(is_in_crowd) };
+    /// Reading a first message is cheap, so it goes with accepting, and before the next is accepted.
+    /// Then a pass with credit goes ahead. Of the rest, handshakes that are half done are finished
+    /// first, and crowded addresses wait for the others.
+    pub(crate) fn position(&self, link: &Link) -> Position {
+        if !link.has_opened {
+            return Position { class: Class::Listener, rank: -1 };
+        } else if link.account.has_credit() {
+            return Position { class: Class::Paying, rank: 0 };
+        }
+        let is_in_crowd = self.unanswered.count_near(link.address) > CROWD;
+        let rank = if link.has_sent() { 0 } else { 1 + i64::from(is_in_crowd) };
         Position { class: Class::Handshakes, rank }
     }
 }

@@ -9,48 +9,65 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ferro_relay::{CONNECT_AGAIN, Contact, NodeId};
+use ferro_relay::{CONNECT_AGAIN, Contact};
 use futures::future::{BoxFuture, select};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::channel::Channel;
-use crate::noise::Credentials;
+use crate::credit::{Pass, Passes};
+use crate::noise::{Credentials, Opening, Remote};
 use crate::socket::{self, Meter};
 use crate::{Config, Identity, LinkError};
 
 /// A handshake under way.
-pub(crate) type Handshake = BoxFuture<'static, Result<(NodeId, Channel), LinkError>>;
+pub(crate) type Handshake = BoxFuture<'static, Result<Milestone, LinkError>>;
+
+/// How far a handshake has got.
+pub(crate) enum Milestone {
+    /// A caller's first message is in. The rest is costly, and waits for a turn of its own.
+    Opened(Option<Pass>, Handshake),
+    Done(Remote, Channel),
+}
 
 /// Starts handshakes in one node's name.
 pub(crate) struct Handshaker {
     credentials: Arc<Credentials>,
     source: Option<IpAddr>,
+    pub(crate) passes: Passes,
 }
 
 impl Handshaker {
     pub(crate) fn new(identity: &Identity, config: &Config) -> Self {
         let credentials = Arc::new(Credentials::new(identity, config.compact));
-        Self { credentials, source: config.source }
+        Self { credentials, source: config.source, passes: Passes::new(&config.builders) }
     }
 
     pub(crate) fn dial(&self, contact: Contact, meter: Arc<Meter>, one_way: Duration) -> Handshake {
         let (credentials, source) = (Arc::clone(&self.credentials), self.source);
+        let pass = self.passes.get(contact.id);
         Box::pin(async move {
             if !one_way.is_zero() {
                 // TCP's own round trip.
                 sleep(2 * one_way).await;
             }
             let socket = socket::prepare(connect(contact.address, source).await?, meter, one_way)?;
-            let (id, channel) = credentials.initiate(socket).await?;
-            if id == contact.id { Ok((id, channel)) } else { Err(LinkError::WrongIdentity) }
+            let (remote, channel) = credentials.initiate(socket, contact.id, pass).await?;
+            Ok(Milestone::Done(remote, channel))
         })
     }
 
     pub(crate) fn accept(&self, stream: TcpStream, meter: Arc<Meter>) -> Handshake {
         let credentials = Arc::clone(&self.credentials);
         Box::pin(async move {
-            credentials.respond(socket::prepare(stream, meter, Duration::ZERO)?).await
+            let mut socket = socket::prepare(stream, meter, Duration::ZERO)?;
+            let opening = Opening::receive(&mut socket).await?;
+            let pass = opening.pass();
+            let rest = Box::pin(async move {
+                let (remote, channel) = credentials.respond(socket, opening).await?;
+                Ok(Milestone::Done(remote, channel))
+            });
+            Ok(Milestone::Opened(pass, rest))
         })
     }
 }

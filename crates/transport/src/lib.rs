@@ -16,13 +16,15 @@
 //!
 //! Nothing that a peer sends is free. Links that are `ready` take short turns, each of which is timed
 //! (`stopwatch`) and charged to its `account`, and the `schedule` shares the time out. The buffers of all
-//! links are inside one bound (`memory`), and so are the handshakes under way (`callers`).
+//! links are inside one bound (`memory`), and so are the handshakes under way (`callers`). Fees buy
+//! a courier `credit`, which puts it before strangers on this link and on its next.
 
 mod account;
 mod backlog;
 mod callers;
 mod channel;
 mod config;
+mod credit;
 mod delay;
 mod error;
 mod event;

@@ -12,10 +12,12 @@ use ferro_relay::{Direction, NodeId, Purpose};
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::account::Account;
+use crate::credit::Pass;
 use crate::error::LinkError;
-use crate::handshake::Handshake;
+use crate::handshake::{Handshake, Milestone};
 use crate::lanes::Lanes;
 use crate::memory::Holding;
+use crate::noise::Remote;
 use crate::ready::LinkWaker;
 use crate::schedule::{Class, Position};
 use crate::socket::Meter;
@@ -28,12 +30,16 @@ const LINGER: Duration = Duration::from_secs(1);
 const READ_BYTES: usize = 17 * 1024;
 const STRANGER_READ_BYTES: usize = 2 * 1024;
 
-/// An honest caller's handshake takes three turns. Stops one that is sent a byte at a time.
+/// An honest caller's handshake takes four turns. Stops one that is sent a byte at a time.
 const MAX_HANDSHAKE_TURNS: u8 = 16;
 
 pub(crate) struct Link {
     pub(crate) address: SocketAddr,
     pub(crate) direction: Direction,
+    /// Whom we dialled, or who has proven to be calling, with its pass.
+    pub(crate) peer: Option<(NodeId, Option<Pass>)>,
+    /// Whether a caller's first message has been read.
+    pub(crate) has_opened: bool,
     pub(crate) meter: Arc<Meter>,
     /// The pretended delay, if this end adds it.
     pub(crate) one_way: Duration,
@@ -74,7 +80,8 @@ enum Phase {
 pub(crate) enum Step {
     /// It read part of a message.
     Progress,
-    Connected(NodeId),
+    Opened(Option<Pass>),
+    Connected(Remote),
     Received(Result<Message, WireError>),
 }
 
@@ -90,6 +97,8 @@ impl Link {
         Self {
             address,
             direction,
+            peer: None,
+            has_opened: false,
             meter,
             one_way: Duration::ZERO,
             holding: Holding::default(),
@@ -134,6 +143,12 @@ impl Link {
         }
         waker.wake();
         Poll::Ready(Ok(step))
+    }
+
+    /// Queues for another turn without using this one.
+    pub(crate) fn forgo_turn(&mut self) {
+        self.waker.reset();
+        self.waker().wake();
     }
 
     /// Leaves what is queued for the link's own turns.
@@ -232,11 +247,18 @@ impl Link {
             }
             _ if self.timer.is_none() => Poll::Ready(Err(LinkError::TimedOut)),
             Stage::Handshaking(handshake) => {
-                let (id, channel) = ready!(handshake.as_mut().poll(cx))?;
+                let (remote, channel) = match ready!(handshake.as_mut().poll(cx))? {
+                    Milestone::Done(remote, channel) => (remote, channel),
+                    Milestone::Opened(pass, rest) => {
+                        (*handshake, self.has_opened) = (rest, true);
+                        return Poll::Ready(Ok(Step::Opened(pass)));
+                    }
+                };
+                self.peer = Some((remote.id, remote.pass));
                 let lanes = Box::new(Lanes::new(channel));
                 self.stage = Stage::Open { lanes, phase: Phase::Talking };
                 self.timer = None;
-                Poll::Ready(Ok(Step::Connected(id)))
+                Poll::Ready(Ok(Step::Connected(remote)))
             }
             Stage::Open { lanes, phase } => {
                 if *phase == Phase::Finishing {

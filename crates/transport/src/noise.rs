@@ -14,6 +14,7 @@ use snow::{Builder, HandshakeState};
 use x25519_dalek::StaticSecret;
 
 use crate::channel::Channel;
+use crate::credit::Pass;
 use crate::socket::Socket;
 use crate::{Identity, LinkError};
 
@@ -21,27 +22,55 @@ const PROTOCOL: &str = "Noise_XX_25519_ChaChaPoly_SHA256";
 /// Mixed into the handshake, so that it fails with anything that frames its bytes differently.
 const PROLOGUE: &[u8] = b"ferro link 1";
 const SIGNATURE_DOMAIN: &[u8] = b"noise-libp2p-static-key:";
-/// The longest honest message has 200 bytes. Stops a stranger from holding a buffer of 64 KiB.
+/// The longest honest message has 202 bytes. Stops a stranger from holding a buffer of 64 KiB.
 const MAX_MESSAGE_BYTES: usize = 512;
 const KEY_BYTES: usize = 32;
 
 /// A node's static key, and the proof that it belongs to the node's identity.
 pub(crate) struct Credentials {
     key: X25519,
-    proof: Vec<u8>,
+    proof: Proof,
+}
+
+/// What the other end has proven and said.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Remote {
+    pub(crate) id: NodeId,
+    pub(crate) pass: Option<Pass>,
+    pub(crate) takes_passes: bool,
     speaks_compact: bool,
 }
 
+/// A caller's first message, on which nothing has been computed.
+pub(crate) struct Opening(Vec<u8>);
+
 /// libp2p's `NoiseHandshakePayload`.
-#[derive(Message)]
+#[derive(Clone, Message)]
 struct Proof {
     #[prost(bytes = "vec", tag = "1")]
     identity: Vec<u8>,
     #[prost(bytes = "vec", tag = "2")]
     signature: Vec<u8>,
-    /// Our own addition, which others skip: the sender reads compact transactions.
+    /// The rest are our own additions, which others skip. What the dialler will open with next time.
+    #[prost(bytes = "vec", tag = "13")]
+    pass: Vec<u8>,
+    /// The sender reads a pass in a first message.
+    #[prost(bool, tag = "14")]
+    takes_passes: bool,
+    /// The sender reads compact transactions.
     #[prost(bool, tag = "15")]
     speaks_compact: bool,
+}
+
+impl Opening {
+    pub(crate) async fn receive(socket: &mut Box<dyn Socket>) -> Result<Self, LinkError> {
+        receive(socket).await.map(Self)
+    }
+
+    /// There is no key yet, so the payload follows the caller's in the clear.
+    pub(crate) fn pass(&self) -> Option<Pass> {
+        self.0.get(KEY_BYTES..)?.try_into().ok()
+    }
 }
 
 impl Credentials {
@@ -52,36 +81,43 @@ impl Credentials {
         let keypair = identity.keypair();
         let signed = [SIGNATURE_DOMAIN, key.pubkey()].concat();
         let signature = keypair.sign(&signed).expect("ed25519 always signs");
-        let proof =
-            Proof { identity: keypair.public().encode_protobuf(), signature, speaks_compact };
-        Self { key, proof: proof.encode_to_vec(), speaks_compact }
+        let (identity, pass) = (keypair.public().encode_protobuf(), Vec::new());
+        Self { key, proof: Proof { identity, signature, pass, takes_passes: true, speaks_compact } }
     }
 
-    /// Shakes hands as the dialler, and says who answered.
+    /// Shakes hands as the dialler. Only `id` is told the pass in secret, and it is shown at the start
+    /// if the flag says so.
     pub(crate) async fn initiate(
         &self,
         mut socket: Box<dyn Socket>,
-    ) -> Result<(NodeId, Channel), LinkError> {
+        id: NodeId,
+        pass: Option<(Pass, bool)>,
+    ) -> Result<(Remote, Channel), LinkError> {
+        let (pass, is_shown) = pass.map_or((Vec::new(), false), |it| (it.0.to_vec(), it.1));
         let mut noise = Box::new(self.builder()?.build_initiator()?);
-        send(&mut socket, &mut noise, &[]).await?;
-        let (id, speaks_compact) = identify(&mut noise, &receive(&mut socket).await?)?;
-        send(&mut socket, &mut noise, &self.proof).await?;
-        let is_compact = speaks_compact && self.speaks_compact;
-        Ok((id, Channel::new(socket, noise.into_transport_mode()?, is_compact)))
+        send(&mut socket, &mut noise, if is_shown { &pass } else { &[] }).await?;
+        let remote = identify(&mut noise, &receive(&mut socket).await?)?;
+        if remote.id != id {
+            return Err(LinkError::WrongIdentity);
+        }
+        let proof = Proof { pass, ..self.proof.clone() };
+        send(&mut socket, &mut noise, &proof.encode_to_vec()).await?;
+        let is_compact = remote.speaks_compact && self.proof.speaks_compact;
+        Ok((remote, Channel::new(socket, noise.into_transport_mode()?, is_compact)))
     }
 
     /// Shakes hands with a caller, and says who it is.
     pub(crate) async fn respond(
         &self,
         mut socket: Box<dyn Socket>,
-    ) -> Result<(NodeId, Channel), LinkError> {
-        let first = receive(&mut socket).await?;
+        opening: Opening,
+    ) -> Result<(Remote, Channel), LinkError> {
         let mut noise = Box::new(self.builder()?.build_responder()?);
-        noise.read_message(&first, &mut [])?;
-        send(&mut socket, &mut noise, &self.proof).await?;
-        let (id, speaks_compact) = identify(&mut noise, &receive(&mut socket).await?)?;
-        let is_compact = speaks_compact && self.speaks_compact;
-        Ok((id, Channel::new(socket, noise.into_transport_mode()?, is_compact)))
+        noise.read_message(&opening.0, &mut Pass::default())?;
+        send(&mut socket, &mut noise, &self.proof.encode_to_vec()).await?;
+        let remote = identify(&mut noise, &receive(&mut socket).await?)?;
+        let is_compact = remote.speaks_compact && self.proof.speaks_compact;
+        Ok((remote, Channel::new(socket, noise.into_transport_mode()?, is_compact)))
     }
 
     fn builder(&self) -> Result<Builder<'_>, snow::Error> {
@@ -115,17 +151,20 @@ async fn receive(socket: &mut Box<dyn Socket>) -> Result<Vec<u8>, LinkError> {
     Ok(message)
 }
 
-/// Takes the message that carries the peer's static key, and checks whose key that is. Also says
-/// whether the peer reads compact transactions.
-fn identify(noise: &mut HandshakeState, message: &[u8]) -> Result<(NodeId, bool), LinkError> {
+/// Takes the message that carries the peer's static key, and checks whose key that is.
+fn identify(noise: &mut HandshakeState, message: &[u8]) -> Result<Remote, LinkError> {
     let mut payload = [0; MAX_MESSAGE_BYTES];
     let len = noise.read_message(message, &mut payload)?;
     let proven = || {
         let proof = Proof::decode(&payload[..len]).ok()?;
         let key = PublicKey::try_decode_protobuf(&proof.identity).ok()?.try_into_ed25519().ok()?;
         let signed = [SIGNATURE_DOMAIN, noise.get_remote_static()?].concat();
-        key.verify(&signed, &proof.signature)
-            .then(|| (NodeId(key.to_bytes()), proof.speaks_compact))
+        key.verify(&signed, &proof.signature).then(|| Remote {
+            id: NodeId(key.to_bytes()),
+            pass: proof.pass.try_into().ok(),
+            takes_passes: proof.takes_passes,
+            speaks_compact: proof.speaks_compact,
+        })
     };
     proven().ok_or(LinkError::WrongIdentity)
 }

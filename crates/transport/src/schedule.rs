@@ -27,7 +27,7 @@ pub(crate) enum Class {
     Strangers,
     /// Inbound handshakes.
     Handshakes,
-    /// The listening socket.
+    /// The listening socket, and callers whose first message has not been read.
     Listener,
 }
 
@@ -38,14 +38,13 @@ impl Class {
     pub(crate) const PROVEN: [Self; 2] = [Self::Preferred, Self::Paying];
 
     /// Its share of the time when all classes are busy. The links that we chose or that have
-    /// brought fees get seven tenths, so that a node which is short of CPU spends little of it on a
-    /// flood.
+    /// brought fees get two thirds, so that a node which is short of CPU spends little of it on a
+    /// flood. The listener must keep up, because nothing can overtake in the kernel's queue.
     fn weight(self) -> u64 {
         match self {
             Self::Preferred | Self::Paying => 16,
-            Self::Gossip => 4,
+            Self::Gossip | Self::Listener => 4,
             Self::Newcomers | Self::Brief | Self::Strangers | Self::Handshakes => 2,
-            Self::Listener => 1,
         }
     }
 

@@ -15,6 +15,7 @@ use tokio::time::Instant;
 
 use crate::account::Account;
 use crate::callers::Callers;
+use crate::credit::Payers;
 use crate::frames::Frames;
 use crate::handshake::{Handshake, Handshaker};
 use crate::lanes::Lanes;
@@ -59,6 +60,7 @@ pub struct Transport {
     /// Who caused the last event.
     last_served: Option<(LinkId, Class)>,
     callers: Callers,
+    payers: Payers,
     dials: FxHashSet<LinkId>,
     /// The inbound links that were closed last, oldest first.
     lingering: VecDeque<LinkId>,
@@ -88,6 +90,7 @@ impl Transport {
             stopwatch: Stopwatch::new(),
             last_served: None,
             callers: Callers::new(config.max_handshakes),
+            payers: Payers::default(),
             dials: FxHashSet::default(),
             lingering: VecDeque::new(),
             unflushed: Vec::new(),
@@ -132,7 +135,8 @@ impl Transport {
         self.start(link, (contact.address, Direction::Outbound), |handshaker, meter| {
             handshaker.dial(contact, meter, one_way)
         });
-        self.links.entry(link).and_modify(|link| link.one_way = one_way);
+        let peer = Some((contact.id, None));
+        self.links.entry(link).and_modify(|link| (link.one_way, link.peer) = (one_way, peer));
         self.dials.insert(link);
     }
 
@@ -256,7 +260,7 @@ impl Transport {
             };
             let position = self.links.get_mut(&id).and_then(|link| link.position.take());
             let class = position.map_or(Class::Listener, |position| position.class);
-            let event = self.serve(id);
+            let event = self.serve(id, class);
             quiet_time += self.charge(id, class);
             if let Some(event) = event {
                 self.last_served = Some((id, class));
@@ -354,6 +358,10 @@ impl Transport {
     fn credit(&mut self, id: LinkId, fee_sat: u64) {
         let Some(link) = self.links.get_mut(&id) else { return };
         let class = link.account.class();
+        let is_courier = class != Class::Preferred && !link.account.is_gossip();
+        if let Some((peer, pass)) = link.peer.filter(|_| is_courier) {
+            link.account.draw_on(self.payers.enrol(peer, pass), self.stopwatch.last_reading());
+        }
         link.account.credit(fee_sat, self.stopwatch.last_reading());
         if let Some(position) = link.position.as_mut().filter(|_| link.account.class() != class) {
             self.schedule.remove(id, *position);
@@ -369,7 +377,7 @@ impl Transport {
             }
             let Some(link) = self.links.get_mut(&id) else { return };
             let position = match link.account.class() {
-                Class::Handshakes => self.callers.position(link.address, link.has_sent()),
+                Class::Handshakes => self.callers.position(link),
                 _ => link.account.position(self.stopwatch.last_reading()),
             };
             self.schedule.insert(id, *link.position.insert(position));
@@ -387,23 +395,43 @@ impl Transport {
         time
     }
 
-    fn serve(&mut self, id: LinkId) -> Option<Event> {
+    fn serve(&mut self, id: LinkId, class: Class) -> Option<Event> {
         if id == LISTENER {
             return self.listener.as_mut()?.take_turn().map(Event::Incoming);
         }
         let link = self.links.get_mut(&id)?;
+        let now = self.stopwatch.last_reading();
+        // Otherwise one fee would buy a turn for each of an identity's links.
+        if class == Class::Paying && !link.account.has_credit() {
+            link.forgo_turn();
+            return None;
+        }
         let event = match link.take_turn() {
             Poll::Pending if link.account.class() == Class::Handshakes && link.has_sent() => {
                 self.callers.note_answer(id, link.address).and_then(|it| self.remove(it));
                 None
             }
             Poll::Pending | Poll::Ready(Ok(Step::Progress)) => None,
+            Poll::Ready(Ok(Step::Opened(pass))) => {
+                // Credit is not spent on overtaking nobody.
+                let pass = pass.filter(|_| self.schedule.has_waiting(Class::Handshakes));
+                if let Some(credit) = pass.and_then(|pass| self.payers.honour(&pass)) {
+                    link.account.draw_on(credit, now);
+                }
+                None
+            }
             Poll::Ready(Ok(Step::Connected(peer))) => {
-                let is_chosen = self.dials.remove(&id) || self.config.builders.contains(&peer);
-                let class = if is_chosen { Class::Preferred } else { Class::Newcomers };
-                link.account = Account::new(class, self.stopwatch.last_reading());
+                let is_dial = self.dials.remove(&id);
+                let is_preferred = is_dial || self.config.builders.contains(&peer.id);
+                let class = if is_preferred { Class::Preferred } else { Class::Newcomers };
+                link.account = Account::new(class, now);
+                if is_dial {
+                    self.handshaker.passes.set_taker(peer.id, peer.takes_passes);
+                } else if let Some(credit) = self.payers.welcome(peer.id, peer.pass) {
+                    link.account.draw_on(credit, now);
+                }
                 self.callers.remove(id);
-                let remote = Contact { id: peer, address: link.address };
+                let remote = Contact { id: peer.id, address: link.address };
                 Some(Event::Up { link: id, remote, direction: link.direction })
             }
             Poll::Ready(Ok(Step::Received(Ok(message)))) => {
@@ -414,6 +442,13 @@ impl Transport {
                 Some(Event::Malformed { link: id, error })
             }
             Poll::Ready(Err(error)) => {
+                // That is how a builder that has gone back to an older version answers a pass.
+                if let (LinkError::Io(error), Some((peer, _))) = (&error, link.peer)
+                    && error.kind() == io::ErrorKind::UnexpectedEof
+                    && link.is_handshaking()
+                {
+                    self.handshaker.passes.set_taker(peer, false);
+                }
                 self.fail(id, error);
                 None
             }

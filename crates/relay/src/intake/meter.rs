@@ -5,12 +5,14 @@
 //! class of origin has one rate of forgiveness, which its debtors share equally. However many links
 //! an attacker opens, together they get that rate, and a link that wastes less than its share of it
 //! never runs up a debt.
+//!
+//! A courier's *credit* was paid for, so it follows its identity from one link to the next.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::Origin;
-use crate::Moment;
+use crate::{Generations, Moment, NodeId};
 
 pub(super) const NANOS_PER_OP: u64 = 15;
 /// Reading, decrypting and hashing.
@@ -33,6 +35,8 @@ const CREDIT_OPS: (u64, u64) = (OPS_PER_MS, 50 * OPS_PER_MS);
 /// A closed link stays a debtor until it has paid, or hanging up would be a way to a larger share.
 /// This bounds how many do.
 const MAX_DEBTORS: usize = 32_768;
+/// The couriers without a link whose credit is sure to be kept: more than the network has nodes.
+const ABSENT_COURIERS: usize = 16_384;
 /// Debts are kept in millionths of an operation, so that a microsecond's share is not lost.
 const MICRO: u128 = 1_000_000;
 
@@ -68,10 +72,15 @@ pub(super) struct Standing {
 pub(super) struct Meter {
     accounts: BTreeMap<Origin, Account>,
     ledgers: [Ledger; Class::COUNT],
+    /// Each courier's newest link, and the credit that closed links have left.
+    newest_links: BTreeMap<NodeId, Origin>,
+    left_credit_ops: Generations<NodeId, u64, ABSENT_COURIERS>,
 }
 
 struct Account {
     class: Class,
+    /// Whose it is, if it is a courier's.
+    courier: Option<NodeId>,
     /// The value of its ledger's `forgiven` at which its debt will be paid. The debt is the
     /// difference.
     paid_at: u128,
@@ -93,9 +102,34 @@ struct Ledger {
 
 impl Meter {
     pub fn open(&mut self, origin: Origin, class: Class, now: Moment) {
-        let account =
-            Account { class, paid_at: 0, credit_ops: 0, verifying_ops: 0, served_at: now };
+        let account = Account {
+            class,
+            courier: None,
+            paid_at: 0,
+            credit_ops: 0,
+            verifying_ops: 0,
+            served_at: now,
+        };
         self.accounts.insert(origin, account);
+    }
+
+    /// Opens a courier's account with all the credit that its identity has. A link that was given up
+    /// may look open for long, so its credit moves too, and it is returned.
+    pub fn open_courier(&mut self, origin: Origin, id: NodeId, now: Moment) -> Option<Origin> {
+        let mut credit_ops = self.left_credit_ops.remove(&id).unwrap_or(0);
+        let former = self.newest_links.insert(id, origin);
+        if let Some((former, account)) =
+            former.and_then(|it| Some(it).zip(self.accounts.get_mut(&it)))
+        {
+            credit_ops += std::mem::take(&mut account.credit_ops);
+            account.rebook(former, &mut self.ledgers, |debt_ops| debt_ops);
+        }
+        let class = if credit_ops > 0 { Class::Paying } else { Class::Courier };
+        let (courier, credit_ops) = (Some(id), credit_ops.min(CREDIT_OPS.1));
+        let account =
+            Account { class, courier, paid_at: 0, credit_ops, verifying_ops: 0, served_at: now };
+        self.accounts.insert(origin, account);
+        former
     }
 
     /// Closes an account. Its debt stays on the ledger, capped at what a link may owe without being
@@ -105,6 +139,14 @@ impl Meter {
         let ledger = &self.ledgers[account.class as usize];
         let kept_ops = if ledger.debtors.len() < MAX_DEBTORS { ledger.tolerated_ops() } else { 0 };
         account.rebook(origin, &mut self.ledgers, |debt_ops| debt_ops.min(kept_ops));
+        let Some(id) = account.courier else { return };
+        if self.newest_links.get(&id) == Some(&origin) {
+            self.newest_links.remove(&id);
+        }
+        if account.credit_ops > 0 {
+            let left_ops = self.left_credit_ops.get(&id).unwrap_or(&0) + account.credit_ops;
+            self.left_credit_ops.insert(id, left_ops.min(CREDIT_OPS.1));
+        }
     }
 
     /// Forgives what is due by `now`.
@@ -180,6 +222,7 @@ impl Meter {
             assert_eq!(account.verifying_ops, verifying_ops(origin), "{origin:?}");
             assert!(account.credit_ops <= CREDIT_OPS.1);
         }
+        assert!(self.newest_links.values().all(|origin| self.accounts.contains_key(origin)));
         assert!(
             self.ledgers.iter().all(|it| it.debtors.len() <= MAX_DEBTORS + self.accounts.len())
         );

@@ -133,12 +133,14 @@ impl Intake {
     /// A link has been greeted.
     pub fn handle_peer_up(&mut self, peer: &Peer, now: Moment) {
         let is_chosen = peer.direction == Direction::Outbound || peer.is_builder;
-        let (origin, class) = match peer.purpose {
-            Purpose::Gossip if is_chosen => (Origin::Gossip(peer.link), Class::Chosen),
-            Purpose::Gossip => (Origin::Gossip(peer.link), Class::Inbound),
-            Purpose::Courier => (Origin::Courier(peer.link), Class::Courier),
-        };
-        self.meter.open(origin, class, now);
+        let class = if is_chosen { Class::Chosen } else { Class::Inbound };
+        if peer.purpose == Purpose::Gossip {
+            self.meter.open(Origin::Gossip(peer.link), class, now);
+        } else if let Some(former) =
+            self.meter.open_courier(Origin::Courier(peer.link), peer.id, now)
+        {
+            self.rerank(former);
+        }
     }
 
     /// A link is gone. What it had waiting is [`Outcome::Dropped`].

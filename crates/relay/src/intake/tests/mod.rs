@@ -46,6 +46,7 @@ struct Rig {
     outbox: Outbox,
     now: Moment,
     tokens: u64,
+    identities: u64,
 }
 
 impl Rig {
@@ -59,12 +60,19 @@ impl Rig {
             outbox: Outbox::default(),
             now: Moment::START,
             tokens: 0,
+            identities: 0,
         }
     }
 
     fn open(&mut self, purpose: Purpose) -> Origin {
-        let (link, id, address) =
+        self.identities += 1;
+        self.open_as(self.identities, purpose)
+    }
+
+    fn open_as(&mut self, identity: u64, purpose: Purpose) -> Origin {
+        let (link, mut id, address) =
             (self.outbox.new_link(), NodeId([0; 32]), ([127, 0, 0, 1], 1).into());
+        id.0[..8].copy_from_slice(&identity.to_le_bytes());
         let peer =
             Peer { link, id, address, direction: Direction::Inbound, purpose, is_builder: false };
         self.intake.handle_peer_up(&peer, self.now);

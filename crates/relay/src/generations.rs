@@ -1,0 +1,54 @@
+//! A map that forgets what has not been written for longest.
+
+use std::collections::BTreeMap;
+
+/// Keeps at least the `N` entries that were written last, and at most twice as many.
+#[derive(Debug)]
+pub struct Generations<K, V, const N: usize> {
+    newer: BTreeMap<K, V>,
+    older: BTreeMap<K, V>,
+}
+
+impl<K: Ord, V, const N: usize> Generations<K, V, N> {
+    /// Looks an entry up, which does not keep it for longer.
+    pub fn get(&self, key: &K) -> Option<&V> {
+        self.newer.get(key).or_else(|| self.older.get(key))
+    }
+
+    /// Writes an entry as the newest.
+    pub fn insert(&mut self, key: K, value: V) {
+        self.newer.insert(key, value);
+        if self.newer.len() >= N {
+            self.older = std::mem::take(&mut self.newer);
+        }
+    }
+
+    /// Takes an entry out.
+    pub fn remove(&mut self, key: &K) -> Option<V> {
+        let older = self.older.remove(key);
+        self.newer.remove(key).or(older)
+    }
+}
+
+impl<K, V, const N: usize> Default for Generations<K, V, N> {
+    fn default() -> Self {
+        Self { newer: BTreeMap::new(), older: BTreeMap::new() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_entry_stays_for_as_long_as_it_is_written() {
+        let mut map = Generations::<u32, u32, 4>::default();
+        for key in 1..100 {
+            map.insert(0, key);
+            map.insert(key, key);
+        }
+        assert_eq!([0, 1, 99].map(|key| map.get(&key).copied()), [Some(99), None, Some(99)]);
+        assert!(map.newer.len() + map.older.len() <= 8);
+        assert_eq!((map.remove(&0), map.remove(&0)), (Some(99), None));
+    }
+}
