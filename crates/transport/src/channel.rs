@@ -141,7 +141,7 @@ mod tests {
 
     use super::*;
     use crate::Identity;
-    use crate::noise::Credentials;
+    use crate::noise::{Credentials, Opening};
     use crate::socket::prepare;
 
     async fn pair() -> (Channel, Channel) {
@@ -149,8 +149,13 @@ mod tests {
         let dialled = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let [ours, theirs] = [dialled, listener.accept().await.unwrap().0]
             .map(|stream| prepare(stream, Default::default(), Duration::ZERO).unwrap());
-        let credentials = Credentials::new(&Identity::from_secret([1; 32]), true);
-        let (a, b) = tokio::join!(credentials.initiate(ours), credentials.respond(theirs));
+        let identity = Identity::from_secret([1; 32]);
+        let credentials = Credentials::new(&identity, true);
+        let respond = async |mut socket| {
+            let opening = Opening::receive(&mut socket).await?;
+            credentials.respond(socket, opening).await
+        };
+        let (a, b) = tokio::join!(credentials.initiate(ours, identity.id(), None), respond(theirs));
         (a.unwrap().1, b.unwrap().1)
     }
 

@@ -53,7 +53,8 @@ impl Handshaker {
             }
             let socket = socket::prepare(connect(contact.address, source).await?, meter, one_way)?;
             let (remote, channel) = credentials.initiate(socket, contact.id, pass).await?;
-            Ok(Milestone::Done(remote, channel))
+            let is_right = remote.id == contact.id;
+            is_right.then(|| Milestone::Done(remote, channel)).ok_or(LinkError::WrongIdentity)
         })
     }
 

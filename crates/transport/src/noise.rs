@@ -85,8 +85,8 @@ impl Credentials {
         Self { key, proof: Proof { identity, signature, pass, takes_passes: true, speaks_compact } }
     }
 
-    /// Shakes hands as the dialler. Only `id` is told the pass in secret, and it is shown at the start
-    /// if the flag says so.
+    /// Shakes hands as the dialler, and says who answered. If that is `id`, it is told the pass in
+    /// the last message. The flag says whether to show the pass in the first too.
     pub(crate) async fn initiate(
         &self,
         mut socket: Box<dyn Socket>,
@@ -97,9 +97,7 @@ impl Credentials {
         let mut noise = Box::new(self.builder()?.build_initiator()?);
         send(&mut socket, &mut noise, if is_shown { &pass } else { &[] }).await?;
         let remote = identify(&mut noise, &receive(&mut socket).await?)?;
-        if remote.id != id {
-            return Err(LinkError::WrongIdentity);
-        }
+        let pass = if remote.id == id { pass } else { Vec::new() };
         let proof = Proof { pass, ..self.proof.clone() };
         send(&mut socket, &mut noise, &proof.encode_to_vec()).await?;
         let is_compact = remote.speaks_compact && self.proof.speaks_compact;

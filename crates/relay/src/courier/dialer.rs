@@ -1,10 +1,12 @@
 //! Keeps one link to one builder open for as long as it is wanted.
+//!
+//! A slow link is kept until its replacement is up. The flood that slows it may also keep out a dial.
 
 use std::time::Duration;
 
 use rand::Rng;
 
-use crate::{CloseReason, Contact, LinkId, Moment, Outbox};
+use crate::{CONNECT_AGAIN, CloseReason, Contact, LinkId, Moment, Outbox};
 
 const FIRST_WAIT: Duration = Duration::from_millis(100);
 /// The longest wait between dials while there is a parcel to deliver, and while there is none.
@@ -36,16 +38,28 @@ pub(super) struct Dialer {
     /// How long to stay down, before the cap that depends on the need.
     wait: Duration,
     is_dismissed: bool,
+    /// A dial for a link to take the place of the one that is up, and when the next may begin.
+    replacement: Option<LinkId>,
+    next_replacement_at: Moment,
 }
 
 impl Dialer {
     pub(super) fn new(contact: Contact) -> Self {
         let (since, wait) = (Moment::START, Duration::ZERO);
-        Self { contact, link: None, is_up: false, since, wait, is_dismissed: false }
+        Self {
+            contact,
+            link: None,
+            is_up: false,
+            since,
+            wait,
+            is_dismissed: false,
+            replacement: None,
+            next_replacement_at: since,
+        }
     }
 
     pub(super) fn owns(&self, link: LinkId) -> bool {
-        self.link == Some(link)
+        [self.link, self.replacement].contains(&Some(link))
     }
 
     /// The link, if it is up.
@@ -53,8 +67,24 @@ impl Dialer {
         self.link.filter(|_| self.is_up)
     }
 
-    pub(super) fn handle_up(&mut self) {
-        self.is_up = true;
+    /// Returns the link that this one replaces, if any.
+    pub(super) fn handle_up(&mut self, link: LinkId) -> Option<LinkId> {
+        (self.is_up, self.replacement) = (true, None);
+        self.link.replace(link).filter(|old| *old != link)
+    }
+
+    /// Dials a replacement for the link, or gives that dial up if the link has recovered.
+    pub(super) fn seek_replacement(&mut self, is_wanted: bool, now: Moment, outbox: &mut Outbox) {
+        if let Some(dial) = self.replacement.take_if(|_| !is_wanted) {
+            outbox.close(dial, CloseReason::Unwanted("the old link has recovered"));
+        } else if is_wanted && now >= self.may_replace_at() {
+            self.replacement = Some(outbox.dial(self.contact));
+            self.next_replacement_at = now + CONNECT_AGAIN;
+        }
+    }
+
+    pub(super) fn may_replace_at(&self) -> Moment {
+        if self.replacement.is_some() { Moment::NEVER } else { self.next_replacement_at }
     }
 
     pub(super) fn handle_dismissal(&mut self) {
@@ -63,13 +93,18 @@ impl Dialer {
 
     /// Waits about twice as long as last time. Chance keeps those who lost a builder together from
     /// coming back together. The time spent on a dial that failed counts as waiting.
-    pub(super) fn handle_down(&mut self, now: Moment, rng: &mut impl Rng) {
+    /// Returns false if it was only the dial for a replacement.
+    pub(super) fn handle_down(&mut self, link: LinkId, now: Moment, rng: &mut impl Rng) -> bool {
+        if self.replacement.take_if(|it| *it == link).is_some() {
+            return false;
+        }
         let last =
             if self.is_up && now - self.since >= PROVEN { Duration::ZERO } else { self.wait };
         let longer = (last * 2).clamp(FIRST_WAIT, LONGEST_WAIT_IDLE);
         self.wait = longer.mul_f32(rng.random_range(0.75..=1.0));
         let since = if self.is_up { now } else { self.since };
-        (self.link, self.is_up, self.since) = (None, false, since);
+        (self.link, self.is_up, self.since) = (self.replacement.take(), false, since);
+        true
     }
 
     /// A new parcel is worth a dial, whatever happened before.

@@ -18,8 +18,9 @@ const LONGEST_WAIT: Duration = Duration::from_secs(10);
 /// with no debt.
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 /// A builder that is short of time reads a busy link slowly without saying so. A new parcel waits this
-/// long for the repeats in front of it to be answered.
-const LONGEST_QUEUE: Duration = Duration::from_millis(750);
+/// long for the repeats in front of it to be answered. It can be short, because the dial that follows is
+/// given up if they are answered first.
+const LONGEST_QUEUE: Duration = Duration::from_millis(300);
 
 #[derive(Debug, Default)]
 pub(super) struct Repeats {

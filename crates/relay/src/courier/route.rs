@@ -51,6 +51,8 @@ pub(super) struct Route {
     in_flight: BTreeMap<ParcelId, Request>,
     in_flight_bytes: u64,
     owes_since: Moment,
+    /// Whether a new parcel would be read sooner on a new link.
+    is_stuck: bool,
     /// One bit for each parcel, by its place.
     holding: Vec<u64>,
     refusals: BTreeMap<ParcelId, Box<Refusal>>,
@@ -104,6 +106,7 @@ impl Route {
             in_flight: BTreeMap::new(),
             in_flight_bytes: 0,
             owes_since: now,
+            is_stuck: false,
             holding: Vec::new(),
             refusals: BTreeMap::new(),
             scan: Scan { is_wanted: true, ..Scan::default() },
@@ -220,11 +223,6 @@ impl Route {
         if !self.in_flight.is_empty() && at.now - self.owes_since >= PATIENCE {
             return at.outbox.close(link, CloseReason::Unwanted("the builder does not answer"));
         }
-        if self.repeats.is_link_stuck(at.now) && self.has_new_parcel() {
-            return at
-                .outbox
-                .close(link, CloseReason::Unwanted("a new parcel is stuck on the link"));
-        }
         // A builder that refuses much of what we send reads our link slowly. So less is kept in
         // flight, or the best parcels would queue behind the rest.
         let is_in_debt = at.now < self.waste.solvent_at();
@@ -239,6 +237,8 @@ impl Route {
                 self.scan.is_wanted |= enqueue(&mut self.again, id);
             }
         }
+        self.is_stuck = self.repeats.is_link_stuck(at.now) && self.has_new_parcel();
+        self.dialer.seek_replacement(self.is_stuck, at.now, at.outbox);
         if at.now < self.repeats_resume_at() {
             return;
         }
@@ -264,7 +264,8 @@ impl Route {
         }
         let timers = [
             (!self.in_flight.is_empty(), self.owes_since + PATIENCE),
-            (self.has_new_parcel(), self.repeats.stuck_at()),
+            (self.has_new_parcel() && !self.is_stuck, self.repeats.stuck_at()),
+            (self.is_stuck, self.dialer.may_replace_at()),
             (!self.resting.is_empty(), self.next_round_at),
             (self.has_repeats() && self.has_room_for_repeat(), self.repeats_resume_at()),
         ];

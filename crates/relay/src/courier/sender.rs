@@ -167,7 +167,10 @@ impl Courier {
     /// A link is up, whether or not it is ours.
     pub fn handle_peer_up(&mut self, link: LinkId, outbox: &mut Outbox, now: Moment) {
         let Some(index) = self.route_of(link) else { return };
-        self.routes[index].dialer.handle_up();
+        if let Some(old) = self.routes[index].dialer.handle_up(link) {
+            outbox.close(old, CloseReason::Unwanted("a new parcel is stuck on the link"));
+            self.routes[index].handle_link_down();
+        }
         self.drive(index, outbox, now);
     }
 
@@ -181,8 +184,9 @@ impl Courier {
     /// A link is gone, or a dial failed, whether or not it was ours.
     pub fn handle_peer_down(&mut self, link: LinkId, now: Moment) {
         let Some(index) = self.route_of(link) else { return };
-        self.routes[index].dialer.handle_down(now, &mut self.rng);
-        self.routes[index].handle_link_down();
+        if self.routes[index].dialer.handle_down(link, now, &mut self.rng) {
+            self.routes[index].handle_link_down();
+        }
         self.next_timeout = Moment::START;
     }
 

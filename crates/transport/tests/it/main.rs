@@ -1,5 +1,6 @@
 //! Transports talking to each other over loopback.
 
+mod credit;
 mod limits;
 mod links;
 

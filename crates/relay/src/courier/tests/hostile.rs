@@ -71,12 +71,56 @@ fn a_rescue_takes_a_new_link_rather_than_wait_behind_questions_that_are_not_read
     network.send_known(150);
     network.courier.handle_block();
     network.run_ms(320);
-    network.builders[0].is_frozen = true;
+    // The builder never reads this link again.
+    network.builders[0].link = None;
     let id = network.send(0, &rescue(10_000, 1));
-    network.run_ms(700);
-    network.builders[0].is_frozen = false;
-    network.run_ms(300);
+    network.run_ms(500);
     assert_eq!((network.holding(id), network.dials), (1, 2));
+}
+
+#[test]
+fn a_dial_is_given_up_if_the_old_link_answers_first() {
+    let mut network = Network::new(1, &Settings::default());
+    network.send_known(150);
+    network.courier.handle_block();
+    network.run_ms(320);
+    let (links, id) = (network.courier.open_links(), network.send(0, &rescue(10_000, 1)));
+    network.builders[0].is_crowded = true;
+    network.run_ms(0);
+    network.packets.iter_mut().for_each(|(at, _)| *at += Duration::from_millis(400));
+    network.run_ms(400);
+    assert_eq!(network.dials, 2);
+    network.run_ms(2_000);
+    network.deliver(Packet::Up(LinkId(links[0].0 + 1)));
+    assert_eq!((network.holding(id), network.dials, network.courier.open_links()), (1, 2, links));
+}
+
+#[test]
+fn a_slow_link_is_kept_while_no_dial_gets_through() {
+    let mut network = Network::new(1, &Settings::default());
+    let earlier = network.send(1, &payment(9, 1_000));
+    network.run_ms(100);
+    network.builders[0].is_crowded = true;
+    let (link, pause) = (network.builders[0].link.unwrap(), Duration::from_secs(30));
+    network.deliver(Packet::ToCourier(link, CourierMessage::Paused(pause)));
+    network.assert_rescue_arrives_within(50);
+    network.run_ms(10_000);
+    assert_eq!((network.holding(earlier), network.dials), (1, 2));
+    assert_eq!(network.courier.open_links(), [link]);
+}
+
+#[test]
+fn a_replacement_that_fails_is_dialled_again() {
+    let mut network = Network::new(1, &Settings::default());
+    (network.builders[0].is_crowded, network.builders[0].is_frozen) = (true, true);
+    let (link, pause) = (network.builders[0].link.unwrap(), Duration::from_secs(30));
+    network.deliver(Packet::ToCourier(link, CourierMessage::Paused(pause)));
+    let id = network.send(0, &rescue(10_000, 1));
+    network.run_ms(100);
+    network.cut(LinkId(link.0 + 1));
+    (network.builders[0].is_crowded, network.builders[0].is_frozen) = (false, false);
+    network.run_ms(500);
+    assert_eq!((network.holding(id), network.dials), (1, 3));
 }
 
 #[test]

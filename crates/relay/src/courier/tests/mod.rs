@@ -25,6 +25,8 @@ struct Builder {
     link: Option<LinkId>,
     is_ready: bool,
     is_frozen: bool,
+    /// Whether dials go unanswered.
+    is_crowded: bool,
 }
 
 enum Packet {
@@ -47,7 +49,15 @@ impl Builder {
     fn new() -> Self {
         let pool = Pool::new(Limits::default(), Arc::new(StandInVerifier::new(0)), 1);
         let (endpoint, intake) = (Endpoint::new(1), Intake::new(1, Moment::START));
-        Self { endpoint, intake, pool, link: None, is_ready: true, is_frozen: false }
+        Self {
+            endpoint,
+            intake,
+            pool,
+            link: None,
+            is_ready: true,
+            is_frozen: false,
+            is_crowded: false,
+        }
     }
 
     fn open(&mut self, link: LinkId, now: Moment) {
@@ -147,6 +157,9 @@ impl Network {
                 LinkAction::Dial { link, contact } => {
                     self.dials += 1;
                     let builder = &mut self.builders[usize::from(contact.id.0[0])];
+                    if builder.is_crowded {
+                        continue;
+                    }
                     builder.link = Some(link);
                     builder.open(link, self.now);
                     Packet::Up(link)

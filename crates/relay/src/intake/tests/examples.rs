@@ -260,3 +260,25 @@ fn paused_couriers_cannot_keep_the_queue_full_against_a_large_rescue() {
     rig.settle();
     assert!(rig.holds(&large));
 }
+
+#[test]
+fn a_couriers_credit_follows_its_identity_and_is_never_in_two_places() {
+    let mut rig = Rig::new();
+    let is_paying =
+        |rig: &Rig, link| rig.intake.meter.standing(link).unwrap().class == Class::Paying;
+    let first = rig.open_as(99, Purpose::Courier);
+    rig.submit(first, &rescue(0), 0);
+    rig.settle();
+    rig.submit(first, &rescue(2), 0);
+    let (second, stranger) = (rig.open_as(99, Purpose::Courier), rig.open(Purpose::Courier));
+    assert_eq!([first, second, stranger].map(|it| is_paying(&rig, it)), [false, true, false]);
+    rig.intake.assert_invariants();
+
+    [first, second].iter().for_each(|it| rig.intake.handle_peer_down(it.link().unwrap()));
+    let third = rig.open_as(99, Purpose::Courier);
+    assert!(is_paying(&rig, third));
+    rig.intake.charge(third, 1_000_000, rig.now, &mut rig.outbox);
+    rig.intake.handle_peer_down(third.link().unwrap());
+    let fourth = rig.open_as(99, Purpose::Courier);
+    assert!(!is_paying(&rig, fourth));
+}
