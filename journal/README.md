@@ -48,6 +48,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Crossing once](crossing-once.md) | After a partition the courier brings what confirmed on one side, a branch crosses each link once, and builders go first. |
 | [Discovery](discovery.md) | Address messages of our own instead of Kademlia, and a graph without hubs. |
 | [Transport](transport.md) | libp2p's Noise without its swarm, and two lanes of our own instead of yamux. |
+| [Dialling again](dialling-again.md) | A new link lost its courier's credit, and could not earn more. Credit now belongs to the identity, a pass shows it early, and a slow link is kept until the next is up. |
 | [Metering links](metering-links.md) | Each link's time is measured and shared out by class, and Noise's records are read by our own code. |
 | [Overload](overload.md) | Windows follow the delay, so that the queue forms where the best goes first. |
 | [Short of CPU](short-of-cpu.md) | A node whose own timer is late gives its peers more time, instead of downloading everything twice. |

@@ -55,7 +55,7 @@ None of the last three was measured by itself.
 
 - The machine still runs out of cores. A builder with a fifth of a core takes 2,000 transactions a second of 3,000 and more, so some of median feerate are late. Taking the best first makes those later than before.
 - On the overloaded host, some couriers' packages reached the flooded builder after 15 to 65 s, on links without credit. We suspect a sender that gave up a slow link, and whose
-  handshake then stood behind the flood. The proven classes had five sixths of the reading then. We cut that to seven tenths, and did not confirm the cause.
+  handshake then stood behind the flood. The proven classes had five sixths of the reading then. We cut that to seven tenths, and did not confirm the cause. [It was found later](dialling-again.md).
 - The longest turns are longer than the 12 to 19 ms of before, at the spared builder too. The count starts before the pools are filled. We did not find the cause.
 - Lower priority for jobs made no difference that we could tell from the noise, in two pairs of runs.
 - A chosen peer that stops answering in time still has its window closed, whoever is to blame.
