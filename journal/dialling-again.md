@@ -14,7 +14,7 @@ The builds are `quick` ones, and the host was itself overloaded, so only large d
 |---|---|---|
 | Four attacks | no receipt for 35 of 40 | 0.08 s, 3.3 s |
 | The same, cut only once (`--cut-every 100 --seconds 30`) | no receipt for 58 of 60 | 0.03 s, 0.36 s |
-| 3,000 handshakes a second | no receipt for 40 of 40 | 0.98 s, 4.9 s |
+| 3,000 handshakes a second | no receipt for 40 of 40 | 0.98 s, 4.9 s. In a second run 4.0 s, 13.8 s |
 
 The node that kept its link never waited a quarter of a second, before or after.
 
