@@ -27,7 +27,7 @@ pub(crate) type Handshake = BoxFuture<'static, Result<Milestone, LinkError>>;
 pub(crate) enum Milestone {
     /// A caller's first message is in. The rest is costly, and waits for a turn of its own.
     Opened(Option<Pass>, Handshake),
-    Done(Remote, Channel),
+    Done(Remote, Box<Channel>),
 }
 
 /// Starts handshakes in one node's name.
@@ -54,7 +54,9 @@ impl Handshaker {
             let socket = socket::prepare(connect(contact.address, source).await?, meter, one_way)?;
             let (remote, channel) = credentials.initiate(socket, contact.id, pass).await?;
             let is_right = remote.id == contact.id;
-            is_right.then(|| Milestone::Done(remote, channel)).ok_or(LinkError::WrongIdentity)
+            is_right
+                .then(|| Milestone::Done(remote, Box::new(channel)))
+                .ok_or(LinkError::WrongIdentity)
         })
     }
 
@@ -66,7 +68,7 @@ impl Handshaker {
             let pass = opening.pass();
             let rest = Box::pin(async move {
                 let (remote, channel) = credentials.respond(socket, opening).await?;
-                Ok(Milestone::Done(remote, channel))
+                Ok(Milestone::Done(remote, Box::new(channel)))
             });
             Ok(Milestone::Opened(pass, rest))
         })

@@ -248,7 +248,7 @@ impl Link {
             _ if self.timer.is_none() => Poll::Ready(Err(LinkError::TimedOut)),
             Stage::Handshaking(handshake) => {
                 let (remote, channel) = match ready!(handshake.as_mut().poll(cx))? {
-                    Milestone::Done(remote, channel) => (remote, channel),
+                    Milestone::Done(remote, channel) => (remote, *channel),
                     Milestone::Opened(pass, rest) => {
                         (*handshake, self.has_opened) = (rest, true);
                         return Poll::Ready(Ok(Step::Opened(pass)));
