@@ -62,4 +62,5 @@ Only more cores or a history shorten the wait, and a history now outlasts its li
 - **A busy courier that has no credit still falls behind**, as the column "Before" shows. That is a new node, one whose credit is used up, or any node after the builder has restarted.
   A sender that kept only one request unanswered on such a link should stay in the class of short messages, and could then beat gossip once. We did not try that.
 - A builder with a seventh of a core cannot accept 3,000 connections a second, so a pass still waits in the kernel.
-- A first dial has no pass. A flood of handshakes delays it [as before](metering-links.md#measured).
+- A first dial has no pass. A flood of handshakes delays it [as before](metering-links.md#measured). With a whole core and 6,000 a second,
+  a throwaway script's longest dial took 0.36 and 1.06 s before, and 0.40 and 0.33 s after.
