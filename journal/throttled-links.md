@@ -17,7 +17,7 @@ These times are simulated, for one link, by `cargo test -p ferro-relay --lib thr
 | 1,000 a second, which each end has with another witness, or which arrive another way once asked for | Each answer was a second copy, and those shrank the quota to 16. | never | 0.13 s |
 | 10 MB a second, each refused once beforehand, on a round trip of 0.3 s | What is offered *again* did not count toward a flood. | never | 0.49 s |
 | 50 to 100 orphans a second, while 100 strangers take all that they can | Their relatives put an honest stranger in line with the others, and answers go in order. | never | 0.13 s |
-| 1,500 or 6,000 orphans a second, in clusters of fifty | Each question about relatives costs 3 kB of an allowance of 4 MiB/s. | never | 0.40, 0.84 s |
+| 1,500 orphans a second, in clusters of fifty | Each question about relatives costs 3 kB of an allowance of 4 MiB/s. | never | 0.40 s |
 | Twenty heavy transactions whose coins keep becoming vacant, among those strangers | The answer to `Vacant` was not paid for, so fetching it waited. | never | 0.13 s |
 | The same, four times as heavy, with no strangers | The same. | 5.3 s | 0.13 s |
 

@@ -69,6 +69,11 @@ Up to 0.2 ms, and 14 bytes for each byte, is what the node's timers take anyway.
 
 ### On recent code
 
+Three runs between e513f63 and 2acd2a4 took **2.9 CPU-hours** and found nothing: 1.9 for `network` (204,127 inputs, 33,854 edges), 0.4 for `rpc`, and
+0.1 to 0.2 each for `wire`, `chain_store`, `saved_store` and `cost`. [The output is kept](../../results/fuzzing.txt). Before the second run, the stranger learnt eager
+relay, `Express`, `Rival`, compact transactions and a builder's prices. The targets ignore pauses and do not time rescues, so they could not find
+[what reading did](../throttled-links.md).
+
 At b4cfc0f, `fuzz/run network:2 rpc:1 --seconds 600` got 0.4 CPU-hours, for 29,564 and 66,926 inputs, and found nothing.
 
 `fuzz/run TARGET:CORES --seconds S` on fda93d0 took **3.1 CPU-hours**, on five cores of a machine that was
