@@ -9,7 +9,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use ferro_pool::{Pool, TxKey};
+use ferro_pool::{Chunk, Pool, TxKey};
 
 use super::id::Magnitude;
 use super::listing::Listing;
@@ -49,8 +49,7 @@ type SortKey = (Reverse<Magnitude>, u64);
 
 #[derive(Clone, Copy)]
 struct Held {
-    own_bytes: u64,
-    /// With its held ancestors.
+    /// With the ancestors that were held when it came.
     bytes: u64,
     wait_bytes: u64,
     arrival: u64,
@@ -81,13 +80,12 @@ impl Pacer {
     ) -> Option<Listing> {
         let mut bytes = listing.bytes();
         if self.is_busy() {
-            let held =
-                |key| self.lanes.iter().find_map(|lane| Some(lane.held.get(&key)?.own_bytes));
-            if held(listing.key).is_some() {
+            let is_held = |key: &TxKey| self.lanes.iter().any(|lane| lane.held.contains_key(key));
+            if is_held(&listing.key) {
                 return None;
             }
             // Whoever fetches a child gets its ancestors too.
-            bytes += pool.ancestors(listing.key).filter_map(held).sum::<u64>();
+            bytes += bytes_beside(listing.key, pool.ancestors(listing.key).filter(is_held), pool);
         }
         let lane = &mut self.lanes[usize::from(bytes > LIGHT_BYTES)];
         if !is_flood && lane.held.is_empty() && lane.budget.try_spend(bytes, now) {
@@ -96,8 +94,7 @@ impl Pacer {
         let wait_bytes = lane.ranking.join(listing.sat_per_kvb, bytes, now);
         lane.arrivals += 1;
         lane.by_age.push_back(listing.key);
-        let (own_bytes, arrival) = (listing.bytes(), lane.arrivals);
-        lane.insert(listing.key, Held { own_bytes, bytes, wait_bytes, arrival });
+        lane.insert(listing.key, Held { bytes, wait_bytes, arrival: lane.arrivals });
         None
     }
 
@@ -117,26 +114,23 @@ impl Pacer {
 
     /// Appends the listings whose turn has come.
     pub(super) fn release(&mut self, pool: &Pool, now: Moment, due: &mut Vec<Listing>) {
-        for lane in &mut self.lanes {
-            // The pool bounds what waits, once those that have left it are cleared out.
-            if lane.held.len() > 2 * pool.len() {
-                lane.held.retain(|key, _| pool.tx(*key).is_some());
-                lane.line.retain(|(_, key)| pool.tx(*key).is_some());
-            }
-            if lane.by_age.len() > 2 * lane.held.len() {
-                lane.by_age.retain(|key| lane.held.contains_key(key));
-            }
-            while lane.budget.solvent_at() <= now
-                && let Some(&(_, best)) = lane.line.first()
-            {
-                let oldest = lane.by_age.pop_front_if(|_| lane.owed_to_oldest > 0);
-                let key = oldest.unwrap_or(best);
-                let Some(held) = lane.remove(key) else { continue };
+        for at in 0..self.lanes.len() {
+            self.lanes[at].tidy(pool);
+            while let Some((key, is_oldest)) = self.lanes[at].next(now) {
+                let Some(rank) = self.lanes[at].take(key) else { continue };
                 let Some(listing) = Listing::of_any(key, pool) else { continue };
-                let bytes = held.bytes.max(listing.bytes());
+                // Held ancestors travel with it, so they go now and are paid for once. The light lane
+                // takes on nothing heavy.
+                let ancestors = pool.ancestors(key).filter_map(|ancestor| {
+                    let own = self.lanes[..=at].iter_mut().find_map(|lane| lane.take(ancestor))?;
+                    due.extend(Listing::of_any(ancestor, pool).map(|it| it.ranked(own.max(rank))));
+                    Some(ancestor)
+                });
+                let bytes = listing.bytes() + bytes_beside(key, ancestors, pool);
+                let lane = &mut self.lanes[at];
                 lane.budget.spend(bytes, now);
-                lane.owed_to_oldest += bytes.cast_signed() * if oldest.is_some() { -2 } else { 1 };
-                due.push(listing.ranked(rank(held.wait_bytes / lane.speed)));
+                lane.owed_to_oldest += bytes.cast_signed() * if is_oldest { -2 } else { 1 };
+                due.push(listing.ranked(rank));
             }
         }
     }
@@ -146,7 +140,39 @@ impl Pacer {
     }
 }
 
+/// The bytes of the chunks that `others` are in, each once, but for the chunk of `key`.
+fn bytes_beside(key: TxKey, others: impl Iterator<Item = TxKey>, pool: &Pool) -> u64 {
+    let mut seen = BTreeSet::new();
+    let is_own = |chunk: &Chunk| chunk.keys().any(|mate| mate == key);
+    let chunks = others.filter_map(|other| pool.chunk_of(other));
+    let chunks = chunks.filter(|chunk| !is_own(chunk) && seen.insert(chunk.cursor()));
+    chunks.map(|chunk| chunk.entries().map(|mate| u64::from(mate.tx.size())).sum::<u64>()).sum()
+}
+
 impl Lane {
+    /// The pool bounds what waits, once those that have left it are cleared out.
+    fn tidy(&mut self, pool: &Pool) {
+        if self.held.len() > 2 * pool.len() {
+            self.held.retain(|key, _| pool.tx(*key).is_some());
+            self.line.retain(|(_, key)| pool.tx(*key).is_some());
+        }
+        if self.by_age.len() > 2 * self.held.len() {
+            self.by_age.retain(|key| self.held.contains_key(key));
+        }
+    }
+
+    /// Whose turn it is if the rate allows one, and whether that is for its age.
+    fn next(&mut self, now: Moment) -> Option<(TxKey, bool)> {
+        let &(_, best) = self.line.first().filter(|_| self.budget.solvent_at() <= now)?;
+        let oldest = self.by_age.pop_front_if(|_| self.owed_to_oldest > 0);
+        Some((oldest.unwrap_or(best), oldest.is_some()))
+    }
+
+    /// Stops holding a transaction, and returns its rank.
+    fn take(&mut self, key: TxKey) -> Option<Magnitude> {
+        self.remove(key).map(|held| rank(held.wait_bytes / self.speed))
+    }
+
     fn place(&self, held: Held) -> SortKey {
         (Reverse(rank(held.wait_bytes / self.speed)), held.arrival)
     }
@@ -204,5 +230,40 @@ mod tests {
         }
         let bytes: u64 = due.iter().map(|listing| listing.bytes()).sum();
         assert!(bytes.abs_diff(5 * HEAVY_RATE.0) < 800_000, "{bytes}");
+    }
+
+    #[test]
+    fn a_held_chain_is_paid_for_once() {
+        let mut pool = Pool::new(Limits::default(), Arc::new(AcceptAllVerifier), 1);
+        let mut pacer = Pacer::new(Moment::START);
+        // Together they are 12 MB, which is within the burst. Each with its ancestors, they are 126 MB.
+        for mut coin in (0..60).map(Utxo::genesis) {
+            for depth in 0..20 {
+                let shape = TxBuilder::new([coin]).witness_pad(10_000);
+                let tx = [shape.fee_sat(30_000 - 1_000 * depth).build()];
+                pool.submit(&tx, &MemoryView::new(), Options::default()).unwrap();
+                let listing = Listing::of(pool.key_of(&tx[0].txid()).unwrap(), &pool).unwrap();
+                assert!(pacer.admit(listing, true, &pool, Moment::START).is_none());
+                coin = Utxo::of(&tx[0], 0);
+            }
+        }
+        let mut due = Vec::new();
+        pacer.release(&pool, Moment::START, &mut due);
+        assert_eq!(due.len(), pool.len());
+    }
+
+    #[test]
+    fn a_grandchild_counts_the_heavy_parent_that_its_held_parent_pays_for() {
+        let mut pool = Pool::new(Limits::default(), Arc::new(AcceptAllVerifier), 1);
+        let mut pacer = Pacer::new(Moment::START);
+        let parent = TxBuilder::new([Utxo::genesis(0)]).witness_pad(100_000).build();
+        let child = TxBuilder::new([Utxo::of(&parent, 0)]).fee_sat(900_000).build();
+        let grandchild = TxBuilder::new([Utxo::of(&child, 0)]).fee_sat(200).build();
+        let txs = [parent, child, grandchild];
+        pool.submit(&txs, &MemoryView::new(), Options::default()).unwrap();
+        for (tx, is_flood) in txs[1..].iter().zip([true, false]) {
+            let listing = Listing::of(pool.key_of(&tx.txid()).unwrap(), &pool).unwrap();
+            assert!(pacer.admit(listing, is_flood, &pool, Moment::START).is_none());
+        }
     }
 }
