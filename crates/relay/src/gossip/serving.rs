@@ -52,6 +52,9 @@ const RESERVE_BYTES: (u64, u64) = (128 << 10, 2 << 20);
 const RESERVE_MARGIN: u64 = 4;
 /// One slice, which is also one message. It leaves room in that for the heaviest package.
 const SLICE_BYTES: u64 = 64 << 10;
+/// The further slices of one turn, for what we have offered. A turn of the intake accepts about a slice, and
+/// several peers may fetch that. With one slice a turn, a busy node would offer more than it served.
+const OFFERED_SLICES: usize = 7;
 /// How soon to look again when all who wait have used up their allowances.
 const RECHECK: Duration = Duration::from_millis(5);
 /// The requests of one peer, counted in ids, above which its link is not read. That is under 1 MiB, and
@@ -204,7 +207,7 @@ impl Serving {
         self.due
     }
 
-    /// Serves one slice, to the first in line who can pay.
+    /// Serves one slice to the first in line who can pay, and a few more of what we have offered.
     pub(super) fn handle_timeout(&mut self, common: &mut Common, cx: &mut Context<'_>) {
         let now = cx.clock.now;
         if now < self.due {
@@ -215,6 +218,11 @@ impl Serving {
             self.serve_slice(slot, common, cx);
         } else {
             self.due = if self.line.is_empty() { Moment::NEVER } else { now + RECHECK };
+        }
+        for _ in 0..OFFERED_SLICES {
+            let is_owed = |slot: &&PeerSlot| self.clients[**slot].is_owed_packages();
+            let Some(&slot) = self.line.iter().find(is_owed) else { break };
+            self.serve_slice(slot, common, cx);
         }
     }
 
@@ -308,6 +316,11 @@ impl Serving {
 }
 
 impl Client {
+    /// Whether it waits for packages, and has yet to fetch all that we offered.
+    fn is_owed_packages(&self) -> bool {
+        !self.packages.is_empty() && self.credit_bytes > 0
+    }
+
     /// Sends one message of packages, and returns its cost. If it `defers`, a pool sync gets none. If
     /// what strangers share `is_scarce`, a request for relatives is paid from the reserve.
     fn deliver(

@@ -73,6 +73,36 @@ fn a_node_that_is_short_of_cpu_waits_longer_for_a_peer_but_not_for_ever() {
 }
 
 #[test]
+fn a_node_with_few_turns_keeps_up_with_several_peers_that_fetch_all_it_offers() {
+    let mut mesh = Mesh::new(1);
+    mesh.members[0].timer_ms = 20;
+    for puppet in 1..=3 {
+        mesh.link(puppet, 0);
+        mesh.say(puppet, 0, GossipMessage::Open(SALT));
+    }
+    // Each puppet fetches 4 MB a second. One slice a turn would be 3 MB for all of them.
+    let mut delivered = 0;
+    for step in 0..230 {
+        for coin in (20 * step..20 * (step + 1)).filter(|_| step < 200) {
+            let tx = TxBuilder::new([Utxo::genesis(coin)]).witness_pad(1_700).fee_sat(5_000);
+            mesh.submit_verified(0, &tx.build());
+        }
+        mesh.run_ms(10);
+        for (puppet, message) in std::mem::take(&mut mesh.to_puppets) {
+            match message {
+                GossipMessage::Announce { offers, .. } => {
+                    let ids = offers.iter().map(|offer| offer.id).collect();
+                    mesh.say(puppet, 0, GossipMessage::Fetch { whole_chunks: false, ids });
+                }
+                GossipMessage::Deliver(packages) => delivered += packages.len(),
+                _ => {}
+            }
+        }
+    }
+    assert_eq!((delivered, mesh.members[0].gossip.stats().pauses), (3 * 4_000, 0));
+}
+
+#[test]
 fn a_route_through_a_slow_peer_is_better_than_none() {
     let mut mesh = Mesh::new(1);
     mesh.link(0, 1);
