@@ -53,8 +53,9 @@ pub(crate) struct Orders {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Refill {
     NotBegun,
-    /// The best of the peers' pools is awaited, until some moment between these.
-    Between(Moment, Moment),
+    /// The best of the peers' pools has been awaited since this moment.
+    AfterStart(Moment),
+    AfterPause(Moment),
     Over,
 }
 
@@ -144,27 +145,32 @@ impl Node {
         if !self.is_builder() || !is_long_ago(self.clock.now) {
             return;
         }
-        // A wait is never extended, or repeated stalls could keep a builder from its blocks.
-        let was_waiting =
-            matches!(self.orders.refill, Refill::Between(_, until) if self.clock.now < until);
+        // One such wait is never extended by another, or stalls could keep a builder from its blocks.
+        let was_waiting = matches!(self.orders.refill,
+            Refill::AfterPause(woke) if self.clock.now < woke + MAX_REFILL_WAIT);
         if !was_waiting && is_long_ago(self.poll_timeout()) {
-            self.orders.refill = Refill::Between(now + PAUSE, now + MAX_REFILL_WAIT);
+            self.orders.refill = Refill::AfterPause(now);
         }
     }
 
     /// Says when to look again at whether the pool has refilled.
     fn await_refill(&mut self) -> Moment {
         let now = self.clock.now;
-        let (least, until) = match self.orders.refill {
-            Refill::NotBegun if self.is_builder() => (now, now + MAX_REFILL_WAIT),
-            Refill::Between(least, until) => (least, until),
+        if self.orders.refill == Refill::NotBegun && self.is_builder() {
+            self.orders.refill = Refill::AfterStart(now);
+        }
+        let (began, least) = match self.orders.refill {
+            Refill::AfterStart(began) => (began, Duration::ZERO),
+            Refill::AfterPause(woke) => (woke, PAUSE),
             Refill::NotBegun | Refill::Over => return Moment::NEVER,
         };
         // While a peer is missing, those that have answered may be cut off, or have just started too.
         let has_all = !self.peers.is_missing_peers() && self.gossip.best_of_pools_due() <= now;
-        let is_over = has_all && least <= now || until <= now;
-        self.orders.refill = if is_over { Refill::Over } else { Refill::Between(least, until) };
-        if is_over { Moment::NEVER } else { now + REFILL_LOOK }
+        if now < began + if has_all { least } else { MAX_REFILL_WAIT } {
+            return now + REFILL_LOOK;
+        }
+        self.orders.refill = Refill::Over;
+        Moment::NEVER
     }
 
     fn take_turn(&mut self, is_behind: bool) -> Moment {

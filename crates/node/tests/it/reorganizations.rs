@@ -5,6 +5,7 @@ use std::time::Duration;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{ChainView, Script, Tx};
 use ferro_node::{BlockCall, Call, PackageState, Reply, Submission};
+use ferro_relay::Moment;
 
 use crate::rig::{Rig, network};
 
@@ -104,15 +105,24 @@ fn a_pruned_relay_keeps_an_undone_block_until_it_has_read_it() {
 
 #[test]
 fn a_builder_that_was_paused_fetches_what_it_missed_before_it_makes_a_block() {
-    let mut rig = Rig::new(network(1, 1, 2_000, true), 1);
-    run(&mut rig);
-    rig.hosts[BUILDER].is_paused = true;
-    let tx = payment(0, 1_000);
-    let submission = Submission { txs: vec![tx.clone()], max_feerate: None, by_courier: false };
-    call(&mut rig, RELAY, Call::Submit(submission));
+    for has_just_started in [false, true] {
+        let mut rig = Rig::new(network(1, 1, 2_000, true), 1);
+        run(&mut rig);
+        if has_just_started {
+            rig.kill(BUILDER, 0);
+            rig.start(BUILDER);
+            while !rig.node(BUILDER).is_ready() {
+                rig.turn(Moment::NEVER);
+            }
+        }
+        rig.hosts[BUILDER].is_paused = true;
+        let tx = payment(0, 1_000);
+        let submission = Submission { txs: vec![tx.clone()], max_feerate: None, by_courier: false };
+        call(&mut rig, RELAY, Call::Submit(submission));
 
-    rig.hosts[BUILDER].is_paused = false;
-    let order = BlockCall::Generate { payout: Script::faucet(), txs: None, submit: true };
-    call(&mut rig, BUILDER, Call::Block(order));
-    assert_eq!(rig.node(BUILDER).chain().confirmed_height(&tx.txid()), Some(1));
+        rig.hosts[BUILDER].is_paused = false;
+        let order = BlockCall::Generate { payout: Script::faucet(), txs: None, submit: true };
+        call(&mut rig, BUILDER, Call::Block(order));
+        assert_eq!(rig.node(BUILDER).chain().confirmed_height(&tx.txid()), Some(1));
+    }
 }
