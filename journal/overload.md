@@ -50,3 +50,37 @@ as much *time* as it gave the message.
 - A flood of ordinary `submitpackage` calls shares a line with rescues.
 - Far past capacity a node still times out some peers for its own delay. In the repeated runs the worst
   count was higher than before these changes (11,300 against 1,655), and we did not find out why.
+
+## Later: a busy node fell behind its own offers
+
+Nobody ran `ferro throughput` while the pacer and the ranks were built, and it got much worse. We suspected the pacer's
+rate of 20 MiB/s and the request quota. A log of each queue at each tick showed two other causes.
+
+**The pacer charged a chain for its ancestors again and again.** Each child was charged for the ancestors that were held when it
+came, and each of those was charged by itself too. At 50,000 a second the heavy lane held 3.9 MB and wanted 21 MB for it.
+Nothing was lost, but its backlog outlasted the run. Now the held ancestors of a child are released with it, and paid for once.
+An ancestor counts with its whole chunk. Our first draft counted only its own bytes, which let a grandchild take a heavy
+parent without a fee through the light lane.
+
+**Serving had one slice for each turn of the intake.** A turn accepts about a slice, and two sinks each fetched that. So their
+requests queued, up to the 40,960 at which a link is paused. It was the sinks that were paused, and not the feeders. Answers go in order, so
+rescues waited with the rest. And credit for an offer lapses, which left the queue to the allowance of 4 MiB/s. Now a turn serves up to
+seven more slices of what was offered. What comes from an allowance still gets one.
+
+Real, release builds, one run each, side by side on a busy machine ([output](../results/throughput-regression.txt)):
+
+| `ferro throughput` | Program | Passed on, a second | Missing at the end | Dearest fifth within 2 s | Rescues p99 | Pauses | Duplicates |
+|---|---|---|---|---|---|---|---|
+| `--rate 50000 --seconds 10 --seed 954` | e160449 | 49,800 | 0 | 100% | 0.15 s | 0 | 0 |
+| | before | 50,300 | 1,016 | 100% | 0.26 s | 0 | 371 |
+| | after | 49,700 | 0 | 100% | 0.23 s | 0 | 255 |
+| `--rate 90000 --seconds 8 --seed 951` | e160449 | 90,100 | 0 | 100% | 0.15 s | 0 | 0 |
+| | before | 42,700 | 201,783 | 30% | never | 517 | 57,627 |
+| | after | 83,200 | 0 | 100% | 0.23 s | 0 | 53,819 |
+| `--rate 150000 --seconds 5 --seed 377` | e160449 | 128,900 | 0 | 100% | 0.45 s | 0 | 36 |
+| | before | 44,800 | 3,910 | 33% | 3.4 s | 1,655 | 36,584 |
+| | after | 82,800 | 89 | 100% | 0.31 s | 0 | 42,495 |
+
+**What is still worse than at e160449.** The light lane ends at about 68,000 of these transactions a second, once its burst is spent. That is
+the bound on free relay, and is meant. A transaction costs 10 to 13 µs here against 7 to 9, and past capacity up to 7% are downloaded twice.
+We did not find the cause of either, nor of the 89. The benchmark stops two seconds after the pool has settled, so it cannot tell late from lost.
