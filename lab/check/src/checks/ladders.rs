@@ -18,6 +18,8 @@ pub(super) struct Ladders<'a> {
     origins: HashMap<&'a BlockHash, Origin>,
     /// When a node's events first told that it showed a transaction, as `saved` or as `climbed`.
     shown: HashMap<(usize, Txid), Shown>,
+    /// When each node was seen at which height.
+    heights: HashMap<usize, Vec<(u64, u32)>>,
 }
 
 #[derive(Clone, Copy)]
@@ -41,8 +43,13 @@ impl<'a> Ladders<'a> {
         };
         let is_roomy = history.chain.blocks().iter().all(|(block, _)| is_spare(&block.txids))
             && !history.pools_filled();
-        let mut shown = HashMap::new();
+        let (mut shown, mut heights) = (HashMap::new(), HashMap::<_, Vec<_>>::new());
         for (event, _) in &history.observations {
+            if let Event::Tip(it) | Event::Mined(it) | Event::Returned { sighting: it, .. } = event
+            {
+                let height = history.chain.height(&it.hash);
+                heights.entry(it.node).or_default().extend(height.map(|height| (it.at_us, height)));
+            }
             if let Event::Heard { at_us, node, event, ref txids, ahead_of } = *event
                 && matches!(event, Notice::Saved | Notice::Climbed)
             {
@@ -50,7 +57,7 @@ impl<'a> Ladders<'a> {
                 txids.iter().for_each(|txid| _ = shown.entry((node, *txid)).or_insert(first));
             }
         }
-        Self { history, is_roomy, origins: origins(history), shown }
+        Self { history, is_roomy, origins: origins(history), shown, heights }
     }
 
     pub fn judge(&self, ladder: &Ladder, lookups: &[Lookup<'_>], line: &Line, report: &mut Report) {
@@ -89,7 +96,8 @@ impl<'a> Ladders<'a> {
     }
 
     /// With room in the blocks and nobody to outbid, it starts on its lowest rung, and only a block
-    /// can move it. Stale blocks count too, since its node may have followed them.
+    /// can move it. Stale blocks count too, since its node may have followed them. A ladder does not
+    /// come down when its node loses blocks, so this goes by the highest tip that the node has shown.
     fn judge_thrift(&self, ladder: &Ladder, now: &Look<'_>, line: &Line, report: &mut Report) {
         let (Ladder { parent, rungs, height, .. }, Look { lookup, rung, .. }) = (ladder, now);
         let History { ledger, chain, .. } = self.history;
@@ -97,7 +105,14 @@ impl<'a> Ladders<'a> {
         if !self.is_roomy || rivals.any(|rival| !rungs.contains(&rival)) {
             return report.skip(Check::Thrift);
         }
-        let since = height + 1..=now.height;
+        let seen = self.heights.get(&ladder.node).into_iter().flatten();
+        let seen = seen.filter(|(at_us, _)| (lookup.sent_us..=lookup.answered_us).contains(at_us));
+        let peak = seen.map(|(_, height)| *height).fold(now.height.max(*height), u32::max);
+        if peak >= ladder.deadline.saturating_sub(2) {
+            // It had to go to the top then, and `rungs` holds it there.
+            return report.skip(Check::Thrift);
+        }
+        let since = height + 1..=peak;
         let blocks = chain.blocks().iter().filter(|(it, _)| since.contains(&it.height)).count();
         let problem = || format!("the ladder of {parent} is on rung {rung} after {blocks} blocks");
         report.judge(Check::Thrift, (*rung > blocks).then(problem), [line, lookup.line]);

@@ -2,7 +2,7 @@
 //! abandons, while that wallet listens to its events.
 
 use bitcoin::{OutPoint, Transaction, Txid};
-use ferro_check::Check;
+use ferro_check::{Check, History, Rules, judge};
 use serde_json::{Value, json};
 
 use crate::expect_of;
@@ -158,6 +158,22 @@ fn a_block_costs_a_rung_from_the_one_that_was_shown_before_it_was_made() {
         it.remove("second rung");
         ["early", "due"].into_iter().for_each(|look| it.set(look, STATUS, on_rung(0)));
     });
+}
+
+#[test]
+fn a_ladder_may_stay_where_a_tip_that_its_node_has_lost_put_it() {
+    let is_thrifty = |sighting: Value| {
+        let (mut story, mut history) = (story(), History::default());
+        story.set("early", STATUS, on_rung(1));
+        story.add("", sighting);
+        history.read("story", story.text().as_bytes()).unwrap();
+        !judge(&history, Rules::default()).broken().contains(&Check::Thrift)
+    };
+    assert!(is_thrifty(tip(SECOND, 1, 1)));
+    // Another node's tip explains nothing, nor does one from before the call or after the look.
+    for (at_us, node) in [(SECOND, 2), (0, 1), (3 * SECOND, 1)] {
+        assert!(!is_thrifty(tip(at_us, node, 1)));
+    }
 }
 
 #[test]
