@@ -49,3 +49,9 @@ there are none, and rounds through waiting records that the floor rules out. Hol
 An earlier build, b6b16d8, gave 176 and 193 against 171 and 189. The largest part that is ours is the look
 that each evicted record gets, at 7%. The peaks of those runs differ by about 290 bytes for each waiting package before the restart and 220 after
 it, so by that cruder measure the goal of 250 is met only after a restart.
+
+## The hour again
+
+`tools/overload` at 34bda57, once ([raw](../results/overload.txt)). In the second half the five relays' memory changed by −1, 2, 7, 10 and 27%. The two whose
+records fell stayed level, and the one that grew most went from 361,000 records to 1,525,000. That is about 110 B for each, so the goal of 2% is
+met only where a relay's own wallets are steady. The saved files stayed within 1.3 times their records, and shrank with them.
