@@ -71,9 +71,9 @@ Nothing tested that a pruned relay keeps an undone block until it has read it. N
 cheaper way in. A package that beats only the going price is rightly `waiting` (§4). The check now asks the pool itself, and demands something new of such a
 package: if it went by courier, every builder that would take it must have it.
 
-The short fault run of `cargo test` had failed once on a crowded machine, and its findings were lost. We ran its command 20 at a time on six busy cores, and one run failed `thrift`. A ladder was saved two blocks
+The short fault run of `cargo test` had failed once on a crowded machine, and its findings were lost. We ran the commands of both such tests 100 times, 20 at a time on six busy cores, and two runs failed `thrift`. In the one that we read, a ladder was saved two blocks
 before its deadline, so it had to start on top. A damaged file then cost its node the only copy of its branch, and the tip fell by one. `rungs` demanded that the ladder stay up, and `thrift` that it be at the
-bottom, so no node could pass. `thrift` now goes by the highest tip that this node showed between the call and the look. That changes nothing unless a tip has fallen. We cannot know that the lost failure was this one.
+bottom, so no node could pass. `thrift` now goes by the highest tip that this node showed between the call and the look. That changes nothing unless a tip has fallen. [Both records pass now](../results/faults/crowded). We cannot know that the lost failure was of this kind.
 
 ### Changed, and as strict
 
