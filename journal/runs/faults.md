@@ -2,6 +2,71 @@
 
 [Reliability](../../docs/reliability.md) has the method.
 
+## From 406b07f to 06912dc
+
+46 runs of real nodes in release builds, three or four at a time on a machine whose load was 16 to 125 on 32 cores. They had 1,194 faults and 3,310,078
+acknowledged submissions. **No acknowledged record was lost, and no package was late except while it was cut off.** 4,787 of 52,523 rescues missed their
+deadline, and **476 of those misses have no excuse**. 28 runs passed, 16 had only `rescues/outrun`, and **two failed as the last column says**.
+
+| Commit | Seed | Run | Faults | Eligible | Never cut off | Over 10 s, all while cut off | Slowest by its clock, s | Missed deadlines | With no excuse | Other failures |
+|---|--:|---|--:|--:|--:|--:|--:|--:|--:|---|
+| `406b07f` | 203 | 3,000 tx/s, ECDSA | 20 | 1,815 | 39% | 59 | 7.7 | 131 | 0 |  |
+| `406b07f` | 212 | 1,000 tx/s, records end, scarce | 24 | 1,734 | 52% | 0 | 0.7 | 89 | 0 |  |
+| `406b07f` | 221 | 500 tx/s, world, no courier | 33 | 1,792 | 28% | 242 | 2.6 | 387 | 29 |  |
+| `406b07f` | 261 | 300 tx/s, tiny quota, untimed | 12 |  |  |  |  |  |  |  |
+| `406b07f` | 331 | 500 tx/s, tiny pools | 26 | 1,597 | 39% | 17 | 0.6 | 139 | 0 |  |
+| `406b07f` | 371 | 1,000 tx/s, ECDSA | 21 | 1,766 | 36% | 0 | 1.3 | 175 | 0 |  |
+| `406b07f` | 401 | 3,000 tx/s | 23 | 1,753 | 43% | 12 | 6.6 | 82 | 30 |  |
+| `406b07f` | 402 | 3,000 tx/s, scarce | 20 | 1,671 | 50% | 0 | 1.4 | 31 | 0 |  |
+| `406b07f` | 403 | 3,000 tx/s, ECDSA | 16 | 1,747 | 54% | 21 | 5.6 | 59 | 0 |  |
+| `406b07f` | 405 | 1,000 tx/s, disks and reorganizations | 25 | 1,716 | 42% | 0 | 0.7 | 36 | 0 |  |
+| `406b07f` | 406 | 1,000 tx/s, disks and reorganizations, scarce | 25 | 1,721 | 40% | 61 | 0.4 | 118 | 0 |  |
+| `406b07f` | 407 | 500 tx/s, records end, pruned | 40 | 2,650 | 49% | 0 | 2.6 | 263 | 0 |  |
+| `406b07f` | 411 | 1,000 tx/s, records end | 21 | 1,761 | 36% | 0 | 1.0 | 43 | 0 |  |
+| `406b07f` | 421 | 500 tx/s, world, no courier | 29 | 1,720 | 18% | 98 | 1.3 | 235 | 19 | `rescues/restarted-builder` |
+| `406b07f` | 422 | 500 tx/s, world, no courier, scarce | 22 | 1,793 | 33% | 161 | 1.8 | 195 | 2 |  |
+| `406b07f` | 431 | 500 tx/s, tiny pools | 25 | 1,583 | 54% | 0 | 0.6 | 34 | 0 |  |
+| `406b07f` | 441 | 200 tx/s, 144 real blocks, untimed | 60 |  |  |  |  |  |  |  |
+| `406b07f` | 451 | 500 tx/s, no handshakes | 24 | 1,715 | 100% | 0 | 0.4 | 0 | 0 |  |
+| `406b07f` | 461 | 300 tx/s, tiny quota, untimed | 17 |  |  |  |  |  |  |  |
+| `406b07f` | 472 | 1,000 tx/s, ECDSA, scarce | 23 | 1,662 | 51% | 0 | 1.8 | 33 | 0 |  |
+| `58c6e7d` | 221 | 500 tx/s, world, no courier | 32 | 1,789 | 26% | 180 | 1.8 | 303 | 21 |  |
+| `58c6e7d` | 421 | 500 tx/s, world, no courier | 29 | 1,721 | 16% | 103 | 1.7 | 161 | 17 |  |
+| `58c6e7d` | 423 | 500 tx/s, world, no courier | 32 | 1,796 | 32% | 15 | 2.0 | 75 | 2 |  |
+| `58c6e7d` | 424 | 500 tx/s, world, no courier, scarce | 34 | 1,742 | 12% | 13 | 3.2 | 52 | 8 |  |
+| `58c6e7d` | 425 | 500 tx/s, world, no courier, pauses | 22 | 1,709 | 17% | 150 | 1.9 | 385 | 50 |  |
+| `58c6e7d` | 427 | 500 tx/s, world, no courier, pauses | 26 | 1,755 | 20% | 100 | 1.3 | 97 | 22 |  |
+| `58c6e7d` | 481 | 3,000 tx/s | 22 | 1,815 | 58% | 0 | 6.1 | 39 | 0 |  |
+| `58c6e7d` | 482 | 3,000 tx/s, scarce | 21 | 1,655 | 60% | 45 | 0.6 | 47 | 0 |  |
+| `58c6e7d` | 483 | 3,000 tx/s, disks and reorganizations | 27 | 1,774 | 26% | 33 | 6.5 | 67 | 0 |  |
+| `58c6e7d` | 485 | 1,000 tx/s, records end, pruned | 32 | 2,681 | 52% | 80 | 1.5 | 72 | 3 |  |
+| `58c6e7d` | 486 | 1,000 tx/s, records end, scarce | 26 | 1,748 | 43% | 0 | 0.5 | 101 | 0 |  |
+| `58c6e7d` | 487 | 500 tx/s, tiny pools | 23 | 1,592 | 57% | 10 | 1.1 | 40 | 28 |  |
+| `58c6e7d` | 489 | 3,000 tx/s, ECDSA | 18 | 1,801 | 69% | 116 | 1.4 | 31 | 0 |  |
+| `58c6e7d` | 492 | 1,000 tx/s, world, one link each, scarce | 19 | 1,714 | 44% | 82 | 4.2 | 67 | 0 |  |
+| `3500134` | 203 | 3,000 tx/s, ECDSA | 24 | 1,814 | 39% | 3 | 3.6 | 120 | 0 |  |
+| `3500134` | 601 | 3,000 tx/s | 21 | 1,769 | 49% | 8 | 4.1 | 83 | 0 |  |
+| `3500134` | 602 | 3,000 tx/s, scarce | 27 | 1,713 | 60% | 0 | 1.0 | 68 | 2 |  |
+| `3500134` | 603 | 2,000 tx/s, ECDSA, disks and reorganizations | 25 | 1,785 | 46% | 22 | 2.6 | 104 | 0 |  |
+| `3500134` | 612 | 1,000 tx/s, records end, scarce | 27 | 1,723 | 62% | 0 | 0.6 | 11 | 0 |  |
+| `3500134` | 621 | 500 tx/s, world, no courier | 31 | 1,755 | 28% | 0 | 1.8 | 211 | 62 |  |
+| `3500134` | 622 | 500 tx/s, world, no courier, scarce | 30 | 1,695 | 33% | 46 | 1.5 | 111 | 50 | `rescues/restarted-builder` |
+| `3500134` | 631 | 500 tx/s, tiny pools | 28 | 1,656 | 62% | 0 | 0.9 | 23 | 0 |  |
+| `06912dc` | 421 | 500 tx/s, world, no courier | 29 | 1,721 | 18% | 124 | 2.4 | 129 | 86 |  |
+| `06912dc` | 605 | 3,000 tx/s | 22 | 1,730 | 59% | 0 | 1.3 | 31 | 0 |  |
+| `06912dc` | 622 | 500 tx/s, world, no courier, scarce | 29 | 1,702 | 38% | 19 | 1.8 | 64 | 1 |  |
+| `06912dc` | 625 | 500 tx/s, world, no courier, pauses | 32 | 1,787 | 39% | 78 | 1.3 | 245 | 44 |  |
+
+- Seeds 203, 212, 221, 261, 331 and 371 had failed before, in other ways than `rescues/outrun`. None does now.
+- Both failures were of [a builder that was paused](../last-failures.md#rescuesrestarted-builder-three-holes-in-one-wait). `58c6e7d` and `06912dc` fix them. Real runs do not repeat
+  exactly, so each fix also has a test on virtual time.
+- 4 runs of `--gateway` broke no promise in 70,786 calls.
+- The black-box cases and 16 runs of 11 attack scripts passed at [`406b07f`](../../results/faults/406b07f/outside-scripts.txt) and at [`3500134`](../../results/faults/3500134/outside-scripts.txt).
+- Four nodes of e160449 were killed and [started as the new program](../../results/faults/406b07f/upgrade.txt). Their blocks, coins and records read the same. They then followed three reorganizations of 45 blocks, one
+  across the old format and two with kills, while one relay pruned. A network that was [half old and half new](../../results/faults/58c6e7d/mixed-versions.txt) delivered everything and lost no link.
+- `ferro sim faults --nodes 16` passed 400 seeds from 71000 at `d2006b7`, and 200 from 72000 at `3500134`.
+- The short runs of `cargo test` failed twice in 100 on crowded cores, by [a mistake in the judge](../reviewing-the-checks.md#two-checks-that-were-wrong).
+
 ## At 4c01cf6 and 5fe7569
 
 Twenty-one runs of real nodes in release builds, four at a time on one machine: 13 at `4c01cf6`, and 8 at `5fe7569`, after the one
