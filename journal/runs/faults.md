@@ -4,9 +4,9 @@
 
 ## From 406b07f to 06912dc
 
-46 runs of real nodes in release builds, three or four at a time on a machine whose load was 16 to 125 on 32 cores. They had 1,194 faults and 3,310,078
-acknowledged submissions. **No acknowledged record was lost, and no package was late except while it was cut off.** 4,787 of 52,523 rescues missed their
-deadline, and **476 of those misses have no excuse**. 28 runs passed, 16 had only `rescues/outrun`, and **two failed as the last column says**.
+49 runs of real nodes in release builds, three or four at a time on a machine whose load was 16 to 125 on 32 cores. They had 1,263 faults and 3,638,360
+acknowledged submissions. **No acknowledged record was lost, and no package was late except while it was cut off.** 5,007 of 56,087 rescues missed their
+deadline, and **489 of those misses have no excuse**. 29 runs passed, 18 had only `rescues/outrun`, and **two failed as the last column says**.
 
 | Commit | Seed | Run | Faults | Eligible | Never cut off | Over 10 s, all while cut off | Slowest by its clock, s | Missed deadlines | With no excuse | Other failures |
 |---|--:|---|--:|--:|--:|--:|--:|--:|--:|---|
@@ -54,17 +54,20 @@ deadline, and **476 of those misses have no excuse**. 28 runs passed, 16 had onl
 | `3500134` | 631 | 500 tx/s, tiny pools | 28 | 1,656 | 62% | 0 | 0.9 | 23 | 0 |  |
 | `06912dc` | 421 | 500 tx/s, world, no courier | 29 | 1,721 | 18% | 124 | 2.4 | 129 | 86 |  |
 | `06912dc` | 605 | 3,000 tx/s | 22 | 1,730 | 59% | 0 | 1.3 | 31 | 0 |  |
+| `06912dc` | 606 | 3,000 tx/s, scarce | 23 | 1,729 | 51% | 0 | 1.2 | 44 | 1 |  |
+| `06912dc` | 607 | 3,000 tx/s, ECDSA | 22 | 1,777 | 40% | 33 | 2.8 | 135 | 0 |  |
 | `06912dc` | 622 | 500 tx/s, world, no courier, scarce | 29 | 1,702 | 38% | 19 | 1.8 | 64 | 1 |  |
 | `06912dc` | 625 | 500 tx/s, world, no courier, pauses | 32 | 1,787 | 39% | 78 | 1.3 | 245 | 44 |  |
+| `06912dc` | 633 | 500 tx/s, tiny pools | 24 | 1,554 | 61% | 0 | 1.1 | 41 | 12 |  |
 
 - Seeds 203, 212, 221, 261, 331 and 371 had failed before, in other ways than `rescues/outrun`. None does now.
 - Both failures were of [a builder that was paused](../last-failures.md#rescuesrestarted-builder-three-holes-in-one-wait). `58c6e7d` and `06912dc` fix them. Real runs do not repeat
   exactly, so each fix also has a test on virtual time.
-- 4 runs of `--gateway` broke no promise in 70,786 calls.
-- The black-box cases and 16 runs of 11 attack scripts passed at [`406b07f`](../../results/faults/406b07f/outside-scripts.txt) and at [`3500134`](../../results/faults/3500134/outside-scripts.txt).
+- 5 runs of `--gateway` broke no promise in 91,674 calls.
+- The black-box cases and 16 runs of 11 attack scripts passed at `406b07f`, `3500134` and [`06912dc`](../../results/faults/06912dc/outside-scripts.txt).
 - Four nodes of e160449 were killed and [started as the new program](../../results/faults/406b07f/upgrade.txt). Their blocks, coins and records read the same. They then followed three reorganizations of 45 blocks, one
   across the old format and two with kills, while one relay pruned. A network that was [half old and half new](../../results/faults/58c6e7d/mixed-versions.txt) delivered everything and lost no link.
-- `ferro sim faults --nodes 16` passed 400 seeds from 71000 at `d2006b7`, and 200 from 72000 at `3500134`.
+- `ferro sim faults --nodes 16` passed 400 seeds from 71000 at `d2006b7`, 200 from 72000 at `3500134`, and 100 from 73000 at `06912dc`.
 - The short runs of `cargo test` failed twice in 100 on crowded cores, by [a mistake in the judge](../reviewing-the-checks.md#two-checks-that-were-wrong).
 
 ## At 4c01cf6 and 5fe7569
