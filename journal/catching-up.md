@@ -35,7 +35,7 @@ to everybody already. Now couriers count as a link, and at a builder other build
 ## What failed, and what is left
 
 - Counting waste twelve times against a share, and not four, left the transactions for each unit of CPU the same. It was taken out (a502683).
-- The longest turns are still 26 to 60 ms at the flooded builder and 13 to 31 at a spared one. We did not find the cause.
+- The longest turns are still 25 to 75 ms at the flooded builder and 13 to 31 at a spared one. We did not find the cause.
 - During a flood a rank hides the feerate, so a builder that is behind may not take the best payments first. This is from reading the code.
 - The test `promises_hold_under_faults_with_ample_blocks` failed once during this work, at a load of about 100, and its findings were not kept.
   Twelve runs of the same command to find the cause did not fail. The cause is unknown.
