@@ -5,15 +5,13 @@ use std::sync::Arc;
 use ferro_chain::{Block, BlockHash, Outline, PAGE_TXS, Tx};
 
 use super::matching::Matches;
-use super::message::{
-    BlockRequest, FULL_RESPONSE_BYTES, IDS_PER_BATCH, MAX_REQUESTED_TXS, batch_range,
-};
+use super::message::{BlockRequest, IDS_PER_BATCH, MAX_REQUESTED_TXS, batch_range};
 use super::neighbour::WINDOW;
 use super::short_id::ShortId;
 use crate::LinkId;
 
-/// More requests than this take several round trips from one peer.
-const BULKY_REQUESTS: usize = 2 * WINDOW;
+/// More missing transactions than this take several round trips from one peer.
+const BULKY_TXS: usize = 2 * WINDOW * MAX_REQUESTED_TXS;
 
 /// How far a block has come. Any peer that has the block can take over at any point.
 pub(super) enum Download {
@@ -171,9 +169,6 @@ pub(super) struct Body {
     is_asked: Vec<bool>,
     /// Everything before this position is here or asked for.
     first_unasked: usize,
-    /// How many transactions fill a response, going by the last. A request for more would bring heavy
-    /// ones a few at a time, and keep the others from being asked for meanwhile.
-    txs_per_request: usize,
     received_bytes: u64,
     is_bulky: bool,
 }
@@ -198,8 +193,7 @@ impl Body {
             (0..outline.page_count()).map(|page| Page::new(&outline, &found, page)).collect();
         let missing: usize = pages.iter().map(|page| page.missing).sum();
         Self {
-            is_bulky: ids.is_none() || missing > BULKY_REQUESTS * MAX_REQUESTED_TXS,
-            txs_per_request: MAX_REQUESTED_TXS,
+            is_bulky: ids.is_none() || missing > BULKY_TXS,
             unfinished_pages: pages.iter().filter(|page| page.missing > 0).count(),
             is_asked: vec![false; found.slots.len()],
             first_unasked: 0,
@@ -213,7 +207,6 @@ impl Body {
 
     /// Takes transactions, and checks each page that they fill. A wrong page is emptied.
     pub(super) fn add(&mut self, positions: &[u32], txs: Vec<Tx>, link: LinkId) -> Result<(), Lie> {
-        self.note_sizes(&txs);
         for (position, tx) in positions.iter().zip(txs) {
             let slot = &mut self.found.slots[*position as usize];
             if slot.is_some() {
@@ -242,14 +235,6 @@ impl Body {
         (Block::from_pages(self.outline, txs.collect()), self.found.verified)
     }
 
-    fn note_sizes(&mut self, txs: &[Tx]) {
-        let bytes: usize = txs.iter().map(|tx| tx.bytes().len()).sum();
-        let fitting = (FULL_RESPONSE_BYTES * txs.len()).div_ceil(bytes.max(1));
-        self.txs_per_request = fitting.clamp(1, MAX_REQUESTED_TXS);
-        let missing: usize = self.pages.iter().map(|page| page.missing).sum();
-        self.is_bulky |= missing > BULKY_REQUESTS * self.txs_per_request;
-    }
-
     fn check_page(&mut self, page: u32) -> Result<(), Lie> {
         let slots = self.found.page(&self.outline, page);
         if self.outline.is_page(page, slots.iter().flatten()) {
@@ -269,7 +254,7 @@ impl Body {
 
     fn next_positions(&mut self) -> Vec<u32> {
         let mut positions = Vec::new();
-        while positions.len() < self.txs_per_request && self.first_unasked < self.is_asked.len() {
+        while positions.len() < MAX_REQUESTED_TXS && self.first_unasked < self.is_asked.len() {
             let position = self.first_unasked;
             if self.found.slots[position].is_none() && !self.is_asked[position] {
                 self.is_asked[position] = true;

@@ -54,22 +54,6 @@ fn the_largest_transactions_travel_one_to_a_message() {
 }
 
 #[test]
-fn heavy_transactions_fill_the_window_of_every_outbound_peer() {
-    let mut net = Net::new(4);
-    (0..3).for_each(|source| net.link(3, source));
-    net.nodes[3].pool = payments(1_000..2_000);
-    let heavy = |coin| TxBuilder::new([Utxo::genesis(coin)]).witness_pad(30_000).build();
-    net.mine(&[0, 1, 2], (0..120).map(heavy).collect());
-    let mut trips = 0;
-    while net.height(3) == 0 {
-        net.run_for(2 * ONE_WAY);
-        trips += 1;
-    }
-    assert!(trips <= 7, "{trips} round trips");
-    assert_eq!(net.nodes[3].blocks.stats().transactions_fetched, 120);
-}
-
-#[test]
 fn a_reorganization_takes_its_transactions_from_the_blocks_that_it_replaces() {
     let mut net = Net::new(2);
     for start in (0..6_000).step_by(1_000) {
