@@ -24,7 +24,8 @@ can bring it, and a starved builder took 5 to 13 s over one.
   With both changes the jammed builder took a block in 6 s, and beside it the old build took 14. That is one pair of runs.
 - **A request named 128 transactions, and its answer ends at 48 KiB.** Sizing requests by bytes (6e6cffc) brings 120 heavy transactions in 5 round trips, and it took 63
   (`cargo test -p ferro-relay --lib heavy_transactions_fill`). **In the benchmark it is no better, and probably worse.** We suspect that forty relays then fetch
-  and save the rushed blocks at the same moment, on cores that they share.
+  and save the rushed blocks at the same moment, on cores that they share. So we took it out again, with its test: it is the loser, and 89ff140 is what ships.
+  Three runs each are little, and we chose after seeing them, so the last row probably flatters.
 
 ## Filling the pools
 
