@@ -96,6 +96,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Resting](resting.md) | A calm relay takes one turn for each tick, payments join it, and builders nap. Longer ticks gain nothing. |
 | [Signatures](signatures-off-the-main-loop.md) | Costly ones are checked by a job, between a dry run and the real submission. |
 | [JSON-RPC](rpc-envelope.md) | An envelope of our own, because existing wallets' clients are not strict JSON-RPC 2.0. |
+| [Closed calls](closed-calls.md) | A silent connection is told 408 before it is closed, and a stall of the node's own is not held against it. |
 | [Reading the whole pool](rpc-snapshots.md) | Copy it in slices, and copy again what changed meanwhile. |
 | [Dashboard](dashboard.md) | It has routes of its own that do bounded work in a turn, instead of using the RPC. |
 | [Lightning](ldk.md) | LDK's fee bump is given the quoted shortfall, for that one channel. |

@@ -25,6 +25,8 @@ use crate::{CLOCK_HEADER, STAMP_HEADER};
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 /// Short, so that we close an idle connection before the node does and no call races the close.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How many connections a call may try, if each proves to have been closed before it was used.
+const MAX_TRIES: usize = 8;
 
 /// A handle on one node's RPC port. Clones share their connections.
 #[derive(Clone, Debug)]
@@ -127,7 +129,14 @@ impl Client {
             .header(CONTENT_TYPE, HeaderValue::from_static("application/json"))
             .body(Full::from(body))
             .expect("every part of the request was parsed before");
-        self.http.request(request).await.map_err(|error| {
+        let mut outcome = self.http.request(request.clone()).await;
+        for _ in 1..MAX_TRIES {
+            if !was_never_read(&outcome) {
+                break;
+            }
+            outcome = self.http.request(request.clone()).await;
+        }
+        outcome.map_err(|error| {
             let causes = std::iter::successors(error.source(), |cause| (*cause).source());
             let cause = causes.last().unwrap_or(&error).to_string();
             if error.is_connect() {
@@ -151,6 +160,16 @@ impl Client {
             }
         };
         tokio::time::timeout(self.timeout, exchange).await.map_err(|_| CallError::TimedOut)?
+    }
+}
+
+/// Whether a request met a connection that the node had closed for staying silent. The pool keeps
+/// spare connections, and a busy client can be slow to use a new one.
+fn was_never_read(outcome: &Result<Response<Incoming>, legacy::Error>) -> bool {
+    match outcome {
+        Ok(response) => response.status() == StatusCode::REQUEST_TIMEOUT,
+        Err(error) => (error.source().and_then(|cause| cause.downcast_ref::<hyper::Error>()))
+            .is_some_and(hyper::Error::is_canceled),
     }
 }
 

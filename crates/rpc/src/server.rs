@@ -3,7 +3,6 @@
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,12 +13,10 @@ use axum::http::header::{AUTHORIZATION, CONNECTION, WWW_AUTHENTICATE};
 use axum::http::{HeaderMap, HeaderValue, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use futures_util::FutureExt;
-use futures_util::future::select;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::server::graceful::GracefulShutdown;
 use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::Semaphore;
@@ -29,7 +26,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::accept_queue::AcceptQueue;
 use crate::auth::{Authenticator, Role};
-use crate::strangers::{Caller, MAX_STRANGERS, Strangers};
+use crate::strangers::{Caller, Dismissal, MAX_STRANGERS, Strangers};
 
 /// Stops clients from using up the file descriptors that peers and the disk need. Strangers come on
 /// top.
@@ -47,6 +44,10 @@ const WRONG_PASSWORD_DELAY: Duration = Duration::from_millis(250);
 const SHUTDOWN_GRACE: Duration = Duration::from_secs(1);
 /// `accept` fails when the process is out of descriptors, and then fails again at once.
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+/// The last words to a connection that has sent no request. Its client may be sending one just now,
+/// and learns from this that it can safely send it again.
+const NO_REQUEST: &[u8] =
+    b"HTTP/1.1 408 Request Timeout\r\nConnection: close\r\nContent-Length: 0\r\n\r\n";
 
 /// Listens with a long queue. The usual 128 would make a burst of clients wait a second to retry.
 pub fn bind(address: SocketAddr) -> io::Result<std::net::TcpListener> {
@@ -94,8 +95,8 @@ pub async fn serve<C, F>(
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).title_case_headers(true);
     http.max_header_size(MAX_HEAD_BYTES);
-    let slots = Arc::new(Semaphore::new(MAX_CONNECTIONS + MAX_STRANGERS));
-    let (strangers, connections) = (Strangers::default(), GracefulShutdown::new());
+    let slot_count = MAX_CONNECTIONS + MAX_STRANGERS;
+    let (slots, strangers) = (Arc::new(Semaphore::new(slot_count)), Strangers::default());
     let accept = async {
         let mut accept_queue =
             AcceptQueue::new(listener).expect("a new process has a descriptor to spare");
@@ -116,17 +117,27 @@ pub async fn serve<C, F>(
             let caller = Arc::new(strangers.enter(address));
             let (respond, context, asker) = (respond.clone(), C::default(), caller.clone());
             let service = service_fn(move |request| respond(&asker, &context, request));
-            let connection = http.serve_connection(TokioIo::new(stream), service);
-            let connection = connections.watch(connection);
-            // The connection is polled first, so a request that has arrived always counts.
+            let mut connection = http.serve_connection(TokioIo::new(stream), service);
+            let stopping = stopping.child_token();
             tokio::spawn(async move {
-                select(pin!(connection), pin!(caller.overstayed())).await;
+                // The connection is polled first, so a request that has arrived always counts.
+                tokio::select! {
+                    biased;
+                    _ = &mut connection => {}
+                    dismissal = caller.overstayed() => if dismissal == Dismissal::Silent {
+                        connection.into_parts().io.inner().try_write(NO_REQUEST).ok();
+                    },
+                    () = stopping.cancelled() => {
+                        std::pin::Pin::new(&mut connection).graceful_shutdown();
+                        connection.await.ok();
+                    }
+                }
                 drop(slot);
             });
         }
     };
     stopping.run_until_cancelled(accept).await;
-    timeout(SHUTDOWN_GRACE, connections.shutdown()).await.ok();
+    timeout(SHUTDOWN_GRACE, slots.acquire_many(slot_count as u32)).await.ok();
 }
 
 /// Decided from the head alone, so that a stranger's body is never read.

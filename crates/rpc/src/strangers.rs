@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use ferro_relay::peers::EvictionOrder;
-use tokio::time::timeout;
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 /// Stops connections without a password from taking the wallets' room. A newcomer always gets in,
@@ -16,6 +16,9 @@ use tokio_util::sync::CancellationToken;
 pub(crate) const MAX_STRANGERS: usize = 1_024;
 /// How long a new connection may take to send a request's head.
 const HEAD_PATIENCE: Duration = Duration::from_secs(2);
+/// The end of that time, which is a wait of its own. A node that wakes from a stall can hear of its
+/// timers before its sockets, and must not blame a client for a head that it has not read.
+const LAST_LOOK: Duration = Duration::from_millis(100);
 /// How much longer it may stay for the answer, if that head had no valid password.
 const ANSWER_PATIENCE: Duration = Duration::from_secs(8);
 
@@ -37,6 +40,15 @@ pub(crate) struct Caller {
     eviction: CancellationToken,
     has_asked: AtomicBool,
     is_admitted: AtomicBool,
+}
+
+/// Why a connection is dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Dismissal {
+    /// It has sent no request in its time.
+    Silent,
+    /// It was displaced, or its request had no valid password.
+    Unwanted,
 }
 
 impl Strangers {
@@ -99,14 +111,19 @@ impl Caller {
     }
 
     /// Ends when the connection should be dropped, which is never once it is admitted.
-    pub(crate) async fn overstayed(&self) {
-        let is_late = timeout(HEAD_PATIENCE, self.eviction.cancelled()).await.is_err();
-        if is_late && self.has_asked.load(Relaxed) && !self.is_admitted() {
-            timeout(ANSWER_PATIENCE, self.eviction.cancelled()).await.ok();
+    pub(crate) async fn overstayed(&self) -> Dismissal {
+        let dismissal = self.eviction.run_until_cancelled(self.patience()).await;
+        if self.is_admitted() { pending().await } else { dismissal.unwrap_or(Dismissal::Unwanted) }
+    }
+
+    async fn patience(&self) -> Dismissal {
+        sleep(HEAD_PATIENCE - LAST_LOOK).await;
+        sleep(LAST_LOOK).await;
+        if !self.has_asked.load(Relaxed) {
+            return Dismissal::Silent;
         }
-        if self.is_admitted() {
-            pending().await
-        }
+        sleep(ANSWER_PATIENCE).await;
+        Dismissal::Unwanted
     }
 }
 
@@ -119,7 +136,7 @@ impl Drop for Caller {
 #[cfg(test)]
 mod tests {
     use futures_util::FutureExt;
-    use tokio::time::Instant;
+    use tokio::time::{Instant, timeout};
 
     use super::*;
 

@@ -122,6 +122,50 @@ fn a_connection_without_the_password_is_not_kept() {
 }
 
 #[test]
+fn a_client_that_stalls_after_connecting_still_gets_its_answer() {
+    let network = Network::solo();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    // The stall comes at each of the steps between connecting and writing.
+    let calls = (0..4).map(|turns| {
+        let entry = &network[0].entry;
+        let client = ferro_rpc::client::Client::new(&entry.rpc, &entry.auth).unwrap();
+        runtime.spawn(async move {
+            for _ in 0..turns {
+                tokio::task::yield_now().await;
+            }
+            client.call::<u32>("getblockcount", ()).await
+        })
+    });
+    let calls: Vec<_> = calls.collect();
+    runtime.block_on(async {
+        for _ in 0..3 {
+            tokio::task::yield_now().await;
+        }
+        std::thread::sleep(Duration::from_secs(3));
+        for call in calls {
+            assert_eq!(call.await.unwrap(), Ok(0));
+        }
+    });
+}
+
+#[test]
+fn a_request_that_arrives_while_the_node_is_paused_is_answered() {
+    let network = Network::solo();
+    let node = &network[0];
+    let mut stream = TcpStream::connect(node.address()).unwrap();
+    // Connections are accepted in order.
+    assert_eq!(node.http_as_stranger("GET /health", "", "").status, 200);
+    node.pause();
+    std::thread::sleep(Duration::from_millis(100));
+    stream.write_all(b"GET /health HTTP/1.1\r\n\r\n").unwrap();
+    std::thread::sleep(Duration::from_secs(3));
+    node.resume();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).unwrap();
+    assert!(response.starts_with("HTTP/1.1 200"), "{response}");
+}
+
+#[test]
 fn a_page_from_another_site_cannot_borrow_a_browsers_password() {
     let network = Network::solo();
     let body = r#"{"method": "uptime", "id": 1}"#;
