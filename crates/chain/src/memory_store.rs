@@ -119,6 +119,12 @@ impl ChainStore for MemoryStore {
         Ok(())
     }
 
+    fn clear(&self) -> Result<(), StoreError> {
+        let mut state = lock(&self.state);
+        *state = State { is_full: state.is_full, ..State::default() };
+        Ok(())
+    }
+
     fn size_bytes(&self) -> u64 {
         lock(&self.state).bodies.values().map(|block| block.size()).sum()
     }

@@ -41,6 +41,7 @@ pub(crate) enum Request {
     /// A job or a write has finished.
     Input(Input),
     Stop,
+    Restart,
 }
 
 type Reader = Box<dyn FnOnce(&Node, Gauges<'_>) + Send>;

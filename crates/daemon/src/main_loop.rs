@@ -34,13 +34,13 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Sleep, sleep};
 use tracing::debug;
 
-use crate::NodeHandle;
 use crate::gauges::{Gauges, TurnTimes};
 use crate::handle::{Request, Requests};
 use crate::hosts::Hosts;
 use crate::pace::Pace;
 use crate::rpc::EventLog;
 use crate::storage::Storage;
+use crate::{Exit, NodeHandle};
 
 /// A turn takes no new input after this long, so that replies leave and new arrivals are noticed.
 const TURN: Duration = Duration::from_millis(2);
@@ -80,8 +80,8 @@ pub(crate) struct MainLoop {
     turns: TurnTimes,
     /// The thread's CPU clock when the last turn ended. A turn includes the wake-up before it.
     cpu_clock: ThreadTime,
-    /// Why the node asked to be stopped, if it has.
-    damage: Option<StoreError>,
+    /// What follows the stop, if it was the node that asked for it.
+    exit: Result<Exit, StoreError>,
 }
 
 impl MainLoop {
@@ -115,7 +115,7 @@ impl MainLoop {
             verifiers,
             turns: TurnTimes::default(),
             cpu_clock: ThreadTime::now(),
-            damage: None,
+            exit: Ok(Exit::Stopped),
         }
     }
 
@@ -128,13 +128,13 @@ impl MainLoop {
     }
 
     /// Hangs up on peers and callers, and waits for the writes that are under way.
-    pub(crate) fn finish(mut self) -> Result<(), StoreError> {
+    pub(crate) fn finish(mut self) -> Result<Exit, StoreError> {
         self.start_writes();
         drop((self.transport, self.requests, self.callers));
         drop(self.storage);
         // Freeing a million transactions one by one would only delay the exit.
         std::mem::forget(self.node);
-        self.damage.map_or(Ok(()), Err)
+        self.exit
     }
 
     fn poll_turn(&mut self, cx: &mut Context<'_>, mut timer: Pin<&mut Sleep>) -> Poll<()> {
@@ -323,6 +323,10 @@ impl MainLoop {
             }
             Request::Input(input) => self.feed(input),
             Request::Stop => return ControlFlow::Break(()),
+            Request::Restart => {
+                self.exit = Ok(Exit::Restart);
+                return ControlFlow::Break(());
+            }
         }
         ControlFlow::Continue(())
     }
@@ -412,9 +416,10 @@ impl MainLoop {
                 }
                 Output::RememberContacts(contacts) => self.storage.remember(contacts),
                 Output::Stop(damage) => {
-                    self.damage = Some(damage);
+                    self.exit = Err(damage);
                     self.handle.stop();
                 }
+                Output::Restart => self.handle.request(Request::Restart),
             }
         }
     }

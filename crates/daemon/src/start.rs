@@ -28,9 +28,18 @@ const MAX_WORKERS: usize = 4;
 /// File descriptors kept from couriers, for gossip, handshakes, RPC clients and the disk.
 const RESERVED_FILES: u64 = 4_800;
 
+/// How a node's run ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exit {
+    /// It was told to stop.
+    Stopped,
+    /// It must be run again, in a fresh process.
+    Restart,
+}
+
 /// Runs a node on this thread until SIGTERM, SIGINT or the `stop` call. The process should exit
 /// afterwards: the pool's memory is left for the system to reclaim.
-pub fn run(config: Config) -> Result<(), StartError> {
+pub fn run(config: Config) -> Result<Exit, StartError> {
     logs::start_logs(&config.node.log, config.node.log_json);
     for DefenceOff { setting, risk } in config.node.defences_off() {
         warn!(setting, "a defence is switched off: {risk}");
@@ -50,7 +59,7 @@ pub fn run(config: Config) -> Result<(), StartError> {
     runtime.block_on(serve(config, verifiers.handle().clone()))
 }
 
-async fn serve(config: Config, verifiers: Handle) -> Result<(), StartError> {
+async fn serve(config: Config, verifiers: Handle) -> Result<Exit, StartError> {
     let (handle, requests) = NodeHandle::new();
     handle_signals(&handle)?;
     let (storage, disk) = Storage::open(&config.node.datadir)?;

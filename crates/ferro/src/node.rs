@@ -1,9 +1,12 @@
 //! `ferro node`: runs one node.
 
 use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
 use std::path::{self, PathBuf};
-use std::process::ExitCode;
+use std::process::{Command, ExitCode};
+use std::{env, io};
 
+use ferro_daemon::Exit;
 use ferro_daemon::config::{Config, Override};
 
 #[derive(Debug, clap::Args)]
@@ -51,9 +54,19 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         println!("{}", config.id());
     } else {
         keep_freed_memory();
-        ferro_daemon::run(config)?;
+        if ferro_daemon::run(config)? == Exit::Restart {
+            return Err(restart().into());
+        }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Runs the same command in this process, so that a supervisor notices nothing. It returns only if it fails.
+fn restart() -> io::Error {
+    match env::current_exe() {
+        Ok(program) => Command::new(program).args(env::args_os().skip(1)).exec(),
+        Err(error) => error,
+    }
 }
 
 /// Each block frees a hundred megabytes that the next minute needs again. By default the allocator
@@ -61,7 +74,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 fn keep_freed_memory() {
     /// The allocator waits four times this long.
     const PURGE_DELAY_MS: std::ffi::c_long = 20_000;
-    if std::env::var_os("MIMALLOC_PURGE_DELAY").is_none() {
+    if env::var_os("MIMALLOC_PURGE_DELAY").is_none() {
         mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
     }
 }

@@ -68,6 +68,9 @@ pub enum Output {
     RememberContacts(Vec<Contact>),
     /// Stop, and tell the operator why: the chain's data is damaged, so the tip can never move.
     Stop(StoreError),
+    /// Stop, and start again from the same disk. The node will then fetch the chain anew, because the
+    /// best branch undoes a block that it has pruned.
+    Restart,
 }
 
 /// Ties a [`Reply`] to its [`Call`]. The driver chooses it.

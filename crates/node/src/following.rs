@@ -62,6 +62,10 @@ impl Node {
                 self.outputs.push_back(Output::Stop(damage));
             }
             Some(ChainEvent::StoreFailed(error)) => tracing::error!(%error, "will try again"),
+            Some(ChainEvent::Stranded) => {
+                tracing::warn!("the best branch undoes a pruned block: fetching the chain again");
+                self.outputs.push_back(Output::Restart);
+            }
             None => {}
         }
         self.drive_blocks(Blocks::advance);
@@ -123,8 +127,9 @@ impl Node {
     }
 
     fn start_chain_jobs(&mut self) {
-        // A pruned node must still be able to follow a reorganization that would revive a record.
-        self.chain.hold_bodies_from(self.saved.lowest_revivable_height(self.chain.tip().height));
+        // A pruned node should not have to start over for a reorganization that revives a record.
+        self.chain.want_bodies_from(self.saved.lowest_revivable_height(self.chain.tip().height));
+        self.chain.need_bodies_from(self.saved.lowest_undone_height());
         let (mut listing, mut is_unfinished) = (self.following.listing.take(), false);
         let mut pooled = || {
             let txs = self.pool.advance_listing(listing.get_or_insert_default());

@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use ferro_chain::{Chain, ChainStore, ChainView, NextTip, StandInVerifier, StoreError};
+use ferro_chain::{Chain, ChainStore, ChainView, NextTip, Retention, StandInVerifier, StoreError};
 use ferro_pool::{Limits, Pool};
 use ferro_relay::blocks::Blocks;
 use ferro_relay::courier::{ArrivalFeed, Courier, DeliveryMonitor, Endpoint, Reporter};
@@ -23,7 +23,8 @@ use crate::pairing::Pairing;
 use crate::prices::GoingPrice;
 use crate::saved::{Request, Saved};
 use crate::{
-    Call, CallId, Input, JobOutcome, LoadError, Output, Reply, SavedReader, Settings, Stamp,
+    Call, CallId, ChainSettings, Input, JobOutcome, LoadError, Output, Reply, SavedReader,
+    Settings, Stamp,
 };
 
 /// One node. See the [crate documentation](crate) for how to drive it.
@@ -97,8 +98,10 @@ impl Node {
         let pool = Pool::new(limits, verifier.clone(), seeds.random());
         let orders = Orders::new(settings.builder_secret, &settings.params, seeds.random());
         // Builders never prune, so that every block can be had from somewhere.
-        let keep_blocks = settings.chain.keep_blocks.filter(|_| !orders.can_sign());
-        let chain = Chain::open(settings.params, disk.chain, verifier, keep_blocks)?;
+        let ChainSettings { keep_blocks: blocks, keep_bytes: bytes, .. } = settings.chain;
+        let retention =
+            if orders.can_sign() { Retention::default() } else { Retention { blocks, bytes } };
+        let chain = Chain::open(settings.params, disk.chain, verifier, retention)?;
         let saved = Saved::load(&settings.saved, disk.saved, &chain, seeds.random())?;
         let going = GoingPrice::new(pool.limits().min_relay_feerate(), chain.recent_prices());
         let me = peers.membership();

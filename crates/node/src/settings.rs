@@ -37,6 +37,8 @@ pub struct Settings {
 pub struct ChainSettings {
     /// Delete the bodies of all but this many recent blocks, and at least 24. Builders keep all.
     pub keep_blocks: Option<u32>,
+    /// Delete the oldest bodies while all together are longer than this, but never the last two.
+    pub keep_bytes: Option<u64>,
     /// Hashes added to each check of a simulated signature, to stand in for the cost of a real one.
     pub signature_extra_hashes: u32,
 }

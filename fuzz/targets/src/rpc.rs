@@ -74,7 +74,7 @@ fn expand(input: &[u8], node: &mut Daemon) -> Vec<u8> {
 
 struct Daemon {
     connection: BufReader<TcpStream>,
-    thread: JoinHandle<()>,
+    thread: JoinHandle<ferro_daemon::Exit>,
     inputs: u32,
     _dir: TempDir,
 }

@@ -186,7 +186,8 @@ fn read_calls() -> u64 {
 impl End {
     fn new(params: &ChainParams, store: Arc<dyn ChainStore>) -> Self {
         let verifier = Arc::new(StandInVerifier::new(0));
-        let chain = Chain::open(params.clone(), store, verifier, None).expect("an empty store");
+        let chain = Chain::open(params.clone(), store, verifier, Default::default())
+            .expect("an empty store");
         Self { blocks: Blocks::new(&chain, 0), chain, outbox: Outbox::default() }
     }
 

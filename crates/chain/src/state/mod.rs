@@ -4,6 +4,7 @@ mod coins;
 mod job;
 mod moving;
 mod next_tip;
+mod pruning;
 mod saving;
 mod tree;
 mod validate;
@@ -19,7 +20,8 @@ pub use coins::History;
 use job::Done;
 pub use job::{ChainJob, ChainOutcome};
 pub use next_tip::NextTip;
-pub use saving::MIN_KEEP_BLOCKS;
+use pruning::Pruning;
+pub use pruning::{MIN_KEEP_BLOCKS, Retention};
 use saving::Saving;
 pub use tree::{HeaderEntry, HeaderId, HeaderTree};
 
@@ -47,6 +49,8 @@ pub struct Chain {
     /// Where the tip is heading: the best complete block that is not known to be invalid.
     best: HeaderId,
     best_header: HeaderId,
+    /// The height that `best` would have if nothing were pruned.
+    highest_complete: u32,
     coins: Coins,
     held: BTreeMap<HeaderId, HeldBody>,
     /// Bodies on their way to a job that frees them, each with the ticks that it has waited.
@@ -55,6 +59,7 @@ pub struct Chain {
     /// Whether the latest move that was planned disconnects blocks and is not yet made.
     is_reorganizing: bool,
     saving: Saving,
+    pruning: Pruning,
 }
 
 /// A body in memory: unsaved, or so recent that peers are likely to ask for it.
@@ -66,8 +71,9 @@ struct HeldBody {
 }
 
 /// The state of a kind of job, of which one runs at a time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Worker {
+    #[default]
     Idle,
     Busy,
     /// The store failed it. It tries again after the next tick.
@@ -83,6 +89,8 @@ pub enum ChainEvent {
     Invalid(BlockHash, BlockError),
     /// The store failed. Nothing is lost, and the chain will try again.
     StoreFailed(StoreError),
+    /// The chain [is stranded](Chain::is_stranded), and must be opened again.
+    Stranded,
 }
 
 /// One move of the tip. A reorganization is one move, unless it is too large to hold in memory.
@@ -111,12 +119,12 @@ pub enum InvalidateError {
 }
 
 impl Chain {
-    /// Picks up where `store` left off. With `keep_blocks`, older bodies are deleted.
+    /// Picks up where `store` left off, or starts over if it was [stranded](Self::is_stranded) there.
     pub fn open(
         params: ChainParams,
         store: Arc<dyn ChainStore>,
         verifier: Arc<dyn Verifier>,
-        keep_blocks: Option<u32>,
+        retention: Retention,
     ) -> Result<Self, StoreError> {
         let stored = store.load()?;
         let tree = HeaderTree::from_records(stored.headers)?;
@@ -134,14 +142,20 @@ impl Chain {
             active,
             best: tip,
             best_header: tip,
+            highest_complete: 0,
             coins: Coins::new(store),
             held: BTreeMap::new(),
             released: Vec::new(),
             mover: Worker::Idle,
             is_reorganizing: false,
-            saving: Saving::new(keep_blocks, pruned_height as u32),
+            saving: Saving::default(),
+            pruning: Pruning::new(retention, pruned_height as u32),
         };
         chain.choose_best();
+        if chain.is_stranded() {
+            pruning::start_over(&*chain.coins.store, &chain.tree)?;
+            return Self::open(chain.params, chain.coins.store, chain.verifier, retention);
+        }
         Ok(chain)
     }
 
@@ -217,7 +231,10 @@ impl Chain {
                 self.mover = Worker::Resting;
                 Some(ChainEvent::StoreFailed(error))
             }
-            Done::Saved(result) => self.finish_save(result).err().map(ChainEvent::StoreFailed),
+            Done::Saved(result) => match self.finish_save(result) {
+                Ok(()) => (self.is_stranded() && self.is_saved()).then_some(ChainEvent::Stranded),
+                Err(error) => Some(ChainEvent::StoreFailed(error)),
+            },
             Done::Freed => None,
         }
     }
@@ -347,6 +364,9 @@ impl Chain {
 
     /// Makes a complete block the best, if it is. On a tie, the first seen stays.
     fn consider(&mut self, id: HeaderId) {
+        if !self.tree[id].is_invalid() {
+            self.highest_complete = self.highest_complete.max(self.height_of(id));
+        }
         if self.height_of(id) > self.height_of(self.best) && self.can_reach(id) {
             self.best = id;
         }
@@ -357,9 +377,11 @@ impl Chain {
         let tree = &self.tree;
         let valid = || tree.newest_first().filter(|id| !tree[*id].is_invalid());
         let highest = valid().max_by_key(|id| tree[*id].height());
-        let complete = valid().filter(|id| tree[*id].is_complete() && self.can_reach(*id));
-        let best = complete
+        let complete = || valid().filter(|id| tree[*id].is_complete());
+        let best = complete()
+            .filter(|id| self.can_reach(*id))
             .max_by_key(|id| (self.height_of(*id), self.is_active(*id), tree.earliness(*id)));
+        self.highest_complete = complete().map(|id| tree[id].height()).max().unwrap_or(0);
         self.best_header = highest.unwrap_or(HeaderId::GENESIS);
         self.best = best.expect("the last pruned block, or else genesis, is always reachable");
     }

@@ -1,4 +1,4 @@
-//! Bringing the store up to date, pruning it, and letting go of what it now holds.
+//! Bringing the store up to date, and letting go of what it now holds.
 
 use std::sync::Arc;
 
@@ -21,9 +21,8 @@ const MAX_HELD_BYTES: u64 = 32 << 20;
 const SHARED_TICKS: u32 = 15;
 /// Freeing more transactions than this is worth a job.
 const MAX_FREED_AT_ONCE: usize = 1_000;
-/// Pruning keeps at least this many blocks, whatever is asked: a reorganization needs their bodies.
-pub const MIN_KEEP_BLOCKS: u32 = 24;
 
+#[derive(Default)]
 pub(super) struct Saving {
     pub(super) worker: Worker,
     /// What the running commit covers.
@@ -33,26 +32,6 @@ pub(super) struct Saving {
     /// Bodies that are pruned in the tree and not yet in the store.
     to_delete: Vec<BlockHash>,
     has_failed: bool,
-    keep_blocks: Option<u32>,
-    /// No body at this height or above is pruned.
-    held_height: Option<u32>,
-    pruned_height: u32,
-}
-
-impl Saving {
-    pub(super) fn new(keep_blocks: Option<u32>, pruned_height: u32) -> Self {
-        Self {
-            worker: Worker::Idle,
-            headers: Vec::new(),
-            bodies: Vec::new(),
-            steps: 0,
-            to_delete: Vec::new(),
-            has_failed: false,
-            keep_blocks: keep_blocks.map(|keep| keep.max(MIN_KEEP_BLOCKS)),
-            held_height: None,
-            pruned_height,
-        }
-    }
 }
 
 impl Chain {
@@ -78,21 +57,6 @@ impl Chain {
         unsaved.map(|body| body.block.size()).sum::<u64>() < MAX_UNSAVED_BYTES
     }
 
-    /// Whether old bodies are deleted.
-    pub fn is_pruning(&self) -> bool {
-        self.saving.keep_blocks.is_some()
-    }
-
-    /// Keeps the bodies from this height up, however old, so that a reorganization can undo them.
-    pub fn hold_bodies_from(&mut self, height: Option<u32>) {
-        self.saving.held_height = height;
-    }
-
-    /// The height of the last block whose body was deleted, or 0.
-    pub fn pruned_height(&self) -> u32 {
-        self.saving.pruned_height
-    }
-
     pub(super) fn has_room_to_move(&self) -> bool {
         let steps = &self.coins.unsaved;
         steps.len() < MAX_UNSAVED_STEPS
@@ -107,7 +71,8 @@ impl Chain {
         if self.saving.worker != Worker::Idle || !is_worthwhile {
             return None;
         }
-        self.prune();
+        let pruned = self.prune();
+        self.saving.to_delete.extend(pruned.iter().map(|id| self.tree[*id].hash()));
         let headers = self.tree.take_changed();
         let unsaved = || self.held.iter().filter(|(_, body)| !body.is_saved);
         let commit = Commit {
@@ -166,30 +131,6 @@ impl Chain {
         };
         let blocks: Vec<_> = self.released.extract_if(.., is_due).map(|(block, _)| block).collect();
         (!blocks.is_empty()).then_some(Work::Free(blocks))
-    }
-
-    /// Gives up the oldest bodies, and the stale branches that could be reached only through them.
-    fn prune(&mut self) {
-        let Some(keep_blocks) = self.saving.keep_blocks else { return };
-        let tip = self.tip_id();
-        // A reorganization, running or due, may need any body that is left.
-        if self.is_reorganizing || !self.tree.leads_to(tip, self.best) {
-            return;
-        }
-        let oldest_kept = (self.height_of(tip) + 1).saturating_sub(keep_blocks);
-        let oldest_kept = self.saving.held_height.map_or(oldest_kept, |held| held.min(oldest_kept));
-        while self.saving.pruned_height + 1 < oldest_kept {
-            let below = self.active[self.saving.pruned_height as usize];
-            self.saving.pruned_height += 1;
-            let oldest = self.active[self.saving.pruned_height as usize];
-            let rivals = self.tree.children(below).filter(|id| *id != oldest);
-            let stale = rivals.flat_map(|rival| self.tree.subtree(rival, |_| true));
-            let doomed = stale.chain([oldest]).filter(|id| self.tree[*id].has_body());
-            for id in doomed.collect::<Vec<_>>() {
-                self.tree.prune(id);
-                self.saving.to_delete.push(self.tree[id].hash());
-            }
-        }
     }
 }
 

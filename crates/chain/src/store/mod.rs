@@ -50,6 +50,9 @@ pub trait ChainStore: Send + Sync {
     /// one, and may add more.
     fn commit(&self, commit: &Commit) -> Result<(), StoreError>;
 
+    /// Forgets every commit. Nothing else uses the store meanwhile.
+    fn clear(&self) -> Result<(), StoreError>;
+
     /// Roughly how much room the store takes.
     fn size_bytes(&self) -> u64;
 }

@@ -1,6 +1,6 @@
 //! Forks, pruning and a failing store.
 
-use ferro_chain::{ChainEvent, ChainView, InvalidateError, genesis_outpoint};
+use ferro_chain::{ChainEvent, ChainView, InvalidateError, Retention, genesis_outpoint};
 
 use crate::rig::{Rig, spend};
 
@@ -47,7 +47,7 @@ fn a_reorganization_too_deep_for_memory_goes_in_stages() {
 
 #[test]
 fn pruning_keeps_the_coins_and_refuses_what_it_could_not_undo() {
-    let mut rig = Rig::keeping(Some(30));
+    let mut rig = Rig::keeping(Retention { blocks: Some(30), bytes: None });
     let (genesis, tx) = (rig.tip(), spend(0).build());
     let first = rig.mine(vec![tx.clone()]).unwrap().hash();
     let stale = rig.branch(genesis, 1);
@@ -65,6 +65,44 @@ fn pruning_keeps_the_coins_and_refuses_what_it_could_not_undo() {
     assert_eq!(rig.chain.invalidate(&blocks[9].hash()), Err(InvalidateError::Irreversible));
     assert_eq!(rig.chain.invalidate(&blocks[10].hash()), Ok(()));
     assert_eq!(moves(rig.settle()), [(30, 0)]);
+}
+
+#[test]
+fn a_limit_in_bytes_counts_stale_blocks_and_spares_only_what_is_needed() {
+    let mut rig = Rig::new();
+    let size = rig.mine_empty(20)[19].size();
+    let mut rig = Rig::keeping(Retention { blocks: None, bytes: Some(10 * size + size / 2) });
+    rig.chain.want_bodies_from(Some(1));
+    let blocks = rig.mine_empty(40);
+    assert_eq!(rig.chain.pruned_height(), 30);
+
+    rig.branch(blocks[36].hash(), 3);
+    rig.mine_empty(1);
+    assert_eq!(rig.chain.pruned_height(), 34);
+
+    rig.chain.need_bodies_from(Some(36));
+    rig.mine_empty(20);
+    assert_eq!(rig.chain.pruned_height(), 35);
+}
+
+#[test]
+fn a_stranded_chain_starts_over_and_remembers_what_is_invalid() {
+    let mut rig = Rig::keeping(Retention { blocks: None, bytes: Some(0) });
+    let (genesis, tx) = (rig.tip(), spend(0).build());
+    rig.mine(vec![tx.clone()]).unwrap();
+    let blocks = rig.mine_empty(9);
+    rig.chain.invalidate(&blocks[8].hash()).unwrap();
+    rig.settle();
+    assert_eq!((rig.chain.tip().height, rig.chain.pruned_height()), (9, 8));
+
+    let tie = rig.branch(genesis, 9);
+    assert!(!rig.chain.is_stranded());
+    rig.branch(tie, 1);
+    assert!(matches!(rig.settle()[..], [ChainEvent::Stranded]));
+    rig.restart();
+    assert_eq!((rig.tip(), rig.chain.confirmed_height(&tx.txid())), (genesis, None));
+    let tree = rig.chain.tree();
+    assert!(tree[tree.find(&blocks[8].hash()).unwrap()].is_invalid());
 }
 
 #[test]

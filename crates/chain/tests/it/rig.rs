@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{
     Block, BlockError, BlockHash, BuilderKey, Chain, ChainEvent, ChainParams, ChainView, Draft,
-    MemoryStore, Script, StandInVerifier, Tip, Tx,
+    MemoryStore, Retention, Script, StandInVerifier, Tip, Tx,
 };
 
 const SECRET: [u8; 32] = [7; 32];
@@ -15,25 +15,25 @@ pub struct Rig {
     pub store: Arc<MemoryStore>,
     pub key: BuilderKey,
     pub unix_s: u32,
-    keep_blocks: Option<u32>,
+    retention: Retention,
     drafts: u64,
 }
 
 impl Rig {
     pub fn new() -> Self {
-        Self::keeping(None)
+        Self::keeping(Retention::default())
     }
 
-    pub fn keeping(keep_blocks: Option<u32>) -> Self {
+    pub fn keeping(retention: Retention) -> Self {
         let store = Arc::new(MemoryStore::default());
-        let chain = open(&store, keep_blocks);
+        let chain = open(&store, retention);
         let key = BuilderKey::new(&SECRET, chain.params()).unwrap();
-        Self { chain, store, key, unix_s: 1_800_000_000, keep_blocks, drafts: 0 }
+        Self { chain, store, key, unix_s: 1_800_000_000, retention, drafts: 0 }
     }
 
     /// Forgets all that is not in the store.
     pub fn restart(&mut self) {
-        self.chain = open(&self.store, self.keep_blocks);
+        self.chain = open(&self.store, self.retention);
     }
 
     pub fn draft(&mut self, parent: BlockHash, txs: Vec<Tx>) -> Draft {
@@ -88,10 +88,10 @@ impl Rig {
     }
 }
 
-fn open(store: &Arc<MemoryStore>, keep_blocks: Option<u32>) -> Chain {
+fn open(store: &Arc<MemoryStore>, retention: Retention) -> Chain {
     let builders = [BuilderKey::public_key(&SECRET)].into();
     let params = ChainParams { builders, block_vbytes: 200_000, block_interval_s: 0 };
-    Chain::open(params, store.clone(), Arc::new(StandInVerifier::new(0)), keep_blocks).unwrap()
+    Chain::open(params, store.clone(), Arc::new(StandInVerifier::new(0)), retention).unwrap()
 }
 
 pub fn spend(genesis_coin: u32) -> TxBuilder {

@@ -88,3 +88,21 @@ fn a_pruned_node_keeps_the_blocks_whose_undoing_would_revive_a_record() {
     until("the new branch", || wallet.tip() == builder.tip());
     until("the rescue to return", || builder.holds(&package));
 }
+
+#[test]
+fn a_node_that_kept_too_few_blocks_starts_over_and_revives_its_records() {
+    let network = Network::start("--nodes 2 --builders 1 --set chain.keep_bytes=0");
+    let (builder, wallet, package) = (&network[0], &network[1], rescue(0, 1, 10_000));
+    wallet.accept(&package);
+    let conflict = builder.mine_only([&payment(0, 500)]);
+    for _ in 0..9 {
+        network.mine(1);
+    }
+    until("pruning", || wallet.call("getblockchaininfo", json!([]))["pruneheight"] == 9);
+
+    builder.call("invalidateblock", json!([conflict]));
+    (0..11).for_each(|_| _ = builder.mine_only([]));
+    until("the rescue to return", || builder.holds(&package));
+    assert_eq!(wallet.tip(), builder.tip());
+    assert_eq!(wallet.status(&package[1])["state"], "pooled");
+}

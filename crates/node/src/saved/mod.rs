@@ -293,7 +293,11 @@ impl Saved {
 
     /// The lowest block whose undoing could revive a record, leaving confirmed payments aside.
     pub(crate) fn lowest_revivable_height(&self, tip_height: u32) -> Option<u32> {
-        let settled = self.reconciler.records.catalog.lowest_revivable_height(tip_height);
-        settled.into_iter().chain(self.reconciler.scanner.lowest_undone_height()).min()
+        self.reconciler.records.catalog.lowest_revivable_height(tip_height)
+    }
+
+    /// The lowest undone block that may yet be read.
+    pub(crate) fn lowest_undone_height(&self) -> Option<u32> {
+        self.reconciler.scanner.lowest_undone_height()
     }
 }

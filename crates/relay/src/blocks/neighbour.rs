@@ -23,7 +23,7 @@ const MAX_STRIKES: u32 = 20;
 /// The rate and burst allowed for announced tips that are no higher than the peer's earlier ones.
 /// It stops a flood of old headers, and leaves room for any reorganization.
 const OLD_TIPS: (u64, u64) = (20, 500);
-/// A tie between longer branches than this is left alone. Pruned nodes keep no more.
+/// A tie between longer branches than this is left alone.
 const MAX_FORK_DEPTH: u32 = 24;
 /// A peer that we chose, and that is at another height on a link this new, may have been cut off from us.
 const NEW_LINK: Duration = Duration::from_secs(20);
@@ -103,12 +103,13 @@ impl Neighbour {
         is_old && !self.old_tips.try_spend(1, now)
     }
 
-    /// The best block that it has shown and we could follow, if that beats all that we have.
+    /// The best block that it has shown, if that beats all that we have. One that pruning has put out
+    /// of reach counts too: only the whole branch, and no bare header, makes a node start over.
     pub(super) fn better_block(&self, chain: &Chain) -> Option<HeaderId> {
         let tree = chain.tree();
         let valid = tree.last_ancestor(self.claim?, |id| !tree[id].is_invalid());
         let is_better = tree[valid].height() > tree[chain.best_block()].height();
-        (is_better && chain.can_reach(valid)).then_some(valid)
+        is_better.then_some(valid)
     }
 
     /// Its tip, if that does not beat our best block and may be on another side of a partition: it has

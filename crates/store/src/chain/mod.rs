@@ -109,6 +109,15 @@ impl DiskChainStore {
         Ok(body)
     }
 
+    /// Lets readers see what `writer` has done.
+    fn publish(&self, writer: &Writer) {
+        // Dropped outside the locks: closing a deleted file can take a while.
+        let old = std::mem::replace(&mut *lock(&self.index), writer.index());
+        let bodies = std::mem::take(&mut *lock(&self.bodies));
+        drop((old, bodies));
+        self.size_bytes.store(writer.size_bytes(), Ordering::Relaxed);
+    }
+
     /// Damage costs the store its log, which needs no free space, and makes the next open start over.
     #[cold]
     fn report(&self, fault: Fault) -> StoreError {
@@ -154,11 +163,15 @@ impl ChainStore for DiskChainStore {
     fn commit(&self, commit: &Commit) -> Result<(), StoreError> {
         let mut writer = lock(&self.writer);
         writer.commit(commit).map_err(|fault| self.report(fault))?;
-        // Dropped outside the locks: closing a deleted file can take a while.
-        let old = std::mem::replace(&mut *lock(&self.index), writer.index());
-        let bodies = std::mem::take(&mut *lock(&self.bodies));
-        drop((old, bodies));
-        self.size_bytes.store(writer.size_bytes(), Ordering::Relaxed);
+        self.publish(&writer);
+        Ok(())
+    }
+
+    fn clear(&self) -> Result<(), StoreError> {
+        let mut writer = lock(&self.writer);
+        let removed = fs::remove_file(self.path.join(log::FILE)).map_err(Fault::Io);
+        *writer = removed.and_then(|()| Writer::open(&self.path)).map_err(|it| self.report(it))?;
+        self.publish(&writer);
         Ok(())
     }
 

@@ -127,7 +127,11 @@ fn settings(index: usize, variant: u8) -> Settings {
         peers,
         params,
         builder_secret: BUILDERS.contains(&index).then(|| secret(index)),
-        chain: ChainSettings { keep_blocks: has(6).then_some(24), signature_extra_hashes },
+        chain: ChainSettings {
+            keep_blocks: has(6).then_some(24),
+            keep_bytes: None,
+            signature_extra_hashes,
+        },
         pool,
         gossip: Default::default(),
         saved: Default::default(),

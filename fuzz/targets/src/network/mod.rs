@@ -155,6 +155,8 @@ impl World {
                 Output::Write(write) => self.hosts[index].writes.push_back(write),
                 Output::Event(event) => self.hosts[index].take_event(&event),
                 Output::RememberContacts(contacts) => self.hosts[index].contacts = contacts,
+                // Only a mishap restarts a node.
+                Output::Restart => {}
                 Output::Stop(damage) => panic!("node {index} stopped: {damage}"),
             }
         }

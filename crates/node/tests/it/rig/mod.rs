@@ -50,6 +50,7 @@ pub struct Host {
     pub events: Vec<Event>,
     /// A paused node takes no inputs. They wait for it, and its links stay open.
     pub is_paused: bool,
+    pub wants_restart: bool,
     node: Option<Box<Node>>,
     timeout: Moment,
 }
@@ -63,6 +64,7 @@ impl Rig {
             saved: SavedDisk::default(),
             events: Vec::new(),
             is_paused: false,
+            wants_restart: false,
             node: None,
             timeout: Moment::NEVER,
         };
@@ -101,7 +103,7 @@ impl Rig {
         let disk =
             Disk { chain: host.chain.clone(), saved: host.saved.reader(), contacts: Vec::new() };
         let node = Node::new(host.settings.clone(), disk, seed, clock).expect("a sound disk");
-        host.node = Some(Box::new(node));
+        (host.node, host.wants_restart) = (Some(Box::new(node)), false);
         self.carry_out(index);
     }
 
@@ -168,6 +170,7 @@ impl Rig {
                 Output::Write(write) => self.hosts[host].saved.push(write, self.now),
                 Output::Event(event) => self.hosts[host].events.push(event),
                 Output::RememberContacts(_) => {}
+                Output::Restart => self.hosts[host].wants_restart = true,
                 Output::Stop(error) => panic!("the node stopped: {error}"),
             }
         }

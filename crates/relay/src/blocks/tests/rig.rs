@@ -153,7 +153,13 @@ impl Node {
         let params = ChainParams { builders, block_vbytes: 3_000_000, block_interval_s: 0 };
         let store = Arc::new(MemoryStore::default());
         let verifier = Arc::new(StandInVerifier::new(0));
-        let chain = Chain::open(params, store, verifier, keep_blocks).unwrap();
+        let chain = Chain::open(
+            params,
+            store,
+            verifier,
+            ferro_chain::Retention { blocks: keep_blocks, bytes: None },
+        )
+        .unwrap();
         Self {
             blocks: Blocks::new(&chain, 1),
             chain,

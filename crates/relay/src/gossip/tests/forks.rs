@@ -26,7 +26,7 @@ fn show_rival(
     let params = ChainParams { builders, ..ChainParams::default() };
     let key = BuilderKey::new(&[7; 32], &params).unwrap();
     let (store, verifier) = (Arc::new(MemoryStore::default()), Arc::new(StandInVerifier::new(0)));
-    let mut chain = Chain::open(params, store, verifier, None).unwrap();
+    let mut chain = Chain::open(params, store, verifier, Default::default()).unwrap();
     let [ours, theirs] = [ours, theirs].map(|txs| {
         let (parent, txs, payout) = (chain.tip(), txs.to_vec(), Script::faucet());
         let draft = Draft { parent, unix_s: 1 << 31, txs, fee_sat: 0, payout, extra_nonce: 0 };

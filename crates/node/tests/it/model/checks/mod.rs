@@ -69,10 +69,9 @@ impl History {
             self.run_for(PROMPTLY);
         }
         if self.node().chain().tip() != self.miner_tip() {
-            // A pruned node cannot follow a reorganization below its blocks, until it is emptied.
-            assert!(self.setup.is_pruned, "the node does not follow the chain");
+            // A pruned node follows a reorganization below its blocks by starting over.
+            assert!(self.rig.hosts[subject].wants_restart, "the node does not follow the chain");
             self.kill();
-            self.wipe_chain();
             self.start();
         }
         if !self.unanswered.is_empty() && self.disk_sound_since.is_none() {

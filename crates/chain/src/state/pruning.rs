@@ -1,0 +1,110 @@
+//! Deleting old bodies, and starting over when a better branch needs one of them undone.
+
+use super::{Chain, HeaderId, HeaderTree};
+use crate::{ChainStore, Commit, HeaderRecord, StoreError};
+
+/// The least that [`Retention::blocks`] counts as.
+pub const MIN_KEEP_BLOCKS: u32 = 24;
+/// These stay whatever their size. Peers are still fetching them, and a late rival may undo them.
+const ALWAYS_KEPT_BLOCKS: u32 = 2;
+
+/// Which bodies a chain keeps. By default, all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Retention {
+    /// Older ones are deleted, unless they are [wanted](Chain::want_bodies_from).
+    pub blocks: Option<u32>,
+    /// While all of them are longer than this, the oldest is deleted, even if it is wanted.
+    pub bytes: Option<u64>,
+}
+
+pub(super) struct Pruning {
+    retention: Retention,
+    /// The bodies at this height and above outlast [`Retention::blocks`].
+    wanted_height: u32,
+    /// Those outlast everything.
+    needed_height: u32,
+    pruned_height: u32,
+}
+
+impl Pruning {
+    pub(super) fn new(retention: Retention, pruned_height: u32) -> Self {
+        Self { retention, wanted_height: u32::MAX, needed_height: u32::MAX, pruned_height }
+    }
+}
+
+impl Chain {
+    /// Whether old bodies are deleted.
+    pub fn is_pruning(&self) -> bool {
+        self.pruning.retention != Retention::default()
+    }
+
+    /// Keeps the bodies from this height up as long as there is room, so that they can be undone.
+    pub fn want_bodies_from(&mut self, height: Option<u32>) {
+        self.pruning.wanted_height = height.unwrap_or(u32::MAX);
+    }
+
+    /// Keeps the bodies from this height up in any case, stale ones too, because they are being read.
+    pub fn need_bodies_from(&mut self, height: Option<u32>) {
+        self.pruning.needed_height = height.unwrap_or(u32::MAX);
+    }
+
+    /// The height of the last block whose body was deleted, or 0.
+    pub fn pruned_height(&self) -> u32 {
+        self.pruning.pruned_height
+    }
+
+    /// Whether a better branch has arrived in full, and following it would undo a pruned block. Once that
+    /// is saved, [`open`](Self::open) starts over.
+    pub fn is_stranded(&self) -> bool {
+        self.highest_complete > self.height_of(self.best)
+    }
+
+    /// Gives up the oldest bodies, and the stale branches that could be reached only through them.
+    pub(super) fn prune(&mut self) -> Vec<HeaderId> {
+        let Pruning { retention, wanted_height, needed_height, .. } = self.pruning;
+        let (tip, mut pruned) = (self.tip_id(), Vec::new());
+        // A reorganization, running or due, may need any body that is left.
+        if !self.is_pruning() || self.is_reorganizing || !self.tree.leads_to(tip, self.best) {
+            return pruned;
+        }
+        let first_of_last = |blocks: u32| (self.height_of(tip) + 1).saturating_sub(blocks);
+        let first_young = retention.blocks.map_or(0, |it| first_of_last(it.max(MIN_KEEP_BLOCKS)));
+        let first_needed = first_of_last(ALWAYS_KEPT_BLOCKS).min(needed_height);
+        let mut excess_bytes = retention.bytes.map_or(0, |it| self.body_bytes().saturating_sub(it));
+        for height in self.pruned_height() + 1..first_needed {
+            if excess_bytes == 0 && height >= first_young.min(wanted_height) {
+                break;
+            }
+            let (below, oldest) = (self.active[height as usize - 1], self.active[height as usize]);
+            let rivals = self.tree.children(below).filter(|id| *id != oldest);
+            let stale = rivals.flat_map(|rival| self.tree.subtree(rival, |_| true));
+            let doomed = stale.chain([oldest]).filter(|id| self.tree[*id].has_body());
+            for id in doomed.collect::<Vec<_>>() {
+                excess_bytes = excess_bytes.saturating_sub(self.tree[id].size().into());
+                self.tree.prune(id);
+                pruned.push(id);
+            }
+            self.pruning.pruned_height = height;
+        }
+        pruned
+    }
+
+    /// The length of the bodies that pruning could delete.
+    fn body_bytes(&self) -> u64 {
+        let above = self.tree.subtree(self.active[self.pruned_height() as usize], |_| true);
+        let kept = above[1..].iter().map(|id| &self.tree[*id]).filter(|entry| entry.has_body());
+        kept.map(|entry| u64::from(entry.size())).sum()
+    }
+}
+
+/// Empties `store` of all but the headers, which remember what is invalid.
+pub(super) fn start_over(store: &dyn ChainStore, tree: &HeaderTree) -> Result<(), StoreError> {
+    let bare = |id: HeaderId| {
+        let record = tree[id].record().clone();
+        HeaderRecord { tx_count: 0, size_bytes: 0, is_pruned: false, prices: None, ..record }
+    };
+    let headers = tree.newest_first().filter(|id| *id != HeaderId::GENESIS).map(bare).collect();
+    let (blocks, steps, pruned) = Default::default();
+    store.clear()?;
+    store.commit(&Commit { headers, blocks, steps, pruned, tip: tree[HeaderId::GENESIS].hash() })
+}
