@@ -13,16 +13,27 @@ use super::report::{Violation, Violations};
 const LEAD_US: u64 = 1_000_000;
 /// A node that shows a block later than this after the first was catching up, not connecting it.
 const LONGEST_SPREAD_US: u64 = 20_000_000;
+/// The most transactions and vbytes in a cluster (§3).
+const CLUSTER_LIMITS: (usize, u32) = (64, 101_000);
 
 /// The blocks of a run, and what is needed to judge them.
 #[derive(Debug, Default)]
 pub(super) struct ChainLog {
-    /// The unconfirmed parents of every transaction that was sent, and the one it replaces.
-    sent: HashMap<Txid, (Box<[Txid]>, Option<Txid>)>,
+    sent: HashMap<Txid, SentTx>,
     blocks: HashMap<BlockHash, Block>,
     /// When each block was first and last seen to become a node's tip.
     spreads_us: HashMap<BlockHash, RangeInclusive<u64>>,
     tips: BTreeMap<usize, BlockHash>,
+    /// Every tip that a node has shown, by node and time.
+    past_tips: BTreeMap<(usize, u64), BlockHash>,
+}
+
+#[derive(Debug)]
+struct SentTx {
+    /// Those that are not genesis coins.
+    parents: Box<[Txid]>,
+    replaces: Option<Txid>,
+    vsize: u32,
 }
 
 /// The best chain at the end of the run.
@@ -45,19 +56,21 @@ pub struct Confirmation {
 
 impl ChainLog {
     pub(super) fn record_sent(&mut self, submission: &Submission) {
-        let rival = match submission.footing {
+        let replaces = match submission.footing {
             Footing::Replaces(original) => Some(original),
             Footing::BadSignature => return,
             _ => None,
         };
         for tx in &submission.txs {
             let parents = tx.outpoints().map(|spent| spent.txid).filter(|id| *id != *GENESIS_TXID);
-            self.sent.insert(tx.txid(), (parents.collect(), rival));
+            let sent = SentTx { parents: parents.collect(), replaces, vsize: tx.vsize() };
+            self.sent.insert(tx.txid(), sent);
         }
     }
 
     pub(super) fn record_tip(&mut self, node: usize, hash: BlockHash, at_us: u64) {
         self.tips.insert(node, hash);
+        self.past_tips.insert((node, at_us), hash);
         let spread = self.spreads_us.entry(hash).or_insert(at_us..=at_us);
         if at_us < spread.start() + LONGEST_SPREAD_US {
             *spread = at_us.min(*spread.start())..=at_us.max(*spread.end());
@@ -83,6 +96,33 @@ impl ChainLog {
             }
         }
         found
+    }
+
+    /// Whether a package and its ancestors are too large for a cluster, on the last tip that `node`
+    /// had shown by `at_us`. A wallet spends a coin once a builder has it in a block, and at a node
+    /// that lacks that block, the coin still has its whole unconfirmed line behind it.
+    pub(super) fn overfills_cluster(
+        &self,
+        package: &[Txid],
+        (node, at_us): (usize, u64),
+        start: BlockHash,
+    ) -> bool {
+        let shown = self.past_tips.range((node, 0)..=(node, at_us)).next_back();
+        let mut tip = shown.map_or(start, |(_, hash)| *hash);
+        let mut unconfirmed: HashSet<Txid> = HashSet::new();
+        let mut edge = package.to_vec();
+        while let Some(txid) = edge.pop() {
+            if let Some(sent) = self.sent.get(&txid).filter(|_| unconfirmed.insert(txid)) {
+                edge.extend(&sent.parents);
+            }
+        }
+        while tip != start {
+            let Some(block) = self.blocks.get(&tip) else { return false };
+            block.txids.iter().for_each(|txid| _ = unconfirmed.remove(txid));
+            tip = block.previous;
+        }
+        let vsize: u32 = unconfirmed.iter().map(|txid| self.sent[txid].vsize).sum();
+        unconfirmed.len() > CLUSTER_LIMITS.0 || vsize > CLUSTER_LIMITS.1
     }
 
     /// For each block of the run, from the first node showing it to the last.
@@ -128,7 +168,7 @@ impl ChainLog {
             for txid in block.txids.iter().skip(1) {
                 let mut report =
                     |kind| violations.add(kind, || format!("{txid} in {}", block.hash));
-                let Some((parents, _)) = self.sent.get(txid) else {
+                let Some(SentTx { parents, .. }) = self.sent.get(txid) else {
                     chain.foreign_txs += 1;
                     alone.then(|| report(Violation::UnknownTransaction));
                     continue;
@@ -142,7 +182,9 @@ impl ChainLog {
             }
         }
         let mut rivals: Vec<_> = (chain.heights.keys())
-            .filter(|txid| self.sent[*txid].1.is_some_and(|id| chain.heights.contains_key(&id)))
+            .filter(|txid| {
+                self.sent[*txid].replaces.is_some_and(|id| chain.heights.contains_key(&id))
+            })
             .collect();
         rivals.sort_unstable();
         for txid in rivals {

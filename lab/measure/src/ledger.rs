@@ -319,7 +319,7 @@ impl Ledger {
                 Answer::Nonsense(_) => {}
             }
             let is_excused = may_be_silent && matches!(answer, Answer::None(_));
-            if !is_excused && !self.is_plausible(&record.submission, *node, answer, chain) {
+            if !is_excused && !self.is_plausible(record, *node, answer, chain) {
                 let Submission { id, footing, .. } = record.submission;
                 let example = || format!("node {node}, submission {id} ({footing:?}): {answer:?}");
                 violations.add(Violation::WrongAnswer, example);
@@ -342,11 +342,12 @@ impl Ledger {
     /// Whether a correct node could have given this answer, in a run like this one.
     fn is_plausible(
         &self,
-        sent: &Submission,
+        record: &Record,
         node: usize,
         answer: &Answer,
         chain: &BestChain,
     ) -> bool {
+        let sent = &record.submission;
         let reason = match answer {
             Answer::Accepted => return sent.footing.required_refusal().is_none(),
             Answer::None(_) => return self.ever_stopped.contains(&node),
@@ -364,6 +365,10 @@ impl Ledger {
                 upset || chain.heights.contains_key(&original)
             }
             ("bad-txns-inputs-missingorspent", footing) => upset && footing != Footing::Genesis,
+            ("too-large-cluster", _) => {
+                let sent_us = sent.scheduled_us + record.lag_us;
+                self.chain.overfills_cluster(&record.txids, (node, sent_us), self.setup.tip)
+            }
             _ => false,
         }
     }

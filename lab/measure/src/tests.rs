@@ -1,8 +1,10 @@
 //! A perfect history passes, and each way of doctoring it is caught.
 
+use std::iter::successors;
 use std::time::Duration;
 
 use bitcoin::hashes::Hash;
+use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{BlockHash, Tx, Txid};
 use ferro_workload::{Footing, Profile, Submission, Terrain, Workload};
 
@@ -132,7 +134,8 @@ fn wrong_verdicts_are_caught() {
         let flawed = history.first(|sent| sent.footing.required_refusal().is_some());
         history.answers[flawed] = Answer::Accepted;
     });
-    for reason in ["mempool min fee not met", "bad-txns-inputs-missingorspent"] {
+    for reason in ["mempool min fee not met", "bad-txns-inputs-missingorspent", "too-large-cluster"]
+    {
         assert_caught(Violation::WrongAnswer, |history| {
             let child = history.first(|sent| sent.footing == Footing::Unconfirmed);
             history.answers[child] = Answer::Refused(reason.into());
@@ -150,4 +153,36 @@ fn unsound_blocks_and_tips_are_caught() {
         let bump = history.first(|sent| matches!(sent.footing, Footing::Replaces(_)));
         history.block.txids.push(history.sent[bump].txs[0].txid());
     });
+}
+
+/// Whether it is wrong to refuse a line of `length` transactions, of which a block has the first 41,
+/// as too large. The last are sent at 10 µs, and `shown` is who showed that block, and when.
+fn is_wrongly_too_large(length: usize, shown: (usize, u64)) -> bool {
+    let History { setup, sent, mut block, .. } = History::perfect();
+    let spend = |coin| TxBuilder::new([coin]).fee_sat(500).build();
+    let line = successors(Some(spend(Utxo::genesis(0))), |tx| Some(spend(Utxo::of(tx, 0))));
+    let mut earlier: Vec<Tx> = line.take(length).collect();
+    let later = earlier.split_off(41);
+    block.txids.splice(1.., earlier.iter().map(Tx::txid));
+
+    let mut ledger = Ledger::new(setup);
+    let refused = Answer::Refused("too-large-cluster".into());
+    for (id, txs, answer) in [(0, earlier, Answer::Accepted), (1, later, refused)] {
+        let (at_us, footing) = (10 * id, Footing::Confirmed);
+        let submission = Submission { id, scheduled_us: at_us, txs, footing, ..sent[0].clone() };
+        ledger.record(Event::Sent { at_us, submission });
+        ledger.record(Event::Answered { at_us, id, node: 1, answer, reply: None });
+    }
+    ledger.record(Event::Tip { at_us: shown.1, took_us: 0, node: shown.0, hash: block.hash });
+    ledger.record(Event::Block(block));
+    let report = ledger.report(std::iter::empty().collect());
+    report.violations.0.contains_key(&Violation::WrongAnswer)
+}
+
+#[test]
+fn a_cluster_is_too_large_only_with_the_ancestors_that_its_node_has_not_seen_confirm() {
+    assert!(!is_wrongly_too_large(65, (0, 5)), "only the builder had the block");
+    assert!(!is_wrongly_too_large(65, (1, 11)), "the node had it too late");
+    assert!(is_wrongly_too_large(65, (1, 9)), "the node had it");
+    assert!(is_wrongly_too_large(64, (0, 5)), "it fits even without the block");
 }
