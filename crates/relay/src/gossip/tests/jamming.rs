@@ -224,23 +224,28 @@ fn a_twin_that_is_too_heavy_to_carry_through_a_floor_does_not_stand_in_for_the_r
     assert_arrives(&mut mesh, (0, &rescue), 100, |_| {});
 }
 
-#[test]
-fn strangers_that_ask_for_megabytes_do_not_hold_up_a_new_inbound_peer() {
-    let mut mesh = Mesh::new(2);
-    let heavy = TxBuilder::new([Utxo::genesis(1)]).witness_pad(390_000).fee_sat(100_000).build();
-    mesh.submit(1, &[&heavy]);
-    (2..2_000).for_each(|coin| mesh.submit(1, &[&payment(coin, 1_000)]));
+/// 120 strangers each ask member 1 for `heavy` as often as one request can, and ten seconds pass.
+fn have_strangers_ask_for(mesh: &mut Mesh, heavy: &Tx) {
     for puppet in 2..122 {
         mesh.link(puppet, 1);
         mesh.say(puppet, 1, GossipMessage::Open(SALT));
     }
     for (puppet, sent) in std::mem::take(&mut mesh.to_puppets) {
         if let GossipMessage::Open(salt) = sent {
-            let ids = vec![salt.short_id(&heavy); MAX_ITEMS];
+            let ids = vec![salt.short_id(heavy); MAX_ITEMS];
             mesh.say(puppet, 1, GossipMessage::Fetch { whole_chunks: false, ids });
         }
     }
     mesh.run_ms(10_000);
+}
+
+#[test]
+fn strangers_that_ask_for_megabytes_do_not_hold_up_a_new_inbound_peer() {
+    let mut mesh = Mesh::new(2);
+    let heavy = TxBuilder::new([Utxo::genesis(1)]).witness_pad(390_000).fee_sat(100_000).build();
+    mesh.submit(1, &[&heavy]);
+    (2..2_000).for_each(|coin| mesh.submit(1, &[&payment(coin, 1_000)]));
+    have_strangers_ask_for(&mut mesh, &heavy);
     mesh.link(0, 1);
     mesh.run_ms(2_000);
     for coin in 3_000..3_020 {
@@ -281,17 +286,7 @@ fn a_pool_sync_that_strangers_have_put_off_still_brings_everything() {
         let parent = payment(coin, 0);
         mesh.submit(1, &[&parent, &child(&parent, 0, 1_000)]);
     }
-    for puppet in 2..122 {
-        mesh.link(puppet, 1);
-        mesh.say(puppet, 1, GossipMessage::Open(SALT));
-    }
-    for (puppet, sent) in std::mem::take(&mut mesh.to_puppets) {
-        if let GossipMessage::Open(salt) = sent {
-            let ids = vec![salt.short_id(&heavy); MAX_ITEMS];
-            mesh.say(puppet, 1, GossipMessage::Fetch { whole_chunks: false, ids });
-        }
-    }
-    mesh.run_ms(10_000);
+    have_strangers_ask_for(&mut mesh, &heavy);
     mesh.link(0, 1);
     // A fair share of what strangers are served is 200 kB a second.
     mesh.run_ms(12_000);
