@@ -68,9 +68,13 @@ fn the_nodes_own_check_goes_before_everything_queued() {
     assert_eq!(running.len(), MAX_LIGHT_JOBS);
     rig.intake.verify(7, rig.pool.signature_check(&rescue(0), &rig.view).unwrap());
     rig.finish(running.remove(0));
+    // The queue gets its chance at the place that has come free.
+    (0..MAX_LIGHT_JOBS).for_each(|_| _ = rig.slice());
     let job = rig.intake.poll_job().unwrap();
     assert_eq!(rig.finish(job), [7]);
     assert!(rig.pool.signature_check(&rescue(0), &rig.view).is_none());
+    (0..MAX_LIGHT_JOBS).for_each(|_| _ = rig.slice());
+    assert!(rig.intake.poll_job().is_some(), "some were still queued");
 }
 
 #[test]
