@@ -1,6 +1,6 @@
 //! Runs many histories, counts their violations by kind, and tells one short history of each kind.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -26,8 +26,7 @@ pub trait Trial {
 
 /// The histories that one kind of violation ended.
 struct Finding {
-    count: u64,
-    first_seed: u64,
+    seeds: BTreeSet<u64>,
     /// The steps and the seed of the shortest.
     shortest: (usize, u64),
 }
@@ -53,14 +52,10 @@ pub fn search<T: Trial>(default_steps: u64) {
             if let Some(Violation { kind, .. }) = outcome.violation {
                 let mut findings = findings.lock().unwrap();
                 let shortest = (outcome.steps, seed);
-                let finding = findings.entry(kind).or_insert(Finding {
-                    count: 0,
-                    first_seed: seed,
-                    shortest,
-                });
+                let fresh = Finding { seeds: BTreeSet::new(), shortest };
+                let finding = findings.entry(kind).or_insert(fresh);
                 finding.shortest = finding.shortest.min(shortest);
-                finding.count += 1;
-                finding.first_seed = finding.first_seed.min(seed);
+                finding.seeds.insert(seed);
             }
         }
     };
@@ -69,13 +64,16 @@ pub fn search<T: Trial>(default_steps: u64) {
 
     let (findings, lengths) = (findings.into_inner().unwrap(), lengths.into_inner().unwrap());
     let (steps, seconds) = (lengths.values().sum::<usize>(), start.elapsed().as_secs());
-    let failed: u64 = findings.values().map(|finding| finding.count).sum();
+    let failed: usize = findings.values().map(|finding| finding.seeds.len()).sum();
     findings.iter().for_each(|(kind, it)| println!("{}\n", explain::<T>(it.shortest.1, kind)));
     println!("{steps} steps, seeds {first_seed}..{end_seed}, {seconds} s on {threads} threads");
     println!("{failed} histories broke a promise");
-    for (kind, Finding { count, first_seed, .. }) in &findings {
+    for (kind, Finding { seeds, .. }) in &findings {
+        let (count, seeds) = (seeds.len(), seeds.iter().take(8).collect::<Vec<_>>());
+        let first_seed = seeds[0];
         let steps: usize = lengths.range(..=first_seed).map(|(_, steps)| steps).sum();
         println!("{count:>7}, first in seed {first_seed:>6} after {steps:>8} steps: {kind}");
+        println!("         the first seeds are {seeds:?}");
     }
     assert_eq!(failed, 0, "each kind is explained above");
 }
