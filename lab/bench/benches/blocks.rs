@@ -12,7 +12,7 @@ use clap::Parser;
 use cpu_time::ThreadTime;
 use ferro_chain::{
     Block, BuilderKey, Chain, ChainEvent, ChainParams, ChainStore, ChainView, Draft, MemoryStore,
-    Script, StandInVerifier,
+    Script, StandInVerifier, TipChange,
 };
 use ferro_pool::{Limits, Listing, Options, Pool, TemplateDraft};
 use ferro_relay::blocks::{Blocks, Context};
@@ -37,6 +37,9 @@ struct Args {
     blocks: u32,
     #[arg(long, default_value_t = 30_000_000)]
     block_vbytes: u64,
+    /// Undo all the blocks at the end.
+    #[arg(long)]
+    undo: bool,
     /// Passed by `cargo bench`.
     #[arg(long, hide = true)]
     bench: bool,
@@ -103,12 +106,16 @@ fn main() {
         println!(
             "  the store was read {admission_reads} times before it, and {block_reads} for it"
         );
-        for (stage, (time, longest)) in stages.0 {
-            let ms = time.as_secs_f64() * 1e3;
-            let each_us = time.as_secs_f64() * 1e6 / tx_count as f64;
-            let longest_ms = longest.as_secs_f64() * 1e3;
-            println!("  {stage:<32}{ms:>8.1} ms{each_us:>6.2} µs each{longest_ms:>8.1} ms at once");
-        }
+        stages.print(tx_count);
+    }
+    if args.undo {
+        let (chain, mut stages) = (&mut relay.chain, Stages::default());
+        let undone = chain.tree().path(ferro_chain::HeaderId::GENESIS, chain.tip_id());
+        let tx_count = undone.iter().map(|id| chain.tree()[*id].tx_count() as usize).sum();
+        chain.invalidate(&chain.tree()[undone[0]].hash()).expect("nothing is pruned");
+        connect(&mut relay, &mut pool, &mut stages);
+        println!("{tx_count} undone, {} pooled", pool.len());
+        stages.print(tx_count);
     }
 }
 
@@ -153,11 +160,21 @@ fn fetch(relay: &mut End, pool: &Pool, block: Block, stages: &mut Stages) -> usi
 }
 
 fn connect(relay: &mut End, pool: &mut Pool, stages: &mut Stages) {
-    while relay.chain.needs_tick() {
+    while relay.chain.needs_tick() || !relay.chain.is_settled() {
         while let Some(job) = relay.chain.poll_job() {
             let outcome = stages.time(&format!("job: {job:?}"), || job.run());
             if let Some(ChainEvent::MoveReady(next)) = relay.chain.finish(outcome) {
-                pool.begin_tip_change(vec![next.change().connected[0].clone()], None, 0);
+                let TipChange { connected, disconnected, .. } = next.change();
+                let undone: Vec<_> = disconnected.iter().map(|it| it.clone() as _).collect();
+                let returning = (!undone.is_empty()).then(|| {
+                    let reorganization = pool.reorganization(undone, Vec::new());
+                    stages.time("job: find what returns", || reorganization.run(&*next))
+                });
+                pool.begin_tip_change(
+                    connected.iter().map(|it| it.clone() as _).collect(),
+                    returning,
+                    0,
+                );
                 let mut prepare = || pool.prepare_tip_change(&*next, 8_192);
                 while !stages.time("main loop: prepare the pool", &mut prepare) {}
                 relay.chain.move_tip(&next);
@@ -216,6 +233,15 @@ impl End {
 }
 
 impl Stages {
+    fn print(self, tx_count: usize) {
+        for (stage, (time, longest)) in self.0 {
+            let ms = time.as_secs_f64() * 1e3;
+            let each_us = time.as_secs_f64() * 1e6 / tx_count as f64;
+            let longest_ms = longest.as_secs_f64() * 1e3;
+            println!("  {stage:<32}{ms:>8.1} ms{each_us:>6.2} µs each{longest_ms:>8.1} ms at once");
+        }
+    }
+
     fn time<T>(&mut self, stage: &str, work: impl FnOnce() -> T) -> T {
         let start = ThreadTime::now();
         let result = work();
