@@ -1,8 +1,8 @@
 //! Finds the records that blocks concern, and keeps those blocks until the records have had a look.
 //!
 //! Each transaction of a block is looked up in the catalog, so the work follows the size of the block
-//! and not the number of records. It is done in slices, and nothing waits for it: a look at a record
-//! asks the chain, so it is right at any time.
+//! and not the number of records. If few records are open, it is less work to give each a look instead.
+//! Either is done in slices, and nothing waits for it: a look asks the chain, so it is right at any time.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -10,10 +10,12 @@ use std::sync::Arc;
 use ferro_chain::{Block, OutPoint, Tx, Txid, UndoneTxs, prefetch};
 use ferro_pool::blockers::Subject;
 
-use super::catalog::{Catalog, RecordSlot};
+use super::catalog::{Catalog, RecordSlot, SavedStats, State};
 
 /// About a millisecond. In tests, so few that everything happens between two slices.
 const TXS_PER_SLICE: usize = if cfg!(test) { 1 } else { 1_024 };
+/// A look costs about as much as looking up this many of a block's transactions.
+const TXS_PER_LOOK: u64 = 32;
 /// A node that is catching up must not keep the whole chain. Beyond this the oldest blocks go, and a
 /// conflict in one that has not been read by then counts from a later block.
 const MAX_CONNECTED_TXS: usize = 500_000;
@@ -38,7 +40,7 @@ pub(super) struct BlockScanner {
 }
 
 struct Reading {
-    block: Unread,
+    source: Unread,
     position: usize,
 }
 
@@ -46,6 +48,8 @@ enum Unread {
     Connected(Arc<dyn BlockContents>),
     /// It may have to be read from the disk.
     Undone(Arc<dyn UndoneTxs>),
+    /// The catalog, in place of blocks. If some were undone, it has the last height that stayed.
+    Records(Option<u32>),
 }
 
 impl BlockScanner {
@@ -55,6 +59,7 @@ impl BlockScanner {
         undone: Vec<Arc<dyn UndoneTxs>>,
         connected: Vec<Arc<dyn BlockContents>>,
         tip_height: u32,
+        catalog: &Catalog,
     ) {
         let fork_height = tip_height - connected.len() as u32;
         if !undone.is_empty() {
@@ -62,12 +67,18 @@ impl BlockScanner {
             self.connected.retain(|(height, _)| *height <= fork_height);
             self.connected_txs = self.connected.iter().map(|(_, block)| block.txs().len()).sum();
         }
-        for block in undone {
-            self.unread.push_back(Reading { block: Unread::Undone(block.clone()), position: 0 });
-            self.undone.push(block);
+        let tx_counts = undone.iter().map(|block| u64::from(block.tx_count()));
+        let tx_count = tx_counts.chain(connected.iter().map(|it| it.txs().len() as u64)).sum();
+        let reading = |source| Reading { source, position: 0 };
+        if is_cheaper_by_records(catalog, tx_count) {
+            let fork_height = (!undone.is_empty()).then_some(fork_height);
+            self.unread.push_back(reading(Unread::Records(fork_height)));
+        } else {
+            self.unread.extend(undone.iter().cloned().map(Unread::Undone).map(reading));
+            self.unread.extend(connected.iter().cloned().map(Unread::Connected).map(reading));
         }
+        self.undone.extend(undone);
         for (height, block) in (fork_height + 1..).zip(connected) {
-            self.unread.push_back(Reading { block: Unread::Connected(block.clone()), position: 0 });
             self.connected_txs += block.txs().len();
             self.connected.push_back((height, block));
         }
@@ -79,36 +90,35 @@ impl BlockScanner {
         }
     }
 
-    /// Shows `wake` the records that the next slice of transactions concerns.
+    /// Shows `wake` the records that the next slice may concern.
     pub(super) fn read_slice(&mut self, catalog: &Catalog, mut wake: impl FnMut(RecordSlot)) {
-        let mut txs_left = TXS_PER_SLICE;
-        while let Some(reading) = self.unread.front_mut().filter(|_| txs_left > 0) {
-            let start = reading.position;
-            let read;
-            let (txs, tx_count, is_undone) = match &reading.block {
-                Unread::Connected(block) => {
-                    let txs = block.txs();
-                    (&txs[start..txs.len().min(start + txs_left)], txs.len(), false)
-                }
-                Unread::Undone(block) => {
-                    read = block.read(start as u32..(start + txs_left) as u32);
-                    (&read[..], block.tx_count() as usize, true)
-                }
+        let mut room = TXS_PER_SLICE;
+        while let Some(Reading { source, position }) = self.unread.front_mut().filter(|_| room > 0)
+        {
+            let len = match source {
+                Unread::Connected(block) => block.txs().len(),
+                Unread::Undone(block) => block.tx_count() as usize,
+                Unread::Records(_) => catalog.slot_count(),
             };
-            let subjects = prefetch::without_witnesses(txs).flat_map(|tx| {
-                // An undone transaction also concerns the records that spend from it.
-                let outputs = if is_undone { tx.output_count() as u32 } else { 0 };
-                let coins =
-                    tx.outpoints().chain((0..outputs).map(|it| OutPoint::new(tx.txid(), it)));
-                coins.map(Subject::Coin).chain([Subject::Tx(tx.txid())])
-            });
-            catalog.find_all(subjects, |slot, entry| {
-                if is_undone || entry.state.settled_height().is_none() {
-                    wake(slot);
+            let slice = *position..len.min(*position + room);
+            (room, *position) = (room - slice.len(), slice.end);
+            match source {
+                Unread::Connected(block) => find(&block.txs()[slice], false, catalog, &mut wake),
+                Unread::Undone(block) => {
+                    let txs = block.read(slice.start as u32..slice.end as u32);
+                    find(&txs, true, catalog, &mut wake);
                 }
-            });
-            (txs_left, reading.position) = (txs_left - txs.len(), start + txs.len());
-            if reading.position == tx_count {
+                Unread::Records(fork_height) => {
+                    let may_change = |state| match state {
+                        State::Confirmed { height } => fork_height.is_some_and(|it| height > it),
+                        State::Conflicted { .. } => fork_height.is_some(),
+                        _ => true,
+                    };
+                    let records = catalog.range(slice).filter(|(_, it)| may_change(it.state));
+                    records.for_each(|(slot, _)| wake(slot));
+                }
+            }
+            if *position == len {
                 self.unread.pop_front();
             }
         }
@@ -148,6 +158,29 @@ impl BlockScanner {
     pub(super) fn spender(&self, coin: &OutPoint) -> Option<(u32, &Tx)> {
         self.connected.iter().find_map(|(height, block)| Some((*height, block.spender(coin)?)))
     }
+}
+
+/// Whether to go through the records, and not through blocks of `tx_count` transactions. Confirmed
+/// records get a look only if their blocks are undone, which they would either way.
+fn is_cheaper_by_records(catalog: &Catalog, tx_count: u64) -> bool {
+    let SavedStats { unjudged, pooled, waiting, conflicted, abandoned, .. } = catalog.stats();
+    let looks = unjudged + pooled + waiting + conflicted + abandoned;
+    looks * TXS_PER_LOOK + catalog.slot_count() as u64 / 16 < tx_count
+}
+
+/// Shows `wake` the records that `txs` concern.
+fn find(txs: &[Tx], is_undone: bool, catalog: &Catalog, wake: &mut impl FnMut(RecordSlot)) {
+    let subjects = prefetch::without_witnesses(txs).flat_map(|tx| {
+        // An undone transaction also concerns the records that spend from it.
+        let outputs = if is_undone { tx.output_count() as u32 } else { 0 };
+        let coins = tx.outpoints().chain((0..outputs).map(|it| OutPoint::new(tx.txid(), it)));
+        coins.map(Subject::Coin).chain([Subject::Tx(tx.txid())])
+    });
+    catalog.find_all(subjects, |slot, entry| {
+        if is_undone || entry.state.settled_height().is_none() {
+            wake(slot);
+        }
+    });
 }
 
 impl BlockContents for Block {

@@ -67,7 +67,8 @@ pub(super) fn tip_changed(
             .work_queue
             .make_all_due(reconciler.records.catalog.conflicted_above(fork_height));
     }
-    reconciler.scanner.handle_tip_change(undone, connected, cx.tip_height());
+    let catalog = &reconciler.records.catalog;
+    reconciler.scanner.handle_tip_change(undone, connected, cx.tip_height(), catalog);
     reconciler.work_queue.handle_block();
 }
 
