@@ -335,7 +335,8 @@ impl Chain {
             None if id == HeaderId::GENESIS => Source::Memory(Block::genesis()),
             None => Source::Store(self.coins.store.clone()),
         };
-        Some(BlockReader { hash: entry.hash(), tx_count: entry.tx_count(), source })
+        let (tx_count, size) = (entry.tx_count(), entry.size().into());
+        Some(BlockReader { hash: entry.hash(), tx_count, size, source })
     }
 
     /// Where a confirmed transaction is. Panics as [`coin`](ChainView::coin) does.

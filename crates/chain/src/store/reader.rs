@@ -13,6 +13,7 @@ use crate::{Block, ChainStore, Outline, StoreError, Tx};
 pub struct BlockReader {
     pub(crate) hash: BlockHash,
     pub(crate) tx_count: u32,
+    pub(crate) size: u64,
     pub(crate) source: Source,
 }
 
@@ -26,7 +27,7 @@ impl BlockReader {
     /// A handle on a block that is in memory.
     pub fn of(block: Arc<Block>) -> Self {
         let (hash, tx_count) = (block.hash(), block.outline().tx_count());
-        Self { hash, tx_count, source: Source::Memory(block) }
+        Self { hash, tx_count, size: block.size(), source: Source::Memory(block) }
     }
 
     /// The block's hash.
@@ -37,6 +38,11 @@ impl BlockReader {
     /// How many transactions it has.
     pub fn tx_count(&self) -> u32 {
         self.tx_count
+    }
+
+    /// About how many of them make `bytes`, and at least one.
+    pub fn txs_in(&self, bytes: usize) -> usize {
+        (bytes as u64 * u64::from(self.tx_count) / self.size) as usize + 1
     }
 
     /// The block, if reading it needs no disk.

@@ -36,6 +36,8 @@ pub struct UndoneBlock {
     /// Keyed by the block's hash, which nobody knows until its transactions are chosen.
     hasher: KeyedHasher,
     positions: PositionTable,
+    coinbase: Txid,
+    output_counts: Vec<u32>,
     spent: Vec<OutPoint>,
     spent_positions: PositionTable,
 }
@@ -47,6 +49,7 @@ impl UndoneBlock {
         let hasher = KeyedHasher::new(u64::from_le_bytes([a, b, c, d, e, f, g, h]));
         let mut positions = PositionTable::with_capacity(reader.tx_count() as usize);
         let (mut txids, mut spent, mut size_bytes) = (Vec::new(), Vec::new(), 0);
+        let mut output_counts = Vec::with_capacity(reader.tx_count() as usize);
         for piece in pieces(reader.tx_count()) {
             for tx in reader.transactions(piece)? {
                 let is_older = |coin: &OutPoint| {
@@ -57,6 +60,7 @@ impl UndoneBlock {
                 spent.extend(tx.outpoints().filter(is_older));
                 positions.insert(hasher.hash(&tx.txid()), txids.len() as u32, |_| false);
                 txids.push(tx.txid());
+                output_counts.push(tx.output_count() as u32);
                 size_bytes += u64::from(tx.size());
             }
         }
@@ -65,7 +69,17 @@ impl UndoneBlock {
         for (at, coin) in (0..).zip(&spent) {
             spent_positions.insert(hasher.hash(coin), at, |_| false);
         }
-        Ok(Self { reader, size_bytes, hasher, positions, spent, spent_positions })
+        let coinbase = txids[0];
+        Ok(Self {
+            reader,
+            size_bytes,
+            hasher,
+            positions,
+            coinbase,
+            output_counts,
+            spent,
+            spent_positions,
+        })
     }
 
     /// Its hash.
@@ -81,6 +95,16 @@ impl UndoneBlock {
     /// The length of its transactions.
     pub fn size_bytes(&self) -> u64 {
         self.size_bytes
+    }
+
+    /// The txid of its first transaction.
+    pub fn coinbase(&self) -> Txid {
+        self.coinbase
+    }
+
+    /// How many outputs each of its transactions has.
+    pub fn output_counts(&self) -> &[u32] {
+        &self.output_counts
     }
 
     /// The outputs of earlier blocks that it spent.

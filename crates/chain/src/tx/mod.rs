@@ -43,19 +43,35 @@ impl Tx {
 
     /// Decodes the transaction at the start of `bytes`, and says how many bytes it took.
     pub fn decode_prefix(bytes: &[u8]) -> Result<(Self, usize), DecodeError> {
+        let tx = Self::new(bytes, |bytes, layout| {
+            let wtxid = sha256d(&[bytes]);
+            [if layout.has_witness() { sha256d(&layout.stripped(bytes)) } else { wtxid }, wtxid]
+        })?;
+        let used = tx.bytes().len();
+        Ok((tx, used))
+    }
+
+    /// Decodes a transaction that this node has stored with its [`ids`](Self::ids), and trusts those.
+    pub fn decode_with_ids(bytes: &[u8], ids: [[u8; 32]; 2]) -> Result<Self, DecodeError> {
+        Self::new(bytes, |_, _| ids)
+    }
+
+    #[inline]
+    fn new(
+        bytes: &[u8],
+        ids: impl FnOnce(&[u8], &Layout) -> [[u8; 32]; 2],
+    ) -> Result<Self, DecodeError> {
         let mut marks = Vec::new();
         let layout = Layout::scan(bytes, &mut marks)?;
         let bytes = &bytes[..layout.size as usize];
-        let wtxid = sha256d(&[bytes]);
-        let txid = if layout.has_witness() { sha256d(&layout.stripped(bytes)) } else { wtxid };
+        let [txid, wtxid] = ids(bytes, &layout);
         let (txid, wtxid) = (Txid::from_byte_array(txid), Wtxid::from_byte_array(wtxid));
         let summary = Summary { txid, wtxid, layout };
-        let shared = if marks.is_empty() {
+        Ok(Self(if marks.is_empty() {
             ThinArc::from_header_and_slice(summary, bytes)
         } else {
             ThinArc::from_header_and_slice(summary, &[bytes, &marks].concat())
-        };
-        Ok((Self(shared), bytes.len()))
+        }))
     }
 
     /// The length of the transaction at the start of `bytes`, found without hashing it.
@@ -73,6 +89,11 @@ impl Tx {
     #[inline]
     pub fn wtxid(&self) -> Wtxid {
         self.0.header.header.wtxid
+    }
+
+    /// The txid and the wtxid, in wire order.
+    pub fn ids(&self) -> [[u8; 32]; 2] {
+        [self.txid().to_byte_array(), self.wtxid().to_byte_array()]
     }
 
     /// The serialization, witnesses included.

@@ -213,7 +213,8 @@ fn short_ids(
 fn transactions(reader: &BlockReader, positions: &[u32]) -> Result<BlockResponse, StoreError> {
     let (mut txs, mut bytes) = (Vec::new(), 0);
     let runs = positions.chunk_by(|one, next| one + 1 == *next);
-    for run in runs.flat_map(|run| run.chunks(TXS_PER_READ)) {
+    let per_read = reader.txs_in(FULL_RESPONSE_BYTES).min(TXS_PER_READ);
+    for run in runs.flat_map(|run| run.chunks(per_read)) {
         for tx in reader.transactions(run[0]..run[0] + run.len() as u32)? {
             bytes += tx.bytes().len();
             txs.push(tx);

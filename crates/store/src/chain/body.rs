@@ -6,7 +6,8 @@
 //!
 //! A group lists its pages in the ledger. Then each transaction follows as two pieces, which were
 //! before and after its outputs. One with no second piece is whole: the ledger shortens what can
-//! never be spent, and has nothing of a block that was stored without being connected.
+//! never be spent, and has nothing of a block that was stored without being connected. A long
+//! transaction is followed by its ids, because hashing it again would be most of the work of reading it.
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
@@ -24,10 +25,19 @@ use crate::checksum::CHECKSUM_BYTES;
 /// A peer that asks for one transaction costs a read of about 5 KB.
 pub const GROUP_TXS: u32 = 16;
 const COUNT_BYTES: usize = 4 + CHECKSUM_BYTES;
-/// Part of the count's checksum. Older versions had none, and their groups are plain transactions.
-const FORMAT: u64 = 1;
+/// The two pieces of a transaction that has its ids are together at least this long.
+const LONG_TX_BYTES: usize = 1_024;
 const DAMAGE: &str = "a block fails its checksum";
 const UNDECODABLE: Fault = Fault::Damaged("a block's transaction does not decode");
+
+/// Part of the count's checksum.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Format {
+    /// Groups are plain transactions.
+    Plain = 0,
+    WithoutIds = 1,
+    Current = 2,
+}
 
 /// An open block file.
 pub struct Body {
@@ -36,7 +46,7 @@ pub struct Body {
     /// Ties each part to this block.
     place: u64,
     tx_count: u32,
-    is_first_format: bool,
+    format: Format,
 }
 
 /// Writes the groups of a block, in order.
@@ -63,7 +73,7 @@ impl Body {
         let (place, tx_count) = (xxh3_64(block.hash().as_ref()), block.outline().tx_count());
         let head_bytes = COUNT_BYTES as u64 + 8 * (u64::from(tx_count.div_ceil(GROUP_TXS)) + 2);
         let mut head = tx_count.to_le_bytes().to_vec();
-        crate::checksum::append_checksum(&mut head, 0, !place ^ FORMAT);
+        crate::checksum::append_checksum(&mut head, 0, !place ^ Format::Current as u64);
         head.extend(head_bytes.to_le_bytes());
         let mut writer =
             BodyWriter { out: Appender::new(&file, head_bytes), place, head, parts: 0 };
@@ -93,10 +103,14 @@ impl Body {
         };
         let (place, mut checksummed) = (xxh3_64(hash.as_ref()), [0; COUNT_BYTES]);
         file.read_exact_at(&mut checksummed, 0)?;
-        let count = Fields::strip_checksum(&checksummed, !place ^ FORMAT, DAMAGE);
-        let is_first_format = count.is_err();
-        let tx_count = count.or(Fields::strip_checksum(&checksummed, !place, DAMAGE))?.u32()?;
-        Ok(Some(Self { len: file.metadata()?.len(), file, place, tx_count, is_first_format }))
+        let open = |format| {
+            let count = Fields::strip_checksum(&checksummed, !place ^ format as u64, DAMAGE);
+            Some((format, count.ok()?.u32().ok()?))
+        };
+        let opened =
+            [Format::Current, Format::WithoutIds, Format::Plain].into_iter().find_map(open);
+        let (format, tx_count) = opened.ok_or(Fault::Damaged(DAMAGE))?;
+        Ok(Some(Self { len: file.metadata()?.len(), file, place, tx_count, format }))
     }
 
     pub fn outline(&self) -> Result<Outline, Fault> {
@@ -117,10 +131,10 @@ impl Body {
         for (group, bounds) in groups.zip(offsets.windows(2)) {
             let part = self.read_part(group + 1, bounds, &mut bytes)?;
             let members = group * GROUP_TXS..indexes.end.min((group + 1) * GROUP_TXS);
-            if self.is_first_format {
+            if self.format == Format::Plain {
                 decode_plain(part, members, indexes.start, &mut txs)?;
             } else {
-                decode_group(part, ledger, members, indexes.start, &mut txs)?;
+                decode_group((part, self.format), ledger, members, indexes.start, &mut txs)?;
             }
         }
         Ok(txs)
@@ -162,6 +176,9 @@ impl BodyWriter<'_> {
                     if is_cut { tx.split_around_outputs() } else { [tx.bytes(), &[], &[]] };
                 file::append_sized(bytes, before);
                 file::append_sized(bytes, after);
+                if before.len() + after.len() >= LONG_TX_BYTES {
+                    bytes.extend_from_slice(tx.ids().as_flattened());
+                }
             }
         })
     }
@@ -176,7 +193,7 @@ impl BodyWriter<'_> {
 
 /// Adds to `txs` those of the group's `members` that are at `start` or later.
 fn decode_group(
-    mut part: Fields,
+    (mut part, format): (Fields, Format),
     ledger: &File,
     members: Range<u32>,
     start: u32,
@@ -195,11 +212,18 @@ fn decode_group(
     let (mut outputs, mut joined) = (Fields(&outputs), Vec::new());
     for (index, len) in members.zip(lens) {
         let (before, outputs, after) = (part.sized()?, outputs.bytes(len)?, part.sized()?);
+        let has_ids = format == Format::Current && before.len() + after.len() >= LONG_TX_BYTES;
+        let ids = if has_ids { Some([part.array()?, part.array()?]) } else { None };
         if index >= start {
-            let pieces = if after.is_empty() { &[before][..] } else { &[before, outputs, after] };
             joined.clear();
-            pieces.iter().for_each(|piece| joined.extend_from_slice(piece));
-            txs.push(Tx::decode(&joined).map_err(|_| UNDECODABLE)?);
+            let bytes = if after.is_empty() {
+                before
+            } else {
+                [before, outputs, after].iter().for_each(|piece| joined.extend_from_slice(piece));
+                &joined
+            };
+            let tx = ids.map_or_else(|| Tx::decode(bytes), |ids| Tx::decode_with_ids(bytes, ids));
+            txs.push(tx.map_err(|_| UNDECODABLE)?);
         }
     }
     Ok(())

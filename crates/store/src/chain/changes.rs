@@ -2,9 +2,7 @@
 
 use std::io;
 
-use ferro_chain::{
-    Block, GENESIS_TXID, OutPoint, Tx, TxLocation, Txid, UndoneBlock, UndoneTxs, prefetch,
-};
+use ferro_chain::{Block, GENESIS_TXID, OutPoint, Tx, TxLocation, Txid, UndoneBlock, prefetch};
 
 use super::body::GROUP_TXS;
 use super::file::{Appender, Fault};
@@ -58,7 +56,8 @@ impl<'a> Changes<'a> {
                         None => older.push(outpoint),
                     }
                 }
-                let (secret, records) = (self.base.secret, ledger::record_count(tx));
+                let outputs = tx.output_count() as u32;
+                let (secret, records) = (self.base.secret, ledger::record_count(outputs));
                 for number in 0..records {
                     keys.push(secret.pointer_key(&tx.txid(), number * RECORD_OUTPUTS));
                     let is_last = at + 1 == group.len() && number + 1 == records;
@@ -72,7 +71,7 @@ impl<'a> Changes<'a> {
                     }
                 }
                 flags.push(self.next_flags);
-                self.next_flags = self.next_flags.after(tx);
+                self.next_flags = self.next_flags.after(outputs);
             }
             visit(group, &pages)?;
             pages.clear();
@@ -85,16 +84,17 @@ impl<'a> Changes<'a> {
         Ok(())
     }
 
-    /// Undoes `block`, which is the tip.
+    /// Undoes `block`, which is the tip. Its flags follow its coinbase's, so it need not be read.
     pub fn disconnect(&mut self, block: &UndoneBlock) -> Result<(), Fault> {
-        for tx in block.pieces().into_iter().flat_map(|piece| block.read(piece)) {
-            let flags = match self.new_flags_of(&tx.txid()) {
-                Some(flags) => flags,
-                None => self.base.find(&tx.txid(), 0)?.ok_or(MISSING)?.flags,
-            };
-            for number in 0..ledger::record_count(&tx) {
+        let mut flags = match self.new_flags_of(&block.coinbase()) {
+            Some(flags) => flags,
+            None => self.base.find(&block.coinbase(), 0)?.ok_or(MISSING)?.flags,
+        };
+        for &outputs in block.output_counts() {
+            for number in 0..ledger::record_count(outputs) {
                 self.mark(flags.disconnected(number * RECORD_OUTPUTS), true);
             }
+            flags = flags.after(outputs);
         }
         self.connected.pop();
         block.spent().chunks(prefetch::BATCH).try_for_each(|batch| self.mark_spent(batch, false))

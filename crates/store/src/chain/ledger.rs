@@ -33,9 +33,9 @@ pub fn genesis_flag(vout: u32) -> u64 {
     vout.into()
 }
 
-/// How many records `tx` takes.
-pub fn record_count(tx: &Tx) -> u32 {
-    (tx.output_count() as u32).div_ceil(RECORD_OUTPUTS).max(1)
+/// How many records a transaction takes that has this many outputs.
+pub fn record_count(outputs: u32) -> u32 {
+    outputs.div_ceil(RECORD_OUTPUTS).max(1)
 }
 
 /// Whether the records of `tx` have its outputs byte for byte.
@@ -58,9 +58,9 @@ impl Flags {
         self.disconnected(vout) + 1 + u64::from(vout % RECORD_OUTPUTS)
     }
 
-    /// The flags of the transaction after `tx`, whose flags these are.
-    pub fn after(self, tx: &Tx) -> Self {
-        Self(self.0 + u64::from(record_count(tx)) + tx.output_count() as u64)
+    /// The flags of the next transaction, if this one has this many outputs.
+    pub fn after(self, outputs: u32) -> Self {
+        Self(self.0 + u64::from(record_count(outputs) + outputs))
     }
 }
 
@@ -160,7 +160,7 @@ impl PageWriter {
         let count = RECORD_OUTPUTS.min(tx.output_count() as u32 - first);
         bytes.extend(secret.record_name(&tx.txid()));
         bytes.push(count as u8 | if number > 0 { CONTINUES } else { 0 });
-        if record_count(tx) == 1 && is_verbatim(tx) {
+        if number == 0 && count as usize == tx.output_count() && is_verbatim(tx) {
             bytes.extend_from_slice(tx.split_around_outputs()[1]);
         } else {
             for output in (first..first + count).filter_map(|vout| tx.output(vout)) {
