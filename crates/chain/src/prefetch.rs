@@ -86,8 +86,8 @@ pub fn start_of<T>(value: &T) {
 
 /// Asks for all of a small `value`.
 #[inline]
-pub fn all_of<T>(value: &T) {
-    span(std::ptr::from_ref(value).cast(), size_of::<T>());
+pub fn all_of<T: ?Sized>(value: &T) {
+    span(std::ptr::from_ref(value).cast(), size_of_val(value));
 }
 
 /// Asks for the first of `items`, as many as it takes to read them all without waiting.

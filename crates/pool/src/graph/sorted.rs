@@ -8,8 +8,6 @@ use std::ops::Bound;
 use ferro_chain::prefetch;
 
 const PAGE_LEN: usize = 128;
-/// A page is searched by sampling one key in this many.
-const STRIDE: usize = 12;
 /// How full a bulk change leaves the pages that it makes, so that the next insertions do not split them.
 const FILLED_LEN: usize = PAGE_LEN * 7 / 8;
 
@@ -113,14 +111,13 @@ impl<K: Ord + Copy> SortedSet<K> {
 
     /// The page of `key`, and how many of that page's keys are ahead.
     ///
-    /// A page is seldom in the cache. Bisection would wait for its lines one after another, while
-    /// these samples are all fetched at once.
+    /// A page is seldom in the cache. Bisection would wait for its lines one after another, and a
+    /// change then for those that it shifts, so all are asked for at once.
     fn place_of(&self, key: &K, is_ahead: impl Fn(&K) -> bool) -> (usize, usize) {
         let number = self.fences.partition_point(|fence| fence <= key);
         let page = &self.pages[number];
-        let samples = page.chunks_exact(STRIDE).filter(|keys| is_ahead(&keys[STRIDE - 1]));
-        let start = samples.count() * STRIDE;
-        (number, start + page[start..].iter().take(STRIDE).filter(|key| is_ahead(key)).count())
+        prefetch::all_of(&page[..]);
+        (number, page.partition_point(is_ahead))
     }
 
     /// Adds a key that is behind all others.
