@@ -4,6 +4,9 @@
 //! and when that block is committed. Usually no other commit comes between, so only the first needs
 //! the disk. Each commit starts a new cache, so nothing here is ever stale. It takes over the words,
 //! of which a commit knows exactly which have changed.
+//!
+//! Nobody waits for a shard that is in use: it counts as empty. A job that loses its core while it
+//! holds one would otherwise stop the main loop until it has a core again.
 
 use std::sync::{Mutex, MutexGuard};
 
@@ -84,13 +87,14 @@ impl Cache {
 
     /// An output, with its flag.
     pub fn output(&self, key: u64, name: OutputName) -> Option<(StoredOutput, u64)> {
-        let Shard { outputs, positions, .. } = &*self.shard(key);
+        let Shard { outputs, positions, .. } = &*self.shard(key)?;
         let at = positions.as_ref()?.find(key, |at| outputs[at as usize].name == name)?;
         Some(outputs[at as usize].expand())
     }
 
     pub fn add_output(&self, key: u64, name: OutputName, output: &StoredOutput, flag: u64) {
-        let Shard { outputs, positions, .. } = &mut *self.shard(key);
+        let Some(mut shard) = self.shard(key) else { return };
+        let Shard { outputs, positions, .. } = &mut *shard;
         let at = outputs.len();
         if let Some(cached) = Cached::new(name, output, flag).filter(|_| at < SHARD_OUTPUTS) {
             if at == outputs.capacity() {
@@ -105,11 +109,12 @@ impl Cache {
 
     /// Finding an output is two cache misses in a row. Each is started for all `keys` at once.
     pub fn prefetch(&self, keys: &[u64]) {
-        for &key in keys {
-            self.shard(key).positions.iter().for_each(|table| table.prefetch(key));
+        let shards = || keys.iter().filter_map(|&key| Some((key, self.shard(key)?)));
+        for (key, shard) in shards() {
+            shard.positions.iter().for_each(|table| table.prefetch(key));
         }
-        for &key in keys {
-            let Shard { outputs, positions, .. } = &*self.shard(key);
+        for (key, shard) in shards() {
+            let Shard { outputs, positions, .. } = &*shard;
             if let Some(at) = positions.as_ref().and_then(|table| table.find(key, |_| true)) {
                 prefetch::all_of(&outputs[at as usize]);
             }
@@ -117,18 +122,19 @@ impl Cache {
     }
 
     pub fn word(&self, key: u64) -> Option<u64> {
-        self.shard(key).words.find(key, |word| word.key == key).map(|word| word.value)
+        self.shard(key)?.words.find(key, |word| word.key == key).map(|word| word.value)
     }
 
     pub fn set_word(&self, key: u64, value: u64) {
-        let words = &mut self.shard(key).words;
+        let Some(mut shard) = self.shard(key) else { return };
+        let words = &mut shard.words;
         if words.len() == SHARD_WORDS {
             words.clear();
         }
         words.entry(key, |word| word.key == key, |word| word.key).insert(Entry { key, value });
     }
 
-    fn shard(&self, key: u64) -> MutexGuard<'_, Shard> {
-        lock(&self.0[(key >> 32) as usize % SHARDS])
+    fn shard(&self, key: u64) -> Option<MutexGuard<'_, Shard>> {
+        self.0[(key >> 32) as usize % SHARDS].try_lock().ok()
     }
 }

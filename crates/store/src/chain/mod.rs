@@ -40,7 +40,7 @@ use std::fs;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock};
 
 use ferro_chain::{
     BlockHash, ChainStore, Commit, OutPoint, Outline, StoreError, StoredChain, StoredOutput, Tx,
@@ -63,8 +63,8 @@ const MAX_OPEN_BODIES: usize = 8;
 /// that the node fetches the chain again.
 pub struct DiskChainStore {
     path: PathBuf,
-    /// Locked only to copy or swap the pointer.
-    index: Mutex<Arc<Index>>,
+    /// Locked only to copy or swap the pointer. The main loop must not wait for a job that copies it.
+    index: RwLock<Arc<Index>>,
     /// The blocks opened since the last commit, which may prune them. Oldest first.
     bodies: Mutex<VecDeque<(BlockHash, Arc<Body>)>>,
     writer: Mutex<Writer>,
@@ -84,7 +84,7 @@ impl DiskChainStore {
             opened.map_err(|fault| StoreError::Io(format!("{}: {fault}", path.display())))?;
         Ok(Self {
             path: path.to_owned(),
-            index: Mutex::new(writer.index()),
+            index: RwLock::new(writer.index()),
             bodies: Mutex::default(),
             size_bytes: AtomicU64::new(writer.size_bytes()),
             writer: Mutex::new(writer),
@@ -92,7 +92,7 @@ impl DiskChainStore {
     }
 
     fn index(&self) -> Arc<Index> {
-        lock(&self.index).clone()
+        self.index.read().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
     fn body(&self, hash: &BlockHash) -> Result<Arc<Body>, StoreError> {
@@ -112,7 +112,9 @@ impl DiskChainStore {
     /// Lets readers see what `writer` has done.
     fn publish(&self, writer: &Writer) {
         // Dropped outside the locks: closing a deleted file can take a while.
-        let old = std::mem::replace(&mut *lock(&self.index), writer.index());
+        let mut index = self.index.write().unwrap_or_else(PoisonError::into_inner);
+        let old = std::mem::replace(&mut *index, writer.index());
+        drop(index);
         let bodies = std::mem::take(&mut *lock(&self.bodies));
         drop((old, bodies));
         self.size_bytes.store(writer.size_bytes(), Ordering::Relaxed);
