@@ -22,6 +22,7 @@ mod pace;
 pub mod rpc;
 mod start;
 mod storage;
+mod workers;
 
 pub use error::StartError;
 pub use gauges::{Gauges, TurnTimes};

@@ -16,6 +16,7 @@ use std::collections::HashMap;
 use std::future::poll_fn;
 use std::ops::ControlFlow;
 use std::pin::{Pin, pin};
+use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::thread;
@@ -27,10 +28,8 @@ use ferro_node::{CallId, Input, Node, Output, Reply, Write};
 use ferro_relay::wire::Message;
 use ferro_relay::{Clock, Contact, LinkAction, LinkId, Moment};
 use ferro_transport::{Event, Transport};
-use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::task::coop::unconstrained;
-use tokio::task::spawn_blocking;
 use tokio::time::{Sleep, sleep};
 use tracing::debug;
 
@@ -40,6 +39,7 @@ use crate::hosts::Hosts;
 use crate::pace::Pace;
 use crate::rpc::EventLog;
 use crate::storage::Storage;
+use crate::workers::Workers;
 use crate::{Exit, NodeHandle};
 
 /// A turn takes no new input after this long, so that replies leave and new arrivals are noticed.
@@ -75,8 +75,7 @@ pub(crate) struct MainLoop {
     has_worked: bool,
     /// Whether couriers may have waited, so that they are read before any request is.
     has_napped: bool,
-    /// Threads for urgent jobs, which must not wait behind blocks.
-    verifiers: Handle,
+    workers: Rc<Workers>,
     turns: TurnTimes,
     /// The thread's CPU clock when the last turn ended. A turn includes the wake-up before it.
     cpu_clock: ThreadTime,
@@ -92,7 +91,7 @@ impl MainLoop {
         events: EventLog,
         (handle, requests): (NodeHandle, Requests),
         pace: Pace,
-        verifiers: Handle,
+        workers: Rc<Workers>,
     ) -> Self {
         Self {
             node,
@@ -112,7 +111,7 @@ impl MainLoop {
             resting_since: None,
             has_worked: false,
             has_napped: false,
-            verifiers,
+            workers,
             turns: TurnTimes::default(),
             cpu_clock: ThreadTime::now(),
             exit: Ok(Exit::Stopped),
@@ -401,13 +400,9 @@ impl MainLoop {
                     }
                 }
                 Output::Job(job) => {
-                    let (handle, is_urgent) = (self.handle.clone(), job.is_urgent());
+                    let (handle, urgency) = (self.handle.clone(), self.node.urgency_of(&job));
                     let run = move || handle.request(Request::Input(Input::JobDone(job.run())));
-                    drop(if is_urgent {
-                        self.verifiers.spawn_blocking(run)
-                    } else {
-                        spawn_blocking(run)
-                    });
+                    self.workers.spawn(urgency, run);
                 }
                 Output::Write(write) => self.writes.push(write),
                 Output::Event(event) => {

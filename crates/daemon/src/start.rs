@@ -1,15 +1,14 @@
 //! Puts a node together, runs it, and takes it apart.
 
 use std::io;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_node::Node;
-use ferro_relay::intake::LIGHT_THREADS;
 use ferro_transport::{Identity, Transport};
 use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
-use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 
@@ -20,10 +19,8 @@ use crate::main_loop::{MainLoop, read_clock};
 use crate::pace::Pace;
 use crate::rpc::{self, Auth, Authenticator, EventLog, Server};
 use crate::storage::Storage;
+use crate::workers::Workers;
 use crate::{NodeHandle, logs};
-
-/// Threads for the node's jobs. They start when needed, and end when idle.
-const MAX_WORKERS: usize = 4;
 
 /// File descriptors kept from couriers, for gossip, handshakes, RPC clients and the disk.
 const RESERVED_FILES: u64 = 4_800;
@@ -44,22 +41,11 @@ pub fn run(config: Config) -> Result<Exit, StartError> {
     for DefenceOff { setting, risk } in config.node.defences_off() {
         warn!(setting, "a defence is switched off: {risk}");
     }
-    let niceness = config.node.job_niceness;
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .max_blocking_threads(MAX_WORKERS)
-        .thread_name("worker")
-        .on_thread_start(move || give_way(niceness))
-        .build()?;
-    // Only its threads are used. They never give way, because a rescue may be waiting.
-    let verifiers = tokio::runtime::Builder::new_current_thread()
-        .max_blocking_threads(LIGHT_THREADS)
-        .thread_name("verifier")
-        .build()?;
-    runtime.block_on(serve(config, verifiers.handle().clone()))
+    let workers = Rc::new(Workers::new(config.node.job_niceness)?);
+    workers.main.block_on(serve(config, workers.clone()))
 }
 
-async fn serve(config: Config, verifiers: Handle) -> Result<Exit, StartError> {
+async fn serve(config: Config, workers: Rc<Workers>) -> Result<Exit, StartError> {
     let (handle, requests) = NodeHandle::new();
     handle_signals(&handle)?;
     let (storage, disk) = Storage::open(&config.node.datadir)?;
@@ -92,27 +78,13 @@ async fn serve(config: Config, verifiers: Handle) -> Result<Exit, StartError> {
     info!(id = %identity.id(), %address, is_builder = config.is_builder(), "started");
     let gather = Duration::from_millis(config.node.gather_ms.into());
     let pace = Pace::new(gather, config.is_builder(), config.node.courier.enabled);
-    let mut main_loop = MainLoop::new(
-        node,
-        (transport, hosts),
-        storage,
-        events,
-        (handle, requests),
-        pace,
-        verifiers,
-    );
+    let mut main_loop =
+        MainLoop::new(node, (transport, hosts), storage, events, (handle, requests), pace, workers);
     main_loop.run().await;
     let outcome = main_loop.finish();
     drop(rpc);
     info!("stopped");
     Ok(outcome?)
-}
-
-/// Lowers the calling thread's priority. Only Linux keeps one for each thread.
-fn give_way(niceness: u8) {
-    if cfg!(target_os = "linux") && niceness > 0 {
-        _ = rustix::process::nice(niceness.into());
-    }
 }
 
 fn start_rpc(

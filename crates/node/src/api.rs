@@ -169,12 +169,6 @@ impl Job {
         }
     }
 
-    /// Whether a rescue may be waiting for it, so that it must not queue behind other jobs. Such jobs
-    /// are short, and need [`intake::LIGHT_THREADS`] threads.
-    pub fn is_urgent(&self) -> bool {
-        matches!(self, Self::Verify(job) if job.is_light())
-    }
-
     /// Does the work. Jobs may run at the same time, and finish in any order.
     pub fn run(self) -> JobOutcome {
         match self {
@@ -186,6 +180,18 @@ impl Job {
             Self::Fork(job) => JobOutcome::Fork(job.run()),
         }
     }
+}
+
+/// Who waits for a [`Job`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    /// A rescue may, so it must not queue behind other jobs. Such jobs are short, and need
+    /// [`intake::LIGHT_THREADS`] threads.
+    Urgent,
+    /// A tip, a peer or a client does.
+    Usual,
+    /// Nobody does, if it is done before the next block.
+    Background,
 }
 
 /// What a [`Job`] found.

@@ -28,7 +28,7 @@ mod settings;
 mod storage;
 mod wallets;
 
-pub use api::{Call, CallId, Input, Job, JobOutcome, Output, Reply};
+pub use api::{Call, CallId, Input, Job, JobOutcome, Output, Reply, Urgency};
 pub use building::{Assembly, BlockCall, BlockRefusal};
 pub use node::{Disk, DiskError, Node};
 pub use prices::{Confidence, estimate_feerate};

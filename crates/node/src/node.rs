@@ -23,8 +23,8 @@ use crate::pairing::Pairing;
 use crate::prices::GoingPrice;
 use crate::saved::{Request, Saved};
 use crate::{
-    Call, CallId, ChainSettings, Input, JobOutcome, LoadError, Output, Reply, SavedReader,
-    Settings, Stamp,
+    Call, CallId, ChainSettings, Input, Job, JobOutcome, LoadError, Output, Reply, SavedReader,
+    Settings, Stamp, Urgency,
 };
 
 /// One node. See the [crate documentation](crate) for how to drive it.
@@ -198,6 +198,15 @@ impl Node {
     /// Whether the timer is due for a block's sake, so that putting it off would delay the tip.
     pub fn has_block_work(&self, now: Moment) -> bool {
         self.poll_chain_timeout().min(self.poll_move_timeout()) <= now
+    }
+
+    /// How soon a job of this node is wanted. A builder answers its clients once their blocks are saved.
+    pub fn urgency_of(&self, job: &Job) -> Urgency {
+        match job {
+            Job::Verify(job) if job.is_light() => Urgency::Urgent,
+            Job::Chain(job) if job.can_wait() && !self.is_builder() => Urgency::Background,
+            _ => Urgency::Usual,
+        }
     }
 
     /// Names a link for an inbound connection.

@@ -47,6 +47,17 @@ impl ChainJob {
         })
     }
 
+    /// Whether no tip depends on it. A store that is behind by several blocks may soon hold one back.
+    pub fn can_wait(&self) -> bool {
+        match &self.0 {
+            Work::Move(_) => false,
+            Work::Save(_, commit) => {
+                matches!((&commit.steps[..], &commit.blocks[..]), ([Step::Connect(..)], [_]))
+            }
+            Work::Free(_) => true,
+        }
+    }
+
     /// How many transactions the job goes through, for a caller that models its time.
     pub fn tx_count(&self) -> u64 {
         match &self.0 {
