@@ -104,7 +104,8 @@ impl History {
             assert_eq!(store.outline(&hash)?, *block.outline());
             for indexes in [0..count, count / 2..count * 3 / 4, count - 1..count] {
                 let txs = store.transactions(&hash, indexes.clone())?;
-                assert_eq!(txs, model.transactions(&hash, indexes)?, "seed {}", self.seed);
+                let expected = model.transactions(&hash, indexes)?;
+                assert!(txs.iter().map(whole).eq(expected.iter().map(whole)), "seed {}", self.seed);
             }
         }
         self.compare_coins(store, model)
@@ -194,4 +195,9 @@ impl History {
         (self.coins.coin(outpoint).is_some() || txs.iter().any(is_made))
             && !txs.iter().flat_map(Tx::outpoints).any(|spent| spent == *outpoint)
     }
+}
+
+/// Equal ids prove nothing of a transaction whose ids were stored.
+fn whole(tx: &Tx) -> ([[u8; 32]; 2], &[u8]) {
+    (tx.ids(), tx.bytes())
 }
