@@ -1,7 +1,7 @@
 //! Finds the records that blocks concern, and keeps those blocks until the records have had a look.
 //!
 //! Each transaction of a block is looked up in the catalog, so the work follows the size of the block
-//! and not the number of records. If few records are open, it is less work to give each a look instead.
+//! and not the number of records. If few records are open, each is looked up in the block instead.
 //! Either is done in slices, and nothing waits for it: a look asks the chain, so it is right at any time.
 
 use std::collections::VecDeque;
@@ -10,12 +10,13 @@ use std::sync::Arc;
 use ferro_chain::{Block, OutPoint, Tx, Txid, UndoneTxs, prefetch};
 use ferro_pool::blockers::Subject;
 
-use super::catalog::{Catalog, RecordSlot, SavedStats, State};
+use super::catalog::{Catalog, RecordSlot, SavedStats};
+use super::records::Records;
 
 /// About a millisecond. In tests, so few that everything happens between two slices.
 const TXS_PER_SLICE: usize = if cfg!(test) { 1 } else { 1_024 };
-/// A look costs about as much as looking up this many of a block's transactions.
-const TXS_PER_LOOK: u64 = 32;
+/// Looking up one record in a block costs about as much as the reverse for this many transactions.
+const TXS_PER_RECORD: u64 = 16;
 /// A node that is catching up must not keep the whole chain. Beyond this the oldest blocks go, and a
 /// conflict in one that has not been read by then counts from a later block.
 const MAX_CONNECTED_TXS: usize = 500_000;
@@ -40,7 +41,7 @@ pub(super) struct BlockScanner {
 }
 
 struct Reading {
-    source: Unread,
+    block: Unread,
     position: usize,
 }
 
@@ -48,8 +49,8 @@ enum Unread {
     Connected(Arc<dyn BlockContents>),
     /// It may have to be read from the disk.
     Undone(Arc<dyn UndoneTxs>),
-    /// The catalog, in place of blocks. If some were undone, it has the last height that stayed.
-    Records(Option<u32>),
+    /// A connected block, for which the catalog is read.
+    ByRecords(Arc<dyn BlockContents>),
 }
 
 impl BlockScanner {
@@ -67,18 +68,14 @@ impl BlockScanner {
             self.connected.retain(|(height, _)| *height <= fork_height);
             self.connected_txs = self.connected.iter().map(|(_, block)| block.txs().len()).sum();
         }
-        let tx_counts = undone.iter().map(|block| u64::from(block.tx_count()));
-        let tx_count = tx_counts.chain(connected.iter().map(|it| it.txs().len() as u64)).sum();
-        let reading = |source| Reading { source, position: 0 };
-        if is_cheaper_by_records(catalog, tx_count) {
-            let fork_height = (!undone.is_empty()).then_some(fork_height);
-            self.unread.push_back(reading(Unread::Records(fork_height)));
-        } else {
-            self.unread.extend(undone.iter().cloned().map(Unread::Undone).map(reading));
-            self.unread.extend(connected.iter().cloned().map(Unread::Connected).map(reading));
+        for block in undone {
+            self.unread.push_back(Reading { block: Unread::Undone(block.clone()), position: 0 });
+            self.undone.push(block);
         }
-        self.undone.extend(undone);
         for (height, block) in (fork_height + 1..).zip(connected) {
+            let has_few = reading_cost_txs(catalog) < block.txs().len() as u64;
+            let way = if has_few { Unread::ByRecords } else { Unread::Connected };
+            self.unread.push_back(Reading { block: way(block.clone()), position: 0 });
             self.connected_txs += block.txs().len();
             self.connected.push_back((height, block));
         }
@@ -90,32 +87,28 @@ impl BlockScanner {
         }
     }
 
-    /// Shows `wake` the records that the next slice may concern.
-    pub(super) fn read_slice(&mut self, catalog: &Catalog, mut wake: impl FnMut(RecordSlot)) {
-        let mut room = TXS_PER_SLICE;
-        while let Some(Reading { source, position }) = self.unread.front_mut().filter(|_| room > 0)
-        {
-            let len = match source {
+    /// Shows `wake` the records that the next slice concerns.
+    pub(super) fn read_slice(&mut self, records: &Records, mut wake: impl FnMut(RecordSlot)) {
+        let (catalog, mut room) = (&records.catalog, TXS_PER_SLICE);
+        while let Some(Reading { block, position }) = self.unread.front_mut().filter(|_| room > 0) {
+            let len = match block {
                 Unread::Connected(block) => block.txs().len(),
                 Unread::Undone(block) => block.tx_count() as usize,
-                Unread::Records(_) => catalog.slot_count(),
+                Unread::ByRecords(_) => catalog.slot_count(),
             };
             let slice = *position..len.min(*position + room);
             (room, *position) = (room - slice.len(), slice.end);
-            match source {
+            match block {
                 Unread::Connected(block) => find(&block.txs()[slice], false, catalog, &mut wake),
                 Unread::Undone(block) => {
                     let txs = block.read(slice.start as u32..slice.end as u32);
                     find(&txs, true, catalog, &mut wake);
                 }
-                Unread::Records(fork_height) => {
-                    let may_change = |state| match state {
-                        State::Confirmed { height } => fork_height.is_some_and(|it| height > it),
-                        State::Conflicted { .. } => fork_height.is_some(),
-                        _ => true,
-                    };
-                    let records = catalog.range(slice).filter(|(_, it)| may_change(it.state));
-                    records.for_each(|(slot, _)| wake(slot));
+                Unread::ByRecords(block) => {
+                    let open =
+                        catalog.range(slice).filter(|it| it.1.state.settled_height().is_none());
+                    let slots = open.map(|(slot, _)| slot);
+                    slots.filter(|slot| may_concern(&**block, *slot, records)).for_each(&mut wake);
                 }
             }
             if *position == len {
@@ -160,12 +153,10 @@ impl BlockScanner {
     }
 }
 
-/// Whether to go through the records, and not through blocks of `tx_count` transactions. Confirmed
-/// records get a look only if their blocks are undone, which they would either way.
-fn is_cheaper_by_records(catalog: &Catalog, tx_count: u64) -> bool {
-    let SavedStats { unjudged, pooled, waiting, conflicted, abandoned, .. } = catalog.stats();
-    let looks = unjudged + pooled + waiting + conflicted + abandoned;
-    looks * TXS_PER_LOOK + catalog.slot_count() as u64 / 16 < tx_count
+/// What going through the catalog costs, in transactions of a block.
+fn reading_cost_txs(catalog: &Catalog) -> u64 {
+    let SavedStats { unjudged, pooled, waiting, abandoned, .. } = catalog.stats();
+    (unjudged + pooled + waiting + abandoned) * TXS_PER_RECORD + catalog.slot_count() as u64 / 16
 }
 
 /// Shows `wake` the records that `txs` concern.
@@ -181,6 +172,15 @@ fn find(txs: &[Tx], is_undone: bool, catalog: &Catalog, wake: &mut impl FnMut(Re
             wake(slot);
         }
     });
+}
+
+/// Whether `block` concerns a record. One that is not in memory is left to its look.
+fn may_concern(block: &dyn BlockContents, slot: RecordSlot, records: &Records) -> bool {
+    let is_in_block = |subject| match subject {
+        Subject::Tx(txid) => block.find(&txid).is_some(),
+        Subject::Coin(coin) => block.spender(&coin).is_some(),
+    };
+    records.cache.get(slot).is_none_or(|shown| shown.record.subjects().any(is_in_block))
 }
 
 impl BlockContents for Block {

@@ -147,11 +147,9 @@ impl Schedule {
 
 fn read_blocks(reconciler: &mut Reconciler, cx: &Context<'_>) {
     let mut woken = Vec::new();
-    reconciler.scanner.read_slice(&reconciler.records.catalog, |slot| woken.push(slot));
+    reconciler.scanner.read_slice(&reconciler.records, |slot| woken.push(slot));
     woken.dedup();
     for slot in woken {
-        // Blocks come seldom, so this waking does not count against it.
-        reconciler.records.catalog.update(slot, |entry| entry.vain_wakings = 0);
         reconciler.work_queue.make_due(reconciler.records.catalog.rank(slot));
         // Its look is far off, and by then the height of a conflict would be forgotten.
         if !cx.is_ready {

@@ -327,6 +327,21 @@ fn after_a_restart_the_best_go_first_and_the_rest_follow_as_blocks_make_room() {
 }
 
 #[test]
+fn a_few_records_follow_a_large_block() {
+    let (mut rig, payment) = (rig(), |k, fee_sat| spend(&[coin(k)], fee_sat).build());
+    let ours = [0, 1, 2, 3].map(|k| payment(k, 1_000));
+    ours.iter().for_each(|tx| _ = rig.submit(&[tx]).unwrap());
+    assert!(rig.relay(&[&payment(2, 5_000)]) && rig.relay(&[&payment(3, 5_000)]));
+    rig.settle();
+    let mut block: Vec<Tx> = (10..200).map(|k| payment(k, 1_000)).collect();
+    block.extend([ours[0].clone(), payment(2, 5_000)]);
+    rig.mine(&block.iter().collect::<Vec<_>>());
+    let states = ours.each_ref().map(|tx| rig.state(tx).unwrap());
+    assert_eq!(states, [Confirmed, Pooled, Conflicted, Waiting]);
+    assert_eq!(rig.story()[rig.story().len() - 2..], ["confirmed", "conflicted"]);
+}
+
+#[test]
 fn a_damaged_record_stops_the_start() {
     let (mut rig, (parent, child)) = (rig(), rescue(10_000, 1));
     rig.submit(&[&parent, &child]).unwrap();
