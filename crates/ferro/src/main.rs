@@ -18,7 +18,8 @@ use clap::Parser;
 
 /// Chosen by measurement: see `journal/main-loop.md`.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: lifo::Lifo = lifo::Lifo;
+mod lifo;
 
 /// Ferrocoin's pool and relay: gets a wallet's rescue to the builders, and keeps it there.
 #[derive(Debug, Parser)]
@@ -46,6 +47,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    lifo::DEPTH.store(std::env::var("LIFO").map_or(0, |it| it.parse().unwrap()), std::sync::atomic::Ordering::Relaxed);
     let outcome = match Command::parse() {
         Command::Node(args) => node::run(args),
         Command::Gateway(args) => gateway::run(args),
