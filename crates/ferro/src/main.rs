@@ -18,8 +18,7 @@ use clap::Parser;
 
 /// Chosen by measurement: see `journal/main-loop.md`.
 #[global_allocator]
-static ALLOCATOR: lifo::Lifo = lifo::Lifo;
-mod lifo;
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Ferrocoin's pool and relay: gets a wallet's rescue to the builders, and keeps it there.
 #[derive(Debug, Parser)]
@@ -47,7 +46,6 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    lifo::DEPTH.store(std::env::var("LIFO").map_or(0, |it| it.parse().unwrap()), std::sync::atomic::Ordering::Relaxed);
     let outcome = match Command::parse() {
         Command::Node(args) => node::run(args),
         Command::Gateway(args) => gateway::run(args),
