@@ -11,11 +11,14 @@ use crate::{Direction, Moment, Peer, Purpose};
 // Silence is counted in ticks and not on the clock, so that a node that was itself paused or
 // stalled does not blame its peers.
 
-/// Ticks of silence before a ping. A builder holds thousands of courier links, so those wait longer,
-/// and the builder's end longer still: while all is well, only the courier pings.
+/// Ticks of silence before a ping. A builder holds thousands of courier links, and reports its price on
+/// each after every block. So a courier waits longer than a block takes, and while all is well only the
+/// builder pings, seldom. A link that owes answers is given up sooner, by the courier itself.
 const GOSSIP_QUIET_TICKS: u8 = 2;
-const COURIER_QUIET_TICKS: u8 = 15;
-const BUILDER_QUIET_TICKS: u8 = 30;
+const COURIER_QUIET_TICKS: u8 = 75;
+const BUILDER_QUIET_TICKS: u8 = 240;
+/// The same for a courier that takes summaries, which pile up if it has been cut off.
+const FEEDING_QUIET_TICKS: u8 = 30;
 /// Ticks between pings of a courier that is not being read. It gives up after 15 s of silence.
 const PAUSED_COURIER_TICKS: u64 = 5;
 /// Further ticks of silence before the link counts as dead.
@@ -82,6 +85,8 @@ pub(super) struct Link {
     pub(super) owes_contacts: bool,
     /// One end is closing it on purpose.
     pub(super) is_dismissed: bool,
+    /// It has asked for summaries.
+    pub(super) is_fed: bool,
     pub(super) upkeep: Budget,
     silent_ticks: u8,
     answers: u8,
@@ -108,6 +113,7 @@ impl Link {
             is_useless: false,
             owes_contacts: false,
             is_dismissed: false,
+            is_fed: false,
             upkeep: Budget::new(UPKEEP_MESSAGES.0, UPKEEP_MESSAGES.1, now),
             silent_ticks: 0,
             answers: 0,
@@ -151,6 +157,7 @@ impl Link {
         let (quiet, is_unmeasured) = match (self.info.peer.purpose, self.info.peer.direction) {
             (Purpose::Gossip, _) => (GOSSIP_QUIET_TICKS, self.next_measurement <= now),
             (Purpose::Courier, Direction::Outbound) => (COURIER_QUIET_TICKS, false),
+            (Purpose::Courier, Direction::Inbound) if self.is_fed => (FEEDING_QUIET_TICKS, false),
             (Purpose::Courier, Direction::Inbound) => (BUILDER_QUIET_TICKS, false),
         };
         match self.stage {

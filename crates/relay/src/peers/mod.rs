@@ -161,6 +161,13 @@ impl Peers {
         self.links.renew_courier(link);
     }
 
+    /// Notes whether a courier that has just spoken takes summaries. If so, its silence is noticed sooner.
+    pub fn set_fed(&mut self, link: LinkId, is_fed: bool) {
+        if let Some(link) = self.links.link_mut(link) {
+            link.is_fed = is_fed;
+        }
+    }
+
     /// Notes a message for another part, and says who sent it if the link is up.
     pub fn handle_traffic(&mut self, link: LinkId) -> Option<&Peer> {
         let link = self.links.link_mut(link).filter(|link| link.stage == Stage::Up)?;

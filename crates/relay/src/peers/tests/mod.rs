@@ -187,7 +187,7 @@ fn a_tick_visits_thousands_of_links_a_few_at_a_time() {
         endpoint.knock(number, 0, |hello| hello.purpose = Purpose::Courier).unwrap();
     }
     let mut pings = 0;
-    for now in (1..=31).map(|second| Moment::START + second * SECOND) {
+    for now in (1..=241).map(|second| Moment::START + second * SECOND) {
         while endpoint.peers.poll_timeout() <= now {
             endpoint.peers.handle_timeout(&mut endpoint.out, now, |_| 0);
             let actions = std::iter::from_fn(|| endpoint.out.poll()).count();
@@ -273,4 +273,25 @@ fn an_added_node_is_linked_besides_the_slots_and_redialled_until_it_is_removed()
     command(&mut net, 59, PeerCommand::Remove(net::id(kept))).unwrap();
     assert_eq!(is_linked(&net), [false, false]);
     assert!(net.peers(59).dialer.added.is_empty());
+}
+
+#[test]
+fn a_silent_courier_is_dropped_sooner_if_summaries_would_pile_up_for_it() {
+    let mut endpoint = Endpoint::new(Settings::default());
+    let [idle, fed] = [0, 1].map(|number| {
+        endpoint.knock(number, 0, |hello| hello.purpose = Purpose::Courier).unwrap().link
+    });
+    endpoint.peers.set_fed(fed, true);
+    let mut closed = Vec::new();
+    for second in 1..300 {
+        let now = Moment::START + second * SECOND;
+        endpoint.peers.handle_timeout(&mut endpoint.out, now, |_| 0);
+        while let Some(action) = endpoint.out.poll() {
+            if let crate::LinkAction::Close { link, reason } = action {
+                endpoint.peers.handle_link_down(now, link, Some(reason));
+                closed.push((link, second));
+            }
+        }
+    }
+    assert_eq!(closed, [(fed, 36), (idle, 246)]);
 }
