@@ -33,6 +33,9 @@ const WASTE_BYTES_BURST: u64 = 1 << 20;
 const ASKS_PER_BLOCK: usize = 512;
 /// How many parcels a scan looks at before other inputs get a turn.
 const STEPS_PER_SLICE: usize = 512;
+/// A link that has been silent about a new parcel for this long, which is well over any round trip, may
+/// have been cut. When its path is back, a new dial gets through sooner than TCP sends lost bytes again.
+const SILENCE: Duration = Duration::from_secs(1);
 /// A builder that owes answers and is silent for this long is dialled afresh.
 const PATIENCE: Duration = Duration::from_secs(15);
 
@@ -53,6 +56,9 @@ pub(super) struct Route {
     owes_since: Moment,
     /// Whether a new parcel would be read sooner on a new link.
     is_stuck: bool,
+    /// Whether this link took the place of a stuck one, and has had no answer either. Then the builder
+    /// is slow, and yet another link would only lose our place.
+    is_second_try: bool,
     /// One bit for each parcel, by its place.
     holding: Vec<u64>,
     refusals: BTreeMap<ParcelId, Box<Refusal>>,
@@ -107,6 +113,7 @@ impl Route {
             in_flight_bytes: 0,
             owes_since: now,
             is_stuck: false,
+            is_second_try: false,
             holding: Vec::new(),
             refusals: BTreeMap::new(),
             scan: Scan { is_wanted: true, ..Scan::default() },
@@ -149,6 +156,7 @@ impl Route {
     /// Voids every receipt: the builder may have restarted, and it no longer watches for us. A parcel
     /// whose first offer was lost is new again, so that evicting a link does not hold a rescue back.
     pub(super) fn handle_link_down(&mut self) {
+        self.is_second_try = self.is_stuck;
         self.holding = Vec::new();
         self.refusals.clear();
         self.again.clear();
@@ -177,7 +185,7 @@ impl Route {
             self.repeats.note_new_parcel_answered();
         }
         self.in_flight_bytes -= bytes;
-        self.owes_since = at.now;
+        (self.owes_since, self.is_second_try) = (at.now, false);
         let Some(parcel) = at.parcels.get(&id) else { return false };
         let was_holding = self.holds(parcel);
         if answer != Answer::Later {
@@ -237,7 +245,8 @@ impl Route {
                 self.scan.is_wanted |= enqueue(&mut self.again, id);
             }
         }
-        self.is_stuck = self.repeats.is_link_stuck(at.now) && self.has_new_parcel();
+        let is_stuck = self.repeats.is_link_stuck(at.now) || self.silent_at() <= at.now;
+        self.is_stuck = is_stuck && self.has_new_parcel();
         self.dialer.seek_replacement(self.is_stuck, at.now, at.outbox);
         if at.now < self.repeats_resume_at() {
             return;
@@ -264,7 +273,10 @@ impl Route {
         }
         let timers = [
             (!self.in_flight.is_empty(), self.owes_since + PATIENCE),
-            (self.has_new_parcel() && !self.is_stuck, self.repeats.stuck_at()),
+            (
+                self.has_new_parcel() && !self.is_stuck,
+                self.repeats.stuck_at().min(self.silent_at()),
+            ),
             (self.is_stuck, self.dialer.may_replace_at()),
             (!self.resting.is_empty(), self.next_round_at),
             (self.has_repeats() && self.has_room_for_repeat(), self.repeats_resume_at()),
@@ -323,6 +335,14 @@ impl Route {
         self.in_flight.insert(id, request);
         self.in_flight_bytes += request.bytes;
         true
+    }
+
+    fn silent_at(&self) -> Moment {
+        if self.is_second_try || self.in_flight.is_empty() {
+            Moment::NEVER
+        } else {
+            self.owes_since + SILENCE
+        }
     }
 
     fn has_new_parcel(&self) -> bool {

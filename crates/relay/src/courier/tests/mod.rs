@@ -405,3 +405,22 @@ fn links_open_when_needed_and_an_evicted_sender_stays_away_until_then() {
     network.run_ms(601_000);
     assert_eq!((network.dials, network.courier.links()), (2, 0));
 }
+
+#[test]
+fn a_rescue_takes_a_new_link_when_the_old_one_has_gone_silent() {
+    let mut network = Network::new(1, &Settings::default());
+    // Nothing that is sent on the old link arrives.
+    network.builders[0].link = None;
+    let id = network.send(0, &rescue(10_000, 1));
+    network.run_ms(1_200);
+    assert_eq!((network.holding(id), network.dials), (1, 2));
+}
+
+#[test]
+fn a_builder_that_takes_dials_and_is_slow_to_answer_is_not_dialled_over_and_over() {
+    let mut network = Network::new(1, &Settings::default());
+    network.builders[0].is_frozen = true;
+    network.send(0, &rescue(10_000, 1));
+    network.run_ms(14_000);
+    assert_eq!(network.dials, 2);
+}
