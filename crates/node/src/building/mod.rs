@@ -16,6 +16,7 @@ use ferro_chain::{
 };
 use ferro_pool::{Template, TemplateDraft};
 use ferro_relay::Moment;
+use ferro_relay::gossip::Heard;
 
 use api::Source;
 pub use api::{Assembly, BlockCall, BlockRefusal};
@@ -26,11 +27,13 @@ use crate::{CallId, Job, Node, Output, Reply};
 /// A builder does not sign a client's block that is dated further ahead than this.
 const MAX_FUTURE_S: u32 = 2 * 60 * 60;
 
-/// The longest that a builder which has just started waits for its pool to refill. A peer that never
-/// answers can delay one block by this much.
-const MAX_REFILL_WAIT: Duration = Duration::from_secs(2);
+/// How long a builder that has just started or woken waits for the best of every peer's pool. One peer
+/// that never answers can delay one block by this much.
+const WAIT_FOR_ALL: Duration = Duration::from_secs(2);
+/// How long it waits for half of them. After ten seconds the next builder would step in.
+const WAIT_FOR_HALF: Duration = Duration::from_secs(8);
 /// A builder whose timer comes this late has been paused, and its pool is as stale as a new one's. It
-/// waits at least this long, to fetch what its peers offered meanwhile.
+/// waits at least this long, so that peers which have given it up can dial again.
 const PAUSE: Duration = Duration::from_secs(1);
 /// How often it looks meanwhile.
 const REFILL_LOOK: Duration = Duration::from_millis(20);
@@ -53,9 +56,11 @@ pub(crate) struct Orders {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Refill {
     NotBegun,
-    /// The best of the peers' pools has been awaited since this moment.
-    AfterStart(Moment),
-    AfterPause(Moment),
+    /// The best of the peers' pools has been awaited since `began`, and is for `least` in any case.
+    Waiting {
+        began: Moment,
+        least: Duration,
+    },
     Over,
 }
 
@@ -142,14 +147,9 @@ impl Node {
     /// Call this before the clock moves on to `now`.
     pub(crate) fn notice_pause(&mut self, now: Moment) {
         let is_long_ago = |moment: Moment| moment < now && now - moment > PAUSE;
-        if !self.is_builder() || !is_long_ago(self.clock.now) {
-            return;
-        }
-        // One such wait is never extended by another, or stalls could keep a builder from its blocks.
-        let was_waiting = matches!(self.orders.refill,
-            Refill::AfterPause(woke) if self.clock.now < woke + MAX_REFILL_WAIT);
-        if !was_waiting && is_long_ago(self.poll_timeout()) {
-            self.orders.refill = Refill::AfterPause(now);
+        if self.is_builder() && is_long_ago(self.clock.now) && is_long_ago(self.poll_timeout()) {
+            self.orders.refill = Refill::Waiting { began: now, least: PAUSE };
+            self.gossip.ask_for_best_of_pools(now);
         }
     }
 
@@ -157,16 +157,16 @@ impl Node {
     fn await_refill(&mut self) -> Moment {
         let now = self.clock.now;
         if self.orders.refill == Refill::NotBegun && self.is_builder() {
-            self.orders.refill = Refill::AfterStart(now);
+            self.orders.refill = Refill::Waiting { began: now, least: Duration::ZERO };
         }
-        let (began, least) = match self.orders.refill {
-            Refill::AfterStart(began) => (began, Duration::ZERO),
-            Refill::AfterPause(woke) => (woke, PAUSE),
-            Refill::NotBegun | Refill::Over => return Moment::NEVER,
-        };
+        let Refill::Waiting { began, least } = self.orders.refill else { return Moment::NEVER };
         // While a peer is missing, those that have answered may be cut off, or have just started too.
-        let has_all = !self.peers.is_missing_peers() && self.gossip.best_of_pools_due() <= now;
-        if now < began + if has_all { least } else { MAX_REFILL_WAIT } {
+        let wait = match self.gossip.best_of_pools(now) {
+            Heard::All if !self.peers.is_missing_peers() => least,
+            Heard::All | Heard::Half => WAIT_FOR_ALL,
+            Heard::Few => WAIT_FOR_HALF,
+        };
+        if now < began + wait {
             return now + REFILL_LOOK;
         }
         self.orders.refill = Refill::Over;

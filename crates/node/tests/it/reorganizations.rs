@@ -13,7 +13,11 @@ const BUILDER: usize = 0;
 const RELAY: usize = 1;
 
 fn run(rig: &mut Rig) {
-    let end = rig.now + Duration::from_secs(5);
+    run_ms(rig, 5_000);
+}
+
+fn run_ms(rig: &mut Rig, ms: u64) {
+    let end = rig.now + Duration::from_millis(ms);
     while rig.turn(end).is_some() {}
 }
 
@@ -103,26 +107,61 @@ fn a_pruned_relay_keeps_an_undone_block_until_it_has_read_it() {
     assert_eq!(rig.node(RELAY).chain().pruned_height(), 41 - 24);
 }
 
+/// A builder that is paused for five seconds, and the payment that its only peer takes meanwhile.
+fn miss_a_payment(rig: &mut Rig) -> Tx {
+    rig.hosts[BUILDER].is_paused = true;
+    let tx = payment(0, 1_000);
+    let submission = Submission { txs: vec![tx.clone()], max_feerate: None, by_courier: false };
+    call(rig, RELAY, Call::Submit(submission));
+    rig.hosts[BUILDER].is_paused = false;
+    tx
+}
+
+fn order_a_block(rig: &mut Rig) {
+    let order = BlockCall::Generate { payout: Script::faucet(), txs: None, submit: true };
+    rig.call(BUILDER, Call::Block(order));
+}
+
+fn pause_for(rig: &mut Rig, host: usize, ms: u64) {
+    rig.hosts[host].is_paused = true;
+    run_ms(rig, ms);
+    rig.hosts[host].is_paused = false;
+}
+
 #[test]
 fn a_builder_that_was_paused_fetches_what_it_missed_before_it_makes_a_block() {
-    for has_just_started in [false, true] {
+    let just_started = |rig: &mut Rig| {
+        rig.kill(BUILDER, 0);
+        rig.start(BUILDER);
+        while !rig.node(BUILDER).is_ready() {
+            rig.turn(Moment::NEVER);
+        }
+    };
+    let just_woken = |rig: &mut Rig| {
+        pause_for(rig, BUILDER, 2_500);
+        run_ms(rig, 500);
+    };
+    for prepare in [|_: &mut Rig| {}, just_started, just_woken] {
         let mut rig = Rig::new(network(1, 1, 2_000, true), 1);
         run(&mut rig);
-        if has_just_started {
-            rig.kill(BUILDER, 0);
-            rig.start(BUILDER);
-            while !rig.node(BUILDER).is_ready() {
-                rig.turn(Moment::NEVER);
-            }
-        }
-        rig.hosts[BUILDER].is_paused = true;
-        let tx = payment(0, 1_000);
-        let submission = Submission { txs: vec![tx.clone()], max_feerate: None, by_courier: false };
-        call(&mut rig, RELAY, Call::Submit(submission));
-
-        rig.hosts[BUILDER].is_paused = false;
-        let order = BlockCall::Generate { payout: Script::faucet(), txs: None, submit: true };
-        call(&mut rig, BUILDER, Call::Block(order));
+        prepare(&mut rig);
+        let tx = miss_a_payment(&mut rig);
+        order_a_block(&mut rig);
+        run(&mut rig);
         assert_eq!(rig.node(BUILDER).chain().confirmed_height(&tx.txid()), Some(1));
+    }
+}
+
+#[test]
+fn a_builder_waits_for_peers_that_are_slow_but_not_for_ever() {
+    for (slow_ms, height) in [(4_000, Some(1)), (8_500, None)] {
+        let mut rig = Rig::new(network(1, 1, 2_000, true), 1);
+        run(&mut rig);
+        let tx = miss_a_payment(&mut rig);
+        order_a_block(&mut rig);
+        pause_for(&mut rig, RELAY, slow_ms);
+        run(&mut rig);
+        let chain = rig.node(BUILDER).chain();
+        assert_eq!((chain.tip().height, chain.confirmed_height(&tx.txid())), (1, height));
     }
 }

@@ -73,6 +73,7 @@ pub use self::settings::Settings;
 pub use self::slots::MAX_NEIGHBOURS;
 use self::slots::PeerSlot;
 pub use self::stats::{GossipStats, PeerStats};
+pub use self::sync::Heard;
 use self::sync::PoolSync;
 use self::ticker::Ticker;
 use crate::intake::Verdict;
@@ -280,10 +281,15 @@ impl Gossip {
         self.work(cx);
     }
 
-    /// When the best packages of every neighbour's pool should have arrived. It is
-    /// [`Moment::NEVER`] while one has yet to list them.
-    pub fn best_of_pools_due(&self) -> Moment {
-        self.sync.best_due()
+    /// From how many neighbours' pools the best packages should have arrived by `now`.
+    pub fn best_of_pools(&self, now: Moment) -> Heard {
+        self.sync.heard(&self.common, now)
+    }
+
+    /// Forgets that any have, and asks each neighbour for its best again.
+    pub fn ask_for_best_of_pools(&mut self, now: Moment) {
+        self.sync.ask_for_best(now);
+        self.ticker.wake(now);
     }
 
     /// How many builders we gossip with.

@@ -52,12 +52,25 @@ const VACANCY_DELAY: Duration = Duration::from_millis(500);
 /// That is all that a peer gains by serving it slowly.
 const BRANCH_WAIT: Duration = Duration::from_secs(4);
 
+/// How many neighbours' best packages have had time to arrive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Heard {
+    /// Those of every neighbour, if there is any.
+    All,
+    /// Those of at least half. Strangers count only at a node that has no other neighbours.
+    Half,
+    /// Fewer.
+    Few,
+}
+
 pub(super) struct PoolSync {
     peers: PerPeer<Progress>,
     /// The digests of our latest tips, newest first.
     tips: VecDeque<u64>,
     /// When to ask about the coins that have become cheaper to spend.
     vacancies_due: Moment,
+    /// A page that was asked for before this no longer shows the best of a pool.
+    stale_before: Moment,
 }
 
 /// How far we are with one neighbour's pool.
@@ -85,8 +98,9 @@ struct Progress {
 }
 
 impl Progress {
-    fn is_full(&self) -> bool {
-        self.is_running || self.is_wanted
+    /// Whether the next page is more than routine.
+    fn is_pressing(&self) -> bool {
+        self.is_running || self.is_wanted || self.best_due == Moment::NEVER
     }
 
     fn next_page(&self) -> (PageStart, u16) {
@@ -102,7 +116,12 @@ impl Progress {
 
 impl PoolSync {
     pub(super) fn new() -> Self {
-        Self { peers: PerPeer::default(), tips: VecDeque::new(), vacancies_due: Moment::NEVER }
+        Self {
+            peers: PerPeer::default(),
+            tips: VecDeque::new(),
+            vacancies_due: Moment::NEVER,
+            stale_before: Moment::START,
+        }
     }
 
     pub(super) fn add_peer(&mut self, slot: PeerSlot, now: Moment) {
@@ -129,11 +148,26 @@ impl PoolSync {
     pub(super) fn is_busy(&self) -> bool {
         self.vacancies_due < Moment::NEVER
             || self.peers.values().any(|peer| !peer.awaited_branches.is_empty())
-            || self.peers.values().any(|peer| peer.is_full() && peer.owed.is_empty())
+            || self.peers.values().any(|peer| peer.is_pressing() && peer.owed.is_empty())
     }
 
-    pub(super) fn best_due(&self) -> Moment {
-        self.peers.values().map(|peer| peer.best_due).max().unwrap_or(Moment::START)
+    pub(super) fn heard(&self, common: &Common, now: Moment) -> Heard {
+        let count = |counts: &dyn Fn(PeerSlot) -> bool| {
+            let slots = || self.peers.slots().iter().filter(|slot| counts(*slot));
+            (slots().filter(|slot| self.peers[*slot].best_due <= now).count(), slots().count())
+        };
+        match (count(&|_| true), count(&|slot| !common.neighbours[slot].is_stranger())) {
+            ((heard, all), _) if heard == all => Heard::All,
+            ((heard, all), (_, 0)) | (_, (heard, all @ 1..)) if 2 * heard >= all => Heard::Half,
+            _ => Heard::Few,
+        }
+    }
+
+    pub(super) fn ask_for_best(&mut self, now: Moment) {
+        self.stale_before = now;
+        for slot in self.peers.slots().iter() {
+            (self.peers[slot].best_due, self.peers[slot].due) = (Moment::NEVER, now);
+        }
     }
 
     pub(super) fn round_trip(&self, slot: PeerSlot) -> Option<Duration> {
@@ -199,6 +233,7 @@ impl PoolSync {
         if !peer.owed.is_empty() || peer.due > now || !is_open || !cx.is_ready {
             return;
         }
+        peer.peeks_next |= peer.best_due == Moment::NEVER;
         let (start, limit) = peer.next_page();
         peer.asked = now;
         peer.owed.push_back(start);
@@ -232,7 +267,7 @@ impl PoolSync {
         let start = peer.owed.pop_front().ok_or("a page that was not asked for")?;
         let took = now - peer.asked;
         peer.round_trip = Some(peer.round_trip.map_or(took, |best| best.min(took)));
-        if end != PageEnd::OtherTip {
+        if end != PageEnd::OtherTip && peer.asked >= self.stale_before {
             // One round trip for the packages, one for relatives that they lack, and time to judge them.
             // An empty page proves nothing: it leaves out the saved packages that were offered first.
             peer.best_due = peer.best_due.min(now + 2 * took + PAGE_JUDGING);
@@ -252,7 +287,7 @@ impl PoolSync {
             // Just after a block, the peer is at our height or the one below. We try them by turns.
             peer.looks_back ^= end == PageEnd::OtherTip;
             peer.due = match end {
-                _ if !peer.is_full() => now + ROUTINE_GAP.mul_f64(rng.random_range(0.5..1.5)),
+                _ if !peer.is_pressing() => now + ROUTINE_GAP.mul_f64(rng.random_range(0.5..1.5)),
                 PageEnd::OtherTip if !may_look_back(common, now) => now + OTHER_TIP_GAP,
                 _ => peer.asked + FULL_PAGE_GAP,
             };
