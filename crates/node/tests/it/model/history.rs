@@ -54,6 +54,7 @@ pub struct History {
     txs_told: usize,
     tip: Tip,
     pool_changes: u64,
+    restorations: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,6 +80,8 @@ pub struct Span {
     pub pools: Vec<Snapshot>,
     /// The packages that were sent or restored. One can enter the pool and leave it in one input.
     pub arrivals: Vec<Vec<Tx>>,
+    /// Whether the pool has restored anything by itself, which no event tells of.
+    pub has_restored: bool,
     /// When the pool, the going price or the tip last changed.
     pub changed_at: Moment,
     /// What was wrong with a reply.
@@ -131,6 +134,7 @@ impl History {
             story: is_told.then(Vec::new),
             txs_told: 0,
             pool_changes: 0,
+            restorations: 0,
         };
         history.wait_until_ready();
         history
@@ -273,7 +277,10 @@ impl History {
 
     fn observe_pool(&mut self) {
         let pool = self.rig.node(self.setup.subject()).pool();
-        let changes = pool.totals().stats.changes;
+        let (changes, restorations) =
+            (pool.totals().stats.changes, pool.totals().stats.restorations);
+        self.span.has_restored |=
+            std::mem::replace(&mut self.restorations, restorations) < restorations;
         let price = self.rig.node(self.setup.subject()).going_price();
         let is_same_price = self.span.pools.last().is_some_and(|it| it.going_price == price);
         if std::mem::replace(&mut self.pool_changes, changes) == changes && is_same_price {

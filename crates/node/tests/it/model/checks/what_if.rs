@@ -8,7 +8,7 @@ use ferro_pool::{Accepted, Limits, Pool};
 
 use crate::model::catalog::conflict;
 use crate::model::history::{History, Snapshot};
-use crate::model::record::{Record, Rung};
+use crate::model::record::{Fate, Record, Rung};
 
 impl History {
     /// Whether the rung was acceptable, and would have been in the template, at every moment since
@@ -22,6 +22,10 @@ impl History {
         // A peer's package that is refused whole may still get in as one member with its ancestors.
         let pieces: Vec<Vec<Tx>> = arrivals.iter().flat_map(|txs| pieces_of(txs)).collect();
         let pieces: Vec<&[Tx]> = pieces.iter().map(Vec::as_slice).collect();
+        // An arrival that displaces the ladder lets the pool restore the ladder's own victim (rule 10).
+        // The next rung can displace that again in the same input, so that no snapshot has it.
+        let victims =
+            if self.span.has_restored { self.saved_rivals_of(record, rung) } else { Vec::new() };
         let suffices = |at: usize| {
             let Snapshot { txs, floor, going_price } = &pools[at];
             let price = if self.setup.is_relay { *going_price } else { *floor };
@@ -35,13 +39,24 @@ impl History {
             let crowded: Vec<Tx> = txs.iter().chain(displaced).cloned().collect();
             // The model's pool cannot start over its cap, as the node's is after a replacement.
             let vbytes: u64 = txs.iter().map(|tx| u64::from(tx.vsize())).sum();
-            let suffices = |txs, arrivals| self.would_make_block(txs, arrivals, price, rung);
+            let suffices =
+                |txs: &[Tx], arrivals: &[&[Tx]]| self.would_make_block(txs, arrivals, price, rung);
             vbytes <= self.setup.pool_vbytes
                 && suffices(&crowded, &[])
                 && (0..=arrivals.len()).all(|count| suffices(&txs, &arrivals[..count]))
                 && arrivals.chunks(1).chain(pieces.chunks(1)).all(|arrival| suffices(&txs, arrival))
+                && victims.iter().all(|victim| suffices(&txs, &[&arrivals[..], &[victim]].concat()))
         };
         record.can_offer(rung) && (0..pools.len()).all(suffices)
+    }
+
+    /// What the other open records show, if it conflicts with this rung.
+    fn saved_rivals_of(&self, record: &Record, rung: &Rung) -> Vec<Vec<Tx>> {
+        let others =
+            self.records.live().filter(|it| it.name != record.name && it.fate() == Fate::Open);
+        let shown = others.map(|it| it.rungs[it.climb.map_or(0, |climb| climb.listed)].package());
+        let own = rung.package();
+        shown.filter(|txs| txs.iter().any(|tx| own.iter().any(|it| conflict(it, tx)))).collect()
     }
 
     fn would_make_block(
