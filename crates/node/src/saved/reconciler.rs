@@ -156,7 +156,7 @@ impl Reconciler {
             self.note_departure(slot, txid);
         }
         let old_rung = self.ladders.shown(slot);
-        let mut blockers = self.review_ladder(slot, &record, &outlook, cx);
+        let mut blockers = self.review_ladder(slot, &record, &outlook, is_new, cx);
         let rung = self.ladders.shown(slot);
         let has_climbed = rung != old_rung;
         let txs: Arc<[Tx]> = outlook.rungs.swap_remove(rung).unconfirmed.into();
@@ -430,11 +430,15 @@ impl Reconciler {
         slot: RecordSlot,
         record: &Record,
         outlook: &Outlook,
+        is_new: bool,
         cx: &mut Context<'_>,
     ) -> Blockers {
         let Some(mut climb) = self.ladders.get(slot) else { return Blockers::default() };
+        if !is_new && self.records.catalog[slot].state == State::Unjudged {
+            climb.resume(cx.clock.now);
+        }
         climb.catch_up(record, cx);
-        let choice = choose(outlook, climb.least(), cx);
+        let choice = choose(outlook, &climb, cx);
         climb.show(choice.rung, cx);
         self.set_climb(slot, climb, choice.alarm, cx.chain);
         choice.blockers

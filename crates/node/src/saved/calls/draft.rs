@@ -246,7 +246,7 @@ pub(super) fn first_rung(
         Fate::Conflicted => {}
         Fate::Open => {
             climb.catch_up(record, cx);
-            let choice = choose(&outlook, climb.least(), cx);
+            let choice = choose(&outlook, &climb, cx);
             if choice.is_acceptable {
                 rung = choice.rung;
                 climb.show(rung, cx);

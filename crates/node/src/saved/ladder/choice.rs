@@ -6,6 +6,7 @@ use ferro_pool::blockers::Blockers;
 use ferro_relay::courier::connected_parts;
 
 use super::Alarm;
+use super::climb::Climb;
 use crate::saved::context::{Context, worst_chunk};
 use crate::saved::fate::Outlook;
 
@@ -20,17 +21,18 @@ pub(in crate::saved) struct Choice {
     pub blockers: Blockers,
 }
 
-/// Of an open ladder's rungs from `least` up, the cheapest acceptable one that makes the next block.
-/// Failing that, the dearest acceptable one, even below `least`. Failing that too, the one that would
+/// Of an open ladder's rungs from its least up, the cheapest acceptable one that makes the next block.
+/// Failing that, the dearest acceptable one, even below that. Failing that too, the one that would
 /// be tried first: the builders' pools may take what this one does not.
-pub(in crate::saved) fn choose(outlook: &Outlook, least: usize, cx: &mut Context<'_>) -> Choice {
+pub(in crate::saved) fn choose(outlook: &Outlook, climb: &Climb, cx: &mut Context<'_>) -> Choice {
     let open = (0..outlook.rungs.len()).filter(|rung| outlook.rungs[*rung].is_open());
-    let (below, above): (Vec<usize>, Vec<usize>) = open.partition(|rung| *rung < least);
+    let (below, above): (Vec<usize>, Vec<usize>) = open.partition(|rung| *rung < climb.least());
     let txs = |rung: usize| &outlook.rungs[rung].unconfirmed;
     let (mut blockers, mut acceptable) = (Blockers::default(), None);
     for &rung in &above {
         let Some(feerate) = feerate_if_accepted(txs(rung), &mut blockers, cx) else { continue };
-        if makes_next_block(txs(rung), feerate, cx) {
+        let is_steady = cx.is_builder && climb.is_steady_on(rung, cx.clock.now);
+        if is_steady || makes_next_block(txs(rung), feerate, cx) {
             // A top rung has nowhere to climb, but one that is not pooled is acceptable only at this price.
             let is_final = rung + 1 == outlook.rungs.len() && cx.is_pooled(txs(rung));
             let alarm = (!is_final).then(|| Alarm::RisesTo(feerate.into()));

@@ -17,6 +17,9 @@ const BLOCKS_ON_TOP: u32 = 2;
 /// A rung can overtake the block that made another node climb to it. So a block that comes this soon
 /// after a copy's rung has not passed that rung over.
 const COPY_GRACE: Duration = Duration::from_secs(10);
+/// A pool refills over about this long after a start. Meanwhile its template can lack room that the whole
+/// pool's has, because a large chunk fits for now. A climb cannot be taken back.
+const REFILL: Duration = Duration::from_secs(1);
 
 /// One ladder's place.
 #[derive(Clone, Copy, Debug)]
@@ -28,6 +31,8 @@ pub(in crate::saved) struct Climb {
     /// The highest rung to which one builder's refusal alone may raise the ladder, and the tip at
     /// which that was decided.
     lone_reach: Option<(u8, u32)>,
+    /// Until when a builder's template is no reason to leave the rung that it shows.
+    steady_until: Moment,
 }
 
 /// The rung that a ladder has just left, while blocks may still come that were made before it did.
@@ -44,7 +49,14 @@ impl Climb {
     /// `None` if the record is not a ladder.
     pub fn new(record: &Record, progress: Progress) -> Option<Self> {
         let (deadline_height, top) = (record.deadline_height()?, record.rung_count() as u8 - 1);
-        Some(Self { progress, deadline_height, top, earlier: None, lone_reach: None })
+        Some(Self {
+            progress,
+            deadline_height,
+            top,
+            earlier: None,
+            lone_reach: None,
+            steady_until: Moment::START,
+        })
     }
 
     pub fn shown(&self) -> usize {
@@ -66,6 +78,16 @@ impl Climb {
 
     pub fn is_on_top(&self) -> bool {
         self.progress.shown == self.top
+    }
+
+    /// It is about to be offered to a pool that may still be refilling.
+    pub fn resume(&mut self, now: Moment) {
+        self.steady_until = now + REFILL;
+    }
+
+    /// Whether this rung is kept for now even if a builder's template has no room for it.
+    pub fn is_steady_on(&self, rung: usize, now: Moment) -> bool {
+        rung == self.shown() && now < self.steady_until
     }
 
     /// Takes account of the blocks since the last look, the deadline, and its own rungs in the pool.

@@ -1,5 +1,7 @@
 //! When a ladder climbs, and when it must not.
 
+use std::time::Duration;
+
 use ferro_pool::Reason;
 use ferro_relay::NodeId;
 use ferro_relay::courier::{News, Receipts};
@@ -351,5 +353,23 @@ fn only_the_block_that_was_on_its_way_counts_from_the_rung_before() {
         rig.coming = None;
         rig.mine(block);
         assert_eq!(rig.rung(), (due, Pooled));
+    }
+}
+
+#[test]
+fn a_builders_half_refilled_pool_costs_no_rung() {
+    let mut rig = with_ladder(Limits { block_vbytes: 2_000, ..Limits::default() }, 50);
+    // The large one leaves no room for the rung, unless the small one has left no room for it.
+    let small = spend(&[coin(10)], 900_000).pad(500).build();
+    let large = spend(&[coin(11)], 900_000).pad(1_700).build();
+    assert!(rig.relay(&[&small]) && rig.relay(&[&large]));
+    assert_eq!(rig.rung(), (0, Pooled));
+
+    for is_refilled in [true, false] {
+        rig.restart();
+        assert!(rig.relay(&[&large]));
+        rig.run_for(Duration::from_millis(700));
+        assert!(!is_refilled || rig.relay(&[&small]));
+        assert_eq!(rig.rung().0 == 0, is_refilled);
     }
 }
