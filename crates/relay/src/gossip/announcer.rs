@@ -18,10 +18,11 @@ use super::context::{Common, Context};
 use super::id::{Fingerprint, Magnitude, prefix_of, sat_per_kvb};
 use super::inventory::{Inventory, TIP_SETTLES, find_pooled};
 use super::listing::Listing;
-use super::message::{GossipMessage, MAX_ITEMS, Offer};
+use super::message::{GossipMessage, MAX_ITEMS};
 use super::pacer::{LIGHT_BYTES, LIGHT_SPEED, Pacer};
+use super::packing::{bytes_at, lineage};
 use super::ranking::Way;
-use super::requests::REQUEST_BYTES;
+use super::requests::{DIGEST_BYTES, REQUEST_BYTES};
 use super::slots::{PeerSlot, PeerSlotSet, PerPeer};
 use crate::Moment;
 use crate::budget::Budget;
@@ -38,6 +39,8 @@ const OWN: (Duration, usize) = (Duration::from_secs(2), 1_024);
 const FLOOD_BYTES: (u64, u64) = (5 << 20, 2 << 20);
 /// A flood is over at most this long after it has stopped and the pacer is empty.
 const FLOOD_LINGERS: Duration = Duration::from_secs(8);
+/// The questions that can follow a fetch, if the transaction has ancestors.
+const FURTHER_QUESTIONS: u64 = 2;
 
 pub(super) struct Announcer {
     is_builder: bool,
@@ -56,7 +59,7 @@ pub(super) struct Announcer {
     /// Detects floods. It is in debt while the pool accepts more than links can carry, and until
     /// the neighbours have had time to catch up.
     calm: Budget,
-    /// What the backlog is to cost it.
+    /// What the backlog is to cost it, but for questions about relatives.
     fresh_bytes: u64,
     /// What local wallets have just submitted, and when.
     own: VecDeque<(Txid, Moment)>,
@@ -67,6 +70,7 @@ struct Announcement {
     listing: Listing,
     audience: PeerSlotSet,
     again: bool,
+    has_ancestors: bool,
 }
 
 impl Announcer {
@@ -143,9 +147,10 @@ impl Announcer {
     }
 
     /// Sends each neighbour the part of the backlog that it does not know of, and tells `offered`
-    /// how many bytes that comes to.
+    /// how many bytes it may fetch for that. It ranks them during a flood, and if serving `needs_ranks`.
     pub(super) fn tick(
         &mut self,
+        needs_ranks: bool,
         common: &mut Common,
         cx: &mut Context<'_>,
         mut offered: impl FnMut(PeerSlot, u64),
@@ -157,11 +162,7 @@ impl Announcer {
             }
         }
         let everyone = self.told_floors.slots();
-        let fresh_bytes = std::mem::take(&mut self.fresh_bytes);
-        self.calm
-            .spend(if self.calm.debt() < FLOOD_LINGERS { fresh_bytes } else { 0 }, cx.clock.now);
-        common.is_flood = !self.calm.debt().is_zero() || self.pacer.is_busy();
-        let listings = self.take_listings(common, cx.pool, cx.clock.now);
+        let listings = self.take_listings(needs_ranks, common, cx.pool, cx.clock.now);
         let floor_of = |slot| (common.neighbours[slot].floor_sat_per_kvb, slot);
         let mut floors: Vec<(u64, PeerSlot)> = everyone.iter().map(floor_of).collect();
         floors.sort_unstable();
@@ -204,6 +205,7 @@ impl Announcer {
     /// All that is to be offered and to whom, best first.
     fn take_listings(
         &mut self,
+        needs_ranks: bool,
         common: &mut Common,
         pool: &Pool,
         now: Moment,
@@ -212,21 +214,26 @@ impl Announcer {
         pool.prefetch_entries(self.backlog.iter().copied());
         let txs = self.backlog.iter().filter_map(|key| pool.tx(*key));
         common.inventory.recent.prefetch(txs.map(|tx| prefix_of(tx.txid())), drop);
-        let fresh = self.backlog.iter().filter_map(|key| Listing::of(*key, pool));
-        let admit = |pacer: &mut Pacer, listing| pacer.admit(listing, common.is_flood, pool, now);
-        let mut due: Vec<_> = fresh.filter_map(|it| admit(&mut self.pacer, it)).collect();
+        let fresh: Vec<_> = self.backlog.iter().filter_map(|key| Listing::of(*key, pool)).collect();
+        let bytes = std::mem::take(&mut self.fresh_bytes)
+            + fresh.iter().map(|it| questions_bytes(it.key, pool)).sum::<u64>();
+        self.calm.spend(if self.calm.debt() < FLOOD_LINGERS { bytes } else { 0 }, now);
+        common.is_flood = !self.calm.debt().is_zero() || self.pacer.is_busy();
+        let needs_ranks = needs_ranks || common.is_flood;
+        let admit = |pacer: &mut Pacer, listing| pacer.admit(listing, needs_ranks, pool, now);
+        let mut due: Vec<_> =
+            fresh.into_iter().filter_map(|it| admit(&mut self.pacer, it)).collect();
         if self.pacer.is_busy() {
             // A payment must not wait for a heavy child that someone has attached to it.
             let parents = self.backlog.iter().filter(|key| Listing::of(**key, pool).is_none());
             let parents = parents.filter_map(|key| Listing::without_descendants(*key, pool));
             due.extend(parents.filter_map(|it| admit(&mut self.pacer, it)));
-        }
-        if common.is_flood {
             self.vouch(common, pool);
         }
         self.backlog.clear();
         common.neighbours.slots().iter().for_each(|slot| common.neighbours[slot].vouched.clear());
         self.pacer.release(pool, now, &mut due);
+        common.is_flood |= self.pacer.is_busy();
         listings.extend(due.into_iter().map(|listing| (listing, self.told_floors.slots())));
         listings.sort_by_key(|(listing, _)| Reverse(listing.sat_per_kvb));
         listings
@@ -237,23 +244,23 @@ impl Announcer {
     /// Builders all gossip with each other. So what a colleague brings gains nothing by that: the others
     /// have been offered it too, and are waiting for what only this builder has.
     fn vouch(&mut self, common: &mut Common, pool: &Pool) {
-        for slot in common.neighbours.select(|it| !(self.is_builder && it.is_builder)).iter() {
+        let links = common.neighbours.select(|it| !(self.is_builder && it.is_builder));
+        let by_link = links.iter().flat_map(|slot| {
             let neighbour = &common.neighbours[slot];
-            for offer in &neighbour.vouched {
-                let key = find_pooled((offer.id, neighbour.salt()), pool);
-                key.inspect(|key| self.pacer.vouch(*key, (Way::Link(slot), offer.feerate)));
-            }
-        }
-        for key in self.own.iter().filter_map(|it| pool.key_of(&it.0)) {
-            self.pacer.vouch(key, (Way::Wallet, Magnitude(0)));
-        }
-        for &key in self.backlog.iter().filter(|_| self.is_builder) {
-            let recent =
-                pool.tx(key).and_then(|tx| common.inventory.recent.find(Fingerprint::of(tx)));
-            if recent.is_some_and(|it| it.known.is_empty()) {
-                self.pacer.vouch(key, (Way::Courier, Magnitude(0)));
-            }
-        }
+            neighbour.vouched.iter().filter_map(move |offer| {
+                let key = find_pooled((offer.id, neighbour.salt()), pool)?;
+                Some((key, Way::Link(slot), offer.feerate))
+            })
+        });
+        let own = self.own.iter().filter_map(|it| pool.key_of(&it.0));
+        let by_courier = self.backlog.iter().filter(|key| {
+            let tx = pool.tx(**key).filter(|_| self.is_builder);
+            let recent = tx.and_then(|tx| common.inventory.recent.find(Fingerprint::of(tx)));
+            recent.is_some_and(|it| it.known.is_empty())
+        });
+        let own = own.map(|key| (key, Way::Wallet, Magnitude(0)));
+        let by_courier = by_courier.map(|key| (*key, Way::Courier, Magnitude(0)));
+        self.pacer.vouch(by_link.chain(own).chain(by_courier));
     }
 
     /// During a flood, puts our own transactions first.
@@ -267,7 +274,12 @@ impl Announcer {
                     let audience = common.neighbours.select(|it| {
                         !it.is_stranger() && it.floor_sat_per_kvb <= listing.sat_per_kvb
                     });
-                    Announcement { listing: listing.put_first(), audience, again: false }
+                    Announcement {
+                        listing: listing.put_first(),
+                        audience,
+                        again: false,
+                        has_ancestors: true,
+                    }
                 }));
                 false
             });
@@ -286,7 +298,7 @@ impl Announcer {
             let interested =
                 common.neighbours.select(|it| it.floor_sat_per_kvb <= listing.sat_per_kvb);
             let audience = std::mem::take(&mut recent.rides_to) & interested;
-            Some(Announcement { listing, audience, again: recent.again })
+            Some(Announcement { listing, audience, again: recent.again, has_ancestors: true })
         };
         self.stranded.drain(..).filter_map(announce).collect()
     }
@@ -307,6 +319,16 @@ fn flood_bytes(bytes: u64) -> u64 {
     if bytes > LIGHT_BYTES { bytes * LIGHT_SPEED } else { bytes.max(REQUEST_BYTES) }
 }
 
+/// What questions about a transaction's relatives can cost a link, if the peer lacks every ancestor.
+fn questions_bytes(key: TxKey, pool: &Pool) -> u64 {
+    if pool.ancestors(key).next().is_none() {
+        return 0;
+    }
+    let digests = pool.cluster_of(key).count() as u64;
+    FURTHER_QUESTIONS
+        * bytes_at(lineage(key, pool), pool).max(REQUEST_BYTES + DIGEST_BYTES * digests)
+}
+
 /// Marks a listing as known to all who are `interested`, and with it any ancestor that has not been
 /// offered to them: that rides along when the listing is fetched.
 fn choose_audience(
@@ -321,8 +343,10 @@ fn choose_audience(
     let recent = inventory.recent.touch(listing.fingerprint);
     let (audience, again) = (interested.without(recent.known), recent.again);
     recent.known |= interested;
-    let known = recent.known;
+    recent.rank = listing.rank.unwrap_or_default();
+    let (known, mut has_ancestors) = (recent.known, false);
     for tx in pool.ancestors(listing.key).filter_map(|key| pool.tx(key)) {
+        has_ancestors = true;
         if let Some(ancestor) = inventory.recent.find(Fingerprint::of(tx)) {
             let riding_to = audience.without(ancestor.known);
             if !riding_to.is_empty() {
@@ -332,10 +356,10 @@ fn choose_audience(
             ancestor.known |= known;
         }
     }
-    (!audience.is_empty()).then_some(Announcement { listing, audience, again })
+    (!audience.is_empty()).then_some(Announcement { listing, audience, again, has_ancestors })
 }
 
-/// Returns the bytes that it offered.
+/// Returns the bytes that may be fetched for it.
 fn send(
     slot: PeerSlot,
     again: bool,
@@ -345,11 +369,16 @@ fn send(
 ) -> u64 {
     let salt = common.neighbours[slot].our_salt;
     let its = all.iter().filter(|each| each.again == again && each.audience.contains(slot));
-    let mut offers = its.map(|each| each.listing.offer(salt)).peekable();
     let mut bytes = 0;
+    let mut offers = its
+        .map(|each| {
+            bytes += (each.listing.bytes() * 9 / 8)
+                * (1 + FURTHER_QUESTIONS * u64::from(each.has_ancestors));
+            common.shown(each.listing).offer(salt)
+        })
+        .peekable();
     while offers.peek().is_some() {
-        let offers: Vec<Offer> = offers.by_ref().take(MAX_ITEMS).collect();
-        bytes += offers.iter().map(Offer::most_bytes).sum::<u64>();
+        let offers = offers.by_ref().take(MAX_ITEMS).collect();
         common.send(slot, GossipMessage::Announce { again, offers }, cx.outbox);
     }
     bytes

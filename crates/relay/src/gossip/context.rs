@@ -5,6 +5,7 @@ use ferro_linearize::FeeRate;
 use ferro_pool::Pool;
 
 use super::inventory::Inventory;
+use super::listing::Listing;
 use super::message::GossipMessage;
 use super::neighbour::Neighbours;
 use super::slots::PeerSlot;
@@ -43,6 +44,12 @@ pub(super) struct Common {
 }
 
 impl Common {
+    /// A rank says a little of where a payment began, so only a flood's offers show theirs.
+    pub(super) fn shown(&self, mut listing: Listing) -> Listing {
+        listing.rank.take_if(|_| !self.is_flood);
+        listing
+    }
+
     pub(super) fn send(&self, slot: PeerSlot, message: GossipMessage, outbox: &mut Outbox) {
         outbox.send(self.neighbours[slot].link, message);
     }

@@ -242,11 +242,13 @@ impl Downloads {
                 (if accepted.has_added() { Outcome::Pooled } else { Outcome::Duplicate }, None)
             }
             (intake::Outcome::Refused { refusal, lacks }, Some(want)) => {
+                // The first copy would have been fetched, so an offer of it saves nothing.
+                let is_known = common.inventory.refusals.contains(Fingerprint::of(&verdict.target));
                 let result =
                     self.note_refused((slot, want), &verdict, (refusal, *lacks), common, cx);
                 if result.0 != Outcome::Neutral {
                     *common.stats.refusals.entry(refusal.reason.as_str()).or_default() += 1;
-                    common.neighbours[slot].stats.needless += 1;
+                    common.neighbours[slot].stats.needless += u64::from(is_known);
                     common.neighbours[slot].stats.wasted_bytes += bytes_of(&verdict.txs);
                 }
                 result

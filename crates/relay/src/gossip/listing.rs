@@ -14,7 +14,7 @@ pub(super) struct Listing {
     pub(super) key: TxKey,
     pub(super) fingerprint: Fingerprint,
     pub(super) sat_per_kvb: u64,
-    feerate: Magnitude,
+    pub(super) rank: Option<Magnitude>,
     bytes: u64,
 }
 
@@ -59,14 +59,14 @@ impl Listing {
     pub(super) fn offer(&self, salt: Salt) -> Offer {
         Offer {
             id: salt.shorten(self.fingerprint),
-            feerate: self.feerate,
+            feerate: self.rank.unwrap_or_else(|| Magnitude::of(self.sat_per_kvb)),
             size: Magnitude::of(self.bytes),
         }
     }
 
     /// The same listing with a [rank](super::ranking::rank) in place of its feerate.
     pub(super) fn ranked(self, rank: Magnitude) -> Self {
-        Self { feerate: rank, ..self }
+        Self { rank: Some(rank), ..self }
     }
 
     /// The same listing for the very head of the receiver's queue.
@@ -84,7 +84,7 @@ impl Listing {
             key,
             fingerprint: Fingerprint::of(tx),
             sat_per_kvb,
-            feerate: Magnitude::of(sat_per_kvb),
+            rank: None,
             bytes,
         })
     }

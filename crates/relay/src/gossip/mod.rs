@@ -25,6 +25,7 @@ mod eager;
 mod express;
 mod id;
 mod inventory;
+mod line;
 mod listing;
 mod message;
 mod neighbour;
@@ -34,6 +35,7 @@ mod prefix_map;
 mod ranking;
 mod recent;
 mod refusals;
+mod relatives;
 mod requests;
 mod routes;
 mod serving;
@@ -431,7 +433,10 @@ impl Gossip {
         self.serving.is_behind = tracker.is_behind();
         self.eager.tick(tracker, common, cx);
         self.express.tick(common, cx);
-        self.announcer.tick(common, cx, |slot, bytes| self.serving.credit(slot, bytes));
+        let needs_ranks = self.serving.is_busy();
+        self.announcer
+            .tick(needs_ranks, common, cx, |slot, bytes| self.serving.credit(slot, bytes));
+        self.serving.tick(common, cx);
         self.sync.ask_about_vacancies(common, cx);
         for slot in common.neighbours.slots().iter().filter(|slot| !tracker.has_queue(*slot)) {
             self.sync.ask_if_due(slot, common, cx);
@@ -439,7 +444,10 @@ impl Gossip {
         let link = |slot| (self.sync.round_trip(slot), tracker.is_prompt(slot, now));
         self.routes.choose(link, common, cx.outbox);
         common.inventory.age(now);
-        let mut is_busy = tracker.is_busy() || self.announcer.is_busy() || self.sync.is_busy();
+        let mut is_busy = tracker.is_busy()
+            || self.announcer.is_busy()
+            || self.sync.is_busy()
+            || self.serving.is_busy();
         // Otherwise it could add a message after each pause, faster than its queue drains.
         for slot in self.common.neighbours.slots().iter().filter(|slot| self.is_overfull(*slot)) {
             is_busy |= self.pause_if_due(slot, 2 * self.ticker.period, cx);

@@ -1,18 +1,19 @@
 //! Bounds how many bytes a node offers each second, which bounds free relay.
 //!
 //! Each lane here carries far more than blocks could ever confirm. Beyond that rate offers wait, and go
-//! in the order of the [`Ranker`]. A third of the rate goes to the oldest, so that none starves.
+//! in the order of the [`Ranker`].
 //!
 //! It is offers that wait, and never answers, because those go in order and would hold up all that was
 //! asked for after them. A version that is replaced meanwhile is never sent.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 
 use ferro_pool::{Chunk, Pool, TxKey};
 
 use super::id::Magnitude;
+use super::line::Line;
 use super::listing::Listing;
+use super::packing::{bytes_at, lineage};
 use super::ranking::{Ranker, Way, claimed_wait, rank};
 use crate::Moment;
 use crate::budget::Budget;
@@ -23,121 +24,161 @@ pub(super) const LIGHT_BYTES: u64 = 2 << 10;
 /// payments. The heavy one is twice what ample blocks could confirm if they held only witnesses.
 const LIGHT_RATE: (u64, u64) = (20 << 20, 32 << 20);
 const HEAVY_RATE: (u64, u64) = (4 << 20, 16 << 20);
-pub(super) const LIGHT_SPEED: u64 = LIGHT_RATE.0 / HEAVY_RATE.0;
+/// A heavy byte counts as this many light ones, in a rank and toward a flood.
+pub(super) const LIGHT_SPEED: u64 = 5;
 
+/// Each pair is for the light and then the heavy.
 pub(super) struct Pacer {
-    /// The light lane, and the heavy one.
-    lanes: [Lane; 2],
+    budgets: [Budget; 2],
+    lines: [Line<Standing>; 2],
+    rankers: [Ranker; 2],
+    /// What has been ranked at this tick. It joins a line only if it cannot all go at once.
+    fresh: Vec<(Listing, Standing)>,
+    fresh_bytes: [u64; 2],
 }
 
-struct Lane {
-    budget: Budget,
-    /// How many times faster it is than the slowest lane.
-    speed: u64,
-    ranking: Ranker,
-    held: BTreeMap<TxKey, Held>,
-    line: BTreeSet<(SortKey, TxKey)>,
-    /// What is held, oldest first, and some that no longer is.
-    by_age: VecDeque<TxKey>,
-    /// How far the oldest are behind their third.
-    owed_to_oldest: i64,
-    arrivals: u64,
-}
-
-/// A rank, and the order of arrival.
-type SortKey = (Reverse<Magnitude>, u64);
-
+/// What a rank is made from.
 #[derive(Clone, Copy)]
-struct Held {
-    /// With the ancestors that were held when it came.
+struct Standing {
+    /// With all its ancestors, since a peer may lack them.
     bytes: u64,
     wait_bytes: u64,
-    arrival: u64,
+}
+
+impl Standing {
+    fn speed(self) -> u64 {
+        [LIGHT_SPEED, 1][lane(self.bytes)]
+    }
+
+    fn rank(self) -> Magnitude {
+        rank(self.wait_bytes / self.speed())
+    }
 }
 
 impl Pacer {
     pub(super) fn new(now: Moment) -> Self {
-        let lane = |(per_second, burst)| Lane {
-            budget: Budget::new(per_second, burst, now),
-            speed: per_second / HEAVY_RATE.0,
-            ranking: Ranker::new(now),
-            held: BTreeMap::new(),
-            line: BTreeSet::new(),
-            by_age: VecDeque::new(),
-            owed_to_oldest: 0,
-            arrivals: 0,
-        };
-        Self { lanes: [LIGHT_RATE, HEAVY_RATE].map(lane) }
+        Self {
+            budgets: [LIGHT_RATE, HEAVY_RATE].map(|(rate, burst)| Budget::new(rate, burst, now)),
+            lines: Default::default(),
+            rankers: [now; 2].map(Ranker::new),
+            fresh: Vec::new(),
+            fresh_bytes: [0; 2],
+        }
     }
 
     /// Returns a new listing if it may be offered as it is. Otherwise it is ranked, and kept.
     pub(super) fn admit(
         &mut self,
         listing: Listing,
-        is_flood: bool,
+        needs_rank: bool,
         pool: &Pool,
         now: Moment,
     ) -> Option<Listing> {
-        let mut bytes = listing.bytes();
-        if self.is_busy() {
-            let is_held = |key: &TxKey| self.lanes.iter().any(|lane| lane.held.contains_key(key));
-            if is_held(&listing.key) {
-                return None;
-            }
-            // Whoever fetches a child gets its ancestors too.
-            bytes += bytes_beside(listing.key, pool.ancestors(listing.key).filter(is_held), pool);
-        }
-        let lane = &mut self.lanes[usize::from(bytes > LIGHT_BYTES)];
-        if !is_flood && lane.held.is_empty() && lane.budget.try_spend(bytes, now) {
+        let at = lane(listing.bytes());
+        let has_ancestors = || pool.ancestors(listing.key).next().is_some();
+        let is_first = self.lines[at].is_empty() && self.fresh_bytes[at] == 0;
+        let may_go = !needs_rank && is_first && !(self.is_busy() && has_ancestors());
+        if may_go && self.budgets[at].try_spend(listing.bytes(), now) {
             return Some(listing);
         }
-        let wait_bytes = lane.ranking.join(listing.sat_per_kvb, bytes, now);
-        lane.arrivals += 1;
-        lane.by_age.push_back(listing.key);
-        lane.insert(listing.key, Held { bytes, wait_bytes, arrival: lane.arrivals });
+        let bytes = if has_ancestors() {
+            bytes_at(lineage(listing.key, pool), pool)
+        } else {
+            listing.bytes()
+        };
+        if !self.holds(listing.key) {
+            let wait_bytes = self.rankers[lane(bytes)].join(listing.sat_per_kvb, bytes, now);
+            self.fresh_bytes[at] += listing.bytes();
+            self.fresh.push((listing, Standing { bytes, wait_bytes }));
+        }
         None
     }
 
-    /// Somebody has brought or offered a transaction. If that is held, it may move up.
+    /// Each of these has been brought or offered one way. If it is waiting, it may move up.
     /// So a jammer gains nothing by being the first to bring a rescue.
-    pub(super) fn vouch(&mut self, key: TxKey, (from, feerate): (Way, Magnitude)) {
-        for lane in &mut self.lanes {
-            let Some(&held) = lane.held.get(&key) else { continue };
-            let voucher = (from, claimed_wait(feerate).map(|wait| wait * lane.speed));
-            let wait_bytes = lane.ranking.vouch(voucher, held.bytes, held.wait_bytes);
-            if wait_bytes < held.wait_bytes {
-                lane.remove(key);
-                lane.insert(key, Held { wait_bytes, ..held });
+    pub(super) fn vouch(&mut self, vouchers: impl Iterator<Item = (TxKey, Way, Magnitude)>) {
+        let mut index: Vec<_> = self.fresh.iter().map(|it| it.0.key).zip(0..).collect();
+        index.sort_unstable();
+        for (key, from, feerate) in vouchers {
+            let mut vouch = |standing: Standing| {
+                let claim = claimed_wait(feerate).map(|wait| wait * standing.speed());
+                let Standing { bytes, wait_bytes } = standing;
+                let wait_bytes = self.rankers[lane(bytes)].vouch((from, claim), bytes, wait_bytes);
+                Standing { bytes, wait_bytes }
+            };
+            if let Ok(found) = index.binary_search_by_key(&key, |it| it.0) {
+                let (_, standing) = &mut self.fresh[index[found].1];
+                *standing = vouch(*standing);
+            }
+            for line in &mut self.lines {
+                if let Some(standing) = line.get(key).map(|(_, standing)| vouch(*standing)) {
+                    line.insert(key, standing.rank(), standing);
+                }
             }
         }
     }
 
     /// Appends the listings whose turn has come.
     pub(super) fn release(&mut self, pool: &Pool, now: Moment, due: &mut Vec<Listing>) {
-        for at in 0..self.lanes.len() {
-            self.lanes[at].tidy(pool);
-            while let Some((key, is_oldest)) = self.lanes[at].next(now) {
-                let Some(rank) = self.lanes[at].take(key) else { continue };
+        self.place_fresh(pool, now, due);
+        for at in 0..self.lines.len() {
+            // The pool bounds what waits, once those that have left it are cleared out.
+            if self.lines[at].len() > 2 * pool.len() {
+                self.lines[at].retain(|key| pool.tx(key).is_some());
+            }
+            while self.budgets[at].solvent_at() <= now
+                && let Some((key, is_oldest)) = self.lines[at].next()
+            {
+                let Some((rank, _)) = self.lines[at].remove(key) else { continue };
                 let Some(listing) = Listing::of_any(key, pool) else { continue };
                 // Held ancestors travel with it, so they go now and are paid for once. The light lane
                 // takes on nothing heavy.
                 let ancestors = pool.ancestors(key).filter_map(|ancestor| {
-                    let own = self.lanes[..=at].iter_mut().find_map(|lane| lane.take(ancestor))?;
+                    let (own, _) =
+                        self.lines[..=at].iter_mut().find_map(|it| it.remove(ancestor))?;
                     due.extend(Listing::of_any(ancestor, pool).map(|it| it.ranked(own.max(rank))));
                     Some(ancestor)
                 });
                 let bytes = listing.bytes() + bytes_beside(key, ancestors, pool);
-                let lane = &mut self.lanes[at];
-                lane.budget.spend(bytes, now);
-                lane.owed_to_oldest += bytes.cast_signed() * if is_oldest { -2 } else { 1 };
+                self.budgets[at].spend(bytes, now);
+                self.lines[at].note_turn(bytes, is_oldest);
                 due.push(listing.ranked(rank));
             }
         }
     }
 
     pub(super) fn is_busy(&self) -> bool {
-        self.lanes.iter().any(|lane| !lane.held.is_empty())
+        !self.fresh.is_empty() || self.lines.iter().any(|line| !line.is_empty())
     }
+
+    /// Lets this tick's listings go if their lane has room for them all, and otherwise puts them in line.
+    fn place_fresh(&mut self, pool: &Pool, now: Moment, due: &mut Vec<Listing>) {
+        let wanted = std::mem::take(&mut self.fresh_bytes);
+        let is_clear =
+            [0, 1].map(|at| self.lines[at].is_empty() && wanted[at] <= self.budgets[at].left(now));
+        for (listing, standing) in std::mem::take(&mut self.fresh) {
+            let mut bytes = listing.bytes();
+            // Whoever fetches a child gets its held ancestors too.
+            if standing.bytes > bytes {
+                let held = pool.ancestors(listing.key).filter(|key| self.holds(*key));
+                bytes += bytes_beside(listing.key, held, pool);
+            }
+            if is_clear[lane(bytes)] && bytes == listing.bytes() {
+                self.budgets[lane(bytes)].spend(bytes, now);
+                due.push(listing.ranked(standing.rank()));
+            } else if !self.holds(listing.key) {
+                self.lines[lane(bytes)].insert(listing.key, standing.rank(), standing);
+            }
+        }
+    }
+
+    fn holds(&self, key: TxKey) -> bool {
+        self.lines.iter().any(|line| line.get(key).is_some())
+    }
+}
+
+fn lane(bytes: u64) -> usize {
+    (bytes > LIGHT_BYTES).into()
 }
 
 /// The bytes of the chunks that `others` are in, each once, but for the chunk of `key`.
@@ -146,47 +187,7 @@ fn bytes_beside(key: TxKey, others: impl Iterator<Item = TxKey>, pool: &Pool) ->
     let is_own = |chunk: &Chunk| chunk.keys().any(|mate| mate == key);
     let chunks = others.filter_map(|other| pool.chunk_of(other));
     let chunks = chunks.filter(|chunk| !is_own(chunk) && seen.insert(chunk.cursor()));
-    chunks.map(|chunk| chunk.entries().map(|mate| u64::from(mate.tx.size())).sum::<u64>()).sum()
-}
-
-impl Lane {
-    /// The pool bounds what waits, once those that have left it are cleared out.
-    fn tidy(&mut self, pool: &Pool) {
-        if self.held.len() > 2 * pool.len() {
-            self.held.retain(|key, _| pool.tx(*key).is_some());
-            self.line.retain(|(_, key)| pool.tx(*key).is_some());
-        }
-        if self.by_age.len() > 2 * self.held.len() {
-            self.by_age.retain(|key| self.held.contains_key(key));
-        }
-    }
-
-    /// Whose turn it is if the rate allows one, and whether that is for its age.
-    fn next(&mut self, now: Moment) -> Option<(TxKey, bool)> {
-        let &(_, best) = self.line.first().filter(|_| self.budget.solvent_at() <= now)?;
-        let oldest = self.by_age.pop_front_if(|_| self.owed_to_oldest > 0);
-        Some((oldest.unwrap_or(best), oldest.is_some()))
-    }
-
-    /// Stops holding a transaction, and returns its rank.
-    fn take(&mut self, key: TxKey) -> Option<Magnitude> {
-        self.remove(key).map(|held| rank(held.wait_bytes / self.speed))
-    }
-
-    fn place(&self, held: Held) -> SortKey {
-        (Reverse(rank(held.wait_bytes / self.speed)), held.arrival)
-    }
-
-    fn insert(&mut self, key: TxKey, held: Held) {
-        self.line.insert((self.place(held), key));
-        self.held.insert(key, held);
-    }
-
-    fn remove(&mut self, key: TxKey) -> Option<Held> {
-        let held = self.held.remove(&key)?;
-        self.line.remove(&(self.place(held), key));
-        Some(held)
-    }
+    chunks.map(|chunk| bytes_at(chunk.keys(), pool)).sum()
 }
 
 #[cfg(test)]

@@ -2,6 +2,7 @@
 //! travels alone.
 
 use ferro_pool::{Chunk, Pool, TxKey};
+use smallvec::SmallVec;
 
 use super::id::{Fingerprint, sat_per_kvb};
 use super::listing::is_relayable;
@@ -38,6 +39,18 @@ pub(super) fn with_unknown_ancestors(
 
 pub(super) fn whole_chunk(key: TxKey, pool: &Pool) -> Package {
     package_of(pool.chunk_of(key).iter().flat_map(Chunk::keys), pool)
+}
+
+/// A transaction's chunk and all its ancestors. That is the most that a peer can need in order to judge the
+/// chunk, and what its offer is ranked by.
+pub(super) fn lineage(key: TxKey, pool: &Pool) -> impl Iterator<Item = TxKey> {
+    let chunk: SmallVec<[TxKey; 4]> = pool.chunk_of(key).iter().flat_map(Chunk::keys).collect();
+    let mates = chunk.clone();
+    pool.ancestors(key).filter(move |ancestor| !mates.contains(ancestor)).chain(chunk)
+}
+
+pub(super) fn bytes_at(keys: impl Iterator<Item = TxKey>, pool: &Pool) -> u64 {
+    keys.filter_map(|key| pool.tx(key)).map(|tx| u64::from(tx.size())).sum()
 }
 
 /// A transaction with all its ancestors and, if the scope is its cluster, with every other relative

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ferro_chain::hashing::KeyedHasher;
 
-use super::id::{Fingerprint, Salt, ShortId};
+use super::id::{Fingerprint, Magnitude, Salt, ShortId};
 use super::prefix_map::PrefixMap;
 use super::slots::PeerSlotSet;
 use crate::Moment;
@@ -29,6 +29,8 @@ pub(super) struct Recent {
     /// They get this transaction when they fetch that one.
     pub(super) rides_to: PeerSlotSet,
     pub(super) rides_with: u32,
+    /// Its [rank](super::ranking::rank) here, or zero if it has not been ranked.
+    pub(super) rank: Magnitude,
     /// It has been here before, so neighbours may remember refusing it.
     pub(super) again: bool,
     /// We have passed it on along the express path.
@@ -110,6 +112,7 @@ impl Recents {
             known,
             rides_to: known,
             rides_with: 0,
+            rank: Magnitude(0),
             again: false,
             is_expressed: false,
             is_displaced: false,

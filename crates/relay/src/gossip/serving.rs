@@ -5,11 +5,9 @@
 //! comes from the peer's allowance, and a peer that has used that up waits.
 //!
 //! Answers go in order, so a rescue waits for all that the same peer asked for before it. The peer keeps
-//! that short by going by the sizes in our offers. Only a request for relatives can bring far more than
-//! was offered, so those have a small allowance of their own, and past it get only the offered chunk.
-//! And what a stranger asks for in a pool sync never waits for other strangers: it is answered with
-//! nothing, and offered again when its turn has come and paid for it. Nor does its request for relatives,
-//! since anyone can give an honest stranger cause for those: that gets what a small reserve covers, or nothing.
+//! that short by going by the sizes in our offers. Two kinds of request could wait for longer than those
+//! suggest, so they get nothing instead, and are offered again once they have been paid for: a question
+//! about [`Relatives`], and a stranger's pool sync while other strangers take all that there is.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -26,6 +24,8 @@ use super::message::{
 };
 use super::neighbour::Neighbour;
 use super::packing;
+use super::recent::Recents;
+use super::relatives::Relatives;
 use super::slots::{PeerSlot, PerPeer};
 use crate::Moment;
 use crate::budget::Budget;
@@ -36,20 +36,9 @@ const ALLOWANCE_BYTES: (u64, u64) = (4 << 20, 8 << 20);
 /// The same for all strangers together, who take turns when it runs short. Idle links take nothing
 /// from the others, and a new identity gets no more of it.
 const STRANGERS_BYTES: (u64, u64) = (24 << 20, 16 << 20);
-/// What a peer may have us send of relatives beyond the chunks that we offered. Otherwise small children
-/// of a heavy parent that the peer refuses would each have that parent sent again, and block the link.
-const RELATIVES_BYTES: (u64, u64) = (1 << 20, 4 << 20);
-/// Relatives are sent only while this many times their bytes are left of that, so heavy ones never use up
-/// what light ones need.
-const RELATIVES_MARGIN: u64 = 8;
 /// What we offer a peer is free for it to fetch. This much of that credit is carried over when we
 /// make new offers.
 const KEPT_CREDIT_BYTES: i64 = 2 << 20;
-/// While little is left for strangers, each has this for its requests for relatives, so that those need not
-/// wait. It starts empty, so a new identity gains nothing.
-const RESERVE_BYTES: (u64, u64) = (128 << 10, 2 << 20);
-/// Such a request needs this many times its bytes left of that, so heavy ones leave enough for light ones.
-const RESERVE_MARGIN: u64 = 4;
 /// One slice, which is also one message. It leaves room in that for the heaviest package.
 const SLICE_BYTES: u64 = 64 << 10;
 /// The further slices of one turn, for what we have offered. A turn of the intake accepts about a slice, and
@@ -117,8 +106,7 @@ struct Client {
     /// more than that, and its allowance has not yet covered the rest.
     credit_bytes: i64,
     allowance: Budget,
-    relatives: Budget,
-    reserve: Budget,
+    relatives: Relatives,
     /// Where in our pool its next page starts.
     cursor: ChunkCursor,
 }
@@ -136,8 +124,6 @@ impl Serving {
     }
 
     pub(super) fn add_peer(&mut self, slot: PeerSlot, is_stranger: bool, now: Moment) {
-        let mut reserve = Budget::new(RESERVE_BYTES.0, RESERVE_BYTES.1, now);
-        reserve.spend(RESERVE_BYTES.1, now);
         let client = Client {
             is_stranger,
             packages: VecDeque::new(),
@@ -145,8 +131,7 @@ impl Serving {
             queued_ids: 0,
             credit_bytes: 0,
             allowance: Budget::new(ALLOWANCE_BYTES.0, ALLOWANCE_BYTES.1, now),
-            relatives: Budget::new(RELATIVES_BYTES.0, RELATIVES_BYTES.1, now),
-            reserve,
+            relatives: Relatives::new(is_stranger, now),
             cursor: ChunkCursor::default(),
         };
         self.clients.insert(slot, client);
@@ -207,6 +192,24 @@ impl Serving {
         self.due
     }
 
+    /// Whether any question about relatives has been put off.
+    pub(super) fn is_busy(&self) -> bool {
+        self.clients.values().any(|client| client.relatives.is_busy())
+    }
+
+    /// Offers again what was put off, as far as that can be paid for.
+    pub(super) fn tick(&mut self, common: &mut Common, cx: &mut Context<'_>) {
+        for slot in self.clients.slots().iter() {
+            let (client, salt) = (&mut self.clients[slot], common.neighbours[slot].our_salt);
+            let due = client.relatives.release(&mut common.inventory.recent, cx.clock.now);
+            client.credit_bytes += due.iter().map(Listing::bytes).sum::<u64>().cast_signed();
+            for listings in due.chunks(MAX_ITEMS) {
+                let offers = listings.iter().map(|it| common.shown(*it).offer(salt)).collect();
+                common.send(slot, GossipMessage::Announce { again: true, offers }, cx.outbox);
+            }
+        }
+    }
+
     /// Serves one slice to the first in line who can pay, and a few more of what we have offered.
     pub(super) fn handle_timeout(&mut self, common: &mut Common, cx: &mut Context<'_>) {
         let now = cx.clock.now;
@@ -245,7 +248,7 @@ impl Serving {
     fn goes_free(&self, slot: PeerSlot, now: Moment) -> bool {
         let client = &self.clients[slot];
         client.packages.front().is_some_and(|request| {
-            client.credit_bytes > 0 || request.never_waits() && self.is_short(slot, now)
+            client.credit_bytes > 0 || request.never_waits(self.is_short(slot, now))
         })
     }
 
@@ -272,8 +275,7 @@ impl Serving {
         let (client, mut cost) = (&mut self.clients[slot], 0);
         let is_scarce = client.is_stranger && self.strangers.left(now) < STRANGERS_BYTES.1 / 2;
         if !client.packages.is_empty() {
-            client.credit_bytes -=
-                client.deliver(slot, (is_short, is_scarce), common, cx).cast_signed();
+            client.deliver(slot, (is_allowed, is_short), common, cx);
             if is_allowed && client.credit_bytes < 0 {
                 cost = std::mem::take(&mut client.credit_bytes).unsigned_abs();
             }
@@ -321,70 +323,104 @@ impl Client {
         !self.packages.is_empty() && self.credit_bytes > 0
     }
 
-    /// Sends one message of packages, and returns its cost. If it `defers`, a pool sync gets none. If
-    /// what strangers share `is_scarce`, a request for relatives is paid from the reserve.
+    /// Sends one message of packages, and takes its cost from the credit. If the strangers' share
+    /// `is_short`, a pool sync gets none.
     fn deliver(
         &mut self,
         slot: PeerSlot,
-        (defers, is_scarce): (bool, bool),
+        (is_allowed, is_short): (bool, bool),
         common: &mut Common,
         cx: &mut Context<'_>,
-    ) -> u64 {
+    ) {
         let Common { neighbours, inventory, .. } = common;
-        let (neighbour, pool) = (&neighbours[slot], &*cx.pool);
+        let (neighbour, pool, now) = (&neighbours[slot], &*cx.pool, cx.clock.now);
         let most = self.packages.len().min(MAX_ITEMS);
         self.packages.iter().take(256).for_each(|it| pool.prefetch_prefix(it.id().prefix));
-        let (mut packages, mut cost) = (Vec::with_capacity(most), 0);
-        let (mut reserved, now) = (0, cx.clock.now);
-        let (mut deferred, has_credit) = (VecDeque::new(), self.credit_bytes > 0);
-        let can_go = |request: &mut PackageRequest| !defers || has_credit || request.never_waits();
-        while cost < SLICE_BYTES
+        let (mut packages, mut work_bytes) = (Vec::with_capacity(most), 0);
+        let (mut deferred, can_pay) = (VecDeque::new(), is_allowed || self.credit_bytes > 0);
+        while work_bytes < SLICE_BYTES
             && packages.len() < most
-            && let Some(request) = self.packages.pop_front_if(can_go)
+            && let Some(request) =
+                self.packages.pop_front_if(|it| can_pay || it.never_waits(is_short))
         {
-            if defers && request.is_sync() {
+            if is_short && request.is_sync() {
                 deferred.push_back(request.id());
                 packages.push(Package::new());
                 continue;
             }
             self.queued_ids -= request.ids();
-            let is_reserved = is_scarce && matches!(request, PackageRequest::Complete(_));
-            let cost_before = cost;
             let may_relay =
                 |key: &TxKey| pool.chunk_feerate(*key).is_some_and(|it| is_relayable(it, pool));
             let key = find_pooled((request.id(), neighbour.our_salt), pool).filter(may_relay);
-            let package = key.map_or_else(Package::new, |key| match request {
-                PackageRequest::Fetch { whole_chunk: true, .. } => packing::whole_chunk(key, pool),
-                PackageRequest::Fetch { .. } => {
-                    cost += pool.ancestors(key).count() as u64 * LOOKUP_COST_BYTES;
-                    packing::with_unknown_ancestors(key, slot, &mut inventory.recent, pool)
+            let package = match (request, key) {
+                (PackageRequest::Fetch { whole_chunk, .. }, key) => {
+                    let fetch =
+                        |key| self.fetch(slot, (key, whole_chunk), &mut inventory.recent, pool);
+                    let package = key.map_or_else(Package::new, fetch);
+                    self.credit_bytes -= bytes_of(&package).max(LOOKUP_COST_BYTES).cast_signed();
+                    package
                 }
-                PackageRequest::Complete(request) => {
+                (PackageRequest::Complete(request), Some(key)) => {
                     let (_, scope, have) = *request;
-                    cost += pool.cluster_of(key).count() as u64 * LISTING_COST_BYTES;
-                    let most_bytes = if is_reserved {
-                        self.reserve.left(now) / RESERVE_MARGIN
-                    } else {
-                        u64::MAX
-                    };
+                    work_bytes += pool.cluster_of(key).count() as u64 * LISTING_COST_BYTES;
                     let mut package =
                         packing::with_relatives(key, scope, neighbour.floor_sat_per_kvb, pool);
                     package.retain(|tx| !have.contains(&Fingerprint::of(tx).digest));
-                    self.trim_relatives(&mut package, (key, most_bytes), pool, now);
-                    package
+                    self.pay_for_relatives(key, package, &mut inventory.recent, pool, now)
                 }
-            });
-            cost += bytes_of(&package).max(LOOKUP_COST_BYTES);
-            if is_reserved {
-                self.reserve.spend(bytes_of(&package), now);
-                reserved += cost - cost_before;
-            }
+                (PackageRequest::Complete(_), None) => Package::new(),
+            };
+            work_bytes += bytes_of(&package) + LOOKUP_COST_BYTES;
             package.iter().for_each(prefetch::bytes);
             packages.push(package);
         }
         self.defer(deferred);
         common.send(slot, GossipMessage::Deliver(packages), cx.outbox);
-        cost - reserved
+    }
+
+    fn fetch(
+        &mut self,
+        slot: PeerSlot,
+        (key, whole_chunk): (TxKey, bool),
+        recents: &mut Recents,
+        pool: &Pool,
+    ) -> Package {
+        if self.relatives.redeem(key, || packing::bytes_at(packing::lineage(key, pool), pool)) {
+            packing::package_of(packing::lineage(key, pool), pool)
+        } else if whole_chunk {
+            packing::whole_chunk(key, pool)
+        } else {
+            packing::with_unknown_ancestors(key, slot, recents, pool)
+        }
+    }
+
+    /// Returns all of `package` if that can be paid for, or else what is in the lineage of `key`. Failing
+    /// that, puts the question off. The credit for a recent offer covers its chunk.
+    fn pay_for_relatives(
+        &mut self,
+        key: TxKey,
+        mut package: Package,
+        recents: &mut Recents,
+        pool: &Pool,
+        now: Moment,
+    ) -> Package {
+        let is_recent = pool.tx(key).and_then(|tx| recents.find(Fingerprint::of(tx))).is_some();
+        let mut credited = packing::whole_chunk(key, pool);
+        credited.retain(|tx| is_recent && self.credit_bytes > 0 && package.contains(tx));
+        let mut try_pay = |package: &Package| {
+            self.relatives.try_spend(bytes_of(package) - bytes_of(&credited), now)
+        };
+        if !try_pay(&package) {
+            let lineage = packing::package_of(packing::lineage(key, pool), pool);
+            package.retain(|tx| lineage.contains(tx));
+            if !try_pay(&package) {
+                let listing = Listing::with_bytes(key, bytes_of(&lineage), pool);
+                listing.into_iter().for_each(|listing| self.relatives.put_off(listing));
+                return Package::new();
+            }
+        }
+        self.credit_bytes -= bytes_of(&credited).cast_signed();
+        package
     }
 
     /// These go before its next page, so a pool sync gets no further meanwhile.
@@ -393,28 +429,6 @@ impl Client {
             Some(ListRequest::Deferred(earlier)) => earlier.append(&mut ids),
             _ if ids.is_empty() => {}
             _ => self.lists.push_front(ListRequest::Deferred(ids)),
-        }
-    }
-
-    /// Leaves only the members of `key`'s chunk, unless the allowance for relatives covers the others
-    /// and all are within `most_bytes`. Leaves nothing if the chunk itself is not.
-    fn trim_relatives(
-        &mut self,
-        package: &mut Package,
-        (key, most_bytes): (TxKey, u64),
-        pool: &Pool,
-        now: Moment,
-    ) {
-        let chunk = packing::whole_chunk(key, pool);
-        let others = package.iter().filter(|tx| !chunk.contains(tx));
-        let bytes: u64 = others.map(|tx| u64::from(tx.size())).sum();
-        if bytes * RELATIVES_MARGIN <= self.relatives.left(now) && bytes_of(package) <= most_bytes {
-            self.relatives.spend(bytes, now);
-        } else {
-            package.retain(|tx| chunk.contains(tx));
-        }
-        if bytes_of(package) > most_bytes {
-            package.clear();
         }
     }
 
@@ -474,8 +488,9 @@ impl PackageRequest {
         matches!(self, Self::Fetch { whole_chunk: true, .. })
     }
 
-    fn never_waits(&self) -> bool {
-        !matches!(self, Self::Fetch { whole_chunk: false, .. })
+    /// Whether it is answered whatever is left of the allowances, if only with nothing.
+    fn never_waits(&self, is_short: bool) -> bool {
+        matches!(self, Self::Complete(_)) || is_short && self.is_sync()
     }
 
     /// The memory that it takes, counted in plain requests.

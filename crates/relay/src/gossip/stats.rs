@@ -34,7 +34,7 @@ pub struct GossipStats {
 pub struct PeerStats {
     /// Transactions that it was the first to bring.
     pub accepted: u64,
-    /// Its new offers of what we had or got elsewhere, and its packages that were refused.
+    /// Its new offers of what we had or got elsewhere, and its packages that were refused again.
     pub needless: u64,
     /// The bytes of its transactions that were refused, or already pooled.
     pub wasted_bytes: u64,

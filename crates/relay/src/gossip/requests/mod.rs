@@ -30,7 +30,7 @@ use smallvec::SmallVec;
 
 use self::want::Queue;
 pub(super) use self::want::{Question, Source, WantedOffer};
-pub(super) use self::window::{Answered, Outcome};
+pub(super) use self::window::{Answered, DIGEST_BYTES, Outcome};
 use self::window::{Record, Window};
 use super::id::{Magnitude, ShortId};
 use super::message::{MAX_ITEMS, Offer};
@@ -127,8 +127,7 @@ struct Waiting {
 impl Peer {
     /// Whether something in its queue can be asked for now.
     fn can_drain(&self) -> bool {
-        let Self { window, queue, .. } = self;
-        window.has_room() && (queue.has_fetches() || !queue.is_empty() && window.takes_follow_ups())
+        self.window.has_room() && !self.queue.is_empty()
     }
 }
 
@@ -227,26 +226,13 @@ impl Tracker {
         needs: &mut impl Needs,
         now: Moment,
     ) {
-        self.pursue_in_turn(slot, (want, false), needs, now);
-    }
-
-    /// A question about relatives waits for plain requests, unless the queue says that it `has_turn`.
-    fn pursue_in_turn(
-        &mut self,
-        slot: PeerSlot,
-        (want, has_turn): (WantedOffer, bool),
-        needs: &mut impl Needs,
-        now: Moment,
-    ) {
         let Some(want) = needs.question(slot, &want).map(|it| want.asking(it)) else { return };
         let owed = || self.peers.values().map(|peer| peer.window.owed().len()).sum::<usize>();
         if !self.settings.limit_each_peer && owed() >= UNDEFENDED_WINDOW {
             return;
         }
         let (id, peer, capacity) = (want.offer.id, &self.peers[slot], self.queue_capacity(slot));
-        let yields = want.is_follow_up()
-            && (!peer.window.takes_follow_ups() || !has_turn && peer.queue.has_fetches());
-        let may_ask = peer.window.has_room() && !peer.queue.outranks(&want) && !yields;
+        let may_ask = peer.window.has_room() && !peer.queue.outranks(&want);
         if let Some(active) = self.active_requests.get_mut(id.prefix) {
             let record = |slot| self.peers.get(slot).map(|peer| peer.window.record(now));
             let is_worth_waiting = self.horizon < active.until.min(want.deadline)
@@ -513,12 +499,10 @@ impl Tracker {
             // hold most of what is offered.
             let count = window.room().max(looked_up).min(LOOKED_UP_AT_ONCE);
             looked_up += count;
-            let best = std::iter::from_fn(|| queue.pop(window.takes_follow_ups())).take(count);
+            let best = std::iter::from_fn(|| queue.pop()).take(count);
             let best: Vec<WantedOffer> = best.filter(|want| want.offer.feerate >= floor).collect();
             self.prefetch(best.iter().map(|want| want.offer.id.prefix), needs);
-            for want in best {
-                self.pursue_in_turn(slot, (want, want.is_follow_up()), needs, now);
-            }
+            best.into_iter().for_each(|want| self.pursue(slot, want, needs, now));
         }
         self.draining.remove(slot);
         self.note_room(slot);

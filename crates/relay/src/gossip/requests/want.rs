@@ -31,17 +31,9 @@ impl WantedOffer {
         Self { question, ..self }
     }
 
+    /// 0 if it has a feerate, and 1 if it has a rank.
     fn kind(&self) -> usize {
-        if self.is_follow_up() {
-            FOLLOW_UPS
-        } else {
-            claimed_wait(self.offer.feerate).is_some().into()
-        }
-    }
-
-    /// Whether it asks about relatives.
-    pub(super) fn is_follow_up(&self) -> bool {
-        self.question != Question::Fetch
+        claimed_wait(self.offer.feerate).is_some().into()
     }
 }
 
@@ -70,11 +62,6 @@ pub(in crate::gossip) enum Question {
     Whole(Scope),
 }
 
-const RANKED: usize = 1;
-const FOLLOW_UPS: usize = 2;
-/// While plain requests wait, this many go for each question about relatives. A peer serves those from an
-/// allowance, and in order, so junk that needs them would otherwise slow the link to a few hundred offers a second.
-const FETCHES_PER_FOLLOW_UP: usize = 15;
 /// A queue of this many wants is a backlog, and not just a burst that the next answer clears.
 const LONG: usize = 256;
 /// The queue takes turns between offers with a feerate and offers with a rank. This bounds the lead
@@ -87,40 +74,33 @@ const MOST_LEAD_BYTES: i64 = 128 << 10;
 /// by bytes. Otherwise what was offered before or after a flood would wait for all of it.
 #[derive(Default)]
 pub(super) struct Queue {
-    /// Those with feerates, those with ranks, and questions about relatives.
-    heaps: [BinaryHeap<WantedOffer>; 3],
+    /// Those with feerates, and those with ranks.
+    heaps: [BinaryHeap<WantedOffer>; 2],
     ranked_lead_bytes: i64,
-    fetches_in_a_row: usize,
     /// The best feerate that was dropped, while the queue is still long.
     shed: Option<Magnitude>,
 }
 
 impl Queue {
-    /// Adds a want. At `capacity` the worse half of the commonest kind is dropped, and their number is returned.
+    /// Adds a want. At `capacity` the worse half of the commoner kind is dropped, and their number is returned.
     pub(super) fn push(&mut self, want: WantedOffer, capacity: usize) -> usize {
         self.heaps[want.kind()].push(want);
         if self.len() < capacity {
             return 0;
         }
-        let kind = (0..=FOLLOW_UPS).max_by_key(|kind| self.heaps[*kind].len()).unwrap_or(0);
+        let kind = usize::from(self.heaps[1].len() >= self.heaps[0].len());
         let mut all = std::mem::take(&mut self.heaps[kind]).into_vec();
         let len = all.len();
         all.select_nth_unstable_by(len / 2, |a, b| b.cmp(a));
-        self.shed = (kind < RANKED).then_some(all[len / 2].offer.feerate);
+        self.shed = (kind == 0).then_some(all[len / 2].offer.feerate);
         all.truncate(len / 2);
         self.heaps[kind] = all.into();
         len - len / 2
     }
 
-    pub(super) fn pop(&mut self, takes_follow_ups: bool) -> Option<WantedOffer> {
+    pub(super) fn pop(&mut self) -> Option<WantedOffer> {
         let turn = usize::from(self.ranked_lead_bytes <= 0);
-        let is_due = self.fetches_in_a_row >= FETCHES_PER_FOLLOW_UP;
-        let order =
-            if is_due { [FOLLOW_UPS, turn, 1 - turn] } else { [turn, 1 - turn, FOLLOW_UPS] };
-        let mut order = order.into_iter().filter(|kind| takes_follow_ups || *kind != FOLLOW_UPS);
-        let kind = order.find(|kind| !self.heaps[*kind].is_empty())?;
-        self.fetches_in_a_row = if kind == FOLLOW_UPS { 0 } else { self.fetches_in_a_row + 1 };
-        let heap = &mut self.heaps[kind];
+        let heap = &mut self.heaps[if self.heaps[turn].is_empty() { 1 - turn } else { turn }];
         // A flood's memory is given back.
         if heap.len() <= 1 { std::mem::take(heap).pop() } else { heap.pop() }
     }
@@ -128,17 +108,12 @@ impl Queue {
     /// Counts a request against its kind.
     pub(super) fn note_asked(&mut self, want: &WantedOffer) {
         let bytes = want.offer.size.value().max(REQUEST_BYTES).cast_signed();
-        let lead = self.ranked_lead_bytes + [-bytes, bytes, 0][want.kind()];
+        let lead = self.ranked_lead_bytes + [-bytes, bytes][want.kind()];
         self.ranked_lead_bytes = lead.clamp(-MOST_LEAD_BYTES, MOST_LEAD_BYTES);
     }
 
     pub(super) fn is_empty(&self) -> bool {
         self.len() == 0
-    }
-
-    /// Whether any plain request waits.
-    pub(super) fn has_fetches(&self) -> bool {
-        self.len() > self.heaps[FOLLOW_UPS].len()
     }
 
     /// Whether something of the same kind is better.

@@ -20,10 +20,7 @@ const FIRST_BYTES: u64 = 128 << 10;
 /// The widest window. It carries 5 MiB a second over the world's longest round trip.
 const MOST_BYTES: u64 = 2 << 20;
 /// What each digest in a request adds to that, so that a window of them fits the peer's queue.
-const DIGEST_BYTES: u64 = 32;
-/// The questions about relatives that a peer can owe. At its allowance, those about the largest clusters
-/// then keep a plain request waiting for half a second.
-const MOST_FOLLOW_UPS: usize = 512;
+pub(in crate::gossip) const DIGEST_BYTES: u64 = 32;
 /// An answer that takes this much longer than the peer's quickest has stood in a queue.
 const QUEUEING: Duration = Duration::from_millis(80);
 /// What a peer gets, beyond its usual answering time, before another is asked too.
@@ -81,8 +78,6 @@ pub(super) struct Window {
     owed: VecDeque<(WantedOffer, Moment)>,
     /// How many at the back are yet to be put in a message.
     unsent: usize,
-    /// How many of `owed` ask about relatives.
-    follow_ups: usize,
     /// What is owed, and what awaits its outcome.
     used_bytes: u64,
     width_bytes: u64,
@@ -102,7 +97,6 @@ impl Window {
         Self {
             owed: VecDeque::new(),
             unsent: 0,
-            follow_ups: 0,
             used_bytes: 0,
             width_bytes: FIRST_BYTES,
             quota: Quota::new(),
@@ -118,10 +112,6 @@ impl Window {
 
     pub(super) fn has_room(&self) -> bool {
         self.room_bytes() > 0
-    }
-
-    pub(super) fn takes_follow_ups(&self) -> bool {
-        self.follow_ups < MOST_FOLLOW_UPS
     }
 
     pub(super) fn room_bytes(&self) -> u64 {
@@ -170,7 +160,6 @@ impl Window {
         self.used_bytes += offered_bytes(&want);
         self.owed.push_back((want, now));
         self.unsent += 1;
-        self.follow_ups += usize::from(want.is_follow_up());
         self.quota.note_request();
     }
 
@@ -195,7 +184,6 @@ impl Window {
         let is_sent = self.owed.len() > self.unsent;
         let (want, asked) = self.owed.pop_front_if(|_| is_sent)?;
         self.used_bytes -= offered_bytes(&want);
-        self.follow_ups -= usize::from(want.is_follow_up());
         self.overdue = self.overdue.saturating_sub(1);
         Some(Answered { asked, ..self.hold_room(want, bytes, now) })
     }

@@ -83,7 +83,6 @@ fn a_package_that_was_not_invited_ends_the_link() {
 }
 
 #[test]
-#[ignore = "a few double spends make every link's offers look needless: see docs/threat-model.md"]
 fn double_spends_do_not_end_the_invitations_on_a_path_that_carries_everything() {
     let mut mesh = Mesh::line(8);
     run_traffic(&mut mesh, &[0], 1);

@@ -201,9 +201,46 @@ fn a_stranger_gets_a_rescue_s_parent_while_heavier_junk_and_greedy_strangers_tak
 }
 
 #[test]
-#[ignore = "junk whose parents are no heavier uses up the allowance for relatives: see docs/threat-model.md"]
 fn orphans_of_light_parents_do_not_keep_back_a_rescue_s_parent() {
     cross_with_a_parent_that_must_be_asked_for(Mesh::line(2), (0, 15));
+}
+
+#[test]
+fn no_rate_or_weight_of_orphans_keeps_back_a_rescue_s_parent() {
+    for junk in [(0, 5), (0, 30), (390_000, 1)] {
+        cross_with_a_parent_that_must_be_asked_for(Mesh::line(2), junk);
+        cross_with_a_parent_that_must_be_asked_for(among_greedy_strangers(), junk);
+    }
+}
+
+/// The junk and the rescue reach member 2 by one link, so only member 1 can tell them apart.
+#[test]
+fn orphans_that_join_a_rescue_two_links_earlier_do_not_keep_back_its_parent() {
+    for (pad, per_step) in [(0, 4), (0, 15), (20_000, 2)] {
+        let mut mesh = Mesh::line(4);
+        let commitment = TxBuilder::new([Utxo::genesis(0)]).outputs(2).pad(5_000).build();
+        let coins = [Utxo::of(&commitment, 1), Utxo::genesis(1 << 29)];
+        mesh.submit(3, &[&junk(1 << 29).fee_sat(5_000_000).build()]);
+        mesh.submit(0, &[&commitment, &TxBuilder::new(coins).fee_sat(5_000_000).build()]);
+        let (mut coins, mut parent) = (50.., payment(0, 0));
+        let mut attack = |mesh: &mut Mesh| {
+            for coin in coins.by_ref().take(per_step) {
+                if coin % 50 == 0 {
+                    parent = junk(coin).outputs(50).witness_pad(pad).fee_sat(2_000_000).build();
+                    mesh.submit_verified(3, &junk(coin).fee_sat(2_000_000).build());
+                    mesh.submit_verified(1, &parent);
+                }
+                mesh.submit_verified(1, &child(&parent, coin % 50, 20_000));
+            }
+        };
+        for _ in 0..800 {
+            attack(&mut mesh);
+            mesh.run_ms(10);
+        }
+        let rescue = child(&commitment, 0, 10_000);
+        mesh.submit(0, &[&rescue]);
+        assert_arrives(&mut mesh, (3, &[&commitment, &rescue]), 1_000, attack);
+    }
 }
 
 #[test]
