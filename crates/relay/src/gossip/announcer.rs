@@ -7,7 +7,6 @@
 //! more than a link can carry. During such a flood the pacer ranks every offer. This node's own transactions
 //! are also put first, though only for peers that it chose and for builders, since that shows which they are.
 
-use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -27,8 +26,10 @@ use super::slots::{PeerSlot, PeerSlotSet, PerPeer};
 use crate::Moment;
 use crate::budget::Budget;
 
-/// The most offers in one tick. A longer backlog keeps its cheaper part for later.
-const OFFERS_PER_TICK: usize = 65_536;
+/// One turn makes this many offers, to all neighbours together. The rest of a tick's follow at once.
+const OFFERS_PER_TURN: usize = 32_768;
+/// It takes at most this many listings.
+const LISTINGS_PER_TURN: usize = 2 * MAX_ITEMS;
 /// By this long after a block, nearly all neighbours have it too.
 const TIP_SPREADS: Duration = Duration::from_secs(2);
 /// How long a local transaction is remembered as ours, and how many are. It may take that long to
@@ -47,6 +48,8 @@ pub(super) struct Announcer {
     /// What the pool has accepted since the last tick.
     backlog: Vec<TxKey>,
     pacer: Pacer,
+    /// What the pacer has let go and is yet to be sent, with who is to hear of it. The best is last.
+    due: Vec<(Listing, PeerSlotSet)>,
     /// Offers that were held back because they were under some neighbours' floors, with those
     /// neighbours. A block has just come, so those floors are about to fall.
     under_floors: Vec<(Listing, PeerSlotSet)>,
@@ -79,6 +82,7 @@ impl Announcer {
             is_builder,
             backlog: Vec::new(),
             pacer: Pacer::new(now),
+            due: Vec::new(),
             under_floors: Vec::new(),
             stranded: Vec::new(),
             reminders: Vec::new(),
@@ -146,47 +150,56 @@ impl Announcer {
         self.reminders.extend(keys);
     }
 
-    /// Sends each neighbour the part of the backlog that it does not know of, and tells `offered`
-    /// how many bytes it may fetch for that. It ranks them during a flood, and if serving `needs_ranks`.
-    pub(super) fn tick(
-        &mut self,
-        needs_ranks: bool,
-        common: &mut Common,
-        cx: &mut Context<'_>,
-        mut offered: impl FnMut(PeerSlot, u64),
-    ) {
-        let tip_age = common.inventory.tip_age(cx.clock.now);
-        if tip_age >= TIP_SPREADS {
+    /// Makes the backlog due, as far as the pacer allows. It is ranked during a flood, and if serving
+    /// `needs_ranks`.
+    pub(super) fn tick(&mut self, needs_ranks: bool, common: &mut Common, cx: &mut Context<'_>) {
+        if common.inventory.tip_age(cx.clock.now) >= TIP_SPREADS {
             for key in std::mem::take(&mut self.reminders) {
                 self.reoffer(key, cx.pool, &mut common.inventory);
             }
         }
         let everyone = self.told_floors.slots();
+        everyone.iter().for_each(|slot| self.tell_floor(slot, common, cx));
         let listings = self.take_listings(needs_ranks, common, cx.pool, cx.clock.now);
+        self.due.extend(listings.into_iter().rev().map(|listing| (listing, everyone)));
+        self.due.append(&mut self.under_floors);
+        self.due.sort_by_key(|(listing, _)| listing.sat_per_kvb);
+    }
+
+    pub(super) fn has_due(&self) -> bool {
+        !self.due.is_empty()
+    }
+
+    /// Sends each neighbour what it does not know of in a slice of what is due, and tells `offered` how many
+    /// bytes it may fetch for that.
+    pub(super) fn send(
+        &mut self,
+        common: &mut Common,
+        cx: &mut Context<'_>,
+        mut offered: impl FnMut(PeerSlot, u64),
+    ) {
+        let everyone = self.told_floors.slots();
         let floor_of = |slot| (common.neighbours[slot].floor_sat_per_kvb, slot);
         let mut floors: Vec<(u64, PeerSlot)> = everyone.iter().map(floor_of).collect();
         floors.sort_unstable();
         let mut interested = everyone;
-        let mut announcements = self.take_stranded(common, cx.pool);
-        announcements.reserve(listings.len());
-        for (listing, to) in listings {
+        let mut announcements = self.take_own(common, cx);
+        announcements.extend(self.take_stranded(common, cx.pool));
+        let count =
+            (OFFERS_PER_TURN / floors.len().max(1)).min(LISTINGS_PER_TURN).min(self.due.len());
+        announcements.reserve(count);
+        let inventory = &mut common.inventory;
+        for (listing, to) in self.due.drain(self.due.len() - count..).rev() {
             while let Some((_, slot)) = floors.pop_if(|(floor, _)| *floor > listing.sat_per_kvb) {
                 interested.remove(slot);
             }
-            if announcements.len() >= OFFERS_PER_TICK {
-                self.backlog.push(listing.key);
-                continue;
-            }
             let untold = (to & everyone).without(interested);
-            if !untold.is_empty() && tip_age < TIP_SETTLES {
+            if !untold.is_empty() && inventory.tip_age(cx.clock.now) < TIP_SETTLES {
                 self.under_floors.push((listing, untold));
             }
-            let inventory = &mut common.inventory;
             announcements.extend(choose_audience(listing, to & interested, inventory, cx.pool));
         }
-        announcements.splice(..0, self.take_own(common, cx));
         for slot in everyone.iter() {
-            self.tell_floor(slot, common, cx);
             let bytes = [false, true].map(|again| send(slot, again, &announcements, common, cx));
             offered(slot, bytes[0] + bytes[1]);
         }
@@ -202,15 +215,14 @@ impl Announcer {
         self.backlog.push(key);
     }
 
-    /// All that is to be offered and to whom, best first.
+    /// Passes the backlog through the pacer.
     fn take_listings(
         &mut self,
         needs_ranks: bool,
         common: &mut Common,
         pool: &Pool,
         now: Moment,
-    ) -> Vec<(Listing, PeerSlotSet)> {
-        let mut listings = std::mem::take(&mut self.under_floors);
+    ) -> Vec<Listing> {
         pool.prefetch_entries(self.backlog.iter().copied());
         let txs = self.backlog.iter().filter_map(|key| pool.tx(*key));
         common.inventory.recent.prefetch(txs.map(|tx| prefix_of(tx.txid())), drop);
@@ -234,9 +246,7 @@ impl Announcer {
         common.neighbours.slots().iter().for_each(|slot| common.neighbours[slot].vouched.clear());
         self.pacer.release(pool, now, &mut due);
         common.is_flood |= self.pacer.is_busy();
-        listings.extend(due.into_iter().map(|listing| (listing, self.told_floors.slots())));
-        listings.sort_by_key(|(listing, _)| Reverse(listing.sat_per_kvb));
-        listings
+        due
     }
 
     /// Tells the pacer how this tick's packages came.

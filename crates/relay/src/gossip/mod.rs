@@ -257,7 +257,8 @@ impl Gossip {
 
     /// When [`handle_timeout`](Self::handle_timeout) is next wanted.
     pub fn poll_timeout(&self) -> Moment {
-        let has_work = self.downloads.has_work() || self.express.has_work();
+        let has_work =
+            self.downloads.has_work() || self.express.has_work() || self.announcer.has_due();
         let due = self.serving.poll_timeout().min(self.eager.poll_timeout());
         if has_work { Moment::START } else { self.ticker.next.min(due) }
     }
@@ -272,8 +273,13 @@ impl Gossip {
         if cx.clock.now >= self.eager.poll_timeout().min(self.ticker.next) {
             self.eager.send(&mut self.common, cx);
         }
-        if cx.clock.now >= self.ticker.next {
+        let is_tick = cx.clock.now >= self.ticker.next;
+        if is_tick {
             self.tick(cx);
+        }
+        if is_tick || self.announcer.has_due() {
+            let credit = |slot, bytes| self.serving.credit(slot, bytes);
+            self.announcer.send(&mut self.common, cx, credit);
         }
         self.serving.handle_timeout(&mut self.common, cx);
         // By now the inventory has followed whatever the intake accepted.
@@ -433,9 +439,7 @@ impl Gossip {
         self.serving.is_behind = tracker.is_behind();
         self.eager.tick(tracker, common, cx);
         self.express.tick(common, cx);
-        let needs_ranks = self.serving.is_busy();
-        self.announcer
-            .tick(needs_ranks, common, cx, |slot, bytes| self.serving.credit(slot, bytes));
+        self.announcer.tick(self.serving.is_busy(), common, cx);
         self.serving.tick(common, cx);
         self.sync.ask_about_vacancies(common, cx);
         for slot in common.neighbours.slots().iter().filter(|slot| !tracker.has_queue(*slot)) {

@@ -105,6 +105,8 @@ struct Client {
     /// What we have offered it, less what it has fetched. It is negative while the peer has taken
     /// more than that, and its allowance has not yet covered the rest.
     credit_bytes: i64,
+    /// There has been a tick since it was last offered anything.
+    is_credit_old: bool,
     allowance: Budget,
     relatives: Relatives,
     /// Where in our pool its next page starts.
@@ -130,6 +132,7 @@ impl Serving {
             lists: VecDeque::new(),
             queued_ids: 0,
             credit_bytes: 0,
+            is_credit_old: false,
             allowance: Budget::new(ALLOWANCE_BYTES.0, ALLOWANCE_BYTES.1, now),
             relatives: Relatives::new(is_stranger, now),
             cursor: ChunkCursor::default(),
@@ -144,10 +147,11 @@ impl Serving {
 
     /// We have offered the peer this many bytes.
     pub(super) fn credit(&mut self, slot: PeerSlot, bytes: u64) {
-        if bytes > 0 {
-            let credit = &mut self.clients[slot].credit_bytes;
-            *credit = bytes.cast_signed() + KEPT_CREDIT_BYTES.min(*credit);
+        let client = &mut self.clients[slot];
+        if bytes > 0 && std::mem::take(&mut client.is_credit_old) {
+            client.credit_bytes = client.credit_bytes.min(KEPT_CREDIT_BYTES);
         }
+        client.credit_bytes += bytes.cast_signed();
     }
 
     pub(super) fn request_packages(
@@ -202,7 +206,8 @@ impl Serving {
         for slot in self.clients.slots().iter() {
             let (client, salt) = (&mut self.clients[slot], common.neighbours[slot].our_salt);
             let due = client.relatives.release(&mut common.inventory.recent, cx.clock.now);
-            client.credit_bytes += due.iter().map(Listing::bytes).sum::<u64>().cast_signed();
+            client.is_credit_old = true;
+            self.credit(slot, due.iter().map(Listing::bytes).sum());
             for listings in due.chunks(MAX_ITEMS) {
                 let offers = listings.iter().map(|it| common.shown(*it).offer(salt)).collect();
                 common.send(slot, GossipMessage::Announce { again: true, offers }, cx.outbox);
