@@ -56,9 +56,13 @@ impl Pool {
         slots.map(|slot| (self.graph.key(slot), self.tx_at(slot)))
     }
 
-    /// Warms the cache for that question, without waiting.
-    pub fn prefetch_prefix(&self, prefix: u32) {
-        self.lookup.prefetch_prefix(prefix);
+    /// Warms the cache for many such questions. Each takes three steps through memory, and here they take
+    /// every step together.
+    pub fn prefetch_prefixes(&self, prefixes: impl Iterator<Item = u32> + Clone) {
+        prefixes.clone().for_each(|prefix| self.lookup.prefetch_prefix(prefix));
+        let slots: Vec<TxSlot> = prefixes.flat_map(|it| self.lookup.near_prefix(it)).collect();
+        slots.iter().for_each(|slot| self.graph.prefetch(*slot));
+        prefetch::touch_ids(slots.iter().map(|slot| self.tx_at(*slot)));
     }
 
     /// Warms the cache for judging `tx`, without waiting.

@@ -21,6 +21,6 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     until_interrupted(async {
         let report = throughput::run(&program, &args.options).await?;
         print!("{report}");
-        Ok(if report.has_settled() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        Ok(if report.has_passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     })
 }

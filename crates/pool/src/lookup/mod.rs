@@ -84,10 +84,14 @@ impl Lookup {
         graph: &TxGraph<Stored>,
         prefix: u32,
     ) -> impl Iterator<Item = TxSlot> {
-        let slots = self.txids.range(self.place(&prefix).with_any_tag()).map(slot_in);
-        slots.filter(move |&slot| {
+        self.near_prefix(prefix).filter(move |&slot| {
             !graph.is_hidden(slot) && prefix_of(&graph.payload(slot).tx.txid()) == prefix
         })
+    }
+
+    /// The same, before the hits are confirmed.
+    pub fn near_prefix(&self, prefix: u32) -> impl Iterator<Item = TxSlot> {
+        self.txids.range(self.place(&prefix).with_any_tag()).map(slot_in)
     }
 
     pub fn spender(&self, graph: &TxGraph<Stored>, outpoint: &OutPoint) -> Option<TxSlot> {

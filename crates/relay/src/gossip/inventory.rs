@@ -86,7 +86,9 @@ impl Inventory {
 
     /// Warms the cache for looking up a message's offers, a table at a time, so that the misses overlap.
     pub(super) fn prefetch(&self, prefixes: impl Iterator<Item = u32> + Clone, pool: &Pool) {
-        self.recent.prefetch(prefixes, |lacking| pool.prefetch_prefix(lacking));
+        let mut others = Vec::with_capacity(prefixes.size_hint().0);
+        self.recent.prefetch(prefixes, |prefix| others.push(prefix));
+        pool.prefetch_prefixes(others.iter().copied());
     }
 }
 

@@ -22,7 +22,7 @@ use crate::budget::Budget;
 pub(super) const LIGHT_BYTES: u64 = 2 << 10;
 /// What each lane offers in a second, and at once. The light one is as fast as a core can admit
 /// payments. The heavy one is twice what ample blocks could confirm if they held only witnesses.
-const LIGHT_RATE: (u64, u64) = (20 << 20, 32 << 20);
+const LIGHT_RATE: (u64, u64) = (40 << 20, 32 << 20);
 const HEAVY_RATE: (u64, u64) = (4 << 20, 16 << 20);
 /// A heavy byte counts as this many light ones, in a rank and toward a flood.
 pub(super) const LIGHT_SPEED: u64 = 5;

@@ -340,7 +340,7 @@ impl Client {
         let Common { neighbours, inventory, .. } = common;
         let (neighbour, pool, now) = (&neighbours[slot], &*cx.pool, cx.clock.now);
         let most = self.packages.len().min(MAX_ITEMS);
-        self.packages.iter().take(256).for_each(|it| pool.prefetch_prefix(it.id().prefix));
+        pool.prefetch_prefixes(self.packages.iter().take(256).map(|it| it.id().prefix));
         let (mut packages, mut work_bytes) = (Vec::with_capacity(most), 0);
         let (mut deferred, can_pay) = (VecDeque::new(), is_allowed || self.credit_bytes > 0);
         while work_bytes < SLICE_BYTES

@@ -3,7 +3,7 @@
 //! The `traffic` is made first. Then scripted `peers` offer it to every node over real links, on a
 //! schedule that does not wait for the nodes, and fetch it back from the last node. Meanwhile local
 //! `wallets` send rescues. Once the traffic ends, every pool must come to hold all of it that is over
-//! its floor. No block is made. `journal/runs/throughput.md` has the results.
+//! its floor, and the sinks must get the last one's. No block is made. `journal/runs/throughput.md` has the results.
 
 mod peers;
 mod report;
@@ -29,7 +29,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use self::peers::{Feeder, Link, Receipts, TURN};
 pub use self::report::Report;
-use self::report::{Passage, Usage};
+use self::report::{Passage, Usage, count_missing};
 use self::traffic::Traffic;
 
 /// The pools have this long to catch up.
@@ -171,7 +171,15 @@ async fn observe(
     sleep(LAST_FETCH).await;
     let usage = nodes.iter().zip(&clients).map(|(node, client)| read_usage(node, client));
     let nodes = try_join_all(usage).await?;
-    let passage = Passage::new(traffic, receipts, options.duration());
+    let floor = floor_sat_per_kvb(&entry.metrics().await?);
+    // What is still on its way is late, and not lost.
+    let mut earlier = usize::MAX;
+    while let missing @ 1.. = count_missing(traffic, receipts, floor)
+        && missing < std::mem::replace(&mut earlier, missing)
+    {
+        sleep(LAST_FETCH).await;
+    }
+    let passage = Passage::new(traffic, receipts, floor, options.duration());
     Ok(Report { passage, local_rescues, calls_per_s, settled_after, nodes })
 }
 
@@ -195,7 +203,7 @@ async fn wait_until_settled(
 /// Whether a pool has stopped growing, and holds a sample of all that is over its floor.
 async fn has_settled(client: &Client, traffic: &Traffic) -> Result<bool, CallError> {
     let before = client.metrics().await?;
-    let floor_sat_per_kvb = 1_000.0 * before.sum("ferro_pool_floor_sat_per_vbyte");
+    let floor_sat_per_kvb = floor_sat_per_kvb(&before);
     let sample = traffic.items.iter().step_by(traffic.items.len().div_ceil(SAMPLE).max(1));
     let owed = sample.filter(|item| item.sat_per_kvb as f64 > floor_sat_per_kvb);
     let calls: Vec<_> = owed.map(|item| ("getmempoolentry", (item.txs[0].txid(),))).collect();
@@ -203,6 +211,10 @@ async fn has_settled(client: &Client, traffic: &Traffic) -> Result<bool, CallErr
     let accepted = |page: &Metrics| page.sum("ferro_accepted_transactions_total");
     Ok(replies.into_iter().all(|reply| reply.parse::<IgnoredAny>().is_ok())
         && accepted(&client.metrics().await?) == accepted(&before))
+}
+
+fn floor_sat_per_kvb(metrics: &Metrics) -> f64 {
+    1_000.0 * metrics.sum("ferro_pool_floor_sat_per_vbyte")
 }
 
 async fn read_usage(node: &NodeEntry, client: &Client) -> Result<Usage, CallError> {

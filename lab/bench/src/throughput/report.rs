@@ -34,6 +34,8 @@ pub(super) struct Passage {
     /// In the last three quarters of the traffic, when the queues have filled.
     passed_per_s: f64,
     arrived: usize,
+    /// The chunks over the last node's floor that some sink never got.
+    missing: usize,
     all: Percentiles,
     rescues: Percentiles,
     /// The share that was prompt, from the dearest band to the cheapest.
@@ -55,14 +57,19 @@ pub(super) struct Usage {
 }
 
 impl Report {
-    /// Whether the pools caught up by themselves.
-    pub fn has_settled(&self) -> bool {
-        self.settled_after.is_some()
+    /// Whether the pools caught up by themselves, and passed on all that they must.
+    pub fn has_passed(&self) -> bool {
+        self.settled_after.is_some() && self.passage.missing == 0
     }
 }
 
 impl Passage {
-    pub(super) fn new(traffic: &Traffic, sinks: &[Arc<Receipts>], duration: Duration) -> Self {
+    pub(super) fn new(
+        traffic: &Traffic,
+        sinks: &[Arc<Receipts>],
+        floor_sat_per_kvb: f64,
+        duration: Duration,
+    ) -> Self {
         let items = &traffic.items;
         let arrival = |index: usize| {
             let mut times = sinks.iter().map(|sink| sink.complete_at(index));
@@ -87,11 +94,23 @@ impl Passage {
             passed_per_s: count_txs(&|at| steady.contains(&at)) as f64
                 / (steady.end - steady.start).as_secs_f64(),
             arrived: count_txs(&|_| true),
+            missing: count_missing(traffic, sinks, floor_sat_per_kvb),
             all: (0..items.len()).map(took_s).collect(),
             rescues: (0..items.len()).filter(|&at| items[at].is_rescue).map(took_s).collect(),
             prompt_shares: bands.map(prompt_share).collect(),
         }
     }
+}
+
+/// The chunks over a floor that some sink has yet to get.
+pub(super) fn count_missing(
+    traffic: &Traffic,
+    sinks: &[Arc<Receipts>],
+    floor_sat_per_kvb: f64,
+) -> usize {
+    let owed = (0..traffic.items.len())
+        .filter(|&at| traffic.items[at].sat_per_kvb as f64 > floor_sat_per_kvb);
+    owed.filter(|&at| sinks.iter().any(|sink| sink.complete_at(at).is_none())).count()
 }
 
 impl fmt::Display for Report {
@@ -116,6 +135,9 @@ impl fmt::Display for Report {
             writeln!(f, "callers sent {:.0} payments a second", self.calls_per_s)?;
         }
         self.nodes.iter().try_for_each(|node| writeln!(f, "{node}"))?;
+        if let missing @ 1.. = self.passage.missing {
+            writeln!(f, "FAILED: {missing} chunks over the floor never reached some sink")?;
+        }
         match self.settled_after {
             Some(after) => writeln!(f, "settled {:.1} s after the traffic", after.as_secs_f64()),
             None => writeln!(f, "FAILED: the pools did not settle"),

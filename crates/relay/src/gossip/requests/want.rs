@@ -1,9 +1,8 @@
 //! Offers of what we lack, and one peer's queue of them.
 
-use std::cmp::{Ordering, Reverse};
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, VecDeque};
 
-use super::REQUEST_BYTES;
+use super::{LOOKED_UP_AT_ONCE, REQUEST_BYTES};
 use crate::Moment;
 use crate::gossip::id::Magnitude;
 use crate::gossip::message::{Offer, Scope};
@@ -75,34 +74,35 @@ const MOST_LEAD_BYTES: i64 = 128 << 10;
 #[derive(Default)]
 pub(super) struct Queue {
     /// Those with feerates, and those with ranks.
-    heaps: [BinaryHeap<WantedOffer>; 2],
+    kinds: [Buckets; 2],
     ranked_lead_bytes: i64,
     /// The best feerate that was dropped, while the queue is still long.
     shed: Option<Magnitude>,
 }
 
+/// Wants by feerate, and in their order of arrival. Feerates are few, so unlike a heap this reads memory in order.
+#[derive(Default)]
+struct Buckets {
+    by_feerate: BTreeMap<Magnitude, VecDeque<WantedOffer>>,
+    len: usize,
+}
+
 impl Queue {
     /// Adds a want. At `capacity` the worse half of the commoner kind is dropped, and their number is returned.
     pub(super) fn push(&mut self, want: WantedOffer, capacity: usize) -> usize {
-        self.heaps[want.kind()].push(want);
+        self.kinds[want.kind()].push(want);
         if self.len() < capacity {
             return 0;
         }
-        let kind = usize::from(self.heaps[1].len() >= self.heaps[0].len());
-        let mut all = std::mem::take(&mut self.heaps[kind]).into_vec();
-        let len = all.len();
-        all.select_nth_unstable_by(len / 2, |a, b| b.cmp(a));
-        self.shed = (kind == 0).then_some(all[len / 2].offer.feerate);
-        all.truncate(len / 2);
-        self.heaps[kind] = all.into();
-        len - len / 2
+        let kind = usize::from(self.kinds[1].len >= self.kinds[0].len);
+        let count = self.kinds[kind].len.div_ceil(2);
+        self.shed = self.kinds[kind].drop_worst(count).filter(|_| kind == 0);
+        count
     }
 
     pub(super) fn pop(&mut self) -> Option<WantedOffer> {
         let turn = usize::from(self.ranked_lead_bytes <= 0);
-        let heap = &mut self.heaps[if self.heaps[turn].is_empty() { 1 - turn } else { turn }];
-        // A flood's memory is given back.
-        if heap.len() <= 1 { std::mem::take(heap).pop() } else { heap.pop() }
+        self.kinds[turn].pop().or_else(|| self.kinds[1 - turn].pop())
     }
 
     /// Counts a request against its kind.
@@ -118,7 +118,8 @@ impl Queue {
 
     /// Whether something of the same kind is better.
     pub(super) fn outranks(&self, want: &WantedOffer) -> bool {
-        self.heaps[want.kind()].peek().is_some_and(|best| best.offer.feerate > want.offer.feerate)
+        let best = self.kinds[want.kind()].by_feerate.last_key_value();
+        best.is_some_and(|(feerate, _)| *feerate > want.offer.feerate)
     }
 
     /// Whether the queue is long and has something better, so that the want's turn is far off.
@@ -137,19 +138,42 @@ impl Queue {
     }
 
     fn len(&self) -> usize {
-        self.heaps.iter().map(BinaryHeap::len).sum()
+        self.kinds[0].len + self.kinds[1].len
     }
 }
 
-impl Ord for WantedOffer {
-    fn cmp(&self, other: &Self) -> Ordering {
-        let rank = |it: &Self| (it.offer.feerate, Reverse(it.serial));
-        rank(self).cmp(&rank(other))
+impl Buckets {
+    fn push(&mut self, want: WantedOffer) {
+        let bucket = self.by_feerate.entry(want.offer.feerate).or_default();
+        if bucket.back().is_none_or(|last| last.serial <= want.serial) {
+            bucket.push_back(want);
+        } else {
+            // It has had a turn already. Near the front is as good as its exact place, and costs less.
+            let near = bucket.iter().take(LOOKED_UP_AT_ONCE);
+            bucket.insert(near.take_while(|it| it.serial <= want.serial).count(), want);
+        }
+        self.len += 1;
     }
-}
 
-impl PartialOrd for WantedOffer {
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
+    fn pop(&mut self) -> Option<WantedOffer> {
+        let mut best = self.by_feerate.last_entry()?;
+        self.len -= 1;
+        if best.get().len() == 1 { best.remove().pop_front() } else { best.get_mut().pop_front() }
+    }
+
+    /// Returns the best feerate that it dropped.
+    fn drop_worst(&mut self, mut count: usize) -> Option<Magnitude> {
+        self.len -= count;
+        loop {
+            let (feerate, mut bucket) = self.by_feerate.pop_first()?;
+            if bucket.len() < count {
+                count -= bucket.len();
+                continue;
+            }
+            bucket.truncate(bucket.len() - count);
+            bucket.shrink_to_fit();
+            self.by_feerate.extend((!bucket.is_empty()).then_some((feerate, bucket)));
+            return Some(feerate);
+        }
     }
 }
