@@ -25,6 +25,7 @@ mod eager;
 mod express;
 mod id;
 mod inventory;
+mod line;
 mod listing;
 mod message;
 mod neighbour;
@@ -34,6 +35,7 @@ mod prefix_map;
 mod ranking;
 mod recent;
 mod refusals;
+mod relatives;
 mod requests;
 mod routes;
 mod serving;
@@ -73,6 +75,7 @@ pub use self::settings::Settings;
 pub use self::slots::MAX_NEIGHBOURS;
 use self::slots::PeerSlot;
 pub use self::stats::{GossipStats, PeerStats};
+pub use self::sync::Heard;
 use self::sync::PoolSync;
 use self::ticker::Ticker;
 use crate::intake::Verdict;
@@ -254,7 +257,8 @@ impl Gossip {
 
     /// When [`handle_timeout`](Self::handle_timeout) is next wanted.
     pub fn poll_timeout(&self) -> Moment {
-        let has_work = self.downloads.has_work() || self.express.has_work();
+        let has_work =
+            self.downloads.has_work() || self.express.has_work() || self.announcer.has_due();
         let due = self.serving.poll_timeout().min(self.eager.poll_timeout());
         if has_work { Moment::START } else { self.ticker.next.min(due) }
     }
@@ -269,8 +273,13 @@ impl Gossip {
         if cx.clock.now >= self.eager.poll_timeout().min(self.ticker.next) {
             self.eager.send(&mut self.common, cx);
         }
-        if cx.clock.now >= self.ticker.next {
+        let is_tick = cx.clock.now >= self.ticker.next;
+        if is_tick {
             self.tick(cx);
+        }
+        if is_tick || self.announcer.has_due() {
+            let credit = |slot, bytes| self.serving.credit(slot, bytes);
+            self.announcer.send(&mut self.common, cx, credit);
         }
         self.serving.handle_timeout(&mut self.common, cx);
         // By now the inventory has followed whatever the intake accepted.
@@ -280,10 +289,15 @@ impl Gossip {
         self.work(cx);
     }
 
-    /// When the best packages of every neighbour's pool should have arrived. It is
-    /// [`Moment::NEVER`] while one has yet to list them.
-    pub fn best_of_pools_due(&self) -> Moment {
-        self.sync.best_due()
+    /// From how many neighbours' pools the best packages should have arrived by `now`.
+    pub fn best_of_pools(&self, now: Moment) -> Heard {
+        self.sync.heard(&self.common, now)
+    }
+
+    /// Forgets that any have, and asks each neighbour for its best again.
+    pub fn ask_for_best_of_pools(&mut self, now: Moment) {
+        self.sync.ask_for_best(now);
+        self.ticker.wake(now);
     }
 
     /// How many builders we gossip with.
@@ -425,7 +439,8 @@ impl Gossip {
         self.serving.is_behind = tracker.is_behind();
         self.eager.tick(tracker, common, cx);
         self.express.tick(common, cx);
-        self.announcer.tick(common, cx, |slot, bytes| self.serving.credit(slot, bytes));
+        self.announcer.tick(self.serving.is_busy(), common, cx);
+        self.serving.tick(common, cx);
         self.sync.ask_about_vacancies(common, cx);
         for slot in common.neighbours.slots().iter().filter(|slot| !tracker.has_queue(*slot)) {
             self.sync.ask_if_due(slot, common, cx);
@@ -433,7 +448,10 @@ impl Gossip {
         let link = |slot| (self.sync.round_trip(slot), tracker.is_prompt(slot, now));
         self.routes.choose(link, common, cx.outbox);
         common.inventory.age(now);
-        let mut is_busy = tracker.is_busy() || self.announcer.is_busy() || self.sync.is_busy();
+        let mut is_busy = tracker.is_busy()
+            || self.announcer.is_busy()
+            || self.sync.is_busy()
+            || self.serving.is_busy();
         // Otherwise it could add a message after each pause, faster than its queue drains.
         for slot in self.common.neighbours.slots().iter().filter(|slot| self.is_overfull(*slot)) {
             is_busy |= self.pause_if_due(slot, 2 * self.ticker.period, cx);
