@@ -423,7 +423,7 @@ impl Gossip {
 
     fn tick(&mut self, cx: &mut Context<'_>) {
         let (common, now) = (&mut self.common, cx.clock.now);
-        self.downloads.recall_premature(common, cx.forks);
+        self.downloads.recall_premature(common, cx);
         let tracker = &mut self.downloads.tracker;
         let silent = tracker.tick(now, now - self.ticker.next, |slot, late| {
             common.neighbours[slot].stats.timeouts += late;
