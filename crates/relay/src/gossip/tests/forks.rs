@@ -144,7 +144,7 @@ fn early_orphans_that_were_too_many_to_keep_do_not_wait_for_a_sync() {
     for tx in (10_000..60_000).map(|coin| payment(coin, 5_000)) {
         (0..2).for_each(|index| mesh.submit(index, &[&tx]));
     }
-    let block: Vec<Tx> = (1..=320).map(|coin| payment(coin, 500)).collect();
+    let block: Vec<Tx> = (1..=4_500).map(|coin| payment(coin, 500)).collect();
     mesh.mine(0, &block);
     mesh.mine(1, &[]);
     mesh.link(1, 0);
@@ -152,8 +152,8 @@ fn early_orphans_that_were_too_many_to_keep_do_not_wait_for_a_sync() {
     mesh.run_ms(100);
     block.iter().for_each(|parent| mesh.submit(0, &[&child(parent, 0, 500)]));
     mesh.run_ms(5_000);
-    assert!(mesh.members[1].gossip.stats().bodies >= 320);
+    assert!(mesh.members[1].gossip.stats().bodies >= 4_500);
     tie(&mut mesh, (1, &[]), (0, &block));
     mesh.run_ms(500);
-    assert_eq!(mesh.members[1].pool.len(), 50_640);
+    assert_eq!(mesh.members[1].pool.len(), 59_000);
 }
