@@ -23,7 +23,7 @@ const QUOTA_BYTES: usize = 512 << 10;
 /// The same, in packages, for floods of tiny ones.
 const QUOTA_PACKAGES: usize = 512;
 /// A peer whose branch is on its way gets this many quotas. All that it has built on that branch is an
-/// orphan until then.
+/// orphan until then. Strangers never do.
 const QUOTAS_IN_A_FORK: usize = 8;
 /// Long enough for any race between a parent and its child, or a conflict and its replacement.
 const LIFETIME: Duration = Duration::from_secs(12);
