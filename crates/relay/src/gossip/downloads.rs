@@ -242,11 +242,13 @@ impl Downloads {
                 (if accepted.has_added() { Outcome::Pooled } else { Outcome::Duplicate }, None)
             }
             (intake::Outcome::Refused { refusal, lacks }, Some(want)) => {
+                // The first copy would have been fetched, so an offer of it saves nothing.
+                let is_known = common.inventory.refusals.contains(Fingerprint::of(&verdict.target));
                 let result =
                     self.note_refused((slot, want), &verdict, (refusal, *lacks), common, cx);
                 if result.0 != Outcome::Neutral {
                     *common.stats.refusals.entry(refusal.reason.as_str()).or_default() += 1;
-                    common.neighbours[slot].stats.needless += 1;
+                    common.neighbours[slot].stats.needless += u64::from(is_known);
                     common.neighbours[slot].stats.wasted_bytes += bytes_of(&verdict.txs);
                 }
                 result
@@ -285,11 +287,11 @@ impl Downloads {
     }
 
     /// Asks again for the premature offers of each peer whose branch is no longer on its way.
-    pub(super) fn recall_premature(&mut self, common: &Common, forks: &Forks) {
+    pub(super) fn recall_premature(&mut self, common: &Common, cx: &mut Context<'_>) {
         for slot in self.premature.slots().iter() {
-            if !self.premature[slot].is_empty()
-                && !forks.awaits_branch_of(common.neighbours[slot].link)
-            {
+            let link = common.neighbours[slot].link;
+            if !self.premature[slot].is_empty() && !cx.forks.awaits_branch_of(link) {
+                cx.intake.expect_parents(link, false);
                 for want in std::mem::take(&mut self.premature[slot]) {
                     self.tracker.enqueue(slot, want.asking(Question::Whole(Scope::Ancestors)));
                 }
@@ -458,7 +460,7 @@ impl Downloads {
         verdict: &Verdict,
         (refusal, lacks): (&Refusal, Option<Scope>),
         common: &mut Common,
-        cx: &Context<'_>,
+        cx: &mut Context<'_>,
     ) -> (Outcome, Option<Question>) {
         if let Some(txids) = self.undefended_txids.as_mut().filter(|it| it.len() < MAX_ITEMS) {
             txids.extend(verdict.txs.iter().map(|tx| prefix_of(tx.txid())));
@@ -478,6 +480,8 @@ impl Downloads {
             && self.premature[slot].len() < PREMATURE_WANTS
         {
             self.premature[slot].push(want);
+            let neighbour = &common.neighbours[slot];
+            cx.intake.expect_parents(neighbour.link, !neighbour.is_stranger());
             return (Outcome::Neutral, None);
         }
         // The intake tries an orphan again by itself when the parent is pooled.
