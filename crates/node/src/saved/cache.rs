@@ -88,6 +88,10 @@ impl Cache {
         self.held.get(&slot).map(|held| &held.shown)
     }
 
+    pub(super) fn waiting_count(&self) -> usize {
+        self.waiting.len()
+    }
+
     /// Its name in the courier's hands, if it is there.
     pub(super) fn parcel(&self, slot: RecordSlot) -> Option<ParcelId> {
         self.held.get(&slot)?.parcel

@@ -17,6 +17,8 @@ use super::records::Records;
 const TXS_PER_SLICE: usize = if cfg!(test) { 1 } else { 1_024 };
 /// Looking up one record in a block costs about as much as the reverse for this many transactions.
 const TXS_PER_RECORD: u64 = 16;
+/// Passing over this many settled records costs as much as one transaction.
+const SLOTS_PER_TX: u64 = 16;
 /// A node that is catching up must not keep the whole chain. Beyond this the oldest blocks go, and a
 /// conflict in one that has not been read by then counts from a later block.
 const MAX_CONNECTED_TXS: usize = 500_000;
@@ -60,7 +62,7 @@ impl BlockScanner {
         undone: Vec<Arc<dyn UndoneTxs>>,
         connected: Vec<Arc<dyn BlockContents>>,
         tip_height: u32,
-        catalog: &Catalog,
+        records: &Records,
     ) {
         let fork_height = tip_height - connected.len() as u32;
         if !undone.is_empty() {
@@ -73,7 +75,7 @@ impl BlockScanner {
             self.undone.push(block);
         }
         for (height, block) in (fork_height + 1..).zip(connected) {
-            let has_few = reading_cost_txs(catalog) < block.txs().len() as u64;
+            let has_few = has_few_open(records, &*block);
             let way = if has_few { Unread::ByRecords } else { Unread::Connected };
             self.unread.push_back(Reading { block: way(block.clone()), position: 0 });
             self.connected_txs += block.txs().len();
@@ -153,10 +155,13 @@ impl BlockScanner {
     }
 }
 
-/// What going through the catalog costs, in transactions of a block.
-fn reading_cost_txs(catalog: &Catalog) -> u64 {
-    let SavedStats { unjudged, pooled, waiting, abandoned, .. } = catalog.stats();
-    (unjudged + pooled + waiting + abandoned) * TXS_PER_RECORD + catalog.slot_count() as u64 / 16
+/// Whether going through the catalog is less work than through `block`. Waiting records must all be in
+/// memory: needless looks would offer them out of order, and the worst could take the pool's room.
+fn has_few_open(records: &Records, block: &dyn BlockContents) -> bool {
+    let SavedStats { unjudged, pooled, waiting, abandoned, .. } = records.catalog.stats();
+    let work = (unjudged + pooled + waiting + abandoned) * TXS_PER_RECORD;
+    work + records.catalog.slot_count() as u64 / SLOTS_PER_TX < block.txs().len() as u64
+        && waiting <= records.cache.waiting_count() as u64
 }
 
 /// Shows `wake` the records that `txs` concern.

@@ -67,8 +67,7 @@ pub(super) fn tip_changed(
             .work_queue
             .make_all_due(reconciler.records.catalog.conflicted_above(fork_height));
     }
-    let catalog = &reconciler.records.catalog;
-    reconciler.scanner.handle_tip_change(undone, connected, cx.tip_height(), catalog);
+    reconciler.scanner.handle_tip_change(undone, connected, cx.tip_height(), &reconciler.records);
     reconciler.work_queue.handle_block();
 }
 
