@@ -376,10 +376,10 @@ impl Gossip {
             }
             (_, GossipMessage::SyncPool { start, limit, height }) => {
                 let request = ListRequest::Page { start, limit, height };
-                self.serving.request_list(slot, request, common, cx);
+                self.serving.request_list(slot, request);
             }
             (_, GossipMessage::Vacant(coins)) => {
-                self.serving.request_list(slot, ListRequest::Spenders(coins), common, cx);
+                self.serving.request_list(slot, ListRequest::Spenders(coins));
             }
             (_, GossipMessage::Undone { tip }) => self.sync.handle_undone(slot, tip, cx),
         }

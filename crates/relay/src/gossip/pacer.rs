@@ -43,6 +43,7 @@ struct Standing {
     /// With all its ancestors, since a peer may lack them.
     bytes: u64,
     wait_bytes: u64,
+    favour: u64,
 }
 
 impl Standing {
@@ -51,7 +52,7 @@ impl Standing {
     }
 
     fn rank(self) -> Magnitude {
-        rank(self.wait_bytes / self.speed())
+        rank((self.wait_bytes / self.speed()).div_ceil(self.favour))
     }
 }
 
@@ -87,9 +88,12 @@ impl Pacer {
             listing.bytes()
         };
         if !self.holds(listing.key) {
-            let wait_bytes = self.rankers[lane(bytes)].join(listing.sat_per_kvb, bytes, now);
+            let ranker = &mut self.rankers[lane(bytes)];
+            let wait_bytes = ranker.join(listing.sat_per_kvb, bytes, now);
+            // Heavy junk could use a favour to fill its lane ahead of a rescue. Light junk would need far more.
+            let favour = if lane(bytes) == 0 { ranker.favour(listing.sat_per_kvb) } else { 1 };
             self.fresh_bytes[at] += listing.bytes();
-            self.fresh.push((listing, Standing { bytes, wait_bytes }));
+            self.fresh.push((listing, Standing { bytes, wait_bytes, favour }));
         }
         None
     }
@@ -102,9 +106,9 @@ impl Pacer {
         for (key, from, feerate) in vouchers {
             let mut vouch = |standing: Standing| {
                 let claim = claimed_wait(feerate).map(|wait| wait * standing.speed());
-                let Standing { bytes, wait_bytes } = standing;
+                let Standing { bytes, wait_bytes, .. } = standing;
                 let wait_bytes = self.rankers[lane(bytes)].vouch((from, claim), bytes, wait_bytes);
-                Standing { bytes, wait_bytes }
+                Standing { wait_bytes, ..standing }
             };
             if let Ok(found) = index.binary_search_by_key(&key, |it| it.0) {
                 let (_, standing) = &mut self.fresh[index[found].1];

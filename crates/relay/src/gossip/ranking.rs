@@ -29,6 +29,9 @@ const FIRST_BYTES: u64 = 32 << 10;
 /// By feerate, a package counts this many times less of its own bytes, so crumbs cannot starve the best payer.
 const LEAD: u64 = 8;
 
+/// The most that its feerate can divide a package's wait by. Junk gains no more than this by outbidding.
+const MOST_FAVOUR: u64 = 16;
+
 /// How a package came.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Way {
@@ -60,9 +63,15 @@ impl Ranker {
     /// size.
     pub(super) fn join(&mut self, sat_per_kvb: u64, bytes: u64, now: Moment) -> u64 {
         self.age(now);
-        let feerate = (Magnitude::MAX.0 - Magnitude::of(sat_per_kvb).0) / 4;
-        let by_feerate = self.by_feerate.join(feerate.into(), bytes) + bytes / LEAD;
+        let by_feerate = self.by_feerate.join(feerate_class(sat_per_kvb), bytes) + bytes / LEAD;
         by_feerate.min(self.by_size.join((Magnitude::of(bytes).0 / 4).into(), bytes) + bytes)
+    }
+
+    /// What a wait is divided by in a rank: the fewer bytes pay as well, the more. In honest traffic all links
+    /// are alike, so waits are too, and a node that is behind could not otherwise take the best first.
+    pub(super) fn favour(&self, sat_per_kvb: u64) -> u64 {
+        let as_good = self.by_feerate.ahead(feerate_class(sat_per_kvb));
+        (self.by_feerate.ahead(63) / as_good.max(1)).clamp(1, MOST_FAVOUR)
     }
 
     /// A package has come one way, perhaps with a wait that the sender claims. If its wait is shorter
@@ -109,6 +118,10 @@ impl<const N: usize> Tally<N> {
         self.0[class] += bytes;
         ahead
     }
+}
+
+fn feerate_class(sat_per_kvb: u64) -> usize {
+    usize::from(Magnitude::MAX.0 - Magnitude::of(sat_per_kvb).0) / 4
 }
 
 /// What an offer says in place of its feerate. The very top is for what a wallet's node has put first.

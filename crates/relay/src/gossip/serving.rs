@@ -163,16 +163,17 @@ impl Serving {
     ) {
         let client = &mut self.clients[slot];
         client.packages.extend(requests.inspect(|request| client.queued_ids += request.ids()));
-        self.serve_newcomer(slot, common, cx);
+        self.join_line(slot);
+        // They are served at once, unless that takes from strangers who have waited.
+        let (client, now) = (&self.clients[slot], cx.clock.now);
+        let is_next = !client.packages.is_empty() && (!client.is_stranger || self.line.len() == 1);
+        if self.goes_free(slot, now) || is_next && self.may_pay(slot, now) {
+            self.serve_slice(slot, common, cx);
+        }
     }
 
-    pub(super) fn request_list(
-        &mut self,
-        slot: PeerSlot,
-        request: ListRequest,
-        common: &mut Common,
-        cx: &mut Context<'_>,
-    ) {
+    /// A list takes milliseconds, so it is not made while the links are being read.
+    pub(super) fn request_list(&mut self, slot: PeerSlot, request: ListRequest) {
         let client = &mut self.clients[slot];
         client.queued_ids += request.ids();
         client.lists.push_back(request);
@@ -184,7 +185,7 @@ impl Serving {
                 client.lists.iter().position(is_question).and_then(|at| client.lists.remove(at));
             client.queued_ids -= oldest.map_or(0, |request| request.ids());
         }
-        self.serve_newcomer(slot, common, cx);
+        self.join_line(slot);
     }
 
     /// Whether the peer has asked for more than we will queue.
@@ -234,18 +235,10 @@ impl Serving {
         }
     }
 
-    /// Serves new requests at once, unless that takes from strangers who have waited.
-    fn serve_newcomer(&mut self, slot: PeerSlot, common: &mut Common, cx: &mut Context<'_>) {
-        let (client, now) = (&self.clients[slot], cx.clock.now);
-        if client.queued_ids == 0 {
-            return;
-        } else if !self.line.contains(&slot) {
-            self.line.push_back(slot);
-        }
-        self.due = Moment::START;
-        let is_next = !client.is_stranger || self.line.len() == 1;
-        if self.goes_free(slot, now) || is_next && self.may_pay(slot, now) {
-            self.serve_slice(slot, common, cx);
+    fn join_line(&mut self, slot: PeerSlot) {
+        if self.clients[slot].queued_ids > 0 {
+            self.line.extend((!self.line.contains(&slot)).then_some(slot));
+            self.due = Moment::START;
         }
     }
 

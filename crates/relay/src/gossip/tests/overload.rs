@@ -7,7 +7,7 @@ use super::hostile::{SALT, announce};
 use super::mesh::Mesh;
 use super::*;
 use crate::CloseReason;
-use crate::gossip::{GossipMessage, PageEnd};
+use crate::gossip::{GossipMessage, Magnitude, Offer, PageEnd};
 
 /// Member 0 feeds member 1, which checks 64 signatures in `job_ms`.
 fn with_slow_checks(job_ms: u64, limits: Limits) -> Mesh {
@@ -53,6 +53,37 @@ fn a_node_that_cannot_keep_up_takes_rescues_and_the_dearest_and_then_catches_up(
     assert_eq!(mesh.members[1].pool.len(), mesh.members[0].pool.len());
     let stats = mesh.members[1].gossip.stats();
     assert_eq!((stats.pauses, stats.timeouts, stats.duplicate_bodies), (0, 0, 0));
+}
+
+/// Member 0 ranks what sixteen links bring it, and member 1 can check half of that.
+#[test]
+fn a_node_that_cannot_keep_up_with_a_flood_takes_the_dearest_although_offers_are_ranked() {
+    let (mut mesh, mut payments) = (with_slow_checks(10, Limits::default()), Vec::new());
+    for puppet in 2..18 {
+        mesh.link(puppet, 0);
+        mesh.say(puppet, 0, GossipMessage::Open(SALT));
+    }
+    for coin in 0..78_000 {
+        let fee_sat = 1_000 << (coin * 7_919 % 8_191 / 1_024);
+        let (tx, puppet) = (payment(coin, fee_sat), 2 + coin as usize % 16);
+        let (feerate, size) = (fee_sat * 1_000 / u64::from(tx.vsize()), tx.size().into());
+        let [feerate, size] = [feerate, size].map(Magnitude::of);
+        let offers = vec![Offer { id: SALT.short_id(&tx), feerate, size }];
+        mesh.say(puppet, 0, GossipMessage::Announce { again: false, offers });
+        mesh.say(puppet, 0, GossipMessage::Deliver(vec![smallvec![tx.clone()]]));
+        payments.extend((coin >= 39_000).then_some((fee_sat, tx)));
+        if coin % 130 == 129 {
+            mesh.run_ms(10);
+            mesh.to_puppets.clear();
+        }
+    }
+    mesh.run_ms(300);
+    let shares =
+        [0, 1, 2, 3, 4, 5, 6, 7].map(|n| share_held(&mesh, &payments, 1_000 << n..2_000 << n));
+    assert!(
+        shares[7] > 0.9 && shares[6] > 0.5 && shares[..4].iter().all(|it| *it < 0.05),
+        "{shares:?}"
+    );
 }
 
 #[test]
