@@ -26,7 +26,8 @@ pub enum Args {
     },
     /// Spread a network over many hosts: write the one secret file that each of them needs
     Plan {
-        /// The hosts' names or addresses, one to a line
+        /// The hosts' names or addresses, one to a line. After it may come `builders=N`, `relays=N`,
+        /// `wallets=N`, `attacks` or `loses-power`: see docs/deploy.md
         #[arg(long, value_name = "FILE")]
         hosts: PathBuf,
         /// The file to write
@@ -67,7 +68,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Args::Up { dir, options } => keep(|| up(&dir, &options))?,
         Args::Plan { hosts, plan, options, layout } => {
             let list = fs::read_to_string(&hosts).with_context(|| hosts.display().to_string())?;
-            Plan::new(&list, &options, &layout)?.save(&plan)?;
+            let planned = Plan::new(&list, &options, &layout)?;
+            #[cfg(feature = "lab")]
+            let planned = ferro_load::hostile::hosts::prepare(planned)?;
+            planned.save(&plan)?;
             println!("Copy {} to every host, and run `ferro net host` there.", plan.display());
         }
         Args::Host { share, stagger_ms } => {
@@ -78,7 +82,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         #[cfg(feature = "lab")]
         Args::Merge(args) => return spread::merge(args),
         Args::List { plan, dir } => {
-            Plan::load(&plan)?.write_overview(&Directory::new(&dir)?, &current_exe()?)?;
+            let plan = Plan::load(&plan)?;
+            plan.write_overview(&Directory::new(&dir)?, &plan.members(), &current_exe()?)?;
         }
     }
     Ok(ExitCode::SUCCESS)

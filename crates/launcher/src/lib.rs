@@ -6,6 +6,7 @@
 pub mod cores;
 mod directory;
 mod gateway;
+mod hosts;
 mod keeper;
 mod local;
 mod options;
@@ -25,6 +26,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::directory::{Directory, Placement};
 pub use self::gateway::Gateway;
+pub use self::hosts::Host;
 pub use self::local::LocalNetwork;
 pub use self::options::{Options, on_or_off};
 pub use self::plan::{Layout, Member, Plan};

@@ -2,13 +2,15 @@
 //!
 //! Every key and password is derived from the plan's secret, so each host writes the files of its
 //! own share and nothing but the plan has to be copied. Nodes are numbered over the whole network:
-//! all the builders, host by host, and then all the relays.
+//! all the builders, host by host, then the ordinary relays, and last the wallets' nodes that a
+//! hostile run singles out.
 
 use std::fs;
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::Path;
+use std::time::Duration;
 
 use bitcoin::hex::{DisplayHex, FromHex};
 use ferro_chain::hashing::sha256;
@@ -18,6 +20,7 @@ use ferro_transport::Region;
 use serde::{Deserialize, Serialize};
 
 use super::directory::{node_name, write_private};
+use super::hosts::{Host, resolve, share_out};
 use super::{Directory, NetworkError, NodeEntry, Options, Placement, at};
 
 /// One node on each of this many hosts introduces the others, so that no single one is stormed.
@@ -31,20 +34,23 @@ pub struct Plan {
     first_port: u16,
     remote_rpc: bool,
     no_courier_every: Option<NonZeroUsize>,
+    hidden: Option<usize>,
     /// The network file, less the builders and the bootstrap nodes.
     network: NetworkFile,
     builder_settings: toml::Table,
     relay_settings: toml::Table,
     hosts: Vec<Host>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    exceptions: Vec<Exception>,
 }
 
-/// One machine, and how many nodes it runs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A setting in which one node differs from the others.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Host {
-    address: IpAddr,
-    builders: usize,
-    relays: usize,
+struct Exception {
+    node: usize,
+    key: String,
+    value: toml::Value,
 }
 
 /// How nodes are laid out on their hosts.
@@ -70,6 +76,8 @@ pub struct Layout {
 pub struct Member {
     /// Its number in the whole network.
     pub index: usize,
+    /// The number of its host.
+    pub host: usize,
     /// Whether it makes blocks.
     pub builder: bool,
     /// Where it listens.
@@ -78,21 +86,20 @@ pub struct Member {
 
 impl Plan {
     /// Shares out the nodes of `options` over `hosts`, under a fresh secret. `hosts` has one name
-    /// or address to a line, and `#` begins a comment.
+    /// or address to a line, followed by any part that the host plays, and `#` begins a comment.
     pub fn new(hosts: &str, options: &Options, layout: &Layout) -> Result<Self, NetworkError> {
         options.check()?;
-        let names =
-            hosts.lines().filter_map(|line| line.split('#').next()?.split_whitespace().next());
-        let addresses = names.map(resolve).collect::<Result<Vec<_>, _>>()?;
         let plan = Self {
             secret: Secret::random().0.to_lower_hex_string(),
             first_port: layout.first_port,
             remote_rpc: layout.remote_rpc,
             no_courier_every: layout.no_courier_every,
+            hidden: None,
             network: options.network_file(),
             builder_settings: options.node_settings(true)?,
             relay_settings: options.node_settings(false)?,
-            hosts: share_out(&addresses, options, layout.builder_weight),
+            hosts: share_out(hosts, options, layout.builder_weight)?,
+            exceptions: Vec::new(),
         };
         plan.check().map(|()| plan)
     }
@@ -110,14 +117,19 @@ impl Plan {
         write_private(path, &format!("# Keep this secret. See docs/deploy.md.\n{text}"))
     }
 
-    /// How many hosts there are.
-    pub fn hosts(&self) -> usize {
-        self.hosts.len()
+    /// The hosts, in the order of their numbers.
+    pub fn hosts(&self) -> &[Host] {
+        &self.hosts
     }
 
     /// How many nodes there are, builders included.
     pub fn nodes(&self) -> usize {
-        self.hosts.iter().map(|host| host.builders + host.relays).sum()
+        self.hosts.iter().map(Host::nodes).sum()
+    }
+
+    /// How many of them, from the last back, are wallets' nodes that a hostile run singles out.
+    pub fn wallets(&self) -> usize {
+        self.hosts.iter().map(|host| host.wallets).sum()
     }
 
     /// How many of them are builders.
@@ -134,34 +146,72 @@ impl Plan {
 
     /// The nodes of one host, builders first.
     pub fn share(&self, host: usize) -> Vec<Member> {
-        let Host { address, builders, relays } = self.hosts[host];
-        let earlier = &self.hosts[..host];
-        let first_builder: usize = earlier.iter().map(|host| host.builders).sum();
-        let first_relay = self.builders() + earlier.iter().map(|host| host.relays).sum::<usize>();
+        let own = &self.hosts[host];
+        let numbers = |first: usize, count: fn(&Host) -> usize| {
+            (first + self.hosts[..host].iter().map(count).sum::<usize>()..).take(count(own))
+        };
+        let indices = numbers(0, |host| host.builders)
+            .chain(numbers(self.builders(), |host| host.relays))
+            .chain(numbers(self.nodes() - self.wallets(), |host| host.wallets));
         // Hosts that are loopback addresses of one machine must not share a port.
-        let is_open = self.remote_rpc || address.is_loopback();
-        let rpc_address = if is_open { address } else { Ipv4Addr::LOCALHOST.into() };
-        let indices = (first_builder..).take(builders).chain((first_relay..).take(relays));
+        let is_open = self.remote_rpc || own.address.is_loopback();
+        let rpc_address = if is_open { own.address } else { Ipv4Addr::LOCALHOST.into() };
         let member = |(slot, index): (usize, usize)| {
             let port = self.first_port + 2 * slot as u16;
+            let is_hidden = self.hidden == Some(index);
+            let address = if is_hidden { Ipv6Addr::LOCALHOST.into() } else { own.address };
             let (listen, rpc) = ((address, port).into(), (rpc_address, port + 1).into());
-            Member { index, builder: slot < builders, placement: Placement { listen, rpc } }
+            let (builder, placement) = (slot < own.builders, Placement { listen, rpc });
+            Member { index, host, builder, placement }
         };
         indices.enumerate().map(member).collect()
     }
 
-    /// The cap of the smallest pool.
-    pub fn smallest_pool_vbytes(&self) -> Result<u64, NetworkError> {
-        let cap = |settings: &toml::Table| match settings.clone().try_into::<NodeFile>() {
+    /// Every node, in the order of their numbers.
+    pub fn members(&self) -> Vec<Member> {
+        let mut nodes: Vec<_> = (0..self.hosts.len()).flat_map(|host| self.share(host)).collect();
+        nodes.sort_by_key(|node| node.index);
+        nodes
+    }
+
+    /// How a peer reaches a node.
+    pub fn contact(&self, node: &Member) -> Contact {
+        Contact { id: self.key(node.index).id(), address: node.placement.listen }
+    }
+
+    /// Gives one node a setting of its own.
+    pub fn make_exception(&mut self, node: usize, Override { key, value }: Override) {
+        self.exceptions.push(Exception { node, key, value });
+    }
+
+    /// Has one node listen at `::1`, so that only its own host can dial it.
+    pub fn hide(&mut self, node: usize) {
+        self.hidden = Some(node);
+    }
+
+    /// The size of the largest block.
+    pub fn block_vbytes(&self) -> u64 {
+        self.network.block_vbytes
+    }
+
+    /// The time between blocks, unless they are made only on request.
+    pub fn block_interval(&self) -> Option<Duration> {
+        Some(Duration::from_secs(self.network.block_interval_s.into())).filter(|it| !it.is_zero())
+    }
+
+    /// The cap of a builder's pool, or of a relay's.
+    pub fn pool_vbytes(&self, is_builder: bool) -> Result<u64, NetworkError> {
+        let settings = if is_builder { &self.builder_settings } else { &self.relay_settings };
+        match settings.clone().try_into::<NodeFile>() {
             Ok(node) => Ok(node.pool.max_vbytes),
             Err(error) => Err(NetworkError::Options(format!("a setting is wrong: {error}"))),
-        };
-        Ok(cap(&self.builder_settings)?.min(cap(&self.relay_settings)?))
+        }
     }
 
     /// Whether this node is one of those that the layout leaves to gossip alone.
     pub fn lacks_courier(&self, node: usize) -> bool {
-        self.no_courier_every.is_some_and(|every| node % every == 0)
+        let is_singled_out = node + self.wallets() >= self.nodes();
+        !is_singled_out && self.no_courier_every.is_some_and(|every| node % every == 0)
     }
 
     /// Where a host tells the time.
@@ -172,17 +222,14 @@ impl Plan {
     /// The network file, with every builder.
     pub fn network_file(&self) -> NetworkFile {
         let mut network = self.network.clone();
-        let every = self.hosts().div_ceil(BOOTSTRAP_HOSTS);
-        for host in 0..self.hosts() {
-            let share = self.share(host);
-            let (builders, relays) = share.split_at(self.hosts[host].builders);
-            let contact = |node: &Member| Contact {
-                id: self.key(node.index).id(),
-                address: node.placement.listen,
-            };
+        let every = self.hosts.len().div_ceil(BOOTSTRAP_HOSTS);
+        for (number, host) in self.hosts.iter().enumerate() {
+            let share = self.share(number);
+            let (builders, relays) = share[..host.builders + host.relays].split_at(host.builders);
+            let contact = |node: &Member| self.contact(node);
             let builder = |Contact { id, address }| Builder { id, address: Some(address.into()) };
             network.builders.extend(builders.iter().map(contact).map(builder));
-            if host.is_multiple_of(every) {
+            if number.is_multiple_of(every) {
                 network
                     .bootstrap
                     .extend(relays.first().or(builders.first()).map(|it| contact(it).into()));
@@ -201,6 +248,9 @@ impl Plan {
             if self.lacks_courier(node.index) {
                 Override::new("courier.enabled", false).apply(&mut settings)?;
             }
+            for it in self.exceptions.iter().filter(|it| it.node == node.index) {
+                Override::new(&it.key, it.value.clone()).apply(&mut settings)?;
+            }
             let password = self.derive("password", node.index, 0);
             to.write_node_file(&name, node.placement, &password, &settings)?;
             let key = self.key(node.index).0.to_lower_hex_string();
@@ -211,14 +261,18 @@ impl Plan {
         Ok(names)
     }
 
-    /// Makes `to` look like the directory of the whole network, for tools on another machine.
-    pub fn write_overview(&self, to: &Directory, program: &Path) -> Result<(), NetworkError> {
+    /// Makes `to` look like the directory of a network of `nodes`, for tools on another machine.
+    pub fn write_overview(
+        &self,
+        to: &Directory,
+        nodes: &[Member],
+        program: &Path,
+    ) -> Result<Vec<NodeEntry>, NetworkError> {
         let _lock = to.lock()?;
-        let mut nodes: Vec<_> = (0..self.hosts()).flat_map(|host| self.share(host)).collect();
-        nodes.sort_by_key(|node| node.index);
-        let names = self.write(to, &nodes)?;
+        let names = self.write(to, nodes)?;
         let entries = names.iter().map(|name| to.entry(name, program));
-        to.write_listing(&entries.collect::<Result<Vec<NodeEntry>, _>>()?)
+        let entries = entries.collect::<Result<Vec<_>, _>>()?;
+        to.write_listing(&entries).map(|()| entries)
     }
 
     /// A node's key, which puts the nodes into the eight regions in turn.
@@ -237,44 +291,26 @@ impl Plan {
         let mut addresses: Vec<_> = self.hosts.iter().map(|host| host.address).collect();
         addresses.sort_unstable();
         let free_ports = usize::from(u16::MAX - self.first_port);
-        let sizes = || self.hosts.iter().map(|host| host.builders.saturating_add(host.relays));
         let problem = if <[u8; 32]>::from_hex(&self.secret).is_err() {
             "the secret must be 64 hexadecimal digits"
         } else if addresses.windows(2).any(|pair| pair[0] == pair[1]) {
             "a host is listed twice"
-        } else if sizes().any(|nodes| nodes > free_ports / 2) {
+        } else if self.hosts.iter().any(|host| host.nodes() > free_ports / 2) {
             "a host has more nodes than ports"
-        } else if sizes().any(|nodes| nodes == 0) {
+        } else if self.hosts.iter().any(|host| host.attacks && host.nodes() > 0) {
+            "a host that attacks runs no node"
+        } else if self.hosts.iter().any(|host| host.attacks) && !self.remote_rpc {
+            "the attackers need --remote-rpc"
+        } else if self.hosts.iter().any(|host| !host.attacks && host.nodes() == 0) {
             "there are more hosts than nodes"
         } else if self.builders() == 0 {
             "there must be a host, with a builder"
         } else {
             // Reading one setting checks them all, before the plan is copied anywhere.
-            return self.smallest_pool_vbytes().map(drop);
+            return self.pool_vbytes(true).and(self.pool_vbytes(false)).map(drop);
         };
         Err(NetworkError::Options(problem.to_owned()))
     }
-}
-
-fn resolve(name: &str) -> Result<IpAddr, NetworkError> {
-    let found = (name, 0).to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
-    let unknown = || NetworkError::Options(format!("cannot find the host `{name}`"));
-    found.map(|address| address.ip()).ok_or_else(unknown)
-}
-
-/// Gives each node, builders first, to the host that has the least to do so far.
-fn share_out(addresses: &[IpAddr], options: &Options, builder_weight: usize) -> Vec<Host> {
-    let empty = |&address| Host { address, builders: 0, relays: 0 };
-    let mut hosts: Vec<Host> = addresses.iter().map(empty).collect();
-    for index in 0..options.nodes {
-        let work = |host: &&mut Host| host.builders * builder_weight.max(1) + host.relays;
-        match hosts.iter_mut().min_by_key(work) {
-            Some(host) if index < options.builders => host.builders += 1,
-            Some(host) => host.relays += 1,
-            None => break,
-        }
-    }
-    hosts
 }
 
 #[cfg(test)]
@@ -297,6 +333,15 @@ mod tests {
     }
 
     #[test]
+    fn a_host_with_a_part_runs_nothing_else() {
+        let hosts = "192.0.2.1 wallets=2\n192.0.2.2 builders=2 loses-power\n192.0.2.3";
+        let plan = plan(hosts, 7, 3).unwrap();
+        let numbers = |host| plan.share(host).iter().map(|node| node.index).collect::<Vec<_>>();
+        assert_eq!([0, 1, 2].map(numbers), [vec![5, 6], vec![0, 1], vec![2, 3, 4]]);
+        assert!(plan.hosts()[1].loses_power && !plan.lacks_courier(5));
+    }
+
+    #[test]
     fn hosts_derive_the_same_network_from_a_copy_of_the_plan() {
         let dir = tempfile::tempdir().unwrap();
         let original = plan("192.0.2.1\n192.0.2.2", 6, 2).unwrap();
@@ -313,7 +358,15 @@ mod tests {
 
     #[test]
     fn impossible_plans_are_refused() {
-        for (hosts, nodes) in [("", 2), ("192.0.2.1\n192.0.2.1", 2), ("192.0.2.1\n192.0.2.2", 1)] {
+        for (hosts, nodes) in [
+            ("", 2),
+            ("192.0.2.1\n192.0.2.1", 2),
+            ("192.0.2.1\n192.0.2.2", 1),
+            ("192.0.2.1 builders=2", 2),
+            ("192.0.2.1 builders=1", 2),
+            ("192.0.2.1 builder", 2),
+            ("192.0.2.1\n192.0.2.2 attacks", 2),
+        ] {
             assert!(matches!(plan(hosts, nodes, 1), Err(NetworkError::Options(_))), "{hosts}");
         }
     }

@@ -9,13 +9,13 @@ use ferro_measure::quorum;
 use ferro_node::Settings;
 use ferro_relay::Contact;
 use ferro_workload::FIRST_ATTACKER_COIN;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// Where an attacker says that somebody listens, when nobody does.
 pub(super) const DISCARD_PORT: u16 = 9;
 
 /// What an attacker does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum Kind {
     /// Replaces one payment 500 times a second, paying the least that the rules allow

@@ -32,6 +32,9 @@ use super::meter::Meter;
 use super::sockets::{drive, read_clock};
 use super::{Brief, Kind, Tally, crowd, exhaustion, funding, recruit};
 
+/// The file in a network's directory through which attackers take turns at the genesis coins.
+pub const COIN_COUNTER: &str = "next-attack-coin";
+
 /// The time after the last strike, in which the nodes' answers are still counted.
 const AFTERMATH: Duration = Duration::from_secs(1);
 /// The nodes, builders first, at which a bump loop listens.
@@ -172,7 +175,7 @@ pub async fn run(directory: &Directory, options: &Options) -> Result<Report, Att
     };
     let coins = u32::try_from(coins_each * u64::from(seats));
     let coins = coins.map_err(|_| AttackError::OutOfCoins)?;
-    let first = directory.reserve_coins("next-attack-coin", FIRST_ATTACKER_COIN, coins)?;
+    let first = directory.reserve_coins(COIN_COUNTER, FIRST_ATTACKER_COIN, coins)?;
     first.checked_add(coins).ok_or(AttackError::OutOfCoins)?;
 
     let limit = getrlimit(Resource::Nofile);

@@ -40,7 +40,7 @@ mod twins;
 
 pub use attacker::{Attacker, Move, Tally};
 pub use brief::{Aim, Brief, Kind, Strength};
-pub use campaign::{AttackError, Options, Report, run};
+pub use campaign::{AttackError, COIN_COUNTER, Options, Report, run};
 pub use doors::funding;
 pub use recruit::recruit;
 pub use siege::besiege;

@@ -22,14 +22,16 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::AttackError;
 use super::counters::Counters;
+use super::{AttackError, COIN_COUNTER};
 
 const DEPTH: u32 = 6;
 const DOUBLE_SPENDS: u32 = 100;
 /// What a nearly empty branch takes from the top of the pool.
 const FIRST_BLOCK_TXS: usize = 2_000;
 const LATER_BLOCK_TXS: usize = 100;
+/// What each of six small blocks holds.
+const SMALL_BLOCK_TXS: usize = 3_400;
 /// The gap between one node's template calls.
 const POLL_GAP: Duration = Duration::from_millis(20);
 /// How long the watch goes on after the last node has switched.
@@ -47,6 +49,8 @@ pub enum Undone {
     Raced,
     /// The same six, by blocks with nothing but the double spends
     Emptied,
+    /// Six that share the best 20,400 transactions of the pool, by the same
+    Small,
     /// The next six of the schedule, by nearly empty ones
     Scheduled,
 }
@@ -140,8 +144,7 @@ impl Fork {
         followers: &[Client],
         undone: Undone,
     ) -> Result<Self, AttackError> {
-        let first =
-            directory.reserve_coins("next-attack-coin", FIRST_ATTACKER_COIN, DOUBLE_SPENDS)?;
+        let first = directory.reserve_coins(COIN_COUNTER, FIRST_ATTACKER_COIN, DOUBLE_SPENDS)?;
         let (victims, rivals) = double_spends(first);
         let (fork, undone_txs) = grow_old_branch(old, undone, &victims).await?;
         await_tip(followers, old.call("getbestblockhash", ()).await?).await?;
@@ -150,7 +153,7 @@ impl Fork {
         new.call::<()>("invalidateblock", [fork]).await?;
         let (first_txs, later_txs) = match undone {
             Undone::Raced => (usize::MAX, usize::MAX),
-            Undone::Emptied => (0, 0),
+            Undone::Emptied | Undone::Small => (0, 0),
             Undone::Rushed | Undone::Scheduled => (FIRST_BLOCK_TXS, LATER_BLOCK_TXS),
         };
         make_block(new, &rivals, first_txs, &doomed).await?;
@@ -193,8 +196,14 @@ async fn grow_old_branch(
     for victim in victims {
         builder.call::<IgnoredAny>("submitpackage", (victim.each_ref().map(hex), 0)).await?;
     }
+    let best = if undone == Undone::Small { template(builder).await? } else { Vec::new() };
+    let mut slices = best.chunks(best.len().div_ceil(DEPTH as usize).clamp(1, SMALL_BLOCK_TXS));
     while builder.call::<u32>("getblockcount", ()).await? < base + DEPTH {
         match undone {
+            Undone::Small => {
+                let txs: Vec<_> = slices.next().into_iter().flatten().map(|tx| &tx.data).collect();
+                builder.call::<IgnoredAny>("generateblock", (FAUCET_ADDRESS, txs)).await?;
+            }
             Undone::Rushed | Undone::Raced | Undone::Emptied => {
                 builder.call::<IgnoredAny>("generatetoaddress", (1, FAUCET_ADDRESS)).await?;
             }
@@ -221,6 +230,11 @@ struct TemplateTx {
     data: String,
 }
 
+async fn template(builder: &Client) -> Result<Vec<TemplateTx>, CallError> {
+    let request = [json!({"rules": ["segwit"]})];
+    Ok(builder.call::<Template>("getblocktemplate", request).await?.transactions)
+}
+
 /// Makes a block of `first`, and the first `count` of the template that are not `doomed`.
 async fn make_block(
     builder: &Client,
@@ -234,9 +248,7 @@ async fn make_block(
     }
     let mut txs: Vec<String> = first.iter().map(hex).collect();
     if count > 0 {
-        let template: Template =
-            builder.call("getblocktemplate", [json!({"rules": ["segwit"]})]).await?;
-        let sound = template.transactions.into_iter().filter(|tx| !doomed.contains(&tx.txid));
+        let sound = template(builder).await?.into_iter().filter(|tx| !doomed.contains(&tx.txid));
         txs.extend(sound.take(count).map(|tx| tx.data));
     }
     Ok(builder.call::<Made>("generateblock", (FAUCET_ADDRESS, txs)).await?.hash)

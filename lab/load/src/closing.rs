@@ -22,8 +22,8 @@ const METER_PATIENCE: Duration = Duration::from_secs(10);
 /// A node's running totals.
 #[derive(Clone, Copy)]
 pub(super) struct Meter {
-    cpu_us: Option<u64>,
-    received_bytes: u64,
+    pub(super) cpu_us: Option<u64>,
+    pub(super) received_bytes: u64,
 }
 
 /// Reads the totals of each node that answers.

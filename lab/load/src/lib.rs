@@ -110,6 +110,9 @@ pub enum LoadError {
     /// An attacker's process could not be started.
     #[error("cannot start an attacker: {0}")]
     Attacker(io::Error),
+    /// A hostile run was asked of a plan without attackers.
+    #[error("no host of the plan attacks: see docs/deploy.md")]
+    NoAttackers,
     /// The run that a host was to join is over.
     #[error("the run is over already: is the start time right?")]
     TooLate,
@@ -287,6 +290,8 @@ impl Run {
 /// One node, as the run knows it.
 struct Node {
     client: Client,
+    /// The name or address of its machine.
+    host: String,
     /// Its process, if that is on this machine.
     process: Option<Process>,
     running: watch::Sender<bool>,
@@ -296,8 +301,11 @@ struct Node {
 
 impl Node {
     fn new(entry: &NodeEntry) -> Result<Self, CallError> {
+        let address = entry.rpc.trim_start_matches("http://");
+        let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
         Ok(Self {
             client: entry.client()?,
+            host: host.trim_matches(['[', ']']).to_owned(),
             process: Process::find(entry),
             running: watch::Sender::new(true),
             tip: watch::Sender::new(None),

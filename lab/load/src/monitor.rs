@@ -9,15 +9,20 @@ use ferro_launcher::{NodeEntry, Process};
 use ferro_measure::{Block, Event};
 use ferro_rpc::client::{CallError, Client};
 use serde::Deserialize;
+use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
-use tokio::time::MissedTickBehavior;
+use tokio::time::{MissedTickBehavior, timeout};
 
-use super::Run;
 use super::sender::Feedback;
+use super::{Node, Run};
 
 /// Rare enough to add well under a microsecond to a node's CPU per transaction at peak.
 pub(super) const MONITOR_PERIOD: Duration = Duration::from_millis(200);
+/// Linux asks for a connection three times in this long.
+const SILENT_MACHINE: Duration = Duration::from_millis(3_500);
+/// That of the discard service.
+const CLOSED_PORT: u16 = 9;
 /// The generator takes a block in slices of this many transactions, between submissions.
 const FEEDBACK_SLICE: usize = 1_000;
 
@@ -32,7 +37,8 @@ pub(super) struct PoolInfo {
 /// Follows one node's tip and liveness for ever.
 ///
 /// A node has stopped if it refuses connections, is paused, or is catching up after a restart.
-/// One that is merely slow still counts, or an overloaded builder would improve the figures.
+/// One that is merely slow still counts, or an overloaded builder would improve the figures. A node
+/// on another machine has also stopped if that machine [is gone](machine_is_gone).
 pub(super) async fn monitor(run: Arc<Run>, index: usize) {
     let node = &run.nodes[index];
     let client = node.client.clone().with_timeout(Duration::from_secs(1));
@@ -59,6 +65,9 @@ pub(super) async fn monitor(run: Arc<Run>, index: usize) {
                 run.set_tip(index, asked_us, hash);
             }
             Err(error) if error.node_is_down() => run.set_running(index, false),
+            Err(CallError::TimedOut) if node.process.is_none() && machine_is_gone(node).await => {
+                run.set_running(index, false);
+            }
             Err(_) => {}
         }
         if !was_full && round.is_multiple_of(5) && is_full(&client).await.unwrap_or(false) {
@@ -66,6 +75,12 @@ pub(super) async fn monitor(run: Arc<Run>, index: usize) {
             run.recorder.record(Event::PoolFull { at_us: run.now_us(), node: index });
         }
     }
+}
+
+/// A running machine's kernel refuses a connection to a closed port at once, whatever state its node
+/// is in. One that has been destroyed says nothing, even when the request is repeated.
+async fn machine_is_gone(node: &Node) -> bool {
+    timeout(SILENT_MACHINE, TcpStream::connect((node.host.as_str(), CLOSED_PORT))).await.is_err()
 }
 
 /// The process that the network's list now gives for a node, which is new after a restart.

@@ -42,6 +42,8 @@ pub struct Tally {
     pub sent_txs: usize,
     /// Transactions acknowledged.
     pub accepted_txs: usize,
+    /// Their serialized size.
+    pub accepted_bytes: u64,
     /// Rescues that reached the builders.
     pub rescued: usize,
     /// The longest that one of those took.
@@ -106,8 +108,10 @@ impl Ledger {
             Event::Answered { at_us, id, node, answer, .. } => {
                 if let Some(record) = self.records.get_mut(&id).filter(|r| !r.is_accepted()) {
                     record.answer = Some((node, answer, at_us));
-                    self.tally.accepted_txs +=
-                        usize::from(record.is_accepted()) * record.txids.len();
+                    if record.is_accepted() {
+                        self.tally.accepted_txs += record.txids.len();
+                        self.tally.accepted_bytes += u64::from(record.bytes);
+                    }
                 }
             }
             Event::Arrived { at_us, id } => {
@@ -158,6 +162,26 @@ impl Ledger {
     /// Where each of `txids` confirmed, for those that did. They need not be of this run's traffic.
     pub fn confirmations(&self, txids: &HashSet<Txid>) -> HashMap<Txid, Confirmation> {
         self.chain.confirmations(txids)
+    }
+
+    /// Every transaction that was acknowledged, and by which node.
+    pub fn acknowledged(&self) -> impl Iterator<Item = (usize, Txid)> {
+        let by_node = self.records.values().filter_map(|record| match record.answer {
+            Some((node, Answer::Accepted, _)) => Some((node, &record.txids)),
+            _ => None,
+        });
+        by_node.flat_map(|(node, txids)| txids.iter().map(move |txid| (node, *txid)))
+    }
+
+    /// The original of each fee bump that was not refused.
+    pub fn bumped(&self) -> impl Iterator<Item = Txid> {
+        self.records.values().filter_map(|record| {
+            match (record.submission.footing, &record.answer) {
+                (_, Some((_, Answer::Refused(_), _))) => None,
+                (Footing::Replaces(original), _) => Some(original),
+                _ => None,
+            }
+        })
     }
 
     /// Whether some rescue is neither confirmed nor past its deadline, so that a verdict needs
@@ -306,17 +330,16 @@ impl Ledger {
         may_be_silent: bool,
         violations: &mut Violations,
     ) -> Traffic {
-        let (mut refusals, mut unanswered, mut accepted_bytes) = (BTreeMap::new(), 0, 0);
+        let (mut refusals, mut unanswered) = (BTreeMap::new(), 0);
         for record in self.records.values() {
             let Some((node, answer, _)) = &record.answer else {
                 unanswered += 1;
                 continue;
             };
             match answer {
-                Answer::Accepted => accepted_bytes += u64::from(record.bytes),
                 Answer::Refused(reason) => *refusals.entry(reason.clone()).or_default() += 1,
                 Answer::None(_) => unanswered += 1,
-                Answer::Nonsense(_) => {}
+                Answer::Accepted | Answer::Nonsense(_) => {}
             }
             let is_excused = may_be_silent && matches!(answer, Answer::None(_));
             if !is_excused && !self.is_plausible(record, *node, answer, chain) {
@@ -331,7 +354,7 @@ impl Ledger {
             submissions: self.records.len(),
             offered_txs: self.tally.sent_txs,
             accepted_txs: self.tally.accepted_txs,
-            accepted_bytes,
+            accepted_bytes: self.tally.accepted_bytes,
             refusals,
             unanswered,
             reply: accepted.filter_map(reply_s).collect(),

@@ -27,5 +27,5 @@ pub use report::{
     AcrossNodes, Blocks, Condition, Costs, Delivery, Gates, PROMISED_S, Report, Row, Traffic,
     Violation, Violations,
 };
-pub use stats::{Percentiles, Seconds};
+pub use stats::{Percentiles, Seconds, or_never};
 pub use subtotal::Subtotal;

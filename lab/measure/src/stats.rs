@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// The spread of some durations. JSON shows an infinite one, or the lack of any, as `null`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -10,10 +10,13 @@ pub struct Percentiles {
     /// How many durations there were.
     pub count: usize,
     /// The median.
+    #[serde(deserialize_with = "or_never")]
     pub p50_s: f64,
     /// The smallest duration that at least 99% do not exceed.
+    #[serde(deserialize_with = "or_never")]
     pub p99_s: f64,
     /// The longest.
+    #[serde(deserialize_with = "or_never")]
     pub max_s: f64,
 }
 
@@ -42,6 +45,11 @@ impl fmt::Display for Seconds {
             seconds => f.pad(&format!("{seconds:.3}")),
         }
     }
+}
+
+/// Reads back a duration that JSON shows as `null` if it is infinite.
+pub fn or_never<'de, D: Deserializer<'de>>(from: D) -> Result<f64, D::Error> {
+    Ok(Option::deserialize(from)?.unwrap_or(f64::INFINITY))
 }
 
 pub(super) fn seconds(microseconds: u64) -> f64 {

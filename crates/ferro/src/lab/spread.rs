@@ -10,7 +10,7 @@ use clap::value_parser;
 use ferro_check::{History, Rules};
 use ferro_launcher::{Directory, Plan};
 use ferro_load::FIRST_COIN;
-use ferro_load::spread::{self, Merged, Script};
+use ferro_load::spread::{self, Hostility, Merged, Script};
 use serde::Serialize;
 
 use super::interrupt::until_interrupted;
@@ -31,7 +31,7 @@ pub struct LoadArgs {
     /// How long to send for
     #[arg(long, value_name = "S", default_value_t = 300, value_parser = value_parser!(u32).range(1..))]
     seconds: u32,
-    /// How much longer the run goes on, while the pools are emptied into blocks
+    /// How much longer the run goes on, for the last packages and blocks to get around
     #[arg(long, value_name = "S", default_value_t = 60, value_parser = value_parser!(u32).range(20..))]
     settle: u32,
     #[command(flatten)]
@@ -39,6 +39,16 @@ pub struct LoadArgs {
     /// This far into the run, make six blocks a second apart and then undo them
     #[arg(long, value_name = "S")]
     reorg_at: Option<u32>,
+    /// Have the hosts that attack play all of `ferro bench --hostile`. Once for each network
+    #[arg(long)]
+    hostile: bool,
+    /// With --hostile: how long before the start the pools begin to be filled
+    #[arg(long, value_name = "S", default_value_t = 50, requires = "hostile")]
+    fill: u32,
+    /// With --hostile: the size of the attacks
+    #[arg(long, value_name = "PERCENT", default_value_t = 100, requires = "hostile")]
+    #[arg(value_parser = value_parser!(u32).range(2..=100))]
+    scale: u32,
     /// The first genesis coin to spend. A second run on one network needs others
     #[arg(long, value_name = "K", default_value_t = FIRST_COIN)]
     first_coin: u32,
@@ -83,6 +93,10 @@ pub fn load(args: LoadArgs) -> anyhow::Result<ExitCode> {
         first_coin: args.first_coin,
         settle: Duration::from_secs(args.settle.into()),
         reorg_at: args.reorg_at.map(|at_s| Duration::from_secs(at_s.into())),
+        hostility: args.hostile.then(|| Hostility {
+            fill: Duration::from_secs(args.fill.into()),
+            scale_percent: args.scale,
+        }),
     };
     until_interrupted(async {
         spread::run(&plan, host, &Directory::new(&args.share.dir)?, &script, &args.record).await?;

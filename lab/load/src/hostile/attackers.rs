@@ -1,5 +1,6 @@
 //! Runs each attack as a process of `ferro attack`, on the attackers' own cores.
 
+use std::path::PathBuf;
 use std::process::Stdio;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,17 +8,15 @@ use std::time::Duration;
 use bitcoin::hex::DisplayHex;
 use ferro_attack::Kind;
 use ferro_chain::Tx;
-use ferro_launcher::ScratchNetwork;
 use futures_util::future::join_all;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tokio::io::AsyncWriteExt;
 use tokio::process::{Child, ChildStdin, Command};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
-use super::cast::Cast;
-use super::{HEAD_START, OVERTIME, Options};
+use super::{Listing, scaled};
 use crate::LoadError;
 
 /// An attacker asks every node for its counters before it reports, and may wait for a slow one.
@@ -27,17 +26,27 @@ const JAMMER_LINKS: u64 = 8;
 /// For each of the four ways to withhold. That makes a sixth of all the relays.
 const WITHHOLDERS: u64 = 2;
 
+/// The attacks that one machine makes.
+pub(super) struct Arsenal {
+    pub(super) program: PathBuf,
+    pub(super) cores: Vec<usize>,
+    /// Each with its targets, by their places in the listing.
+    pub(super) attacks: Vec<(Kind, Vec<usize>)>,
+    pub(super) scale_percent: u32,
+    /// Longer than any of them is needed.
+    pub(super) lasts: Duration,
+}
+
 pub(super) struct Attackers<'a> {
-    options: &'a Options,
-    network: &'a ScratchNetwork,
-    cast: &'a Cast,
+    arsenal: Arsenal,
+    listing: &'a Listing,
     running: Vec<(Kind, Child)>,
     informer: Informer,
     reports: Vec<AttackReport>,
 }
 
 /// What one attack did.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AttackReport {
     pub kind: Kind,
     /// Whether it lasted until it was stopped, and reported that it had struck.
@@ -51,9 +60,9 @@ pub struct AttackReport {
 pub(super) struct Informer(Arc<Mutex<Option<ChildStdin>>>);
 
 impl<'a> Attackers<'a> {
-    pub(super) fn new(options: &'a Options, network: &'a ScratchNetwork, cast: &'a Cast) -> Self {
+    pub(super) fn new(arsenal: Arsenal, listing: &'a Listing) -> Self {
         let (running, informer, reports) = Default::default();
-        Self { options, network, cast, running, informer, reports }
+        Self { arsenal, listing, running, informer, reports }
     }
 
     pub(super) fn informer(&self) -> Informer {
@@ -62,8 +71,8 @@ impl<'a> Attackers<'a> {
 
     /// Starts those of the run's attacks that are `wanted`, and says whether there were any.
     pub(super) fn start(&mut self, wanted: impl Fn(Kind) -> bool) -> Result<bool, LoadError> {
-        for &kind in self.options.attacks.iter().filter(|kind| wanted(**kind)) {
-            let mut child = self.command(kind).spawn().map_err(LoadError::Attacker)?;
+        for &(kind, ref targets) in self.arsenal.attacks.iter().filter(|(kind, _)| wanted(*kind)) {
+            let mut child = self.command(kind, targets).spawn().map_err(LoadError::Attacker)?;
             if kind == Kind::FlightJam {
                 self.informer = Informer(Arc::new(Mutex::new(child.stdin.take())));
             }
@@ -86,30 +95,30 @@ impl<'a> Attackers<'a> {
         self.reports.extend(join_all(self.running.drain(..).map(finish)).await);
     }
 
-    pub(super) fn into_reports(self) -> Vec<AttackReport> {
-        self.reports
+    pub(super) fn take_reports(&mut self) -> Vec<AttackReport> {
+        std::mem::take(&mut self.reports)
     }
 
-    fn command(&self, kind: Kind) -> Command {
-        let Self { options, network, cast, .. } = self;
+    fn command(&self, kind: Kind, targets: &[usize]) -> Command {
+        let Self { arsenal, listing, .. } = self;
+        let scaled = |full| scaled(full, arsenal.scale_percent);
         let usual = kind.strength();
         let (identities, rate) = (u64::from(usual.identities), u64::from(usual.per_second));
         let (identities, rate) = match kind {
-            _ if kind.is_relay() => (options.scaled(WITHHOLDERS), rate),
+            _ if kind.is_relay() => (scaled(WITHHOLDERS), rate),
             Kind::FlightJam => (JAMMER_LINKS, rate),
             _ if !kind.is_crowd() || matches!(kind, Kind::Bytes | Kind::EmptyRecords) => {
-                (options.scaled(identities), options.scaled(rate))
+                (scaled(identities), scaled(rate))
             }
-            _ => (options.scaled(identities), rate),
+            _ => (scaled(identities), rate),
         };
-        let seconds = (HEAD_START[0] + options.span + OVERTIME).as_secs();
-        let mut command = Command::new(&options.attacker_program);
+        let seconds = arsenal.lasts.as_secs();
+        let mut command = Command::new(&arsenal.program);
         command.args(["attack", &kind.name(), "--ecdsa", "--stdin", "--dir"]);
-        command.arg(network.directory().path()).arg(format!("--seconds={seconds}"));
+        command.arg(listing.directory.path()).arg(format!("--seconds={seconds}"));
         command.args([format!("--identities={identities}"), format!("--rate={rate}")]);
-        command.args(options.attacker_cores.iter().map(|core| format!("--cores={core}")));
-        let targets = cast.targets(kind).into_iter();
-        command.args(targets.map(|node| format!("--target={}", network.nodes()[node].name)));
+        command.args(arsenal.cores.iter().map(|core| format!("--cores={core}")));
+        command.args(targets.iter().map(|node| format!("--target={}", listing.nodes[*node].name)));
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true);
         command
     }
@@ -125,6 +134,16 @@ impl Informer {
 }
 
 impl AttackReport {
+    /// Adds what another machine did of the same attack.
+    pub(super) fn absorb(&mut self, other: &Self) {
+        self.has_run &= other.has_run;
+        for (name, count) in other.line.as_object().into_iter().flatten() {
+            if let Some(count) = count.as_u64() {
+                self.line[name] = (self.count(name) + count).into();
+            }
+        }
+    }
+
     /// One of its counts.
     pub(super) fn count(&self, name: &str) -> u64 {
         self.line[name].as_u64().unwrap_or(0)

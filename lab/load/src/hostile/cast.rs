@@ -20,7 +20,7 @@ use super::{ATTACKS, Options};
 use crate::LoadError;
 
 /// The wallets' nodes that have parts of their own. They are the last in the list.
-const LATECOMERS: usize = 4;
+pub(super) const LATECOMERS: usize = 4;
 const USUAL_ADDRESS: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 /// Its peers see the lone node dial from the usual address, so only the attacker finds it here.
 const HIDDEN_ADDRESS: IpAddr = IpAddr::V6(Ipv6Addr::LOCALHOST);
@@ -51,10 +51,10 @@ pub(super) struct Cast {
 }
 
 impl Cast {
-    pub(super) async fn assemble(options: &Options) -> Result<(ScratchNetwork, Self), LoadError> {
-        let ferro_launcher::Options { nodes, builders, .. } = options.network;
+    /// The parts in a list of this many nodes, for a network whose sizes are yet to be given.
+    pub(super) fn new(nodes: usize, builders: usize) -> Self {
         let (victims, first) = (Aim::Builders.choose(nodes, builders, 0).len(), nodes - LATECOMERS);
-        let mut cast = Self {
+        Self {
             flooded_builders: 0..victims,
             jammed_builders: victims..2 * victims,
             spared_builders: 2 * victims..builders,
@@ -63,10 +63,22 @@ impl Cast {
             gossiper: first + 1,
             lone: first + 3,
             next_hop: first - 1,
+            signature_extra_hashes: 0,
+            block_vbytes: 0,
+            relay_pool_vbytes: 0,
+            builder_pool_vbytes: 0,
+        }
+    }
+
+    pub(super) async fn assemble(options: &Options) -> Result<(ScratchNetwork, Self), LoadError> {
+        let ferro_launcher::Options { nodes, builders, .. } = options.network;
+        let first = nodes - LATECOMERS;
+        let mut cast = Self {
             signature_extra_hashes: hashes_per_signature(),
             block_vbytes: options.scaled(options.network.block_vbytes),
             relay_pool_vbytes: options.scaled(options.network.pool_vbytes.unwrap_or_default()),
             builder_pool_vbytes: options.scaled(options.network.builder_pool_vbytes.unwrap_or(0)),
+            ..Self::new(nodes, builders)
         };
         let mut shape = ferro_launcher::Options {
             nodes: first,
@@ -92,8 +104,7 @@ impl Cast {
         let bootstrap = Override::new("peers.bootstrap", vec![chosen.to_string()]);
         shape.exceptions.push((cast.lone, bootstrap));
         shape.nodes = nodes;
-        let has_hiding_place = TcpListener::bind((HIDDEN_ADDRESS, 0)).is_ok();
-        let address = if has_hiding_place { HIDDEN_ADDRESS } else { USUAL_ADDRESS };
+        let address = if has_hiding_place() { HIDDEN_ADDRESS } else { USUAL_ADDRESS };
         block_in_place(|| network.grow(&options.node_program, &shape, address, 1))?;
         let linked = peers(&network.nodes()[cast.lone]).await?;
         let next_hop = contacts.iter().position(|contact| linked.contains(&contact.id));
@@ -130,6 +141,8 @@ impl Cast {
     pub(super) fn entry_node(&self, class: Class, path: Path, nth: usize) -> usize {
         match (class, path) {
             (Class::OnePeer, _) => self.lone,
+            // Its entry follows the last node's.
+            (Class::Gateway, _) => self.lone + 1,
             (Class::Flooded, _) => self.flooded_wallets[usize::from(path == Path::Gossip)],
             (_, Path::Gossip) => self.gossiper,
             _ => self.relay(nth),
@@ -151,7 +164,7 @@ impl Cast {
         (0..self.spared_builders.start).chain(self.flooded_wallets).chain([self.lone])
     }
 
-    fn exceptions(&self) -> Vec<(usize, Override)> {
+    pub(super) fn exceptions(&self) -> Vec<(usize, Override)> {
         let hashes = Override::new("chain.signature_extra_hashes", self.signature_extra_hashes);
         let mut exceptions: Vec<_> = self.victims().map(|node| (node, hashes.clone())).collect();
         for node in [self.gossiper, self.flooded_wallets[1], self.lone] {
@@ -172,6 +185,10 @@ pub(super) fn is_full_size(options: &Options) -> bool {
     size == (48, 8, 40, 100) && has_usual_traffic && has_all_attacks && overrides.is_empty()
 }
 
+pub(super) fn has_hiding_place() -> bool {
+    TcpListener::bind((HIDDEN_ADDRESS, 0)).is_ok()
+}
+
 async fn peers(node: &NodeEntry) -> Result<Vec<NodeId>, LoadError> {
     #[derive(Deserialize)]
     struct Peer {
@@ -182,7 +199,7 @@ async fn peers(node: &NodeEntry) -> Result<Vec<NodeId>, LoadError> {
 }
 
 /// How many rounds of SHA-256 cost this machine as much as checking one ECDSA signature.
-fn hashes_per_signature() -> u32 {
+pub(super) fn hashes_per_signature() -> u32 {
     let (context, digest) = (Secp256k1::new(), Message::from_digest([7; 32]));
     let secret = SecretKey::from_slice(&constants::ONE).expect("1 is a private key");
     let (key, signature) = (secret.public_key(&context), context.sign_ecdsa(&digest, &secret));

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use ferro_attack::pins::MOVE;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// What is done to a rescue, on top of the attacks on the builders, which all of them meet.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Class {
     /// Nothing more: its own node only has the storms to bear.
@@ -23,6 +23,8 @@ pub enum Class {
     Cycled,
     /// It is a ladder, and must climb over a pin that only the builders hold.
     Ladder,
+    /// It goes through a gateway, one of whose nodes loses power. Only a run on many hosts has it.
+    Gateway,
     /// It is sent while six blocks are undone.
     Reorg,
     /// It is sent while free junk crosses every link.
@@ -32,7 +34,7 @@ pub enum Class {
 }
 
 /// How a rescue is sent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Path {
     /// By `submitpackage` or `submitladder`, at a node with the usual settings.
@@ -63,6 +65,7 @@ impl Class {
             Self::Pinned => "pinned",
             Self::Cycled => "cycled",
             Self::Ladder => "ladder",
+            Self::Gateway => "gateway",
             Self::Reorg => "reorg",
             Self::SplitRelay => "split-relay",
             Self::SplitFlush => "split-flush",
@@ -73,6 +76,7 @@ impl Class {
         match self {
             Self::OnePeer => &[Path::Gossip, Path::Raw],
             Self::Ladder => &[Path::Courier, Path::Gossip],
+            Self::Gateway => &[Path::Courier, Path::Raw],
             _ => &Path::ALL,
         }
     }
@@ -81,7 +85,7 @@ impl Class {
     pub(super) fn gap(self) -> Duration {
         Duration::from_millis(match self {
             Self::Storm | Self::Flooded | Self::Reorg | Self::SplitRelay | Self::SplitFlush => 200,
-            Self::OnePeer | Self::Pinned | Self::Cycled | Self::Ladder => 400,
+            Self::OnePeer | Self::Pinned | Self::Cycled | Self::Ladder | Self::Gateway => 400,
             // The jammer can keep up only so many at once.
             Self::Jammed => 2_000,
         })

@@ -10,7 +10,7 @@ use std::time::Duration;
 use ferro_attack::connection;
 use ferro_chain::Tx;
 use ferro_chain::wallet::{TxBuilder, Utxo};
-use ferro_launcher::{NodeEntry, ScratchNetwork};
+use ferro_launcher::NodeEntry;
 use ferro_relay::courier::{Answer, CourierMessage, ParcelId, Priority};
 use ferro_relay::peers::PeerMessage;
 use ferro_relay::wire::Message;
@@ -20,6 +20,7 @@ use futures_util::future::join_all;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
+use super::Listing;
 use super::cast::Cast;
 use crate::LoadError;
 use crate::monitor::PoolInfo;
@@ -33,16 +34,19 @@ const RELAYS_SHARE: Range<u64> = 1_500..2_500;
 const BUILDERS_SHARE: Range<u64> = 1_010..1_400;
 const OFFERS_AT_ONCE: usize = 64;
 const FULL_PERCENT: f64 = 97.0;
-/// For each of the two shares. The run goes on with pools that are not full, and fails.
-const PATIENCE: Duration = Duration::from_secs(20);
 
-/// Returns how full the emptiest relay and the emptiest builder are, in percent.
-pub(super) async fn fill(network: &ScratchNetwork, cast: &Cast) -> Result<[f64; 2], LoadError> {
-    let clients = network.nodes().iter().map(NodeEntry::client).collect::<Result<Vec<_>, _>>()?;
+/// Returns how full the emptiest relay and the emptiest builder are, in percent. Each of the two
+/// shares is waited for with this `patience`.
+pub(super) async fn fill(
+    listing: &Listing,
+    cast: &Cast,
+    patience: Duration,
+) -> Result<[f64; 2], LoadError> {
+    let clients = listing.nodes.iter().map(NodeEntry::client).collect::<Result<Vec<_>, _>>()?;
     let (builders, relays) = clients.split_at(cast.relays.start);
     // With its one link, the lone node takes longer than all the others together.
     let relays = &relays[..relays.len() - 1];
-    let shared = network.directory().network_file()?.network();
+    let shared = listing.directory.network_file()?.network();
     let for_relays = (cast.relay_pool_vbytes * 103 / 100 / FILLER_VBYTES) as u32;
     let for_builders = (cast.builder_pool_vbytes / FILLER_VBYTES) as u32;
     let shares = [
@@ -57,7 +61,7 @@ pub(super) async fn fill(network: &ScratchNetwork, cast: &Cast) -> Result<[f64; 
             let txs = own.map(move |number| filler(number, &all, &feerates));
             senders.spawn(hand_in(*builder, shared.id, txs));
         }
-        let give_up = Instant::now() + PATIENCE;
+        let give_up = Instant::now() + patience;
         while emptiest(pools).await < FULL_PERCENT && Instant::now() < give_up {
             sleep(Duration::from_millis(100)).await;
         }

@@ -10,12 +10,13 @@ use std::time::Duration;
 use ferro_chain::Tx;
 use ferro_launcher::Process;
 use ferro_measure::{Arrivals, Comeback, Poll, Return};
+use ferro_rpc::client::{CallError, RpcError};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, timeout_at};
 
 use crate::Run;
-use crate::watcher::{BuilderView, POLL_PERIOD, Watched};
+use crate::watcher::{BuilderView, Watched};
 
 /// A rescue that has not arrived after this long counts as never arriving.
 pub(super) const PATIENCE: Duration = Duration::from_secs(15);
@@ -48,9 +49,10 @@ pub(super) struct Watch {
 }
 
 impl Lookout {
-    pub(super) fn start(run: &Arc<Run>, tasks: &mut JoinSet<()>) -> Self {
+    pub(super) fn start(run: &Arc<Run>, period: Duration, tasks: &mut JoinSet<()>) -> Self {
         let lookout = Self { run: run.clone(), subjects: Arc::default() };
-        (0..run.setup.builders).for_each(|builder| _ = tasks.spawn(lookout.clone().poll(builder)));
+        (0..run.setup.builders)
+            .for_each(|builder| _ = tasks.spawn(lookout.clone().poll(builder, period)));
         lookout
     }
 
@@ -65,9 +67,9 @@ impl Lookout {
         Watch { run: self.run.clone(), news }
     }
 
-    async fn poll(self, builder: usize) {
+    async fn poll(self, builder: usize, period: Duration) {
         let (node, mut view) = (&self.run.nodes[builder], BuilderView::default());
-        let mut ticks = tokio::time::interval(POLL_PERIOD);
+        let mut ticks = tokio::time::interval(period);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         let mut is_slow = false;
         for round in 0.. {
@@ -87,11 +89,11 @@ impl Lookout {
             // Only death takes a builder out of the count: one that is slow or deaf lacks the package.
             let mut answers = match view.poll(&node.client, &packages).await {
                 Ok(answers) => Some(answers.into_iter()),
-                Err(_) if node.process.is_some_and(Process::is_gone) => None,
+                Err(error) if node.process.map_or(shows_death(&error), Process::is_gone) => None,
                 Err(_) => continue,
             };
             let poll = Poll { asked_us, answered_us: self.run.now_us() };
-            is_slow = u128::from(poll.answered_us - asked_us) > 10 * POLL_PERIOD.as_micros();
+            is_slow = u128::from(poll.answered_us - asked_us) > 10 * period.as_micros();
             for Subject { packages, news } in due {
                 let holds = answers.as_mut().map(|all| all.take(packages.len()).collect());
                 _ = news.send(Sighting { builder, poll, holds });
@@ -148,6 +150,15 @@ impl Watch {
 
     fn micros(&self, moment: Instant) -> u64 {
         (moment - self.run.start).as_micros() as u64
+    }
+}
+
+/// For a builder on another machine: its port is closed, or it has not caught up after a restart.
+fn shows_death(error: &CallError) -> bool {
+    match error {
+        CallError::NotConnected(cause) => cause.contains("refused"),
+        CallError::Rpc(error) => error.code == RpcError::WARMING_UP,
+        _ => false,
     }
 }
 

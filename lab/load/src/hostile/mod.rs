@@ -6,6 +6,8 @@
 //! 3. With the attacks still on, six blocks are made and undone (`reorganization`).
 //! 4. All of that stops, the costs are read, and the two split attacks have their turn (`splits`).
 //!
+//! [`hosts`] plays the same against a network on many machines, with the `parts` that its plan gives.
+//!
 //! Every wait has a limit, so a run ends with a `report` whatever becomes of the nodes.
 
 mod attackers;
@@ -14,7 +16,9 @@ mod cast;
 mod channel;
 mod class;
 mod fill;
+pub mod hosts;
 mod lookout;
+mod parts;
 mod probe;
 mod reorganization;
 mod report;
@@ -28,14 +32,15 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use ferro_attack::Kind;
-use ferro_launcher::ScratchNetwork;
+use ferro_attack::reorg::Undone;
+use ferro_launcher::{Directory, NodeEntry, ScratchNetwork};
 use ferro_measure::PROMISED_S;
 use ferro_workload::{Profile, Terrain};
 use futures_util::future::join_all;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use self::attackers::Attackers;
+use self::attackers::{Arsenal, Attackers};
 use self::blocks::Miner;
 use self::cast::Cast;
 use self::class::Class;
@@ -44,6 +49,7 @@ use self::probe::Probes;
 pub use self::report::Report;
 use self::report::{Gates, Phases, Row};
 use self::rescues::{BEFORE_BLOCK, Wallets};
+use super::watcher::POLL_PERIOD;
 use super::{Begun, LoadError, Run, closing, sender};
 
 /// The attacks of the benchmark, besides pins, cycles and the reorganization.
@@ -73,11 +79,13 @@ pub const ATTACKS: [Kind; 20] = [
 /// The attackers' head start on the first rescue, at full size and at the smallest.
 const HEAD_START: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(5)];
 /// In sat/vB: the filler and the attackers' baits can raise no floor this far.
-const HIGHEST_FLOOR: f64 = 10.0;
+pub(super) const HIGHEST_FLOOR: f64 = 10.0;
 /// Attackers with few links get in first. The floods would keep them out as they keep out anyone.
 const FLOODS_FOLLOW: Duration = Duration::from_millis(1_500);
 /// How far into the main phase its block comes, in percent.
 const BLOCK_AT_PERCENT: u32 = 60;
+/// For each of the two shares of the filler. The run goes on with pools that are not full, and fails.
+const FILL_PATIENCE: Duration = Duration::from_secs(20);
 /// Longer than the traffic and the attacks are ever needed after the main phase.
 const OVERTIME: Duration = Duration::from_secs(120);
 
@@ -106,14 +114,33 @@ pub struct Options {
 
 impl Options {
     fn scaled(&self, full: u64) -> u64 {
-        (full * u64::from(self.scale_percent)).div_ceil(100)
+        scaled(full, self.scale_percent)
     }
+
+    fn arsenal(&self, cast: &Cast) -> Arsenal {
+        Arsenal {
+            program: self.attacker_program.clone(),
+            cores: self.attacker_cores.clone(),
+            attacks: self.attacks.iter().map(|kind| (*kind, cast.targets(*kind))).collect(),
+            scale_percent: self.scale_percent,
+            lasts: HEAD_START[0] + self.span + OVERTIME,
+        }
+    }
+}
+
+fn scaled(full: u64, percent: u32) -> u64 {
+    (full * u64::from(percent)).div_ceil(100)
+}
+
+/// The nodes that play a part, wherever they run, and the directory in which attackers find them.
+struct Listing {
+    directory: Directory,
+    nodes: Vec<NodeEntry>,
 }
 
 /// What the phases share.
 struct Bench<'a> {
-    options: &'a Options,
-    network: &'a ScratchNetwork,
+    listing: &'a Listing,
     cast: &'a Cast,
     run: Arc<Run>,
     wallets: Wallets,
@@ -126,29 +153,31 @@ pub async fn run(options: &Options) -> Result<Report, LoadError> {
     let mut phases = Phases::begin();
     let (network, cast) = Cast::assemble(options).await?;
     phases.end("network");
-    let pools_filled_percent = fill::fill(&network, &cast).await?;
+    let (directory, nodes) = (network.directory().clone(), network.nodes().to_vec());
+    let listing = Listing { directory, nodes };
+    let pools_filled_percent = fill::fill(&listing, &cast, FILL_PATIENCE).await?;
     phases.end("filling");
 
     let Begun { run, workload, feedback, mut observers, meters } =
         begin_traffic(options, &network, &cast).await?;
     let probes = Probes::start(&run, &network, &cast)?;
-    let mut attackers = Attackers::new(options, &network, &cast);
+    let mut attackers = Attackers::new(options.arsenal(&cast), &listing);
     attackers.start(|kind| !is_flood(kind) && !splits::is_split(kind))?;
     let mut traffic = JoinSet::new();
     let (sending, workload) = (run.clone(), workload.with_floor(HIGHEST_FLOOR));
     traffic.spawn(async move { sender::send_all(&sending, workload, feedback).await });
     sleep(FLOODS_FOLLOW).await;
     attackers.start(is_flood)?;
-    let lookout = Lookout::start(&run, &mut observers);
+    let lookout = Lookout::start(&run, POLL_PERIOD, &mut observers);
     let wallets = Wallets::new(&run, network.nodes(), &cast, lookout, attackers.informer());
     let miner = Miner::new(&run, &cast);
-    let mut bench = Bench { options, network: &network, cast: &cast, run, wallets, miner, phases };
+    let mut bench = Bench { listing: &listing, cast: &cast, run, wallets, miner, phases };
 
-    let block_at = bench.main_phase().await;
+    let block_at = bench.main_phase(options).await;
     let victims = probes.finish(block_at);
     let lone_links = cast.lone_links(&network).await;
     let reorganization = match options.reorganizes {
-        true => Some(reorganization::run(&mut bench).await),
+        true => Some(reorganization::run(&mut bench, Undone::Emptied).await),
         false => None,
     };
     bench.wallets.await_all().await;
@@ -165,6 +194,7 @@ pub async fn run(options: &Options) -> Result<Report, LoadError> {
     let is_dead = |node: &usize| !network.is_running(*node);
     let dead_nodes = (0..network.nodes().len()).filter(is_dead).count();
     Ok(Report {
+        hosts: 1,
         is_full_size: cast::is_full_size(options),
         attacker_cores: options.attacker_cores.len(),
         signature_extra_hashes: cast.signature_extra_hashes,
@@ -173,7 +203,7 @@ pub async fn run(options: &Options) -> Result<Report, LoadError> {
         rows: Row::all(outcomes.iter()),
         rows_before_block: Row::all(outcomes.iter().filter(|it| it.due + BEFORE_BLOCK < block_at)),
         gates: Gates::new(&outcomes, deadlines_missed, dead_nodes),
-        attacks: attackers.into_reports(),
+        attacks: attackers.take_reports(),
         contests_staked_sat: bench.wallets.staked_sat(),
         reorganization,
         splits,
@@ -186,12 +216,12 @@ pub async fn run(options: &Options) -> Result<Report, LoadError> {
 impl Bench<'_> {
     /// Sends the rescues and makes the block, and then gives the last rescues their ten seconds.
     /// Returns when the block was asked for.
-    async fn main_phase(&mut self) -> Instant {
-        let head_start = HEAD_START[usize::from(self.options.scale_percent < 50)];
-        let (start, span) = (Instant::now() + head_start, self.options.span);
+    async fn main_phase(&mut self, options: &Options) -> Instant {
+        let head_start = HEAD_START[usize::from(options.scale_percent < 50)];
+        let (start, span) = (Instant::now() + head_start, options.span);
         let block_at = start + span * BLOCK_AT_PERCENT / 100;
         for class in Class::MAIN_PHASE {
-            self.wallets.schedule(class, start..start + span, Some(block_at));
+            self.wallets.schedule(class, start..start + span, &[block_at]);
         }
         sleep_until(block_at).await;
         self.miner.mine().await;

@@ -1,10 +1,10 @@
-//! The third storm: six full blocks are undone, with the other attacks still on.
+//! The third storm: six blocks are undone, with the other attacks still on.
 
 use std::time::Duration;
 
 use ferro_attack::reorg::{Fork, Undone, await_tip};
 use ferro_rpc::client::Client;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
 use super::Bench;
@@ -18,16 +18,17 @@ const SWITCH_PATIENCE: Duration = Duration::from_secs(22);
 const RESCUES_FOR: Duration = Duration::from_secs(8);
 
 /// What the reorganization did.
-#[derive(Clone, Copy, Debug, Serialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Reorganization {
     /// Whether the deciding block was made.
     pub has_run: bool,
     pub undone_txs: u64,
     /// From then until the builders that nobody attacks had switched.
+    #[serde(deserialize_with = "ferro_measure::or_never")]
     pub switch_s: f64,
 }
 
-pub(super) async fn run(bench: &mut Bench<'_>) -> Reorganization {
+pub(super) async fn run(bench: &mut Bench<'_>, undone: Undone) -> Reorganization {
     let mut report = Reorganization { has_run: false, undone_txs: 0, switch_s: f64::INFINITY };
     let client = |node: usize| bench.run.nodes[node].client.clone();
     let spared: Vec<Client> = bench.cast.spared_builders.clone().map(client).collect();
@@ -37,7 +38,7 @@ pub(super) async fn run(bench: &mut Bench<'_>) -> Reorganization {
     bench.run.watchlist().set_running(bench.cast.reorganizer(), false, bench.run.now_us());
     let prepare = async {
         let rival = std::slice::from_ref(&new);
-        Fork::prepare(bench.network.directory(), [&old, &new], rival, Undone::Emptied).await.ok()
+        Fork::prepare(&bench.listing.directory, [&old, &new], rival, undone).await.ok()
     };
     let fork = timeout(PREPARATION_PATIENCE, prepare).await.ok().flatten();
     // A node that is not on the old branch by then has less to undo, and is not waited for.
@@ -50,7 +51,7 @@ pub(super) async fn run(bench: &mut Bench<'_>) -> Reorganization {
     let Some(fork) = fork else { return report };
 
     let start = Instant::now();
-    bench.wallets.schedule(Class::Reorg, start..start + RESCUES_FOR, None);
+    bench.wallets.schedule(Class::Reorg, start..start + RESCUES_FOR, &[]);
     report.undone_txs = fork.undone_txs;
     if let Ok(Ok(tip)) = timeout(SWITCH_PATIENCE, fork.decide(&new)).await {
         let decided = Instant::now();

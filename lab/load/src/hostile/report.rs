@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ferro_measure::{PROMISED_S, Percentiles};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::attackers::AttackReport;
@@ -19,6 +19,8 @@ const FILLED_PERCENT: f64 = 90.0;
 /// Everything that §7 of the specification asks of `ferro bench --hostile`.
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
+    /// How many machines the run was spread over.
+    pub(super) hosts: usize,
     /// Whether this was the benchmark itself, and not a smaller or partial run.
     pub(super) is_full_size: bool,
     pub(super) attacker_cores: usize,
@@ -45,7 +47,7 @@ pub struct Report {
 }
 
 /// The times of one class by one path.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Row {
     pub(super) class: Class,
     pub(super) path: Path,
@@ -57,7 +59,7 @@ pub(super) struct Row {
 }
 
 /// What must hold before the headline counts.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Gates {
     pub(super) rescues: usize,
     /// Those that were refused, or took over ten seconds.
@@ -68,11 +70,11 @@ pub(super) struct Gates {
 }
 
 /// How many seconds each part of the run took.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(transparent)]
 pub(super) struct Phases {
-    pub(super) seconds: Vec<(&'static str, f64)>,
-    #[serde(skip)]
+    pub(super) seconds: Vec<(String, f64)>,
+    #[serde(skip, default = "Instant::now")]
     last_end: Instant,
 }
 
@@ -82,6 +84,11 @@ impl Report {
         let Gates { late, deadlines_missed, dead_nodes, .. } = self.gates;
         let ordinary = self.ordinary.gates.late + self.ordinary.violations.count();
         late + deadlines_missed + dead_nodes + ordinary == 0 && self.not_run().is_empty()
+    }
+
+    /// The longest that any rescue took, in seconds.
+    pub fn slowest_s(&self) -> f64 {
+        self.rows.iter().map(|row| row.time.max_s).fold(f64::NAN, f64::max)
     }
 
     /// The parts of the benchmark that were tried and did not happen.
@@ -135,9 +142,9 @@ impl Phases {
     }
 
     /// Notes the end of a phase, and says so on standard error.
-    pub(super) fn end(&mut self, name: &'static str) {
+    pub(super) fn end(&mut self, name: &str) {
         let seconds = std::mem::replace(&mut self.last_end, Instant::now()).elapsed().as_secs_f64();
         eprintln!("{name}: done after {seconds:.1} s");
-        self.seconds.push((name, seconds));
+        self.seconds.push((name.to_owned(), seconds));
     }
 }

@@ -107,12 +107,14 @@ impl Wallets {
         }
     }
 
-    /// Plays a class on each of its paths during `span`, in which a block may come.
-    pub(super) fn schedule(&mut self, class: Class, span: Range<Instant>, block: Option<Instant>) {
+    /// Plays a class on each of its paths during `span`, in which `blocks` come.
+    pub(super) fn schedule(&mut self, class: Class, span: Range<Instant>, blocks: &[Instant]) {
         for &path in class.paths() {
             for rescue in self.draw(class, path, span.clone()) {
-                let meets_block = class.rival_lead().zip(block).is_some_and(|(lead, block)| {
-                    (block - BEFORE_BLOCK..block + AFTER_BLOCK + lead).contains(&rescue.due)
+                let meets_block = class.rival_lead().is_some_and(|lead| {
+                    let around =
+                        |block: &Instant| *block - BEFORE_BLOCK..*block + AFTER_BLOCK + lead;
+                    blocks.iter().any(|block| around(block).contains(&rescue.due))
                 });
                 if !meets_block {
                     self.play(rescue);
@@ -281,13 +283,19 @@ impl Rescue {
                     return reply["refusal"]["reason"].as_str().map_or(Ok(()), |it| Err(it.into()));
                 }
                 Err(CallError::Rpc(RpcError { code: ALREADY_IN_CHAIN, .. })) => return Ok(()),
-                Err(CallError::Rpc(error)) if error.code != RpcError::WARMING_UP => {
+                Err(CallError::Rpc(error)) if !self.is_worth_repeating(&error) => {
                     let reason = error.data.as_ref().and_then(|data| data["reason"].as_str());
                     return Err(reason.map_or(error.message.clone(), str::to_owned));
                 }
                 Err(_) => sleep(WALLET_PATIENCE).await,
             }
         }
+    }
+
+    /// A gateway that cannot tell whether enough nodes saved a call counts the disks that did.
+    fn is_worth_repeating(&self, error: &RpcError) -> bool {
+        let counts_disks = error.data.as_ref().is_some_and(|data| data["copies"].is_u64());
+        error.code == RpcError::WARMING_UP || self.class == Class::Gateway && counts_disks
     }
 
     /// Has the attacker submit a package at some moment, whatever becomes of it.

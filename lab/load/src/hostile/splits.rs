@@ -7,7 +7,7 @@ use ferro_attack::Kind;
 use ferro_chain::{COIN_SAT, Tx};
 use ferro_rpc::client::Client;
 use futures_util::future::join_all;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -28,7 +28,7 @@ const RESCUES_FOR: Duration = Duration::from_secs(2);
 const CALL_PATIENCE: Duration = Duration::from_secs(3);
 
 /// What the split attacks achieved, beside the times of their classes.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Splits {
     /// What the median relay received from its peers while the free junk was sent.
     pub relayed_bytes: Option<u64>,
@@ -63,7 +63,7 @@ pub(super) async fn run(
 
 async fn free_relay(bench: &mut Bench<'_>) -> Option<u64> {
     let (start, relays) = (Instant::now(), clients(bench, bench.cast.relays.clone()));
-    bench.wallets.schedule(Class::SplitRelay, start + FREE_RELAY[0]..start + FREE_RELAY[1], None);
+    bench.wallets.schedule(Class::SplitRelay, start + FREE_RELAY[0]..start + FREE_RELAY[1], &[]);
     let before = received_bytes(&relays).await;
     sleep_until(start + FREE_RELAY[1] + Duration::from_secs(1)).await;
     let totals = before.into_iter().zip(received_bytes(&relays).await);

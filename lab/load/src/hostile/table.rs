@@ -14,7 +14,9 @@ impl fmt::Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         self.write_details(f)?;
         writeln!(f)?;
-        self.write_victims(f)?;
+        if !self.victims.is_empty() {
+            self.write_victims(f)?;
+        }
         self.write_times(f)?;
         self.write_costs(f)?;
         self.write_verdict(f)
@@ -42,7 +44,10 @@ impl Report {
         let [relays, builders] = self.pools_filled_percent;
         writeln!(f, "pools at the start: relays {relays:.0}% full, builders {builders:.0}%")?;
         let (cores, hashes) = (self.attacker_cores, self.signature_extra_hashes);
-        writeln!(f, "attackers' own cores: {cores}; hashes for a signature at a victim: {hashes}")?;
+        if self.hosts == 1 {
+            write!(f, "attackers' own cores: {cores}; ")?;
+        }
+        writeln!(f, "hashes for a signature at a victim: {hashes}")?;
         writeln!(f, "rescues refused: {:?}", self.gates.refusals)?;
         let Traffic { refusals, unanswered, .. } = &self.ordinary.traffic;
         writeln!(f, "ordinary calls unanswered: {unanswered}; refused: {refusals:?}")?;
@@ -146,7 +151,12 @@ impl Report {
         writeln!(f, "wrong {}; not run: {}", ordinary.violations.count(), join(self.not_run()))?;
         let [courier, gossip, raw] = worst_by_path(&self.rows);
         let overall = Row::worst(&self.rows, &Path::ALL).map_or(f64::NAN, |row| row.time.p99_s);
-        let size = if self.is_full_size { "" } else { " (reduced)" };
+        let size = match (self.hosts, self.is_full_size) {
+            (1, true) => String::new(),
+            (1, false) => " (reduced)".to_owned(),
+            (hosts, true) => format!(" (on {hosts} hosts)"),
+            (hosts, false) => format!(" (reduced, on {hosts} hosts)"),
+        };
         write!(
             f,
             "hostile{size} worst p99 {} s: courier {courier}, gossip {gossip}, ",

@@ -18,23 +18,18 @@ use crate::Run;
 /// The doomed blocks come this far apart, so at peak they hold over 20,000 transactions.
 const DOOMED_EVERY: Duration = Duration::from_secs(1);
 
-/// Makes the script's reorganization, if it has one, and its closing blocks.
+/// Makes the script's reorganization, if it has one, and its closing block. A hostile run's
+/// reorganization is the director's.
 pub(super) async fn make(run: &Run, script: &Script, record: &Record) -> Result<(), CallError> {
     let builder = &run.nodes[0].client;
-    if let Some(at) = script.reorg_at {
+    if let Some(at) = script.reorg_at.filter(|_| script.hostility.is_none()) {
         sleep_until(run.start + at).await;
         record.add(Entry::Reorganized { txs: reorganize(builder).await? });
     }
 
-    // With the pools mined, each host can tell from the chain alone what became of its traffic.
-    let first = script.profile.duration + Duration::from_secs_f64(PROMISED_S);
-    let room = (script.length() - script.quiet()).saturating_sub(first);
-    for third in 0..3 {
-        sleep_until(run.start + first + room * third / 3).await;
-        if pooled_txs(builder).await? > 0 {
-            mine(builder).await?;
-        }
-    }
+    // The last rescues need a block, and the schedule may have none in time.
+    sleep_until(run.start + script.profile.duration + Duration::from_secs_f64(PROMISED_S)).await;
+    mine(builder).await?;
     record.add(Entry::Backlog { txs: pooled_txs(builder).await? });
     Ok(())
 }

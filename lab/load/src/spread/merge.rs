@@ -2,91 +2,24 @@
 //! same [`Ledger`] as a run on one machine.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
 use std::path::{Path, PathBuf};
 
 use ferro_chain::{BlockHash, Tx, Txid};
 use ferro_launcher::Plan;
-use ferro_measure::{Block, Event, Ledger, Report, Setup, Subtotal, Violation};
+use ferro_measure::{Answer, Block, Event, Ledger, Setup, Subtotal, Usage, Violation};
 use ferro_workload::Submission;
-use serde::Serialize;
 
+use super::accounts::Accounts;
 use super::clock::Offset;
 use super::cutoff::Cutoff;
+use super::outcome::{Clocks, Merged, Victim};
+use super::periods::Minutes;
 use super::presence::{Presence, arrival_us};
 use super::record::{self, Entry};
 use super::script::{Rewind, Script};
 use crate::LoadError;
+use crate::hostile::hosts::{self, Finding, Parts};
 use crate::recorder::History;
-
-/// The outcome of a run on many hosts.
-#[derive(Clone, Debug, Serialize)]
-pub struct Merged {
-    /// How many hosts the plan has.
-    pub hosts: usize,
-    /// Hosts without a record. Their builders count as running and holding nothing.
-    pub hosts_missing: usize,
-    /// Hosts that were absent for part of the run. Their untimed traffic until then is not counted.
-    pub hosts_interrupted: usize,
-    /// Timed packages that were not sent, or not recorded, since their wallet's host was absent.
-    pub unsent: usize,
-    /// Times that a builder had a package, and ten seconds later did not.
-    pub dropped: usize,
-    /// Transactions that the script's reorganization undid.
-    pub reorganized_txs: usize,
-    /// How well the hosts' clocks agreed.
-    pub clocks: Clocks,
-    /// The figures and the checks.
-    #[serde(flatten)]
-    pub report: Report,
-}
-
-/// The hosts' clocks, against the first host's.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
-pub struct Clocks {
-    /// The largest difference that was found, and corrected.
-    pub largest_offset_ms: f64,
-    /// The most that any host's corrected times can be off, drift included.
-    pub error_ms: f64,
-    /// Comparisons that got no answer, to which that bound does not apply.
-    pub unanswered: usize,
-}
-
-impl Merged {
-    /// Whether every host reported, both gates held and every answer was right.
-    pub fn passed(&self) -> bool {
-        self.hosts_missing == 0 && self.report.passed()
-    }
-}
-
-impl fmt::Display for Merged {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self {
-            hosts, hosts_missing, hosts_interrupted, unsent, dropped, clocks, report, ..
-        } = self;
-        let Clocks { largest_offset_ms, error_ms, unanswered } = clocks;
-        let Setup { nodes, builders, .. } = report.setup;
-        writeln!(f, "Network   {nodes} nodes on {hosts} hosts; {builders} are builders")?;
-        for (count, remark) in [
-            (hosts_missing, "hosts left no record, so the run FAILS"),
-            (hosts_interrupted, "hosts were absent for a time, and lost count of untimed traffic"),
-            (unsent, "timed packages were not sent, since their wallet's host was absent"),
-            (dropped, "times a builder no longer had a package after ten seconds"),
-            (&self.reorganized_txs, "transactions were undone by the reorganization"),
-            (unanswered, "comparisons of clocks got no answer"),
-        ] {
-            if *count > 0 {
-                writeln!(f, "          {count} {remark}")?;
-            }
-        }
-        writeln!(
-            f,
-            "Clocks    up to {largest_offset_ms:.1} ms from the first host's; \
-             within {error_ms:.1} ms once corrected\n"
-        )?;
-        report.write(f, self.passed())
-    }
-}
 
 /// Judges the run of which `records` are the hosts' files, and writes the `history` of its timed
 /// packages as `ferro load` would have, but for blocks that list no other transactions.
@@ -124,6 +57,13 @@ struct Merger<'a> {
     blocks: BTreeMap<BlockHash, Block>,
     sent: BTreeSet<usize>,
     subtotals: Vec<Subtotal>,
+    accounts: Accounts,
+    minutes: Minutes,
+    findings: Vec<Finding>,
+    /// The nodes that have parts in a hostile run, and what they spent.
+    roles: Vec<(&'static str, usize)>,
+    victims: Vec<Victim>,
+    nodes_died: Vec<usize>,
     backlog_txs: usize,
     reorganized_txs: usize,
     hosts: BTreeSet<usize>,
@@ -154,6 +94,12 @@ impl<'a> Merger<'a> {
             blocks: BTreeMap::new(),
             sent: BTreeSet::new(),
             subtotals: Vec::new(),
+            accounts: Accounts::default(),
+            minutes: Minutes::new(script.profile.duration),
+            findings: Vec::new(),
+            roles: Parts::of(plan)?.iter().flat_map(Parts::victims).collect(),
+            victims: Vec::new(),
+            nodes_died: Vec::new(),
             backlog_txs: 0,
             reorganized_txs: 0,
             hosts: BTreeSet::new(),
@@ -168,14 +114,15 @@ impl<'a> Merger<'a> {
         let mut stay: Option<Stay> = None;
         for entry in entries {
             match (entry, &mut stay) {
-                (Entry::Began { host, script, at_us, tip, height }, _) => {
+                (Entry::Began { host, script, at_us, tip }, _) => {
                     let is_own =
                         stay.as_ref().map_or(self.hosts.insert(host), |it| it.host == host);
-                    (is_own && host < self.plan.hosts() && script == self.script).then_some(())?;
+                    (is_own && host < self.plan.hosts().len() && script == self.script)
+                        .then_some(())?;
                     if at_us > 0 {
                         self.note_absence(host, stay.map_or(0, |earlier| earlier.alive_us));
                     }
-                    if height < self.setup.height {
+                    if let Some((tip, height)) = tip.filter(|it| it.1 < self.setup.height) {
                         (self.setup.tip, self.setup.height) = (tip, height);
                     }
                     stay = Some(Stay { host, alive_us: at_us, offset: None, has_ended: false });
@@ -197,6 +144,10 @@ impl<'a> Merger<'a> {
             Entry::Alive { at_us } => stay.alive_us = at_us,
             Entry::Call { id, node, sent_us, answered_us, answer, reply } => {
                 let submission = self.timed.get(id as usize)?.clone();
+                let reply = reply.and_then(|reply| record::restore(reply, &submission.txs));
+                if answer == Answer::Accepted {
+                    self.minutes.add_accepted(&submission);
+                }
                 let answered = Event::Answered { at_us: answered_us, id, node, answer, reply };
                 self.events.push((sent_us, Event::Sent { at_us: sent_us, submission }));
                 self.events.push((answered_us, answered));
@@ -222,10 +173,14 @@ impl<'a> Merger<'a> {
             Entry::Event(event) => self.add_event(event),
             Entry::Reorganized { txs } => self.reorganized_txs = txs,
             Entry::Backlog { txs } => self.backlog_txs = txs,
-            Entry::Ended(subtotal) => {
-                stay.has_ended = true;
-                self.subtotals.push(subtotal);
+            Entry::Minute { minute, reading } => self.minutes.add_reading(minute, reading),
+            Entry::Hostile(finding) => self.findings.push(finding),
+            Entry::Died { node } => self.nodes_died.push(node),
+            Entry::Judged(subtotal, accounts) => {
+                self.subtotals.push(*subtotal);
+                self.accounts.add(accounts);
             }
+            Entry::Ended => stay.has_ended = true,
         }
         Some(())
     }
@@ -240,9 +195,24 @@ impl<'a> Merger<'a> {
                 at_us
             }
             Event::Tip { at_us, .. } | Event::PoolFull { at_us, .. } => at_us,
+            Event::Usage(usage)
+                if let Some(it) = self.roles.iter().find(|it| it.1 == usage.node) =>
+            {
+                return self.victims.push(self.victim(it.0, usage));
+            }
             _ => u64::MAX,
         };
         self.events.push((at_us, event));
+    }
+
+    fn victim(&self, role: &'static str, usage: Usage) -> Victim {
+        let each_us = |total: u64| total as f64 / self.script.length().as_micros() as f64;
+        Victim {
+            role,
+            cores: usage.cpu_us.map_or(f64::NAN, each_us),
+            read_mb_per_s: each_us(usage.received_bytes),
+            peak_memory_mib: usage.peak_memory_bytes.map_or(f64::NAN, |bytes| (bytes >> 20) as f64),
+        }
     }
 
     fn note_absence(&mut self, host: usize, at_us: u64) {
@@ -281,15 +251,27 @@ impl<'a> Merger<'a> {
             }
             ledger.add_subtotal(subtotal);
         }
+        let report = ledger.report(polling_gap.unwrap_or_else(|| [].into_iter().collect()));
+        let hosts = self.plan.hosts().len();
+        let hostile = self.script.hostility.and_then(|it| {
+            let facts = (hosts, it.scale_percent, self.nodes_died.len());
+            hosts::report(self.findings, facts, report.clone())
+        });
         Ok(Merged {
-            hosts: self.plan.hosts(),
-            hosts_missing: self.plan.hosts() - self.hosts.len(),
+            hosts,
+            hosts_missing: hosts - self.hosts.len(),
             hosts_interrupted: self.interrupted.len(),
             unsent: self.timed.len() - self.sent.len(),
             dropped: self.dropped,
             reorganized_txs: self.reorganized_txs,
             clocks: self.clocks,
-            report: ledger.report(polling_gap.unwrap_or_else(|| [].into_iter().collect())),
+            nodes_died: self.nodes_died,
+            periods: self.minutes.into_periods(),
+            accounts: self.accounts,
+            victims: self.victims,
+            was_hostile: self.script.hostility.is_some(),
+            hostile,
+            report,
         })
     }
 
@@ -324,10 +306,12 @@ impl<'a> Merger<'a> {
             }
             history.push(event);
         }
-        let arrive = |&id: &usize| {
-            Some(Event::Arrived { at_us: arrival_us(&self.builders, id)?, id: id as u64 })
-        };
-        history.extend(self.sent.iter().filter_map(arrive));
+        for &id in self.sent.iter().filter(|id| self.timed[**id].eligible) {
+            let (package, arrived_us) = (&self.timed[id], arrival_us(&self.builders, id));
+            history.extend(arrived_us.map(|at_us| Event::Arrived { at_us, id: id as u64 }));
+            let took_s = |at_us| (at_us - package.scheduled_us) as f64 / 1e6;
+            self.minutes.add_time(package, arrived_us.map_or(f64::INFINITY, took_s));
+        }
         history
     }
 }

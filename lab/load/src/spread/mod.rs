@@ -5,14 +5,20 @@
 //!   its own share of the other traffic, which it also judges by itself.
 //! - `observer` notes when a builder on this host first held each timed package.
 //! - `record` is the little that a host writes down, and `merge` makes one report of them all.
-//! - `blocks` has the first builder reorganize the chain, and empty the pools at the end.
-//! - `clock` measures how far this host's clock is from the first host's.
+//! - `blocks` has the first builder reorganize the chain, and make one more block at the end.
+//! - `periods` reads the costs each minute, and `accounts` asks what became of the untimed traffic.
+//! - `clock` measures how far this host's clock is from the first builder's.
+//!
+//! In a hostile run, some hosts also play a [`Role`] in the benchmark.
 
+mod accounts;
 mod blocks;
 mod clock;
 mod cutoff;
 mod merge;
 mod observer;
+mod outcome;
+mod periods;
 mod presence;
 mod record;
 mod script;
@@ -23,22 +29,25 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_chain::Txid;
-use ferro_launcher::{Directory, Member, NodeEntry, Plan};
+use ferro_launcher::{Directory, Member, NodeEntry, Plan, Process};
 use ferro_measure::{Answer, Event, Setup, Usage};
 use ferro_workload::Submission;
 use serde_json::value::RawValue;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use self::accounts::Accounts;
 pub use self::clock::serve_clock;
-pub use self::merge::{Clocks, Merged, merge};
+pub use self::merge::merge;
+pub use self::outcome::{Clocks, Merged};
 use self::record::{Entry, Record};
-pub use self::script::Script;
+pub use self::script::{Hostility, Script};
+use super::hostile::hosts::{Parts, Role};
 use super::recorder::Recorder;
 use super::watcher::GIVE_UP_US;
 use super::{LoadError, Node, Run, closing, monitor, sender, starting_tip};
 
-/// The hosts of this many builders write down the blocks, in case some lose power.
+/// This many of the builders' hosts write down the blocks, in case some lose power.
 const WITNESSES: usize = 3;
 /// How long a host waits for its nodes to be listed, and for one of them to catch up.
 const START_PATIENCE: Duration = Duration::from_secs(120);
@@ -52,60 +61,118 @@ pub async fn run(
     script: &Script,
     record: &Path,
 ) -> Result<(), LoadError> {
-    let share = plan.share(host);
-    let timed: Arc<[Submission]> = script.timed(plan)?.into();
-    let (nodes, setup) = find_nodes(directory, script.setup(plan)?).await?;
-    let offset = clock::measure(plan.clock_address(0)).await;
+    let (parts, setup) = (Parts::of(plan)?, script.setup(plan)?);
+    if script.hostility.is_some() && parts.is_none() {
+        return Err(LoadError::NoAttackers);
+    }
+    let own = match plan.hosts()[host].attacks {
+        true => None,
+        false => {
+            Some((Arc::from(script.timed(plan)?), find_nodes(directory, setup.clone()).await?))
+        }
+    };
+    let offset = clock::measure(plan.clock_address(plan.members()[0].host)).await;
     let start = clock::instant_of(script.start_unix_s, offset).ok_or(LoadError::TooLate)?;
     let joined = start.elapsed();
     if joined > script.length() {
         return Err(LoadError::TooLate);
     }
-    let workload = script.untimed(plan, host, &timed, joined)?;
 
     let record = Record::open(record, start)?;
-    let (tip, height, at_us) = (setup.tip, setup.height, joined.as_micros() as u64);
-    record.add(Entry::Began { host, script: script.clone(), at_us, tip, height });
+    let tip = own.as_ref().map(|(_, (_, setup))| (setup.tip, setup.height));
+    record.add(Entry::Began {
+        host,
+        script: script.clone(),
+        at_us: joined.as_micros() as u64,
+        tip,
+    });
     record.add(Entry::Clock(offset));
-    let recorder = Recorder::with_tap(setup.clone(), excerpts(&record, &share, &timed));
-    let (run, tips, feedback) = Run::new(start, setup, nodes, recorder);
-    let run = Arc::new(run);
-    if !joined.is_zero() {
-        (0..share.len()).for_each(|node| run.set_running(node, false));
-    }
-
-    sleep_until(start).await;
-    let mut observers = JoinSet::new();
-    (0..share.len()).for_each(|node| _ = observers.spawn(monitor::monitor(run.clone(), node)));
-    observers.spawn(monitor::read_blocks(run.clone(), tips));
-    for (node, builder) in share.iter().enumerate().filter(|(_, node)| node.builder) {
-        let (run, timed, record) = (run.clone(), timed.clone(), record.clone());
-        observers.spawn(observer::observe(run, node, builder.index, timed, record));
-    }
-    let untimed = async {
-        if let Some(workload) = workload {
-            sender::send_all(&run, workload, feedback).await;
-        }
+    let hostile = async {
+        let Some((parts, timetable)) = parts.as_ref().zip(script.timetable(plan, start)) else {
+            return Ok(());
+        };
+        let tell = &|finding| record.add(Entry::Hostile(finding));
+        Role { plan, parts, host, directory, timetable, tell }.play(setup).await
     };
-    let blocks = async {
-        if share[0].index == 0 { blocks::make(&run, script, &record).await } else { Ok(()) }
+    let traffic = async {
+        let Some((timed, (nodes, setup))) = own else { return Ok(()) };
+        let victims = parts.iter().flat_map(Parts::victims).map(|(_, node)| node).collect();
+        let visit = Visit { plan, host, script, timed, victims, start, joined, record: &record };
+        visit.load(nodes, setup).await
     };
-    let (meters, made_blocks, (), ()) = tokio::join!(
-        closing::read_meters(&run.nodes),
-        blocks,
-        untimed,
-        send_timed(&run, &share, &timed, at_us, &record),
-    );
-
-    sleep_until(start + script.length()).await;
-    closing::await_agreement(&run).await;
-    closing::record_usage(&run, meters).await;
-    let report = closing::judge(&run).await;
-    observers.shutdown().await;
-    record.add(Entry::Clock(clock::measure(plan.clock_address(0)).await));
-    record.add(Entry::Ended(report.subtotal()));
+    let (attacked, loaded) = tokio::join!(hostile, traffic);
+    record.add(Entry::Clock(clock::measure(plan.clock_address(plan.members()[0].host)).await));
+    record.add(Entry::Ended);
     record.close().await?;
-    made_blocks.map_err(LoadError::Unreachable)
+    attacked.and(loaded)
+}
+
+/// The run, as a host with nodes meets it.
+struct Visit<'a> {
+    plan: &'a Plan,
+    host: usize,
+    script: &'a Script,
+    timed: Arc<[Submission]>,
+    /// The nodes whose costs are kept apart.
+    victims: Vec<usize>,
+    start: Instant,
+    joined: Duration,
+    record: &'a Record,
+}
+
+impl Visit<'_> {
+    async fn load(self, nodes: Vec<Node>, setup: Setup) -> Result<(), LoadError> {
+        let Self { plan, host, script, timed, victims, start, joined, record } = self;
+        let share = plan.share(host);
+        let workload = script.untimed(plan, host, &timed, joined)?;
+        let earlier_builders = plan.hosts()[..host].iter().filter(|it| it.builders > 0).count();
+        let is_witness = share[0].builder && earlier_builders < WITNESSES;
+        let recorder =
+            Recorder::with_tap(setup.clone(), excerpts(record, &share, &timed, is_witness));
+        let (run, tips, feedback) = Run::new(start, setup, nodes, recorder);
+        let run = Arc::new(run);
+        if !joined.is_zero() {
+            (0..share.len()).for_each(|node| run.set_running(node, false));
+        }
+
+        sleep_until(start).await;
+        let mut observers = JoinSet::new();
+        (0..share.len()).for_each(|node| _ = observers.spawn(monitor::monitor(run.clone(), node)));
+        observers.spawn(monitor::read_blocks(run.clone(), tips));
+        for (node, builder) in share.iter().enumerate().filter(|(_, node)| node.builder) {
+            let (run, timed, record) = (run.clone(), timed.clone(), record.clone());
+            observers.spawn(observer::observe(run, node, builder.index, timed, record));
+        }
+        let untimed = async {
+            if let Some(workload) = workload {
+                sender::send_all(&run, workload, feedback).await;
+            }
+        };
+        let blocks = async {
+            if share[0].index == 0 { blocks::make(&run, script, record).await } else { Ok(()) }
+        };
+        let counts: Vec<_> = share.iter().map(|node| !victims.contains(&node.index)).collect();
+        let (meters, made_blocks, (), (), ()) = tokio::join!(
+            closing::read_meters(&run.nodes),
+            blocks,
+            untimed,
+            send_timed(&run, &share, &timed, joined.as_micros() as u64, record),
+            periods::read(&run, &share, &counts, record),
+        );
+
+        sleep_until(start + script.length()).await;
+        closing::await_agreement(&run).await;
+        closing::record_usage(&run, meters).await;
+        let (report, accounts) = tokio::join!(closing::judge(&run), Accounts::draw_up(&run));
+        observers.shutdown().await;
+        for (node, member) in run.nodes.iter().zip(&share) {
+            if !node.is_running() && node.process.is_none_or(Process::is_gone) {
+                record.add(Entry::Died { node: member.index });
+            }
+        }
+        record.add(Entry::Judged(Box::new(report.subtotal()), accounts));
+        made_blocks.map_err(LoadError::Unreachable)
+    }
 }
 
 /// Waits for the host's nodes, and completes `setup` for a ledger of this host's own.
@@ -136,9 +203,9 @@ fn excerpts(
     record: &Record,
     share: &[Member],
     timed: &[Submission],
+    is_witness: bool,
 ) -> impl FnMut(&Event) + Send + use<> {
     let (record, share) = (record.clone(), share.to_vec());
-    let is_witness = share[0].builder && share[0].index < WITNESSES;
     let txs = timed.iter().filter(|_| is_witness).flat_map(|package| &package.txs);
     let numbers: HashMap<Txid, usize> = txs.map(|tx| tx.txid()).zip(0..).collect();
     move |event| match event {
@@ -184,6 +251,7 @@ async fn send_timed(
             let sent_us = run.now_us();
             let (node, answer, reply) = insist(&run, home, &package).await;
             let (id, node, answered_us) = (package.id, share[node].index, run.now_us());
+            let reply = reply.map(|reply| record::abridge(&reply, &package.txs));
             record.add(Entry::Call { id, node, sent_us, answered_us, answer, reply });
         });
         while calls.try_join_next().is_some() {}

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
 
-use ferro_chain::{BlockHash, Txid};
+use ferro_chain::{BlockHash, Tx, Txid};
 use ferro_measure::{Answer, Event, Subtotal};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -16,8 +16,11 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::Script;
+use super::accounts::Accounts;
 use super::clock::Offset;
+use super::periods::Reading;
 use crate::LoadError;
+use crate::hostile::hosts::Finding;
 
 const SYNC_EVERY: Duration = Duration::from_secs(1);
 
@@ -25,20 +28,21 @@ const SYNC_EVERY: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(super) enum Entry {
-    /// The host joined the run, on this tip. After a power loss there is another of these.
-    Began { host: usize, script: Script, at_us: u64, tip: BlockHash, height: u32 },
+    /// The host joined the run, on this tip and height if it has nodes. After a power loss there is
+    /// another of these.
+    Began { host: usize, script: Script, at_us: u64, tip: Option<(BlockHash, u32)> },
     /// Its clock was compared, or could not be. The first comparison is the one that is applied.
     Clock(Option<Offset>),
     /// It was still there, and everything before this moment is written.
     Alive { at_us: u64 },
-    /// A timed package was submitted.
+    /// A timed package was submitted. The reply is [abridged](abridge).
     Call {
         id: u64,
         node: usize,
         sent_us: u64,
         answered_us: u64,
         answer: Answer,
-        reply: Option<Box<RawValue>>,
+        reply: Option<String>,
     },
     /// A builder was first seen to hold these packages, so many milliseconds after they were due.
     Held { builder: usize, packages: Vec<(u64, u32)> },
@@ -58,8 +62,16 @@ pub(super) enum Entry {
     Reorganized { txs: usize },
     /// The first builder still had this many transactions after its last block.
     Backlog { txs: usize },
-    /// The host saw the run out, and this is its judgement of its own untimed traffic.
-    Ended(Subtotal),
+    /// What its nodes spent in one minute of the traffic.
+    Minute { minute: usize, reading: Reading },
+    /// What it found in its part of a hostile run.
+    Hostile(Finding),
+    /// A node's process had ended, though its host ran.
+    Died { node: usize },
+    /// Its judgement of its own untimed traffic.
+    Judged(Box<Subtotal>, Accounts),
+    /// It saw the run out.
+    Ended,
 }
 
 /// A handle on the thread that writes a record.
@@ -119,6 +131,22 @@ pub(super) fn read(path: &Path) -> Result<Vec<Entry>, LoadError> {
         .map_err(|error| LoadError::Record { path: path.to_owned(), problem: error.to_string() })?;
     let lines = bytes.split(|byte| *byte == b'\n');
     Ok(lines.filter_map(|line| serde_json::from_slice(line).ok()).collect())
+}
+
+/// A reply with the package's own ids, which are most of a compressed record, as short marks.
+pub(super) fn abridge(reply: &RawValue, txs: &[Tx]) -> String {
+    ids(txs).fold(reply.get().to_owned(), |text, (id, mark)| text.replace(&id, &mark))
+}
+
+/// The reply as it was received.
+pub(super) fn restore(reply: String, txs: &[Tx]) -> Option<Box<RawValue>> {
+    RawValue::from_string(ids(txs).fold(reply, |text, (id, mark)| text.replace(&mark, &id))).ok()
+}
+
+/// JSON has no bare control characters, so no reply can hold a mark.
+fn ids(txs: &[Tx]) -> impl Iterator<Item = (String, String)> {
+    let ids = txs.iter().flat_map(|tx| [tx.txid().to_string(), tx.wtxid().to_string()]);
+    ids.zip((0..).map(|nth| format!("\u{8}{nth}\u{8}")))
 }
 
 /// Takes what is waiting, with each builder's sightings joined into one entry.

@@ -1,5 +1,6 @@
 //! What every host of a run is told, and the traffic that follows from it.
 
+use std::collections::HashSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -9,8 +10,11 @@ use ferro_launcher::Plan;
 use ferro_measure::Setup;
 use ferro_workload::{FIRST_ATTACKER_COIN, Part, Profile, Submission, Terrain, Workload};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use crate::LoadError;
+use crate::hostile::HIGHEST_FLOOR;
+use crate::hostile::hosts::Timetable;
 
 /// How many blocks a reorganization undoes.
 pub(super) const DEPTH: u32 = 6;
@@ -31,10 +35,21 @@ pub struct Script {
     pub seed: u64,
     /// The first genesis coin to spend.
     pub first_coin: u32,
-    /// How long the run goes on after the traffic, while the pools are emptied into blocks.
+    /// How long the run goes on after the traffic, for the last packages and blocks to get around.
     pub settle: Duration,
     /// When the first builder begins six blocks that it will then undo.
     pub reorg_at: Option<Duration>,
+    /// Whether the hosts that attack play the hostile benchmark.
+    pub hostility: Option<Hostility>,
+}
+
+/// The settings of a hostile run.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hostility {
+    /// How long before the start the pools begin to be filled.
+    pub fill: Duration,
+    /// The size of the attacks.
+    pub scale_percent: u32,
 }
 
 impl Script {
@@ -51,6 +66,25 @@ impl Script {
     pub(super) fn may_rewind(&self, at_us: u64) -> bool {
         let now = Duration::from_micros(at_us);
         self.reorg_at.is_some_and(|at| (at..at + REORG_REACH).contains(&now))
+    }
+
+    /// For a hostile run that starts at `start`.
+    pub(super) fn timetable(&self, plan: &Plan, start: Instant) -> Option<Timetable> {
+        let Hostility { fill, scale_percent } = self.hostility?;
+        let is_due = |after_s: &u64| {
+            let interval = plan.block_interval();
+            interval.is_some_and(|it| (self.start_unix_s + after_s).is_multiple_of(it.as_secs()))
+        };
+        let blocks = (0..self.length().as_secs()).filter(is_due);
+        Some(Timetable {
+            fill: start.checked_sub(fill).unwrap_or_else(Instant::now),
+            start,
+            end: start + self.profile.duration,
+            settled: start + self.length(),
+            blocks: blocks.map(|after_s| start + Duration::from_secs(after_s)).collect(),
+            reorganization: self.reorg_at.map(|at| start + at),
+            scale_percent,
+        })
     }
 
     /// The whole run's setup, but for the tip.
@@ -75,7 +109,10 @@ impl Script {
         let coins = self.coins(plan, None)?;
         let workload =
             Workload::part(&self.profile, &terrain(plan)?, coins, self.seed, Part::Timed);
-        let timed = workload.filter(|package| package.eligible || package.class.is_rescue());
+        let floor = if self.hostility.is_some() { HIGHEST_FLOOR } else { 0.0 };
+        let timed = workload
+            .with_floor(floor)
+            .filter(|package| package.eligible || package.class.is_rescue());
         Ok(timed
             .zip(0..)
             .map(|(package, id)| Submission {
@@ -95,8 +132,9 @@ impl Script {
         timed: &[Submission],
         joined: Duration,
     ) -> Result<Option<Workload>, LoadError> {
-        let cold: Vec<_> = timed.iter().filter(|it| it.cold).map(|it| it.entry_node).collect();
-        let is_used = |node| entry_nodes(plan).contains(&node) && !cold.contains(&node);
+        let cold: HashSet<_> = timed.iter().filter(|it| it.cold).map(|it| it.entry_node).collect();
+        let entries = entry_nodes(plan);
+        let is_used = |node| entries.contains(&node) && !cold.contains(&node);
         let places = plan.share(host).into_iter().enumerate();
         let own: Vec<_> = places.filter(|(_, node)| is_used(node.index)).map(|it| it.0).collect();
         if own.is_empty() {
@@ -135,19 +173,18 @@ impl Script {
     }
 }
 
-/// Wallets use the relays, if there are any.
+/// Wallets use the ordinary relays, if there are any.
 fn entry_nodes(plan: &Plan) -> Range<usize> {
-    plan.builders() % plan.nodes()..plan.nodes()
+    let end = plan.nodes() - plan.wallets();
+    plan.builders() % end..end
 }
 
 fn terrain(plan: &Plan) -> Result<Terrain, LoadError> {
-    let network = plan.network_file();
-    let interval = Duration::from_secs(network.block_interval_s.into());
     Ok(Terrain {
         entry_nodes: entry_nodes(plan).collect(),
-        block_vbytes: network.block_vbytes,
-        block_interval: Some(interval).filter(|interval| !interval.is_zero()),
-        pool_vbytes: plan.smallest_pool_vbytes()?,
+        block_vbytes: plan.block_vbytes(),
+        block_interval: plan.block_interval(),
+        pool_vbytes: plan.pool_vbytes(true)?.min(plan.pool_vbytes(false)?),
     })
 }
 

@@ -1,0 +1,365 @@
+//! The benchmark's attacks and rescues, against a network on many hosts.
+//!
+//! One host, the *director*, plays the benchmark much as one machine would, by calling the nodes that
+//! have [`Parts`]. So one clock times all its rescues. Other hosts make the floods. They share a
+//! [`Timetable`] and never talk. The ordinary traffic is left to [`spread`](crate::spread).
+
+use std::env::current_exe;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ferro_attack::Kind;
+use ferro_attack::reorg::Undone;
+use ferro_chain::wallet::FAUCET_ADDRESS;
+use ferro_launcher::{Directory, Gateway, Member, NetworkError, NodeEntry, Plan};
+use ferro_measure::{PROMISED_S, Setup};
+use ferro_rpc::client::CallError;
+use ferro_workload::FIRST_ATTACKER_COIN;
+use serde::de::IgnoredAny;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use tokio::task::{JoinSet, block_in_place};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::attackers::{Arsenal, AttackReport, Attackers};
+use super::blocks::Miner;
+use super::class::Class;
+use super::lookout::Lookout;
+use super::parts::GATEWAY_NODES;
+pub use super::parts::Parts;
+use super::reorganization::{self, Reorganization};
+use super::report::{Gates, Phases, Report, Row};
+use super::rescues::{BEFORE_BLOCK, Wallets};
+use super::splits::{self, Splits};
+use super::{ATTACKS, Bench, FLOODS_FOLLOW, HEAD_START, Listing, OVERTIME, fill, is_flood};
+use crate::recorder::Recorder;
+use crate::{LoadError, Node, Run, monitor, starting_tip};
+
+/// What this form of the benchmark lacks, for its report.
+pub const LEFT_OUT: &str = "\
+Unlike `ferro bench --hostile`: the six blocks that are undone are small. A flood comes from one address, and is
+what the network between the hosts carries. There are eight withholding relays however large the network is. The split
+attacks dial only the relays that take rescues. No victim's longest turn is measured. Delays are those of the plan.";
+
+/// The polls cross the network, and go to many more builders.
+const POLL_PERIOD: Duration = Duration::from_millis(10);
+/// Rescues stop this long before the reorganization, whose rush of blocks would use up their deadlines.
+const BEFORE_REORGANIZATION: Duration = Duration::from_secs(15);
+/// Each host's attackers have this many coins.
+const COINS_PER_HOST: u32 = 1 << 21;
+
+/// When things happen.
+pub struct Timetable {
+    /// When the pools begin to be filled.
+    pub fill: Instant,
+    /// When the traffic and the attacks start.
+    pub start: Instant,
+    /// When the traffic and the rescues end. The attacks go on for ten seconds more.
+    pub end: Instant,
+    /// When the other hosts take stock. The split attacks come after that.
+    pub settled: Instant,
+    /// When the builders' schedule has its blocks.
+    pub blocks: Vec<Instant>,
+    /// When six blocks are made, to be undone.
+    pub reorganization: Option<Instant>,
+    /// The size of the attacks.
+    pub scale_percent: u32,
+}
+
+/// What one host has to tell.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Finding {
+    /// What its attackers did.
+    Attacks(Vec<AttackReport>),
+    /// How many honest links the lone node had at the end.
+    LoneLinks(usize),
+    /// How the rescues have fared so far. A later one replaces it.
+    Rescues(Box<Rescues>),
+}
+
+/// The director's part of a [`Report`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Rescues {
+    pools_filled_percent: [f64; 2],
+    signature_extra_hashes: u32,
+    rows: Vec<Row>,
+    rows_before_block: Vec<Row>,
+    gates: Gates,
+    contests_staked_sat: u64,
+    reorganization: Option<Reorganization>,
+    splits: Splits,
+    phases: Phases,
+}
+
+/// One host's view of a hostile run.
+pub struct Role<'a> {
+    /// The network.
+    pub plan: &'a Plan,
+    /// Who plays what in it.
+    pub parts: &'a Parts,
+    /// This host's number.
+    pub host: usize,
+    /// Its own directory.
+    pub directory: &'a Directory,
+    /// When things happen.
+    pub timetable: Timetable,
+    /// Takes what it finds.
+    pub tell: &'a dyn Fn(Finding),
+}
+
+/// Gives the nodes of a new plan the settings of their parts, if any of its hosts attack.
+pub fn prepare(mut plan: Plan) -> Result<Plan, NetworkError> {
+    if let Some(parts) = Parts::of(&plan)? {
+        parts.cast_into(&mut plan);
+    }
+    Ok(plan)
+}
+
+/// Puts the hosts' findings together, unless the director's are missing. An attack of which no host
+/// has told has not run.
+pub fn report(
+    findings: Vec<Finding>,
+    (hosts, scale_percent, dead_nodes): (usize, u32, usize),
+    ordinary: ferro_measure::Report,
+) -> Option<Report> {
+    let (mut made, mut lone_links, mut rescues) = (Vec::new(), None, None);
+    for finding in findings {
+        match finding {
+            Finding::Attacks(attacks) => made.extend(attacks),
+            Finding::LoneLinks(links) => lone_links = Some(links),
+            Finding::Rescues(latest) => rescues = Some(*latest),
+        }
+    }
+    let whole = |kind: Kind| {
+        let mut shares = made.iter().filter(|share| share.kind == kind);
+        let absent = AttackReport { kind, has_run: false, line: json!({}) };
+        let mut whole = shares.next().cloned().unwrap_or(absent);
+        shares.for_each(|share| whole.absorb(share));
+        whole
+    };
+    rescues.map(|it| Report {
+        hosts,
+        is_full_size: scale_percent == 100 && it.reorganization.is_some(),
+        attacker_cores: 0,
+        signature_extra_hashes: it.signature_extra_hashes,
+        pools_filled_percent: it.pools_filled_percent,
+        lone_links,
+        rows: it.rows,
+        rows_before_block: it.rows_before_block,
+        gates: Gates { dead_nodes, ..it.gates },
+        attacks: ATTACKS.map(whole).into(),
+        contests_staked_sat: it.contests_staked_sat,
+        reorganization: it.reorganization,
+        splits: it.splits,
+        victims: Vec::new(),
+        ordinary,
+        phases: it.phases,
+    })
+}
+
+impl Role<'_> {
+    /// Does whatever falls to this host, which for most is nothing.
+    pub async fn play(&self, setup: Setup) -> Result<(), LoadError> {
+        if self.host == self.parts.lone().host {
+            return self.clog().await;
+        }
+        if !self.plan.hosts()[self.host].attacks {
+            return Ok(());
+        }
+        let listing = self.list("cast", &self.parts.listed)?;
+        let attackers = self.attackers(&listing, self.parts.attacks_of(self.host))?;
+        match self.host == self.parts.director() {
+            true => self.direct(&listing, attackers, setup).await,
+            false => self.attack(attackers).await,
+        }
+    }
+
+    async fn attack(&self, mut attackers: Attackers<'_>) -> Result<(), LoadError> {
+        self.begin(&mut attackers).await?;
+        self.end(&mut attackers).await;
+        Ok(())
+    }
+
+    async fn begin(&self, attackers: &mut Attackers<'_>) -> Result<(), LoadError> {
+        sleep_until(self.timetable.start).await;
+        attackers.start(|kind| !is_flood(kind) && !splits::is_split(kind))?;
+        sleep(FLOODS_FOLLOW).await;
+        attackers.start(is_flood).map(drop)
+    }
+
+    async fn end(&self, attackers: &mut Attackers<'_>) {
+        sleep_until(self.timetable.end + Duration::from_secs_f64(PROMISED_S)).await;
+        attackers.stop().await;
+        (self.tell)(Finding::Attacks(attackers.take_reports()));
+    }
+
+    /// Aims `push-clog` at the lone node, and at whichever node it has linked to.
+    async fn clog(&self) -> Result<(), LoadError> {
+        let lone = self.list("lone", &[self.parts.lone()])?.nodes.remove(0);
+        sleep_until(self.timetable.start).await;
+        let mut route = self.honest_peers(&lone).await?;
+        route.push(self.parts.lone());
+        let listing = self.list("route", &route)?;
+        let attack = (Kind::PushClog, (0..route.len()).collect());
+        self.attack(self.attackers(&listing, vec![attack])?).await?;
+        (self.tell)(Finding::LoneLinks(self.honest_peers(&lone).await?.len()));
+        Ok(())
+    }
+
+    async fn honest_peers(&self, node: &NodeEntry) -> Result<Vec<Member>, CallError> {
+        #[derive(Deserialize)]
+        struct Peer {
+            addr: SocketAddr,
+        }
+        let peers: Vec<Peer> = node.client()?.call("getpeerinfo", ()).await?;
+        let is_peer = |it: &Member| peers.iter().any(|peer| peer.addr == it.placement.listen);
+        Ok(self.plan.members().into_iter().filter(is_peer).collect())
+    }
+
+    async fn direct(
+        &self,
+        listing: &Listing,
+        mut attackers: Attackers<'_>,
+        setup: Setup,
+    ) -> Result<(), LoadError> {
+        let (cast, timetable) = (&self.parts.cast, &self.timetable);
+        let gateway = self.start_gateway()?;
+        let entries = [&listing.nodes[..], std::slice::from_ref(gateway.entry())].concat();
+        sleep_until(timetable.fill).await;
+        let mut phases = Phases::begin();
+        let patience = timetable.start.saturating_duration_since(Instant::now()) / 2;
+        let pools_filled_percent = fill::fill(listing, cast, patience).await?;
+        phases.end("filling");
+
+        let (run, mut observers) = self.follow(listing, setup).await?;
+        self.begin(&mut attackers).await?;
+        let lookout = Lookout::start(&run, POLL_PERIOD, &mut observers);
+        let wallets = Wallets::new(&run, &entries, cast, lookout, attackers.informer());
+        let miner = Miner::new(&run, cast);
+        let mut bench = Bench { listing, cast, run, wallets, miner, phases };
+        let reorganization = self.send_rescues(&mut bench).await;
+        self.end(&mut attackers).await;
+
+        // The run has a report even if it is ended before the split attacks are.
+        sleep_until(timetable.settled).await;
+        let victim = listing.directory.config(&listing.nodes[0].name)?;
+        let tell = async |bench: &mut Bench<'_>, splits| {
+            let outcomes = bench.wallets.await_all().await.to_vec();
+            let deadlines_missed = bench.miner.see_out_deadlines(&outcomes).await;
+            let first_block = timetable.blocks.first().unwrap_or(&timetable.end);
+            let early = outcomes.iter().filter(|it| it.due + BEFORE_BLOCK < *first_block);
+            (self.tell)(Finding::Rescues(Box::new(Rescues {
+                pools_filled_percent,
+                signature_extra_hashes: victim.node.chain.signature_extra_hashes,
+                rows: Row::all(outcomes.iter()),
+                rows_before_block: Row::all(early),
+                gates: Gates::new(&outcomes, deadlines_missed, 0),
+                contests_staked_sat: bench.wallets.staked_sat(),
+                reorganization,
+                splits,
+                phases: bench.phases.clone(),
+            })));
+            outcomes
+        };
+        bench.phases.end("settling");
+        for it in
+            tell(&mut bench, Splits::default()).await.iter().filter(|it| it.time_s > PROMISED_S)
+        {
+            let due_s = (it.due - timetable.start).as_secs_f64();
+            eprintln!(
+                "late: {:?} by {:?}, due at {due_s:.1} s, {:?}",
+                it.class, it.path, it.refusal
+            );
+        }
+        let splits = splits::run(&mut bench, &mut attackers).await?;
+        (self.tell)(Finding::Attacks(attackers.take_reports()));
+        tell(&mut bench, splits).await;
+        Ok(())
+    }
+
+    /// Sends every class from the attackers' head start to the end, but around the reorganization.
+    async fn send_rescues(&self, bench: &mut Bench<'_>) -> Option<Reorganization> {
+        let Timetable { start, end, blocks, reorganization, .. } = &self.timetable;
+        let send = |bench: &mut Bench<'_>, from: Instant, until: Instant| {
+            for class in Class::MAIN_PHASE.into_iter().chain([Class::Gateway]) {
+                bench.wallets.schedule(class, from..until, blocks);
+            }
+        };
+        let pause = reorganization.map_or(*end, |at| at - BEFORE_REORGANIZATION);
+        send(bench, *start + HEAD_START[0], pause.min(*end));
+        sleep_until((*reorganization)?).await;
+        bench.phases.end("main");
+        let report = reorganization::run(bench, Undone::Small).await;
+        _ = outgrow(bench).await;
+        // A cycled rescue is sent some seconds before it is due.
+        send(bench, Instant::now() + BEFORE_BLOCK, *end);
+        Some(report)
+    }
+
+    /// Reads the chain from the builders that nobody attacks.
+    async fn follow(
+        &self,
+        listing: &Listing,
+        setup: Setup,
+    ) -> Result<(Arc<Run>, JoinSet<()>), LoadError> {
+        let spared = self.parts.cast.spared_builders.clone();
+        let nodes = listing.nodes.iter().map(Node::new).collect::<Result<Vec<_>, _>>()?;
+        let tip = starting_tip(&nodes[spared.clone()]).await?;
+        let setup =
+            Setup { nodes: nodes.len(), tip: tip.bestblockhash, height: tip.blocks, ..setup };
+        let recorder = Recorder::start(setup.clone(), None)?;
+        let (run, tips, _) = Run::new(self.timetable.start, setup, nodes, recorder);
+        let (run, mut observers) = (Arc::new(run), JoinSet::new());
+        spared.for_each(|builder| _ = observers.spawn(monitor::monitor(run.clone(), builder)));
+        observers.spawn(monitor::read_blocks(run.clone(), tips));
+        Ok((run, observers))
+    }
+
+    fn start_gateway(&self) -> Result<Gateway, LoadError> {
+        let Listing { directory, nodes } = self.list("gateway", &self.parts.gateway_nodes)?;
+        let program = current_exe().map_err(LoadError::Attacker)?;
+        Ok(block_in_place(|| {
+            Gateway::start(&program, directory.path(), &nodes, GATEWAY_NODES - 1)
+        })?)
+    }
+
+    fn attackers<'a>(
+        &self,
+        listing: &'a Listing,
+        attacks: Vec<(Kind, Vec<usize>)>,
+    ) -> Result<Attackers<'a>, LoadError> {
+        let first_coin = FIRST_ATTACKER_COIN + COINS_PER_HOST * (self.host as u32 % 1_000);
+        listing.directory.reserve_coins(ferro_attack::COIN_COUNTER, first_coin, 0)?;
+        let Timetable { start, end, scale_percent, .. } = self.timetable;
+        let program = current_exe().map_err(LoadError::Attacker)?;
+        let lasts = end - start + OVERTIME;
+        let arsenal = Arsenal { program, cores: Vec::new(), attacks, scale_percent, lasts };
+        Ok(Attackers::new(arsenal, listing))
+    }
+
+    fn list(&self, name: &str, nodes: &[Member]) -> Result<Listing, LoadError> {
+        let directory = Directory::new(&self.directory.path().join(name))?;
+        let program = current_exe().map_err(LoadError::Attacker)?;
+        Ok(Listing { nodes: self.plan.write_overview(&directory, nodes, &program)?, directory })
+    }
+}
+
+/// If the schedule has added a block to the old branch meanwhile, the reorganizer must add one too,
+/// or it would stay on its own for ever.
+async fn outgrow(bench: &Bench<'_>) -> Result<(), CallError> {
+    let [old, new] = [bench.cast.spared_builders.start, bench.cast.reorganizer()]
+        .map(|builder| &bench.run.nodes[builder].client);
+    loop {
+        let height: u32 = old.call("getblockcount", ()).await?;
+        let tip: String = old.call("getblockhash", [height]).await?;
+        let own: u32 = new.call("getblockcount", ()).await?;
+        let is_undone =
+            new.call::<serde_json::Value>("getblockheader", [tip]).await?["confirmations"] == -1;
+        if own > height || !is_undone {
+            return Ok(());
+        }
+        new.call::<IgnoredAny>("generateblock", json!([FAUCET_ADDRESS, []])).await?;
+    }
+}

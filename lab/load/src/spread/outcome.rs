@@ -1,0 +1,132 @@
+//! What the merge makes of a run, and how that is shown.
+
+use std::fmt;
+
+use ferro_measure::{Report, Seconds, Setup};
+use serde::Serialize;
+
+use super::accounts::Accounts;
+use super::periods::Periods;
+use crate::hostile;
+
+/// The outcome of a run on many hosts.
+#[derive(Clone, Debug, Serialize)]
+pub struct Merged {
+    /// How many hosts the plan has.
+    pub hosts: usize,
+    /// Hosts without a record. Their builders count as running and holding nothing.
+    pub hosts_missing: usize,
+    /// Hosts that were absent for part of the run. Their untimed traffic until then is not counted.
+    pub hosts_interrupted: usize,
+    /// Timed packages that were not sent, or not recorded, since their wallet's host was absent.
+    pub unsent: usize,
+    /// Times that a builder had a package, and ten seconds later did not.
+    pub dropped: usize,
+    /// Transactions that the script's reorganization undid.
+    pub reorganized_txs: usize,
+    /// Nodes whose processes ended, though their hosts ran.
+    pub nodes_died: Vec<usize>,
+    /// The costs and times of each minute, or each ten.
+    pub periods: Periods,
+    /// What became of the untimed traffic.
+    pub accounts: Accounts,
+    /// The nodes that have parts in a hostile run. Their costs are in no mean.
+    pub victims: Vec<Victim>,
+    /// Whether the run was hostile.
+    pub was_hostile: bool,
+    /// The benchmark's own report, if its director left one.
+    pub hostile: Option<hostile::Report>,
+    /// How well the hosts' clocks agreed.
+    pub clocks: Clocks,
+    /// The figures and the checks.
+    #[serde(flatten)]
+    pub report: Report,
+}
+
+/// What one node with a part spent.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Victim {
+    pub(super) role: &'static str,
+    pub(super) cores: f64,
+    pub(super) read_mb_per_s: f64,
+    pub(super) peak_memory_mib: f64,
+}
+
+/// The hosts' clocks, against the first host's.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Clocks {
+    /// The largest difference that was found, and corrected.
+    pub largest_offset_ms: f64,
+    /// The most that any host's corrected times can be off, drift included.
+    pub error_ms: f64,
+    /// Comparisons that got no answer, to which that bound does not apply.
+    pub unanswered: usize,
+}
+
+impl Merged {
+    /// Whether every host reported, both gates held, every answer was right, no node died, all the
+    /// traffic is accounted for, and every attack ran.
+    pub fn passed(&self) -> bool {
+        let has_withstood = self.hostile.as_ref().map_or(!self.was_hostile, |it| it.passed());
+        let is_whole = self.hosts_missing == 0 && self.nodes_died.is_empty();
+        is_whole && has_withstood && self.accounts.balance() && self.report.passed()
+    }
+
+    /// The longest that any eligible package took.
+    fn slowest_s(&self) -> f64 {
+        let timed = self.report.times.iter().map(|row| row.time.max_s);
+        timed.chain(self.hostile.as_ref().map(hostile::Report::slowest_s)).fold(f64::NAN, f64::max)
+    }
+
+    fn write_hostile(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for Victim { role, cores, read_mb_per_s, peak_memory_mib } in &self.victims {
+            writeln!(
+                f,
+                "{role}: {cores:.1} cores, read {read_mb_per_s:.0} MB/s, peak {peak_memory_mib:.0} MiB"
+            )?;
+        }
+        match &self.hostile {
+            Some(report) => writeln!(f, "{report}\n\n{}\n", hostile::hosts::LEFT_OUT),
+            None => writeln!(f, "The director left no report, so the run FAILS\n"),
+        }
+    }
+}
+
+impl fmt::Display for Merged {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self {
+            hosts, hosts_missing, hosts_interrupted, unsent, dropped, clocks, report, ..
+        } = self;
+        let Clocks { largest_offset_ms, error_ms, unanswered } = clocks;
+        let Setup { nodes, builders, .. } = report.setup;
+        if self.was_hostile {
+            self.write_hostile(f)?;
+        }
+        writeln!(f, "Network   {nodes} nodes on {hosts} hosts; {builders} are builders")?;
+        for (count, remark) in [
+            (hosts_missing, "hosts left no record, so the run FAILS"),
+            (hosts_interrupted, "hosts were absent for a time, and lost count of untimed traffic"),
+            (&self.nodes_died.len(), "nodes died, so the run FAILS"),
+            (
+                &self.victims.len(),
+                "nodes have parts in a hostile run, and are left out of the costs",
+            ),
+            (unsent, "timed packages were not sent, since their wallet's host was absent"),
+            (dropped, "times a builder no longer had a package after ten seconds"),
+            (&self.reorganized_txs, "transactions were undone by the reorganization"),
+            (unanswered, "comparisons of clocks got no answer"),
+        ] {
+            if *count > 0 {
+                writeln!(f, "          {count} {remark}")?;
+            }
+        }
+        writeln!(
+            f,
+            "Clocks    up to {largest_offset_ms:.1} ms from the first host's; \
+             within {error_ms:.1} ms once corrected"
+        )?;
+        writeln!(f, "Slowest   {} s, of all eligible packages", Seconds(self.slowest_s()))?;
+        write!(f, "{}\n{}", self.accounts, self.periods)?;
+        report.write(f, self.passed())
+    }
+}
