@@ -29,7 +29,7 @@ pub use self::gateway::Gateway;
 pub use self::hosts::Host;
 pub use self::local::LocalNetwork;
 pub use self::options::{Options, on_or_off};
-pub use self::plan::{Layout, Member, Plan};
+pub use self::plan::{Layout, Lone, Member, Plan};
 pub use self::process::Process;
 pub use self::scratch::ScratchNetwork;
 

@@ -34,14 +34,26 @@ pub struct Plan {
     first_port: u16,
     remote_rpc: bool,
     no_courier_every: Option<NonZeroUsize>,
-    hidden: Option<usize>,
     /// The network file, less the builders and the bootstrap nodes.
     network: NetworkFile,
     builder_settings: toml::Table,
     relay_settings: toml::Table,
+    lone: Option<Lone>,
     hosts: Vec<Host>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     exceptions: Vec<Exception>,
+}
+
+/// A node that starts from one other, and not from the network's bootstrap nodes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Lone {
+    /// Its number.
+    pub node: usize,
+    /// That of the other.
+    pub bootstrap: usize,
+    /// Whether it listens at `::1`, so that only its own host can dial it.
+    pub is_hidden: bool,
 }
 
 /// A setting in which one node differs from the others.
@@ -94,10 +106,10 @@ impl Plan {
             first_port: layout.first_port,
             remote_rpc: layout.remote_rpc,
             no_courier_every: layout.no_courier_every,
-            hidden: None,
             network: options.network_file(),
             builder_settings: options.node_settings(true)?,
             relay_settings: options.node_settings(false)?,
+            lone: None,
             hosts: share_out(hosts, options, layout.builder_weight)?,
             exceptions: Vec::new(),
         };
@@ -158,7 +170,7 @@ impl Plan {
         let rpc_address = if is_open { own.address } else { Ipv4Addr::LOCALHOST.into() };
         let member = |(slot, index): (usize, usize)| {
             let port = self.first_port + 2 * slot as u16;
-            let is_hidden = self.hidden == Some(index);
+            let is_hidden = self.lone.is_some_and(|it| it.node == index && it.is_hidden);
             let address = if is_hidden { Ipv6Addr::LOCALHOST.into() } else { own.address };
             let (listen, rpc) = ((address, port).into(), (rpc_address, port + 1).into());
             let (builder, placement) = (slot < own.builders, Placement { listen, rpc });
@@ -174,19 +186,14 @@ impl Plan {
         nodes
     }
 
-    /// How a peer reaches a node.
-    pub fn contact(&self, node: &Member) -> Contact {
-        Contact { id: self.key(node.index).id(), address: node.placement.listen }
-    }
-
     /// Gives one node a setting of its own.
     pub fn make_exception(&mut self, node: usize, Override { key, value }: Override) {
         self.exceptions.push(Exception { node, key, value });
     }
 
-    /// Has one node listen at `::1`, so that only its own host can dial it.
-    pub fn hide(&mut self, node: usize) {
-        self.hidden = Some(node);
+    /// Sets one node apart.
+    pub fn set_lone(&mut self, lone: Lone) {
+        self.lone = Some(lone);
     }
 
     /// The size of the largest block.
@@ -251,6 +258,11 @@ impl Plan {
             for it in self.exceptions.iter().filter(|it| it.node == node.index) {
                 Override::new(&it.key, it.value.clone()).apply(&mut settings)?;
             }
+            let lone = self.lone.filter(|it| it.node == node.index);
+            if let Some(other) = lone.and_then(|it| self.members().get(it.bootstrap).copied()) {
+                let bootstrap = vec![self.contact(&other).to_string()];
+                Override::new("peers.bootstrap", bootstrap).apply(&mut settings)?;
+            }
             let password = self.derive("password", node.index, 0);
             to.write_node_file(&name, node.placement, &password, &settings)?;
             let key = self.key(node.index).0.to_lower_hex_string();
@@ -273,6 +285,10 @@ impl Plan {
         let entries = names.iter().map(|name| to.entry(name, program));
         let entries = entries.collect::<Result<Vec<_>, _>>()?;
         to.write_listing(&entries).map(|()| entries)
+    }
+
+    fn contact(&self, node: &Member) -> Contact {
+        Contact { id: self.key(node.index).id(), address: node.placement.listen }
     }
 
     /// A node's key, which puts the nodes into the eight regions in turn.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use ferro_attack::{Aim, Kind};
-use ferro_launcher::{Member, NetworkError, Override, Plan};
+use ferro_launcher::{Lone, Member, NetworkError, Plan};
 
 use super::ATTACKS;
 use super::cast::{self, Cast, LATECOMERS};
@@ -99,11 +99,8 @@ impl Parts {
         for (place, setting) in self.cast.exceptions() {
             plan.make_exception(self.listed[place].index, setting);
         }
-        let (lone, hop) = (self.lone().index, plan.contact(&self.listed[self.cast.next_hop]));
-        plan.make_exception(lone, Override::new("peers.bootstrap", vec![hop.to_string()]));
-        if cast::has_hiding_place() {
-            plan.hide(lone);
-        }
+        let (node, bootstrap) = (self.lone().index, self.listed[self.cast.next_hop].index);
+        plan.set_lone(Lone { node, bootstrap, is_hidden: cast::has_hiding_place() });
     }
 
     pub(super) fn lone(&self) -> Member {
