@@ -1,4 +1,4 @@
-//! The commands of `docs/deploy.md`, with three loopback addresses for hosts.
+//! The commands of `docs/deploy.md`, with loopback addresses for hosts.
 
 use std::fs;
 use std::process::{Child, Command, Stdio};
@@ -13,22 +13,24 @@ use crate::harness::{FERRO, until};
 /// A directory with a plan in it.
 struct Deployment {
     dir: TempDir,
-    hosts: [String; 3],
+    hosts: Vec<String>,
 }
 
 /// A command that is stopped when this is dropped.
 struct Running(Child);
 
 impl Deployment {
-    /// Two builders, on the first two hosts, and five relays.
-    fn plan() -> Self {
+    /// One host for each of `parts`, at addresses from `first` on.
+    fn plan(first: usize, parts: &[&str], flags: &str) -> Self {
         // Addresses that no other test process uses.
         let [.., high, low] = std::process::id().to_be_bytes();
-        let hosts = [201, 202, 203].map(|host| format!("127.{high}.{low}.{host}"));
-        let deployment = Self { dir: TempDir::new().unwrap(), hosts };
-        fs::write(deployment.dir.path().join("hosts"), deployment.hosts.join("\n")).unwrap();
-        let flags = "--hosts hosts --nodes 7 --builders 2 --block-interval 0 --no-courier-every 2";
-        assert!(deployment.ferro("plan", flags).status().unwrap().success());
+        let hosts = (first..).take(parts.len()).map(|host| format!("127.{high}.{low}.{host}"));
+        let deployment = Self { dir: TempDir::new().unwrap(), hosts: hosts.collect() };
+        let lines =
+            deployment.hosts.iter().zip(parts).map(|(host, part)| format!("{host} {part}\n"));
+        fs::write(deployment.dir.path().join("hosts"), lines.collect::<String>()).unwrap();
+        let flags = format!("--hosts hosts --block-interval 0 {flags}");
+        assert!(deployment.ferro("plan", &flags).status().unwrap().success());
         deployment
     }
 
@@ -70,12 +72,15 @@ impl Drop for Running {
     }
 }
 
+fn unix_s() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs()
+}
+
 #[test]
 fn hosts_run_their_shares_and_one_report_is_made_of_their_records() {
-    let deployment = Deployment::plan();
+    let deployment = Deployment::plan(201, &[""; 3], "--nodes 7 --builders 2 --no-courier-every 2");
     let [_first, _second, third] = [0, 1, 2].map(|host| deployment.start(host));
-    let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 8;
-    let run = format!("--start {start} --seconds 10 --settle 24 --rate 100 --reorg-at 1");
+    let run = format!("--start {} --seconds 10 --settle 24 --rate 100 --reorg-at 1", unix_s() + 8);
     let load = |host| deployment.on(host, "load", &format!("{run} --record {host}.jsonl"));
     let [first_load, second_load, third_load] = [0, 1, 2].map(load);
 
@@ -102,6 +107,7 @@ fn hosts_run_their_shares_and_one_report_is_made_of_their_records() {
     assert_eq!(count("/check/findings/tips/broken"), 0, "{report}");
     assert!(count("/check/findings/replies/judged") > 0, "{report}");
     assert!(count("/delivery/confirmed") > 0 && count("/delivery/missing") == 0, "{report}");
+    assert!(count("/accounts/fates/confirmed") > 0 && report["accounts"]["first_lost"].is_null());
 
     // Leaving out a builder's record cannot make a run look better.
     let (passed, report) = deployment.merge("0.jsonl 2.jsonl");
@@ -109,4 +115,38 @@ fn hosts_run_their_shares_and_one_report_is_made_of_their_records() {
     let text = deployment.ferro("merge", "0.jsonl 1.jsonl").output().unwrap().stdout;
     assert!(String::from_utf8(text).unwrap().contains("\nFAIL "));
     assert_eq!(deployment.merge("0.jsonl 0.jsonl"), (false, Value::Null));
+}
+
+#[test]
+fn hosts_play_the_hostile_benchmark_between_them() {
+    // The lone node listens at `::1`, whose ports every test process shares.
+    let port = 10_000 + std::process::id() % 500 * 10;
+    let flags = format!(
+        "--nodes 11 --builders 4 --remote-rpc --first-port {port} --block-vbytes 600000 \
+         --pool-vbytes 1500000 --builder-pool-vbytes 6000000"
+    );
+    let deployment = Deployment::plan(211, &["", "wallets=4", "attacks", "attacks"], &flags);
+    let _nodes = [0, 1].map(|host| deployment.start(host));
+    let run = format!(
+        "--start {} --hostile --scale 2 --fill 10 --seconds 30 --settle 20 --rate 50 --reorg-at 29",
+        unix_s() + 15
+    );
+    let load = |host| deployment.on(host, "load", &format!("{run} --record {host}.jsonl"));
+    for mut load in [0, 1, 2, 3].map(load) {
+        assert!(load.0.wait().unwrap().success());
+    }
+
+    let (_, report) = deployment.merge("0.jsonl 1.jsonl 2.jsonl 3.jsonl");
+    let list = |name| report["hostile"][name].as_array().unwrap();
+    assert!(list("attacks").iter().all(|attack| attack["has_run"] == true), "{report}");
+    for class in ["storm", "flooded", "one-peer", "cycled", "gateway", "reorg", "split-flush"] {
+        let has_arrived = |row: &Value| row["class"] == class && row["p50_s"].is_number();
+        assert!(list("rows").iter().any(has_arrived), "{class}: {report}");
+    }
+    assert_eq!(report["hostile"]["reorganization"]["has_run"], true, "{report}");
+    assert_eq!(report["check"]["findings"]["tips"]["broken"], 0, "{report}");
+
+    // An attack of which no record tells has not run.
+    let (passed, report) = deployment.merge("0.jsonl 1.jsonl 2.jsonl");
+    assert!(!passed && report["hostile"]["attacks"][0]["has_run"] == false, "{report}");
 }
