@@ -38,17 +38,25 @@ pub(in crate::saved) fn choose(outlook: &Outlook, climb: &Climb, cx: &mut Contex
             let alarm = (!is_final).then(|| Alarm::RisesTo(feerate.into()));
             return Choice { rung, is_acceptable: true, alarm, blockers: Blockers::default() };
         }
-        acceptable = Some(rung);
+        acceptable = Some((rung, feerate));
     }
-    let mut is_acceptable =
-        |rung: &usize| feerate_if_accepted(txs(*rung), &mut blockers, cx).is_some();
-    let acceptable = acceptable.or_else(|| below.iter().copied().rfind(&mut is_acceptable));
-    let rung = acceptable.or(above.first().or(below.last()).copied()).expect("some rung is open");
+    let mut try_rung =
+        |rung: &usize| Some((*rung, feerate_if_accepted(txs(*rung), &mut blockers, cx)?));
+    let acceptable = acceptable.or_else(|| below.iter().rev().find_map(&mut try_rung));
+    let first_tried = above.first().or(below.last()).copied();
+    let rung = acceptable.map(|it| it.0).or(first_tried).expect("some rung is open");
     // After a reorganization a relay saves below the going price for a while, and blocks end that.
     blockers.next_block |= acceptable.is_some() && cx.saving_price != cx.going_price;
-    // A rung that a relay's floor refuses is acceptable as soon as the builders ask less.
-    let priced_out = blockers.room.filter(|_| !cx.is_builder);
-    let alarm = priced_out.map(|room| Alarm::FallsTo(room.feerate().into()));
+    // A rung that a relay's floor refuses is acceptable for just as long as the builders ask no more.
+    let alarm = match acceptable {
+        _ if cx.is_builder => None,
+        Some((_, feerate))
+            if !cx.is_pooled(txs(rung)) && makes_next_block(txs(rung), feerate, cx) =>
+        {
+            Some(Alarm::RisesTo(feerate.into()))
+        }
+        _ => blockers.room.map(|room| Alarm::FallsTo(room.feerate().into())),
+    };
     Choice { rung, is_acceptable: acceptable.is_some(), alarm, blockers }
 }
 

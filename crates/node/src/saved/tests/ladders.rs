@@ -373,3 +373,27 @@ fn a_builders_half_refilled_pool_costs_no_rung() {
         assert_eq!(rig.rung().0 == 0, is_refilled);
     }
 }
+
+#[test]
+fn a_rung_below_the_least_gives_way_when_the_price_that_it_relied_on_rises() {
+    // The pool has room for the cheapest rung and not for the next, and the dearest loses its coin.
+    let parent = rescue(0, 1).0;
+    let child =
+        |wallet, fee_sat| spend(&[Utxo::anchor_of(&parent), coin(wallet)], fee_sat).version(3);
+    let children =
+        [child(1, 1_000).build(), child(1, 5_000).pad(500).build(), child(2, 50_000).build()];
+    let filler = spend(&[coin(10)], 900_000).pad(2_000).build();
+    let max_vbytes = u64::from(filler.vsize() + parent.vsize() + children[0].vsize());
+    let mut rig = Rig::new(Limits { max_vbytes, ..Limits::default() });
+    rig.going_price = Some(FeeRate::new(1, 1));
+    rig.try_ladder(&children, 2).unwrap().verdict.unwrap();
+    rig.chain.connect(&[spend(&[coin(2)], 500).build()]);
+    rig.restart();
+    assert!(rig.relay(&[&filler]));
+    rig.settle();
+    assert!(!rig.pool.contains(&parent.txid()), "the second rung is shown to the builders");
+
+    rig.going_price = Some(FeeRate::new(100, 1));
+    rig.settle();
+    assert!(rig.pool.contains(&children[0].txid()));
+}
