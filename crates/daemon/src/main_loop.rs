@@ -10,7 +10,7 @@
 //!
 //! A node that is short of CPU has to queue somewhere. In a socket nothing can overtake, and an unread
 //! answer looks late. So links that have proved themselves are read *before* the node's own work, which
-//! takes the best first. Strangers come after both.
+//! takes the best first, for up to two thirds of the time. Strangers come after both.
 
 use std::collections::HashMap;
 use std::future::poll_fn;
@@ -47,8 +47,9 @@ const TURN: Duration = Duration::from_millis(2);
 
 /// The same while the node has work of its own, and only strangers wait to be read.
 const STRANGERS_TURN: Duration = Duration::from_micros(500);
-/// The turns in a row for which the node's own work gives way to proven links. A block's never does.
-const READING_TURNS: u8 = 3;
+/// After a slice of the node's own work, proven links and other threads may take this many times as long
+/// before the next. A slice that was interrupted for longer counts only up to the limit.
+const INPUTS_SHARE: (u32, Duration) = (2, Duration::from_millis(30));
 
 pub(crate) struct MainLoop {
     node: Node,
@@ -66,8 +67,8 @@ pub(crate) struct MainLoop {
     writes: Vec<Write>,
     /// What the timer is set for.
     alarm: Moment,
-    /// For how many turns it has been put off.
-    turns_put_off: u8,
+    /// Until when the timer gives way to inputs that wait.
+    yields_until: Moment,
     pace: Pace,
     /// When the turn before the present rest began, if the node is resting.
     resting_since: Option<Moment>,
@@ -106,7 +107,7 @@ impl MainLoop {
             calls_made: 0,
             writes: Vec::new(),
             alarm: Moment::START,
-            turns_put_off: 0,
+            yields_until: Moment::START,
             pace,
             resting_since: None,
             has_worked: false,
@@ -195,16 +196,11 @@ impl MainLoop {
 
     fn end_turn(&mut self, started: Moment) {
         let now = self.transport.now();
-        if self.node.poll_timeout() <= now {
-            if self.turns_put_off < READING_TURNS
-                && self.transport.has_proven_work()
-                && !self.node.has_block_work(now)
-            {
-                self.turns_put_off += 1;
-            } else {
-                self.turns_put_off = 0;
-                self.feed(Input::Timer);
-            }
+        if self.node.poll_timeout() <= now && (now >= self.yields_until || !self.has_proven_input())
+        {
+            self.feed(Input::Timer);
+            let ended = self.transport.now();
+            self.yields_until = ended + INPUTS_SHARE.0 * (ended - now).min(INPUTS_SHARE.1);
         }
         self.start_writes();
         if self.pace.awaits_tick(self.transport.now(), self.node.gossip().next_tick()) {
@@ -215,6 +211,11 @@ impl MainLoop {
         let cpu_before = std::mem::replace(&mut self.cpu_clock, ThreadTime::now());
         self.turns
             .record(self.transport.now() - started, self.cpu_clock.duration_since(cpu_before));
+    }
+
+    /// Whether anything waits that no stranger can have sent.
+    fn has_proven_input(&mut self) -> bool {
+        self.transport.has_proven_work() || !self.requests.prompt.is_empty()
     }
 
     /// Spends a relay's rest where no socket can wake it. Breaks if the node must stop.
@@ -299,7 +300,7 @@ impl MainLoop {
             self.has_worked |= !is_idle;
             let is_over = now >= began + TURN
                 || now >= began + STRANGERS_TURN
-                    && !self.transport.has_proven_work()
+                    && !self.has_proven_input()
                     && self.node.poll_timeout() <= now;
             if is_idle || is_over {
                 let has_payments =

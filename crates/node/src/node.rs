@@ -195,11 +195,6 @@ impl Node {
             .min(self.poll_courier_timeout())
     }
 
-    /// Whether the timer is due for a block's sake, so that putting it off would delay the tip.
-    pub fn has_block_work(&self, now: Moment) -> bool {
-        self.poll_chain_timeout().min(self.poll_move_timeout()) <= now
-    }
-
     /// How soon a job of this node is wanted. A builder answers its clients once their blocks are saved.
     pub fn urgency_of(&self, job: &Job) -> Urgency {
         match job {
