@@ -50,6 +50,14 @@ impl Node {
         self.follow();
     }
 
+    /// As [`drive_blocks`](Self::drive_blocks), but if the timer is now due, that acts on it.
+    pub(crate) fn feed_blocks(&mut self, input: impl FnOnce(&mut Blocks, &mut Context<'_>)) {
+        self.with_blocks(input);
+        if self.blocks.poll_timeout() > self.clock.now {
+            self.follow();
+        }
+    }
+
     pub(crate) fn handle_chain_outcome(&mut self, outcome: ChainOutcome) {
         match self.chain.finish(outcome) {
             Some(ChainEvent::MoveReady(next)) => self.handle_next_tip(next),

@@ -49,7 +49,7 @@ impl Node {
         let peer = *peer;
         match (message, peer.purpose) {
             (Message::Block(message), Purpose::Gossip) => {
-                self.drive_blocks(|blocks, context| blocks.handle_message(link, message, context));
+                self.feed_blocks(|blocks, context| blocks.handle_message(link, message, context));
             }
             (Message::Gossip(message), Purpose::Gossip) => {
                 self.drive_gossip(|gossip, context| gossip.handle_message(link, message, context));

@@ -159,7 +159,7 @@ impl Node {
             Input::JobDone(JobOutcome::Chain(outcome)) => self.handle_chain_outcome(outcome),
             Input::JobDone(JobOutcome::Returning(returning)) => self.begin_move(Some(returning)),
             Input::JobDone(JobOutcome::Blocks(outcome)) => {
-                self.drive_blocks(|blocks, context| blocks.finish(outcome, context))
+                self.feed_blocks(|blocks, context| blocks.finish(outcome, context))
             }
             Input::JobDone(JobOutcome::Assembled(block)) => self.handle_assembled(block),
             Input::JobDone(JobOutcome::Verified(outcome)) => self.handle_verified(outcome),

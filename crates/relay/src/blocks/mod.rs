@@ -152,6 +152,7 @@ impl Blocks {
         context: &mut Context<'_>,
     ) {
         let Some(neighbour) = self.neighbours.get_mut(&link) else { return };
+        let is_bulk = matches!(message, BlockMessage::Request(BlockRequest::Transactions { .. }));
         let result = match message {
             BlockMessage::Tip { header, pruned_height, is_caught_up } => {
                 self.has_caught_up_peer |= is_caught_up;
@@ -164,7 +165,7 @@ impl Blocks {
         if let Err(Misbehaviour(what)) = result {
             context.outbox.close(link, CloseReason::Misbehaved(what));
         }
-        self.advance(context);
+        if is_bulk { self.serve_soon(context.now) } else { self.advance(context) }
     }
 
     /// The next piece of long work, if any. `pooled` lists the pool's transactions, and is called
@@ -183,13 +184,16 @@ impl Blocks {
     /// Takes the outcome of a job.
     pub fn finish(&mut self, outcome: BlockOutcome, context: &mut Context<'_>) {
         match outcome.0 {
-            Done::Matched(id, found) => self.finish_matching(id, found, context),
+            Done::Matched(id, found) => {
+                self.finish_matching(id, found, context);
+                self.advance(context);
+            }
             Done::Served(link, answers) => {
                 self.serving_jobs -= 1;
                 self.send_answers(link, answers, context);
+                self.serve_soon(context.now);
             }
         }
-        self.advance(context);
     }
 
     /// Does all that is due. Call it at [`poll_timeout`](Self::poll_timeout), and whenever
@@ -239,6 +243,12 @@ impl Blocks {
     /// Totals since the node started.
     pub fn stats(&self) -> BlockStats {
         self.stats
+    }
+
+    /// Leaves serving to the timer. Advancing looks at every neighbour, and a heavy block is thousands of
+    /// requests from each. So a busy node does that once for many of them, and between its other work.
+    fn serve_soon(&mut self, now: Moment) {
+        self.wake_at = self.wake_at.min(now);
     }
 
     fn expire_requests(&mut self, context: &mut Context<'_>) {
