@@ -6,9 +6,8 @@
 //!
 //! - **Cheapest first**: what an origin owes, plus the size of its next package. A small package
 //!   from a link with no debt, such as a new wallet's first rescue, waits only for others like it,
-//!   and each of those that fails puts its sender behind. Gossip links are too few to crowd the other
-//!   order, so among them the feerate that was offered counts too. A rescue is larger than a payment,
-//!   and would otherwise wait for all of those.
+//!   and each of those that fails puts its sender behind. Gossip links are few, and their quotas keep their
+//!   lines short. So they take turns, and what one would cost only puts its turn off by that long.
 //! - **Longest unserved first**, counting from when the link opened. Nothing starves, and a large
 //!   package on an old link is not kept waiting by a stream of new identities.
 
@@ -17,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Origin;
 use super::candidate::Candidate;
 use super::line::Line;
-use super::meter::{Class, Standing};
+use super::meter::{Class, NANOS_PER_OP, Standing};
 use super::turns::Turns;
 
 /// The memory that one class can fill in one queue. Beyond it, an origin that is suspended loses its
@@ -28,10 +27,6 @@ const CLASS_BYTES: usize = 24 << 20;
 /// dropping what a closed link had queued.
 const LINE_BYTES: usize = 4 << 20;
 const ORDERS: usize = 2;
-/// How much a gossip link's rank improves for each step in the magnitude of its best offer's
-/// feerate. Doubling the feerate is worth as much as five signatures cost. So the highest feerate
-/// that a liar can claim buys it only a few milliseconds of waste.
-const OPS_PER_STEP: u64 = 2_000;
 
 #[derive(Default)]
 pub(super) struct Queue {
@@ -199,12 +194,11 @@ impl ClassQueue {
     fn rerank(&mut self, Claim { origin, standing, is_suspended }: Claim) {
         let Some((line, rank)) = self.lines.get_mut(&origin) else { return };
         let size_ops = line.peek().map_or(0, |next| next.size_ops);
-        let steps = match origin {
-            Origin::Gossip(_) => u32::from(u8::MAX).saturating_sub(line.best_priority()),
-            _ => 0,
+        let (cost_ops, served_us) = (standing.owed_ops + size_ops, standing.served_at.as_micros());
+        let orders = match origin {
+            Origin::Gossip(_) => [served_us + cost_ops * NANOS_PER_OP / 1_000, served_us],
+            _ => [cost_ops, served_us],
         };
-        let size_ops = size_ops + OPS_PER_STEP * u64::from(steps);
-        let orders = [standing.owed_ops + size_ops, standing.served_at.as_micros()];
         // Only the order of magnitude counts, so that this key seldom moves.
         let load = (standing.owed_ops + line.bytes() as u64).next_power_of_two();
         let load = if is_suspended { u64::MAX } else { load };
