@@ -7,7 +7,7 @@ use super::candidate::Candidate;
 
 /// One turn in this many goes to the oldest package. Otherwise a forwarder that is fed junk which
 /// claims to pay well would never get a rescue judged.
-const OLDEST_EVERY: u64 = 4;
+const OLDEST_EVERY: u64 = 2;
 
 #[derive(Default)]
 pub(super) struct Line {
