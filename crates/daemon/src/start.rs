@@ -41,7 +41,9 @@ pub fn run(config: Config) -> Result<Exit, StartError> {
     for DefenceOff { setting, risk } in config.node.defences_off() {
         warn!(setting, "a defence is switched off: {risk}");
     }
-    let workers = Rc::new(Workers::new(config.node.job_niceness)?);
+    // A builder's template waits for its tip. A relay passes on a rescue whichever tip it has.
+    let niceness = if config.is_builder() { 0 } else { config.node.job_niceness };
+    let workers = Rc::new(Workers::new(niceness)?);
     workers.main.block_on(serve(config, workers.clone()))
 }
 

@@ -10,7 +10,7 @@ use tokio::runtime::{Builder, Runtime};
 const MAX_WORKERS: usize = 4;
 /// A block is saved, and an older one freed.
 const MAX_BACKGROUND_WORKERS: usize = 2;
-/// Where cores are short, these get a tenth of a usual job's share, so that all tips move first.
+/// Where cores are short, these get a tenth of a main loop's share, so that all tips move first.
 const BACKGROUND_NICENESS: u8 = 10;
 
 /// One runtime for each [`Urgency`]. Of all but the main one, only the threads are used.
@@ -28,7 +28,7 @@ impl Workers {
             builder.on_thread_start(move || give_way(niceness));
             builder
         };
-        let lowest = niceness + BACKGROUND_NICENESS;
+        let lowest = niceness.max(BACKGROUND_NICENESS);
         Ok(Self {
             main: threads("worker", MAX_WORKERS, niceness).enable_all().build()?,
             urgent: threads("verifier", LIGHT_THREADS, 0).build()?,

@@ -31,7 +31,7 @@ pub struct NodeFile {
     pub log_json: bool,
     /// How long a node lets gossip and lone payments gather before it wakes for them.
     pub gather_ms: u8,
-    /// How far the threads that validate and save blocks give way to others, as in `nice`.
+    /// How far the threads that validate and save a relay's blocks give way to others, as in `nice`.
     pub job_niceness: u8,
     /// Where clients connect.
     pub rpc: RpcSection,
@@ -122,7 +122,7 @@ impl Default for NodeFile {
             log: "info".to_owned(),
             log_json: false,
             gather_ms: 100,
-            job_niceness: 0,
+            job_niceness: 10,
             rpc: RpcSection::default(),
             peers: peers::Settings::default(),
             chain: ChainSettings::default(),
