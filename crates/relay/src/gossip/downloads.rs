@@ -396,13 +396,14 @@ impl Downloads {
         common: &Common,
         cx: &mut Context<'_>,
     ) {
-        let (link, priority) =
-            (common.neighbours[slot].link, request.want().offer.feerate.0.into());
+        let WantedOffer { offer, source, .. } = request.want();
+        let (link, is_express) = (common.neighbours[slot].link, source == Source::Express);
+        // In a flood a busy wallets' node puts all of its payments first. Express goes before those.
+        let priority = u16::from_be_bytes([is_express.into(), offer.feerate.0]).into();
         let token = self.free_tokens.pop().unwrap_or_else(|| {
             self.pending.push(None);
             self.pending.len() - 1
         });
-        let is_express = request.want().source == Source::Express;
         self.pending[token] = Some(Pending { slot, request });
         let (origin, token, target) = (Origin::Gossip(link), token as u64, target.txid());
         let arrival = Arrival { origin, token, txs, target, priority };
