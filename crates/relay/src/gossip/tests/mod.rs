@@ -9,6 +9,7 @@ mod hostile;
 mod jamming;
 mod mesh;
 mod overload;
+mod sharing;
 mod sync;
 mod throttling;
 mod vacancies;

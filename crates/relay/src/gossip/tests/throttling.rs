@@ -24,7 +24,7 @@ fn cross(mesh: &mut Mesh, most_ms: u64, mut attack: impl FnMut(&mut Mesh)) {
     assert!(mesh.closed.is_empty() && !mesh.paused.contains(&(1, 0)));
 }
 
-fn junk(coin: u32) -> TxBuilder {
+pub(super) fn junk(coin: u32) -> TxBuilder {
     TxBuilder::new([Utxo::genesis(coin)]).fee_sat(9_000)
 }
 
@@ -40,7 +40,7 @@ fn twins_that_each_end_has_with_another_witness_do_not_throttle_the_link() {
 }
 
 #[test]
-fn junk_that_comes_another_way_once_it_has_been_asked_for_does_not_throttle_the_link() {
+pub(super) fn junk_that_comes_another_way_once_it_has_been_asked_for_does_not_throttle_the_link() {
     let mut coins = 1..;
     let mut unsent = BTreeMap::new();
     cross(&mut Mesh::line(2), 300, |mesh| {
@@ -87,7 +87,7 @@ fn a_peer_is_not_read_for_as_long_as_it_has_too_many_requests_waiting() {
 }
 
 /// Member 1 has dialled member 0, and so have a hundred strangers who take all that they can.
-fn among_greedy_strangers() -> Mesh {
+pub(super) fn among_greedy_strangers() -> Mesh {
     let mut mesh = Mesh::new(2);
     mesh.link(1, 0);
     for puppet in 2..102 {
@@ -136,7 +136,7 @@ fn orphans_that_are_sent_twice_do_not_put_a_link_in_line_with_greedy_strangers()
 }
 
 #[test]
-fn junk_that_was_once_refused_counts_toward_a_flood() {
+pub(super) fn junk_that_was_once_refused_counts_toward_a_flood() {
     let (mut mesh, mut coins) = (Mesh::new(2), 1..);
     mesh.delay = Duration::from_millis(150);
     mesh.link(0, 1);

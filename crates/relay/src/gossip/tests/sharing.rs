@@ -1,0 +1,117 @@
+//! Attacks on what an honest link shares with strangers, at the end that did not dial it.
+
+use std::time::Duration;
+
+use ferro_pool::Limits;
+use smallvec::smallvec;
+
+use super::hostile::SALT;
+use super::jamming::assert_arrives;
+use super::mesh::Mesh;
+use super::throttling::{among_greedy_strangers, junk};
+use super::*;
+use crate::gossip::{GossipMessage, Magnitude, Offer};
+
+fn run(mesh: &mut Mesh, millis: u64, attack: &mut impl FnMut(&mut Mesh)) {
+    for _ in 0..millis / 10 {
+        attack(mesh);
+        mesh.run_ms(10);
+    }
+}
+
+fn add_strangers(mesh: &mut Mesh, member: usize, puppets: std::ops::Range<usize>) {
+    for puppet in puppets {
+        mesh.link(puppet, member);
+        mesh.say(puppet, member, GossipMessage::Open(SALT));
+    }
+}
+
+/// A puppet offers a transaction under this feerate or rank, and delivers it.
+fn bring(mesh: &mut Mesh, (puppet, member): (usize, usize), tx: Tx, feerate: Magnitude) {
+    let (id, size) = (SALT.short_id(&tx), Magnitude::of(tx.size().into()));
+    let offers = vec![Offer { id, feerate, size }];
+    mesh.say(puppet, member, GossipMessage::Announce { again: false, offers });
+    mesh.say(puppet, member, GossipMessage::Deliver(vec![smallvec![tx]]));
+}
+
+/// The burst is more than the link can fetch in a tick, and a trickle of payments follows it.
+#[test]
+#[ignore = "the credit for offers lapses before they are fetched"]
+fn a_burst_does_not_leave_a_window_of_requests_in_line_with_greedy_strangers() {
+    for (pad, count, trickle) in [(20_000, 700, 10), (1_500, 8_000, 50), (60_000, 250, 100)] {
+        let (mut mesh, mut coins, mut steps) = (among_greedy_strangers(), 1.., 0);
+        mesh.delay = Duration::from_millis(100);
+        for coin in coins.by_ref().take(count) {
+            mesh.submit_verified(0, &junk(coin).witness_pad(pad).fee_sat(300_000).build());
+        }
+        let mut attack = |mesh: &mut Mesh| {
+            steps += 1;
+            if steps % trickle == 0 {
+                mesh.submit_verified(0, &junk(coins.next().unwrap()).build());
+            }
+            mesh.to_puppets.clear();
+        };
+        run(&mut mesh, 2_500, &mut attack);
+        let rescue = payment(0, 2_000);
+        mesh.submit(0, &[&rescue]);
+        assert_arrives(&mut mesh, (1, &[&rescue]), 1_000, attack);
+    }
+}
+
+/// A hundred strangers bring member 1 orphans, each under the best rank. Member 2 has dialled it.
+#[test]
+#[ignore = "each link may put 32 KiB first, which is more than a stranger is sent"]
+fn orphans_that_claim_the_best_rank_do_not_keep_back_a_rescue_s_parent() {
+    let mut mesh = Mesh::new(3);
+    [(0, 1), (2, 1)].into_iter().for_each(|(from, to)| mesh.link(from, to));
+    add_strangers(&mut mesh, 1, 10..110);
+    mesh.run_ms(300);
+    let commitment = TxBuilder::new([Utxo::genesis(0)]).outputs(2).pad(2_000).build();
+    let coins = [Utxo::of(&commitment, 1), Utxo::genesis(1 << 29)];
+    mesh.submit(2, &[&junk(1 << 29).fee_sat(5_000_000).build()]);
+    mesh.submit(0, &[&commitment, &TxBuilder::new(coins).fee_sat(5_000_000).build()]);
+    let (mut coins, mut parent) = (50.., payment(0, 0));
+    let mut attack = |mesh: &mut Mesh| {
+        for coin in coins.by_ref().take(2) {
+            if coin % 50 == 0 {
+                parent = junk(coin).outputs(50).fee_sat(2_000_000).build();
+                mesh.submit_verified(2, &junk(coin).fee_sat(2_000_000).build());
+                mesh.submit_verified(1, &parent);
+            }
+            let orphan = child(&parent, coin % 50, 20_000);
+            bring(mesh, (10 + coin as usize % 100, 1), orphan, Magnitude::MAX);
+        }
+        mesh.to_puppets.clear();
+    };
+    run(&mut mesh, 20_000, &mut attack);
+    let rescue = child(&commitment, 0, 10_000);
+    mesh.submit(0, &[&rescue]);
+    assert_arrives(&mut mesh, (2, &[&commitment, &rescue]), 1_000, attack);
+}
+
+/// Member 0 has dialled member 1, which checks 16,000 signatures a second. Strangers keep it busy.
+#[test]
+#[ignore = "links take turns by package, and the sender sees no flood"]
+fn strangers_whose_checks_are_long_do_not_throttle_an_inbound_link() {
+    let mut mesh = Mesh::line(2);
+    mesh.make_signatures_costly(1, Limits::default());
+    mesh.members[1].job_ms = 4;
+    add_strangers(&mut mesh, 1, 10..110);
+    let (mut wide, mut coins) = (0, 1..);
+    let mut attack = |mesh: &mut Mesh| {
+        while mesh.members[1].intake.queued_bytes() < 2 << 20 {
+            wide += 1;
+            let inputs = (0..30).map(|at| Utxo::genesis((1 << 24) + 30 * wide + at));
+            let tx = TxBuilder::new(inputs).fee_sat(2_500).build();
+            bring(mesh, (10 + wide as usize % 100, 1), tx, Magnitude::MAX);
+        }
+        for coin in coins.by_ref().take(3) {
+            mesh.submit_verified(0, &junk(coin).build());
+        }
+        mesh.to_puppets.clear();
+    };
+    run(&mut mesh, 3_000, &mut attack);
+    let rescue = payment(0, 2_000);
+    mesh.submit(0, &[&rescue]);
+    assert_arrives(&mut mesh, (1, &[&rescue]), 1_000, attack);
+}
