@@ -159,7 +159,7 @@ impl Node {
             Input::JobDone(JobOutcome::Chain(outcome)) => self.handle_chain_outcome(outcome),
             Input::JobDone(JobOutcome::Returning(returning)) => self.begin_move(Some(returning)),
             Input::JobDone(JobOutcome::Blocks(outcome)) => {
-                self.drive_blocks(|blocks, context| blocks.finish(outcome, context))
+                self.feed_blocks(|blocks, context| blocks.finish(outcome, context))
             }
             Input::JobDone(JobOutcome::Assembled(block)) => self.handle_assembled(block),
             Input::JobDone(JobOutcome::Verified(outcome)) => self.handle_verified(outcome),
@@ -193,11 +193,6 @@ impl Node {
             .min(self.poll_pool_timeout())
             .min(self.saved.poll_timeout(self.is_ready(), self.chain.tip().height))
             .min(self.poll_courier_timeout())
-    }
-
-    /// Whether the timer is due for a block's sake, so that putting it off would delay the tip.
-    pub fn has_block_work(&self, now: Moment) -> bool {
-        self.poll_chain_timeout().min(self.poll_move_timeout()) <= now
     }
 
     /// How soon a job of this node is wanted. A builder answers its clients once their blocks are saved.
