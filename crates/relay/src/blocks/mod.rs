@@ -75,6 +75,7 @@ pub struct Blocks {
     /// When a new piece of the chain last arrived.
     progress_at: Moment,
     wake_at: Moment,
+    grace: Duration,
     stats: BlockStats,
 }
 
@@ -125,8 +126,14 @@ impl Blocks {
             has_caught_up_peer: false,
             progress_at: Moment::START,
             wake_at: Moment::NEVER,
+            grace: Duration::ZERO,
             stats: BlockStats::default(),
         }
+    }
+
+    /// Takes gossip's [measure](crate::gossip::Gossip::grace) of how short of CPU this node is.
+    pub fn set_grace(&mut self, grace: Duration) {
+        self.grace = grace;
     }
 
     /// Takes a gossip link that has been greeted.
@@ -212,7 +219,11 @@ impl Blocks {
 
         let timers = self.neighbours.values().flat_map(|neighbour| {
             let dead_at = neighbour.asked.front().map(|_| neighbour.awaited_since + DEAD_AFTER);
-            [neighbour.due_at(), neighbour.resting_until, dead_at.unwrap_or(Moment::NEVER)]
+            [
+                neighbour.due_at(self.grace),
+                neighbour.resting_until,
+                dead_at.unwrap_or(Moment::NEVER),
+            ]
         });
         let timers =
             timers.chain([self.announce_at, self.heartbeat_at(now)]).filter(|at| *at > now);
@@ -253,7 +264,7 @@ impl Blocks {
 
     fn expire_requests(&mut self, context: &mut Context<'_>) {
         for (link, neighbour) in &mut self.neighbours {
-            if neighbour.due_at() <= context.now {
+            if neighbour.due_at(self.grace) <= context.now {
                 neighbour.asked.iter_mut().for_each(|ask| Self::release(&mut self.fetches, ask));
                 neighbour.strike();
                 self.stats.timeouts += 1;

@@ -310,6 +310,11 @@ impl Gossip {
         &self.common.stats
     }
 
+    /// How much longer peers are given because this node's own ticks run late: at most two seconds.
+    pub fn grace(&self) -> Duration {
+        self.downloads.tracker.grace()
+    }
+
     /// What the peer on a gossip link has brought, and cost.
     pub fn peer_stats(&self, link: LinkId) -> Option<PeerStats> {
         self.common.neighbours.slot_of(link).map(|slot| self.common.neighbours[slot].stats)

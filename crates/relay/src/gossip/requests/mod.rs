@@ -355,6 +355,10 @@ impl Tracker {
         self.note_room(slot);
     }
 
+    pub(super) fn grace(&self) -> Duration {
+        self.grace
+    }
+
     /// Moves time on, at a tick that ran `late_by`. Reports each peer that has newly late requests,
     /// and returns those that have stopped answering altogether.
     pub(super) fn tick(
