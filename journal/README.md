@@ -84,6 +84,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Preparing a tip](prepared-tips.md) | The pool works out its next state in slices beside the old tip, and switches in one short step. |
 | [What a block costs](block-cost.md) | It was mostly waiting for memory. Trusting the pool would save a tenth, and writing at a pace 20 ms, so we do neither. |
 | [Writing a block once](block-bytes.md) | Its outputs are only in the ledger, and a young coin is found with one read of the disk. |
+| [Crowded blocks](crowded-blocks.md) | Long transactions are stored with their ids, saving gives way to validating, and a starved node asks for a block only once. |
 | [Few blocks](few-blocks.md) | A relay may bound its blocks in bytes. If a reorganization goes deeper, it starts over by itself. |
 | [Six blocks undone](deep-reorganizations.md) | A relay holds its price for wallets, takes back only the best, and never decodes all the blocks at once. |
 
