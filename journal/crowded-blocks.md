@@ -40,7 +40,38 @@ An answer ends at 48 KiB, but they read 32 transactions for it, of which it used
 - **An insertion into the chunk index asks for its whole page at once.** It used to wait for memory three times there. In the crowded relays it
   fell from 0.80 to 0.62 µs a transaction.
 
-DENSITY
+## What it gave
+
+    tools/density FERRO --relays 56 --set job_niceness=5          # and 72
+
+The relays are confined to 8 cores, and all of them serve wallets. Four builders and the load have the other 24. Links are delayed as across the
+world. There are three blocks, so pools never fill. Each column is one run.
+
+| | 56 relays, edc33df | 56, e4ac200 | 72, edc33df |
+|---|--:|--:|--:|
+| Rescues by courier while a block connects, p99 s | 0.272 | 0.236 | 0.396 |
+| The slowest, s | 0.41 | 0.27 | 0.59 |
+| The block is on every relay, s | 6.4, 7.4, 7.7 | 5.7, 6.5, 5.6 | 10.8, 12.9, 13.2 |
+| A relay's extra CPU for it, s | 0.45, 0.64, 0.58 | 0.34, 0.58, 0.51 | 0.55, 0.60, 0.50 |
+
+## A machine with no CPU to spare
+
+A rehearsal on many machines found relays that were minutes behind a block. Fourteen relays on one core show the same. We logged each stage.
+On such a node a round trip takes over 2 s, because its own sockets lie unread. So every request for a piece of the block timed out, and went to a second
+peer. Peers with a timeout are also left out when a download is shared. And the pool's preparation, a twentieth of a second of work, took 6 s, since it had
+one slice in each of few turns.
+
+Gossip already measures a node's own lateness, as its [grace](short-of-cpu.md). Block requests now wait three times that longer, and the pool
+prepares up to four slices at once. A peer cannot raise the grace, except by work that it is charged for.
+
+| `tools/density --relays 14 --cores 1`, with the block at 45 s; both at once, one run | Before | 18163d1 |
+|---|--:|--:|
+| From the header to the tip, median s | 17.5 | 12.3 |
+| The slowest relay, s | 84 | 47 |
+| Its timeouts; the transactions that it fetched | 36; 36,987 | 8; 15 |
+
+The slowest relay also lacked 9,600 of the block's transactions in the first run, and hardly any in the second, so part of that gain is luck.
+Such a machine still breaks the ten seconds sooner or later: the second run's slowest rescue took 7.6 s at the next block, which the first never reached.
 
 ## What we tried and dropped
 
