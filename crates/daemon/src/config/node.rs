@@ -122,7 +122,7 @@ impl Default for NodeFile {
             log: "info".to_owned(),
             log_json: false,
             gather_ms: 100,
-            job_niceness: 5,
+            job_niceness: 10,
             rpc: RpcSection::default(),
             peers: peers::Settings::default(),
             chain: ChainSettings::default(),
