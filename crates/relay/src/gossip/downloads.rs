@@ -396,8 +396,10 @@ impl Downloads {
         common: &Common,
         cx: &mut Context<'_>,
     ) {
-        let (link, want) = (common.neighbours[slot].link, request.want());
-        let (priority, is_express) = (want.priority(), want.source == Source::Express);
+        let WantedOffer { offer, source, .. } = request.want();
+        let (link, is_express) = (common.neighbours[slot].link, source == Source::Express);
+        // In a flood a busy wallets' node puts all of its payments first. Express goes before those.
+        let priority = u16::from_be_bytes([is_express.into(), offer.feerate.0]).into();
         let token = self.free_tokens.pop().unwrap_or_else(|| {
             self.pending.push(None);
             self.pending.len() - 1

@@ -33,10 +33,6 @@ impl Line {
         self.by_arrival.get(&self.next()?).map(Box::as_ref)
     }
 
-    pub fn best_priority(&self) -> u32 {
-        self.by_priority.first().map_or(0, |(Reverse(priority), _)| *priority)
-    }
-
     pub fn pop(&mut self) -> Option<Candidate> {
         let next = self.next()?;
         self.turns += 1;

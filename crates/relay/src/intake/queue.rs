@@ -7,7 +7,7 @@
 //! - **Cheapest first**: what an origin owes, plus the size of its next package. A small package
 //!   from a link with no debt, such as a new wallet's first rescue, waits only for others like it,
 //!   and each of those that fails puts its sender behind. Gossip links are few, and their quotas keep their
-//!   lines short. So they take turns, and a cost or a low priority only puts a turn off.
+//!   lines short. So they take turns, and what one would cost only puts its turn off by that long.
 //! - **Longest unserved first**, counting from when the link opened. Nothing starves, and a large
 //!   package on an old link is not kept waiting by a stream of new identities.
 
@@ -27,11 +27,6 @@ const CLASS_BYTES: usize = 24 << 20;
 /// dropping what a closed link had queued.
 const LINE_BYTES: usize = 4 << 20;
 const ORDERS: usize = 2;
-/// How much later a gossip link's turn comes for each step that its best package is below the top. Doubling
-/// a feerate is eight steps, and more than a round of all links. A liar gains a quarter of a second on usual
-/// payments, until it has wasted that much.
-const MICROS_PER_STEP: u64 = 4_000;
-const TOP_PRIORITY: u32 = 288;
 
 #[derive(Default)]
 pub(super) struct Queue {
@@ -201,10 +196,7 @@ impl ClassQueue {
         let size_ops = line.peek().map_or(0, |next| next.size_ops);
         let (cost_ops, served_us) = (standing.owed_ops + size_ops, standing.served_at.as_micros());
         let orders = match origin {
-            Origin::Gossip(_) => {
-                let steps = u64::from(TOP_PRIORITY.saturating_sub(line.best_priority()));
-                [served_us + steps * MICROS_PER_STEP + cost_ops * NANOS_PER_OP / 1_000, served_us]
-            }
+            Origin::Gossip(_) => [served_us + cost_ops * NANOS_PER_OP / 1_000, served_us],
             _ => [cost_ops, served_us],
         };
         // Only the order of magnitude counts, so that this key seldom moves.

@@ -31,15 +31,6 @@ impl WantedOffer {
     }
 
     /// 0 if it has a feerate, and 1 if it has a rank.
-    /// Its place in the intake, where feerates and ranks share one order. Usual feerates are lifted to
-    /// where usual ranks are, so that neither kind waits for all of the other. Express is above both,
-    /// since in a flood a busy wallets' node puts all of its payments first.
-    pub(in crate::gossip) fn priority(&self) -> u32 {
-        let lift = if claimed_wait(self.offer.feerate).is_some() { 0 } else { 128 };
-        let steps = u32::from(self.offer.feerate.0.saturating_add(lift));
-        if self.source == Source::Express { 256 + steps / 8 } else { steps }
-    }
-
     fn kind(&self) -> usize {
         claimed_wait(self.offer.feerate).is_some().into()
     }
