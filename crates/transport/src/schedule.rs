@@ -38,12 +38,13 @@ impl Class {
     pub(crate) const PROVEN: [Self; 2] = [Self::Preferred, Self::Paying];
 
     /// Its share of the time when all classes are busy. The links that we chose or that have
-    /// brought fees get six sevenths, so that a node which is short of CPU spends little of it on a
+    /// brought fees get four fifths, so that a node which is short of CPU spends little of it on a
     /// flood. The listener must keep up, because nothing can overtake in the kernel's queue.
     fn weight(self) -> u64 {
         match self {
             Self::Preferred | Self::Paying => 48,
-            Self::Gossip | Self::Listener => 4,
+            Self::Listener => 12,
+            Self::Gossip => 4,
             Self::Newcomers | Self::Brief | Self::Strangers | Self::Handshakes => 2,
         }
     }
