@@ -15,6 +15,11 @@ impl<K: Ord, V, const N: usize> Generations<K, V, N> {
         self.newer.get(key).or_else(|| self.older.get(key))
     }
 
+    /// The same, to change it.
+    pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
+        self.newer.get_mut(key).or_else(|| self.older.get_mut(key))
+    }
+
     /// Writes an entry as the newest.
     pub fn insert(&mut self, key: K, value: V) {
         self.newer.insert(key, value);

@@ -189,7 +189,9 @@ impl Announcer {
             (OFFERS_PER_TURN / floors.len().max(1)).min(LISTINGS_PER_TURN).min(self.due.len());
         announcements.reserve(count);
         let inventory = &mut common.inventory;
-        for (listing, to) in self.due.drain(self.due.len() - count..).rev() {
+        let first = self.due.len() - count;
+        inventory.recent.prefetch(self.due[first..].iter().map(|it| it.0.fingerprint.prefix), drop);
+        for (listing, to) in self.due.drain(first..).rev() {
             while let Some((_, slot)) = floors.pop_if(|(floor, _)| *floor > listing.sat_per_kvb) {
                 interested.remove(slot);
             }
@@ -224,8 +226,6 @@ impl Announcer {
         now: Moment,
     ) -> Vec<Listing> {
         pool.prefetch_entries(self.backlog.iter().copied());
-        let txs = self.backlog.iter().filter_map(|key| pool.tx(*key));
-        common.inventory.recent.prefetch(txs.map(|tx| prefix_of(tx.txid())), drop);
         let fresh: Vec<_> = self.backlog.iter().filter_map(|key| Listing::of(*key, pool)).collect();
         let bytes = std::mem::take(&mut self.fresh_bytes)
             + fresh.iter().map(|it| questions_bytes(it.key, pool)).sum::<u64>();

@@ -38,6 +38,7 @@ use super::routes::Routes;
 use super::slots::{PeerSlot, PeerSlotSet, PerPeer};
 use super::trails::{Sender, Trails};
 use crate::budget::Budget;
+use crate::generations::Generations;
 use crate::intake::{Outcome, Verdict};
 use crate::parts::{childless, connected_parts};
 use crate::wire::MAX_MESSAGE_BYTES;
@@ -62,8 +63,10 @@ const OFFER_DISCOUNT: u64 = 8;
 const SPARES: (usize, usize) = (7, 1);
 /// The messages and offers made in one turn.
 const SENT_PER_TURN: usize = 512;
-/// The coins that are watched for a bump loop in one tick, and for double spends until a block.
+/// The coins that are watched for a bump loop in one tick.
 const WATCHED_COINS: usize = 16_384;
+/// The carried packages that are remembered, so that none goes round a loop of routes.
+const CARRIED: usize = 8_192;
 
 pub(super) struct Express {
     is_enabled: bool,
@@ -76,10 +79,7 @@ pub(super) struct Express {
     bumps: Vec<Outgoing>,
     coins_of_tick: BTreeSet<OutPoint>,
     /// The names of the packages that have been carried on without being pooled, since the last block.
-    carried: BTreeSet<u64>,
-    /// The coins that those spend. Double spends of them rank last, so one coin cannot make a crowd. They are
-    /// not barred, or a counterparty could stop a rescue by having its own spend carried first.
-    carried_coins: BTreeSet<OutPoint>,
+    carried: Generations<u64, (), CARRIED>,
     ranking: Ranker,
     trails: Trails,
 }
@@ -119,8 +119,7 @@ impl Express {
             queue: VecDeque::new(),
             bumps: Vec::new(),
             coins_of_tick: BTreeSet::new(),
-            carried: BTreeSet::new(),
-            carried_coins: BTreeSet::new(),
+            carried: Generations::default(),
             ranking: Ranker::new(now),
             trails: Trails::default(),
         }
@@ -244,8 +243,7 @@ impl Express {
     }
 
     pub(super) fn handle_tip_change(&mut self) {
-        self.carried.clear();
-        self.carried_coins.clear();
+        self.carried = Generations::default();
     }
 
     pub(super) fn has_work(&self) -> bool {
@@ -282,7 +280,7 @@ impl Express {
             sent += 1 + hops.len();
             let (txid, package, listing, pays) = match payload {
                 Payload::Unpooled(package, _)
-                    if from.is_some() && self.carried.contains(&name_of(&package)) =>
+                    if from.is_some() && self.carried.get(&name_of(&package)).is_some() =>
                 {
                     continue;
                 }
@@ -297,7 +295,12 @@ impl Express {
                     (txid, package, Some(listing), listing.sat_per_kvb)
                 }
             };
-            let demand = self.weigh(&package, pays, from, cx.clock.now);
+            let bytes = bytes_of(&package);
+            let wait_bytes = from.map(|from| {
+                let wait_bytes = self.ranking.join(pays, bytes, cx.clock.now);
+                self.ranking.vouch((Way::Link(from), None), bytes, wait_bytes)
+            });
+            let demand = Demand { bytes, wait_bytes };
             let (mut trail, mut is_carried) = (PeerSlotSet::default(), false);
             for slot in hops {
                 trail.insert(slot);
@@ -315,7 +318,7 @@ impl Express {
                 }
             }
             if is_carried {
-                self.note_carried(&package);
+                self.carried.insert(name_of(&package), ());
             }
             self.trails.insert(txid, from.map_or(Sender::Wallet, Sender::Neighbour), trail);
         }
@@ -324,33 +327,6 @@ impl Express {
                 self.links[slot].send_offers(slot, common, cx);
             }
         }
-    }
-
-    /// Finds a package's place in the ranking.
-    fn weigh(
-        &mut self,
-        package: &[Tx],
-        sat_per_kvb: u64,
-        from: Option<PeerSlot>,
-        now: Moment,
-    ) -> Demand {
-        let bytes = bytes_of(package);
-        let wait_bytes = from.map(|_| {
-            if package.iter().flat_map(Tx::outpoints).any(|it| self.carried_coins.contains(&it)) {
-                return bytes + YIELDED.1;
-            }
-            let wait_bytes = self.ranking.join(sat_per_kvb, bytes, now);
-            self.ranking.vouch((from.map_or(Way::Wallet, Way::Link), None), bytes, wait_bytes)
-        });
-        Demand { bytes, wait_bytes }
-    }
-
-    fn note_carried(&mut self, package: &[Tx]) {
-        if self.carried_coins.len() >= WATCHED_COINS || self.carried.len() >= WATCHED_COINS {
-            self.handle_tip_change();
-        }
-        self.carried.insert(name_of(package));
-        self.carried_coins.extend(package.iter().flat_map(Tx::outpoints));
     }
 
     /// It counts as a push. If the slot has passed to another peer meanwhile, that one ignores it.

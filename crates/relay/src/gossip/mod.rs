@@ -165,11 +165,10 @@ impl Gossip {
     }
 
     /// The intake has judged packages that came by gossip.
-    pub fn handle_verdicts(
-        &mut self,
-        verdicts: impl IntoIterator<Item = Verdict>,
-        cx: &mut Context<'_>,
-    ) {
+    pub fn handle_verdicts(&mut self, verdicts: Vec<Verdict>, cx: &mut Context<'_>) {
+        let prefixes = verdicts.iter().map(|it| id::prefix_of(it.target.txid()));
+        self.downloads.tracker.prefetch_requests(prefixes.clone());
+        self.common.inventory.recent.prefetch(prefixes, drop);
         for verdict in verdicts {
             if self.downloads.is_express(&verdict) {
                 self.express.carry(&verdict, &self.common);

@@ -1,10 +1,9 @@
 //! Where each package on the express path came from and where it went, so that a rival can be sent back.
 
-use std::collections::BTreeMap;
-
 use ferro_chain::Txid;
 
 use super::slots::{PeerSlot, PeerSlotSet};
+use crate::generations::Generations;
 
 /// The trails in one generation. This bounds memory under a flood of pushes, and at the links'
 /// allowances a generation still lasts far longer than an answer takes.
@@ -18,10 +17,7 @@ pub(super) enum Sender {
 }
 
 #[derive(Default)]
-pub(super) struct Trails {
-    /// The newer, then the older.
-    generations: [BTreeMap<Txid, Trail>; 2],
-}
+pub(super) struct Trails(Generations<Txid, Trail, GENERATION_TRAILS>);
 
 struct Trail {
     /// Absent once a neighbour has been answered, since it would ignore a second answer.
@@ -32,15 +28,12 @@ struct Trail {
 
 impl Trails {
     pub(super) fn insert(&mut self, txid: Txid, sender: Sender, hops: PeerSlotSet) {
-        if self.generations[0].len() >= GENERATION_TRAILS {
-            self.generations[1] = std::mem::take(&mut self.generations[0]);
-        }
-        self.generations[0].insert(txid, Trail { sender: Some(sender), hops });
+        self.0.insert(txid, Trail { sender: Some(sender), hops });
     }
 
     /// Who is to hear of the rival that `hop` names for a transaction, if anyone.
     pub(super) fn follow_back(&mut self, txid: Txid, hop: PeerSlot) -> Option<Sender> {
-        let trail = self.generations.iter_mut().find_map(|trails| trails.get_mut(&txid))?;
+        let trail = self.0.get_mut(&txid)?;
         if !trail.hops.remove(hop) {
             return None;
         }

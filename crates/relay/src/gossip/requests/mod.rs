@@ -300,6 +300,11 @@ impl Tracker {
         self.peers[slot].window.time_answers(now);
     }
 
+    /// Warms the cache for finding the requests with these prefixes.
+    pub(super) fn prefetch_requests(&self, prefixes: impl Iterator<Item = u32>) {
+        prefixes.for_each(|prefix| self.active_requests.prefetch_cell(prefix));
+    }
+
     /// Warms the cache for a peer's next `count` answers.
     pub(super) fn prefetch_owed(&self, slot: PeerSlot, count: usize, needs: &impl Needs) {
         let owed = self.peers[slot].window.owed().take(count);
@@ -509,7 +514,7 @@ impl Tracker {
     }
 
     fn prefetch(&self, prefixes: impl Iterator<Item = u32> + Clone, needs: &impl Needs) {
-        prefixes.clone().for_each(|prefix| self.active_requests.prefetch_cell(prefix));
+        self.prefetch_requests(prefixes.clone());
         needs.prefetch(prefixes.clone());
         prefixes.for_each(|prefix| _ = self.active_requests.prefetch_value(prefix));
     }

@@ -133,6 +133,7 @@ fn orphans_of_heavy_parents_do_not_put_a_link_in_line_with_greedy_strangers() {
 #[test]
 fn orphans_that_are_sent_twice_do_not_put_a_link_in_line_with_greedy_strangers() {
     cross_orphans(0, 6_000, 100);
+    cross_orphans(0, 1_500, 400);
 }
 
 #[test]
@@ -216,7 +217,7 @@ fn no_rate_or_weight_of_orphans_keeps_back_a_rescue_s_parent() {
 /// The junk and the rescue reach member 2 by one link, so only member 1 can tell them apart.
 #[test]
 fn orphans_that_join_a_rescue_two_links_earlier_do_not_keep_back_its_parent() {
-    for (pad, per_step) in [(0, 4), (0, 15), (20_000, 2)] {
+    for (pad, per_step) in [(0, 4), (0, 40), (20_000, 2)] {
         let mut mesh = Mesh::line(4);
         let commitment = TxBuilder::new([Utxo::genesis(0)]).outputs(2).pad(5_000).build();
         let coins = [Utxo::of(&commitment, 1), Utxo::genesis(1 << 29)];
