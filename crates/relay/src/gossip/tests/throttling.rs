@@ -217,19 +217,20 @@ fn no_rate_or_weight_of_orphans_keeps_back_a_rescue_s_parent() {
 /// The junk and the rescue reach member 2 by one link, so only member 1 can tell them apart.
 #[test]
 fn orphans_that_join_a_rescue_two_links_earlier_do_not_keep_back_its_parent() {
-    for (pad, per_step) in [(0, 4), (0, 40), (20_000, 2)] {
+    for (pad, per_step) in [(0, 5), (1_000, 8), (1_000, 25), (20_000, 2)] {
         let mut mesh = Mesh::line(4);
         let commitment = TxBuilder::new([Utxo::genesis(0)]).outputs(2).pad(5_000).build();
         let coins = [Utxo::of(&commitment, 1), Utxo::genesis(1 << 29)];
         mesh.submit(3, &[&junk(1 << 29).fee_sat(5_000_000).build()]);
-        mesh.submit(0, &[&commitment, &TxBuilder::new(coins).fee_sat(5_000_000).build()]);
+        let rival = TxBuilder::new(coins).fee_sat(5_000_000).build();
+        (0..3).for_each(|member| mesh.submit(member, &[&commitment, &rival]));
         let (mut coins, mut parent) = (50.., payment(0, 0));
         let mut attack = |mesh: &mut Mesh| {
             for coin in coins.by_ref().take(per_step) {
                 if coin % 50 == 0 {
                     parent = junk(coin).outputs(50).witness_pad(pad).fee_sat(2_000_000).build();
                     mesh.submit_verified(3, &junk(coin).fee_sat(2_000_000).build());
-                    mesh.submit_verified(1, &parent);
+                    (1..3).for_each(|member| mesh.submit_verified(member, &parent));
                 }
                 mesh.submit_verified(1, &child(&parent, coin % 50, 20_000));
             }
