@@ -151,8 +151,13 @@ impl Announcer {
     }
 
     /// Makes the backlog due, as far as the pacer allows. It is ranked during a flood, and if serving
-    /// `needs_ranks`.
-    pub(super) fn tick(&mut self, needs_ranks: bool, common: &mut Common, cx: &mut Context<'_>) {
+    /// `needs_ranks`. Returns what questions about its relatives can come to, in bytes.
+    pub(super) fn tick(
+        &mut self,
+        needs_ranks: bool,
+        common: &mut Common,
+        cx: &mut Context<'_>,
+    ) -> u64 {
         if common.inventory.tip_age(cx.clock.now) >= TIP_SPREADS {
             for key in std::mem::take(&mut self.reminders) {
                 self.reoffer(key, cx.pool, &mut common.inventory);
@@ -160,10 +165,18 @@ impl Announcer {
         }
         let everyone = self.told_floors.slots();
         everyone.iter().for_each(|slot| self.tell_floor(slot, common, cx));
-        let listings = self.take_listings(needs_ranks, common, cx.pool, cx.clock.now);
+        let (pool, now) = (&*cx.pool, cx.clock.now);
+        pool.prefetch_entries(self.backlog.iter().copied());
+        let fresh: Vec<_> = self.backlog.iter().filter_map(|key| Listing::of(*key, pool)).collect();
+        let questions_bytes = fresh.iter().map(|it| questions_bytes(it.key, pool)).sum();
+        let bytes = std::mem::take(&mut self.fresh_bytes) + questions_bytes;
+        self.calm.spend(if self.calm.debt() < FLOOD_LINGERS { bytes } else { 0 }, now);
+        common.is_flood = !self.calm.debt().is_zero() || self.pacer.is_busy();
+        let listings = self.pace((fresh, needs_ranks || common.is_flood), common, pool, now);
         self.due.extend(listings.into_iter().rev().map(|listing| (listing, everyone)));
         self.due.append(&mut self.under_floors);
         self.due.sort_by_key(|(listing, _)| listing.sat_per_kvb);
+        questions_bytes
     }
 
     pub(super) fn has_due(&self) -> bool {
@@ -218,20 +231,13 @@ impl Announcer {
     }
 
     /// Passes the backlog through the pacer.
-    fn take_listings(
+    fn pace(
         &mut self,
-        needs_ranks: bool,
+        (fresh, needs_ranks): (Vec<Listing>, bool),
         common: &mut Common,
         pool: &Pool,
         now: Moment,
     ) -> Vec<Listing> {
-        pool.prefetch_entries(self.backlog.iter().copied());
-        let fresh: Vec<_> = self.backlog.iter().filter_map(|key| Listing::of(*key, pool)).collect();
-        let bytes = std::mem::take(&mut self.fresh_bytes)
-            + fresh.iter().map(|it| questions_bytes(it.key, pool)).sum::<u64>();
-        self.calm.spend(if self.calm.debt() < FLOOD_LINGERS { bytes } else { 0 }, now);
-        common.is_flood = !self.calm.debt().is_zero() || self.pacer.is_busy();
-        let needs_ranks = needs_ranks || common.is_flood;
         let admit = |pacer: &mut Pacer, listing| pacer.admit(listing, needs_ranks, pool, now);
         let mut due: Vec<_> =
             fresh.into_iter().filter_map(|it| admit(&mut self.pacer, it)).collect();

@@ -10,6 +10,7 @@
 //! | `downloads` | Asks for what is offered, and hands it to the intake. Its request tracker (`requests`) chooses the peer, and bounds how long others can delay an offer. |
 //! | `eager` | Skips the tick, the offer and the request on a link whose offers are all needed. |
 //! | `serving` | Answers requests, in metered slices. A transaction goes with the ancestors that the peer lacks. |
+//! | `relatives` | Holds what a peer turns out to lack beyond that to a rate, in the order of the ranks. |
 //! | `sync` | Pages through the neighbours' pools, to find whatever was missed. |
 //! | `express` | Takes a wallet's package along the `routes` to the builders, without waiting for ticks. |
 //!
@@ -279,6 +280,9 @@ impl Gossip {
         if is_tick || self.announcer.has_due() {
             let credit = |slot, bytes| self.serving.credit(slot, bytes);
             self.announcer.send(&mut self.common, cx, credit);
+            if !self.announcer.has_due() {
+                self.serving.offer_again(&mut self.common, cx);
+            }
         }
         self.serving.handle_timeout(&mut self.common, cx);
         // By now the inventory has followed whatever the intake accepted.
@@ -438,8 +442,8 @@ impl Gossip {
         self.serving.is_behind = tracker.is_behind();
         self.eager.tick(tracker, common, cx);
         self.express.tick(common, cx);
-        self.announcer.tick(self.serving.is_busy(), common, cx);
-        self.serving.tick(common, cx);
+        let questions_bytes = self.announcer.tick(self.serving.is_busy(), common, cx);
+        self.serving.tick(questions_bytes, now);
         self.sync.ask_about_vacancies(common, cx);
         for slot in common.neighbours.slots().iter().filter(|slot| !tracker.has_queue(*slot)) {
             self.sync.ask_if_due(slot, common, cx);

@@ -18,8 +18,9 @@ use crate::budget::Budget;
 use crate::generations::Generations;
 
 /// The rate, each second and at once. It covers all that can be asked about offers short of a flood.
-const CHOSEN_BYTES: (u64, u64) = (4 << 20, 4 << 20);
-/// The same for a stranger. No other can take it away, and it starts empty, so a new identity gains nothing.
+pub(super) const RELATIVES_BYTES: (u64, u64) = (4 << 20, 4 << 20);
+/// A stranger gets that only while our offers [give cause](Relatives::grant), and otherwise this. No other
+/// can take it away, and it starts empty, so a new identity gains nothing.
 const STRANGER_BYTES: (u64, u64) = (192 << 10, 1 << 20);
 /// A package leaves as much of the burst as is ranked ahead of it, up to this. So one that ranks well does
 /// not wait for the rate to pay off heavy junk.
@@ -38,11 +39,16 @@ pub(super) struct Relatives {
 
 impl Relatives {
     pub(super) fn new(is_stranger: bool, now: Moment) -> Self {
-        let (per_second, burst) = if is_stranger { STRANGER_BYTES } else { CHOSEN_BYTES };
+        let (per_second, burst) = if is_stranger { STRANGER_BYTES } else { RELATIVES_BYTES };
         let mut budget = Budget::new(per_second, burst, now);
         budget.spend(if is_stranger { burst } else { 0 }, now);
         let (unplaced, line, promised) = Default::default();
         Self { budget, unplaced, line, promised }
+    }
+
+    /// Our offers have given cause for this many more bytes.
+    pub(super) fn grant(&mut self, bytes: u64) {
+        self.budget.refund(bytes);
     }
 
     /// Pays for bytes that are to be sent at once, if that takes nothing from what has been put off.

@@ -25,7 +25,7 @@ use super::message::{
 use super::neighbour::Neighbour;
 use super::packing;
 use super::recent::Recents;
-use super::relatives::Relatives;
+use super::relatives::{RELATIVES_BYTES, Relatives};
 use super::slots::{PeerSlot, PerPeer};
 use crate::Moment;
 use crate::budget::Budget;
@@ -90,6 +90,8 @@ pub(super) struct Serving {
     /// The peers with requests, the one that has waited longest first.
     line: VecDeque<PeerSlot>,
     strangers: Budget,
+    /// What each stranger may still be granted for relatives.
+    grants: Budget,
     due: Moment,
     /// Whether this node has a backlog of its own, and when it then lists its next page.
     pub(super) is_behind: bool,
@@ -119,6 +121,7 @@ impl Serving {
             clients: PerPeer::default(),
             line: VecDeque::new(),
             strangers: Budget::new(STRANGERS_BYTES.0, STRANGERS_BYTES.1, now),
+            grants: Budget::new(RELATIVES_BYTES.0, RELATIVES_BYTES.1, now),
             due: Moment::NEVER,
             is_behind: false,
             next_page: now,
@@ -202,12 +205,22 @@ impl Serving {
         self.clients.values().any(|client| client.relatives.is_busy())
     }
 
-    /// Offers again what was put off, as far as that can be paid for.
-    pub(super) fn tick(&mut self, common: &mut Common, cx: &mut Context<'_>) {
+    /// Questions about this tick's offers can come to `questions_bytes`.
+    pub(super) fn tick(&mut self, questions_bytes: u64, now: Moment) {
+        let bytes = questions_bytes.min(self.grants.left(now));
+        self.grants.spend(bytes, now);
+        for slot in self.clients.slots().iter() {
+            let client = &mut self.clients[slot];
+            client.relatives.grant(if client.is_stranger { bytes } else { 0 });
+            client.is_credit_old = true;
+        }
+    }
+
+    /// Offers again what was put off, as far as that can be paid for. The tick's offers have been ranked.
+    pub(super) fn offer_again(&mut self, common: &mut Common, cx: &mut Context<'_>) {
         for slot in self.clients.slots().iter() {
             let (client, salt) = (&mut self.clients[slot], common.neighbours[slot].our_salt);
             let due = client.relatives.release(&mut common.inventory.recent, cx.clock.now);
-            client.is_credit_old = true;
             self.credit(slot, due.iter().map(Listing::bytes).sum());
             for listings in due.chunks(MAX_ITEMS) {
                 let offers = listings.iter().map(|it| common.shown(*it).offer(salt)).collect();

@@ -60,7 +60,6 @@ fn a_burst_does_not_leave_a_window_of_requests_in_line_with_greedy_strangers() {
 
 /// A hundred strangers bring member 1 orphans, each under the best rank. Member 2 has dialled it.
 #[test]
-#[ignore = "each link may put 32 KiB first, which is more than a stranger is sent"]
 fn orphans_that_claim_the_best_rank_do_not_keep_back_a_rescue_s_parent() {
     let mut mesh = Mesh::new(3);
     [(0, 1), (2, 1)].into_iter().for_each(|(from, to)| mesh.link(from, to));
