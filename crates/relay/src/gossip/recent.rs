@@ -4,13 +4,14 @@
 //! that is searched most. Entries lie in their order of arrival behind a small index, which keeps
 //! that second's worth on a few dozen pages. In one hash table they were spread over a thousand.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ferro_chain::hashing::KeyedHasher;
 
 use super::id::{Fingerprint, Magnitude, Salt, ShortId};
 use super::prefix_map::PrefixMap;
-use super::slots::PeerSlotSet;
+use super::slots::{PeerSlot, PeerSlotSet};
 use crate::Moment;
 
 /// A transaction counts as recent for one to two of these spans, which is longer than it takes to
@@ -42,12 +43,15 @@ pub(super) struct Recent {
 pub(super) struct Recents {
     /// The newer, then the older.
     generations: [PrefixMap<Recent>; 2],
+    /// For each of them, who has had which entry without credit. That is rare, so it is kept apart.
+    free_copies: [BTreeMap<usize, PeerSlotSet>; 2],
     since: Moment,
 }
 
 impl Recents {
     pub(super) fn new(hasher: KeyedHasher, now: Moment) -> Self {
-        Self { generations: [hasher.clone(), hasher].map(PrefixMap::new), since: now }
+        let generations = [hasher.clone(), hasher].map(PrefixMap::new);
+        Self { generations, free_copies: Default::default(), since: now }
     }
 
     pub(super) fn find(&mut self, fingerprint: Fingerprint) -> Option<&mut Recent> {
@@ -58,6 +62,16 @@ impl Recents {
     pub(super) fn find_offered(&mut self, id: ShortId, salt: Salt) -> Option<&mut Recent> {
         let (age, position) = self.locate(id.prefix, |other| salt.shorten(other) == id)?;
         Some(self.generations[age].at_mut(position))
+    }
+
+    /// Whether a neighbour asks for something that it has lately been told of. That is true only once.
+    pub(super) fn take_free_copy(&mut self, id: ShortId, salt: Salt, slot: PeerSlot) -> bool {
+        self.locate(id.prefix, |other| salt.shorten(other) == id).is_some_and(|(age, position)| {
+            let takers = self.free_copies[age].entry(position).or_default();
+            let is_due = self.generations[age].at(position).known.without(*takers).contains(slot);
+            takers.insert(slot);
+            is_due
+        })
     }
 
     /// Whether something with this prefix has been named to some neighbour only through a descendant.
@@ -95,6 +109,7 @@ impl Recents {
         if now - self.since >= SPAN || len >= GENERATION_ENTRIES {
             self.generations.swap(0, 1);
             self.generations[0].clear(len);
+            self.free_copies[1] = std::mem::take(&mut self.free_copies[0]);
             self.since = now;
         }
     }

@@ -7,7 +7,8 @@
 //! Answers go in order, so a rescue waits for all that the same peer asked for before it. The peer keeps
 //! that short by going by the sizes in our offers. Two kinds of request could wait for longer than those
 //! suggest, so they get nothing instead, and are offered again once they have been paid for: a question
-//! about [`Relatives`], and a stranger's pool sync while other strangers take all that there is.
+//! about [`Relatives`], and a stranger's request for anything but a recent offer while other strangers take
+//! all that there is.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -49,6 +50,8 @@ const RECHECK: Duration = Duration::from_millis(5);
 /// The requests of one peer, counted in ids, above which its link is not read. That is under 1 MiB, and
 /// more than an honest node's window lets it have open.
 const QUEUED_IDS: usize = 40_960;
+/// Beyond this many, what cannot be paid for is left to a pool sync, so that it never stops a link being read.
+const DEFERRED_IDS: usize = QUEUED_IDS / 2;
 /// The questions about coins that one peer can have waiting. The oldest makes way.
 const QUEUED_QUESTIONS: usize = 4;
 /// The most that the answer to one of them offers, and the same while little is left for strangers.
@@ -81,7 +84,7 @@ pub(super) enum ListRequest {
         height: u32,
     },
     Spenders(Vec<OutPoint>),
-    /// What it asked for in a pool sync, when there was nothing left for strangers.
+    /// What it asked for beyond our offers, when there was nothing left for strangers.
     Deferred(VecDeque<ShortId>),
 }
 
@@ -109,6 +112,8 @@ struct Client {
     credit_bytes: i64,
     /// There has been a tick since it was last offered anything.
     is_credit_old: bool,
+    /// Some was not carried over. Until then, a peer without credit has had all that we offered.
+    has_lost_credit: bool,
     allowance: Budget,
     relatives: Relatives,
     /// Where in our pool its next page starts.
@@ -136,6 +141,7 @@ impl Serving {
             queued_ids: 0,
             credit_bytes: 0,
             is_credit_old: false,
+            has_lost_credit: false,
             allowance: Budget::new(ALLOWANCE_BYTES.0, ALLOWANCE_BYTES.1, now),
             relatives: Relatives::new(is_stranger, now),
             cursor: ChunkCursor::default(),
@@ -152,6 +158,7 @@ impl Serving {
     pub(super) fn credit(&mut self, slot: PeerSlot, bytes: u64) {
         let client = &mut self.clients[slot];
         if bytes > 0 && std::mem::take(&mut client.is_credit_old) {
+            client.has_lost_credit |= client.credit_bytes > KEPT_CREDIT_BYTES;
             client.credit_bytes = client.credit_bytes.min(KEPT_CREDIT_BYTES);
         }
         client.credit_bytes += bytes.cast_signed();
@@ -259,7 +266,8 @@ impl Serving {
     fn goes_free(&self, slot: PeerSlot, now: Moment) -> bool {
         let client = &self.clients[slot];
         client.packages.front().is_some_and(|request| {
-            client.credit_bytes > 0 || request.never_waits(self.is_short(slot, now))
+            client.credit_bytes > 0
+                || request.never_waits(self.is_short(slot, now), client.has_lost_credit)
         })
     }
 
@@ -335,7 +343,7 @@ impl Client {
     }
 
     /// Sends one message of packages, and takes its cost from the credit. If the strangers' share
-    /// `is_short`, a pool sync gets none.
+    /// `is_short`, only what we have offered is sent.
     fn deliver(
         &mut self,
         slot: PeerSlot,
@@ -351,15 +359,23 @@ impl Client {
         let (mut deferred, can_pay) = (VecDeque::new(), is_allowed || self.credit_bytes > 0);
         while work_bytes < SLICE_BYTES
             && packages.len() < most
-            && let Some(request) =
-                self.packages.pop_front_if(|it| can_pay || it.never_waits(is_short))
+            && let Some(request) = self
+                .packages
+                .pop_front_if(|it| can_pay || it.never_waits(is_short, self.has_lost_credit))
         {
-            if is_short && request.is_sync() {
-                deferred.push_back(request.id());
+            let lacks_credit =
+                is_short && self.has_lost_credit && self.credit_bytes <= 0 && request.is_plain();
+            let is_free = lacks_credit
+                && inventory.recent.take_free_copy(request.id(), neighbour.our_salt, slot);
+            self.queued_ids -= request.ids();
+            if is_short && request.is_sync() || lacks_credit && !is_free {
+                if self.queued_ids < DEFERRED_IDS {
+                    deferred.push_back(request.id());
+                    self.queued_ids += 1;
+                }
                 packages.push(Package::new());
                 continue;
             }
-            self.queued_ids -= request.ids();
             let may_relay =
                 |key: &TxKey| pool.chunk_feerate(*key).is_some_and(|it| is_relayable(it, pool));
             let key = find_pooled((request.id(), neighbour.our_salt), pool).filter(may_relay);
@@ -368,7 +384,8 @@ impl Client {
                     let fetch =
                         |key| self.fetch(slot, (key, whole_chunk), &mut inventory.recent, pool);
                     let package = key.map_or_else(Package::new, fetch);
-                    self.credit_bytes -= bytes_of(&package).max(LOOKUP_COST_BYTES).cast_signed();
+                    let bytes = if is_free { 0 } else { bytes_of(&package) };
+                    self.credit_bytes -= bytes.max(LOOKUP_COST_BYTES).cast_signed();
                     package
                 }
                 (PackageRequest::Complete(request), Some(key)) => {
@@ -499,9 +516,13 @@ impl PackageRequest {
         matches!(self, Self::Fetch { whole_chunk: true, .. })
     }
 
+    fn is_plain(&self) -> bool {
+        matches!(self, Self::Fetch { whole_chunk: false, .. })
+    }
+
     /// Whether it is answered whatever is left of the allowances, if only with nothing.
-    fn never_waits(&self, is_short: bool) -> bool {
-        matches!(self, Self::Complete(_)) || is_short && self.is_sync()
+    fn never_waits(&self, is_short: bool, has_lost_credit: bool) -> bool {
+        matches!(self, Self::Complete(_)) || is_short && (self.is_sync() || has_lost_credit)
     }
 
     /// The memory that it takes, counted in plain requests.

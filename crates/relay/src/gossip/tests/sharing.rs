@@ -34,9 +34,8 @@ fn bring(mesh: &mut Mesh, (puppet, member): (usize, usize), tx: Tx, feerate: Mag
     mesh.say(puppet, member, GossipMessage::Deliver(vec![smallvec![tx]]));
 }
 
-/// The burst is more than the link can fetch in a tick, and a trickle of payments follows it.
+/// The burst is more than the link can fetch in a tick, and a trickle that both ends have follows it.
 #[test]
-#[ignore = "the credit for offers lapses before they are fetched"]
 fn a_burst_does_not_leave_a_window_of_requests_in_line_with_greedy_strangers() {
     for (pad, count, trickle) in [(20_000, 700, 10), (1_500, 8_000, 50), (60_000, 250, 100)] {
         let (mut mesh, mut coins, mut steps) = (among_greedy_strangers(), 1.., 0);
@@ -47,14 +46,17 @@ fn a_burst_does_not_leave_a_window_of_requests_in_line_with_greedy_strangers() {
         let mut attack = |mesh: &mut Mesh| {
             steps += 1;
             if steps % trickle == 0 {
-                mesh.submit_verified(0, &junk(coins.next().unwrap()).build());
+                let tx = junk(coins.next().unwrap()).build();
+                [0, 1].into_iter().for_each(|member| mesh.submit_verified(member, &tx));
             }
             mesh.to_puppets.clear();
         };
-        run(&mut mesh, 2_500, &mut attack);
-        let rescue = payment(0, 2_000);
-        mesh.submit(0, &[&rescue]);
-        assert_arrives(&mut mesh, (1, &[&rescue]), 1_000, attack);
+        run(&mut mesh, 500, &mut attack);
+        for coin in 1 << 20..(1 << 20) + 20 {
+            let rescue = payment(coin, 2_000);
+            mesh.submit_verified(0, &rescue);
+            assert_arrives(&mut mesh, (1, &[&rescue]), 1_000, &mut attack);
+        }
     }
 }
 
