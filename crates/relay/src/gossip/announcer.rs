@@ -173,8 +173,11 @@ impl Announcer {
         self.calm.spend(if self.calm.debt() < FLOOD_LINGERS { bytes } else { 0 }, now);
         common.is_flood = !self.calm.debt().is_zero() || self.pacer.is_busy();
         let listings = self.pace((fresh, needs_ranks || common.is_flood), common, pool, now);
+        // Otherwise what is kept could fill every tick, and what pays less would never have its turn.
+        if self.due.is_empty() {
+            self.due.append(&mut self.under_floors);
+        }
         self.due.extend(listings.into_iter().rev().map(|listing| (listing, everyone)));
-        self.due.append(&mut self.under_floors);
         self.due.sort_by_key(|(listing, _)| listing.sat_per_kvb);
         questions_bytes
     }

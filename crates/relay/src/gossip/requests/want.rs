@@ -158,7 +158,15 @@ impl Buckets {
     fn pop(&mut self) -> Option<WantedOffer> {
         let mut best = self.by_feerate.last_entry()?;
         self.len -= 1;
-        if best.get().len() == 1 { best.remove().pop_front() } else { best.get_mut().pop_front() }
+        if best.get().len() == 1 {
+            return best.remove().pop_front();
+        }
+        // Otherwise a peer could fill each bucket in turn, and keep its memory with one want.
+        let bucket = best.get_mut();
+        if bucket.capacity() > LONG.max(4 * bucket.len()) {
+            bucket.shrink_to(2 * bucket.len());
+        }
+        bucket.pop_front()
     }
 
     /// Returns the best feerate that it dropped.
@@ -175,5 +183,22 @@ impl Buckets {
             self.by_feerate.extend((!bucket.is_empty()).then_some((feerate, bucket)));
             return Some(feerate);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::gossip::ShortId;
+
+    #[test]
+    fn buckets_that_have_nearly_drained_keep_little_memory() {
+        let mut buckets = Buckets::default();
+        for feerate in (0..100).map(Magnitude) {
+            let offer = Offer { id: ShortId { prefix: 0, tag: 0 }, feerate, size: Magnitude(0) };
+            (0..10_000).for_each(|_| buckets.push(WantedOffer::new(offer, Source::Fresh)));
+            (1..10_000).for_each(|_| _ = buckets.pop());
+        }
+        assert!(buckets.by_feerate.values().all(|bucket| bucket.capacity() <= LONG));
     }
 }

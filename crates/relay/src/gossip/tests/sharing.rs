@@ -98,6 +98,8 @@ fn strangers_whose_checks_are_long_do_not_throttle_an_inbound_link() {
     mesh.make_signatures_costly(1, Limits::default());
     mesh.members[1].job_ms = 4;
     add_strangers(&mut mesh, 1, 10..110);
+    // Member 0 is not offered what they bring, and so sees no flood.
+    mesh.say(0, 1, GossipMessage::Floor { sat_per_kvb: 2_000 });
     let (mut wide, mut coins) = (0, 1..);
     let mut attack = |mesh: &mut Mesh| {
         while mesh.members[1].intake.queued_bytes() < 2 << 20 {
@@ -115,4 +117,46 @@ fn strangers_whose_checks_are_long_do_not_throttle_an_inbound_link() {
     let rescue = payment(0, 2_000);
     mesh.submit(0, &[&rescue]);
     assert_arrives(&mut mesh, (1, &[&rescue]), 1_000, attack);
+}
+
+/// A stranger claims a floor that nothing reaches, so for six seconds after a block every offer is kept for it.
+#[test]
+fn offers_that_are_kept_for_a_stranger_s_floor_do_not_hold_up_new_ones() {
+    let (mut mesh, mut coins) = (Mesh::line(2), 1..);
+    mesh.members[0].timer_ms = 4;
+    add_strangers(&mut mesh, 0, 10..120);
+    mesh.say(10, 0, GossipMessage::Floor { sat_per_kvb: u64::MAX });
+    (0..2).for_each(|member| mesh.connect_block(member));
+    let mut attack = |mesh: &mut Mesh| {
+        for tx in coins.by_ref().take(50).map(|coin| junk(coin).build()) {
+            (0..2).for_each(|member| mesh.submit_verified(member, &tx));
+        }
+        mesh.to_puppets.clear();
+    };
+    run(&mut mesh, 2_000, &mut attack);
+    let rescue = payment(0, 2_000);
+    mesh.submit(0, &[&rescue]);
+    assert_arrives(&mut mesh, (1, &[&rescue]), 1_000, attack);
+}
+
+/// The counterparty's child is in the rescue's chunk at the relays, and conflicts at member 2.
+#[test]
+#[ignore = "a rescue is paced at the size of its whole chunk"]
+fn a_heavy_sibling_does_not_make_a_rescue_wait_with_heavy_junk() {
+    let mut mesh = Mesh::line(3);
+    add_strangers(&mut mesh, 1, 10..110);
+    let commitment = TxBuilder::new([Utxo::genesis(0)]).outputs(2).pad(1_000).build();
+    let sibling = TxBuilder::new([Utxo::of(&commitment, 1), Utxo::genesis(1 << 29)]);
+    let sibling = sibling.witness_pad(380_000).fee_sat(3_000_000).build();
+    // Each stranger starts afresh in each better class of ranks.
+    let ranks = [215, 215, 215, 223, 223, 223, 231, 231].into_iter().flat_map(|it| [it; 100]);
+    for (coin, rank) in (1..).zip(ranks) {
+        let tx = junk(coin).witness_pad(100_000).fee_sat(1_000_000).build();
+        bring(&mut mesh, (10 + coin as usize % 100, 1), tx, Magnitude(rank));
+        mesh.run_ms(2);
+    }
+    let rescue = child(&commitment, 0, 25_000);
+    mesh.submit(2, &[&junk(1 << 29).fee_sat(2_900_000).build()]);
+    mesh.submit(0, &[&commitment, &sibling, &rescue]);
+    assert_arrives(&mut mesh, (2, &[&commitment, &rescue]), 1_000, |mesh| mesh.to_puppets.clear());
 }
