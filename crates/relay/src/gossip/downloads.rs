@@ -287,11 +287,11 @@ impl Downloads {
     }
 
     /// Asks again for the premature offers of each peer whose branch is no longer on its way.
-    pub(super) fn recall_premature(&mut self, common: &Common, cx: &mut Context<'_>) {
+    pub(super) fn recall_premature(&mut self, common: &Common, forks: &Forks) {
         for slot in self.premature.slots().iter() {
-            let link = common.neighbours[slot].link;
-            if !self.premature[slot].is_empty() && !cx.forks.awaits_branch_of(link) {
-                cx.intake.expect_parents(link, false);
+            if !self.premature[slot].is_empty()
+                && !forks.awaits_branch_of(common.neighbours[slot].link)
+            {
                 for want in std::mem::take(&mut self.premature[slot]) {
                     self.tracker.enqueue(slot, want.asking(Question::Whole(Scope::Ancestors)));
                 }
@@ -461,7 +461,7 @@ impl Downloads {
         verdict: &Verdict,
         (refusal, lacks): (&Refusal, Option<Scope>),
         common: &mut Common,
-        cx: &mut Context<'_>,
+        cx: &Context<'_>,
     ) -> (Outcome, Option<Question>) {
         if let Some(txids) = self.undefended_txids.as_mut().filter(|it| it.len() < MAX_ITEMS) {
             txids.extend(verdict.txs.iter().map(|tx| prefix_of(tx.txid())));
@@ -481,8 +481,6 @@ impl Downloads {
             && self.premature[slot].len() < PREMATURE_WANTS
         {
             self.premature[slot].push(want);
-            let neighbour = &common.neighbours[slot];
-            cx.intake.expect_parents(neighbour.link, !neighbour.is_stranger());
             return (Outcome::Neutral, None);
         }
         // The intake tries an orphan again by itself when the parent is pooled.

@@ -426,7 +426,7 @@ impl Gossip {
 
     fn tick(&mut self, cx: &mut Context<'_>) {
         let (common, now) = (&mut self.common, cx.clock.now);
-        self.downloads.recall_premature(common, cx);
+        self.downloads.recall_premature(common, cx.forks);
         let tracker = &mut self.downloads.tracker;
         let silent = tracker.tick(now, now - self.ticker.next, |slot, late| {
             common.neighbours[slot].stats.timeouts += late;

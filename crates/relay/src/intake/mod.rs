@@ -217,11 +217,6 @@ impl Intake {
         self.orphanage.handle_event(Event::Block);
     }
 
-    /// Says whether a link's orphans wait for blocks that are on their way, so that more are worth keeping.
-    pub fn expect_parents(&mut self, link: LinkId, is_expected: bool) {
-        self.orphanage.set_wide(Origin::Gossip(link), is_expected);
-    }
-
     /// Some coins have become cheaper to spend. Wakes the orphans that cannot tell if they are theirs.
     pub fn wake_orphans(&mut self) {
         self.orphanage.handle_event(Event::Vacancy);

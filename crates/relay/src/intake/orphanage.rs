@@ -22,9 +22,6 @@ use crate::waiters::Waiters;
 const QUOTA_BYTES: usize = 512 << 10;
 /// The same, in packages, for floods of tiny ones.
 const QUOTA_PACKAGES: usize = 512;
-/// A peer whose branch is on its way gets this many quotas. All that it has built on that branch is an
-/// orphan until then. Strangers never do.
-const QUOTAS_IN_A_FORK: usize = 8;
 /// Long enough for any race between a parent and its child, or a conflict and its replacement.
 const LIFETIME: Duration = Duration::from_secs(12);
 /// The transactions that one orphan waits for. One with more is also woken by [`Event::Vacancy`].
@@ -61,7 +58,6 @@ struct Quota {
     serials: BTreeSet<u64>,
     by_target: BTreeMap<Wtxid, u64>,
     bytes: usize,
-    is_wide: bool,
 }
 
 impl Orphanage {
@@ -91,13 +87,8 @@ impl Orphanage {
         quota.bytes += orphan.bytes();
         self.orphans.insert(self.serials, orphan);
         self.trim(candidate.origin, |quota| {
-            quota.is_over(if quota.is_wide { QUOTAS_IN_A_FORK } else { 1 })
+            quota.bytes > QUOTA_BYTES || quota.serials.len() > QUOTA_PACKAGES
         });
-    }
-
-    /// Widens an origin's quota until it is empty, or lets its next orphan narrow it again.
-    pub fn set_wide(&mut self, origin: Origin, is_wide: bool) {
-        self.quotas.entry(origin).and_modify(|quota| quota.is_wide = is_wide);
     }
 
     /// Drops the orphan that a later package from the same peer has made needless.
@@ -148,8 +139,8 @@ impl Orphanage {
 
     /// Panics unless every orphan is in the quota of an origin that `is_open`, and waits for something.
     pub fn assert_invariants(&self, is_open: impl Fn(Origin) -> bool) {
-        for (origin, quota @ Quota { serials, by_target, bytes, .. }) in &self.quotas {
-            assert!(is_open(*origin) && !quota.is_over(QUOTAS_IN_A_FORK));
+        for (origin, Quota { serials, by_target, bytes }) in &self.quotas {
+            assert!(is_open(*origin) && *bytes <= QUOTA_BYTES && serials.len() <= QUOTA_PACKAGES);
             assert_eq!(*serials, by_target.values().copied().collect());
             assert!(serials.iter().all(|serial| self.orphans[serial].candidate.origin == *origin));
             assert_eq!(*bytes, serials.iter().map(|it| self.orphans[it].bytes()).sum::<usize>());
@@ -182,12 +173,6 @@ impl Orphanage {
             self.quotas.remove(&orphan.candidate.origin);
         }
         Some(orphan.candidate)
-    }
-}
-
-impl Quota {
-    fn is_over(&self, quotas: usize) -> bool {
-        self.bytes > quotas * QUOTA_BYTES || self.serials.len() > quotas * QUOTA_PACKAGES
     }
 }
 
