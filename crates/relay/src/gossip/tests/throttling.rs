@@ -24,7 +24,7 @@ fn cross(mesh: &mut Mesh, most_ms: u64, mut attack: impl FnMut(&mut Mesh)) {
     assert!(mesh.closed.is_empty() && !mesh.paused.contains(&(1, 0)));
 }
 
-fn junk(coin: u32) -> TxBuilder {
+pub(super) fn junk(coin: u32) -> TxBuilder {
     TxBuilder::new([Utxo::genesis(coin)]).fee_sat(9_000)
 }
 
@@ -40,7 +40,7 @@ fn twins_that_each_end_has_with_another_witness_do_not_throttle_the_link() {
 }
 
 #[test]
-fn junk_that_comes_another_way_once_it_has_been_asked_for_does_not_throttle_the_link() {
+pub(super) fn junk_that_comes_another_way_once_it_has_been_asked_for_does_not_throttle_the_link() {
     let mut coins = 1..;
     let mut unsent = BTreeMap::new();
     cross(&mut Mesh::line(2), 300, |mesh| {
@@ -87,7 +87,7 @@ fn a_peer_is_not_read_for_as_long_as_it_has_too_many_requests_waiting() {
 }
 
 /// Member 1 has dialled member 0, and so have a hundred strangers who take all that they can.
-fn among_greedy_strangers() -> Mesh {
+pub(super) fn among_greedy_strangers() -> Mesh {
     let mut mesh = Mesh::new(2);
     mesh.link(1, 0);
     for puppet in 2..102 {
@@ -133,10 +133,11 @@ fn orphans_of_heavy_parents_do_not_put_a_link_in_line_with_greedy_strangers() {
 #[test]
 fn orphans_that_are_sent_twice_do_not_put_a_link_in_line_with_greedy_strangers() {
     cross_orphans(0, 6_000, 100);
+    cross_orphans(0, 1_500, 400);
 }
 
 #[test]
-fn junk_that_was_once_refused_counts_toward_a_flood() {
+pub(super) fn junk_that_was_once_refused_counts_toward_a_flood() {
     let (mut mesh, mut coins) = (Mesh::new(2), 1..);
     mesh.delay = Duration::from_millis(150);
     mesh.link(0, 1);
@@ -216,19 +217,20 @@ fn no_rate_or_weight_of_orphans_keeps_back_a_rescue_s_parent() {
 /// The junk and the rescue reach member 2 by one link, so only member 1 can tell them apart.
 #[test]
 fn orphans_that_join_a_rescue_two_links_earlier_do_not_keep_back_its_parent() {
-    for (pad, per_step) in [(0, 4), (0, 15), (20_000, 2)] {
+    for (pad, per_step) in [(0, 5), (1_000, 8), (1_000, 25), (20_000, 2)] {
         let mut mesh = Mesh::line(4);
         let commitment = TxBuilder::new([Utxo::genesis(0)]).outputs(2).pad(5_000).build();
         let coins = [Utxo::of(&commitment, 1), Utxo::genesis(1 << 29)];
         mesh.submit(3, &[&junk(1 << 29).fee_sat(5_000_000).build()]);
-        mesh.submit(0, &[&commitment, &TxBuilder::new(coins).fee_sat(5_000_000).build()]);
+        let rival = TxBuilder::new(coins).fee_sat(5_000_000).build();
+        (0..3).for_each(|member| mesh.submit(member, &[&commitment, &rival]));
         let (mut coins, mut parent) = (50.., payment(0, 0));
         let mut attack = |mesh: &mut Mesh| {
             for coin in coins.by_ref().take(per_step) {
                 if coin % 50 == 0 {
                     parent = junk(coin).outputs(50).witness_pad(pad).fee_sat(2_000_000).build();
                     mesh.submit_verified(3, &junk(coin).fee_sat(2_000_000).build());
-                    mesh.submit_verified(1, &parent);
+                    (1..3).for_each(|member| mesh.submit_verified(member, &parent));
                 }
                 mesh.submit_verified(1, &child(&parent, coin % 50, 20_000));
             }
