@@ -19,7 +19,7 @@ use super::inventory::{Inventory, TIP_SETTLES, find_pooled};
 use super::listing::Listing;
 use super::message::{GossipMessage, MAX_ITEMS};
 use super::pacer::{LIGHT_BYTES, LIGHT_SPEED, Pacer};
-use super::packing::{bytes_at, lineage};
+use super::packing::{bytes_at, lineage_and_chunk};
 use super::ranking::Way;
 use super::requests::{DIGEST_BYTES, REQUEST_BYTES};
 use super::slots::{PeerSlot, PeerSlotSet, PerPeer};
@@ -345,7 +345,7 @@ fn questions_bytes(key: TxKey, pool: &Pool) -> u64 {
     }
     let digests = pool.cluster_of(key).count() as u64;
     FURTHER_QUESTIONS
-        * bytes_at(lineage(key, pool), pool).max(REQUEST_BYTES + DIGEST_BYTES * digests)
+        * bytes_at(lineage_and_chunk(key, pool), pool).max(REQUEST_BYTES + DIGEST_BYTES * digests)
 }
 
 /// Marks a listing as known to all who are `interested`, and with it any ancestor that has not been

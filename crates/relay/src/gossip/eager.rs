@@ -74,7 +74,7 @@ impl Outgoing {
     /// Children may pay for a parent only together, so the first of each chunk takes the others along. They
     /// follow by themselves too, or a child that is refused would hide them.
     fn new(listing: Listing, chunks: &mut BTreeSet<ChunkCursor>, pool: &Pool) -> Self {
-        let line: Vec<TxKey> = pool.ancestors(listing.key).chain([listing.key]).collect();
+        let line: Vec<TxKey> = packing::lineage(listing.key, pool).collect();
         let chunk =
             pool.chunk_of(listing.key).filter(|it| it.tx_count() > 1 && chunks.insert(it.cursor()));
         let mates = chunk.iter().flat_map(Chunk::keys).filter(|key| !line.contains(key));

@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 
 use super::id::{Fingerprint, Magnitude, Salt, sat_per_kvb};
 use super::message::Offer;
+use super::packing::bytes_at;
 
 /// An [`Offer`] before it is salted for a link.
 #[derive(Clone, Copy)]
@@ -20,7 +21,8 @@ pub(super) struct Listing {
 
 impl Listing {
     /// Lists a pooled transaction, unless its chunk may not be relayed or it has a child in that
-    /// chunk. Whoever holds the child holds the parent too, so one offer does for both.
+    /// chunk. Whoever holds the child holds the parent too, so one offer does for both. Its size is that of what
+    /// it descends from in the chunk, since anyone may give it a heavy sibling.
     pub(super) fn of(key: TxKey, pool: &Pool) -> Option<Self> {
         let (tx, chunk) = (pool.tx(key)?, pool.chunk_of(key)?);
         let mut bytes = u64::from(tx.size());
@@ -29,7 +31,7 @@ impl Listing {
             if pool.descendants(key).any(|descendant| mates.contains(&descendant)) {
                 return None;
             }
-            bytes = chunk.entries().map(|mate| u64::from(mate.tx.size())).sum();
+            bytes += bytes_at(pool.ancestors(key).filter(|it| mates.contains(it)), pool);
         }
         Self::new(key, tx, (chunk.feerate(), bytes), pool)
     }

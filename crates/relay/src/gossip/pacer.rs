@@ -6,9 +6,7 @@
 //! It is offers that wait, and never answers, because those go in order and would hold up all that was
 //! asked for after them. A version that is replaced meanwhile is never sent.
 
-use std::collections::BTreeSet;
-
-use ferro_pool::{Chunk, Pool, TxKey};
+use ferro_pool::{Pool, TxKey};
 
 use super::id::Magnitude;
 use super::line::Line;
@@ -133,17 +131,19 @@ impl Pacer {
             while self.budgets[at].solvent_at() <= now
                 && let Some((key, is_oldest)) = self.lines[at].next()
             {
-                let Some((rank, _)) = self.lines[at].remove(key) else { continue };
+                let Some((rank, standing)) = self.lines[at].remove(key) else { continue };
                 let Some(listing) = Listing::of_any(key, pool) else { continue };
                 // Held ancestors travel with it, so they go now and are paid for once. The light lane
                 // takes on nothing heavy.
-                let ancestors = pool.ancestors(key).filter_map(|ancestor| {
-                    let (own, _) =
-                        self.lines[..=at].iter_mut().find_map(|it| it.remove(ancestor))?;
+                let mut bytes = listing.bytes();
+                for ancestor in pool.ancestors(key) {
+                    let lines = &mut self.lines[..=at];
+                    let Some((own, _)) = lines.iter_mut().find_map(|it| it.remove(ancestor)) else {
+                        continue;
+                    };
                     due.extend(Listing::of_any(ancestor, pool).map(|it| it.ranked(own.max(rank))));
-                    Some(ancestor)
-                });
-                let bytes = listing.bytes() + bytes_beside(key, ancestors, pool);
+                    bytes = standing.bytes;
+                }
                 self.budgets[at].spend(bytes, now);
                 self.lines[at].note_turn(bytes, is_oldest);
                 due.push(listing.ranked(rank));
@@ -161,13 +161,11 @@ impl Pacer {
         let is_clear =
             [0, 1].map(|at| self.lines[at].is_empty() && wanted[at] <= self.budgets[at].left(now));
         for (listing, standing) in std::mem::take(&mut self.fresh) {
-            let mut bytes = listing.bytes();
             // Whoever fetches a child gets its held ancestors too.
-            if standing.bytes > bytes {
-                let held = pool.ancestors(listing.key).filter(|key| self.holds(*key));
-                bytes += bytes_beside(listing.key, held, pool);
-            }
-            if is_clear[lane(bytes)] && bytes == listing.bytes() {
+            let follows = standing.bytes > listing.bytes()
+                && pool.ancestors(listing.key).any(|key| self.holds(key));
+            let bytes = if follows { standing.bytes } else { listing.bytes() };
+            if is_clear[lane(bytes)] && !follows {
                 self.budgets[lane(bytes)].spend(bytes, now);
                 due.push(listing.ranked(standing.rank()));
             } else if !self.holds(listing.key) {
@@ -183,15 +181,6 @@ impl Pacer {
 
 fn lane(bytes: u64) -> usize {
     (bytes > LIGHT_BYTES).into()
-}
-
-/// The bytes of the chunks that `others` are in, each once, but for the chunk of `key`.
-fn bytes_beside(key: TxKey, others: impl Iterator<Item = TxKey>, pool: &Pool) -> u64 {
-    let mut seen = BTreeSet::new();
-    let is_own = |chunk: &Chunk| chunk.keys().any(|mate| mate == key);
-    let chunks = others.filter_map(|other| pool.chunk_of(other));
-    let chunks = chunks.filter(|chunk| !is_own(chunk) && seen.insert(chunk.cursor()));
-    chunks.map(|chunk| bytes_at(chunk.keys(), pool)).sum()
 }
 
 #[cfg(test)]

@@ -41,9 +41,13 @@ pub(super) fn whole_chunk(key: TxKey, pool: &Pool) -> Package {
     package_of(pool.chunk_of(key).iter().flat_map(Chunk::keys), pool)
 }
 
-/// A transaction's chunk and all its ancestors. That is the most that a peer can need in order to judge the
-/// chunk, and what its offer is ranked by.
+/// A transaction with all its ancestors. A peer may lack any of them, so its offer is ranked by these.
 pub(super) fn lineage(key: TxKey, pool: &Pool) -> impl Iterator<Item = TxKey> {
+    pool.ancestors(key).chain([key])
+}
+
+/// The same with the rest of its chunk, which may pay for those. That is all that the chunk needs.
+pub(super) fn lineage_and_chunk(key: TxKey, pool: &Pool) -> impl Iterator<Item = TxKey> {
     let chunk: SmallVec<[TxKey; 4]> = pool.chunk_of(key).iter().flat_map(Chunk::keys).collect();
     let mates = chunk.clone();
     pool.ancestors(key).filter(move |ancestor| !mates.contains(ancestor)).chain(chunk)

@@ -10,7 +10,8 @@ use ferro_pool::TxKey;
 use super::id::Magnitude;
 use super::line::Line;
 use super::listing::Listing;
-use super::ranking::claimed_wait;
+use super::pacer::LIGHT_SPEED;
+use super::ranking::{self, claimed_wait};
 use super::recent::Recents;
 use super::requests::REQUEST_BYTES;
 use crate::Moment;
@@ -26,7 +27,9 @@ const STRANGER_BYTES: (u64, u64) = (192 << 10, 1 << 20);
 /// not wait for the rate to pay off heavy junk.
 const YIELDED_BYTES: u64 = 512 << 10;
 /// The transactions that can be put off. Beyond that, the worst are left to a pool sync.
-const PUT_OFF: usize = 4_096;
+const PUT_OFF: usize = 1_024;
+/// Those that are offered again in one tick. It bounds the turn, however many peers ask.
+const RELEASED: usize = 128;
 
 pub(super) struct Relatives {
     budget: Budget,
@@ -34,7 +37,7 @@ pub(super) struct Relatives {
     unplaced: Vec<Listing>,
     line: Line<Listing>,
     /// The bytes that were paid for each one that was offered again. They are zero once it has been fetched.
-    promised: Generations<TxKey, u64, PUT_OFF>,
+    promised: Generations<TxKey, u64, { 2 * PUT_OFF }>,
 }
 
 impl Relatives {
@@ -56,7 +59,7 @@ impl Relatives {
         bytes == 0 || !self.is_busy() && self.budget.try_spend(bytes, now)
     }
 
-    /// `listing` has the size of the chunk and all its ancestors.
+    /// `listing` has the size of the answer, with what the peer has already.
     pub(super) fn put_off(&mut self, listing: Listing) {
         self.unplaced.extend((self.unplaced.len() < PUT_OFF).then_some(listing));
     }
@@ -67,19 +70,19 @@ impl Relatives {
             // A rank is good for one turn, or junk that is refused again would keep its lead.
             let is_first = self.promised.get(&listing.key).is_none();
             let rank = recents.find(listing.fingerprint).filter(|_| is_first).map(|it| it.rank);
-            self.line.insert(listing.key, rank.unwrap_or_default(), listing);
+            // The offer's rank did not count the rest of the chunk.
+            let rank = rank.unwrap_or_default().min(ranking::rank(listing.bytes() / LIGHT_SPEED));
+            self.line.insert(listing.key, rank, listing);
             if let Some(worst) = self.line.worst().filter(|_| self.line.len() > PUT_OFF) {
                 self.line.remove(worst);
             }
         }
-        std::iter::from_fn(|| self.take_next(now)).collect()
+        std::iter::from_fn(|| self.take_next(now)).take(RELEASED).collect()
     }
 
-    /// Whether a transaction that is being fetched was offered again, at a size that covers these bytes.
-    pub(super) fn redeem(&mut self, key: TxKey, bytes: impl FnOnce() -> u64) -> bool {
-        let Some(&paid) = self.promised.get(&key) else { return false };
-        self.promised.insert(key, 0);
-        paid >= bytes()
+    /// The bytes that have been paid for a transaction that is being fetched, if it was offered again.
+    pub(super) fn redeem(&mut self, key: TxKey) -> Option<u64> {
+        self.promised.get_mut(&key).map(std::mem::take)
     }
 
     pub(super) fn is_busy(&self) -> bool {

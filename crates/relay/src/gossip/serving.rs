@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use ferro_chain::{OutPoint, prefetch};
 use ferro_pool::{ChunkCursor, Pool, TxKey};
+use smallvec::SmallVec;
 
 use super::context::{Common, Context};
 use super::id::{Fingerprint, ShortId};
@@ -394,7 +395,7 @@ impl Client {
                     let mut package =
                         packing::with_relatives(key, scope, neighbour.floor_sat_per_kvb, pool);
                     package.retain(|tx| !have.contains(&Fingerprint::of(tx).digest));
-                    self.pay_for_relatives(key, package, &mut inventory.recent, pool, now)
+                    self.pay_for_relatives((key, scope), package, &mut inventory.recent, pool, now)
                 }
                 (PackageRequest::Complete(_), None) => Package::new(),
             };
@@ -413,8 +414,12 @@ impl Client {
         recents: &mut Recents,
         pool: &Pool,
     ) -> Package {
-        if self.relatives.redeem(key, || packing::bytes_at(packing::lineage(key, pool), pool)) {
-            packing::package_of(packing::lineage(key, pool), pool)
+        let promised = self.relatives.redeem(key).and_then(|paid| {
+            let scopes = [Scope::Cluster, Scope::Ancestors].into_iter();
+            scopes.map(|scope| needed(key, scope, pool)).find(|it| bytes_of(it) <= paid)
+        });
+        if let Some(package) = promised {
+            package
         } else if whole_chunk {
             packing::whole_chunk(key, pool)
         } else {
@@ -422,27 +427,30 @@ impl Client {
         }
     }
 
-    /// Returns all of `package` if that can be paid for, or else what is in the lineage of `key`. Failing
-    /// that, puts the question off. The credit for a recent offer covers its chunk.
+    /// Returns all of `package` if that can be paid for, or else what is [`needed`] of it. Failing
+    /// that, puts the question off. The credit for a recent offer covers what it counted.
     fn pay_for_relatives(
         &mut self,
-        key: TxKey,
+        (key, scope): (TxKey, Scope),
         mut package: Package,
         recents: &mut Recents,
         pool: &Pool,
         now: Moment,
     ) -> Package {
         let is_recent = pool.tx(key).and_then(|tx| recents.find(Fingerprint::of(tx))).is_some();
-        let mut credited = packing::whole_chunk(key, pool);
+        let offered = |it: &TxKey| {
+            pool.chunk_of(key).is_some_and(|chunk| chunk.keys().any(|mate| mate == *it))
+        };
+        let mut credited = packing::package_of(packing::lineage(key, pool).filter(offered), pool);
         credited.retain(|tx| is_recent && self.credit_bytes > 0 && package.contains(tx));
         let mut try_pay = |package: &Package| {
             self.relatives.try_spend(bytes_of(package) - bytes_of(&credited), now)
         };
         if !try_pay(&package) {
-            let lineage = packing::package_of(packing::lineage(key, pool), pool);
-            package.retain(|tx| lineage.contains(tx));
+            let needed = needed(key, scope, pool);
+            package.retain(|tx| needed.contains(tx));
             if !try_pay(&package) {
-                let listing = Listing::with_bytes(key, bytes_of(&lineage), pool);
+                let listing = Listing::with_bytes(key, bytes_of(&needed), pool);
                 listing.into_iter().for_each(|listing| self.relatives.put_off(listing));
                 return Package::new();
             }
@@ -501,6 +509,14 @@ impl Client {
             }
         };
         Some(GossipMessage::Page { end, offers: std::mem::take(&mut list.offers) })
+    }
+}
+
+/// What a question about relatives gets when not all can be sent.
+fn needed(key: TxKey, scope: Scope, pool: &Pool) -> Package {
+    match scope {
+        Scope::Ancestors => packing::package_of(packing::lineage(key, pool), pool),
+        Scope::Cluster => packing::package_of(packing::lineage_and_chunk(key, pool), pool),
     }
 }
 
@@ -586,7 +602,7 @@ impl<'a> List<'a> {
             && let Some(id) = ids.pop_front()
         {
             let key = find_pooled((id, salt), self.pool);
-            let offer = key.and_then(|key| Listing::of(key, self.pool)).map(|it| it.offer(salt));
+            let offer = key.and_then(|key| self.offer(key));
             self.cost_bytes += LOOKUP_COST_BYTES + offer.as_ref().map_or(0, Offer::most_bytes);
             self.offers.extend(offer);
         }
@@ -625,10 +641,20 @@ impl<'a> List<'a> {
         }
     }
 
+    /// What is listed is fetched with its whole chunk.
+    fn offer(&self, key: TxKey) -> Option<Offer> {
+        let mut listing = Listing::of(key, self.pool)?;
+        if let Some(chunk) = self.pool.chunk_of(key).filter(|it| it.tx_count() > 1) {
+            listing =
+                Listing::with_bytes(key, packing::bytes_at(chunk.keys(), self.pool), self.pool)?;
+        }
+        let is_wanted = listing.sat_per_kvb >= self.neighbour.floor_sat_per_kvb;
+        is_wanted.then(|| listing.offer(self.neighbour.our_salt))
+    }
+
     fn add_chunk(&mut self, chunk: ferro_pool::Chunk<'_>) {
-        let listings = chunk.keys().filter_map(|key| Listing::of(key, self.pool));
-        let wanted = listings.filter(|it| it.sat_per_kvb >= self.neighbour.floor_sat_per_kvb);
-        self.offers.extend(wanted.map(|listing| listing.offer(self.neighbour.our_salt)));
+        let offers: SmallVec<[Offer; 2]> = chunk.keys().filter_map(|key| self.offer(key)).collect();
+        self.offers.extend(offers);
         // Each member of a chunk is compared with the others.
         let count = chunk.tx_count() as u64;
         self.cost_bytes += count * count.div_ceil(4) * LISTING_COST_BYTES;
