@@ -41,6 +41,8 @@ const STRANGERS_BYTES: (u64, u64) = (24 << 20, 16 << 20);
 /// What we offer a peer is free for it to fetch. This much of that credit is carried over when we
 /// make new offers.
 const KEPT_CREDIT_BYTES: i64 = 2 << 20;
+/// Strangers' rate for relatives stays up for a minute at most after the offers that raised it.
+const UNGRANTED_BYTES: u64 = 60 * RELATIVES_BYTES.0;
 /// One slice, which is also one message. It leaves room in that for the heaviest package.
 const SLICE_BYTES: u64 = 64 << 10;
 /// The further slices of one turn, for what we have offered. A turn of the intake accepts about a slice, and
@@ -94,7 +96,8 @@ pub(super) struct Serving {
     /// The peers with requests, the one that has waited longest first.
     line: VecDeque<PeerSlot>,
     strangers: Budget,
-    /// What each stranger may still be granted for relatives.
+    /// What our offers have given each stranger cause to ask for, and the rate at which that is granted.
+    ungranted_bytes: u64,
     grants: Budget,
     due: Moment,
     /// Whether this node has a backlog of its own, and when it then lists its next page.
@@ -127,7 +130,8 @@ impl Serving {
             clients: PerPeer::default(),
             line: VecDeque::new(),
             strangers: Budget::new(STRANGERS_BYTES.0, STRANGERS_BYTES.1, now),
-            grants: Budget::new(RELATIVES_BYTES.0, RELATIVES_BYTES.1, now),
+            ungranted_bytes: 0,
+            grants: Budget::new(RELATIVES_BYTES.0, RELATIVES_BYTES.0 / 4, now),
             due: Moment::NEVER,
             is_behind: false,
             next_page: now,
@@ -215,7 +219,9 @@ impl Serving {
 
     /// Questions about this tick's offers can come to `questions_bytes`.
     pub(super) fn tick(&mut self, questions_bytes: u64, now: Moment) {
-        let bytes = questions_bytes.min(self.grants.left(now));
+        self.ungranted_bytes = (self.ungranted_bytes + questions_bytes).min(UNGRANTED_BYTES);
+        let bytes = self.ungranted_bytes.min(self.grants.left(now));
+        self.ungranted_bytes -= bytes;
         self.grants.spend(bytes, now);
         for slot in self.clients.slots().iter() {
             let client = &mut self.clients[slot];

@@ -141,7 +141,6 @@ fn offers_that_are_kept_for_a_stranger_s_floor_do_not_hold_up_new_ones() {
 
 /// The counterparty's child is in the rescue's chunk at the relays, and conflicts at member 2.
 #[test]
-#[ignore = "a rescue is paced at the size of its whole chunk"]
 fn a_heavy_sibling_does_not_make_a_rescue_wait_with_heavy_junk() {
     let mut mesh = Mesh::line(3);
     add_strangers(&mut mesh, 1, 10..110);
