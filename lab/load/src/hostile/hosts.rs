@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_attack::Kind;
-use ferro_attack::reorg::Undone;
+use ferro_attack::reorg::{Undone, await_tip};
 use ferro_chain::wallet::FAUCET_ADDRESS;
 use ferro_launcher::{Directory, Gateway, Member, NetworkError, NodeEntry, Plan};
 use ferro_measure::{PROMISED_S, Setup};
@@ -20,7 +20,7 @@ use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::task::{JoinSet, block_in_place};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::attackers::{Arsenal, AttackReport, Attackers};
 use super::blocks::Miner;
@@ -46,6 +46,8 @@ attacks dial only the relays that take rescues. No victim's longest turn is meas
 const POLL_PERIOD: Duration = Duration::from_millis(10);
 /// Rescues stop this long before the reorganization, whose rush of blocks would use up their deadlines.
 const BEFORE_REORGANIZATION: Duration = Duration::from_secs(15);
+/// The split attacks wait this long for relays that are behind, whose hosts are still taking stock.
+const CATCHING_UP: Duration = Duration::from_secs(60);
 /// Each host's attackers have this many coins.
 const COINS_PER_HOST: u32 = 1 << 21;
 
@@ -273,6 +275,7 @@ impl Role<'_> {
                 it.class, it.path, it.refusal
             );
         }
+        _ = timeout(CATCHING_UP, await_relays(&bench)).await;
         let splits = splits::run(&mut bench, &mut attackers).await?;
         (self.tell)(Finding::Attacks(attackers.take_reports()));
         tell(&mut bench, splits).await;
@@ -344,6 +347,12 @@ impl Role<'_> {
         let program = current_exe().map_err(LoadError::Attacker)?;
         Ok(Listing { nodes: self.plan.write_overview(&directory, nodes, &program)?, directory })
     }
+}
+
+async fn await_relays(bench: &Bench<'_>) -> Result<(), CallError> {
+    let client = |node: usize| bench.run.nodes[node].client.clone();
+    let tip = client(bench.cast.reorganizer()).call("getbestblockhash", ()).await?;
+    await_tip(&bench.cast.relays.clone().map(client).collect::<Vec<_>>(), tip).await
 }
 
 /// If the schedule has added a block to the old branch meanwhile, the reorganizer must add one too,

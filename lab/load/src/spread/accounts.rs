@@ -13,8 +13,9 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::Run;
 
-const BATCH_CALLS: usize = 500;
-const PATIENCE: Duration = Duration::from_secs(40);
+/// A starved node answers one batch in each turn of its loop, so few large ones are best.
+const BATCH_CALLS: usize = 2_000;
+const PATIENCE: Duration = Duration::from_secs(60);
 /// The error of `getpackagestatus` for a txid that no record holds.
 const NOT_FOUND: i32 = -5;
 

@@ -1,8 +1,9 @@
-//! Compares a host's clock with the first host's, as NTP does. Nothing is set: the run's own times
+//! Compares a host's clock with the first builder's, as NTP does. Nothing is set: the run's own times
 //! are shifted.
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::LazyLock;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
@@ -16,7 +17,7 @@ const PROBE_PATIENCE: Duration = Duration::from_millis(500);
 /// teller cannot be used to amplify a flood.
 type Probe = [[u8; 8]; 2];
 
-/// How far the first host's clock is ahead of ours.
+/// How far the first builder's clock is ahead of ours.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Offset {
     pub(super) ahead_us: i64,
@@ -64,13 +65,18 @@ async fn compare(socket: &UdpSocket) -> Option<Offset> {
     })
 }
 
-/// The moment at which the first host's clock reads `unix_s`.
+/// The moment at which the first builder's clock reads `unix_s`.
 pub(super) fn instant_of(unix_s: u64, offset: Option<Offset>) -> Option<Instant> {
     let now_us = unix_us().saturating_add(offset.map_or(0, |offset| offset.ahead_us));
     let now = Duration::from_micros(now_us.try_into().ok()?);
     Instant::now().checked_add(Duration::from_secs(unix_s))?.checked_sub(now)
 }
 
+/// The wall clock as this process first read it, carried on by the steady clock that times the run.
+/// So a step of the wall clock is not taken for drift.
 fn unix_us() -> i64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as i64
+    static ORIGIN: LazyLock<(SystemTime, Instant)> =
+        LazyLock::new(|| (SystemTime::now(), Instant::now()));
+    let now = ORIGIN.0 + ORIGIN.1.elapsed();
+    now.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as i64
 }

@@ -79,7 +79,8 @@ pub async fn run(
     }
 
     let record = Record::open(record, start)?;
-    let tip = own.as_ref().map(|(_, (_, setup))| (setup.tip, setup.height));
+    let witnessed = own.as_ref().filter(|_| is_witness(plan, host));
+    let tip = witnessed.map(|(_, (_, setup))| (setup.tip, setup.height));
     record.add(Entry::Began {
         host,
         script: script.clone(),
@@ -125,8 +126,7 @@ impl Visit<'_> {
         let Self { plan, host, script, timed, victims, start, joined, record } = self;
         let share = plan.share(host);
         let workload = script.untimed(plan, host, &timed, joined)?;
-        let earlier_builders = plan.hosts()[..host].iter().filter(|it| it.builders > 0).count();
-        let is_witness = share[0].builder && earlier_builders < WITNESSES;
+        let is_witness = is_witness(plan, host);
         let recorder =
             Recorder::with_tap(setup.clone(), excerpts(record, &share, &timed, is_witness));
         let (run, tips, feedback) = Run::new(start, setup, nodes, recorder);
@@ -173,6 +173,11 @@ impl Visit<'_> {
         record.add(Entry::Judged(Box::new(report.subtotal()), accounts));
         made_blocks.map_err(LoadError::Unreachable)
     }
+}
+
+fn is_witness(plan: &Plan, host: usize) -> bool {
+    let with_builders = plan.hosts().iter().enumerate().filter(|(_, it)| it.builders > 0);
+    with_builders.take(WITNESSES).any(|(number, _)| number == host)
 }
 
 /// Waits for the host's nodes, and completes `setup` for a ledger of this host's own.

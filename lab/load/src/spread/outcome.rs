@@ -52,7 +52,7 @@ pub struct Victim {
     pub(super) peak_memory_mib: f64,
 }
 
-/// The hosts' clocks, against the first host's.
+/// The hosts' clocks, against the first builder's.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct Clocks {
     /// The largest difference that was found, and corrected.
@@ -122,7 +122,7 @@ impl fmt::Display for Merged {
         }
         writeln!(
             f,
-            "Clocks    up to {largest_offset_ms:.1} ms from the first host's; \
+            "Clocks    up to {largest_offset_ms:.1} ms from the first builder's; \
              within {error_ms:.1} ms once corrected"
         )?;
         writeln!(f, "Slowest   {} s, of all eligible packages", Seconds(self.slowest_s()))?;

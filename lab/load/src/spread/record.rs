@@ -28,7 +28,7 @@ const SYNC_EVERY: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(super) enum Entry {
-    /// The host joined the run, on this tip and height if it has nodes. After a power loss there is
+    /// The host joined the run, on this tip and height if it writes down the blocks. After a power loss there is
     /// another of these.
     Began { host: usize, script: Script, at_us: u64, tip: Option<(BlockHash, u32)> },
     /// Its clock was compared, or could not be. The first comparison is the one that is applied.

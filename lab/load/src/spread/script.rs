@@ -27,7 +27,7 @@ const REORG_REACH: Duration = Duration::from_secs(30);
 /// A run, as all its hosts must describe it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Script {
-    /// When the traffic starts, by the first host's clock.
+    /// When the traffic starts, by the first builder's clock.
     pub start_unix_s: u64,
     /// The traffic of all hosts together.
     pub profile: Profile,
