@@ -125,7 +125,11 @@ impl fmt::Display for Merged {
             "Clocks    up to {largest_offset_ms:.1} ms from the first builder's; \
              within {error_ms:.1} ms once corrected"
         )?;
-        writeln!(f, "Slowest   {} s, of all eligible packages", Seconds(self.slowest_s()))?;
+        writeln!(
+            f,
+            "Slowest   of all eligible packages, in seconds: {}",
+            Seconds(self.slowest_s())
+        )?;
         write!(f, "{}\n{}", self.accounts, self.periods)?;
         report.write(f, self.passed())
     }

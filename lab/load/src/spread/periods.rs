@@ -40,6 +40,8 @@ struct Spent {
 struct Period {
     until_minute: usize,
     accepted_tx_per_s: f64,
+    /// Full pools turn calls away, so the cost of each transaction can rise while this is level.
+    relay_cores: f64,
     relay_cpu_us_per_tx: f64,
     relay_bytes_per_byte: f64,
     relay_peak_mib: f64,
@@ -155,6 +157,7 @@ impl Period {
         Self {
             until_minute: first_minute + minutes.len(),
             accepted_tx_per_s: txs / MINUTE.as_secs_f64(),
+            relay_cores: each(relays.cpu_us, relays) / MINUTE.as_micros() as f64,
             relay_cpu_us_per_tx: each(relays.cpu_us, relays) / txs,
             relay_bytes_per_byte: each(relays.received_bytes, relays) / bytes,
             relay_peak_mib: each(relays.peak_memory_bytes, relays) / MIB,
@@ -195,14 +198,15 @@ impl fmt::Display for Periods {
         }
         writeln!(
             f,
-            "Until   Taken  A relay's mean      Hosts  A builder's   p99 s                    Slowest"
+            "Until   Taken  A relay's mean             Hosts  A builder's   p99 s                    Slowest"
         )?;
         writeln!(
             f,
-            "minute   tx/s  µs/tx   B/B   MiB    idle  µs/tx   MiB   courier  gossip ordinary       s"
+            "minute   tx/s  cores  µs/tx   B/B   MiB    idle  µs/tx   MiB   courier  gossip ordinary       s"
         )?;
         for it in &self.0 {
             write!(f, "{:>6}{:>7.0}", it.until_minute, it.accepted_tx_per_s)?;
+            write!(f, "{:>7.3}", it.relay_cores)?;
             write!(f, "{:>7.1}{:>6.2}", it.relay_cpu_us_per_tx, it.relay_bytes_per_byte)?;
             write!(f, "{:>6.0}{:>7.0}%", it.relay_peak_mib, it.idle_percent)?;
             write!(f, "{:>7.1}{:>6.0}  ", it.builder_cpu_us_per_tx, it.builder_peak_mib)?;
