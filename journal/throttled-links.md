@@ -42,7 +42,7 @@ same attack stops at 139 MiB. No test had found it, because the rig and the fuzz
 
 ## What is left
 
-Both are ignored tests, and are in the [threat model](../docs/threat-model.md#gossip-alone).
+Both were ignored tests, and [have since been cured](putting-off.md).
 
 - **A rescue that needs a question about relatives** competes with junk that needs one too, and never arrives if 1,500 orphans a second outbid it.
   The cure would be to offer each transaction at the size of all that the peer lacks, so that the pacer ranks those bytes as well.
