@@ -19,7 +19,7 @@ use super::inventory::{Inventory, TIP_SETTLES, find_pooled};
 use super::listing::Listing;
 use super::message::{GossipMessage, MAX_ITEMS};
 use super::pacer::{LIGHT_BYTES, LIGHT_SPEED, Pacer};
-use super::packing::{bytes_at, lineage};
+use super::packing::{bytes_at, lineage_and_chunk};
 use super::ranking::Way;
 use super::requests::{DIGEST_BYTES, REQUEST_BYTES};
 use super::slots::{PeerSlot, PeerSlotSet, PerPeer};
@@ -151,8 +151,13 @@ impl Announcer {
     }
 
     /// Makes the backlog due, as far as the pacer allows. It is ranked during a flood, and if serving
-    /// `needs_ranks`.
-    pub(super) fn tick(&mut self, needs_ranks: bool, common: &mut Common, cx: &mut Context<'_>) {
+    /// `needs_ranks`. Returns what questions about its relatives can come to, in bytes.
+    pub(super) fn tick(
+        &mut self,
+        needs_ranks: bool,
+        common: &mut Common,
+        cx: &mut Context<'_>,
+    ) -> u64 {
         if common.inventory.tip_age(cx.clock.now) >= TIP_SPREADS {
             for key in std::mem::take(&mut self.reminders) {
                 self.reoffer(key, cx.pool, &mut common.inventory);
@@ -160,10 +165,21 @@ impl Announcer {
         }
         let everyone = self.told_floors.slots();
         everyone.iter().for_each(|slot| self.tell_floor(slot, common, cx));
-        let listings = self.take_listings(needs_ranks, common, cx.pool, cx.clock.now);
+        let (pool, now) = (&*cx.pool, cx.clock.now);
+        pool.prefetch_entries(self.backlog.iter().copied());
+        let fresh: Vec<_> = self.backlog.iter().filter_map(|key| Listing::of(*key, pool)).collect();
+        let questions_bytes = fresh.iter().map(|it| questions_bytes(it.key, pool)).sum();
+        let bytes = std::mem::take(&mut self.fresh_bytes) + questions_bytes;
+        self.calm.spend(if self.calm.debt() < FLOOD_LINGERS { bytes } else { 0 }, now);
+        common.is_flood = !self.calm.debt().is_zero() || self.pacer.is_busy();
+        let listings = self.pace((fresh, needs_ranks || common.is_flood), common, pool, now);
+        // Otherwise what is kept could fill every tick, and what pays less would never have its turn.
+        if self.due.is_empty() {
+            self.due.append(&mut self.under_floors);
+        }
         self.due.extend(listings.into_iter().rev().map(|listing| (listing, everyone)));
-        self.due.append(&mut self.under_floors);
         self.due.sort_by_key(|(listing, _)| listing.sat_per_kvb);
+        questions_bytes
     }
 
     pub(super) fn has_due(&self) -> bool {
@@ -189,7 +205,9 @@ impl Announcer {
             (OFFERS_PER_TURN / floors.len().max(1)).min(LISTINGS_PER_TURN).min(self.due.len());
         announcements.reserve(count);
         let inventory = &mut common.inventory;
-        for (listing, to) in self.due.drain(self.due.len() - count..).rev() {
+        let first = self.due.len() - count;
+        inventory.recent.prefetch(self.due[first..].iter().map(|it| it.0.fingerprint.prefix), drop);
+        for (listing, to) in self.due.drain(first..).rev() {
             while let Some((_, slot)) = floors.pop_if(|(floor, _)| *floor > listing.sat_per_kvb) {
                 interested.remove(slot);
             }
@@ -216,22 +234,13 @@ impl Announcer {
     }
 
     /// Passes the backlog through the pacer.
-    fn take_listings(
+    fn pace(
         &mut self,
-        needs_ranks: bool,
+        (fresh, needs_ranks): (Vec<Listing>, bool),
         common: &mut Common,
         pool: &Pool,
         now: Moment,
     ) -> Vec<Listing> {
-        pool.prefetch_entries(self.backlog.iter().copied());
-        let txs = self.backlog.iter().filter_map(|key| pool.tx(*key));
-        common.inventory.recent.prefetch(txs.map(|tx| prefix_of(tx.txid())), drop);
-        let fresh: Vec<_> = self.backlog.iter().filter_map(|key| Listing::of(*key, pool)).collect();
-        let bytes = std::mem::take(&mut self.fresh_bytes)
-            + fresh.iter().map(|it| questions_bytes(it.key, pool)).sum::<u64>();
-        self.calm.spend(if self.calm.debt() < FLOOD_LINGERS { bytes } else { 0 }, now);
-        common.is_flood = !self.calm.debt().is_zero() || self.pacer.is_busy();
-        let needs_ranks = needs_ranks || common.is_flood;
         let admit = |pacer: &mut Pacer, listing| pacer.admit(listing, needs_ranks, pool, now);
         let mut due: Vec<_> =
             fresh.into_iter().filter_map(|it| admit(&mut self.pacer, it)).collect();
@@ -336,7 +345,7 @@ fn questions_bytes(key: TxKey, pool: &Pool) -> u64 {
     }
     let digests = pool.cluster_of(key).count() as u64;
     FURTHER_QUESTIONS
-        * bytes_at(lineage(key, pool), pool).max(REQUEST_BYTES + DIGEST_BYTES * digests)
+        * bytes_at(lineage_and_chunk(key, pool), pool).max(REQUEST_BYTES + DIGEST_BYTES * digests)
 }
 
 /// Marks a listing as known to all who are `interested`, and with it any ancestor that has not been

@@ -10,6 +10,7 @@
 //! | `downloads` | Asks for what is offered, and hands it to the intake. Its request tracker (`requests`) chooses the peer, and bounds how long others can delay an offer. |
 //! | `eager` | Skips the tick, the offer and the request on a link whose offers are all needed. |
 //! | `serving` | Answers requests, in metered slices. A transaction goes with the ancestors that the peer lacks. |
+//! | `relatives` | Holds what a peer turns out to lack beyond that to a rate, in the order of the ranks. |
 //! | `sync` | Pages through the neighbours' pools, to find whatever was missed. |
 //! | `express` | Takes a wallet's package along the `routes` to the builders, without waiting for ticks. |
 //!
@@ -165,11 +166,10 @@ impl Gossip {
     }
 
     /// The intake has judged packages that came by gossip.
-    pub fn handle_verdicts(
-        &mut self,
-        verdicts: impl IntoIterator<Item = Verdict>,
-        cx: &mut Context<'_>,
-    ) {
+    pub fn handle_verdicts(&mut self, verdicts: Vec<Verdict>, cx: &mut Context<'_>) {
+        let prefixes = verdicts.iter().map(|it| id::prefix_of(it.target.txid()));
+        self.downloads.tracker.prefetch_requests(prefixes.clone());
+        self.common.inventory.recent.prefetch(prefixes, drop);
         for verdict in verdicts {
             if self.downloads.is_express(&verdict) {
                 self.express.carry(&verdict, &self.common);
@@ -280,6 +280,9 @@ impl Gossip {
         if is_tick || self.announcer.has_due() {
             let credit = |slot, bytes| self.serving.credit(slot, bytes);
             self.announcer.send(&mut self.common, cx, credit);
+            if !self.announcer.has_due() {
+                self.serving.offer_again(&mut self.common, cx);
+            }
         }
         self.serving.handle_timeout(&mut self.common, cx);
         // By now the inventory has followed whatever the intake accepted.
@@ -428,7 +431,7 @@ impl Gossip {
 
     fn tick(&mut self, cx: &mut Context<'_>) {
         let (common, now) = (&mut self.common, cx.clock.now);
-        self.downloads.recall_premature(common, cx);
+        self.downloads.recall_premature(common, cx.forks);
         let tracker = &mut self.downloads.tracker;
         let silent = tracker.tick(now, now - self.ticker.next, |slot, late| {
             common.neighbours[slot].stats.timeouts += late;
@@ -444,8 +447,8 @@ impl Gossip {
         self.serving.is_behind = tracker.is_behind();
         self.eager.tick(tracker, common, cx);
         self.express.tick(common, cx);
-        self.announcer.tick(self.serving.is_busy(), common, cx);
-        self.serving.tick(common, cx);
+        let questions_bytes = self.announcer.tick(self.serving.is_busy(), common, cx);
+        self.serving.tick(questions_bytes, now);
         self.sync.ask_about_vacancies(common, cx);
         for slot in common.neighbours.slots().iter().filter(|slot| !tracker.has_queue(*slot)) {
             self.sync.ask_if_due(slot, common, cx);

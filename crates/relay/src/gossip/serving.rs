@@ -7,13 +7,15 @@
 //! Answers go in order, so a rescue waits for all that the same peer asked for before it. The peer keeps
 //! that short by going by the sizes in our offers. Two kinds of request could wait for longer than those
 //! suggest, so they get nothing instead, and are offered again once they have been paid for: a question
-//! about [`Relatives`], and a stranger's pool sync while other strangers take all that there is.
+//! about [`Relatives`], and a stranger's request for anything but a recent offer while other strangers take
+//! all that there is.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use ferro_chain::{OutPoint, prefetch};
 use ferro_pool::{ChunkCursor, Pool, TxKey};
+use smallvec::SmallVec;
 
 use super::context::{Common, Context};
 use super::id::{Fingerprint, ShortId};
@@ -25,7 +27,7 @@ use super::message::{
 use super::neighbour::Neighbour;
 use super::packing;
 use super::recent::Recents;
-use super::relatives::Relatives;
+use super::relatives::{RELATIVES_BYTES, Relatives};
 use super::slots::{PeerSlot, PerPeer};
 use crate::Moment;
 use crate::budget::Budget;
@@ -39,6 +41,8 @@ const STRANGERS_BYTES: (u64, u64) = (24 << 20, 16 << 20);
 /// What we offer a peer is free for it to fetch. This much of that credit is carried over when we
 /// make new offers.
 const KEPT_CREDIT_BYTES: i64 = 2 << 20;
+/// Strangers' rate for relatives stays up for a minute at most after the offers that raised it.
+const UNGRANTED_BYTES: u64 = 60 * RELATIVES_BYTES.0;
 /// One slice, which is also one message. It leaves room in that for the heaviest package.
 const SLICE_BYTES: u64 = 64 << 10;
 /// The further slices of one turn, for what we have offered. A turn of the intake accepts about a slice, and
@@ -49,6 +53,8 @@ const RECHECK: Duration = Duration::from_millis(5);
 /// The requests of one peer, counted in ids, above which its link is not read. That is under 1 MiB, and
 /// more than an honest node's window lets it have open.
 const QUEUED_IDS: usize = 40_960;
+/// Beyond this many, what cannot be paid for is left to a pool sync, so that it never stops a link being read.
+const DEFERRED_IDS: usize = QUEUED_IDS / 2;
 /// The questions about coins that one peer can have waiting. The oldest makes way.
 const QUEUED_QUESTIONS: usize = 4;
 /// The most that the answer to one of them offers, and the same while little is left for strangers.
@@ -81,7 +87,7 @@ pub(super) enum ListRequest {
         height: u32,
     },
     Spenders(Vec<OutPoint>),
-    /// What it asked for in a pool sync, when there was nothing left for strangers.
+    /// What it asked for beyond our offers, when there was nothing left for strangers.
     Deferred(VecDeque<ShortId>),
 }
 
@@ -90,6 +96,9 @@ pub(super) struct Serving {
     /// The peers with requests, the one that has waited longest first.
     line: VecDeque<PeerSlot>,
     strangers: Budget,
+    /// What our offers have given each stranger cause to ask for, and the rate at which that is granted.
+    ungranted_bytes: u64,
+    grants: Budget,
     due: Moment,
     /// Whether this node has a backlog of its own, and when it then lists its next page.
     pub(super) is_behind: bool,
@@ -107,6 +116,8 @@ struct Client {
     credit_bytes: i64,
     /// There has been a tick since it was last offered anything.
     is_credit_old: bool,
+    /// Some was not carried over. Until then, a peer without credit has had all that we offered.
+    has_lost_credit: bool,
     allowance: Budget,
     relatives: Relatives,
     /// Where in our pool its next page starts.
@@ -119,6 +130,8 @@ impl Serving {
             clients: PerPeer::default(),
             line: VecDeque::new(),
             strangers: Budget::new(STRANGERS_BYTES.0, STRANGERS_BYTES.1, now),
+            ungranted_bytes: 0,
+            grants: Budget::new(RELATIVES_BYTES.0, RELATIVES_BYTES.0 / 4, now),
             due: Moment::NEVER,
             is_behind: false,
             next_page: now,
@@ -133,6 +146,7 @@ impl Serving {
             queued_ids: 0,
             credit_bytes: 0,
             is_credit_old: false,
+            has_lost_credit: false,
             allowance: Budget::new(ALLOWANCE_BYTES.0, ALLOWANCE_BYTES.1, now),
             relatives: Relatives::new(is_stranger, now),
             cursor: ChunkCursor::default(),
@@ -149,6 +163,7 @@ impl Serving {
     pub(super) fn credit(&mut self, slot: PeerSlot, bytes: u64) {
         let client = &mut self.clients[slot];
         if bytes > 0 && std::mem::take(&mut client.is_credit_old) {
+            client.has_lost_credit |= client.credit_bytes > KEPT_CREDIT_BYTES;
             client.credit_bytes = client.credit_bytes.min(KEPT_CREDIT_BYTES);
         }
         client.credit_bytes += bytes.cast_signed();
@@ -202,12 +217,24 @@ impl Serving {
         self.clients.values().any(|client| client.relatives.is_busy())
     }
 
-    /// Offers again what was put off, as far as that can be paid for.
-    pub(super) fn tick(&mut self, common: &mut Common, cx: &mut Context<'_>) {
+    /// Questions about this tick's offers can come to `questions_bytes`.
+    pub(super) fn tick(&mut self, questions_bytes: u64, now: Moment) {
+        self.ungranted_bytes = (self.ungranted_bytes + questions_bytes).min(UNGRANTED_BYTES);
+        let bytes = self.ungranted_bytes.min(self.grants.left(now));
+        self.ungranted_bytes -= bytes;
+        self.grants.spend(bytes, now);
+        for slot in self.clients.slots().iter() {
+            let client = &mut self.clients[slot];
+            client.relatives.grant(if client.is_stranger { bytes } else { 0 });
+            client.is_credit_old = true;
+        }
+    }
+
+    /// Offers again what was put off, as far as that can be paid for. The tick's offers have been ranked.
+    pub(super) fn offer_again(&mut self, common: &mut Common, cx: &mut Context<'_>) {
         for slot in self.clients.slots().iter() {
             let (client, salt) = (&mut self.clients[slot], common.neighbours[slot].our_salt);
             let due = client.relatives.release(&mut common.inventory.recent, cx.clock.now);
-            client.is_credit_old = true;
             self.credit(slot, due.iter().map(Listing::bytes).sum());
             for listings in due.chunks(MAX_ITEMS) {
                 let offers = listings.iter().map(|it| common.shown(*it).offer(salt)).collect();
@@ -246,7 +273,8 @@ impl Serving {
     fn goes_free(&self, slot: PeerSlot, now: Moment) -> bool {
         let client = &self.clients[slot];
         client.packages.front().is_some_and(|request| {
-            client.credit_bytes > 0 || request.never_waits(self.is_short(slot, now))
+            client.credit_bytes > 0
+                || request.never_waits(self.is_short(slot, now), client.has_lost_credit)
         })
     }
 
@@ -322,7 +350,7 @@ impl Client {
     }
 
     /// Sends one message of packages, and takes its cost from the credit. If the strangers' share
-    /// `is_short`, a pool sync gets none.
+    /// `is_short`, only what we have offered is sent.
     fn deliver(
         &mut self,
         slot: PeerSlot,
@@ -338,15 +366,23 @@ impl Client {
         let (mut deferred, can_pay) = (VecDeque::new(), is_allowed || self.credit_bytes > 0);
         while work_bytes < SLICE_BYTES
             && packages.len() < most
-            && let Some(request) =
-                self.packages.pop_front_if(|it| can_pay || it.never_waits(is_short))
+            && let Some(request) = self
+                .packages
+                .pop_front_if(|it| can_pay || it.never_waits(is_short, self.has_lost_credit))
         {
-            if is_short && request.is_sync() {
-                deferred.push_back(request.id());
+            let lacks_credit =
+                is_short && self.has_lost_credit && self.credit_bytes <= 0 && request.is_plain();
+            let is_free = lacks_credit
+                && inventory.recent.take_free_copy(request.id(), neighbour.our_salt, slot);
+            self.queued_ids -= request.ids();
+            if is_short && request.is_sync() || lacks_credit && !is_free {
+                if self.queued_ids < DEFERRED_IDS {
+                    deferred.push_back(request.id());
+                    self.queued_ids += 1;
+                }
                 packages.push(Package::new());
                 continue;
             }
-            self.queued_ids -= request.ids();
             let may_relay =
                 |key: &TxKey| pool.chunk_feerate(*key).is_some_and(|it| is_relayable(it, pool));
             let key = find_pooled((request.id(), neighbour.our_salt), pool).filter(may_relay);
@@ -355,7 +391,8 @@ impl Client {
                     let fetch =
                         |key| self.fetch(slot, (key, whole_chunk), &mut inventory.recent, pool);
                     let package = key.map_or_else(Package::new, fetch);
-                    self.credit_bytes -= bytes_of(&package).max(LOOKUP_COST_BYTES).cast_signed();
+                    let bytes = if is_free { 0 } else { bytes_of(&package) };
+                    self.credit_bytes -= bytes.max(LOOKUP_COST_BYTES).cast_signed();
                     package
                 }
                 (PackageRequest::Complete(request), Some(key)) => {
@@ -364,7 +401,7 @@ impl Client {
                     let mut package =
                         packing::with_relatives(key, scope, neighbour.floor_sat_per_kvb, pool);
                     package.retain(|tx| !have.contains(&Fingerprint::of(tx).digest));
-                    self.pay_for_relatives(key, package, &mut inventory.recent, pool, now)
+                    self.pay_for_relatives((key, scope), package, &mut inventory.recent, pool, now)
                 }
                 (PackageRequest::Complete(_), None) => Package::new(),
             };
@@ -383,8 +420,12 @@ impl Client {
         recents: &mut Recents,
         pool: &Pool,
     ) -> Package {
-        if self.relatives.redeem(key, || packing::bytes_at(packing::lineage(key, pool), pool)) {
-            packing::package_of(packing::lineage(key, pool), pool)
+        let promised = self.relatives.redeem(key).and_then(|paid| {
+            let scopes = [Scope::Cluster, Scope::Ancestors].into_iter();
+            scopes.map(|scope| needed(key, scope, pool)).find(|it| bytes_of(it) <= paid)
+        });
+        if let Some(package) = promised {
+            package
         } else if whole_chunk {
             packing::whole_chunk(key, pool)
         } else {
@@ -392,27 +433,30 @@ impl Client {
         }
     }
 
-    /// Returns all of `package` if that can be paid for, or else what is in the lineage of `key`. Failing
-    /// that, puts the question off. The credit for a recent offer covers its chunk.
+    /// Returns all of `package` if that can be paid for, or else what is [`needed`] of it. Failing
+    /// that, puts the question off. The credit for a recent offer covers what it counted.
     fn pay_for_relatives(
         &mut self,
-        key: TxKey,
+        (key, scope): (TxKey, Scope),
         mut package: Package,
         recents: &mut Recents,
         pool: &Pool,
         now: Moment,
     ) -> Package {
         let is_recent = pool.tx(key).and_then(|tx| recents.find(Fingerprint::of(tx))).is_some();
-        let mut credited = packing::whole_chunk(key, pool);
+        let offered = |it: &TxKey| {
+            pool.chunk_of(key).is_some_and(|chunk| chunk.keys().any(|mate| mate == *it))
+        };
+        let mut credited = packing::package_of(packing::lineage(key, pool).filter(offered), pool);
         credited.retain(|tx| is_recent && self.credit_bytes > 0 && package.contains(tx));
         let mut try_pay = |package: &Package| {
             self.relatives.try_spend(bytes_of(package) - bytes_of(&credited), now)
         };
         if !try_pay(&package) {
-            let lineage = packing::package_of(packing::lineage(key, pool), pool);
-            package.retain(|tx| lineage.contains(tx));
+            let needed = needed(key, scope, pool);
+            package.retain(|tx| needed.contains(tx));
             if !try_pay(&package) {
-                let listing = Listing::with_bytes(key, bytes_of(&lineage), pool);
+                let listing = Listing::with_bytes(key, bytes_of(&needed), pool);
                 listing.into_iter().for_each(|listing| self.relatives.put_off(listing));
                 return Package::new();
             }
@@ -474,6 +518,14 @@ impl Client {
     }
 }
 
+/// What a question about relatives gets when not all can be sent.
+fn needed(key: TxKey, scope: Scope, pool: &Pool) -> Package {
+    match scope {
+        Scope::Ancestors => packing::package_of(packing::lineage(key, pool), pool),
+        Scope::Cluster => packing::package_of(packing::lineage_and_chunk(key, pool), pool),
+    }
+}
+
 impl PackageRequest {
     fn id(&self) -> ShortId {
         match self {
@@ -486,9 +538,13 @@ impl PackageRequest {
         matches!(self, Self::Fetch { whole_chunk: true, .. })
     }
 
+    fn is_plain(&self) -> bool {
+        matches!(self, Self::Fetch { whole_chunk: false, .. })
+    }
+
     /// Whether it is answered whatever is left of the allowances, if only with nothing.
-    fn never_waits(&self, is_short: bool) -> bool {
-        matches!(self, Self::Complete(_)) || is_short && self.is_sync()
+    fn never_waits(&self, is_short: bool, has_lost_credit: bool) -> bool {
+        matches!(self, Self::Complete(_)) || is_short && (self.is_sync() || has_lost_credit)
     }
 
     /// The memory that it takes, counted in plain requests.
@@ -552,7 +608,7 @@ impl<'a> List<'a> {
             && let Some(id) = ids.pop_front()
         {
             let key = find_pooled((id, salt), self.pool);
-            let offer = key.and_then(|key| Listing::of(key, self.pool)).map(|it| it.offer(salt));
+            let offer = key.and_then(|key| self.offer(key));
             self.cost_bytes += LOOKUP_COST_BYTES + offer.as_ref().map_or(0, Offer::most_bytes);
             self.offers.extend(offer);
         }
@@ -591,10 +647,20 @@ impl<'a> List<'a> {
         }
     }
 
+    /// What is listed is fetched with its whole chunk.
+    fn offer(&self, key: TxKey) -> Option<Offer> {
+        let mut listing = Listing::of(key, self.pool)?;
+        if let Some(chunk) = self.pool.chunk_of(key).filter(|it| it.tx_count() > 1) {
+            listing =
+                Listing::with_bytes(key, packing::bytes_at(chunk.keys(), self.pool), self.pool)?;
+        }
+        let is_wanted = listing.sat_per_kvb >= self.neighbour.floor_sat_per_kvb;
+        is_wanted.then(|| listing.offer(self.neighbour.our_salt))
+    }
+
     fn add_chunk(&mut self, chunk: ferro_pool::Chunk<'_>) {
-        let listings = chunk.keys().filter_map(|key| Listing::of(key, self.pool));
-        let wanted = listings.filter(|it| it.sat_per_kvb >= self.neighbour.floor_sat_per_kvb);
-        self.offers.extend(wanted.map(|listing| listing.offer(self.neighbour.our_salt)));
+        let offers: SmallVec<[Offer; 2]> = chunk.keys().filter_map(|key| self.offer(key)).collect();
+        self.offers.extend(offers);
         // Each member of a chunk is compared with the others.
         let count = chunk.tx_count() as u64;
         self.cost_bytes += count * count.div_ceil(4) * LISTING_COST_BYTES;
