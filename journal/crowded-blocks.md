@@ -17,7 +17,7 @@ machine of 32 cores on which other work ran at a lower priority. Raw output is i
 | Matching, with the tree of wtxids | about 45 |
 | The main loop: the pool; looking for saved records; gossip and the rest | about 45; 30; 40 |
 
-A third is the price of fresh memory, which differs from run to run. In the next run the page cache's part was gone, since the host had
+A third is the price of fresh memory, which differs from run to run. In the next run the page cache's part was gone, probably because the host had
 kept the pages. The rest is mostly waiting for memory, and no line of code has over 20 ms.
 
 The hostile benchmark's six blocks are another load: 85,000 transactions of 2 kB on average. In its 20 busiest seconds the relays' jobs took 36 s
@@ -47,12 +47,18 @@ An answer ends at 48 KiB, but they read 32 transactions for it, of which it used
 The relays are confined to 8 cores, and all of them serve wallets. Four builders and the load have the other 24. Links are delayed as across the
 world. There are three blocks, so pools never fill. Each column is one run.
 
-| | 56 relays, edc33df | 56, e4ac200 | 72, edc33df |
-|---|--:|--:|--:|
-| Rescues by courier while a block connects, p99 s | 0.272 | 0.236 | 0.396 |
-| The slowest, s | 0.41 | 0.27 | 0.59 |
-| The block is on every relay, s | 6.4, 7.4, 7.7 | 5.7, 6.5, 5.6 | 10.8, 12.9, 13.2 |
-| A relay's extra CPU for it, s | 0.45, 0.64, 0.58 | 0.34, 0.58, 0.51 | 0.55, 0.60, 0.50 |
+| | 56 relays, edc33df | 56, e4ac200 | 72, edc33df | 72, 18163d1 |
+|---|--:|--:|--:|--:|
+| Rescues by courier while a block connects, p99 s | 0.272 | 0.236 | 0.396 | 0.326 |
+| The slowest, s | 0.41 | 0.27 | 0.59 | 0.51 |
+| The block is on every relay, s | 6.4, 7.4, 7.7 | 5.7, 6.5, 5.6 | 10.8, 12.9, 13.2 | 12.9, 10.9, 15.0 |
+| A relay's extra CPU for it, s | 0.45, 0.64, 0.58 | 0.34, 0.58, 0.51 | 0.55, 0.60, 0.50 | 0.52, 0.59, 0.72 |
+
+Rescues are a little quicker, and under 0.4 s at 72 relays, though over three blocks and not ten. The last column also has other work on gossip and
+the main loop. **At 72 the block came no sooner and cost no less,** and we had expected the lower priority of the save to bring the tips forward.
+
+With cores to spare (`tools/block-cost FERRO --blocks 3 --relays 5`, both programs at once) nothing changed that we can tell from noise. A relay's median extra CPU was
+0.48 s for both, and the block was everywhere in 0.55 to 0.63 s. The relays' longest turns were 8 to 14 ms before, and 8 to 10 after.
 
 ## A machine with no CPU to spare
 
@@ -89,6 +95,6 @@ Such a machine still breaks the ten seconds sooner or later: the second run's sl
 
 ## What is left
 
-A block still costs over 0.3 s, and writes what it did. A relay's memory is unchanged. The allocator's own profiler (`MIMALLOC_PROFILE`) found 246 MiB
+**A block costs about what it did, and the goal of 0.3 s is missed.** It still writes 58 MB, and 69 for every third. A relay's memory is unchanged. The allocator's own profiler (`MIMALLOC_PROFILE`) found 246 MiB
 in use at a busy relay between blocks: 123 of transactions, 39 of the pool's tables, 56 for its wallets' saved records, and 11 of the store's caches.
 The rest of its 350 to 400 is the high-water mark of the minute, and the allocator's slack.
