@@ -11,6 +11,7 @@ pub mod client;
 pub mod envelope;
 pub mod error;
 pub mod events;
+pub mod lending;
 pub mod requests;
 pub mod server;
 mod strangers;
