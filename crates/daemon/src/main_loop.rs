@@ -62,8 +62,6 @@ pub(crate) struct MainLoop {
     requests: Requests,
     callers: HashMap<CallId, oneshot::Sender<Reply>>,
     calls_made: u64,
-    borrowed: ferro_rpc::lending::Borrowed,
-    lends: bool,
     /// Kept back while more calls are ready, so that all of them share a sync.
     writes: Vec<Write>,
     /// What the timer is set for.
@@ -107,8 +105,6 @@ impl MainLoop {
             requests,
             callers: HashMap::new(),
             calls_made: 0,
-            borrowed: Default::default(),
-            lends: std::env::var_os("FERRO_LEND").is_some(),
             writes: Vec::new(),
             alarm: Moment::START,
             turns_put_off: 0,
@@ -217,10 +213,6 @@ impl MainLoop {
         } else {
             self.transport.flush();
         }
-        if self.transport.has_work() || !self.requests.prompt.is_empty() {
-            self.borrowed.give_back();
-        }
-        self.borrowed.serve();
         let cpu_before = std::mem::replace(&mut self.cpu_clock, ThreadTime::now());
         self.turns
             .record(self.transport.now() - started, self.cpu_clock.duration_since(cpu_before));
@@ -319,16 +311,6 @@ impl MainLoop {
     }
 
     fn handle_request(&mut self, request: Request) -> ControlFlow<()> {
-        if !self.lends || self.resting_since.is_none() {
-            return self.serve_request(request);
-        }
-        let mut borrowed = std::mem::take(&mut self.borrowed);
-        let flow = borrowed.during(|| self.serve_request(request));
-        self.borrowed = borrowed;
-        flow
-    }
-
-    fn serve_request(&mut self, request: Request) -> ControlFlow<()> {
         match request {
             Request::Read(read) => {
                 read(&self.node, Gauges { transport: &self.transport, turns: self.turns });

@@ -11,7 +11,6 @@ pub mod client;
 pub mod envelope;
 pub mod error;
 pub mod events;
-pub mod lending;
 pub mod requests;
 pub mod server;
 mod strangers;

@@ -119,7 +119,7 @@ pub async fn serve<C, F>(
             let service = service_fn(move |request| respond(&asker, &context, request));
             let mut connection = http.serve_connection(TokioIo::new(stream), service);
             let stopping = stopping.child_token();
-            crate::lending::spawn(async move {
+            tokio::spawn(async move {
                 // The connection is polled first, so a request that has arrived always counts.
                 tokio::select! {
                     biased;
