@@ -10,12 +10,13 @@
 //!
 //! A node that is short of CPU has to queue somewhere. In a socket nothing can overtake, and an unread
 //! answer looks late. So links that have proved themselves are read *before* the node's own work, which
-//! takes the best first. Strangers come after both.
+//! takes the best first, for up to two thirds of the time. Strangers come after both.
 
 use std::collections::HashMap;
 use std::future::poll_fn;
 use std::ops::ControlFlow;
 use std::pin::{Pin, pin};
+use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::thread;
@@ -27,10 +28,8 @@ use ferro_node::{CallId, Input, Node, Output, Reply, Write};
 use ferro_relay::wire::Message;
 use ferro_relay::{Clock, Contact, LinkAction, LinkId, Moment};
 use ferro_transport::{Event, Transport};
-use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::task::coop::unconstrained;
-use tokio::task::spawn_blocking;
 use tokio::time::{Sleep, sleep};
 use tracing::debug;
 
@@ -40,6 +39,7 @@ use crate::hosts::Hosts;
 use crate::pace::Pace;
 use crate::rpc::EventLog;
 use crate::storage::Storage;
+use crate::workers::Workers;
 use crate::{Exit, NodeHandle};
 
 /// A turn takes no new input after this long, so that replies leave and new arrivals are noticed.
@@ -47,8 +47,9 @@ const TURN: Duration = Duration::from_millis(2);
 
 /// The same while the node has work of its own, and only strangers wait to be read.
 const STRANGERS_TURN: Duration = Duration::from_micros(500);
-/// The turns in a row for which the node's own work gives way to proven links. A block's never does.
-const READING_TURNS: u8 = 3;
+/// After a slice of the node's own work, proven links and other threads may take this many times as long
+/// before the next. A slice that was interrupted for longer counts only up to the limit.
+const INPUTS_SHARE: (u32, Duration) = (2, Duration::from_millis(30));
 
 pub(crate) struct MainLoop {
     node: Node,
@@ -66,8 +67,8 @@ pub(crate) struct MainLoop {
     writes: Vec<Write>,
     /// What the timer is set for.
     alarm: Moment,
-    /// For how many turns it has been put off.
-    turns_put_off: u8,
+    /// Until when the timer gives way to inputs that wait.
+    yields_until: Moment,
     pace: Pace,
     /// When the turn before the present rest began, if the node is resting.
     resting_since: Option<Moment>,
@@ -75,8 +76,7 @@ pub(crate) struct MainLoop {
     has_worked: bool,
     /// Whether couriers may have waited, so that they are read before any request is.
     has_napped: bool,
-    /// Threads for urgent jobs, which must not wait behind blocks.
-    verifiers: Handle,
+    workers: Rc<Workers>,
     turns: TurnTimes,
     /// The thread's CPU clock when the last turn ended. A turn includes the wake-up before it.
     cpu_clock: ThreadTime,
@@ -92,7 +92,7 @@ impl MainLoop {
         events: EventLog,
         (handle, requests): (NodeHandle, Requests),
         pace: Pace,
-        verifiers: Handle,
+        workers: Rc<Workers>,
     ) -> Self {
         Self {
             node,
@@ -107,12 +107,12 @@ impl MainLoop {
             calls_made: 0,
             writes: Vec::new(),
             alarm: Moment::START,
-            turns_put_off: 0,
+            yields_until: Moment::START,
             pace,
             resting_since: None,
             has_worked: false,
             has_napped: false,
-            verifiers,
+            workers,
             turns: TurnTimes::default(),
             cpu_clock: ThreadTime::now(),
             exit: Ok(Exit::Stopped),
@@ -196,16 +196,11 @@ impl MainLoop {
 
     fn end_turn(&mut self, started: Moment) {
         let now = self.transport.now();
-        if self.node.poll_timeout() <= now {
-            if self.turns_put_off < READING_TURNS
-                && self.transport.has_proven_work()
-                && !self.node.has_block_work(now)
-            {
-                self.turns_put_off += 1;
-            } else {
-                self.turns_put_off = 0;
-                self.feed(Input::Timer);
-            }
+        if self.node.poll_timeout() <= now && (now >= self.yields_until || !self.has_proven_input())
+        {
+            self.feed(Input::Timer);
+            let ended = self.transport.now();
+            self.yields_until = ended + INPUTS_SHARE.0 * (ended - now).min(INPUTS_SHARE.1);
         }
         self.start_writes();
         if self.pace.awaits_tick(self.transport.now(), self.node.gossip().next_tick()) {
@@ -216,6 +211,11 @@ impl MainLoop {
         let cpu_before = std::mem::replace(&mut self.cpu_clock, ThreadTime::now());
         self.turns
             .record(self.transport.now() - started, self.cpu_clock.duration_since(cpu_before));
+    }
+
+    /// Whether anything waits that no stranger can have sent.
+    fn has_proven_input(&mut self) -> bool {
+        self.transport.has_proven_work() || !self.requests.prompt.is_empty()
     }
 
     /// Spends a relay's rest where no socket can wake it. Breaks if the node must stop.
@@ -300,7 +300,7 @@ impl MainLoop {
             self.has_worked |= !is_idle;
             let is_over = now >= began + TURN
                 || now >= began + STRANGERS_TURN
-                    && !self.transport.has_proven_work()
+                    && !self.has_proven_input()
                     && self.node.poll_timeout() <= now;
             if is_idle || is_over {
                 let has_payments =
@@ -401,13 +401,9 @@ impl MainLoop {
                     }
                 }
                 Output::Job(job) => {
-                    let (handle, is_urgent) = (self.handle.clone(), job.is_urgent());
+                    let (handle, urgency) = (self.handle.clone(), self.node.urgency_of(&job));
                     let run = move || handle.request(Request::Input(Input::JobDone(job.run())));
-                    drop(if is_urgent {
-                        self.verifiers.spawn_blocking(run)
-                    } else {
-                        spawn_blocking(run)
-                    });
+                    self.workers.spawn(urgency, run);
                 }
                 Output::Write(write) => self.writes.push(write),
                 Output::Event(event) => {

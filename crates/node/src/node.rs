@@ -23,8 +23,8 @@ use crate::pairing::Pairing;
 use crate::prices::GoingPrice;
 use crate::saved::{Request, Saved};
 use crate::{
-    Call, CallId, ChainSettings, Input, JobOutcome, LoadError, Output, Reply, SavedReader,
-    Settings, Stamp,
+    Call, CallId, ChainSettings, Input, Job, JobOutcome, LoadError, Output, Reply, SavedReader,
+    Settings, Stamp, Urgency,
 };
 
 /// One node. See the [crate documentation](crate) for how to drive it.
@@ -159,7 +159,7 @@ impl Node {
             Input::JobDone(JobOutcome::Chain(outcome)) => self.handle_chain_outcome(outcome),
             Input::JobDone(JobOutcome::Returning(returning)) => self.begin_move(Some(returning)),
             Input::JobDone(JobOutcome::Blocks(outcome)) => {
-                self.drive_blocks(|blocks, context| blocks.finish(outcome, context))
+                self.feed_blocks(|blocks, context| blocks.finish(outcome, context))
             }
             Input::JobDone(JobOutcome::Assembled(block)) => self.handle_assembled(block),
             Input::JobDone(JobOutcome::Verified(outcome)) => self.handle_verified(outcome),
@@ -195,9 +195,13 @@ impl Node {
             .min(self.poll_courier_timeout())
     }
 
-    /// Whether the timer is due for a block's sake, so that putting it off would delay the tip.
-    pub fn has_block_work(&self, now: Moment) -> bool {
-        self.poll_chain_timeout().min(self.poll_move_timeout()) <= now
+    /// How soon a job of this node is wanted. A builder answers its clients once their blocks are saved.
+    pub fn urgency_of(&self, job: &Job) -> Urgency {
+        match job {
+            Job::Verify(job) if job.is_light() => Urgency::Urgent,
+            Job::Chain(job) if job.can_wait() && !self.is_builder() => Urgency::Background,
+            _ => Urgency::Usual,
+        }
     }
 
     /// Names a link for an inbound connection.

@@ -1,8 +1,8 @@
 //! Finds the records that blocks concern, and keeps those blocks until the records have had a look.
 //!
 //! Each transaction of a block is looked up in the catalog, so the work follows the size of the block
-//! and not the number of records. It is done in slices, and nothing waits for it: a look at a record
-//! asks the chain, so it is right at any time.
+//! and not the number of records. If few records are open, each is looked up in the block instead.
+//! Either is done in slices, and nothing waits for it: a look asks the chain, so it is right at any time.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -10,10 +10,15 @@ use std::sync::Arc;
 use ferro_chain::{Block, OutPoint, Tx, Txid, UndoneTxs, prefetch};
 use ferro_pool::blockers::Subject;
 
-use super::catalog::{Catalog, RecordSlot};
+use super::catalog::{Catalog, RecordSlot, SavedStats};
+use super::records::Records;
 
 /// About a millisecond. In tests, so few that everything happens between two slices.
 const TXS_PER_SLICE: usize = if cfg!(test) { 1 } else { 1_024 };
+/// Looking up one record in a block costs about as much as the reverse for this many transactions.
+const TXS_PER_RECORD: u64 = 16;
+/// Passing over this many settled records costs as much as one transaction.
+const SLOTS_PER_TX: u64 = 16;
 /// A node that is catching up must not keep the whole chain. Beyond this the oldest blocks go, and a
 /// conflict in one that has not been read by then counts from a later block.
 const MAX_CONNECTED_TXS: usize = 500_000;
@@ -46,6 +51,8 @@ enum Unread {
     Connected(Arc<dyn BlockContents>),
     /// It may have to be read from the disk.
     Undone(Arc<dyn UndoneTxs>),
+    /// A connected block, for which the catalog is read.
+    ByRecords(Arc<dyn BlockContents>),
 }
 
 impl BlockScanner {
@@ -55,6 +62,7 @@ impl BlockScanner {
         undone: Vec<Arc<dyn UndoneTxs>>,
         connected: Vec<Arc<dyn BlockContents>>,
         tip_height: u32,
+        records: &Records,
     ) {
         let fork_height = tip_height - connected.len() as u32;
         if !undone.is_empty() {
@@ -67,7 +75,9 @@ impl BlockScanner {
             self.undone.push(block);
         }
         for (height, block) in (fork_height + 1..).zip(connected) {
-            self.unread.push_back(Reading { block: Unread::Connected(block.clone()), position: 0 });
+            let has_few = has_few_open(records, &*block);
+            let way = if has_few { Unread::ByRecords } else { Unread::Connected };
+            self.unread.push_back(Reading { block: way(block.clone()), position: 0 });
             self.connected_txs += block.txs().len();
             self.connected.push_back((height, block));
         }
@@ -79,36 +89,31 @@ impl BlockScanner {
         }
     }
 
-    /// Shows `wake` the records that the next slice of transactions concerns.
-    pub(super) fn read_slice(&mut self, catalog: &Catalog, mut wake: impl FnMut(RecordSlot)) {
-        let mut txs_left = TXS_PER_SLICE;
-        while let Some(reading) = self.unread.front_mut().filter(|_| txs_left > 0) {
-            let start = reading.position;
-            let read;
-            let (txs, tx_count, is_undone) = match &reading.block {
-                Unread::Connected(block) => {
-                    let txs = block.txs();
-                    (&txs[start..txs.len().min(start + txs_left)], txs.len(), false)
-                }
-                Unread::Undone(block) => {
-                    read = block.read(start as u32..(start + txs_left) as u32);
-                    (&read[..], block.tx_count() as usize, true)
-                }
+    /// Shows `wake` the records that the next slice concerns.
+    pub(super) fn read_slice(&mut self, records: &Records, mut wake: impl FnMut(RecordSlot)) {
+        let (catalog, mut room) = (&records.catalog, TXS_PER_SLICE);
+        while let Some(Reading { block, position }) = self.unread.front_mut().filter(|_| room > 0) {
+            let len = match block {
+                Unread::Connected(block) => block.txs().len(),
+                Unread::Undone(block) => block.tx_count() as usize,
+                Unread::ByRecords(_) => catalog.slot_count(),
             };
-            let subjects = prefetch::without_witnesses(txs).flat_map(|tx| {
-                // An undone transaction also concerns the records that spend from it.
-                let outputs = if is_undone { tx.output_count() as u32 } else { 0 };
-                let coins =
-                    tx.outpoints().chain((0..outputs).map(|it| OutPoint::new(tx.txid(), it)));
-                coins.map(Subject::Coin).chain([Subject::Tx(tx.txid())])
-            });
-            catalog.find_all(subjects, |slot, entry| {
-                if is_undone || entry.state.settled_height().is_none() {
-                    wake(slot);
+            let slice = *position..len.min(*position + room);
+            (room, *position) = (room - slice.len(), slice.end);
+            match block {
+                Unread::Connected(block) => find(&block.txs()[slice], false, catalog, &mut wake),
+                Unread::Undone(block) => {
+                    let txs = block.read(slice.start as u32..slice.end as u32);
+                    find(&txs, true, catalog, &mut wake);
                 }
-            });
-            (txs_left, reading.position) = (txs_left - txs.len(), start + txs.len());
-            if reading.position == tx_count {
+                Unread::ByRecords(block) => {
+                    let open =
+                        catalog.range(slice).filter(|it| it.1.state.settled_height().is_none());
+                    let slots = open.map(|(slot, _)| slot);
+                    slots.filter(|slot| may_concern(&**block, *slot, records)).for_each(&mut wake);
+                }
+            }
+            if *position == len {
                 self.unread.pop_front();
             }
         }
@@ -148,6 +153,39 @@ impl BlockScanner {
     pub(super) fn spender(&self, coin: &OutPoint) -> Option<(u32, &Tx)> {
         self.connected.iter().find_map(|(height, block)| Some((*height, block.spender(coin)?)))
     }
+}
+
+/// Whether going through the catalog is less work than through `block`. Waiting records must all be in
+/// memory: needless looks would offer them out of order, and the worst could take the pool's room.
+fn has_few_open(records: &Records, block: &dyn BlockContents) -> bool {
+    let SavedStats { unjudged, pooled, waiting, abandoned, .. } = records.catalog.stats();
+    let work = (unjudged + pooled + waiting + abandoned) * TXS_PER_RECORD;
+    work + records.catalog.slot_count() as u64 / SLOTS_PER_TX < block.txs().len() as u64
+        && waiting <= records.cache.waiting_count() as u64
+}
+
+/// Shows `wake` the records that `txs` concern.
+fn find(txs: &[Tx], is_undone: bool, catalog: &Catalog, wake: &mut impl FnMut(RecordSlot)) {
+    let subjects = prefetch::without_witnesses(txs).flat_map(|tx| {
+        // An undone transaction also concerns the records that spend from it.
+        let outputs = if is_undone { tx.output_count() as u32 } else { 0 };
+        let coins = tx.outpoints().chain((0..outputs).map(|it| OutPoint::new(tx.txid(), it)));
+        coins.map(Subject::Coin).chain([Subject::Tx(tx.txid())])
+    });
+    catalog.find_all(subjects, |slot, entry| {
+        if is_undone || entry.state.settled_height().is_none() {
+            wake(slot);
+        }
+    });
+}
+
+/// Whether `block` concerns a record. One that is not in memory is left to its look.
+fn may_concern(block: &dyn BlockContents, slot: RecordSlot, records: &Records) -> bool {
+    let is_in_block = |subject| match subject {
+        Subject::Tx(txid) => block.find(&txid).is_some(),
+        Subject::Coin(coin) => block.spender(&coin).is_some(),
+    };
+    records.cache.get(slot).is_none_or(|shown| shown.record.subjects().any(is_in_block))
 }
 
 impl BlockContents for Block {

@@ -147,7 +147,7 @@ impl Schedule {
 
 fn read_blocks(reconciler: &mut Reconciler, cx: &Context<'_>) {
     let mut woken = Vec::new();
-    reconciler.scanner.read_slice(&reconciler.records.catalog, |slot| woken.push(slot));
+    reconciler.scanner.read_slice(&reconciler.records, |slot| woken.push(slot));
     woken.dedup();
     for slot in woken {
         reconciler.work_queue.make_due(reconciler.records.catalog.rank(slot));

@@ -7,7 +7,7 @@ use super::candidate::Candidate;
 
 /// One turn in this many goes to the oldest package. Otherwise a forwarder that is fed junk which
 /// claims to pay well would never get a rescue judged.
-const OLDEST_EVERY: u64 = 4;
+const OLDEST_EVERY: u64 = 2;
 
 #[derive(Default)]
 pub(super) struct Line {
@@ -31,10 +31,6 @@ impl Line {
     /// What [`pop`](Self::pop) would take.
     pub fn peek(&self) -> Option<&Candidate> {
         self.by_arrival.get(&self.next()?).map(Box::as_ref)
-    }
-
-    pub fn best_priority(&self) -> u32 {
-        self.by_priority.first().map_or(0, |(Reverse(priority), _)| *priority)
     }
 
     pub fn pop(&mut self) -> Option<Candidate> {
