@@ -95,6 +95,9 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Cold caches](cold-caches.md) | A relay pays for each turn, so it reads ordinary gossip twice a tick, and sooner only for blocks and rescues. |
 | [Payments together](payments-together.md) | Lone payments from several wallets share a trip to the main loop and a sync, and leave in time for the tick. |
 | [Resting](resting.md) | A calm relay takes one turn for each tick, payments join it, and builders nap. Longer ticks gain nothing. |
+| [A recorded profile](profile-guided.md) | Release builds are guided by one, which is in the repository and takes about a tenth off a node's CPU. |
+| [Cheaper calls](cheaper-calls.md) | Replying from the main loop, other ways to sync and a cache for the allocator each gained 3% or less, and none was kept. |
+| [Idle couriers](idle-couriers.md) | A builder's reports show that it lives, so its 12,000 courier links are seldom pinged. |
 | [Signatures](signatures-off-the-main-loop.md) | Costly ones are checked by a job, between a dry run and the real submission. |
 | [JSON-RPC](rpc-envelope.md) | An envelope of our own, because existing wallets' clients are not strict JSON-RPC 2.0. |
 | [Closed calls](closed-calls.md) | A silent connection is told 408 before it is closed, and a stall of the node's own is not held against it. |

@@ -96,7 +96,7 @@ behave perfectly. The simulator has no rests, and so cannot show them.
   24.9 to 26.8, and a builder from 37.8 to 40.6. Nodes on one host share their code in the caches, and that is worth more.
 - **Offers and reading both every 70 ms** keeps a hop as quick as before, and gave 23.8 against 24.9. Reading every 100 gave 23.2.
   It is the setting for anyone who prefers that trade.
-- **Profile-guided optimization** should suit code that is always cold. We had no matching `llvm-profdata`, and did not try it.
+- **Profile-guided optimization** should suit code that is always cold. It [was tried later](profile-guided.md), and kept.
 
 ## What is left
 
