@@ -31,9 +31,11 @@ So a link that takes summaries is still pinged after 30 s.
 | The first version, in a quick build | 173.5 | 190.5 | +10% |
 | The same, seats swapped | 190.2 | 195.0 | +3% |
 | As it is now, in a release build | 105.0 | 126.5 | **+20%** |
+| The same, seats swapped | 110.3 | 141.3 | **+28%** |
 | The same, with scarce blocks | 85.3 | 124.3 | **+46%** |
 
-So the links cost about half of what they did, but **the goal is not met** in a release build, whose other work is cheaper.
+So the links cost 22 to 31 ms a second, where they cost 35 to 50, and **the goal is not met**. The quick build's rows flatter: its other work is dearer, and
+the machine was at its busiest. The last rows also have [the recorded profile](profile-guided.md). Scarce blocks were not run before the change.
 
 The machine was shared, and the two builders have different neighbours, so one row is good to five or ten points. On loopback the builder
 also pays for the receiving half of each write.
