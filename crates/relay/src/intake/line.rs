@@ -18,9 +18,15 @@ pub(super) struct Line {
     arrivals: u64,
     turns: u64,
     bytes: usize,
+    /// Where its class's round stood when it began to wait for this turn.
+    pub since_ops: u64,
 }
 
 impl Line {
+    pub fn since(since_ops: u64) -> Self {
+        Self { since_ops, ..Self::default() }
+    }
+
     pub fn push(&mut self, candidate: Candidate) {
         self.arrivals += 1;
         self.bytes += candidate.allocated_bytes();

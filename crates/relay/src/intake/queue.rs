@@ -7,7 +7,7 @@
 //! - **Cheapest first**: what an origin owes, plus the size of its next package. A small package
 //!   from a link with no debt, such as a new wallet's first rescue, waits only for others like it,
 //!   and each of those that fails puts its sender behind. Gossip links are few, and their quotas keep their
-//!   lines short. So they take turns, and what one would cost only puts its turn off by that long.
+//!   lines short. So they take turns by size, and what one owes only puts its turn off by that much work.
 //! - **Longest unserved first**, counting from when the link opened. Nothing starves, and a large
 //!   package on an old link is not kept waiting by a stream of new identities.
 
@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Origin;
 use super::candidate::Candidate;
 use super::line::Line;
-use super::meter::{Class, NANOS_PER_OP, Standing};
+use super::meter::{Class, Standing};
 use super::turns::Turns;
 
 /// The memory that one class can fill in one queue. Beyond it, an origin that is suspended loses its
@@ -47,6 +47,8 @@ struct ClassQueue {
     orders: [BTreeSet<(u64, Origin)>; ORDERS],
     by_load: BTreeSet<(u64, Origin)>,
     turns: Turns<ORDERS>,
+    /// The work that a link which always had a package waiting would have had in the first order.
+    round_ops: u64,
     bytes: usize,
 }
 
@@ -70,7 +72,8 @@ impl Queue {
     pub fn push(&mut self, candidate: Candidate, claim: Claim) -> Vec<Candidate> {
         let class = &mut self.classes[claim.standing.class as usize];
         class.bytes += candidate.allocated_bytes();
-        class.lines.entry(claim.origin).or_default().0.push(candidate);
+        let new = || (Line::since(class.round_ops), Rank::default());
+        class.lines.entry(claim.origin).or_insert_with(new).0.push(candidate);
         class.rerank(claim);
         let mut dropped = Vec::new();
         while class.lines.get(&claim.origin).is_some_and(|(line, _)| line.bytes() > LINE_BYTES) {
@@ -95,6 +98,11 @@ impl Queue {
         let class = &mut self.classes[index];
         let order = class.turns.next(|_| true)?;
         let &(_, origin) = class.orders[order].first()?;
+        if order == 0 {
+            let (line, _) = class.lines.get_mut(&origin)?;
+            class.round_ops = class.round_ops.max(line.since_ops + line.peek()?.size_ops);
+            line.since_ops = class.round_ops;
+        }
         Some((class.take(origin, Line::pop)?, Turn { class: index, order }))
     }
 
@@ -192,13 +200,14 @@ impl ClassQueue {
     }
 
     fn rerank(&mut self, Claim { origin, standing, is_suspended }: Claim) {
+        let links = self.lines.len() as u64;
         let Some((line, rank)) = self.lines.get_mut(&origin) else { return };
         let size_ops = line.peek().map_or(0, |next| next.size_ops);
-        let (cost_ops, served_us) = (standing.owed_ops + size_ops, standing.served_at.as_micros());
-        let orders = match origin {
-            Origin::Gossip(_) => [served_us + cost_ops * NANOS_PER_OP / 1_000, served_us],
-            _ => [cost_ops, served_us],
+        let start_ops = match origin {
+            Origin::Gossip(_) => line.since_ops + standing.owed_ops / links,
+            _ => standing.owed_ops,
         };
+        let orders = [start_ops + size_ops, standing.served_at.as_micros()];
         // Only the order of magnitude counts, so that this key seldom moves.
         let load = (standing.owed_ops + line.bytes() as u64).next_power_of_two();
         let load = if is_suspended { u64::MAX } else { load };

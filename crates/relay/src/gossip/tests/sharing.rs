@@ -90,30 +90,44 @@ fn orphans_that_claim_the_best_rank_do_not_keep_back_a_rescue_s_parent() {
     assert_arrives(&mut mesh, (2, &[&commitment, &rescue]), 1_000, attack);
 }
 
-/// Member 0 has dialled member 1, which checks 16,000 signatures a second. Strangers keep it busy.
 #[test]
-#[ignore = "links take turns by package, and the sender sees no flood"]
+fn strangers_whose_checks_are_long_leave_an_inbound_link_its_share_of_the_work() {
+    cross_while_checks_are_busy(1);
+}
+
+/// Its share is about 50 payments a second, and three hundred outbid the rescue.
+#[test]
+#[ignore = "the sender sees no flood, and ranks could be imitated if it did"]
 fn strangers_whose_checks_are_long_do_not_throttle_an_inbound_link() {
-    let mut mesh = Mesh::line(2);
+    cross_while_checks_are_busy(6);
+}
+
+/// Member 1 checks 16,000 signatures a second, and a hundred strangers keep it busy.
+/// Every 20 ms, member 0 is given `per_step` payments that outbid the rescue.
+fn cross_while_checks_are_busy(per_step: usize) {
+    let mut mesh = Mesh::new(2);
     mesh.make_signatures_costly(1, Limits::default());
     mesh.members[1].job_ms = 4;
+    mesh.link(0, 1);
     add_strangers(&mut mesh, 1, 10..110);
+    mesh.run_ms(300);
     // Member 0 is not offered what they bring, and so sees no flood.
     mesh.say(0, 1, GossipMessage::Floor { sat_per_kvb: 2_000 });
-    let (mut wide, mut coins) = (0, 1..);
+    let (mut wide, mut coins, mut steps) = (0, 1.., 0);
     let mut attack = |mesh: &mut Mesh| {
-        while mesh.members[1].intake.queued_bytes() < 2 << 20 {
+        for _ in 0..2_500_000_usize.saturating_sub(mesh.members[1].intake.queued_bytes()) / 5_000 {
             wide += 1;
             let inputs = (0..30).map(|at| Utxo::genesis((1 << 24) + 30 * wide + at));
             let tx = TxBuilder::new(inputs).fee_sat(2_500).build();
             bring(mesh, (10 + wide as usize % 100, 1), tx, Magnitude::MAX);
         }
-        for coin in coins.by_ref().take(3) {
+        steps += 1;
+        for coin in coins.by_ref().take(per_step * (steps % 2)) {
             mesh.submit_verified(0, &junk(coin).build());
         }
         mesh.to_puppets.clear();
     };
-    run(&mut mesh, 3_000, &mut attack);
+    run(&mut mesh, 5_000, &mut attack);
     let rescue = payment(0, 2_000);
     mesh.submit(0, &[&rescue]);
     assert_arrives(&mut mesh, (1, &[&rescue]), 1_000, attack);
@@ -158,4 +172,71 @@ fn a_heavy_sibling_does_not_make_a_rescue_wait_with_heavy_junk() {
     mesh.submit(2, &[&junk(1 << 29).fee_sat(2_900_000).build()]);
     mesh.submit(0, &[&commitment, &sibling, &rescue]);
     assert_arrives(&mut mesh, (2, &[&commitment, &rescue]), 1_000, |mesh| mesh.to_puppets.clear());
+}
+
+#[test]
+fn a_burst_of_orphans_under_good_ranks_does_not_keep_back_a_rescue_s_parent() {
+    let mut mesh = Mesh::new(3);
+    [(0, 1), (2, 1)].into_iter().for_each(|(from, to)| mesh.link(from, to));
+    add_strangers(&mut mesh, 1, 10..110);
+    mesh.run_ms(300);
+    let commitment = TxBuilder::new([Utxo::genesis(0)]).outputs(2).pad(20_000).build();
+    let coins = [Utxo::of(&commitment, 1), Utxo::genesis(1 << 29)];
+    mesh.submit(2, &[&junk(1 << 29).fee_sat(5_000_000).build()]);
+    mesh.submit(0, &[&commitment, &TxBuilder::new(coins).fee_sat(5_000_000).build()]);
+    let pin_and_feed = |coin| {
+        let parent = junk(coin).outputs(50).witness_pad(13_000).fee_sat(2_000_000).build();
+        mesh.submit_verified(2, &junk(coin).fee_sat(2_000_000).build());
+        mesh.submit_verified(1, &parent);
+        parent
+    };
+    let parents: Vec<Tx> = (1..=8).map(pin_and_feed).collect();
+    mesh.run_ms(9_000);
+    for (at, rank) in (0..400).zip([223, 231, 255, 255].into_iter().flat_map(|it| [it; 100])) {
+        let orphan = child(&parents[at / 50], at as u32 % 50, 90_000);
+        bring(&mut mesh, (10 + at % 100, 1), orphan, Magnitude(rank));
+    }
+    mesh.run_ms(500);
+    let rescue = child(&commitment, 0, 40_000);
+    mesh.submit(0, &[&rescue]);
+    assert_arrives(&mut mesh, (2, &[&commitment, &rescue]), 1_000, |mesh| mesh.to_puppets.clear());
+}
+
+/// A few heavy orphans keep the line in use, and then more light ones come than a tick lets out of it.
+#[test]
+#[ignore = "the worst of a full line is dropped, and nobody asks for it again"]
+fn a_burst_of_light_orphans_does_not_push_a_rescue_s_parent_out_of_the_line() {
+    let mut mesh = Mesh::new(3);
+    [(0, 1), (1, 2)].into_iter().for_each(|(from, to)| mesh.link(from, to));
+    add_strangers(&mut mesh, 1, 10..110);
+    mesh.run_ms(300);
+    let commitment = TxBuilder::new([Utxo::genesis(0)]).outputs(2).pad(2_000).build();
+    let coins = [Utxo::of(&commitment, 1), Utxo::genesis(1 << 29)];
+    mesh.submit(2, &[&junk(1 << 29).fee_sat(5_000_000).build()]);
+    mesh.submit(0, &[&commitment, &TxBuilder::new(coins).fee_sat(5_000_000).build()]);
+    let pin_and_feed = |coin| {
+        let parent = junk(coin).outputs(10).fee_sat(2_000_000).build();
+        mesh.submit_verified(2, &junk(coin).fee_sat(2_000_000).build());
+        mesh.submit_verified(1, &parent);
+        parent
+    };
+    let parents: Vec<Tx> = (1..=400).map(pin_and_feed).collect();
+    mesh.run_ms(9_000);
+    let heavy = junk(999).outputs(50).witness_pad(390_000).fee_sat(2_000_000).build();
+    mesh.submit_verified(2, &junk(999).fee_sat(2_000_000).build());
+    mesh.submit_verified(1, &heavy);
+    (0..50).for_each(|vout| mesh.submit_verified(1, &child(&heavy, vout, 300)));
+    mesh.run_ms(1_000);
+    let mut orphans = 0..4_000;
+    let mut attack = |mesh: &mut Mesh| {
+        for at in orphans.by_ref().take(25) {
+            let orphan = child(&parents[at / 10], at as u32 % 10, 90_000);
+            bring(mesh, (10 + at % 100, 1), orphan, Magnitude::MAX);
+        }
+        mesh.to_puppets.clear();
+    };
+    run(&mut mesh, 500, &mut attack);
+    let rescue = child(&commitment, 0, 40_000);
+    mesh.submit(0, &[&rescue]);
+    assert_arrives(&mut mesh, (2, &[&commitment, &rescue]), 3_000, attack);
 }
