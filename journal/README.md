@@ -66,6 +66,8 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Stamps](stamps.md) | What a node holds depends on which changes it has had, not on their order. A bump is one write, and an abandonment is a record. |
 | [Superseding](superseding.md) | The shared coins cancel, so the rule needs only the two calls, and settled records take part. |
 | [The last failures](last-failures.md) | A ladder names the block that it climbed ahead of. A restarted builder's wait had three holes. TCP slept through heals. |
+| [Overpaying ladders](overpaying-ladders.md) | One of the model's four reports was a builder's half refilled pool, and three were the model's own blindness. |
+| [Waiting builders](waiting-builders.md) | Every pause makes a builder ask its peers again, and a courier replaces a silent link. Gossip alone can still be outrun. |
 | [Memory for records](memory-for-records.md) | The hour's growth was the load moving wallets. Evicted records did leak, and a waiting package now takes 206 bytes. |
 | [Lineage](lineage.md) | Sharing ancestors between records saved two fifths of the disk, and gave eight ways to a wrong answer. Each keeps its own copy. |
 | [Store](saved-store.md) | redb, though fjall is faster, because of how each fails. |
@@ -119,6 +121,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Judging the promises](judging-from-outside.md) | Record what clients saw first, and judge the record afterwards. |
 | [One excuse](one-excuse.md) | A package's clock stops while a fault cuts it off, and nothing else excuses lateness or a missed deadline. |
 | [Reviewing the checks](reviewing-the-checks.md) | Every changed test was compared with the one before it. Five were made strict again, and new checks found a wrong event. A second review found a weakened attacker and a bug in the pool. |
+| [Traced last](traced-last.md) | Lost transactions were on islands, and an odd refusal was right. Orphans still cross twice, and one ended ladder can still return. |
 | [Pins](pins.md) | Each attack runs against full blocks, and again with its defence off, where the rescue must fail. |
 | [Simulator](simulator.md) | The real node code runs in windows of time, with the same result on any number of threads. |
 | [Strict scenarios](strict-scenarios.md) | A rescue whose rival confirms has not arrived, contests keep clear of blocks beforehand, and every plant must fail each scenario that claims it. |

@@ -40,7 +40,7 @@ With all three it had the package in four tries of four. The limit is still two 
 **A fourth hole was a pause.** In seed 421 a builder was paused for five seconds, and blocks were ordered from it meanwhile. It made two within 43 ms of waking, before it had
 fetched what its peers had offered, and twelve rescues missed their deadline. A builder whose timer comes over a second late now waits as if it had just started, and for a second at least
 (58c6e7d). At first no wait was ever extended, so that stalls could not keep a builder from its blocks. Seed 622 then paused a builder half a second after its start, which used up
-that first wait, and 47 rescues missed. Now only a wait after a pause is not extended, so a second pause inside it is still a hole.
+that first wait, and 47 rescues missed. Now only a wait after a pause is not extended, so a second pause inside it was still a hole, [until later](waiting-builders.md).
 
 ## `rescues/outrun`: smaller, and still expected
 

@@ -98,3 +98,5 @@ so nothing is listed as expected.
 **The saved packages' model reports "overpays"** in 4 of 100,000 histories. We printed the pool at each climb in two of them. In seed 23632 the pool had just restored a rival of the parent.
 In seed 18836 a builder's pool was half refilled after a restart, and its template then had no room for the cheaper rung. Each ladder was right for a pool that the model never sees, and paid
 one rung more than it needed a moment later. We did not ease the model.
+
+Both were taken up later: [the islands](traced-last.md) and [the ladders](overpaying-ladders.md).
