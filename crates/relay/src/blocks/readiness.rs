@@ -28,6 +28,11 @@ impl Blocks {
         self.has_heard
     }
 
+    /// Whether a peer that is linked now has shown its tip. If not, any number of blocks may have been made.
+    pub fn knows_a_peers_tip(&self) -> bool {
+        self.neighbours.values().any(|neighbour| neighbour.claim.is_some())
+    }
+
     /// Until when a node that has just started should wait, beyond
     /// [`awaits_blocks_until`](Self::awaits_blocks_until), before it first answers clients.
     pub fn awaits_start_until(&self, chain: &Chain, now: Moment) -> Option<Moment> {

@@ -173,10 +173,13 @@ impl Climb {
     }
 
     /// Moves to this rung because of a rival or the price. A block that is already on its way was
-    /// made earlier, so it does not count as passing the rung over.
+    /// made earlier, so it does not count as passing the rung over. Nor do those that a node finds when it
+    /// is back in touch: a courier link can outlive its gossip links.
     pub fn outbid(&mut self, rung: u8, cx: &Context<'_>) {
         if let Some(Coming { height, hash, .. }) = cx.coming {
             self.raise_ahead_of_blocks(rung, Some((height, hash)), cx.clock.now);
+        } else if cx.is_out_of_touch {
+            self.raise_ahead_of_blocks(rung, None, cx.clock.now);
         } else if rung > self.progress.least {
             (self.progress.least, self.earlier) = (rung, None);
         }

@@ -81,6 +81,7 @@ impl Rig {
             clock,
             is_ready: true,
             coming: self.coming,
+            is_out_of_touch: false,
         };
         let result = act(&mut self.saved, &mut cx);
         for change in self.pool.drain_changes() {
