@@ -30,6 +30,8 @@ use crate::{
 /// One node. See the [crate documentation](crate) for how to drive it.
 pub struct Node {
     pub(crate) clock: Clock,
+    /// After a pause, what peers have shown of the chain is stale until this moment.
+    pub(crate) in_touch_from: Moment,
     pub(crate) outbox: Outbox,
     pub(crate) outputs: VecDeque<Output>,
     pub(crate) peers: Peers,
@@ -117,6 +119,7 @@ impl Node {
         let arrival_feed = orders.can_sign().then(|| ArrivalFeed::new(seeds.random(), clock.now));
         let mut node = Self {
             clock,
+            in_touch_from: Moment::START,
             outbox: Outbox::default(),
             outputs: VecDeque::new(),
             peers,

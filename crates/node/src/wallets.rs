@@ -53,7 +53,8 @@ impl Node {
         let mut cx = Context {
             is_ready: self.is_ready(),
             coming: self.coming_block(),
-            is_out_of_touch: !self.is_builder() && !self.blocks.knows_a_peers_tip(),
+            is_out_of_touch: !self.is_builder()
+                && (self.clock.now < self.in_touch_from || !self.blocks.knows_a_peers_tip()),
             is_builder: self.is_builder(),
             going_price: self.going_price(),
             saving_price: self.saving_price(),

@@ -32,7 +32,7 @@ const MAX_FUTURE_S: u32 = 2 * 60 * 60;
 const WAIT_FOR_ALL: Duration = Duration::from_secs(2);
 /// How long it waits for half of them. After ten seconds the next builder would step in.
 const WAIT_FOR_HALF: Duration = Duration::from_secs(8);
-/// A builder whose timer comes this late has been paused, and its pool is as stale as a new one's. It
+/// A node whose timer comes this late has been paused. A builder's pool is then as stale as a new one's. It
 /// waits at least this long, so that peers which have given it up can dial again.
 const PAUSE: Duration = Duration::from_secs(1);
 /// How often it looks meanwhile.
@@ -147,7 +147,11 @@ impl Node {
     /// Call this before the clock moves on to `now`.
     pub(crate) fn notice_pause(&mut self, now: Moment) {
         let is_long_ago = |moment: Moment| moment < now && now - moment > PAUSE;
-        if self.is_builder() && is_long_ago(self.clock.now) && is_long_ago(self.poll_timeout()) {
+        if !is_long_ago(self.clock.now) || !is_long_ago(self.poll_timeout()) {
+            return;
+        }
+        self.in_touch_from = now + WAIT_FOR_ALL;
+        if self.is_builder() {
             self.orders.refill = Refill::Waiting { began: now, least: PAUSE };
             self.gossip.ask_for_best_of_pools(now);
         }

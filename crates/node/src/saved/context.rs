@@ -14,7 +14,7 @@ pub(crate) struct Context<'a> {
     pub(crate) is_ready: bool,
     /// The best block that it knows of, if that is above the tip and so still on its way.
     pub(crate) coming: Option<Coming>,
-    /// Whether blocks may have been made that it cannot know of, because no peer has shown it a tip.
+    /// Whether blocks may have been made that it cannot know of: it has just woken, or no peer has shown it a tip.
     pub(crate) is_out_of_touch: bool,
     /// Whether this pool's template is a builder's. A relay's says nothing about the next block.
     pub(crate) is_builder: bool,
