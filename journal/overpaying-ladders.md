@@ -33,3 +33,14 @@ first. Only rungs above the ladder's least had set an alarm for a rising price. 
 The slow pass over all ladders would have hidden this within seconds, and the model turns that pass off in most histories.
 
 Both faults of the node have an example test. After them the command above reports [nothing](../results/known-failures/model.txt).
+
+## A sixth, from the model of copies
+
+Once idle courier links were pinged less often (9b8c1fa), they outlived a long pause, and 68 of 2,500 histories of copies climbed too far. The woken node heard a builder's refusal before
+any peer had shown it the block that it had missed. It climbed, and then counted that older block against the new rung. The old links had hidden this by dying together.
+
+A node is now *out of touch* while no linked peer has shown it a tip. If it climbs then, the blocks of the next ten seconds count from the rung that it left, as they do after a copy's rung.
+That left one history in 5,000, where the only live link led to a node that had been paused too. So a node is also out of touch for two seconds after a pause. Now 15,000 histories pass.
+The price is that a really new block in those ten seconds may cost such a ladder no rung. Its deadline still does.
+
+    FERRO_STEPS=240000 cargo test -p ferro-node --test it copies_of_a_ladder

@@ -31,7 +31,15 @@ takes dials and stays silent is slow, and a new link would only lose its place.
 | 20b46bd | 0.17 | 0.36 |
 
 [That kernel](../results/known-failures/heal-time.txt) sends lost bytes again at least once a second. Before Linux 6.15 the old wait was about as long as the cut.
-SPLITS
+
+It also changes the [simulated heals](../results/known-failures/heals.txt) at peak. The rescues that waited are quicker in five seeds of six. The slowest ordinary package is quicker in three and slower in three, once by 1.5 s. We did not find out why.
+
+    ferro sim splits --nodes 12 --builders 3 --tx-per-s 3000 --seconds 80 --seed S
+
+| Without the new dial, and with it | Seed 4 | Seed 6 | Seed 7 | Seed 12 | Seed 19 | Seed 22 |
+|---|--:|--:|--:|--:|--:|--:|
+| Rescues that waited, p99, s | 1.09, 1.58 | 1.23, 0.90 | 2.12, 1.97 | 1.20, 1.12 | 1.42, 1.26 | 1.51, 1.25 |
+| The slowest package, s | 6.1, 5.8 | 5.1, 6.6 | 8.1, 8.3 | 7.1, 7.3 | 9.6, 9.4 | 6.8, 6.3 |
 
 **By gossip alone across the world, nothing changed**, and `rescues/outrun` stays an expected failure. These real runs differ too much from one to the next to compare closely.
 
