@@ -20,7 +20,7 @@ use crate::{LinkId, Moment, Outbox};
 pub(super) const PERIOD: Duration = Duration::from_secs(1);
 /// The earlier summaries that a new subscriber gets.
 pub(super) const HISTORY: usize = 5;
-/// The most subscribers: twice a builder's share of 12,000 nodes. Later ones get nothing and ask
+/// The most subscribers: twice a builder's share of 12,000 nodes. Later ones are told so and ask
 /// another builder, so a flood of identities cannot push out those who were there.
 const SUBSCRIBERS: usize = 2_048;
 /// The summaries sent in one turn, and the pause before the next.
@@ -62,9 +62,14 @@ impl ArrivalFeed {
 
     /// A courier asks for summaries. Returns the bytes that it was sent at once.
     pub fn subscribe(&mut self, link: LinkId, outbox: &mut Outbox) -> usize {
-        if self.subscribers.len() == SUBSCRIBERS || !self.subscribers.insert(link) {
+        if self.subscribers.contains(&link) {
             return 0;
         }
+        if self.subscribers.len() == SUBSCRIBERS {
+            outbox.send(link, CourierMessage::Arrivals(Arc::new(Arrivals::NO_ROOM)));
+            return 0;
+        }
+        self.subscribers.insert(link);
         let send = |summary: &Arc<Arrivals>| {
             outbox.send(link, CourierMessage::Arrivals(summary.clone()));
             2 * summary.hashes.as_ref().map_or(0, Vec::len)

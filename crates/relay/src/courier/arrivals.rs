@@ -24,6 +24,10 @@ pub struct Arrivals {
 }
 
 impl Arrivals {
+    /// What a builder sends in place of summaries when it has too many subscribers. An earlier version
+    /// takes it for one idle second.
+    pub(super) const NO_ROOM: Self = Self { salt: 0, hashes: Some(Vec::new()), gaps: Vec::new() };
+
     pub(super) fn new(names: &[u64], salt: u64) -> Self {
         let hash = |name: &u64| hash(*name, salt, names.len());
         let mut hashes: Vec<u32> = names.iter().map(hash).collect();

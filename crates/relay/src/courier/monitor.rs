@@ -4,7 +4,8 @@
 //! Nothing that comes by gossip shows that, so the builders must say what they have. Asking them about
 //! a payment would show where it came from. Instead the node reads three builders' [`Arrivals`] all the
 //! time, and gives up on gossip only for a payment that most of them still lack after eight seconds.
-//! One builder's lie changes nothing, in either direction.
+//! One builder's lie changes nothing, in either direction. A builder that has no room for the node counts as
+//! lacking everything, or strangers could blind it by taking every place.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -27,7 +28,7 @@ const PATIENCE: Duration = Duration::from_millis(7_500);
 const MISSES: u8 = 7;
 /// After this a payment is forgotten, because too few builders could be heard.
 const GIVE_UP: Duration = Duration::from_secs(15);
-/// A builder that has been silent for this long is full, stalled or of an earlier version.
+/// A builder that has been silent for this long is stalled, or of an earlier version.
 const SILENCE: Duration = Duration::from_secs(3);
 /// The payments that are watched at once: ten seconds of the highest peak.
 const WATCHED_PAYMENTS: usize = 100_000;
@@ -123,11 +124,15 @@ impl DeliveryMonitor {
         // The builder's history, less a period for the time on the way.
         let history = PERIOD * (HISTORY as u32 - 1);
         source.since = source.since.min(Moment::START + (now - (Moment::START + history)));
-        source.last_heard = now;
+        let is_full = *arrivals == Arrivals::NO_ROOM;
+        // Another is then tried at the next review.
+        source.last_heard = if is_full { Moment::START } else { now };
         let (since, count, mut lost) = (source.since, self.sources.len(), Vec::new());
         self.payments.retain_mut(|payment| {
             let misses = &mut payment.misses[index];
-            if payment.sent >= since {
+            if is_full {
+                *misses = Some(MISSES);
+            } else if payment.sent >= since {
                 *misses = misses.filter(|_| !arrivals.may_hold(&payment.txid));
                 *misses = misses.map(|count| count.saturating_add(1));
             }

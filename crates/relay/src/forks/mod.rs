@@ -215,7 +215,9 @@ impl Forks {
     /// those blocks may have reached us too early.
     pub fn poll_adopted(&mut self) -> Option<Vec<LinkId>> {
         let progress = &mut self.progress;
-        let is_done = progress.has_whole_block && progress.awaited.is_empty() && progress.is_idle();
+        // One whole branch is enough, or a stranger could put this off with a tip that it never serves.
+        let has_whole_branch = progress.awaited.len() < progress.links.len().max(1);
+        let is_done = progress.has_whole_block && has_whole_branch && progress.is_idle();
         (progress.has_found && is_done).then(|| {
             (progress.has_found, progress.has_whole_block) = (false, false);
             progress.links.iter().map(|(link, _)| *link).collect()

@@ -12,21 +12,26 @@ use super::Rig;
 impl Rig {
     /// Each stranger has a new identity and address, so none pays for an earlier one's refusals.
     pub fn push_as_stranger(&mut self, host: usize, packages: &[Vec<Tx>]) {
+        let pushes = packages.iter().map(|txs| GossipMessage::Push(txs[..].into()));
+        let messages = [GossipMessage::Open(Salt(0))].into_iter().chain(pushes);
+        self.say_as_stranger(host, Purpose::Gossip, messages.map(Message::Gossip));
+    }
+
+    /// A new stranger greets a host, and says these things.
+    pub fn say_as_stranger(
+        &mut self,
+        host: usize,
+        purpose: Purpose,
+        messages: impl IntoIterator<Item = Message>,
+    ) {
         let serial = self.next_serial().to_le_bytes();
         let mut peer = NodeId([0xee; 32]);
         peer.0[..8].copy_from_slice(&serial);
         let address = ([60 + serial[1] % 32, serial[0], 0, 1], 40_000).into();
         let link = self.node_mut(host).new_link();
         let network = self.hosts[host].settings.membership.network.id;
-        let purpose = Purpose::Gossip;
         let hello = Hello { version: VERSION, network, purpose, listen_port: 0, insists: true };
-        let greeting = [
-            Message::Peer(PeerMessage::Hello(hello)),
-            Message::Gossip(GossipMessage::Open(Salt(0))),
-        ];
-        let pushes =
-            packages.iter().map(|txs| Message::Gossip(GossipMessage::Push(txs[..].into())));
-        let messages = greeting.into_iter().chain(pushes);
+        let messages = [Message::Peer(PeerMessage::Hello(hello))].into_iter().chain(messages);
         self.strangers.push((host, link));
         self.inbox.push_back((host, Input::LinkUp { link, peer, address }));
         self.inbox.extend(messages.map(|message| (host, Input::Message(link, message))));

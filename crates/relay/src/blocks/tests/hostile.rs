@@ -242,3 +242,28 @@ fn a_backlog_of_requests_is_answered_over_several_turns() {
         assert!(turns.len() > 1 && turns.iter().sum::<usize>() == 24, "{turns:?}");
     });
 }
+
+#[test]
+fn strangers_that_fill_a_rival_block_with_junk_cost_one_fresh_start() {
+    for (strangers, pad) in [(0, 0), (1, 70_000), (2, 70_000), (8, 390_000)] {
+        let mut net = Net::new(3 + strangers);
+        net.mine(&[VICTIM], Vec::new());
+        let holders: Vec<usize> = (HONEST..3 + strangers).collect();
+        let rival = net.mine(&holders, payments(0..25_000)).hash();
+        net.nodes[HONEST].lag = 4 * ONE_WAY;
+        net.link(VICTIM, HONEST);
+        for stranger in 3..3 + strangers {
+            let junk = TxBuilder::new([Utxo::genesis(0)]).witness_pad(pad).build();
+            net.nodes[stranger].tamper = Box::new(move |mut message| {
+                if let Response(BlockResponse::Transactions(txs)) = &mut message {
+                    *txs = vec![junk.clone()];
+                }
+                Some(message)
+            });
+            net.link(stranger, VICTIM);
+        }
+        net.run_for(seconds(5));
+        let tree = net.nodes[VICTIM].chain.tree();
+        assert!(tree[tree.find(&rival).unwrap()].is_complete(), "{strangers}");
+    }
+}

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use ferro_chain::{
-    BuilderKey, Chain, ChainParams, ChainView, Draft, MemoryStore, Script, StandInVerifier,
+    BuilderKey, Chain, ChainParams, ChainView, Draft, HeaderId, MemoryStore, Script,
+    StandInVerifier,
 };
 
 use super::mesh::Mesh;
@@ -22,6 +23,11 @@ fn show_rival(
     (neighbour, theirs): (u64, &[Tx]),
     is_whole: bool,
 ) {
+    let (chain, rival) = forked_chain(ours, theirs, is_whole);
+    mesh.members[member].forks.follow(&[(LinkId(neighbour), rival)], &chain, |_| &[]);
+}
+
+fn forked_chain(ours: &[Tx], theirs: &[Tx], is_whole: bool) -> (Chain, HeaderId) {
     let builders = [BuilderKey::public_key(&[7; 32])].into();
     let params = ChainParams { builders, ..ChainParams::default() };
     let key = BuilderKey::new(&[7; 32], &params).unwrap();
@@ -41,7 +47,7 @@ fn show_rival(
         chain.finish_and_move(job.run());
     }
     assert_eq!(chain.tip().height, 1);
-    mesh.members[member].forks.follow(&[(LinkId(neighbour), rival)], &chain, |_| &[]);
+    (chain, rival)
 }
 
 #[test]
@@ -157,4 +163,22 @@ fn early_orphans_that_were_too_many_to_keep_do_not_wait_for_a_sync() {
     tie(&mut mesh, (1, &[]), (0, &block));
     mesh.run_ms(500);
     assert_eq!(mesh.members[1].pool.len(), 59_000);
+}
+
+/// The rescue came long before the block that it spends from, and many offers outbid it.
+#[test]
+fn a_third_tip_that_nobody_serves_does_not_put_off_the_sync_after_a_tie() {
+    let mut mesh = Mesh::line(2);
+    let block: Vec<Tx> = (0..4_000).map(|coin| payment(coin, 500)).collect();
+    mesh.mine(0, &block);
+    mesh.mine(1, &[]);
+    block[1..].iter().for_each(|parent| mesh.submit(0, &[&child(parent, 0, 5_000)]));
+    let rescue = child(&block[0], 0, 2_000);
+    mesh.submit(0, &[&rescue]);
+    mesh.run_ms(14_000);
+    let (mut chain, rival) = forked_chain(&[], &block, true);
+    let third = forked_chain(&[], &[payment(5_000, 500)], false);
+    let third = chain.add_header(third.0.tree()[third.1].header()).unwrap();
+    mesh.members[1].forks.follow(&[(LinkId(0), rival), (LinkId(9), third)], &chain, |_| &[]);
+    super::jamming::assert_arrives(&mut mesh, (1, &[&rescue]), 2_000, |_| {});
 }

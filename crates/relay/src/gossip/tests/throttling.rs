@@ -290,3 +290,30 @@ fn orphans_in_large_clusters_do_not_use_up_what_the_link_is_served() {
         cross(&mut mesh, 1_000, orphans(0, per_step));
     }
 }
+
+/// Member 1 checks 8,000 signatures a second. The junk has half as many, in bursts, and 500 twins a second.
+#[test]
+#[ignore = "second copies after slow verdicts shrink the quota, which guards against a real collapse"]
+fn second_copies_among_slow_verdicts_do_not_throttle_the_link() {
+    let (mut mesh, mut coins, mut steps) = (Mesh::new(2), 1.., 0);
+    mesh.make_signatures_costly(1, ferro_pool::Limits::default());
+    (mesh.members[1].job_ms, mesh.delay) = (8, Duration::from_millis(150));
+    mesh.link(1, 0);
+    mesh.run_ms(1_000);
+    let mut attack = |mesh: &mut Mesh| {
+        steps += 1;
+        for _ in (0..60).filter(|_| steps % 50 == 0) {
+            let inputs = coins.by_ref().take(33).map(Utxo::genesis);
+            mesh.submit_verified(0, &TxBuilder::new(inputs).fee_sat(500_000).build());
+        }
+        for coin in coins.by_ref().take(5) {
+            mesh.submit_verified(0, &junk(coin).witness_pad(1).build());
+            mesh.submit_verified(1, &junk(coin).build());
+        }
+    };
+    for _ in 0..700 {
+        attack(&mut mesh);
+        mesh.run_ms(10);
+    }
+    cross(&mut mesh, 1_000, attack);
+}
