@@ -54,9 +54,17 @@ impl Relatives {
         self.budget.refund(bytes);
     }
 
-    /// Pays for bytes that are to be sent at once, if that takes nothing from what has been put off.
-    pub(super) fn try_spend(&mut self, bytes: u64, now: Moment) -> bool {
-        bytes == 0 || !self.is_busy() && self.budget.try_spend(bytes, now)
+    /// Pays for bytes that are to be sent at once. They pass what has been put off only if their rank would
+    /// let them at the next tick. Otherwise a few heavy questions could make light ones overfill the line.
+    pub(super) fn try_spend(
+        &mut self,
+        key: TxKey,
+        (bytes, rank): (u64, Magnitude),
+        now: Moment,
+    ) -> bool {
+        let yielded = yielded(self.rank_of(key, bytes, rank));
+        let may_pass = yielded < YIELDED_BYTES && bytes + yielded <= self.budget.left(now);
+        bytes == 0 || (may_pass || !self.is_busy()) && self.budget.try_spend(bytes, now)
     }
 
     /// `listing` has the size of the answer, with what the peer has already.
@@ -67,11 +75,8 @@ impl Relatives {
     /// Takes what is to be offered again at this tick, and pays for it.
     pub(super) fn release(&mut self, recents: &mut Recents, now: Moment) -> Vec<Listing> {
         for listing in std::mem::take(&mut self.unplaced) {
-            // A rank is good for one turn, or junk that is refused again would keep its lead.
-            let is_first = self.promised.get(&listing.key).is_none();
-            let rank = recents.find(listing.fingerprint).filter(|_| is_first).map(|it| it.rank);
-            // The offer's rank did not count the rest of the chunk.
-            let rank = rank.unwrap_or_default().min(ranking::rank(listing.bytes() / LIGHT_SPEED));
+            let offered = recents.find(listing.fingerprint).map(|it| it.rank).unwrap_or_default();
+            let rank = self.rank_of(listing.key, listing.bytes(), offered);
             self.line.insert(listing.key, rank, listing);
             if let Some(worst) = self.line.worst().filter(|_| self.line.len() > PUT_OFF) {
                 self.line.remove(worst);
@@ -89,8 +94,15 @@ impl Relatives {
         !self.line.is_empty() || !self.unplaced.is_empty()
     }
 
+    /// The rank of an answer about a transaction that was `offered` at this one.
+    fn rank_of(&self, key: TxKey, bytes: u64, offered: Magnitude) -> Magnitude {
+        // A rank is good for one turn, or junk that is refused again would keep its lead.
+        let rank = if self.promised.get(&key).is_none() { offered } else { Magnitude(0) };
+        // The offer's rank did not count the rest of the chunk.
+        rank.min(ranking::rank(bytes / LIGHT_SPEED))
+    }
+
     fn take_next(&mut self, now: Moment) -> Option<Listing> {
-        let yielded = |rank: Magnitude| claimed_wait(rank).unwrap_or(u64::MAX).min(YIELDED_BYTES);
         let is_covered = |key: TxKey, most_yielded: u64| {
             self.line.get(key).is_some_and(|(rank, listing)| {
                 yielded(rank) <= most_yielded
@@ -109,4 +121,9 @@ impl Relatives {
         self.promised.insert(key, bytes);
         Some(if claimed_wait(rank).is_some() { listing.ranked(rank) } else { listing })
     }
+}
+
+/// How much of the burst an answer of this rank must leave.
+fn yielded(rank: Magnitude) -> u64 {
+    claimed_wait(rank).unwrap_or(u64::MAX).min(YIELDED_BYTES)
 }

@@ -204,7 +204,6 @@ fn a_burst_of_orphans_under_good_ranks_does_not_keep_back_a_rescue_s_parent() {
 
 /// A few heavy orphans keep the line in use, and then more light ones come than a tick lets out of it.
 #[test]
-#[ignore = "the worst of a full line is dropped, and nobody asks for it again"]
 fn a_burst_of_light_orphans_does_not_push_a_rescue_s_parent_out_of_the_line() {
     let mut mesh = Mesh::new(3);
     [(0, 1), (1, 2)].into_iter().for_each(|(from, to)| mesh.link(from, to));
