@@ -12,7 +12,7 @@ use super::slots::PeerSlot;
 
 /// A transaction with the ancestors that rode along with its offer, or that the peer has not been
 /// told of. An ancestor that is no longer recent has had time to reach everyone. If the transaction itself
-/// is not recent, the peer has missed it, and gets its whole chunk.
+/// is not recent, the peer has missed it, and gets all that its offer counted.
 pub(super) fn with_unknown_ancestors(
     key: TxKey,
     slot: PeerSlot,
@@ -22,7 +22,7 @@ pub(super) fn with_unknown_ancestors(
     let Some(tx) = pool.tx(key) else { return Package::new() };
     let mut package = package_of(pool.ancestors(key), pool);
     if !package.is_empty() && recents.find(Fingerprint::of(tx)).is_none() {
-        return whole_chunk(key, pool);
+        return as_offered(key, pool);
     }
     package.retain(|ancestor| {
         recents.find(Fingerprint::of(ancestor)).is_some_and(|recent| {
@@ -35,6 +35,12 @@ pub(super) fn with_unknown_ancestors(
     });
     package.push(tx.clone());
     package
+}
+
+/// A transaction with its ancestors in its chunk.
+pub(super) fn as_offered(key: TxKey, pool: &Pool) -> Package {
+    let chunk: SmallVec<[TxKey; 4]> = pool.chunk_of(key).iter().flat_map(Chunk::keys).collect();
+    package_of(lineage(key, pool).filter(|it| chunk.contains(it)), pool)
 }
 
 pub(super) fn whole_chunk(key: TxKey, pool: &Pool) -> Package {

@@ -445,10 +445,7 @@ impl Client {
     ) -> Package {
         let recent = pool.tx(key).and_then(|tx| recents.find(Fingerprint::of(tx)));
         let (is_recent, rank) = (recent.is_some(), recent.map(|it| it.rank).unwrap_or_default());
-        let offered = |it: &TxKey| {
-            pool.chunk_of(key).is_some_and(|chunk| chunk.keys().any(|mate| mate == *it))
-        };
-        let mut credited = packing::package_of(packing::lineage(key, pool).filter(offered), pool);
+        let mut credited = packing::as_offered(key, pool);
         credited.retain(|tx| is_recent && self.credit_bytes > 0 && package.contains(tx));
         let mut try_pay = |package: &Package| {
             self.relatives.try_spend(key, (bytes_of(package) - bytes_of(&credited), rank), now)

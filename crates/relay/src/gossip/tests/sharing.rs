@@ -239,3 +239,28 @@ fn a_burst_of_light_orphans_does_not_push_a_rescue_s_parent_out_of_the_line() {
     mesh.submit(0, &[&rescue]);
     assert_arrives(&mut mesh, (2, &[&commitment, &rescue]), 3_000, attack);
 }
+
+/// The backlog keeps the small children waiting until they are no longer recent.
+#[test]
+fn stale_offers_of_small_children_do_not_bring_their_heavy_siblings() {
+    let (mut mesh, mut coins) = (Mesh::new(2), 1..);
+    mesh.delay = Duration::from_millis(150);
+    mesh.link(0, 1);
+    mesh.run_ms(1_000);
+    for coin in coins.by_ref().take(45_000) {
+        mesh.submit_verified(0, &junk(coin).witness_pad(1_000).fee_sat(50_000).build());
+    }
+    for coin in coins.by_ref().take(20) {
+        let parent = junk(coin).outputs(40).pad(300).fee_sat(0).build();
+        let sibling =
+            TxBuilder::new([Utxo::of(&parent, 0)]).witness_pad(370_000).fee_sat(2_400_000);
+        mesh.submit(0, &[&parent, &sibling.build()]);
+        (1..40).for_each(|vout| mesh.submit_verified(0, &child(&parent, vout, 3_400)));
+    }
+    for coin in coins.take(15) {
+        mesh.run_ms(1_000);
+        let rescue = payment(coin, 90_000);
+        mesh.submit(0, &[&rescue]);
+        assert_arrives(&mut mesh, (1, &[&rescue]), 1_500, |_| {});
+    }
+}
