@@ -42,9 +42,11 @@ also pays for the receiving half of each write.
 
 ## What it costs
 
-A builder that vanishes without a word, as in a power cut, is noticed on an idle link after 80 s and not 20. A courier that has packages asks about them
-after each block, and gives up a link that owes answers after 15 s, as before. If the builder is back by then, the next write on the old link is refused at
-once, and the courier dials again. So a package that only the courier carries can be missing at such a builder until the next block, where it was 16 s.
+A builder that vanishes without a word, as in a power cut, is noticed on an idle link after 80 s and not 20. The next rescue on that link is refused
+at once if the builder is back, and the courier dials again.
+
+At first that held for every link. Then a wallet would have been shown a void receipt for a minute, and a package that only the courier carries would have been
+missing until the next block. That is too dear for 2% of a core, so **a courier that has any parcel still pings after 15 s**. The figures above are of couriers without one.
 
 `ferro sim SCENARIO --nodes 40 --tx-per-s 50 --seed 71` to 73 had the same p99 before and after, and nothing late, for `splits` and
 `uneven-splits` (`--seconds 60`) and for `faults`. One figure within them was worse: in one run the packages that go by courier took 1.01 s to heal, against 0.76.

@@ -33,7 +33,7 @@ impl Node {
             }
             (Direction::Inbound, CourierMessage::WantArrivals(is_wanted)) => {
                 let Some(arrival_feed) = &mut self.arrival_feed else { return };
-                self.peers.set_fed(link, *is_wanted);
+                self.peers.set_in_use(link, *is_wanted);
                 // Sending a byte takes about as long as one of the intake's operations.
                 let mut ops = 0;
                 if *is_wanted {

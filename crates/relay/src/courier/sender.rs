@@ -276,6 +276,11 @@ impl Courier {
         self.routes.iter().filter_map(|route| route.dialer.link()).collect()
     }
 
+    /// Whether it has any parcel, delivered or not.
+    pub fn is_carrying(&self) -> bool {
+        !self.parcels.is_empty()
+    }
+
     /// Totals since the start.
     pub fn stats(&self) -> CourierStats {
         self.stats

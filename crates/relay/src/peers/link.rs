@@ -12,12 +12,14 @@ use crate::{Direction, Moment, Peer, Purpose};
 // stalled does not blame its peers.
 
 /// Ticks of silence before a ping. A builder holds thousands of courier links, and reports its price on
-/// each after every block. So a courier waits longer than a block takes, and while all is well only the
-/// builder pings, seldom. A link that owes answers is given up sooner, by the courier itself.
+/// each after every block. So an idle courier waits longer than a block takes, and while all is well
+/// only the builder pings, seldom.
 const GOSSIP_QUIET_TICKS: u8 = 2;
 const COURIER_QUIET_TICKS: u8 = 75;
 const BUILDER_QUIET_TICKS: u8 = 240;
-/// The same for a courier that takes summaries, which pile up if it has been cut off.
+/// The same at a courier that has parcels, whose receipts are void if the builder has lost power.
+const CARRYING_QUIET_TICKS: u8 = 15;
+/// And at a builder whose courier takes summaries, which pile up if it has been cut off.
 const FEEDING_QUIET_TICKS: u8 = 30;
 /// Ticks between pings of a courier that is not being read. It gives up after 15 s of silence.
 const PAUSED_COURIER_TICKS: u64 = 5;
@@ -85,8 +87,8 @@ pub(super) struct Link {
     pub(super) owes_contacts: bool,
     /// One end is closing it on purpose.
     pub(super) is_dismissed: bool,
-    /// It has asked for summaries.
-    pub(super) is_fed: bool,
+    /// Parcels or summaries depend on this courier link.
+    is_in_use: bool,
     pub(super) upkeep: Budget,
     silent_ticks: u8,
     answers: u8,
@@ -113,7 +115,7 @@ impl Link {
             is_useless: false,
             owes_contacts: false,
             is_dismissed: false,
-            is_fed: false,
+            is_in_use: false,
             upkeep: Budget::new(UPKEEP_MESSAGES.0, UPKEEP_MESSAGES.1, now),
             silent_ticks: 0,
             answers: 0,
@@ -124,6 +126,14 @@ impl Link {
 
     pub(super) fn hear(&mut self) {
         self.silent_ticks = 0;
+    }
+
+    pub(super) fn set_in_use(&mut self, is_in_use: bool) {
+        if is_in_use && !self.is_in_use {
+            // The silence that was allowed until now must not kill it before it has been pinged.
+            self.silent_ticks = self.silent_ticks.min(CARRYING_QUIET_TICKS);
+        }
+        self.is_in_use = is_in_use;
     }
 
     pub(super) fn may_answer(&mut self) -> bool {
@@ -156,8 +166,13 @@ impl Link {
         self.silent_ticks = self.silent_ticks.saturating_add(1);
         let (quiet, is_unmeasured) = match (self.info.peer.purpose, self.info.peer.direction) {
             (Purpose::Gossip, _) => (GOSSIP_QUIET_TICKS, self.next_measurement <= now),
+            (Purpose::Courier, Direction::Outbound) if self.is_in_use => {
+                (CARRYING_QUIET_TICKS, false)
+            }
             (Purpose::Courier, Direction::Outbound) => (COURIER_QUIET_TICKS, false),
-            (Purpose::Courier, Direction::Inbound) if self.is_fed => (FEEDING_QUIET_TICKS, false),
+            (Purpose::Courier, Direction::Inbound) if self.is_in_use => {
+                (FEEDING_QUIET_TICKS, false)
+            }
             (Purpose::Courier, Direction::Inbound) => (BUILDER_QUIET_TICKS, false),
         };
         match self.stage {

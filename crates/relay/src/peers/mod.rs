@@ -161,10 +161,10 @@ impl Peers {
         self.links.renew_courier(link);
     }
 
-    /// Notes whether a courier that has just spoken takes summaries. If so, its silence is noticed sooner.
-    pub fn set_fed(&mut self, link: LinkId, is_fed: bool) {
+    /// Notes whether parcels or summaries depend on a courier link. If so, its silence is noticed sooner.
+    pub fn set_in_use(&mut self, link: LinkId, is_in_use: bool) {
         if let Some(link) = self.links.link_mut(link) {
-            link.is_fed = is_fed;
+            link.set_in_use(is_in_use);
         }
     }
 
