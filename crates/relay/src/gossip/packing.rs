@@ -11,8 +11,7 @@ use super::recent::Recents;
 use super::slots::PeerSlot;
 
 /// A transaction with the ancestors that rode along with its offer, or that the peer has not been
-/// told of. An ancestor that is no longer recent has had time to reach everyone. If the transaction itself
-/// is not recent, the peer has missed it, and gets all that its offer counted.
+/// told of. An ancestor that is no longer recent has had time to reach everyone.
 pub(super) fn with_unknown_ancestors(
     key: TxKey,
     slot: PeerSlot,
@@ -21,9 +20,6 @@ pub(super) fn with_unknown_ancestors(
 ) -> Package {
     let Some(tx) = pool.tx(key) else { return Package::new() };
     let mut package = package_of(pool.ancestors(key), pool);
-    if !package.is_empty() && recents.find(Fingerprint::of(tx)).is_none() {
-        return as_offered(key, pool);
-    }
     package.retain(|ancestor| {
         recents.find(Fingerprint::of(ancestor)).is_some_and(|recent| {
             let rides =

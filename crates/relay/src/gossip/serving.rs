@@ -25,6 +25,7 @@ use super::message::{
     GossipMessage, MAX_ITEMS, Offer, Package, PageEnd, PageStart, Scope, bytes_of,
 };
 use super::neighbour::Neighbour;
+use super::pacer::LIGHT_BYTES;
 use super::packing;
 use super::recent::Recents;
 use super::relatives::{RELATIVES_BYTES, Relatives};
@@ -388,8 +389,9 @@ impl Client {
             let key = find_pooled((request.id(), neighbour.our_salt), pool).filter(may_relay);
             let package = match (request, key) {
                 (PackageRequest::Fetch { whole_chunk, .. }, key) => {
-                    let fetch =
-                        |key| self.fetch(slot, (key, whole_chunk), &mut inventory.recent, pool);
+                    let fetch = |key| {
+                        self.fetch(slot, (key, whole_chunk), &mut inventory.recent, pool, now)
+                    };
                     let package = key.map_or_else(Package::new, fetch);
                     let bytes = if is_free { 0 } else { bytes_of(&package) };
                     self.credit_bytes -= bytes.max(LOOKUP_COST_BYTES).cast_signed();
@@ -419,18 +421,25 @@ impl Client {
         (key, whole_chunk): (TxKey, bool),
         recents: &mut Recents,
         pool: &Pool,
+        now: Moment,
     ) -> Package {
         let promised = self.relatives.redeem(key).and_then(|paid| {
             let scopes = [Scope::Cluster, Scope::Ancestors].into_iter();
             scopes.map(|scope| needed(key, scope, pool)).find(|it| bytes_of(it) <= paid)
         });
         if let Some(package) = promised {
-            package
+            return package;
         } else if whole_chunk {
-            packing::whole_chunk(key, pool)
-        } else {
-            packing::with_unknown_ancestors(key, slot, recents, pool)
+            return packing::whole_chunk(key, pool);
         }
+        // A peer that asks for what is no longer recent has missed its chunk. That may have grown since the
+        // offer, so it goes only if no later request will have to wait for it.
+        let is_stale = pool.ancestors(key).next().is_some()
+            && pool.tx(key).is_some_and(|tx| recents.find(Fingerprint::of(tx)).is_none());
+        let most_bytes = || self.allowance.left(now).saturating_add_signed(self.credit_bytes);
+        let missed = is_stale.then(|| packing::as_offered(key, pool));
+        let missed = missed.filter(|it| bytes_of(it) <= most_bytes().max(LIGHT_BYTES));
+        missed.unwrap_or_else(|| packing::with_unknown_ancestors(key, slot, recents, pool))
     }
 
     /// Returns all of `package` if that can be paid for, or else what is [`needed`] of it. Failing

@@ -264,3 +264,32 @@ fn stale_offers_of_small_children_do_not_bring_their_heavy_siblings() {
         assert_arrives(&mut mesh, (1, &[&rescue]), 1_500, |_| {});
     }
 }
+
+/// As above, but each child was a chunk by itself when it was offered, and its parent's payer has gone since.
+#[test]
+fn stale_offers_whose_chunks_have_grown_do_not_block_the_link() {
+    let (mut mesh, mut coins) = (Mesh::new(2), 100..);
+    mesh.delay = Duration::from_millis(150);
+    mesh.link(0, 1);
+    let heavy = |coin| junk(coin).outputs(40).witness_pad(370_000).fee_sat(0).build();
+    let parents: Vec<Tx> = (0..20).map(heavy).collect();
+    for (parent, coin) in parents.iter().zip(20..) {
+        let payer = TxBuilder::new([Utxo::of(parent, 0), Utxo::genesis(coin)]).fee_sat(4_000_000);
+        mesh.submit(0, &[parent, &payer.build()]);
+    }
+    mesh.run_ms(9_000);
+    for coin in coins.by_ref().take(45_000) {
+        mesh.submit_verified(0, &junk(coin).witness_pad(1_000).fee_sat(50_000).build());
+    }
+    for parent in &parents {
+        (1..40).for_each(|vout| mesh.submit_verified(0, &child(parent, vout, 3_400)));
+    }
+    mesh.run_ms(4_000);
+    (20..40).for_each(|coin| mesh.submit(0, &[&junk(coin).fee_sat(4_100_000).build()]));
+    for coin in coins.take(15) {
+        mesh.run_ms(1_000);
+        let rescue = payment(coin, 90_000);
+        mesh.submit(0, &[&rescue]);
+        assert_arrives(&mut mesh, (1, &[&rescue]), 1_500, |_| {});
+    }
+}
