@@ -429,15 +429,18 @@ impl Client {
         });
         if let Some(package) = promised {
             return package;
-        } else if whole_chunk {
-            return packing::whole_chunk(key, pool);
         }
-        // A peer that asks for what is no longer recent has missed its chunk. That may have grown since the
-        // offer, so it goes only if no later request will have to wait for it.
-        let is_stale = pool.ancestors(key).next().is_some()
-            && pool.tx(key).is_some_and(|tx| recents.find(Fingerprint::of(tx)).is_none());
+        // A peer that syncs, or asks for what is no longer recent, has missed the chunk. That may have grown
+        // since the offer, so a heavy one goes only if no later request will have to wait for it.
+        let mut is_stale = || {
+            pool.ancestors(key).next().is_some()
+                && pool.tx(key).is_some_and(|tx| recents.find(Fingerprint::of(tx)).is_none())
+        };
+        let missed = match whole_chunk {
+            true => Some(packing::whole_chunk(key, pool)),
+            false => is_stale().then(|| packing::as_offered(key, pool)),
+        };
         let most_bytes = || self.allowance.left(now).saturating_add_signed(self.credit_bytes);
-        let missed = is_stale.then(|| packing::as_offered(key, pool));
         let missed = missed.filter(|it| bytes_of(it) <= most_bytes().max(LIGHT_BYTES));
         missed.unwrap_or_else(|| packing::with_unknown_ancestors(key, slot, recents, pool))
     }

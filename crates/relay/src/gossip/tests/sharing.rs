@@ -271,12 +271,7 @@ fn stale_offers_whose_chunks_have_grown_do_not_block_the_link() {
     let (mut mesh, mut coins) = (Mesh::new(2), 100..);
     mesh.delay = Duration::from_millis(150);
     mesh.link(0, 1);
-    let heavy = |coin| junk(coin).outputs(40).witness_pad(370_000).fee_sat(0).build();
-    let parents: Vec<Tx> = (0..20).map(heavy).collect();
-    for (parent, coin) in parents.iter().zip(20..) {
-        let payer = TxBuilder::new([Utxo::of(parent, 0), Utxo::genesis(coin)]).fee_sat(4_000_000);
-        mesh.submit(0, &[parent, &payer.build()]);
-    }
+    let parents = heavy_parents_with_payers(&mut mesh);
     mesh.run_ms(9_000);
     for coin in coins.by_ref().take(45_000) {
         mesh.submit_verified(0, &junk(coin).witness_pad(1_000).fee_sat(50_000).build());
@@ -288,6 +283,37 @@ fn stale_offers_whose_chunks_have_grown_do_not_block_the_link() {
     (20..40).for_each(|coin| mesh.submit(0, &[&junk(coin).fee_sat(4_100_000).build()]));
     for coin in coins.take(15) {
         mesh.run_ms(1_000);
+        let rescue = payment(coin, 90_000);
+        mesh.submit(0, &[&rescue]);
+        assert_arrives(&mut mesh, (1, &[&rescue]), 1_500, |_| {});
+    }
+}
+
+/// Each payer also spends a coin from 20 to 39.
+fn heavy_parents_with_payers(mesh: &mut Mesh) -> Vec<Tx> {
+    let heavy = |coin| junk(coin).outputs(40).witness_pad(370_000).fee_sat(0).build();
+    let parents: Vec<Tx> = (0..20).map(heavy).collect();
+    for (parent, coin) in parents.iter().zip(20..) {
+        let payer = TxBuilder::new([Utxo::of(parent, 0), Utxo::genesis(coin)]).fee_sat(4_000_000);
+        mesh.submit(0, &[parent, &payer.build()]);
+    }
+    parents
+}
+
+#[test]
+fn chunks_that_grow_between_a_page_and_its_requests_do_not_block_the_link() {
+    let mut mesh = Mesh::new(2);
+    for parent in heavy_parents_with_payers(&mut mesh) {
+        (1..40).for_each(|vout| mesh.submit_verified(0, &child(&parent, vout, 3_400)));
+    }
+    mesh.run_ms(9_000);
+    mesh.link(0, 1);
+    while mesh.members[1].pool.len() < 30 {
+        mesh.run_ms(1);
+    }
+    (20..40).for_each(|coin| mesh.submit(0, &[&junk(coin).fee_sat(4_100_000).build()]));
+    for coin in 100..105 {
+        mesh.run_ms(500);
         let rescue = payment(coin, 90_000);
         mesh.submit(0, &[&rescue]);
         assert_arrives(&mut mesh, (1, &[&rescue]), 1_500, |_| {});
