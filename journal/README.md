@@ -128,6 +128,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [The hostile tail](hostile-tail.md) | With blocks the machine runs out of cores and the attacked builders fall behind. Longer waits did not help. |
 | [A node that is behind](being-behind.md) | The backlog stays in the queues of offers, where it costs least and the best goes first. The collapse is gone, but only gossip alone meets its goal. |
 | [Catching up with a block](catching-up.md) | Signatures on several threads, and pools that fill again. Faster fetching did not help the hostile benchmark, whose gate passed once in nine runs. |
+| [Sharing time](sharing-time.md) | Traces showed unread links, blocks served before payments, and rescues behind ranks. The main loop now shares measured time, and a relay's block jobs give way. |
 | [Many machines](many-machines.md) | Each host judges its own traffic, and the timed packages follow from the seed, so a large run needs no centre. |
 | [Gossipsub](gossipsub.md) | It is quicker while it has the CPU, at three times ours and five times the bytes, so we keep announcing. |
 
