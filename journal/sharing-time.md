@@ -3,7 +3,16 @@
 [The last attempt](catching-up.md) left `ferro bench --hostile` failing its gate in two runs of three, with a longest turn of 29 to 60 ms whose cause was unknown.
 This time we traced first. All figures are real.
 
-FINAL
+**The gate now passes in three runs of three, and two of them meet all three goals for rescues.** These are of the release build of b9577cf ([reports](../results/hostile/b9577cf.txt)),
+which also has that day's other work on gossip and on the cost of blocks.
+
+| Run | Worst p99: courier (goal 0.5) | gossip (2) | `sendrawtransaction` (2) | Ordinary late | Longest turn, ms (10) | Switch, s |
+|---|--:|--:|--:|--:|--:|--:|
+| 1 | **0.81** | 1.16 | **2.07** | 0 of 743 | **401** | 3.1 |
+| 2 | 0.39 | 0.64 | 1.45 | 0 of 725 | **18** | 1.8 |
+| 3 | 0.39 | 0.74 | 1.05 | 0 of 731 | **21** | 2.3 |
+
+In the first run all five watched nodes had a turn of 383 to 401 ms, so we think that the whole machine stood still for that long. We have no other evidence of that.
 
 ## How we looked
 
@@ -30,7 +39,7 @@ The cores are all busy at the first block, and from the six rushed blocks until 
 
 - **Time is shared by measuring it.** After a slice of the node's own work, proven links and other threads may take twice as long. That replaced a count of turns and the exception for blocks.
 - **Requests for a block's transactions are only queued**, and the timer serves them between the node's other work.
-- **Gossip links take turns at the intake.** Within a line express goes first, and every other turn goes to the oldest.
+- **Gossip links take turns at the intake.** Their turns were at first by package, which let strangers with long checks starve an honest link, and are [now by size](../crates/relay/src/intake/queue.rs) (2644ecc, after the runs above). Within a line express goes first, and every other turn goes to the oldest.
 - **Strangers get a fifth of the reading** while proven links wait. They had a third.
 - **A relay's block jobs run at `job_niceness = 10`.** A builder's do not, since its template waits for its tip.
 
@@ -60,7 +69,8 @@ The first build passed here too, so only the slowest ordinary transaction says m
 
 Calm CPU is the same. `tools/compare-nodes BEFORE AFTER --seed 7` gave a relay 50.3 and 49.9 µs for each transaction, and a builder 70.7 and 69.1, in quick builds of 09dcf94 and 87da045.
 
-**While all cores are busy, tips come later.** One relay took 4.5 s in place of 2.3 over one rushed block, and the switch is slower in most runs. We did not time tips in the calm benchmark.
+**While all cores are busy, tips come later.** One relay took 4.5 s in place of 2.3 over one rushed block, and the switch was slower in every step above, until reorganizations became cheaper. We did not time tips in the calm benchmark.
+A relay's mean memory under attack is 322 to 347 MiB, and was 279 to 290. Blocks that wait longer may be the cause.
 
 ## What is left
 
