@@ -26,6 +26,9 @@ The light lane was 20 MiB/s, or 68,000 payments a second. It is meant to be what
 
 What is left is flat. The intake's queue takes about 6%.
 
+**The second copies are traced, and not cured.** In a run at 80,000 a second with counters added, 19,110 of the 19,146 requests that others stopped waiting for had been delivered, and stood in our own intake.
+We think that each feeder's quota is set by its pace while it has the node to itself, so that eight quotas are far over half a second of work. Waiting longer for a delivery would let a spoiled copy hide a rescue.
+
 ## Size
 
 Without tests, `gossip/` went from 6,095 lines to 6,487. We switched off 34 mechanisms, one at a time, and ran gossip's tests.
