@@ -28,4 +28,5 @@ pub use error::StartError;
 pub use gauges::{Gauges, TurnTimes};
 pub use handle::{NodeHandle, Stopped};
 pub use logs::start_logs;
-pub use start::{Exit, raise_file_limit, run};
+pub use main_loop::Exit;
+pub use start::{raise_file_limit, run};

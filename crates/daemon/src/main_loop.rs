@@ -33,6 +33,7 @@ use tokio::task::coop::unconstrained;
 use tokio::time::{Sleep, sleep};
 use tracing::debug;
 
+use crate::NodeHandle;
 use crate::gauges::{Gauges, TurnTimes};
 use crate::handle::{Request, Requests};
 use crate::hosts::Hosts;
@@ -40,7 +41,6 @@ use crate::pace::Pace;
 use crate::rpc::EventLog;
 use crate::storage::Storage;
 use crate::workers::Workers;
-use crate::{Exit, NodeHandle};
 
 /// A turn takes no new input after this long, so that replies leave and new arrivals are noticed.
 const TURN: Duration = Duration::from_millis(2);
@@ -50,6 +50,15 @@ const STRANGERS_TURN: Duration = Duration::from_micros(500);
 /// After a slice of the node's own work, proven links and other threads may take this many times as long
 /// before the next. A slice that was interrupted for longer counts only up to the limit.
 const INPUTS_SHARE: (u32, Duration) = (2, Duration::from_millis(30));
+
+/// How a node's run ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exit {
+    /// It was told to stop.
+    Stopped,
+    /// It must be run again, in a fresh process.
+    Restart,
+}
 
 pub(crate) struct MainLoop {
     node: Node,

@@ -15,7 +15,7 @@ use tracing::{info, warn};
 use crate::config::{Config, DefenceOff};
 use crate::error::StartError;
 use crate::hosts::{Bans, Hosts, Names, Origin};
-use crate::main_loop::{MainLoop, read_clock};
+use crate::main_loop::{Exit, MainLoop, read_clock};
 use crate::pace::Pace;
 use crate::rpc::{self, Auth, Authenticator, EventLog, Server};
 use crate::storage::Storage;
@@ -24,15 +24,6 @@ use crate::{NodeHandle, logs};
 
 /// File descriptors kept from couriers, for gossip, handshakes, RPC clients and the disk.
 const RESERVED_FILES: u64 = 4_800;
-
-/// How a node's run ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Exit {
-    /// It was told to stop.
-    Stopped,
-    /// It must be run again, in a fresh process.
-    Restart,
-}
 
 /// Runs a node on this thread until SIGTERM, SIGINT or the `stop` call. The process should exit
 /// afterwards: the pool's memory is left for the system to reclaim.

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use super::id::{Fingerprint, Magnitude, Salt, sat_per_kvb};
 use super::message::Offer;
-use super::packing::bytes_at;
+use super::packing::{bytes_at, is_relayable};
 
 /// An [`Offer`] before it is salted for a link.
 #[derive(Clone, Copy)]
@@ -90,9 +90,4 @@ impl Listing {
             bytes,
         })
     }
-}
-
-/// A chunk under the minimum feerate is a parent whose child has gone. It is never relayed.
-pub(super) fn is_relayable(chunk_feerate: FeeRate, pool: &Pool) -> bool {
-    chunk_feerate.cmp_rate(pool.limits().min_relay_feerate()).is_ge()
 }

@@ -1,11 +1,11 @@
 //! What goes into a package. The sender decides, so a parent that cannot pay for itself never
 //! travels alone.
 
+use ferro_linearize::FeeRate;
 use ferro_pool::{Chunk, Pool, TxKey};
 use smallvec::SmallVec;
 
 use super::id::{Fingerprint, sat_per_kvb};
-use super::listing::is_relayable;
 use super::message::{Package, Scope};
 use super::recent::Recents;
 use super::slots::PeerSlot;
@@ -76,4 +76,9 @@ pub(super) fn with_relatives(
 
 pub(super) fn package_of(keys: impl IntoIterator<Item = TxKey>, pool: &Pool) -> Package {
     keys.into_iter().filter_map(|key| pool.tx(key).cloned()).collect()
+}
+
+/// A chunk under the minimum feerate is a parent whose child has gone. It is never relayed.
+pub(super) fn is_relayable(chunk_feerate: FeeRate, pool: &Pool) -> bool {
+    chunk_feerate.cmp_rate(pool.limits().min_relay_feerate()).is_ge()
 }

@@ -20,13 +20,13 @@ use smallvec::SmallVec;
 use super::context::{Common, Context};
 use super::id::{Fingerprint, ShortId};
 use super::inventory::find_pooled;
-use super::listing::{Listing, is_relayable};
+use super::listing::Listing;
 use super::message::{
     GossipMessage, MAX_ITEMS, Offer, Package, PageEnd, PageStart, Scope, bytes_of,
 };
 use super::neighbour::Neighbour;
 use super::pacer::LIGHT_BYTES;
-use super::packing;
+use super::packing::{self, is_relayable};
 use super::recent::Recents;
 use super::relatives::{RELATIVES_BYTES, Relatives};
 use super::slots::{PeerSlot, PerPeer};

@@ -157,7 +157,8 @@ impl Visit<'_> {
             blocks,
             untimed,
             send_timed(&run, &share, &timed, joined.as_micros() as u64, record),
-            periods::read(&run, &share, &counts, record),
+            periods::read(&run, &share, &counts, |minute, reading| record
+                .add(Entry::Minute { minute, reading })),
         );
 
         sleep_until(start + script.length()).await;

@@ -8,7 +8,6 @@ use ferro_measure::{Ledger, Percentiles, Seconds};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep_until;
 
-use super::record::{Entry, Record};
 use crate::{Run, closing};
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -70,7 +69,12 @@ struct Minute {
 }
 
 /// Reads the meters of the nodes that `count`, for each whole minute of the traffic from now on.
-pub(super) async fn read(run: &Run, share: &[Member], counts: &[bool], record: &Record) {
+pub(super) async fn read(
+    run: &Run,
+    share: &[Member],
+    counts: &[bool],
+    record: impl Fn(usize, Reading),
+) {
     let minutes = run.setup.profile.duration.as_secs() / MINUTE.as_secs();
     let first = run.start.elapsed().as_secs().div_ceil(MINUTE.as_secs());
     let mut last = None;
@@ -102,7 +106,7 @@ pub(super) async fn read(run: &Run, share: &[Member], counts: &[bool], record: &
         if reading.spent[0].nodes > 0 {
             reading.ticks = [0, 1].map(|nth| ticks[nth].saturating_sub(old_ticks[nth]));
         }
-        record.add(Entry::Minute { minute: minute as usize - 1, reading });
+        record(minute as usize - 1, reading);
     }
 }
 
