@@ -14,7 +14,7 @@ const LISTED_RELAYS: usize = 200;
 /// The gateway has this many nodes, and acknowledges once all but one have saved a call.
 pub(super) const GATEWAY_NODES: usize = 3;
 
-/// The [`Cast`] of a plan. Every host works out the same one.
+/// The cast of a plan. Every host works out the same one.
 pub struct Parts {
     /// The nodes that the cast's places refer to: every builder, some relays, and the wallets' nodes.
     pub(super) listed: Vec<Member>,
