@@ -302,11 +302,8 @@ fn a_courier_with_parcels_notices_a_silent_builder_sooner_but_pings_it_first() {
     let [idle, early, late] = [0, 1, 2].map(|number| {
         let link = out.new_link();
         let builder = Contact { id: net::id(number), address: ([20, 0, 0, 1], 9).into() };
-        let (version, purpose) = (crate::wire::VERSION, Purpose::Courier);
-        let hello = Hello { version, network: 0, purpose, listen_port: 0, insists: false };
         peers.handle_dial(&mut out, Moment::START, link, builder);
-        peers.handle_link_up(&mut out, Moment::START, link, builder);
-        peers.handle_message(&mut out, Moment::START, link, PeerMessage::Hello(hello)).unwrap();
+        peers.handle_link_up(&mut out, Moment::START, link, builder).unwrap();
         link
     });
     let mut closed = Vec::new();
