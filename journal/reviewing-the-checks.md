@@ -100,3 +100,25 @@ In seed 18836 a builder's pool was half refilled after a restart, and its templa
 one rung more than it needed a moment later. We did not ease the model.
 
 Both were taken up later: [the islands](traced-last.md) and [the ladders](overpaying-ladders.md).
+
+## The third review, from edc33df on
+
+The reader had written none of it. The judge, the fault runs and the scenarios did not change. Four tests had been eased. Each is strict again, and passes with the node as it was.
+
+| What had been eased | Now |
+|---|---|
+| The saved packages' model demanded that a stranded node ask to start over, but no longer that it prunes. The other tests of the node, and the fuzzer, ignored that request (6f1be3b). | All fail if a node that has every block asks. |
+| A test of a rising price had named the wrong rung, and then accepted any (09dcf94). | It names the right one. |
+| A test of orphans lost its slowest and its fastest flood when its set-up was mended (db3af1f). | Both are back. |
+| A peer that syncs too fast sent a request each millisecond, not 200 at once (55a8033). | It sends them at once. |
+
+Three excuses are new, so they are changed limits. Each replaces a check that a correct node could fail, and we left them.
+
+- **`too-large-cluster`** is right if the package and its ancestors are too large at the tip that the refusing node had shown (5cc5ae6). That is rule 4. Tips are polled every 200 ms, so a
+  wrong refusal just after a block can pass. A timed package that is refused still counts as late.
+- **A ladder may skip a rung** that a restored package would defeat (11587b4). The model checks that the pool restored something in that step, but not that it was this package.
+- **A node on another machine has stopped** if that machine is silent for 4.5 s (e1c15f8). So a builder that is cut off from the observer leaves the count. On one machine,
+  `ferro bench --hostile` has the same attacks, waits, polls and gates as before.
+
+The bound on orphans that cross twice is again that of edc33df, since the change that tightened it was taken back (eb7b753). As strict as before, or stricter: 6232390, 440ee7f, 20b46bd, 9b8c1fa,
+b25eb51 and b1203a5. ebf45ed and b099f58 changed no check, and added no test of a node that is out of touch.

@@ -156,7 +156,13 @@ impl World {
                 Output::Event(event) => self.hosts[index].take_event(&event),
                 Output::RememberContacts(contacts) => self.hosts[index].contacts = contacts,
                 // Only a mishap restarts a node.
-                Output::Restart => {}
+                Output::Restart => {
+                    let pruned_height = self.hosts[index].node.chain().pruned_height();
+                    assert!(
+                        pruned_height > 0,
+                        "node {index} has every block, and would start over"
+                    );
+                }
                 Output::Stop(damage) => panic!("node {index} stopped: {damage}"),
             }
         }

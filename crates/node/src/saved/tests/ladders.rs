@@ -395,5 +395,5 @@ fn a_rung_below_the_least_gives_way_when_the_price_that_it_relied_on_rises() {
 
     rig.going_price = Some(FeeRate::new(100, 1));
     rig.settle();
-    assert!(rig.pool.contains(&parent.txid()), "the pool takes the first rung");
+    assert!(rig.pool.contains(&children[1].txid()), "the first rung lets the second in");
 }

@@ -170,7 +170,11 @@ impl Rig {
                 Output::Write(write) => self.hosts[host].saved.push(write, self.now),
                 Output::Event(event) => self.hosts[host].events.push(event),
                 Output::RememberContacts(_) => {}
-                Output::Restart => self.hosts[host].wants_restart = true,
+                Output::Restart => {
+                    let pruned_height = self.node(host).chain().pruned_height();
+                    assert!(pruned_height > 0, "a node that has every block asks to start over");
+                    self.hosts[host].wants_restart = true;
+                }
                 Output::Stop(error) => panic!("the node stopped: {error}"),
             }
         }

@@ -77,8 +77,8 @@ fn a_peer_that_syncs_too_fast_gets_empty_pages_and_is_still_read() {
             0,
             GossipMessage::SyncPool { start: PageStart::Next, limit: u16::MAX, height: 0 },
         );
-        mesh.run_ms(1);
     }
+    mesh.run_ms(200);
     let empty = GossipMessage::Page { end: PageEnd::More, offers: Vec::new() };
     assert_eq!(mesh.to_puppets.last(), Some(&(9, empty)));
     assert_eq!(mesh.members[0].gossip.stats().pauses, 0);

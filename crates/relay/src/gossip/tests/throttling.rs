@@ -217,7 +217,7 @@ fn no_rate_or_weight_of_orphans_keeps_back_a_rescue_s_parent() {
 /// The junk and the rescue reach member 2 by one link, so only member 1 can tell them apart.
 #[test]
 fn orphans_that_join_a_rescue_two_links_earlier_do_not_keep_back_its_parent() {
-    for (pad, per_step) in [(0, 5), (1_000, 8), (1_000, 25), (20_000, 2)] {
+    for (pad, per_step) in [(0, 4), (0, 5), (0, 40), (1_000, 8), (1_000, 25), (20_000, 2)] {
         let mut mesh = Mesh::line(4);
         let commitment = TxBuilder::new([Utxo::genesis(0)]).outputs(2).pad(5_000).build();
         let coins = [Utxo::of(&commitment, 1), Utxo::genesis(1 << 29)];
