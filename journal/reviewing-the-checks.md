@@ -121,4 +121,5 @@ Three excuses are new, so they are changed limits. Each replaces a check that a 
   `ferro bench --hostile` has the same attacks, waits, polls and gates as before.
 
 The bound on orphans that cross twice is again that of edc33df, since the change that tightened it was taken back (eb7b753). As strict as before, or stricter: 6232390, 440ee7f, 20b46bd, 9b8c1fa,
-b25eb51 and b1203a5. ebf45ed and b099f58 changed no check, and added no test of a node that is out of touch.
+b25eb51 and b1203a5. ebf45ed and b099f58 changed no check, and added none. A test now shows what a ladder does while its node is out of touch.
+Only the fault runs show that a node knows when it is.

@@ -357,6 +357,21 @@ fn only_the_block_that_was_on_its_way_counts_from_the_rung_before() {
 }
 
 #[test]
+fn a_block_that_a_node_finds_when_it_is_back_in_touch_counts_from_the_rung_before() {
+    for (was_out_of_touch, later_s, due) in [(true, 0, 2), (false, 0, 3), (true, 30, 3)] {
+        let mut rig = with_ladder(Limits::default(), 50);
+        (rig.going_price, rig.is_out_of_touch) = (Some(FeeRate::new(1, 1)), was_out_of_touch);
+        rig.hear_quotes(&[10_000], 1);
+        assert_eq!(rig.rung(), (2, Pooled));
+
+        rig.is_out_of_touch = false;
+        rig.run_for(Duration::from_secs(later_s));
+        rig.mine(&[]);
+        assert_eq!(rig.rung(), (due, Pooled));
+    }
+}
+
+#[test]
 fn a_builders_half_refilled_pool_costs_no_rung() {
     let mut rig = with_ladder(Limits { block_vbytes: 2_000, ..Limits::default() }, 50);
     // The large one leaves no room for the rung, unless the small one has left no room for it.

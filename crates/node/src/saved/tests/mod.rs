@@ -32,6 +32,7 @@ struct Rig {
     /// Present if it plays a relay, which goes by this price and not by its own template.
     going_price: Option<FeeRate>,
     coming: Option<Coming>,
+    is_out_of_touch: bool,
     disk: Arc<MemorySaved>,
     is_disk_full: bool,
     writes: VecDeque<Write>,
@@ -54,6 +55,7 @@ impl Rig {
             settings,
             going_price: None,
             coming: None,
+            is_out_of_touch: false,
             disk,
             is_disk_full: false,
             writes: VecDeque::new(),
@@ -81,7 +83,7 @@ impl Rig {
             clock,
             is_ready: true,
             coming: self.coming,
-            is_out_of_touch: false,
+            is_out_of_touch: self.is_out_of_touch,
         };
         let result = act(&mut self.saved, &mut cx);
         for change in self.pool.drain_changes() {
