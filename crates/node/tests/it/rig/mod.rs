@@ -6,9 +6,10 @@ mod stranger;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use ferro_chain::MemoryStore;
-use ferro_node::{Call, CallId, Disk, Event, Input, Node, Output, Reply, Settings};
+use ferro_node::{Call, CallId, Disk, Event, Input, Job, Node, Output, Reply, Settings};
 use ferro_relay::courier::CourierMessage;
 use ferro_relay::gossip::{GossipMessage, Package};
 use ferro_relay::wire::Message;
@@ -32,9 +33,15 @@ pub struct Rig {
     pub carries_parcels: bool,
     /// If this is set, every push is answered with the claim that this keeps it out.
     pub claimed_rival: Option<Package>,
+    /// How long a message between hosts takes.
+    pub delay: Duration,
     /// Replies that nobody has taken yet, oldest first.
     pub replies: VecDeque<(CallId, Reply)>,
+    /// If this is set, it gathers what hosts send to anyone who is not a host.
+    pub to_strangers: Option<Vec<(End, Message)>>,
     inbox: VecDeque<(usize, Input)>,
+    /// Inputs that are still on their way, by when they are due.
+    coming: BTreeMap<(Moment, u64), (usize, Input)>,
     links: BTreeMap<End, End>,
     strangers: Vec<End>,
     /// Counts calls, starts and strangers, to give each a name of its own.
@@ -51,6 +58,9 @@ pub struct Host {
     /// A paused node takes no inputs. They wait for it, and its links stay open.
     pub is_paused: bool,
     pub wants_restart: bool,
+    /// How long its jobs take for each signature, one after another.
+    pub signature_time: Duration,
+    verifies_until: Moment,
     node: Option<Box<Node>>,
     timeout: Moment,
 }
@@ -65,6 +75,8 @@ impl Rig {
             events: Vec::new(),
             is_paused: false,
             wants_restart: false,
+            signature_time: Duration::ZERO,
+            verifies_until: Moment::START,
             node: None,
             timeout: Moment::NEVER,
         };
@@ -74,8 +86,11 @@ impl Rig {
             carries_gossip: true,
             carries_parcels: true,
             claimed_rival: None,
+            delay: Duration::ZERO,
             replies: VecDeque::new(),
+            to_strangers: None,
             inbox: VecDeque::new(),
+            coming: BTreeMap::new(),
             links: BTreeMap::new(),
             strangers: Vec::new(),
             serial: seed << 24,
@@ -113,6 +128,7 @@ impl Rig {
         (host.node, host.timeout) = (None, Moment::NEVER);
         host.saved.lose_power(surviving_writes);
         self.inbox.retain(|(to, _)| *to != index);
+        self.coming.retain(|_, (to, _)| *to != index);
         self.strangers.retain(|(to, _)| *to != index);
         let ends: Vec<End> = self.links.keys().copied().filter(|end| end.0 == index).collect();
         ends.into_iter().for_each(|end| self.hang_up(end));
@@ -148,11 +164,33 @@ impl Rig {
             [(host.saved.due_at().max(now), false, index), (host.timeout.max(now), true, index)]
         });
         let (at, is_timer, index) = next.min().expect("there is a host");
+        if let Some(first) = self.coming.first_entry().filter(|it| it.key().0 <= at.min(end)) {
+            self.now = first.key().0.max(now);
+            return Some(first.remove());
+        }
         self.now = at.min(end).max(now);
         (at <= end).then(|| match is_timer {
             true => (index, Input::Timer),
             false => (index, self.hosts[index].saved.finish()),
         })
+    }
+
+    fn queue_at(&mut self, at: Moment, host: usize, input: Input) {
+        if at <= self.now {
+            return self.inbox.push_back((host, input));
+        }
+        let serial = self.next_serial();
+        self.coming.insert((at, serial), (host, input));
+    }
+
+    fn run_job(&mut self, index: usize, job: Job) {
+        let (host, mut done_at) = (&mut self.hosts[index], self.now);
+        if let Job::Verify(job) = &job {
+            done_at =
+                done_at.max(host.verifies_until) + host.signature_time * job.signatures() as u32;
+            host.verifies_until = done_at;
+        }
+        self.queue_at(done_at, index, Input::JobDone(job.run()));
     }
 
     fn deliver(&mut self, host: usize, input: Input) {
@@ -166,7 +204,7 @@ impl Rig {
             match output {
                 Output::Link(action) => self.act_on_link(host, action),
                 Output::Reply(id, reply) => self.replies.push_back((id, reply)),
-                Output::Job(job) => self.inbox.push_back((host, Input::JobDone(job.run()))),
+                Output::Job(job) => self.run_job(host, job),
                 Output::Write(write) => self.hosts[host].saved.push(write, self.now),
                 Output::Event(event) => self.hosts[host].events.push(event),
                 Output::RememberContacts(_) => {}
@@ -199,7 +237,9 @@ impl Rig {
                     _ => false,
                 };
                 if let Some(&(to, link)) = self.links.get(&(host, link)).filter(|_| !is_dropped) {
-                    self.inbox.push_back((to, Input::Message(link, message)));
+                    self.queue_at(self.now + self.delay, to, Input::Message(link, message));
+                } else if let Some(heard) = self.to_strangers.as_mut().filter(|_| !is_dropped) {
+                    heard.push(((host, link), message));
                 }
             }
             LinkAction::Close { link, .. } => self.hang_up((host, link)),
@@ -223,12 +263,12 @@ impl Rig {
     /// Closes a link from one end. The other end hears of it after what was already sent.
     fn hang_up(&mut self, end: End) {
         self.strangers.retain(|other| *other != end);
-        self.inbox.retain(|(to, input)| {
-            !matches!(input, Input::Message(link, _) | Input::LinkDown(link) if (*to, *link) == end)
-        });
+        let is_kept = |(to, input): &(usize, Input)| !matches!(input, Input::Message(link, _) | Input::LinkDown(link) if (*to, *link) == end);
+        self.inbox.retain(is_kept);
+        self.coming.retain(|_, it| is_kept(it));
         if let Some((host, link)) = self.links.remove(&end) {
             self.links.remove(&(host, link));
-            self.inbox.push_back((host, Input::LinkDown(link)));
+            self.queue_at(self.now + self.delay, host, Input::LinkDown(link));
         }
     }
 

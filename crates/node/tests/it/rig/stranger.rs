@@ -5,7 +5,7 @@ use ferro_node::Input;
 use ferro_relay::gossip::{GossipMessage, Salt};
 use ferro_relay::peers::{Hello, PeerMessage};
 use ferro_relay::wire::{Message, VERSION};
-use ferro_relay::{NodeId, Purpose};
+use ferro_relay::{LinkId, NodeId, Purpose};
 
 use super::Rig;
 
@@ -23,11 +23,22 @@ impl Rig {
         host: usize,
         purpose: Purpose,
         messages: impl IntoIterator<Item = Message>,
-    ) {
-        let serial = self.next_serial().to_le_bytes();
+    ) -> LinkId {
+        let serial = (self.serial + 1).to_le_bytes();
+        self.say_from([60 + serial[1] % 32, serial[0], 0, 1], host, purpose, messages)
+    }
+
+    /// The same from a chosen address.
+    pub fn say_from(
+        &mut self,
+        ip: [u8; 4],
+        host: usize,
+        purpose: Purpose,
+        messages: impl IntoIterator<Item = Message>,
+    ) -> LinkId {
         let mut peer = NodeId([0xee; 32]);
-        peer.0[..8].copy_from_slice(&serial);
-        let address = ([60 + serial[1] % 32, serial[0], 0, 1], 40_000).into();
+        peer.0[..8].copy_from_slice(&self.next_serial().to_le_bytes());
+        let address = (ip, 40_000).into();
         let link = self.node_mut(host).new_link();
         let network = self.hosts[host].settings.membership.network.id;
         let hello = Hello { version: VERSION, network, purpose, listen_port: 0, insists: true };
@@ -35,6 +46,14 @@ impl Rig {
         self.strangers.push((host, link));
         self.inbox.push_back((host, Input::LinkUp { link, peer, address }));
         self.inbox.extend(messages.map(|message| (host, Input::Message(link, message))));
+        link
+    }
+
+    /// A stranger says one thing more. Returns false if its link has been closed.
+    pub fn say_on(&mut self, host: usize, link: LinkId, message: impl Into<Message>) -> bool {
+        let is_open = self.strangers.contains(&(host, link));
+        self.inbox.extend(is_open.then(|| (host, Input::Message(link, message.into()))));
+        is_open
     }
 
     /// Every stranger hangs up.

@@ -169,3 +169,18 @@ fn an_offer_of_more_parts_than_a_package_has_is_not_kept() {
     builder.step(Some((LinkId(1), offer)), &view, Moment::START);
     assert_eq!((builder.endpoint.stats().refused, builder.pool.len()), (1, 0));
 }
+
+/// Each new link asks after the earlier parcel, and is answered at once.
+#[test]
+#[ignore = "any answer ends the second try"]
+fn a_rescue_that_waits_for_the_intake_does_not_lose_its_place_over_and_over() {
+    let mut network = Network::new(1, &Settings::default());
+    network.send_known(1);
+    network.builders[0].backlog = Duration::from_millis(1_500);
+    let id = network.send(0, &rescue(10_000, 1));
+    let seconds = (1..=30).find(|_| {
+        network.run_ms(1_000);
+        network.holding(id) == 1
+    });
+    assert_eq!((seconds, network.dials), (Some(3), 2));
+}

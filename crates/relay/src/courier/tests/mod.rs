@@ -27,6 +27,8 @@ struct Builder {
     is_frozen: bool,
     /// Whether dials go unanswered.
     is_crowded: bool,
+    /// How long an offer waits for the intake. Questions do not.
+    backlog: Duration,
 }
 
 enum Packet {
@@ -57,6 +59,7 @@ impl Builder {
             is_ready: true,
             is_frozen: false,
             is_crowded: false,
+            backlog: Duration::ZERO,
         }
     }
 
@@ -165,7 +168,13 @@ impl Network {
                     Packet::Up(link)
                 }
                 LinkAction::Send { link, message } => {
-                    Packet::ToEndpoint(link, over_the_wire(&message))
+                    let (message, mut at) = (over_the_wire(&message), self.now + ONE_WAY);
+                    if let CourierMessage::Offer(..) = message {
+                        let builder = self.builders.iter().find(|it| it.link == Some(link));
+                        at += builder.map_or(Duration::ZERO, |it| it.backlog);
+                    }
+                    self.post(at, Packet::ToEndpoint(link, message));
+                    continue;
                 }
                 LinkAction::Close { link, .. } | LinkAction::Pause { link, .. } => {
                     self.cut(link);
@@ -173,8 +182,12 @@ impl Network {
                 }
                 LinkAction::Credit { .. } => continue,
             };
-            self.packets.push_back((self.now + ONE_WAY, packet));
+            self.post(self.now + ONE_WAY, packet);
         }
+    }
+
+    fn post(&mut self, at: Moment, packet: Packet) {
+        self.packets.insert(self.packets.partition_point(|it| it.0 <= at), (at, packet));
     }
 
     fn deliver(&mut self, packet: Packet) {
@@ -197,7 +210,7 @@ impl Network {
         for action in self.builders[at].step(message, &self.chain, self.now) {
             let LinkAction::Send { link, message } = action else { panic!("{action:?}") };
             let packet = Packet::ToCourier(link, over_the_wire(&message));
-            self.packets.push_back((self.now + ONE_WAY, packet));
+            self.post(self.now + ONE_WAY, packet);
         }
     }
 

@@ -319,3 +319,43 @@ fn chunks_that_grow_between_a_page_and_its_requests_do_not_block_the_link() {
         assert_arrives(&mut mesh, (1, &[&rescue]), 1_500, |_| {});
     }
 }
+
+#[test]
+fn a_stream_of_orphans_does_not_keep_back_a_rescue_s_heavy_parent() {
+    cross_among_orphans(380_000, (10_000, 0), 6);
+    cross_among_orphans(380_000, (0, 30_000), 2);
+    cross_among_orphans(120_000, (0, 10_000), 20);
+}
+
+/// Orphans come every 10 ms. Their parents or their siblings take more than the rate for relatives.
+fn cross_among_orphans(pad: usize, (parent_pad, sibling_pad): (usize, usize), per_step: usize) {
+    let mut mesh = Mesh::line(3);
+    add_strangers(&mut mesh, 1, 10..110);
+    mesh.run_ms(300);
+    let commitment = TxBuilder::new([Utxo::genesis(0)]).outputs(2).witness_pad(pad).build();
+    let coins = [Utxo::of(&commitment, 1), Utxo::genesis(1 << 29)];
+    mesh.submit(2, &[&junk(1 << 29).fee_sat(5_000_000).build()]);
+    mesh.submit(0, &[&commitment, &TxBuilder::new(coins).fee_sat(5_000_000).build()]);
+    let pin_and_feed = |coin| {
+        let parent = junk(coin).outputs(21).witness_pad(parent_pad).fee_sat(2_000_000).build();
+        let sibling = TxBuilder::new([Utxo::of(&parent, 20)]).witness_pad(sibling_pad);
+        mesh.submit_verified(2, &junk(coin).fee_sat(2_000_000).build());
+        mesh.submit_verified(1, &parent);
+        mesh.submit_verified(1, &sibling.fee_sat(30_000).build());
+        parent
+    };
+    let parents: Vec<Tx> = (1..=200 * per_step as u32).map(pin_and_feed).collect();
+    mesh.run_ms(15_000);
+    let mut orphans = 0..20 * parents.len();
+    let mut attack = |mesh: &mut Mesh| {
+        for at in orphans.by_ref().take(per_step) {
+            let orphan = child(&parents[at % parents.len()], (at / parents.len()) as u32, 90_000);
+            bring(mesh, (10 + at % 100, 1), orphan, Magnitude::MAX);
+        }
+        mesh.to_puppets.clear();
+    };
+    run(&mut mesh, 5_000, &mut attack);
+    let rescue = child(&commitment, 0, 200_000);
+    mesh.submit(0, &[&rescue]);
+    assert_arrives(&mut mesh, (2, &[&commitment, &rescue]), 1_000, attack);
+}
