@@ -56,8 +56,8 @@ pub(super) struct Route {
     owes_since: Moment,
     /// Whether a new parcel would be read sooner on a new link.
     is_stuck: bool,
-    /// Whether this link took the place of a stuck one, and has had no answer either. Then the builder
-    /// is slow, and yet another link would only lose our place.
+    /// Whether this link took the place of a stuck one, and has had new parcels waiting ever since.
+    /// Then the builder is slow, and yet another link would only lose our place.
     is_second_try: bool,
     /// One bit for each parcel, by its place.
     holding: Vec<u64>,
@@ -185,7 +185,8 @@ impl Route {
             self.repeats.note_new_parcel_answered();
         }
         self.in_flight_bytes -= bytes;
-        (self.owes_since, self.is_second_try) = (at.now, false);
+        self.owes_since = at.now;
+        self.is_second_try &= self.has_new_parcel();
         let Some(parcel) = at.parcels.get(&id) else { return false };
         let was_holding = self.holds(parcel);
         if answer != Answer::Later {

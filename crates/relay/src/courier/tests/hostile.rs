@@ -172,7 +172,6 @@ fn an_offer_of_more_parts_than_a_package_has_is_not_kept() {
 
 /// Each new link asks after the earlier parcel, and is answered at once.
 #[test]
-#[ignore = "any answer ends the second try"]
 fn a_rescue_that_waits_for_the_intake_does_not_lose_its_place_over_and_over() {
     let mut network = Network::new(1, &Settings::default());
     network.send_known(1);
