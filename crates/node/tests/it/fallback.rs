@@ -55,7 +55,6 @@ fn island() -> Rig {
 }
 
 #[test]
-#[ignore = "an evicted courier stays away"]
 fn a_payment_leaves_by_courier_although_strangers_once_took_the_node_s_places() {
     let mut rig = island();
     run_ms(&mut rig, 20_000);

@@ -91,6 +91,11 @@ impl Dialer {
         self.is_dismissed = true;
     }
 
+    /// A parcel may come within seconds, so no wait is longer than if it had.
+    pub(super) fn expect_parcel(&mut self) {
+        (self.is_dismissed, self.wait) = (false, self.wait.min(LONGEST_WAIT_IN_USE));
+    }
+
     /// Waits about twice as long as last time. Chance keeps those who lost a builder together from
     /// coming back together. The time spent on a dial that failed counts as waiting.
     /// Returns false if it was only the dial for a replacement.

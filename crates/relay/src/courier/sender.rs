@@ -144,11 +144,11 @@ impl Courier {
         }
     }
 
-    /// Opens the links if they are closed, and keeps them open.
+    /// Opens the links if they are closed, even those that a full builder closed, and keeps them open.
     pub fn warm_up(&mut self, now: Moment) {
-        if self.warm_until.replace(now + self.warm_for).is_none() {
-            self.next_timeout = Moment::START;
-        }
+        self.warm_until = Some(now + self.warm_for);
+        self.routes.iter_mut().for_each(|route| route.dialer.expect_parcel());
+        self.next_timeout = Moment::START;
     }
 
     /// Turns dialling off, or on again.
