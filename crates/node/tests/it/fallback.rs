@@ -73,7 +73,6 @@ fn a_payment_leaves_by_courier_although_strangers_once_took_the_node_s_places() 
 }
 
 #[test]
-#[ignore = "a new source forgets the misses"]
 fn a_payment_leaves_by_courier_although_subscribers_make_room_while_it_is_watched() {
     let mut rig = island();
     rig.kill(RELAY, 0);

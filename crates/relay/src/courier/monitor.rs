@@ -111,7 +111,8 @@ impl DeliveryMonitor {
             {
                 outbox.send(link, CourierMessage::WantArrivals(true));
                 self.sources[index] = Some(Source { link, since: Moment::NEVER, last_heard: now });
-                self.payments.iter_mut().for_each(|it| it.misses[index] = Some(0));
+                // What its predecessor lacked still counts, or strangers could start each count afresh.
+                self.payments.iter_mut().for_each(|it| _ = it.misses[index].get_or_insert(0));
             }
         }
     }
@@ -132,7 +133,7 @@ impl DeliveryMonitor {
             let misses = &mut payment.misses[index];
             if is_full {
                 *misses = Some(MISSES);
-            } else if payment.sent >= since {
+            } else if payment.sent >= since || *misses > Some(0) {
                 *misses = misses.filter(|_| !arrivals.may_hold(&payment.txid));
                 *misses = misses.map(|count| count.saturating_add(1));
             }
