@@ -95,10 +95,11 @@ impl Node {
         }
     }
 
-    /// A payment with its unconfirmed ancestors, if it is pooled or only lacks room, and at least what it pays.
+    /// A payment with its unconfirmed ancestors, if it is pooled or saved, and the feerate to rank it by.
+    /// A rival may hold its place here alone, or only for the moment.
     fn lost_payment(&self, txid: Txid) -> Option<(Vec<Tx>, FeeRate)> {
         let Some(key) = self.pool.key_of(&txid) else {
-            let txs = self.saved.kept_out(txid, &self.pool, &self.chain).ok()?;
+            let txs = self.saved.waiting(txid, &self.pool, &self.chain).ok()?;
             return (!txs.is_empty()).then(|| (txs, self.saving_price()));
         };
         let keys = self.pool.ancestors(key).chain([key]);

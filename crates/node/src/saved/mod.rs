@@ -261,7 +261,17 @@ impl Saved {
         pool: &Pool,
         chain: &dyn ChainView,
     ) -> Result<Vec<Tx>, StorageError> {
-        status::kept_out(&self.reconciler, txid, pool, chain)
+        status::kept_out(&self.reconciler, (txid, false), pool, chain)
+    }
+
+    /// The same, whatever keeps it out.
+    pub(crate) fn waiting(
+        &self,
+        txid: Txid,
+        pool: &Pool,
+        chain: &dyn ChainView,
+    ) -> Result<Vec<Tx>, StorageError> {
+        status::kept_out(&self.reconciler, (txid, true), pool, chain)
     }
 
     pub(crate) fn list(

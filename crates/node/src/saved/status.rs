@@ -141,13 +141,13 @@ pub(super) fn latest(
 /// unconfirmed ancestors. Empty if there is none with this txid.
 pub(super) fn kept_out(
     reconciler: &Reconciler,
-    txid: Txid,
+    (txid, for_any_reason): (Txid, bool),
     pool: &Pool,
     chain: &dyn ChainView,
 ) -> Result<Vec<Tx>, StorageError> {
     for (slot, entry) in reconciler.records.catalog.find(Subject::Tx(txid)) {
         // One that has yet to have its look may be such a one too.
-        let may_be = entry.is_under_floor || entry.state == State::Unjudged;
+        let may_be = for_any_reason || entry.is_under_floor || entry.state == State::Unjudged;
         if entry.is_open() && may_be && !pool.contains(&txid) {
             let record = reconciler.records.get(slot)?;
             let mut shown = record.txids(reconciler.ladders.shown(slot));

@@ -94,7 +94,6 @@ fn a_payment_leaves_by_courier_although_subscribers_make_room_while_it_is_watche
 
 /// The counterparty's rival is there from the seventh second to the ninth. Then it is cycled out.
 #[test]
-#[ignore = "only what is pooled is sent"]
 fn a_payment_leaves_by_courier_although_it_was_displaced_at_the_eighth_second() {
     let mut rig = island();
     run_ms(&mut rig, 20_000);

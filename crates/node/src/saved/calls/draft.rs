@@ -220,7 +220,7 @@ pub(super) fn ancestors_kept_out(
     let is_among = |txs: &[Tx], txid: Txid| txs.iter().any(|tx| tx.txid() == txid);
     // The pool refuses a longer list at once, and looking through it would be slow.
     for parent in txs.iter().take(2 * MAX_RUNGS).flat_map(parents) {
-        let family = kept_out(reconciler, parent, cx.pool, cx.chain)?;
+        let family = kept_out(reconciler, (parent, false), cx.pool, cx.chain)?;
         for tx in family {
             if !is_among(txs, tx.txid()) && !is_among(&found, tx.txid()) {
                 found.push(tx);
