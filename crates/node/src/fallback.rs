@@ -12,7 +12,7 @@ use crate::{Node, Submission};
 
 /// Saved packages number their parcels from zero, and payments from here.
 const FIRST_SERIAL: u64 = 1 << 62;
-/// How long the courier looks after a payment. Once one builder has it, gossip takes it to the rest.
+/// How often a payment's receipts are looked at. Once one builder has it, gossip takes it to the rest.
 const CARRIED_FOR: Duration = Duration::from_secs(30);
 /// The payments that it looks after at once, so that they never crowd out saved packages.
 const CARRIED_PAYMENTS: usize = 4_096;
@@ -24,7 +24,7 @@ pub(crate) struct CourierFallback {
     /// What gossip has failed to deliver. The delivery monitor's own bound holds for it.
     lost: VecDeque<Txid>,
     /// What the courier has, and since when.
-    carried: VecDeque<(ParcelId, Moment)>,
+    carried: VecDeque<(ParcelId, Txid, Moment)>,
     sent: u64,
 }
 
@@ -83,15 +83,20 @@ impl Node {
             let fallback = &mut self.fallback;
             let id = ParcelId { priority: feerate.into(), serial: FIRST_SERIAL + fallback.sent };
             self.courier.send(id, txs.into(), &mut self.outbox, now);
-            fallback.carried.push_back((id, now));
+            fallback.carried.push_back((id, txid, now));
             fallback.sent += 1;
         }
         let fallback = &mut self.fallback;
-        while let Some(&(id, since)) = fallback.carried.front()
+        while let Some(&(id, txid, since)) = fallback.carried.front()
             && (now - since > CARRIED_FOR || fallback.carried.len() > CARRIED_PAYMENTS)
         {
-            self.courier.forget(id);
             fallback.carried.pop_front();
+            let has_room = fallback.carried.len() < CARRIED_PAYMENTS;
+            if has_room && self.courier.receipts(id).holding == 0 && self.saved.holds(&txid) {
+                fallback.carried.push_back((id, txid, now));
+            } else {
+                self.courier.forget(id);
+            }
         }
     }
 

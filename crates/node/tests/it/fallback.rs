@@ -112,7 +112,6 @@ fn a_payment_leaves_by_courier_although_it_was_displaced_at_the_eighth_second() 
 
 /// Only the builders see the rival, and it is cycled out after 40 s.
 #[test]
-#[ignore = "the courier gives up after 30 s"]
 fn a_payment_leaves_by_courier_although_it_was_pinned_for_long() {
     let mut rig = island();
     run_ms(&mut rig, 20_000);
