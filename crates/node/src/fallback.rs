@@ -66,13 +66,8 @@ impl Node {
     pub(crate) fn handle_fallback_timeout(&mut self) {
         let now = self.clock.now;
         if now >= self.fallback.monitor.poll_timeout() {
-            // A node that has gossip links to most of the builders is not cut off from them. It can
-            // still need the courier: gossip carries little of what full relays have no room for,
-            // and after a reorganization that can be a lot.
-            let at_risk = 2 * self.gossip.builder_peers() <= self.courier.builder_count()
-                || self.going.is_holding();
             let monitor = &mut self.fallback.monitor;
-            monitor.review(at_risk, &self.courier.open_links(), &mut self.outbox, now);
+            monitor.review(&self.courier.open_links(), &mut self.outbox, now);
             if monitor.is_watching() {
                 self.courier.warm_up(now);
             }

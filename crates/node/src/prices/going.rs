@@ -60,10 +60,6 @@ impl GoingPrice {
         self.held = Some((price.lower(earlier_price), blocks.max(blocks_left)));
     }
 
-    pub fn is_holding(&self) -> bool {
-        self.held.is_some()
-    }
-
     /// The lower medians of what builders have reported since the block before last.
     pub fn reported(&self) -> Option<Report> {
         self.reported

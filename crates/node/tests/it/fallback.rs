@@ -8,7 +8,7 @@ use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_node::{Call, Settings, Submission};
 use ferro_relay::courier::CourierMessage;
 use ferro_relay::gossip::{GossipMessage, Magnitude, Offer, Package, Salt, ShortId};
-use ferro_relay::peers::PeerMessage;
+use ferro_relay::peers::{PeerInfo, PeerMessage};
 use ferro_relay::wire::Message;
 use ferro_relay::{LinkId, Purpose};
 
@@ -138,7 +138,8 @@ fn line(dials_builder: bool) -> Rig {
     settings[2].membership.listen_port = 0;
     let mut rig = Rig::new(settings, 1);
     run_ms(&mut rig, 20_000);
-    assert_eq!([1, 2].map(|host| rig.node(host).gossip().builder_peers()), [1, 0]);
+    let is_builder = |it: &PeerInfo| it.peer.is_builder && it.peer.purpose == Purpose::Gossip;
+    assert_eq!([1, 2].map(|host| rig.node(host).peers().iter().any(is_builder)), [true, false]);
     rig
 }
 
@@ -218,7 +219,6 @@ fn long_checks_at_the_builder_do_not_keep_back_a_distant_node_s_payment() {
 }
 
 #[test]
-#[ignore = "a neighbour of most builders keeps no watch"]
 fn long_checks_at_the_builder_do_not_keep_back_its_neighbour_s_payment() {
     cross_while_checks_are_busy(1);
 }

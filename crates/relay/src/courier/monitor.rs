@@ -92,21 +92,19 @@ impl DeliveryMonitor {
     }
 
     /// Replaces the sources that are gone or silent by others of `links`, the open links to builders.
-    /// A node that is not `at_risk` needs none.
-    pub fn review(&mut self, at_risk: bool, links: &[LinkId], outbox: &mut Outbox, now: Moment) {
+    pub fn review(&mut self, links: &[LinkId], outbox: &mut Outbox, now: Moment) {
         self.next_review = now + PERIOD;
-        while self.payments.pop_front_if(|it| !at_risk || now - it.sent > GIVE_UP).is_some() {}
+        while self.payments.pop_front_if(|it| now - it.sent > GIVE_UP).is_some() {}
         for index in 0..self.sources.len() {
             let is_done = |source: &mut Source| {
-                !at_risk || !links.contains(&source.link) || now - source.last_heard > SILENCE
+                !links.contains(&source.link) || now - source.last_heard > SILENCE
             };
             if let Some(source) = self.sources[index].take_if(is_done) {
                 outbox.send(source.link, CourierMessage::WantArrivals(false));
             }
             let is_free =
                 |link: &&LinkId| self.sources.iter().flatten().all(|it| it.link != **link);
-            if at_risk
-                && self.sources[index].is_none()
+            if self.sources[index].is_none()
                 && let Some(&link) = links.iter().filter(is_free).choose(&mut self.rng)
             {
                 outbox.send(link, CourierMessage::WantArrivals(true));
@@ -171,7 +169,7 @@ mod tests {
                 monitor.watch(txid(u64::MAX), now);
             }
             if monitor.poll_timeout() <= now {
-                monitor.review(true, &links, &mut outbox, now);
+                monitor.review(&links, &mut outbox, now);
             }
             for (arrival_feed, delay) in criers.iter_mut().zip(delays_ms) {
                 arrival_feed.note(&txid(millis));

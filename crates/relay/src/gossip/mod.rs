@@ -303,11 +303,6 @@ impl Gossip {
         self.ticker.wake(now);
     }
 
-    /// How many builders we gossip with.
-    pub fn builder_peers(&self) -> usize {
-        self.common.neighbours.select(|it| it.is_builder && it.their_salt.is_some()).len() as usize
-    }
-
     /// Totals since the start.
     pub fn stats(&self) -> &GossipStats {
         &self.common.stats
