@@ -1,4 +1,4 @@
-//! Attacks on a node with default settings, whose `sendrawtransaction` needs the courier.
+//! Attacks on a node with default settings, whose payments gossip does not deliver.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -6,7 +6,8 @@ use std::time::Duration;
 use ferro_chain::Tx;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_node::{Call, Settings, Submission};
-use ferro_relay::courier::CourierMessage;
+use ferro_pool::Pool;
+use ferro_relay::courier::{CourierMessage, ParcelId, Priority};
 use ferro_relay::gossip::{GossipMessage, Magnitude, Offer, Package, Salt, ShortId};
 use ferro_relay::peers::{PeerInfo, PeerMessage};
 use ferro_relay::wire::Message;
@@ -34,7 +35,8 @@ fn send_raw(rig: &mut Rig, host: usize, tx: &Tx) {
 
 /// Runs `attack` every 10 ms, until the first `builders` hosts have `tx`.
 fn assert_arrives(rig: &mut Rig, (builders, tx): (usize, &Tx), mut attack: impl FnMut(&mut Rig)) {
-    let has_arrived = |rig: &Rig| (0..builders).all(|it| rig.node(it).pool().contains(&tx.txid()));
+    let holds = |pool: &Pool| pool.key_of(&tx.txid()).and_then(|key| pool.tx(key)) == Some(tx);
+    let has_arrived = |rig: &Rig| (0..builders).all(|it| holds(rig.node(it).pool()));
     let millis = (10..=30_000).step_by(10).find(|_| {
         attack(rig);
         run_ms(rig, 10);
@@ -122,6 +124,76 @@ fn a_payment_leaves_by_courier_although_it_was_pinned_for_long() {
     run_ms(&mut rig, 40_000);
     (0..BUILDERS).for_each(|builder| rig.push_as_stranger(builder, &[vec![payment(1, 30_000)]]));
     assert_arrives(&mut rig, (BUILDERS, &tx), |_| {});
+}
+
+/// A stranger gives each builder 16,400 transactions in one second.
+#[test]
+#[ignore = "a summary that is too long to list counts as holding everything"]
+fn a_payment_leaves_by_courier_although_one_summary_overflows() {
+    let mut rig = island();
+    run_ms(&mut rig, 20_000);
+    let tx = payment(0, 5_000);
+    send_raw(&mut rig, RELAY, &tx);
+    run_ms(&mut rig, 10);
+    let junk: Vec<Tx> = (1..=16_400).map(|coin| payment(coin, 200)).collect();
+    for (builder, txs) in (0..BUILDERS).flat_map(|it| junk.chunks(64).map(move |txs| (it, txs))) {
+        rig.say_as_stranger(builder, Purpose::Courier, [offer(txs)]);
+    }
+    assert_arrives(&mut rig, (BUILDERS, &tx), |_| {});
+}
+
+/// A neighbour gives the builders the payment with a witness that leaves it a sixth of its feerate.
+#[test]
+#[ignore = "summaries name txids"]
+fn a_payment_leaves_by_courier_although_the_builders_have_a_heavier_twin() {
+    let mut rig = island();
+    run_ms(&mut rig, 20_000);
+    let tx = payment(0, 5_000);
+    let twin = TxBuilder::new([Utxo::genesis(0)]).fee_sat(5_000).witness_pad(2_200).build();
+    send_raw(&mut rig, RELAY, &tx);
+    (0..BUILDERS).for_each(|builder| rig.push_as_stranger(builder, &[vec![twin.clone()]]));
+    assert_arrives(&mut rig, (BUILDERS, &tx), |_| {});
+}
+
+fn offer(txs: &[Tx]) -> Message {
+    CourierMessage::Offer(ParcelId { priority: Priority(0), serial: 0 }, txs.into()).into()
+}
+
+/// The builder checks 16,000 signatures a second, and 2,000 couriers at a time forge twenty each. They
+/// first connected before the node's last turn, and it has no credit.
+#[test]
+fn a_package_keeps_its_place_among_forgers() {
+    let mut settings = network(1, 1, 1_000_000, true);
+    settings[0].chain.signature_extra_hashes = 128;
+    let mut rig = Rig::new(settings, 1);
+    (rig.carries_gossip, rig.hosts[0].signature_time) = (false, Duration::from_secs(1) / 16_000);
+    run_ms(&mut rig, 20_000);
+    let join = |rig: &mut Rig| rig.say_as_stranger(0, Purpose::Courier, []);
+    let mut forgers: Vec<LinkId> = (0..2_000).map(|_| join(&mut rig)).collect();
+    let submit = |rig: &mut Rig, tx: &Tx| {
+        let txs = vec![tx.clone()];
+        rig.call(1, Call::Submit(Submission { txs, max_feerate: None, by_courier: true }));
+    };
+    rig.push_as_stranger(0, &[vec![payment(0, 5_000)]]);
+    run_ms(&mut rig, 100);
+    submit(&mut rig, &payment(0, 5_000));
+    run_ms(&mut rig, 100);
+    let mut coins = (1..).map(Utxo::genesis);
+    let tx = TxBuilder::new(coins.by_ref().take(21)).fee_sat(50_000).build();
+    let mut forge = |rig: &mut Rig, link| {
+        let forged = TxBuilder::new(coins.by_ref().take(20)).fee_sat(50_000).bad_signature();
+        rig.say_on(0, link, offer(&[forged.build()]));
+    };
+    forgers.iter().for_each(|link| forge(&mut rig, *link));
+    submit(&mut rig, &tx);
+    assert_arrives(&mut rig, (1, &tx), |rig| {
+        for link in &mut forgers {
+            if rig.node(0).peers().info(*link).is_none() {
+                *link = join(rig);
+                forge(rig, *link);
+            }
+        }
+    });
 }
 
 /// A builder, a relay that gossips with it, and a second relay that gossips only with the first.
