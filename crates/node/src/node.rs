@@ -196,6 +196,7 @@ impl Node {
             .min(self.poll_pool_timeout())
             .min(self.saved.poll_timeout(self.is_ready(), self.chain.tip().height))
             .min(self.poll_courier_timeout())
+            .min(self.poll_pulse_timeout())
     }
 
     /// How soon a job of this node is wanted. A builder answers its clients once their blocks are saved.

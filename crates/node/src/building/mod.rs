@@ -37,6 +37,8 @@ const WAIT_FOR_HALF: Duration = Duration::from_secs(8);
 const PAUSE: Duration = Duration::from_secs(1);
 /// How often it looks meanwhile.
 const REFILL_LOOK: Duration = Duration::from_millis(20);
+/// An idle builder runs this often, or it could not tell a short pause from its own sleep.
+const PULSE: Duration = Duration::from_millis(250);
 
 /// The orders, and what a builder needs to fill them.
 pub(crate) struct Orders {
@@ -144,10 +146,14 @@ impl Node {
         self.follow();
     }
 
+    pub(crate) fn poll_pulse_timeout(&self) -> Moment {
+        if self.is_builder() { self.clock.now + PULSE } else { Moment::NEVER }
+    }
+
     /// Call this before the clock moves on to `now`.
     pub(crate) fn notice_pause(&mut self, now: Moment) {
-        let is_long_ago = |moment: Moment| moment < now && now - moment > PAUSE;
-        if !is_long_ago(self.clock.now) || !is_long_ago(self.poll_timeout()) {
+        let is_past = |moment: Moment, by| moment < now && now - moment > by;
+        if !is_past(self.clock.now, PAUSE) || !is_past(self.poll_timeout(), PAUSE - PULSE) {
             return;
         }
         self.in_touch_from = now + WAIT_FOR_ALL;

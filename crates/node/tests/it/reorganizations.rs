@@ -153,6 +153,21 @@ fn a_builder_that_was_paused_fetches_what_it_missed_before_it_makes_a_block() {
 }
 
 #[test]
+fn an_idle_builder_notices_a_pause_of_just_over_a_second() {
+    for idle_ms in (0..1_000).step_by(100) {
+        let mut rig = Rig::new(network(1, 1, 2_000, true), 1);
+        run(&mut rig);
+        run_ms(&mut rig, idle_ms);
+        pause_for(&mut rig, BUILDER, 1_050);
+        order_a_block(&mut rig);
+        run_ms(&mut rig, 900);
+        assert_eq!(rig.node(BUILDER).chain().tip().height, 0, "after {idle_ms} ms");
+        run(&mut rig);
+        assert_eq!(rig.node(BUILDER).chain().tip().height, 1);
+    }
+}
+
+#[test]
 fn a_builder_waits_for_peers_that_are_slow_but_not_for_ever() {
     for (slow_ms, height) in [(4_000, Some(1)), (8_500, None)] {
         let mut rig = Rig::new(network(1, 1, 2_000, true), 1);
