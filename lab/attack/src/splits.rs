@@ -5,13 +5,15 @@
 //! replace the other. Junk that spends the rival's other coins then suits every relay and no builder,
 //! and its fees are never paid.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use ferro_actors::channel::{padded, paying};
 use ferro_chain::Tx;
 use ferro_chain::wallet::{TxBuilder, Utxo};
-use ferro_relay::{Contact, Moment};
+use ferro_relay::courier::{Answer, CourierMessage};
+use ferro_relay::wire::Message;
+use ferro_relay::{Contact, LinkId, Moment};
 
 use super::Brief;
 use super::intruder::{Hands, Tactic, Use};
@@ -41,6 +43,8 @@ pub(super) struct Split {
     next_move: Option<Moment>,
     /// The junk that is still to be sent, one wave at a time.
     waves: VecDeque<Vec<Tx>>,
+    /// The links to builders that have refused a rival of the last split.
+    refusing: BTreeSet<LinkId>,
 }
 
 /// One rival with its blocker, and the junk that it keeps from the builders.
@@ -53,7 +57,8 @@ struct Group {
 
 impl Split {
     pub(super) fn new(goal: Goal) -> Self {
-        Self { goal, split_after_blocks: None, next_move: None, waves: VecDeque::new() }
+        let (split_after_blocks, next_move, waves, refusing) = Default::default();
+        Self { goal, split_after_blocks, next_move, waves, refusing }
     }
 
     fn split(&mut self, hands: &mut Hands) {
@@ -63,6 +68,7 @@ impl Split {
             Goal::PinnedFlush => flush(30_000, 130, hands).map(|it| pinned(&it, hands)).collect(),
         };
         self.waves.clear();
+        self.refusing.clear();
         for Group { rival, rival_rate, blocker, waves } in groups {
             let fee_sat = rival_rate * u64::from(rival.vsize());
             let rival = [rival.fee_sat(fee_sat).build()];
@@ -83,6 +89,20 @@ impl Tactic for Split {
     fn links(&self, brief: &Brief) -> Vec<(Contact, Use)> {
         let way_to = |node| if brief.is_builder(node) { Use::Courier } else { Use::Attack };
         brief.targets.iter().map(|node| (*node, way_to(*node))).collect()
+    }
+
+    /// If the blocker has reached most builders first, there is no split. The junk would then buy their
+    /// blocks and rightly outbid the rescues, so it is held back, and the split is made again.
+    fn intercept(&mut self, link: LinkId, message: Message, hands: &mut Hands) -> Option<Message> {
+        if let Message::Courier(CourierMessage::Receipt(_, Answer::Refused(_))) = &message
+            && self.goal == Goal::Flush
+            && self.refusing.insert(link)
+            && 2 * self.refusing.len() > hands.links(Use::Courier).len()
+            && self.split_after_blocks.take().is_some()
+        {
+            hands.tally.note("splits_lost", 1);
+        }
+        Some(message)
     }
 
     fn strike(&mut self, hands: &mut Hands) {
