@@ -75,6 +75,31 @@ fn a_payment_leaves_by_courier_although_strangers_once_took_the_node_s_places() 
 }
 
 #[test]
+fn a_payment_leaves_by_courier_although_the_node_is_evicted_while_it_is_watched() {
+    for millis in [10, 990, 4_500, 7_000, 7_900] {
+        let mut rig = island();
+        run_ms(&mut rig, 20_000);
+        let knock = |rig: &mut Rig| {
+            for builder in 0..BUILDERS {
+                rig.say_from([20 + RELAY as u8, 0, 9, 9], builder, Purpose::Courier, []);
+            }
+            run_ms(rig, 0);
+        };
+        // A builder has the relay's link, and one each way with the other builders.
+        (2 * BUILDERS - 1..rig.hosts[0].settings.peers.max_couriers).for_each(|_| knock(&mut rig));
+        let (tx, evict_at) = (payment(0, 5_000), rig.now + Duration::from_millis(millis));
+        send_raw(&mut rig, RELAY, &tx);
+        assert_arrives(&mut rig, (BUILDERS, &tx), |rig| {
+            if rig.now == evict_at {
+                assert_eq!(rig.node(RELAY).courier().links(), BUILDERS);
+                knock(rig);
+                assert_eq!(rig.node(RELAY).courier().links(), 0);
+            }
+        });
+    }
+}
+
+#[test]
 fn a_payment_leaves_by_courier_although_subscribers_make_room_while_it_is_watched() {
     let mut rig = island();
     rig.kill(RELAY, 0);
