@@ -36,6 +36,7 @@ we guessed wrong. An entry describes its own day, and [docs/](../docs) describes
 | [Crowds](crowds.md) | One ranking, by the bytes ahead of a package, cures four of those attacks. Imitation at two relays in a row cannot be cured. |
 | [Throttled links](throttled-links.md) | Six kinds of junk, each far short of a flood, starved an honest link, and strangers could queue requests without end. Those are cured, and two attacks remain. |
 | [Putting off](putting-off.md) | A question about relatives that cannot be paid for waits in the order of ranks, which cures both of those. A light package's feerate improves its rank. |
+| [Attacking again](attacking-again.md) | Two more passes. The turn to the courier could be blinded or outlasted in five ways, and a slow builder was dialled for ever. Those are cured, and two more remain. |
 | [What gossip costs](gossip-weight.md) | Most of the lost throughput is back. Of 34 mechanisms only one could go, and gossip grew. |
 | [Eager relay](eager-relay.md) | A link that a node depends on skips the tick, the offer and the request, so one honest peer is enough at 1,000 nodes. |
 | [Islands](islands.md) | Builders send everyone a summary of what they received, so a node can check on a payment without naming it. |
