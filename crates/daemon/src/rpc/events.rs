@@ -75,7 +75,8 @@ fn describe(event: &Event) -> Value {
             json!({})
         }
         EventKind::Displaced { txid, by } => json!({"txid": txid, "by": raw(by)}),
-        EventKind::Waiting(refusal) => json!({"refusal": Refusal::from(&**refusal)}),
+        EventKind::Waiting(None) => json!({}),
+        EventKind::Waiting(Some(refusal)) => json!({"refusal": Refusal::from(&**refusal)}),
         EventKind::Confirmed { height } => json!({"height": height}),
         EventKind::Conflicted { height, by } => json!({"height": height, "by": raw(by)}),
         EventKind::Climbed { rung, ahead_of: None } => json!({"rung": rung}),

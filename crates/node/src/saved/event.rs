@@ -34,8 +34,8 @@ pub enum EventKind {
         /// reveal a secret that the wallet needs.
         by: Vec<Tx>,
     },
-    /// It was offered to the pool again, and refused.
-    Waiting(Box<Refusal>),
+    /// It was offered to the pool again, and refused. With no refusal, it only waits for its turn.
+    Waiting(Option<Box<Refusal>>),
     /// It is in the pool again.
     Restored,
     /// All of it is in the chain.

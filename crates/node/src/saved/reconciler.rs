@@ -237,7 +237,15 @@ impl Reconciler {
     pub(super) fn tell_of_refusal(&mut self, slot: RecordSlot, record: &Record, refusal: Refusal) {
         if self.records.catalog[slot].told != Told::Waiting {
             self.records.catalog.update(slot, |entry| entry.told = Told::Waiting);
-            self.emit(slot, record, EventKind::Waiting(Box::new(refusal)));
+            self.emit(slot, record, EventKind::Waiting(Some(Box::new(refusal))));
+        }
+    }
+
+    /// Tells clients that a record which the pool would take is out of it, unless they know.
+    pub(super) fn tell_of_delay(&mut self, slot: RecordSlot, record: &Record) {
+        if self.records.catalog[slot].told == Told::Nothing {
+            self.records.catalog.update(slot, |entry| entry.told = Told::Displaced);
+            self.emit(slot, record, EventKind::Waiting(None));
         }
     }
 

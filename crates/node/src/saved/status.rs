@@ -106,7 +106,11 @@ pub(super) fn status(
         state = if cx.is_pooled(txs) { State::Pooled } else { State::Waiting };
         refusal = (state == State::Waiting).then(|| why_out(txs, cx)).flatten();
         // A block may overtake the record's turn, so listeners hear now what this client is shown.
-        refusal.iter().for_each(|it| reconciler.tell_of_refusal(slot, &record, it.clone()));
+        match &refusal {
+            Some(refusal) => reconciler.tell_of_refusal(slot, &record, refusal.clone()),
+            None if state == State::Waiting => reconciler.tell_of_delay(slot, &record),
+            None => {}
+        }
     }
     let status = PackageStatus {
         state: PackageState::of(state),

@@ -118,6 +118,17 @@ fn an_import_is_saved_although_the_pool_refuses_it() {
 }
 
 #[test]
+fn an_import_that_is_shown_to_wait_for_its_turn_is_told_to() {
+    let (mut home, mut away) = (rig(), rig());
+    home.stamped(1, package(10_000));
+    away.call(Request::Import(Box::new(Import::decode(&home.exports()[0]).unwrap())));
+    away.sync();
+    assert_eq!([(); 2].map(|()| away.state(&rescue(10_000, 1).1)), [Some(Waiting); 2]);
+    away.settle();
+    assert_eq!(away.story(), ["saved", "waiting", "restored"]);
+}
+
+#[test]
 fn an_imported_record_ends_with_the_same_block_as_its_original() {
     let (mut home, mut away, child) = (rig(), rig(), rescue(10_000, 1).1);
     home.stamped(1, package(10_000));
