@@ -5,8 +5,8 @@ use std::sync::{Arc, LazyLock};
 
 use ferro_chain::{BuilderKey, ChainParams, MemoryStore, Txid};
 use ferro_node::{
-    CallId, ChainSettings, Disk, Event, EventKind, Input, Job, MemorySaved, Node, Settings,
-    StorageError, Write,
+    CallId, ChainSettings, Disk, Ending, Event, EventKind, Input, Job, MemorySaved, Node, Output,
+    Settings, StorageError, Write,
 };
 use ferro_pool::Limits;
 use ferro_relay::peers::{self, Membership, Network};
@@ -50,7 +50,7 @@ impl Host {
 
     /// Kills the node just after `unreported` more writes and jobs were done, and starts it again.
     pub fn restart(&mut self, unreported: usize, loses_chain: bool, clock: Clock) {
-        (0..unreported).for_each(|_| _ = self.write(true));
+        (0..unreported).for_each(|_| self.write_unheard(clock));
         self.jobs.drain(..).take(unreported).for_each(|job| _ = job.run());
         self.writes.clear();
         self.calls.clear();
@@ -71,6 +71,19 @@ impl Host {
         }
         self.records.apply(changes);
         Some(Input::Written(id, Ok(())))
+    }
+
+    /// Makes the oldest write, of which no client will hear. A bump in it has still ended what it supersedes.
+    fn write_unheard(&mut self, clock: Clock) {
+        let Some(written) = self.write(true) else { return };
+        self.node.handle(clock, written);
+        while let Some(output) = self.node.poll_output() {
+            if let Output::Event(event @ Event { kind: EventKind::Ended(Ending::Superseded), .. }) =
+                output
+            {
+                self.take_event(&event);
+            }
+        }
     }
 
     pub fn take_event(&mut self, event: &Event) {
