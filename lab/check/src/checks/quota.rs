@@ -83,10 +83,14 @@ impl<'a> Quota<'a> {
     }
 
     fn open_records(&self, node: usize, branches: &[Option<Branch<'_>>]) -> Records {
-        let may_be_saved = |it: &Answer| it.node == node && !it.is_refusal();
-        let saved = self.history.packages.iter().filter(|it| it.answers.iter().any(may_be_saved));
-        let open = saved.filter(|it| branches.iter().any(|branch| self.depth(it, branch) == 0));
-        open.map(|it| (it.sent_us, self.most_bytes(it, branches))).collect()
+        let record = |package: &Package| {
+            let saves = package.answers.iter().filter(|it| it.node == node && !it.is_refusal());
+            // It keeps the ancestors that it was saved with, however deep they are by now.
+            let then = saves.map(|it| self.branches(node, self.span(package, it)));
+            Some((package.sent_us, then.map(|it| self.most_bytes(package, &it)).max()?))
+        };
+        let is_open = |it: &&Package| branches.iter().any(|branch| self.depth(it, branch) == 0);
+        self.history.packages.iter().filter(is_open).filter_map(record).collect()
     }
 
     /// A record that the node surely had, and that `package` would have ended.
