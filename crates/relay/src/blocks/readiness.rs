@@ -40,12 +40,12 @@ impl Blocks {
         let greeting = mute.map(|n| n.awaited_since.min(self.progress_at) + GREETING_WAIT).max();
 
         // If the peers that were sending us blocks are gone or silent, we are known to be behind,
-        // and keep waiting. But if some peer has our tip, the headers beyond it are more likely to
-        // be a bluff.
+        // and keep waiting. But if a peer that has caught up has our tip, the headers beyond it are
+        // more likely to be a bluff. One that has not may have lost the same source.
         let (tree, best, goal) = (chain.tree(), chain.best_block(), chain.best_header());
         let is_half_way = self.stats.blocks_fetched + self.stats.transactions_fetched > 0
             && tree[goal].height() > tree[best].height()
-            && self.neighbours.values().all(|neighbour| neighbour.claim != Some(best));
+            && !self.neighbours.values().any(|n| n.is_caught_up && n.claim == Some(best));
         // A peer that left before we had reached its tip is no evidence that we have caught up.
         let is_deserted = self.has_heard
             && self.neighbours.values().all(|n| n.claim.is_none() && n.search.is_none());
