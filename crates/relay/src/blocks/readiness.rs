@@ -43,7 +43,8 @@ impl Blocks {
         // and keep waiting. But if a peer that has caught up has our tip, the headers beyond it are
         // more likely to be a bluff. One that has not may have lost the same source.
         let (tree, best, goal) = (chain.tree(), chain.best_block(), chain.best_header());
-        let is_half_way = self.stats.blocks_fetched + self.stats.transactions_fetched > 0
+        let has_fetched = self.stats.blocks_fetched + self.stats.transactions_fetched > 0;
+        let is_half_way = (has_fetched || tree[best].height() == 0)
             && tree[goal].height() > tree[best].height()
             && !self.neighbours.values().any(|n| n.is_caught_up && n.claim == Some(best));
         // A peer that left before we had reached its tip is no evidence that we have caught up.

@@ -157,24 +157,27 @@ fn a_node_that_loses_its_source_half_way_is_not_ready() {
 
 #[test]
 fn a_peer_that_is_stuck_at_the_same_block_is_a_witness_only_once_it_has_caught_up() {
-    let mut net = Net::new(3);
-    (0..300).for_each(|_| _ = net.mine(&[0], Vec::new()));
-    net.link(1, 0);
-    net.link(2, 1);
-    while net.height(1) < 100 {
-        net.run_for(ONE_WAY);
-    }
-    net.cut(0);
-    net.run_for(seconds(5));
-    let is_waiting = |net: &Net| {
-        let Node { blocks, chain, .. } = &net.nodes[1];
-        blocks.awaits_start_until(chain, net.now).is_some()
-    };
-    assert!(net.height(2) == net.height(1) && is_waiting(&net));
+    for height in [0, 100] {
+        let mut net = Net::new(3);
+        (0..300).for_each(|_| _ = net.mine(&[0], Vec::new()));
+        net.link(1, 0);
+        net.link(2, 1);
+        let best_header = |Node { chain, .. }: &Node| chain.tree()[chain.best_header()].height();
+        while net.height(1) < height || best_header(&net.nodes[1]) == 0 {
+            net.run_for(ONE_WAY / 4);
+        }
+        net.cut(0);
+        net.run_for(seconds(5));
+        let is_waiting = |net: &Net| {
+            let Node { blocks, chain, .. } = &net.nodes[1];
+            blocks.awaits_start_until(chain, net.now).is_some()
+        };
+        assert!(net.height(2) == net.height(1) && is_waiting(&net), "at {}", net.height(1));
 
-    net.drive(2, Blocks::announce_caught_up);
-    net.run_for(seconds(1));
-    assert!(!is_waiting(&net));
+        net.drive(2, Blocks::announce_caught_up);
+        net.run_for(seconds(1));
+        assert!(!is_waiting(&net));
+    }
 }
 
 #[test]
