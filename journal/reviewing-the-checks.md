@@ -123,3 +123,10 @@ Three excuses are new, so they are changed limits. Each replaces a check that a 
 The bound on orphans that cross twice is again that of edc33df, since the change that tightened it was taken back (eb7b753). As strict as before, or stricter: 6232390, 440ee7f, 20b46bd, 9b8c1fa,
 b25eb51 and b1203a5. ebf45ed and b099f58 changed no check, and added none. A test now shows what a ladder does while its node is out of touch.
 Only the fault runs show that a node knows when it is.
+
+### The fuzzer's unheard bump
+
+The fuzzer called a record lost. A bump that superseded it had reached the disk, and the node was killed before it could say so. Someone who had not written the change (9adb4af) read it.
+
+**The node is right.** §4 ends a record when a later package is *saved*, not when that is acknowledged. **The new check is as strict.** It lets the dying node finish that write, and takes
+its word only for what it then calls superseded, as it always did for a write that was heard. It does not demand that the bump itself is there after the restart, since nobody was promised that.

@@ -2,6 +2,97 @@
 
 [Reliability](../../docs/reliability.md) has the method.
 
+## At 8b735b2
+
+Someone who wrote none of the node made 82 runs of a release build, four at a time on 16 cores of a busy machine. They had 2,328 faults and 6,074,237 acknowledged
+submissions. **No acknowledged record was lost.** 61 runs passed, 15 had only `rescues/outrun`, and **6 failed in other ways**. The check began on two earlier commits, and found a bug for each to fix.
+No run was dropped. The machine never stood still for 0.3 s.
+
+    tools/campaign FERRO DIR SEED SEED FLAGS      # each judgement has its flags on its first line
+
+| Commit | Runs | Faults | Acknowledged | Eligible | Never cut off | Late by its clock | Slowest by its clock, s | Missed deadlines | With no excuse | Seeds that failed otherwise |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| `464c632` | 34 | 966 | 2,592,910 | 56,802 | 48% | 0 | 6.5 | 3,004 | 265 | 2735 |
+| `42f53de` | 26 | 726 | 1,690,752 | 43,601 | 45% | 0 | 5.8 | 2,316 | 127 | 2754, 2907, 2919, 2926 |
+| `8b735b2` | 82 | 2,328 | 6,074,237 | 139,012 | 49% | 977 | 53.1 | 7,050 | 600 | 2771, 2796, 2797, 2810, 2929, 2935 |
+
+| At `8b735b2` | Runs | Faults | Acknowledged | Eligible | Never cut off | Late by its clock | Slowest by its clock, s | Missed deadlines | With no excuse | Seeds that failed otherwise |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| 3,000 tx/s | 5 | 117 | 829,343 | 9,030 | 49% | 0 | 2.1 | 350 | 1 |  |
+| 3,000 tx/s, 20 MB of blocks kept | 4 | 78 | 691,138 | 7,245 | 46% | 0 | 2.5 | 488 | 6 | 2771 |
+| 3,000 tx/s, ECDSA | 5 | 86 | 857,435 | 8,786 | 48% | 11 | 13.2 | 396 | 0 | 2935 |
+| 3,000 tx/s, disks and reorganizations | 4 | 122 | 665,994 | 7,161 | 41% | 0 | 6.6 | 298 | 13 | 2797 |
+| 3,000 tx/s, scarce | 4 | 94 | 483,001 | 6,818 | 49% | 0 | 1.1 | 233 | 0 |  |
+| 1,000 tx/s, ECDSA, scarce | 4 | 90 | 231,561 | 6,778 | 55% | 0 | 1.3 | 149 | 7 |  |
+| 1,000 tx/s, disks and reorganizations, scarce | 4 | 116 | 228,111 | 6,816 | 42% | 0 | 7.7 | 148 | 0 |  |
+| 1,000 tx/s, disks and reorganizations, two blocks kept, scarce | 4 | 84 | 232,557 | 6,877 | 26% | 0 | 1.4 | 582 | 4 | 2810 |
+| 1,000 tx/s, pauses | 5 | 406 | 292,464 | 8,725 | 98% | 0 | 0.7 | 0 | 0 |  |
+| 1,000 tx/s, records end, scarce | 4 | 99 | 233,903 | 6,814 | 48% | 0 | 2.4 | 319 | 23 | 2796 |
+| 1,000 tx/s, world | 5 | 144 | 297,449 | 8,840 | 47% | 0 | 2.2 | 664 | 88 |  |
+| 500 tx/s, no handshakes | 4 | 89 | 127,067 | 7,034 | 100% | 0 | 0.5 | 0 | 0 |  |
+| 500 tx/s, records end, pruned | 4 | 136 | 189,186 | 10,596 | 50% | 0 | 3.3 | 677 | 1 |  |
+| 500 tx/s, tiny pools | 4 | 98 | 115,385 | 6,317 | 49% | 0 | 1.1 | 271 | 0 |  |
+| 500 tx/s, two blocks kept | 4 | 80 | 125,073 | 7,029 | 47% | 966 | 53.1 | 307 | 93 | 2929 |
+| 500 tx/s, world, no courier | 5 | 165 | 155,405 | 8,628 | 30% | 0 | 5.9 | 693 | 185 |  |
+| 500 tx/s, world, no courier, pauses | 4 | 98 | 127,340 | 7,028 | 25% | 0 | 2.4 | 642 | 3 |  |
+| 500 tx/s, world, no courier, scarce | 5 | 159 | 157,600 | 8,490 | 35% | 0 | 6.1 | 833 | 176 |  |
+| 300 tx/s, tiny quota, untimed | 4 | 67 | 34,225 | | | | | | |  |
+
+Seeds 421 and 622, which had failed by a paused builder, no longer do. Of the 477 rescues that were `outrun` at `8b735b2`, 364 went by gossip alone across the world, 88 by courier across it, and 25 with no delay on the links.
+
+### Three bugs in the node
+
+| Found by | What happened | Fixed in |
+|---|---|---|
+| A case that pauses an idle builder | It went by how late its timer came, and an idle one sleeps for up to a second. It missed 6 of 8 pauses of 1.1 s, and made its block without a payment that a relay had offered. It now misses none of 32. | `42f53de` |
+| Seed 2735, `events` | An import was told as `saved`, which means pooled. A status in the 28 ms before its turn said `waiting`, and no event did. | `8b735b2` |
+| Seed 2810, `tips` | Four pruned relays started over together, and the builder that they could reach was killed after 5 of 22 blocks. Each saw another at its own tip, took the other headers for a bluff, and **answered from height 5** for 1.5 s. It had shown 21. | The two commits that follow this check |
+
+Real runs do not repeat exactly, so each fix has a test on virtual time. For the third we also killed a real builder while three relays fetched its chain again. Some relay answered from a lower tip in 5 of 8 rounds,
+and in 0 of 32 with the fix, in a debug build. The judge saw that bug only by luck: the restart was too quick for it to notice, so it took two processes for one.
+
+### Time that the node really lost
+
+None of these is fixed.
+
+| Seed | Failed | Why |
+|---|---|---|
+| 2935 | `delivery/late`: 11 payments, up to 13.2 s | A partition held back 8 s of traffic at 3,000 tx/s with real signatures. Then a builder restarted twice, and an eighth of all packets were lost for 9 s. The backlog crossed best first. These paid 3 to 8 sat/vB, and came within 0.8 s of the end of the loss. No rescue was late. |
+| 2907, 2797 | `rescues/restarted-builder`: 2 and 6 | A restarted builder waits for the *best* of its peers' pools. Its first block had 73% and 90% as many transactions as the other builder's, and lacked the cheapest. With ample blocks a rescue can be among those: these paid 2 to 3 sat/vB. |
+| 2929 | `delivery/late`: 966 packages, up to 53 s. `rescues/restarted-builder`: 92 | Every relay kept two blocks. One builder's disk was emptied and the other's chain damaged, so **no whole copy of the chain was left**. Both answered -28 for over a minute, and then one built on from height 3. Every record survived. |
+
+### Misses that the judge names harshly
+
+We gave it no new excuse, so these count as failures.
+
+| Seed | Failed | Why |
+|---|---|---|
+| 2771, 2796 | `rescues/restarted-builder`: 2 and 23 | A builder was isolated 8 and 13 ms after the first answer of its restart, and made the winning blocks alone. The judge counts a package as cut off only through its wallet's node, and we had taken that node's disk. The rescues of 2907 and 2797 had lost theirs too. |
+| 2754, 2926 | `rescues/passed-over`: 1 and 3 | In a partition, a builder was shown a better branch that its relays had pruned, and made no block for 30 s or more. It may wait 60. The orders for blocks timed out but stayed queued, and made three to five in about 0.15 s at the heal. These rescues were sent just then. That is the race of `outrun`, but an order with no answer is not recorded. |
+
+**The judge was wrong once.** In seed 2919 it blamed 193 `storage-failed` on a node whose quota of 400,000 bytes was full. It counted a record's ancestors by their depth at the refusal, which gave 335,612 bytes.
+As they were saved they took 404,338. It now goes by the tips at the saving, and someone else reviewed that. [The same record](../../results/faults/42f53de/2919-judged-again.txt) passes, and fails if the quota is said to be 5% larger.
+
+### Beside those runs
+
+All of this was real, and [at `8b735b2`](../../results/faults/8b735b2/outside-scripts.txt).
+
+- 5 runs of `--gateway` broke no promise in 95,789 calls.
+- Both sets of black-box cases and 16 runs of 11 attack scripts passed. One of the attacks only measures.
+- Four nodes of e160449 were killed and started as the new program, with three seeds. Blocks, coins and records read the same, and they then followed three reorganizations of 11 blocks, two with kills.
+  A network that was half e160449 delivered everything and lost no link.
+
+What was promised since `edc33df` had cases of its own:
+
+| Promise | Seen |
+|---|---|
+| A relay with `chain.keep_bytes` starts over, and keeps its records | In 12 reorganizations below its blocks, 8 of them with a kill, it kept all 1,035. It showed only the old tip, the new one, or -28. |
+| A builder waits after every pause, up to 2 s for all peers and 8 s for half | 1.0 s with none of three peers silent, 2.0 s with one, and 5.0 s with more. Its block had a rescue from behind a cut, after two pauses too. |
+| A courier dials again after a second of silence | After 1.02 s. |
+| It notices a vanished builder in 20 s if it has packages, and else in 80 | In 15.8 and 18.9 s, so the longer wait was not reached. At `464c632` the first took 20.8 s. |
+| Status 408 means that nothing was run | Of 1,000 requests sent near the deadline, 471 got it and none of those was saved. The other 529 were answered and saved. |
+| A ladder whose node was away pays no rung for a block that it missed | After 2 and 9 s it stood on the first rung that wins. It climbed with each later block, and kept its deadline. |
+
 ## From 406b07f to 06912dc
 
 49 runs of real nodes in release builds, three or four at a time on a machine whose load was 16 to 125 on 32 cores. They had 1,263 faults and 3,638,360
