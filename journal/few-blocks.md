@@ -28,6 +28,7 @@ disk is, and because small blocks should not push full ones out. Stale blocks co
 - The coins and their index are never deleted. They grow by 16 MB with each full block, undone ones included.
 - A record is saved with its ancestors from the last six blocks, as far as the node has those. With fewer it depends on other nodes to
   bring such an ancestor back after a reorganization, as it always did for older ones.
-- A peer that is further behind than the kept blocks must go to a builder. If that peer is a builder and can reach no other, it makes no block for up to 60 s.
-- If every relay prunes, the builders have the only copies of the chain. [One run](runs/faults.md#time-that-the-node-really-lost) lost them all.
+- A peer that is further behind than the kept blocks must go to a builder. If that peer is a builder and can reach no other, it makes no block until 60 s after the last new header.
+- If every relay prunes, the builders have the only copies of the chain. [Two runs](runs/faults.md#time-that-the-node-really-lost) lost them all.
 - A traitor among the builders can make every such relay start over, with a long branch that need not even be valid.
+- If the program's file has been replaced since the node started, it exits in place of starting over, and its supervisor must start it.

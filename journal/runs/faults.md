@@ -4,9 +4,10 @@
 
 ## At 8b735b2
 
-Someone who wrote none of the node made 82 runs of a release build, four at a time on 16 cores of a busy machine. They had 2,328 faults and 6,074,237 acknowledged
-submissions. **No acknowledged record was lost.** 61 runs passed, 15 had only `rescues/outrun`, and **6 failed in other ways**. The check began on two earlier commits, and found a bug for each to fix.
-No run was dropped. The machine never stood still for 0.3 s.
+Someone who wrote none of the node made 95 runs of a release build, four at a time on 16 cores of a busy machine. They had 2,659 faults and 7,039,439 acknowledged
+submissions. **No acknowledged record was lost.** 70 runs passed, 19 had only `rescues/outrun`, and **6 failed in other ways**. The check began on two earlier commits, and found a bug for each to fix.
+No run was dropped, and the machine never stood still for 0.3 s. Up to four runs were under way each time that the program was replaced, so their restarted nodes may have been of the next commit.
+A report quotes three cases of a failure, and those are what we traced.
 
     tools/campaign FERRO DIR SEED SEED FLAGS      # each judgement has its flags on its first line
 
@@ -14,31 +15,32 @@ No run was dropped. The machine never stood still for 0.3 s.
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
 | `464c632` | 34 | 966 | 2,592,910 | 56,802 | 48% | 0 | 6.5 | 3,004 | 265 | 2735 |
 | `42f53de` | 26 | 726 | 1,690,752 | 43,601 | 45% | 0 | 5.8 | 2,316 | 127 | 2754, 2907, 2919, 2926 |
-| `8b735b2` | 82 | 2,328 | 6,074,237 | 139,012 | 49% | 977 | 53.1 | 7,050 | 600 | 2771, 2796, 2797, 2810, 2929, 2935 |
+| `8b735b2` | 95 | 2,659 | 7,039,439 | 159,777 | 49% | 977 | 53.1 | 8,618 | 763 | 2771, 2796, 2797, 2810, 2929, 2935 |
+| `508bba0` | 30 | 955 | 2,168,135 | 52,516 | 48% | 1 | 50.1 | 2,769 | 120 | 3325, 3329 |
 
 | At `8b735b2` | Runs | Faults | Acknowledged | Eligible | Never cut off | Late by its clock | Slowest by its clock, s | Missed deadlines | With no excuse | Seeds that failed otherwise |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
 | 3,000 tx/s | 5 | 117 | 829,343 | 9,030 | 49% | 0 | 2.1 | 350 | 1 |  |
-| 3,000 tx/s, 20 MB of blocks kept | 4 | 78 | 691,138 | 7,245 | 46% | 0 | 2.5 | 488 | 6 | 2771 |
-| 3,000 tx/s, ECDSA | 5 | 86 | 857,435 | 8,786 | 48% | 11 | 13.2 | 396 | 0 | 2935 |
-| 3,000 tx/s, disks and reorganizations | 4 | 122 | 665,994 | 7,161 | 41% | 0 | 6.6 | 298 | 13 | 2797 |
-| 3,000 tx/s, scarce | 4 | 94 | 483,001 | 6,818 | 49% | 0 | 1.1 | 233 | 0 |  |
-| 1,000 tx/s, ECDSA, scarce | 4 | 90 | 231,561 | 6,778 | 55% | 0 | 1.3 | 149 | 7 |  |
-| 1,000 tx/s, disks and reorganizations, scarce | 4 | 116 | 228,111 | 6,816 | 42% | 0 | 7.7 | 148 | 0 |  |
+| 3,000 tx/s, 20 MB of blocks kept | 5 | 102 | 858,435 | 9,023 | 44% | 0 | 2.5 | 715 | 6 | 2771 |
+| 3,000 tx/s, ECDSA | 6 | 107 | 1,030,568 | 10,557 | 53% | 11 | 13.2 | 620 | 0 | 2935 |
+| 3,000 tx/s, disks and reorganizations | 5 | 149 | 835,702 | 8,950 | 39% | 0 | 8.1 | 339 | 13 | 2797 |
+| 3,000 tx/s, scarce | 5 | 117 | 601,253 | 8,625 | 49% | 0 | 1.1 | 331 | 0 |  |
+| 1,000 tx/s, ECDSA, scarce | 5 | 112 | 291,211 | 8,474 | 53% | 0 | 7.0 | 176 | 7 |  |
+| 1,000 tx/s, disks and reorganizations, scarce | 5 | 153 | 282,005 | 8,551 | 42% | 0 | 7.7 | 213 | 1 |  |
 | 1,000 tx/s, disks and reorganizations, two blocks kept, scarce | 4 | 84 | 232,557 | 6,877 | 26% | 0 | 1.4 | 582 | 4 | 2810 |
 | 1,000 tx/s, pauses | 5 | 406 | 292,464 | 8,725 | 98% | 0 | 0.7 | 0 | 0 |  |
-| 1,000 tx/s, records end, scarce | 4 | 99 | 233,903 | 6,814 | 48% | 0 | 2.4 | 319 | 23 | 2796 |
+| 1,000 tx/s, records end, scarce | 5 | 125 | 292,916 | 8,522 | 50% | 0 | 2.4 | 351 | 23 | 2796 |
 | 1,000 tx/s, world | 5 | 144 | 297,449 | 8,840 | 47% | 0 | 2.2 | 664 | 88 |  |
-| 500 tx/s, no handshakes | 4 | 89 | 127,067 | 7,034 | 100% | 0 | 0.5 | 0 | 0 |  |
+| 500 tx/s, no handshakes | 5 | 113 | 158,494 | 8,743 | 100% | 0 | 0.5 | 0 | 0 |  |
 | 500 tx/s, records end, pruned | 4 | 136 | 189,186 | 10,596 | 50% | 0 | 3.3 | 677 | 1 |  |
-| 500 tx/s, tiny pools | 4 | 98 | 115,385 | 6,317 | 49% | 0 | 1.1 | 271 | 0 |  |
+| 500 tx/s, tiny pools | 5 | 121 | 143,778 | 7,956 | 50% | 0 | 1.1 | 369 | 0 |  |
 | 500 tx/s, two blocks kept | 4 | 80 | 125,073 | 7,029 | 47% | 966 | 53.1 | 307 | 93 | 2929 |
-| 500 tx/s, world, no courier | 5 | 165 | 155,405 | 8,628 | 30% | 0 | 5.9 | 693 | 185 |  |
-| 500 tx/s, world, no courier, pauses | 4 | 98 | 127,340 | 7,028 | 25% | 0 | 2.4 | 642 | 3 |  |
-| 500 tx/s, world, no courier, scarce | 5 | 159 | 157,600 | 8,490 | 35% | 0 | 6.1 | 833 | 176 |  |
-| 300 tx/s, tiny quota, untimed | 4 | 67 | 34,225 | | | | | | |  |
+| 500 tx/s, world, no courier | 6 | 200 | 186,653 | 10,345 | 28% | 0 | 5.9 | 1,016 | 290 |  |
+| 500 tx/s, world, no courier, pauses | 5 | 124 | 159,494 | 8,824 | 21% | 0 | 2.4 | 934 | 41 |  |
+| 500 tx/s, world, no courier, scarce | 6 | 187 | 188,980 | 10,110 | 35% | 0 | 6.1 | 974 | 195 |  |
+| 300 tx/s, tiny quota, untimed | 5 | 82 | 43,878 | | | | | | |  |
 
-Seeds 421 and 622, which had failed by a paused builder, no longer do. Of the 477 rescues that were `outrun` at `8b735b2`, 364 went by gossip alone across the world, 88 by courier across it, and 25 with no delay on the links.
+Seeds 421 and 622, which had failed by a paused builder, no longer do. Of the 640 rescues that were `outrun` at `8b735b2`, 526 went by gossip alone across the world, 88 by courier across it, and 26 with no delay on the links.
 
 ### Three bugs in the node
 
@@ -46,10 +48,13 @@ Seeds 421 and 622, which had failed by a paused builder, no longer do. Of the 47
 |---|---|---|
 | A case that pauses an idle builder | It went by how late its timer came, and an idle one sleeps for up to a second. It missed 6 of 8 pauses of 1.1 s, and made its block without a payment that a relay had offered. It now misses none of 32. | `42f53de` |
 | Seed 2735, `events` | An import was told as `saved`, which means pooled. A status in the 28 ms before its turn said `waiting`, and no event did. | `8b735b2` |
-| Seed 2810, `tips` | Four pruned relays started over together, and the builder that they could reach was killed after 5 of 22 blocks. Each saw another at its own tip, took the other headers for a bluff, and **answered from height 5** for 1.5 s. It had shown 21. | The two commits that follow this check |
+| Seed 2810, `tips` | Four pruned relays started over together, and the builder that they could reach was killed after 5 of 22 blocks. Each saw another at its own tip, took the other headers for a bluff, and **answered from height 5** for 1.5 s. It had shown 21. | `508bba0` |
 
 Real runs do not repeat exactly, so each fix has a test on virtual time. For the third we also killed a real builder while three relays fetched its chain again. Some relay answered from a lower tip in 5 of 8 rounds,
 and in 0 of 32 with the fix, in a debug build. The judge saw that bug only by luck: the restart was too quick for it to notice, so it took two processes for one.
+
+At `508bba0` seed 2810 passes, and so do [the black-box cases, the attacks and the old directories](../../results/faults/508bba0/outside-scripts.txt), with 0 of 8 such rounds.
+Its other runs have new seeds, so the failures below are no less possible there. Two of them are its own.
 
 ### Time that the node really lost
 
@@ -59,7 +64,8 @@ None of these is fixed.
 |---|---|---|
 | 2935 | `delivery/late`: 11 payments, up to 13.2 s | A partition held back 8 s of traffic at 3,000 tx/s with real signatures. Then a builder restarted twice, and an eighth of all packets were lost for 9 s. The backlog crossed best first. These paid 3 to 8 sat/vB, and came within 0.8 s of the end of the loss. No rescue was late. |
 | 2907, 2797 | `rescues/restarted-builder`: 2 and 6 | A restarted builder waits for the *best* of its peers' pools. Its first block had 73% and 90% as many transactions as the other builder's, and lacked the cheapest. With ample blocks a rescue can be among those: these paid 2 to 3 sat/vB. |
-| 2929 | `delivery/late`: 966 packages, up to 53 s. `rescues/restarted-builder`: 92 | Every relay kept two blocks. One builder's disk was emptied and the other's chain damaged, so **no whole copy of the chain was left**. Both answered -28 for over a minute, and then one built on from height 3. Every record survived. |
+| 2929 | `delivery/late`: 966 packages, up to 53 s. `rescues/restarted-builder`: 92 | Every relay kept two blocks. One builder's disk was emptied and the other's chain damaged, so **no whole copy of the chain was left**. Both answered -28 for over a minute, and then one built on from height 3. No record was lost. |
+| 3325, at `508bba0` | `tips`: two nodes never answered again | The same with 24 blocks kept, but the builder with the damaged block ran on, and warned. Two emptied nodes could get that block from nobody, and answered -28 for the remaining 229 s: each new header renews their wait. |
 
 ### Misses that the judge names harshly
 
@@ -68,7 +74,8 @@ We gave it no new excuse, so these count as failures.
 | Seed | Failed | Why |
 |---|---|---|
 | 2771, 2796 | `rescues/restarted-builder`: 2 and 23 | A builder was isolated 8 and 13 ms after the first answer of its restart, and made the winning blocks alone. The judge counts a package as cut off only through its wallet's node, and we had taken that node's disk. The rescues of 2907 and 2797 had lost theirs too. |
-| 2754, 2926 | `rescues/passed-over`: 1 and 3 | In a partition, a builder was shown a better branch that its relays had pruned, and made no block for 30 s or more. It may wait 60. The orders for blocks timed out but stayed queued, and made three to five in about 0.15 s at the heal. These rescues were sent just then. That is the race of `outrun`, but an order with no answer is not recorded. |
+| 2754, 2926 | `rescues/passed-over`: 1 and 3 | In a partition, a builder was shown a better branch that its relays had pruned, and made no block for 30 s or more. It waits 60 s from the last new header. The orders for blocks timed out but stayed queued, and made three to five in about 0.15 s at the heal. These rescues were sent just then. That is the race of `outrun`, but an order with no answer is not recorded. |
+| 3329, at `508bba0` | `delivery/late`: one payment, 50 s. `gates`: 14 | The payment confirmed at one builder, and its node lost its disk. Five splits in a row kept the builders apart for 51 s, and the relays between them kept two blocks. The 14 are right answers of -28 from a relay that started over, too quickly for the benchmark to see it go. |
 
 **The judge was wrong once.** In seed 2919 it blamed 193 `storage-failed` on a node whose quota of 400,000 bytes was full. It counted a record's ancestors by their depth at the refusal, which gave 335,612 bytes.
 As they were saved they took 404,338. It now goes by the tips at the saving, and someone else reviewed that. [The same record](../../results/faults/42f53de/2919-judged-again.txt) passes, and fails if the quota is said to be 5% larger.
