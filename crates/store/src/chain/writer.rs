@@ -74,7 +74,8 @@ impl Writer {
             ledger_bytes,
             next_flags,
             bodies,
-            next_run_id: shapes.iter().map(|shape| shape.id + 1).max().unwrap_or(0),
+            // A run's checksums name its id, so none may have that of a run which the log never named.
+            next_run_id: RandomState::new().hash_one(()) >> 1,
             runs,
             merges: Vec::new(),
             superseded: Vec::new(),
