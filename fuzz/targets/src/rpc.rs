@@ -20,6 +20,8 @@ use crate::wallet::Wallet;
 
 /// These end the node or take as long as the caller likes, by design. An escape could spell them.
 const AVOIDED: [&str; 5] = ["stop", "longpollid", "generatetoaddress", "\\u006", "\\u007"];
+/// A longer request may be refused unread, which ends the connection.
+const MAX_BODY_BYTES: usize = 32 << 20;
 /// A fresh node now and then keeps the genesis coins spendable, and the chain short.
 const INPUTS_PER_NODE: u32 = 50_000;
 
@@ -33,7 +35,9 @@ pub(crate) fn run(input: &[u8]) {
     let node = node.get_or_insert_with(Daemon::start);
     node.inputs += 1;
     let body = expand(input, node);
-    if AVOIDED.iter().any(|word| String::from_utf8_lossy(&body).contains(word)) {
+    if body.len() > MAX_BODY_BYTES
+        || AVOIDED.iter().any(|word| String::from_utf8_lossy(&body).contains(word))
+    {
         return;
     }
     let (status, reply) = node.post(&body);
