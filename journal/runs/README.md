@@ -10,7 +10,7 @@ Measurements of earlier commits, with their commands, as they were written down 
 | [The pool](pool.md) | The pool alone, and Kaspa's |
 | [Throughput](throughput.md) | The most that one node passes on, overload, and gossipsub |
 | [Storms](storms.md) | Simulated and real attacks, one at a time |
-| [Many machines](scale.md) | Up to 5,672 real nodes, and the exit of 900,000 channels |
+| [Many machines](scale.md) | Up to 12,000 real nodes, and the exit of 900,000 channels |
 | [Faults](faults.md) | Kills, power cuts and partitions, and an hour at peak |
 | [Power](power.md) | 109 power cuts and 20 destroyed machines |
 | [Fuzzing](fuzzing.md) | What it found, and the dearest message of each kind |

@@ -67,7 +67,17 @@ Up to 0.2 ms, and 14 bytes for each byte, is what the node's timers take anyway.
 
 ## Results
 
-### On recent code
+### In the last check
+
+`fuzz/run` had **21.6 CPU-hours**: 16.7 over all nine targets at 42f53de, and 4.9 at 508bba0. `network` had 10.3 of them. [The output is kept](../../results/fuzzing.txt). The seven findings have three causes.
+
+- **A damaged chain store gave a wrong answer.** A run of the index is checksummed with its id, and the id of a merge that the log had not yet named was used again after a restart. If the disk then gave back the old
+  file, its pages passed, and a confirmed transaction was not found. Ids now start at random (30d5c34). **The ledger has the same hole, and it is not closed**: it writes a commit over one that a crash dropped, and its
+  checksums name only the offset. An ignored test in `ferro-store` shows it. It takes a disk that loses a synced write, and a page of the same length.
+- **Four times a package seemed to be lost.** Its wallet's bump had reached the disk, and the node was killed before it could say that the old record was superseded. The target now knows of such a bump.
+- **Twice the target sent a request of over 240 MB**, and the node rightly closed the connection.
+
+### On earlier code
 
 Three runs between e513f63 and 2acd2a4 took **2.9 CPU-hours** and found nothing: 1.9 for `network` (204,127 inputs, 33,854 edges), 0.4 for `rpc`, and
 0.1 to 0.2 each for `wire`, `chain_store`, `saved_store` and `cost`. [The output is kept](../../results/fuzzing.txt). Before the second run, the stranger learnt eager

@@ -1,9 +1,7 @@
 # Real processes on many machines
 
-The largest network that has been run is **5,672 nodes on 124 machines**, at the full 3,000 tx/s, calm
-and then in a storm. No package took over 10 s and none missed its deadline (which was extended from 3 blocks to 11
-for rescues within 30 s of the storm's reorganization), but **p99 was 1.1 to 2.7 s,
-against a goal of 1 s**. **The full 12,000 has not been run**: we asked for 256 machines and got none.
+The largest network that has been run is **12,000 nodes on 241 machines**, at the full 3,000 tx/s. When calm, nothing was late. **Under attack, 192 packages took over ten seconds**,
+none of them a rescue by courier. The largest that has had no late package in a storm is still 5,672 nodes, of older code and under milder attacks.
 
 [deploy.md](../../docs/deploy.md) explains the commands and the method, and the merged reports are in
 [`results/scale`](../../results/scale). Every figure here is from real processes unless it says
@@ -12,6 +10,65 @@ otherwise, and each row is a single run.
 The machines were virtual, with 8 cores (AMD EPYC, of uneven speed) and 32 GiB. Their traffic went
 through tunnels, which with the rest of the system took about one of those cores. They shared a
 site, so the eight regions are the delays of `--latency world`.
+
+## 12,000 nodes
+
+    ferro net plan --hosts hosts.txt --plan plan.toml --nodes 12000 --builders 40 --latency world \
+        --no-courier-every 5 --remote-rpc --set chain.keep_bytes=160000000
+    ferro net load ... --seconds 120 --settle 25 --seed 2641                        # 300 s at 408 nodes
+    ferro net load ... --seconds 300 --settle 45 --seed 2642 --first-coin 200000000 \
+        --hostile --fill 35 --mass-exit 250 --reorg-at 155
+
+At 508bba0, with 56 or 57 relays on each of 213 machines, and one or two builders on each of 22. The rehearsal on 408 nodes was at 464c632, with 52 relays and up to five builders to a machine.
+[Another entry](../full-size.md) has the two false starts, and the bottleneck. Times are seconds, and **bold** is a missed goal.
+
+| Calm | Goal | 408 nodes | 12,000 |
+|---|---|--:|--:|
+| p99 by courier | 0.4 | 0.52 | **0.57** |
+| By gossip alone | 0.8 | 0.57 | **1.61** |
+| Ordinary payments | | 2.2 | 3.3 |
+| The slowest package | 6 | 3.0 | 4.7 |
+| Late, or past a deadline | 0 | 0 of 7,765 | 0 of 3,059 |
+| A relay's CPU in the first and second minute, µs a transaction | +15% | 21.5, 25.2 | 21.5, 24.9 |
+| A builder's | +15% | 70, 75 | **92, 95** (+28%) |
+
+The calm run of 12,000 still ends in `FAIL`: 31 relays had not connected the last block when their hosts took stock. Its clocks were within 76 ms at the start, and the bound with drift is 141 ms.
+
+| Under attack | Goal | 408 nodes | 12,000 |
+|---|---|--:|--:|
+| The worst class's p99 by courier | 1 | 2.23 | **1.59** (ladders; the other classes 0.97 or less) |
+| By gossip alone | 3 | 4.35 | **11.0** (one honest peer; ladders 10.0, the others 6.9 or less) |
+| By `sendrawtransaction` | 3 | 11.3 | **never** (one honest peer; the others 8.9 or less) |
+| The attack classes' rescues: late; past their deadline | 0; 0 | 3 of 14,275; 1 | **178 of 14,344; 3** |
+| The mass exit, other rescues and ordinary traffic: late | 0 | 44 of 82,057 | **14 of 82,528** |
+| The mass exit's p99: by courier; by gossip | | 1.22; 1.20 | 1.66; 4.78 |
+| Transactions undone by the reorganization | | 20,400 | 20,400 |
+| Machines that lost power | | 2 | 12, with 2 builders and a gateway's node |
+
+Of the 178, 173 were from the node with one link, and five were ladders without a courier. The 14 were ordinary payments. *Never* is over 15 s for the attack classes.
+
+**That storm was not the whole benchmark.** The relays' pools were not full at its start. The machines were stopped before the two split attacks, and before most hosts had taken stock, so its untimed traffic is not accounted for and its final tips are not judged.
+Only a quarter of each machine's relays were on the disk that loses unsynced writes. One clock timed the attack classes. For the other rows, 35 hosts' clocks were uncertain by over 0.1 s, and the worst by 4 s.
+
+## The whole exit, again
+
+    ferro net plan ... --nodes 204 --builders 20 --latency world --no-courier-every 5 --set chain.keep_bytes=320000000
+    ferro net load ... --seconds 3600 --settle 100 --mass-exit 250 --seed 2631
+
+At 42f53de, with five builders or eleven relays on each of 21 machines of 4 cores, and peak traffic as well. **None of 874,749 recorded packages was late, and no deadline was missed.** The slowest took 8.4 s.
+p99 for a close was 0.53 s by courier and 0.91 s by gossip. Of 7,799,318 other acknowledged transactions, all were confirmed, replaced by their own wallets or in conflict with the chain. Full pools refused another 2.5 million calls.
+
+**[The report](../../results/scale/204-exit.txt) still says `FAIL`, because three machines vanished**, one of them with five builders. We do not know why. One left no record, and of two we have the first 37 minutes.
+So 114,950 timed packages have no recorded call. The builders' records show 72,973 of those at all 15 surviving builders within 5.2 s. The other 41,977 were never seen, and we take it that they were never sent. So about 860,000 channels closed, not 900,000.
+
+| Until minute | 10 | 20 | 30 | 40 | 50 | 60 |
+|---|--:|--:|--:|--:|--:|--:|
+| A relay's cores | 0.101 | 0.096 | 0.091 | 0.094 | 0.105 | 0.114 |
+| Its bytes for each byte | 1.24 | 1.24 | 1.24 | 1.24 | 1.25 | 1.21 |
+| Its peak MiB | 308 | 366 | 373 | 378 | 382 | 383 |
+| A builder's µs a transaction | 71 | 82 | 80 | 76 | 89 | 92 |
+
+Bytes and memory are level. CPU is level for 40 minutes, and then about a fifth higher, which we have not explained.
 
 ## 5,672 nodes, and 400 beside them
 
@@ -80,7 +137,7 @@ Only a quarter of each machine's nodes kept their data on the disk that loses un
 others were killed, but kept what the kernel had cached. Those machines' attackers did not return.
 One more machine joined the large storm 6 s late.
 
-## The bottleneck
+## The bottleneck at 5,672
 
 **It is the CPU of a machine that holds 48 nodes.** Every block reaches them all at once. The machines had
 under 5% of idle time for two fifths of the large calm run, and for three quarters of the storm. Before the first
@@ -165,5 +222,5 @@ exit, on machines that were too small, was stopped after eleven minutes.
 
 ## Not run
 
-- 12,000 nodes, and so a builder with more than 4,500 courier links.
-- Real delays between sites, at any of these sizes.
+- 12,000 nodes with cores to spare, or for longer than eight minutes.
+- Real delays between sites, at more than 220 nodes.
