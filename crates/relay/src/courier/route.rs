@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::time::Duration;
 
-use ferro_pool::Refusal;
+use ferro_pool::{Reason, Refusal};
 
 use super::dialer::Dialer;
 use super::parcel::{Parcel, ask_cost_bytes, offer_cost_bytes};
 use super::repeats::Repeats;
-use super::{Answer, CourierMessage, ParcelId};
+use super::{Answer, CourierMessage, ParcelId, Priority};
 use crate::budget::Budget;
 use crate::parts::childless;
 use crate::{CloseReason, Contact, LinkId, Moment, Outbox};
@@ -151,6 +151,15 @@ impl Route {
 
     pub(super) fn handle_block(&mut self, parcel_count: usize) {
         self.scan.asks_left = parcel_count.min(ASKS_PER_BLOCK);
+    }
+
+    /// Offers again what was refused under a floor that it now beats. Among many parcels, its turn to be
+    /// asked after could be several blocks away.
+    pub(super) fn handle_floor(&mut self, floor: Priority) {
+        let beating = self.refusals.iter().take_while(|(id, _)| id.priority > floor);
+        for (id, _) in beating.filter(|(_, refusal)| refusal.reason == Reason::MempoolMinFee) {
+            self.scan.is_wanted |= enqueue(&mut self.resting, *id);
+        }
     }
 
     /// Voids every receipt: the builder may have restarted, and it no longer watches for us. A parcel

@@ -214,8 +214,9 @@ impl Courier {
             }
             CourierMessage::SlowDown(span) => self.routes[index].repeats.slow_down(span, now),
             CourierMessage::Paused(span) => self.routes[index].repeats.note_pause(span, now),
-            // The node keeps the builders' reports.
-            CourierMessage::Prices(_) | CourierMessage::Arrivals(_) => {}
+            CourierMessage::Prices(report) => self.routes[index].handle_floor(report.floor.into()),
+            // The node's delivery monitor reads these.
+            CourierMessage::Arrivals(_) => {}
             CourierMessage::Offer(..)
             | CourierMessage::Ask(..)
             | CourierMessage::WantPrices

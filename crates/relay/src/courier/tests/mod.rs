@@ -347,6 +347,26 @@ fn a_block_uncovers_a_loss_that_was_not_reported() {
 }
 
 #[test]
+fn a_parcel_is_offered_again_when_a_report_shows_the_floor_below_it() {
+    let mut network = Network::new(1, &Settings::default());
+    let limits = Limits { max_vbytes: 2_000, ..Limits::default() };
+    network.builders[0].pool = Pool::new(limits, Arc::new(StandInVerifier::new(0)), 1);
+    (100..130).for_each(|coin| network.plant(0, &payment(coin, 1_000 * u64::from(coin))));
+    let id = ParcelId { priority: Priority(30_000), serial: 0 };
+    network.courier.send(id, rescue(10_000, 1).into(), &mut network.outbox, network.now);
+    let report = |network: &mut Network| {
+        network.run_ms(200);
+        let Builder { link, pool, .. } = &network.builders[0];
+        network.deliver(Packet::ToCourier(link.unwrap(), CourierMessage::Prices(Report::of(pool))));
+        network.run_ms(1_000);
+        (network.courier.stats().offers, network.holding(id))
+    };
+    assert_eq!(report(&mut network), (1, 0));
+    network.builders[0].pool = Builder::new().pool;
+    assert_eq!(report(&mut network), (2, 1));
+}
+
+#[test]
 fn a_frozen_builder_delays_nobody_and_gets_everything_when_it_thaws() {
     let mut network = Network::new(2, &Settings::default());
     network.builders[0].is_frozen = true;
