@@ -253,3 +253,45 @@ fn outputs_of_any_size_and_number_are_read_back() {
     fixture.check();
     fixture.reopen().check();
 }
+
+/// A crash drops a commit, and a rival block of the same shape takes its place. Then the disk gives
+/// back what the dropped one wrote, to the file whose name ends in `suffix`.
+fn a_dropped_commit_comes_back(suffix: &str) {
+    let pay = |coin| vec![TxBuilder::new(vec![Utxo::genesis(coin)]).build()];
+    let mut fixture = Fixture::new(15, 0);
+    let mut rival = History::new(15);
+    let first = fixture.history.commit_of(pay(0));
+    rival.commit_of(pay(0));
+    fixture.commit(&first).unwrap();
+    let mut fixture = fixture.reopen();
+    let (before, dropped) = (fixture.copy(), fixture.copy());
+    DiskChainStore::open(dropped.path()).unwrap().commit(&rival.commit_of(pay(1))).unwrap();
+    let second = fixture.history.commit_of(pay(2));
+    fixture.commit(&second).unwrap();
+    let written = |dir: &Path| {
+        let mut entries = fs::read_dir(dir).unwrap().map(Result::unwrap);
+        let is_written = |entry: &fs::DirEntry| {
+            entry.file_name().to_str().unwrap().ends_with(suffix)
+                && fs::read(entry.path()).ok()
+                    != fs::read(before.path().join(entry.file_name())).ok()
+        };
+        entries.find(is_written).unwrap().path()
+    };
+    let spoiled = fixture.copy();
+    fs::copy(written(dropped.path()), written(spoiled.path())).unwrap();
+    let store = DiskChainStore::open(spoiled.path()).unwrap();
+    let txid = pay(2)[0].txid();
+    let found = store.locate(&txid);
+    assert!(matches!(found, Err(StoreError::Damaged(_))), "{found:?}");
+}
+
+#[test]
+fn the_run_of_a_dropped_commit_does_not_pass_for_its_rivals() {
+    a_dropped_commit_comes_back(".run");
+}
+
+#[test]
+#[ignore = "fails: the ledger's checksums name only an offset, which the next commit uses again"]
+fn the_ledger_pages_of_a_dropped_commit_do_not_pass_for_its_rivals() {
+    a_dropped_commit_comes_back(ledger::FILE);
+}
