@@ -20,8 +20,8 @@ use crate::wallet::Wallet;
 
 /// These end the node or take as long as the caller likes, by design. An escape could spell them.
 const AVOIDED: [&str; 5] = ["stop", "longpollid", "generatetoaddress", "\\u006", "\\u007"];
-/// A longer request may be refused unread, which ends the connection.
-const MAX_BODY_BYTES: usize = 32 << 20;
+/// A builder reads enough for a block in hex. It refuses more unread, which ends the connection.
+const MAX_BODY_BYTES: usize = 8 * 30_000_000 + (1 << 10);
 /// A fresh node now and then keeps the genesis coins spendable, and the chain short.
 const INPUTS_PER_NODE: u32 = 50_000;
 
