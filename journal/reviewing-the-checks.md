@@ -130,3 +130,9 @@ The fuzzer called a record lost. A bump that superseded it had reached the disk,
 
 **The node is right.** §4 ends a record when a later package is *saved*, not when that is acknowledged. **The new check is as strict.** It lets the dying node finish that write, and takes
 its word only for what it then calls superseded, as it always did for a write that was heard. It does not demand that the bump itself is there after the restart, since nobody was promised that.
+
+### The index's ids, and the fuzzer's longest request
+
+Someone who had written neither change read both. **Random ids (30d5c34) are right for the index, but the ledger has the same hole:** nothing needs ids to be small or ordered, and old directories open, yet if the disk gives back
+a dropped commit's ledger page in place of its rival's of the same length, a confirmed transaction is not found and no damage is reported (`cargo test -p ferro-store dropped_commit -- --ignored` fails).
+**The fuzzer's limit of 32 MiB (9bfe2af) was looser than the documents**, because its node is a builder and reads 240,001,024 bytes, so 79d5f74 skips only what is longer, as both findings were.

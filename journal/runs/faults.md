@@ -2,6 +2,19 @@
 
 [Reliability](../../docs/reliability.md) has the method.
 
+## At 9bfe2af
+
+After the last fix (30d5c34), someone who had not written it made [40 real runs](../../results/faults/9bfe2af) with `tools/campaign` and new seeds, up to five at a time on 20 busy cores. Four in five had little but faults of disks and restarts.
+They had 1,590 faults and 3,782,884 acknowledged submissions. **No acknowledged record was lost.** 33 passed, 2 had only `rescues/outrun`, and **5 failed in other ways**. None was dropped or repeated.
+We traced the cases that the reports quote. None points to the index, and each is of a kind that is described below. [The black-box cases pass, and old directories open](../../results/faults/9bfe2af/outside-scripts.txt).
+
+| Seed | Failed | Why |
+|---|---|---|
+| 3424 | `delivery/late`: 548, up to 70 s. `rescues/passed-over`: 46 | Every relay kept two blocks. One builder's chain was damaged, and the other restarted with a full disk and without its last blocks. Both answered -28 for 60 s, and built on from height 20. Three relays stayed on the lost branch, where these rescues were confirmed, until it was overtaken. |
+| 3429 | `delivery/late`: 9, up to 62 s | Every relay kept two blocks. A builder with a full disk made four while the other was isolated, and then restarted without them. Nobody could supply that branch, and no block came for over 60 s. |
+| 3439 | `delivery/late`: 16, up to 31 s. `rescues/passed-over`: 2 | As 3329 and 2754. The builders were isolated in turn, and the pruned relays could not carry the branch. At the heal one made three blocks at once. |
+| 3430, 3435 | `rescues/restarted-builder`: 10 and 15 | As 2771. A builder was isolated as its restart ended, and the wallet's node then lost its disk. |
+
 ## At 8b735b2
 
 Someone who wrote none of the node made 95 runs of a release build, four at a time on 16 cores of a busy machine. They had 2,659 faults and 7,039,439 acknowledged
