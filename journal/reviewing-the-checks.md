@@ -135,4 +135,4 @@ its word only for what it then calls superseded, as it always did for a write th
 
 Someone who had written neither change read both. **Random ids (30d5c34) are right for the index, but the ledger has the same hole:** nothing needs ids to be small or ordered, and old directories open, yet if the disk gives back
 a dropped commit's ledger page in place of its rival's of the same length, a confirmed transaction is not found and no damage is reported (`cargo test -p ferro-store dropped_commit -- --ignored` fails).
-**The fuzzer's limit of 32 MiB (9bfe2af) was looser than the documents**, because its node is a builder and reads 240,001,024 bytes, so 79d5f74 skips only what is longer, as both findings were.
+**The fuzzer's limit of 32 MiB (9bfe2af) was looser than the documents**, because its node is a builder and reads 240,001,024 bytes, so 3a860f7 skips only what is longer, as both findings were.
