@@ -2,6 +2,12 @@
 
 [Reliability](../../docs/reliability.md) has the method.
 
+## At d3cee21
+
+After the courier began to offer a parcel again when a floor falls, someone who had not written that made [25 real runs](../../results/faults/d3cee21) with `tools/campaign`, new seeds and scarce blocks, five at a time on 20 busy cores, 7 of them at 3,000 tx/s.
+They had 590 faults and 1,664,041 acknowledged submissions: **no acknowledged record was lost**, 24 passed, seed 3545 had one `rescues/outrun`, and none was dropped or repeated.
+[The black-box cases pass, and four attacks on the courier and the floor are withstood](../../results/faults/d3cee21/outside-scripts.txt).
+
 ## At 9bfe2af
 
 After the last fix (30d5c34), someone who had not written it made [40 real runs](../../results/faults/9bfe2af) with `tools/campaign` and new seeds, up to five at a time on 20 busy cores. Four in five had little but faults of disks and restarts.
