@@ -16,7 +16,7 @@ A node with thousands gets to each only every few blocks. That is a watchtower i
 | Ask about the refused ones first | Not built. The best 512 of those would take every turn. |
 | **Go by the builder's report**, which already has its floor | Chosen (d3cee21). Only parcels that pay more than that floor are offered again. |
 
-A parcel can beat the floor and still be refused for it, if one of its chunks does not. It is then offered again with each report, within the courier's budget for waste.
+A parcel can beat the floor and still be refused for it, if one of its chunks does not. It is then offered again with each report, within the courier's budget for waste. A builder's own node reads no reports, and so gains nothing.
 
 ## What is left
 

@@ -10,7 +10,7 @@ They had 590 faults and 1,664,041 acknowledged submissions: **no acknowledged re
 
 ## At 9bfe2af
 
-After the last fix (30d5c34), someone who had not written it made [40 real runs](../../results/faults/9bfe2af) with `tools/campaign` and new seeds, up to five at a time on 20 busy cores. Four in five had little but faults of disks and restarts.
+After the fix of the index (30d5c34), someone who had not written it made [40 real runs](../../results/faults/9bfe2af) with `tools/campaign` and new seeds, up to five at a time on 20 busy cores. Four in five had little but faults of disks and restarts.
 They had 1,590 faults and 3,782,884 acknowledged submissions. **No acknowledged record was lost.** 33 passed, 2 had only `rescues/outrun`, and **5 failed in other ways**. None was dropped or repeated.
 We traced the cases that the reports quote. None points to the index, and each is of a kind that is described below. [The black-box cases pass, and old directories open](../../results/faults/9bfe2af/outside-scripts.txt).
 
