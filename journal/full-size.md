@@ -51,5 +51,5 @@ many machines did not answer each other for a time, and the relays' pools were n
 | A full block reaches the median node, s | 10 to 14 | 22 to 52 |
 | The last node | 57 | up to 198 |
 
-We cannot say how much of the gossip's tail would remain with cores to spare. On 48 nodes the same attacks give a p99 of 0.9 to 1.9 s. On 408 nodes, at nearly the same density, the median `sendrawtransaction`
+We cannot say how much of the gossip's tail would remain with cores to spare. On 48 nodes the same attacks give a p99 of 0.7 to 1.9 s. On 408 nodes, at nearly the same density, the median `sendrawtransaction`
 in the storm took 1.5 s, and here 4.3.
