@@ -34,6 +34,20 @@ fn bring(mesh: &mut Mesh, (puppet, member): (usize, usize), tx: Tx, feerate: Mag
     mesh.say(puppet, member, GossipMessage::Deliver(vec![smallvec![tx]]));
 }
 
+/// Three members in a row, with a hundred strangers at the middle one. The first two have a commitment, whose
+/// only child conflicts at the last.
+fn commitment_that_the_last_lacks(last_link: (usize, usize), pad: usize) -> (Mesh, Tx) {
+    let mut mesh = Mesh::new(3);
+    [(0, 1), last_link].into_iter().for_each(|(from, to)| mesh.link(from, to));
+    add_strangers(&mut mesh, 1, 10..110);
+    mesh.run_ms(300);
+    let commitment = TxBuilder::new([Utxo::genesis(0)]).outputs(2).pad(pad).build();
+    let coins = [Utxo::of(&commitment, 1), Utxo::genesis(1 << 29)];
+    mesh.submit(2, &[&junk(1 << 29).fee_sat(5_000_000).build()]);
+    mesh.submit(0, &[&commitment, &TxBuilder::new(coins).fee_sat(5_000_000).build()]);
+    (mesh, commitment)
+}
+
 /// The burst is more than the link can fetch in a tick, and a trickle that both ends have follows it.
 #[test]
 fn a_burst_does_not_leave_a_window_of_requests_in_line_with_greedy_strangers() {
@@ -63,14 +77,7 @@ fn a_burst_does_not_leave_a_window_of_requests_in_line_with_greedy_strangers() {
 /// A hundred strangers bring member 1 orphans, each under the best rank. Member 2 has dialled it.
 #[test]
 fn orphans_that_claim_the_best_rank_do_not_keep_back_a_rescue_s_parent() {
-    let mut mesh = Mesh::new(3);
-    [(0, 1), (2, 1)].into_iter().for_each(|(from, to)| mesh.link(from, to));
-    add_strangers(&mut mesh, 1, 10..110);
-    mesh.run_ms(300);
-    let commitment = TxBuilder::new([Utxo::genesis(0)]).outputs(2).pad(2_000).build();
-    let coins = [Utxo::of(&commitment, 1), Utxo::genesis(1 << 29)];
-    mesh.submit(2, &[&junk(1 << 29).fee_sat(5_000_000).build()]);
-    mesh.submit(0, &[&commitment, &TxBuilder::new(coins).fee_sat(5_000_000).build()]);
+    let (mut mesh, commitment) = commitment_that_the_last_lacks((2, 1), 2_000);
     let (mut coins, mut parent) = (50.., payment(0, 0));
     let mut attack = |mesh: &mut Mesh| {
         for coin in coins.by_ref().take(2) {
@@ -176,14 +183,7 @@ fn a_heavy_sibling_does_not_make_a_rescue_wait_with_heavy_junk() {
 
 #[test]
 fn a_burst_of_orphans_under_good_ranks_does_not_keep_back_a_rescue_s_parent() {
-    let mut mesh = Mesh::new(3);
-    [(0, 1), (2, 1)].into_iter().for_each(|(from, to)| mesh.link(from, to));
-    add_strangers(&mut mesh, 1, 10..110);
-    mesh.run_ms(300);
-    let commitment = TxBuilder::new([Utxo::genesis(0)]).outputs(2).pad(20_000).build();
-    let coins = [Utxo::of(&commitment, 1), Utxo::genesis(1 << 29)];
-    mesh.submit(2, &[&junk(1 << 29).fee_sat(5_000_000).build()]);
-    mesh.submit(0, &[&commitment, &TxBuilder::new(coins).fee_sat(5_000_000).build()]);
+    let (mut mesh, commitment) = commitment_that_the_last_lacks((2, 1), 20_000);
     let pin_and_feed = |coin| {
         let parent = junk(coin).outputs(50).witness_pad(13_000).fee_sat(2_000_000).build();
         mesh.submit_verified(2, &junk(coin).fee_sat(2_000_000).build());
@@ -205,14 +205,7 @@ fn a_burst_of_orphans_under_good_ranks_does_not_keep_back_a_rescue_s_parent() {
 /// A few heavy orphans keep the line in use, and then more light ones come than a tick lets out of it.
 #[test]
 fn a_burst_of_light_orphans_does_not_push_a_rescue_s_parent_out_of_the_line() {
-    let mut mesh = Mesh::new(3);
-    [(0, 1), (1, 2)].into_iter().for_each(|(from, to)| mesh.link(from, to));
-    add_strangers(&mut mesh, 1, 10..110);
-    mesh.run_ms(300);
-    let commitment = TxBuilder::new([Utxo::genesis(0)]).outputs(2).pad(2_000).build();
-    let coins = [Utxo::of(&commitment, 1), Utxo::genesis(1 << 29)];
-    mesh.submit(2, &[&junk(1 << 29).fee_sat(5_000_000).build()]);
-    mesh.submit(0, &[&commitment, &TxBuilder::new(coins).fee_sat(5_000_000).build()]);
+    let (mut mesh, commitment) = commitment_that_the_last_lacks((1, 2), 2_000);
     let pin_and_feed = |coin| {
         let parent = junk(coin).outputs(10).fee_sat(2_000_000).build();
         mesh.submit_verified(2, &junk(coin).fee_sat(2_000_000).build());
