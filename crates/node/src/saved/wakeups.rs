@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
-use ferro_chain::{Tx, UndoneTxs};
+use ferro_chain::{OutPoint, Tx, UndoneTxs};
 use ferro_pool::blockers::Subject;
 use ferro_pool::{Change, Pool, RemoveCause};
 use ferro_relay::Moment;
 use ferro_relay::courier::{News, Priority, Receipts};
 use smallvec::SmallVec;
 
-use super::cache::Effect;
+use super::ancestors::parents;
+use super::cache::{Effect, Shown};
 use super::catalog::{RecordSlot, State};
 use super::context::Context;
 use super::event::EventKind;
@@ -134,8 +135,14 @@ fn wake(reconciler: &mut Reconciler, slot: RecordSlot, now: Moment) {
 fn note_rival(reconciler: &mut Reconciler, slot: RecordSlot, tx: &Tx) {
     let Some(rivals) = reconciler.events.rivals_mut(slot) else { return };
     let Some(shown) = reconciler.records.cache.get(slot) else { return };
-    let is_own = shown.txs.iter().any(|own| own.txid() == tx.txid());
-    if !is_own && !rivals.contains(tx) {
+    // A reorganization brings back its members and ancestors, some of which it may not have saved yet.
+    let (Shown { record, rung, .. }, txid) = (shown, tx.txid());
+    let own = || record.package(*rung).chain(&record.ancestors);
+    let is_own = own().any(|own| own.txid() == txid || parents(own).any(|it| it == txid));
+    let is_contested = |coin: OutPoint| {
+        own().any(|own| own.txid() == coin.txid || own.outpoints().any(|it| it == coin))
+    };
+    if !is_own && tx.outpoints().any(is_contested) && !rivals.contains(tx) {
         rivals.push(tx.clone());
     }
 }

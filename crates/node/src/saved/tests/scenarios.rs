@@ -463,3 +463,17 @@ fn the_background_pass_brings_back_what_nothing_woke() {
     assert!(rig.pool.contains(&child.txid()));
     assert_eq!(rig.saved.stats().missed_wakeups, 1);
 }
+
+#[test]
+fn a_record_is_not_displaced_by_its_own_members_or_ancestors() {
+    for saved_from in [0, 1, 3] {
+        let mut rig = Rig::new(Limits { cluster_txs: 4, ..Limits::default() });
+        let mut chain = vec![spend(&[coin(0)], 5_000).build()];
+        (0..4).for_each(|at| chain.push(spend(&[Utxo::of(&chain[at], 0)], 1_000).build()));
+        rig.mine(&Vec::from_iter(&chain[..4]));
+        rig.submit(&Vec::from_iter(&chain[saved_from..])).unwrap();
+        rig.reorganize(1, &[vec![], vec![]]);
+        assert_eq!(rig.story(), ["saved", "displaced"]);
+        assert_eq!(rig.events[1].kind.rivals(), []);
+    }
+}
