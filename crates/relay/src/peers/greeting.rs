@@ -29,7 +29,13 @@ impl Peers {
         link.stage = if is_courier { Stage::Up } else { Stage::Greeting };
         link.owes_contacts = !is_courier;
         link.hear();
-        out.send(id, self.hello(peer.purpose, self.dialer.insists(peer.id)));
+        let hello = self.hello(peer.purpose, self.dialer.insists(peer.id));
+        let revision = PeerMessage::Revision(wire::REVISION);
+        // A builder wants the revision by the time the link is up. But a transport knows a gossip
+        // link only by its first message.
+        for message in if is_courier { [revision, hello] } else { [hello, revision] } {
+            out.send(id, message);
+        }
         self.stats.greeted += u64::from(is_courier);
         is_courier.then_some(peer)
     }

@@ -142,7 +142,8 @@ impl Link {
     }
 
     pub(super) fn ping(&mut self, now: Moment, rng: &mut impl Rng) -> PeerMessage {
-        let nonce = rng.random();
+        // The top bit keeps the answer from reading as a revision.
+        let nonce = rng.random::<u32>() | 1 << 31;
         self.ping = Some((nonce, now));
         self.next_measurement = now + MEASURE_EVERY;
         PeerMessage::Ping(nonce)

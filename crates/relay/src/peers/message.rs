@@ -8,11 +8,17 @@ use crate::{Contact, NodeId, Purpose};
 /// The most contacts in one message, and so the most that one answer can put in an address book.
 pub const MAX_CONTACTS: usize = 24;
 
+/// The upper three bytes of the `Pong` that stands for `Revision`. We never ping with such a number.
+const REVISION_MARK: u32 = 0x0072_6576;
+
 /// A message about the link itself, or about whom else to link to.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum PeerMessage {
     /// The dialler's first message, and the other end's way of accepting it.
     Hello(Hello),
+    /// The sender's [`REVISION`](crate::wire::REVISION), which a dialler states and the other end
+    /// answers. It is written as a `Pong` that nobody asked for, which an older node ignores.
+    Revision(u8),
     /// The link is about to be closed on purpose, and should not be restored.
     Goodbye(GoodbyeReason),
     /// Asks for a [`Pong`](Self::Pong) with the same number.
@@ -68,7 +74,10 @@ impl PeerMessage {
                 _ => return Err(WireError::Invalid("goodbye")),
             }),
             2 => Self::Ping(reader.u32()?),
-            3 => Self::Pong(reader.u32()?),
+            3 => match reader.u32()? {
+                number if number >> 8 == REVISION_MARK => Self::Revision(number as u8),
+                number => Self::Pong(number),
+            },
             4 => Self::WantContacts,
             5 => Self::Contacts(reader.list(MAX_CONTACTS, read_contact)?),
             kind => return Err(WireError::UnknownKind(kind)),
@@ -85,6 +94,7 @@ impl PeerMessage {
             Self::Goodbye(goodbye) => writer.u8(1).u8(*goodbye as u8),
             Self::Ping(nonce) => writer.u8(2).u32(*nonce),
             Self::Pong(nonce) => writer.u8(3).u32(*nonce),
+            Self::Revision(revision) => writer.u8(3).u32(REVISION_MARK << 8 | u32::from(*revision)),
             Self::WantContacts => writer.u8(4),
             Self::Contacts(contacts) => writer.u8(5).list(contacts, write_contact),
         };
@@ -129,6 +139,7 @@ mod tests {
                 insists: true,
             }),
             PeerMessage::Goodbye(GoodbyeReason::Duplicate),
+            PeerMessage::Revision(1),
             PeerMessage::Ping(5),
             PeerMessage::Pong(u32::MAX),
             PeerMessage::WantContacts,

@@ -42,7 +42,7 @@ pub use self::message::{GoodbyeReason, Hello, MAX_CONTACTS, PeerMessage};
 use self::outbound::Dialer;
 pub use self::settings::{MAX_GOSSIP_LINKS, MAX_OUTBOUND, Membership, Network, Settings};
 use self::table::Table;
-use crate::{CloseReason, Contact, Direction, LinkId, Moment, Outbox, Peer, Purpose};
+use crate::{CloseReason, Contact, Direction, LinkId, Moment, Outbox, Peer, Purpose, wire};
 
 const TICK: Duration = Duration::from_secs(1);
 
@@ -208,6 +208,12 @@ impl Peers {
             }
             PeerMessage::Ping(nonce) if is_up && link.may_answer() => {
                 out.send(id, PeerMessage::Pong(nonce));
+            }
+            PeerMessage::Revision(revision) => {
+                link.info.peer.revision = revision;
+                if peer.direction == Direction::Inbound && link.may_answer() {
+                    out.send(id, PeerMessage::Revision(wire::REVISION));
+                }
             }
             PeerMessage::Pong(nonce) => link.handle_pong(now, nonce),
             PeerMessage::WantContacts if is_up && link.may_answer() => {
@@ -414,6 +420,14 @@ impl Peers {
 
     fn peer(&self, link: LinkId, remote: Contact, direction: Direction, purpose: Purpose) -> Peer {
         let is_builder = self.me.network.is_builder(remote.id);
-        Peer { link, id: remote.id, address: remote.address, direction, purpose, is_builder }
+        Peer {
+            link,
+            id: remote.id,
+            address: remote.address,
+            direction,
+            purpose,
+            is_builder,
+            revision: 0,
+        }
     }
 }

@@ -56,8 +56,15 @@ impl Net {
         self.links.push(Some([from, to]));
         for (node, direction) in [(from, Direction::Outbound), (to, Direction::Inbound)] {
             let (id, address) = (NodeId([0; 32]), ([127, 0, 0, 1], 1).into());
-            let peer =
-                Peer { link, id, address, direction, purpose: Purpose::Gossip, is_builder: false };
+            let peer = Peer {
+                link,
+                id,
+                address,
+                direction,
+                purpose: Purpose::Gossip,
+                is_builder: false,
+                revision: crate::wire::REVISION,
+            };
             self.drive(node, |blocks, context| blocks.handle_peer_up(&peer, context));
         }
     }

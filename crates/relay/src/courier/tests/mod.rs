@@ -67,7 +67,15 @@ impl Builder {
         let (id, address) = (NodeId([0; 32]), ([127, 0, 0, 1], 1).into());
         let (direction, purpose) = (Direction::Inbound, Purpose::Courier);
         self.intake.handle_peer_up(
-            &Peer { link, id, address, direction, purpose, is_builder: false },
+            &Peer {
+                link,
+                id,
+                address,
+                direction,
+                purpose,
+                is_builder: false,
+                revision: crate::wire::REVISION,
+            },
             now,
         );
     }

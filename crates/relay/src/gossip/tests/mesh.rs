@@ -120,6 +120,7 @@ impl Mesh {
                 direction,
                 purpose: Purpose::Gossip,
                 is_builder: them < self.builders,
+                revision: crate::wire::REVISION,
             };
             if us < self.members.len() {
                 self.members[us].intake.handle_peer_up(&peer, self.now);
