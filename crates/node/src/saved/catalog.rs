@@ -10,7 +10,8 @@ use ferro_relay::courier::Priority;
 
 use super::disk::format::Serial;
 use super::index::SubjectIndex;
-use super::record::{PackageId, Record, RecordKind, Stamp};
+use super::order::Stamp;
+use super::record::{PackageId, Record, RecordKind};
 
 /// A confirmed payment is kept for no more blocks than this: nobody's deadline hangs on it.
 const PAYMENT_KEEP_BLOCKS: u32 = 24;

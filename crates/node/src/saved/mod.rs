@@ -9,7 +9,7 @@
 //!
 //! | Part | What it owns or does |
 //! |---|---|
-//! | [`record`], [`fate`], [`supersede`], [`ancestors`], [`offer`] | What a record is, and the rules. No state. |
+//! | [`order`], [`record`], [`fate`], [`supersede`], [`ancestors`], [`offer`] | What a record is, and the rules. No state. |
 //! | [`disk`] | The format, and the writes that nobody waits for. |
 //! | [`index`], [`catalog`], [`cache`] | A small entry for every record, and a way to find it; the transactions of the pooled and the best. |
 //! | [`records`] | Those, in step. |
@@ -38,6 +38,7 @@ mod ladder;
 mod listing;
 mod loader;
 mod offer;
+mod order;
 mod rechecker;
 mod reconciler;
 mod record;
@@ -80,8 +81,9 @@ pub use event::{Ending, Event, EventKind};
 pub use ladder::vetting::BadLadder;
 pub use listing::{Digests, LadderPosition, Listed, Listing, Query};
 pub use loader::LoadError;
+pub use order::Stamp;
 use reconciler::{Checked, Reconciler};
-pub use record::{PackageId, RecordKind, Stamp};
+pub use record::{PackageId, RecordKind};
 use records::Records;
 use scanner::BlockContents;
 use schedule::Schedule;

@@ -283,7 +283,7 @@ impl Reconciler {
             _ => None,
         };
         let progress = self.ladders.get(slot).map(|climb| climb.progress).unwrap_or_default();
-        Note { is_abandoned: entry.is_abandoned, conflict, progress }
+        Note { is_abandoned: entry.is_abandoned, is_superseded: false, conflict, progress }
     }
 
     /// Notes where a ladder stands, on disk too if that has changed.

@@ -6,13 +6,10 @@ use ferro_pool::blockers::Subject;
 use ferro_relay::courier::Priority;
 use smallvec::{SmallVec, smallvec};
 
+use super::order::{Order, Stamp};
+
 /// Every review may try every rung. Sixty-four that each pay half as much again span all the coins.
 pub(super) const MAX_RUNGS: usize = 64;
-
-/// When a call was made, in microseconds since 1970. Of two calls, the one with the higher stamp is
-/// the later, in whatever order they arrive.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Stamp(pub u64);
 
 /// Names a package, a ladder or an abandonment in the same way on every node. A repeat has the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,6 +35,7 @@ pub enum RecordKind {
 #[derive(Clone, Debug)]
 pub(super) struct Record {
     pub(super) stamp: Stamp,
+    pub(super) order: Order,
     pub(super) terms: Terms,
     /// What was submitted, in the order given, apart from a ladder's children.
     pub(super) members: Box<[Tx]>,

@@ -11,8 +11,9 @@ use ferro_relay::courier::{ParcelId, connected_parts};
 use super::catalog::{Entry, State};
 use super::context::Context;
 use super::fate::RungOutlook;
+use super::order::Stamp;
 use super::reconciler::{Judged, Reconciler};
-use super::record::{RecordKind, Stamp};
+use super::record::RecordKind;
 use crate::StorageError;
 
 /// Where a saved package stands, at one moment of the pool and the chain.

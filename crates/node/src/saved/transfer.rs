@@ -1,9 +1,12 @@
 //! A record on its way from one node to another, or to a backup and back.
 
+use ferro_chain::hashing::sha256;
 use ferro_chain::{Tx, Txid};
 use ferro_relay::wire::{Reader, WireError, Writer};
 
-use super::disk::format::{Body, Note};
+use super::disk::format::{Body, Note, VERSION};
+
+const CHECKSUM_BYTES: usize = 8;
 
 /// A whole record, as a listing gives it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -28,7 +31,10 @@ impl Export {
         let txids = record.txids(note.progress.shown.into()).collect();
         let rungs = record.rungs().iter().map(|rung| &rung.child).map(Tx::txid).collect();
         let (body, mut bytes) = (Body::new(record, confirmed_ancestors).encode(), Vec::new());
+        // Else a package could be ended everywhere by a bump that is on one disk, and then lost.
+        let note = Note { is_superseded: false, ..note };
         bytes.varint(body.len() as u64).bytes(&body).bytes(&note.encode());
+        bytes.extend(checksum(&bytes));
         Self { txids, rungs, bytes }
     }
 }
@@ -36,6 +42,7 @@ impl Export {
 impl Import {
     /// Reads the bytes of an [`Export`].
     pub fn decode(bytes: &[u8]) -> Result<Self, WireError> {
+        let bytes = checked(bytes)?;
         let mut reader = Reader::new(bytes);
         let len = reader.varint()?;
         let Body { mut record, confirmed_ancestors, .. } =
@@ -44,6 +51,21 @@ impl Import {
         let note = Note::decode(&bytes[note_start..], record.rung_count())?;
         // A block template must never rest on another node's word.
         record.is_verified = false;
+        let note = Note { is_superseded: false, ..note };
         Ok(Self { body: Body::new(record, confirmed_ancestors), note })
     }
+}
+
+/// An export without its checksum. Those of earlier versions have none.
+fn checked(bytes: &[u8]) -> Result<&[u8], WireError> {
+    let mut reader = Reader::new(bytes);
+    if reader.varint().and_then(|_| reader.u8())? != VERSION {
+        return Ok(bytes);
+    }
+    let parts = bytes.split_last_chunk().filter(|(rest, sum)| checksum(rest) == **sum);
+    parts.map(|(rest, _)| rest).ok_or(WireError::Invalid("checksum"))
+}
+
+fn checksum(bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    *sha256(&[bytes]).first_chunk().expect("a hash has 32 bytes")
 }

@@ -16,8 +16,9 @@ use crate::saved::fate::{Fate, Outlook, RungOutlook};
 use crate::saved::ladder::choice::choose;
 use crate::saved::ladder::climb::Climb;
 use crate::saved::ladder::vetting::{BadLadder, vet};
+use crate::saved::order::{Order, Stamp};
 use crate::saved::reconciler::Reconciler;
-use crate::saved::record::{MAX_RUNGS, Record, RecordKind, Rung, Stamp, Terms};
+use crate::saved::record::{MAX_RUNGS, Record, RecordKind, Rung, Terms};
 use crate::saved::status::{kept_out, latest};
 use crate::saved::transfer::Import;
 use crate::{Reply, StorageError};
@@ -294,7 +295,9 @@ fn new_record(
     cx: &Context<'_>,
 ) -> Record {
     let (ancestors, priority) = (Box::default(), Priority::default());
-    let mut record = Record { stamp, terms, members, ancestors, priority, is_verified: true };
+    let order = Order::bare(stamp);
+    let mut record =
+        Record { stamp, order, terms, members, ancestors, priority, is_verified: true };
     let source = |txid: &Txid| pooled_tx(cx.pool, txid).or_else(|| find_tx(kept_out, txid));
     record.ancestors = missing_from(&record, source).into();
     record

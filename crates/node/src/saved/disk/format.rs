@@ -8,10 +8,13 @@ use ferro_chain::{BlockHash, ChainView, Tx};
 use ferro_relay::courier::Priority;
 use ferro_relay::wire::{Reader, WireError, Writer};
 
-use crate::saved::record::{MAX_RUNGS, Record, Rung, Stamp, Terms};
+use crate::saved::order::{Order, Stamp};
+use crate::saved::record::{MAX_RUNGS, Record, Rung, Terms};
 
 /// The first byte of every value.
-const VERSION: u8 = 5;
+pub(in crate::saved) const VERSION: u8 = 6;
+/// The version before, which is read as it is. Its records have only stamps, and none is superseded.
+const BARE_VERSION: u8 = 5;
 /// More members than a package may have, and few enough to count in a byte.
 const MAX_MEMBERS: usize = 255;
 
@@ -40,6 +43,8 @@ pub(in crate::saved) struct EncodedTxs(pub Vec<u8>);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(in crate::saved) struct Note {
     pub is_abandoned: bool,
+    /// This node's own finding, which no export has.
+    pub is_superseded: bool,
     /// The block that holds its conflict. The chain knows that a coin is spent, but not since when.
     pub conflict: Option<(u32, BlockHash)>,
     pub progress: Progress,
@@ -81,6 +86,7 @@ impl Body {
         let tx_bytes: usize = record.all_txs().map(|tx| tx.bytes().len() + 4).sum();
         let mut bytes = Vec::with_capacity(64 + tx_bytes + confirmed.len());
         bytes.u8(VERSION).u64(record.stamp.0).u32(record.priority.0).flag(record.is_verified);
+        record.order.encode(record.stamp, &mut bytes);
         match &record.terms {
             Terms::Payment => bytes.u8(0),
             Terms::Package => bytes.u8(1),
@@ -97,9 +103,13 @@ impl Body {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, WireError> {
-        let mut reader = versioned(bytes)?;
+        let (mut reader, version) = versioned(bytes)?;
         let (stamp, priority) = (Stamp(reader.u64()?), Priority(reader.u32()?));
         let is_verified = reader.flag()?;
+        let order = match version {
+            BARE_VERSION => Order::bare(stamp),
+            _ => Order::decode(stamp, &mut reader)?,
+        };
         let terms = read_terms(&mut reader)?;
         let members: Box<[Tx]> = reader.list(MAX_MEMBERS, Reader::tx)?.into();
         let is_well_formed = match &terms {
@@ -114,7 +124,7 @@ impl Body {
         let confirmed_ancestors = EncodedTxs::read(&mut reader)?;
         let mut serials = || reader.list(usize::MAX, |reader| reader.varint().map(Serial));
         let (ends, abandons) = (serials()?, serials()?);
-        let record = Record { stamp, terms, members, ancestors, priority, is_verified };
+        let record = Record { stamp, order, terms, members, ancestors, priority, is_verified };
         reader.finish().map(|()| Self { record, confirmed_ancestors, ends, abandons })
     }
 }
@@ -147,7 +157,8 @@ impl Note {
     pub fn encode(&self) -> Vec<u8> {
         let Progress { shown, least, counted_height } = self.progress;
         let mut bytes = Vec::new();
-        bytes.u8(VERSION).flag(self.is_abandoned).flag(self.conflict.is_some());
+        bytes.u8(VERSION).flag(self.is_abandoned).flag(self.is_superseded);
+        bytes.flag(self.conflict.is_some());
         if let Some((height, hash)) = self.conflict {
             bytes.u32(height).bytes(hash.as_ref());
         }
@@ -158,15 +169,17 @@ impl Note {
 
     /// Decodes the note of a record that has this many rungs.
     pub fn decode(bytes: &[u8], rung_count: usize) -> Result<Self, WireError> {
-        let mut reader = versioned(bytes)?;
-        let (is_abandoned, conflict) = (reader.flag()?, read_conflict(&mut reader)?);
+        let (mut reader, version) = versioned(bytes)?;
+        let is_abandoned = reader.flag()?;
+        let is_superseded = version != BARE_VERSION && reader.flag()?;
+        let conflict = read_conflict(&mut reader)?;
         let (shown, least) = (reader.u8()?, reader.u8()?);
         if usize::from(shown.max(least)) >= rung_count {
             return Err(WireError::Invalid("rung"));
         }
         let counted_height = reader.flag()?.then(|| reader.u32()).transpose()?;
         let progress = Progress { shown, least, counted_height };
-        reader.finish().map(|()| Self { is_abandoned, conflict, progress })
+        reader.finish().map(|()| Self { is_abandoned, is_superseded, conflict, progress })
     }
 }
 
@@ -180,9 +193,12 @@ pub(super) fn read_conflict(
     Ok(Some((reader.u32()?, BlockHash::from_raw_hash(reader.txid()?.to_raw_hash()))))
 }
 
-fn versioned(bytes: &[u8]) -> Result<Reader<'_>, WireError> {
+fn versioned(bytes: &[u8]) -> Result<(Reader<'_>, u8), WireError> {
     let mut reader = Reader::new(bytes);
-    if reader.u8()? == VERSION { Ok(reader) } else { Err(WireError::Invalid("version")) }
+    match reader.u8()? {
+        version @ (BARE_VERSION | VERSION) => Ok((reader, version)),
+        _ => Err(WireError::Invalid("version")),
+    }
 }
 
 fn read_terms(reader: &mut Reader<'_>) -> Result<Terms, WireError> {

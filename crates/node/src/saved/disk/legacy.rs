@@ -6,7 +6,8 @@ use ferro_relay::courier::Priority;
 use ferro_relay::wire::{Reader, WireError};
 
 use super::format::{Body, EncodedTxs, Note, Progress, Serial, read_conflict};
-use crate::saved::record::{MAX_RUNGS, Record, Rung, Stamp, Terms};
+use crate::saved::order::{Order, Stamp};
+use crate::saved::record::{MAX_RUNGS, Record, Rung, Terms};
 
 const VERSION: u8 = 4;
 
@@ -109,6 +110,7 @@ pub(in crate::saved) fn convert(old: &[OldRecord]) -> (Body, Note) {
     let record = Record {
         // Earlier than any real stamp, and in the order in which they were saved.
         stamp: Stamp(first.serial.0),
+        order: Order::bare(Stamp(first.serial.0)),
         terms,
         members: members.into(),
         ancestors: distinct(old.iter().flat_map(|it| it.ancestors.clone()).collect()).into(),
@@ -117,6 +119,6 @@ pub(in crate::saved) fn convert(old: &[OldRecord]) -> (Body, Note) {
     };
     let counted_height = old[shown].rung.and_then(|rung| rung.chosen_at);
     let progress = Progress { shown: shown as u8, least: shown as u8, counted_height };
-    let note = Note { is_abandoned: false, conflict: old[shown].conflict, progress };
+    let note = Note { conflict: old[shown].conflict, progress, ..Note::default() };
     (Body::new(record, EncodedTxs::new(&confirmed)), note)
 }

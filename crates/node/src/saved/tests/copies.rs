@@ -164,3 +164,15 @@ fn pages_have_abandonments_first_and_then_the_best() {
     assert!(txids.eq([8, 7, 6, 5, 4, 3, 2, 1, 0, 8].map(|index| txs[index].txid())));
     assert_eq!((all[0].kind, all[9].state), (RecordKind::Abandonment, None));
 }
+
+#[test]
+fn an_export_with_any_bit_changed_is_refused() {
+    let mut rig = rig();
+    rig.stamped(1, package(10_000));
+    let sound = rig.exports().remove(0);
+    for bit in 0..sound.len() * 8 {
+        let mut damaged = sound.clone();
+        damaged[bit / 8] ^= 1 << (bit % 8);
+        assert!(Import::decode(&damaged).is_err(), "bit {bit}");
+    }
+}
