@@ -118,16 +118,15 @@ impl Pool {
     /// Whether every cluster is known to be in its optimal order. Only a tip change can leave some
     /// that are not, and no verdict is ever based on those.
     pub fn is_optimal(&self) -> bool {
-        self.graph.any_unfinished().is_none()
+        self.graph.unfinished().next().is_none()
     }
 
     /// Makes clusters optimal, one whole cluster at a time, until `budget_ops` is spent. An
     /// operation takes about 15 ns.
     pub fn improve(&mut self, budget_ops: u64) {
         let end_ops = self.solver.spent_ops.saturating_add(budget_ops);
-        while self.solver.spent_ops < end_ops
-            && let Some(slot) = self.graph.any_unfinished()
-        {
+        while self.solver.spent_ops < end_ops {
+            let Some(slot) = self.graph.unfinished().next() else { return };
             self.graph.optimize(slot, &mut self.solver);
         }
     }
@@ -173,6 +172,11 @@ impl Pool {
 
     pub(crate) fn slot_of(&self, txid: &Txid) -> Option<TxSlot> {
         self.lookup.slot_of(&self.graph, txid)
+    }
+
+    /// The pooled transaction with the txid of `tx`, whatever its witness.
+    pub fn twin_of(&self, tx: &Tx) -> Option<&Tx> {
+        self.slot_of(&tx.txid()).map(|slot| self.tx_at(slot))
     }
 
     pub(crate) fn spender_of(&self, outpoint: &OutPoint) -> Option<TxSlot> {

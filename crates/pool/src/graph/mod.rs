@@ -198,9 +198,9 @@ impl<T> TxGraph<T> {
         }
     }
 
-    /// A member of some cluster that is not known to be optimal.
-    pub fn any_unfinished(&self) -> Option<TxSlot> {
-        self.unfinished.first().map(|&number| self.clusters[number].members[0].slot)
+    /// A member of each cluster that is not known to be optimal.
+    pub fn unfinished(&self) -> impl Iterator<Item = TxSlot> {
+        self.unfinished.iter().map(|&number| self.clusters[number].members[0].slot)
     }
 
     /// Asks for what is stored in `slot`, and does not wait for it.

@@ -4,6 +4,9 @@
 //! return, hidden. Then each cluster that loses only some members, or gains any, is staged and
 //! linearized for the graph's [`Successor`]. A transaction that comes or changes meanwhile loses its
 //! marks, and is checked against the new chain by itself.
+//!
+//! No flood of admissions can keep the tip from moving. The first pass goes over each transaction
+//! once, and leaves aside all that is joined to a change. That is planned in at most [`LATE_SLICES`] more.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -26,9 +29,9 @@ const OPS_PER_STEP: u64 = 16;
 /// Beyond [`Limits::tip_change_ops`], each staged transaction earns this share of it. That is enough
 /// for ordinary clusters, however many of them return.
 const OPS_SHARE: u64 = 5_000;
-/// Once only changes are left to plan, each slice is longer than the last by this share of the first.
-/// So no flood of admissions can keep the tip from moving.
-const CATCH_UP_SHARE: usize = 8;
+/// Once only changes are left to plan, each slice is twice as long as the one before. This one goes on
+/// until all is done.
+const LATE_SLICES: u32 = 8;
 
 pub(crate) struct Plan {
     is_reorganization: bool,
@@ -51,9 +54,9 @@ pub(crate) struct Plan {
     leaving_clusters: TxSlotSet,
     /// A member of each pooled cluster that may need a plan.
     to_plan: VecDeque<TxSlot>,
-    /// The same, for those that have changed since the start. They may change again, so they are last.
-    to_replan: VecDeque<TxSlot>,
-    late_slices: usize,
+    /// What has changed since the start, or is joined to that. It may change again, so it is last.
+    to_replan: TxSlotSet,
+    late_slices: u32,
     budget_ops: u64,
     successor: Successor,
 }
@@ -65,6 +68,11 @@ struct Group {
     pooled: SmallVec<[TxSlot; 4]>,
     /// Each child of a returning transaction, with that parent.
     links: SmallVec<[(TxSlot, TxSlot); 4]>,
+}
+
+/// A group was left for the late slices, after this much of it had been found.
+struct Postponed {
+    txs: usize,
 }
 
 impl Plan {
@@ -88,7 +96,7 @@ impl Plan {
             next_returning: 0,
             leaving_clusters: TxSlotSet::default(),
             to_plan: VecDeque::new(),
-            to_replan: VecDeque::new(),
+            to_replan: TxSlotSet::default(),
             late_slices: 0,
             budget_ops: limits.tip_change_ops,
             successor: Successor::new(),
@@ -100,28 +108,35 @@ impl Plan {
         for slot in pool.graph.take_touched() {
             self.dissolve(pool, slot);
             self.fates.remove(slot);
-            if self.unchecked.insert(slot) {
-                self.to_replan.push_back(slot);
-            }
+            self.unchecked.insert(slot);
+            self.to_replan.insert(slot);
         }
-        let extra_steps = steps.div_ceil(CATCH_UP_SHARE).saturating_mul(self.late_slices);
-        let (mut spent, mut is_late) = (0, false);
-        loop {
+        let mut spent = 0;
+        while spent < steps {
             spent += if let Some(steps) = self.read(pool, next) {
                 steps
             } else if let Some(slot) = self.next_to_plan(pool) {
                 self.plan_around(pool, slot, next)
-            } else if let Some(slot) = self.to_replan.pop_front() {
-                is_late = true;
-                self.plan_around(pool, slot, next)
             } else {
-                return true;
+                return self.catch_up(pool, next, steps);
             };
-            if spent >= steps.saturating_add(extra_steps) {
-                self.late_slices += usize::from(is_late);
-                return is_late && self.to_replan.is_empty();
-            }
         }
+        false
+    }
+
+    /// Does one slice of planning what has changed, and returns whether that is all done.
+    fn catch_up(&mut self, pool: &mut Pool, next: &dyn ChainView, steps: usize) -> bool {
+        let (mut spent, mut allowed) = (0, steps.saturating_mul(1 << self.late_slices));
+        self.late_slices = LATE_SLICES.min(self.late_slices + 1);
+        while (spent < allowed || self.late_slices == LATE_SLICES)
+            && let Some(slot) = self.to_replan.pop()
+        {
+            let group_steps = self.plan_around(pool, slot, next);
+            spent += group_steps;
+            // To stop just after a large group would only have it planned again.
+            allowed = allowed.max(2 * group_steps);
+        }
+        self.to_replan.is_empty()
     }
 
     pub(super) fn finish(self) -> (Successor, Leftovers) {
@@ -221,7 +236,7 @@ impl Plan {
     fn dissolve(&mut self, pool: &Pool, slot: TxSlot) {
         for member in self.successor.dissolve(&pool.graph, slot) {
             self.group_fates.remove(member);
-            self.to_replan.push_back(member);
+            self.to_replan.insert(member);
         }
     }
 
@@ -247,7 +262,10 @@ impl Plan {
                 return steps;
             }
         }
-        let group = self.gather(pool, slot);
+        let group = match self.gather(pool, slot) {
+            Ok(group) => group,
+            Err(Postponed { txs }) => return steps + txs,
+        };
         if let ([alone], []) = (&group.returning[..], &group.pooled[..]) {
             self.successor.add_alone(&pool.graph, *alone);
             return RETURN_STEPS + pool.tx_at(*alone).output_count() / 2;
@@ -275,12 +293,18 @@ impl Plan {
         CHECK_STEPS * tx.input_count()
     }
 
-    /// Finds the group of `start`, and dissolves the plans that it overlaps.
-    fn gather(&mut self, pool: &Pool, start: TxSlot) -> Group {
+    /// Finds the group of `start`, and dissolves the plans that it overlaps. A group can be most of the
+    /// pool, so the first pass does not plan one that is changing: the next change would undo that.
+    fn gather(&mut self, pool: &Pool, start: TxSlot) -> Result<Group, Postponed> {
         let (mut group, mut seen) = (Group::default(), BTreeSet::new());
         let mut to_visit = SmallVec::<[TxSlot; 8]>::from_slice(&[start]);
         while let Some(slot) = to_visit.pop() {
+            if self.late_slices == 0 && self.to_replan.contains(slot) {
+                seen.iter().chain([&start]).for_each(|&slot| _ = self.to_replan.insert(slot));
+                return Err(Postponed { txs: seen.len() });
+            }
             self.dissolve(pool, slot);
+            self.to_replan.remove(slot);
             let mut reach = |other| {
                 if other != start && seen.insert(other) {
                     to_visit.push(other);
@@ -301,7 +325,7 @@ impl Plan {
                 }
             }
         }
-        group
+        Ok(group)
     }
 
     /// Stages a group as it will be, split into clusters that have yet to be solved.

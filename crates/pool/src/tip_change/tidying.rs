@@ -4,7 +4,7 @@
 use ferro_chain::{Txid, prefetch};
 use ferro_linearize::FeeRate;
 
-use crate::graph::{TxSlot, TxSlotSet};
+use crate::graph::{TxKey, TxSlot, TxSlotSet};
 use crate::lookup::{BATCH_TXS, PurgeCursor};
 use crate::{AddCause, Pool, RemoveCause};
 
@@ -37,6 +37,8 @@ pub(crate) struct Leftovers {
     unlogged: TxSlotSet,
     /// By how much the pool is over its cap. Until that is evicted, verdicts do not count it.
     pub surplus_vbytes: u64,
+    /// A member of each cluster that was not optimal at the switch.
+    unfinished: Vec<TxKey>,
     /// Whether the surplus is what an old branch gave back.
     is_reorganization: bool,
     /// The most that evicting it may lift the floor to, once that is known.
@@ -105,6 +107,9 @@ impl Leftovers {
     /// Looks at the pool just after its switch.
     pub(super) fn measure(&mut self, pool: &Pool) {
         self.surplus_vbytes = pool.graph.index().vbytes().saturating_sub(pool.limits.max_vbytes);
+        if self.surplus_vbytes > 0 {
+            self.unfinished = pool.graph.unfinished().map(|slot| pool.graph.key(slot)).collect();
+        }
         let confirmed = self.fates.confirmed.len();
         self.is_swept = confirmed > 0 && confirmed * PURGE_ADVANTAGE >= pool.len();
         self.purge = self.is_swept.then(PurgeCursor::default);
@@ -197,22 +202,29 @@ impl Pool {
         batch.len()
     }
 
-    /// Evicts one chunk, once all are known to be optimal.
+    /// Evicts one chunk, once the clusters that the switch left are optimal. Of those that replacements
+    /// have left since, only the victim's must be. Otherwise a stream of them would hold back the next tip.
     ///
     /// What an old branch gave back does not lift the floor over a package that will make the next
     /// block: the floor stops at the best chunk for which that block has no room.
     fn evict_surplus(&mut self) -> usize {
-        if !self.is_optimal() {
+        let worst = self.graph.index().worst_first().next();
+        let unfinished = match self.leftovers.unfinished.pop() {
+            Some(key) => self.graph.slot(key).or(worst.map(|it| it.slot)),
+            None => worst.map(|it| it.slot).filter(|&slot| !self.graph.cluster(slot).is_optimal),
+        };
+        if let Some(slot) = unfinished {
             let start_ops = self.solver.spent_ops;
-            self.improve(1);
+            self.graph.optimize(slot, &mut self.solver);
             return 1 + ((self.solver.spent_ops - start_ops) / OPS_PER_TX) as usize;
         }
         let (index, leftovers) = (self.graph.index(), &mut self.leftovers);
         let highest_floor = *leftovers.highest_floor.get_or_insert_with(|| {
             index.first_left_out().filter(|_| leftovers.is_reorganization).map(|it| it.feerate())
         });
-        let worst = index.worst_first().next().filter(|_| index.vbytes() > self.limits.max_vbytes);
-        if let Some(worst) = worst {
+        if let Some(worst) = worst.filter(|_| index.vbytes() > self.limits.max_vbytes) {
+            // What replacements add meanwhile is in the headroom, and does not make this last longer.
+            leftovers.surplus_vbytes = leftovers.surplus_vbytes.saturating_sub(worst.vbytes());
             self.evict(worst, highest_floor);
         }
         let excess_vbytes = self.graph.index().vbytes().saturating_sub(self.limits.max_vbytes);

@@ -11,6 +11,7 @@
 mod audit;
 mod blocks;
 mod chain;
+mod floods;
 mod ledger;
 mod passed_over;
 mod restoration;
