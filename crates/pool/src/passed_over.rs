@@ -43,9 +43,19 @@ pub(crate) struct PassedOver {
     blocks_seen: [Option<BlockEvidence>; 2],
     /// Present while chunks are being dropped: those ahead of this place are still to be looked at.
     cursor: Option<ChunkKey>,
-    /// The coins that dropped transactions spent, with the fee of each and the height when it went.
-    barred: BTreeMap<OutPoint, (u64, u32)>,
+    /// The coins that dropped transactions spent.
+    barred: BTreeMap<OutPoint, Bar>,
     barred_order: VecDeque<(OutPoint, u32)>,
+    drops: u32,
+}
+
+/// What was dropped together with the spender of a coin.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Bar {
+    /// Tells one drop from another.
+    number: u32,
+    fee_sat: u64,
+    height: u32,
 }
 
 impl Pool {
@@ -120,9 +130,11 @@ impl Pool {
             return 0;
         }
         let spent = txs.clone().flat_map(Tx::outpoints);
-        let Some(fee_sat) = spent.filter_map(|coin| Some(barred.get(&coin)?.0)).max() else {
+        let bars: BTreeSet<&Bar> = spent.filter_map(|coin| barred.get(&coin)).collect();
+        if bars.is_empty() {
             return 0;
-        };
+        }
+        let fee_sat: u64 = bars.iter().map(|bar| bar.fee_sat).sum();
         let total = |size: fn(&Tx) -> u32| txs.clone().map(size).map(u64::from).sum::<u64>();
         let relay_sat = total(Tx::size) * u64::from(self.limits.incremental_sat_per_byte);
         if self.is_crowded(total(Tx::vsize)) { fee_sat + relay_sat } else { 0 }
@@ -176,8 +188,10 @@ impl Pool {
         let mut coins: Vec<_> = doomed.iter().flat_map(|&it| self.tx_at(it).outpoints()).collect();
         let inputs = coins.len();
         coins.retain(|coin| self.slot_of(&coin.txid).is_none_or(|slot| !doomed.contains(&slot)));
+        self.passed_over.drops = self.passed_over.drops.wrapping_add(1);
+        let bar = Bar { number: self.passed_over.drops, fee_sat, height };
         for coin in coins {
-            self.passed_over.barred.insert(coin, (fee_sat, height));
+            self.passed_over.barred.insert(coin, bar);
             self.passed_over.barred_order.push_back((coin, height));
         }
         self.passed_over.unbar_while(|_, count| count > MAX_BARRED_COINS);
@@ -192,7 +206,7 @@ impl PassedOver {
             && is_due(height, self.barred_order.len())
         {
             self.barred_order.pop_front();
-            if self.barred.get(&coin).is_some_and(|&(_, latest)| latest == height) {
+            if self.barred.get(&coin).is_some_and(|bar| bar.height == height) {
                 self.barred.remove(&coin);
             }
         }

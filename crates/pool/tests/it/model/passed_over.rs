@@ -81,8 +81,12 @@ impl Model {
         let fee_sat: i128 = verdict.added.iter().map(|new| i128::from(new.fee_sat)).sum();
         let relay_sat = total(Tx::size) * i128::from(self.limits.incremental_sat_per_byte);
         let bar = |coin| self.evidence.bars.iter().rfind(|bar| bar.coins.contains(&coin));
-        let mut bars = verdict.added.iter().flat_map(|new| new.tx.outpoints()).filter_map(bar);
-        bars.any(|bar| fee_sat < bar.fee_sat + relay_sat) && self.is_crowded(total(Tx::vsize))
+        let bars = verdict.added.iter().flat_map(|new| new.tx.outpoints()).filter_map(bar);
+        let mut bars: Vec<_> = bars.collect();
+        bars.sort_by_key(|bar| std::ptr::from_ref(*bar));
+        bars.dedup_by_key(|bar| std::ptr::from_ref(*bar));
+        let dropped_sat: i128 = bars.iter().map(|bar| bar.fee_sat).sum();
+        !bars.is_empty() && fee_sat < dropped_sat + relay_sat && self.is_crowded(total(Tx::vsize))
     }
 
     fn evidence_price(&self) -> Option<Rate> {
