@@ -1,5 +1,9 @@
 //! Filling the next block (rule 7).
 //!
+//! Each rule of a block has its counterpart. Admission and changes of tip keep those of single
+//! transactions, witnesses included, and allow no double spend. The order, the size and the count are
+//! kept here, and [`coinbase_value_sat`](ferro_chain::coinbase_value_sat) bounds the coinbase.
+//!
 //! Choosing a block's chunks takes a few milliseconds. Cloning a reference to each of its
 //! transactions takes several times that, because they lie all over the heap. So a
 //! [`TemplateDraft`] collects those references in slices beforehand. The chunks are still chosen at
@@ -7,7 +11,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use ferro_chain::{Tx, prefetch};
+use ferro_chain::{MAX_BLOCK_TXS, Tx, prefetch};
 use ferro_linearize::TxSet;
 
 use crate::Pool;
@@ -113,15 +117,18 @@ impl Pool {
         let index = self.graph.index();
         let minimum = self.limits.min_relay_feerate();
         let mut room_vbytes = max_vbytes;
+        // The coinbase is one of a block's transactions.
+        let mut room_txs = MAX_BLOCK_TXS as usize - 1;
         let mut skips = Skips::default();
         for key in index.iter_after(None) {
             if room_vbytes < index.least_vbytes() || key.feerate().cmp_rate(minimum).is_lt() {
                 break;
             }
-            if key.vbytes() > room_vbytes {
+            if key.vbytes() > room_vbytes || key.positions().len() > room_txs {
                 skips.first.get_or_insert(key);
             } else if skips.first.is_none() || skips.may_take(&self.graph.cluster(key.slot), key) {
                 room_vbytes -= key.vbytes();
+                room_txs -= key.positions().len();
                 take(key);
             }
         }

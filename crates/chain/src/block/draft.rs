@@ -10,7 +10,7 @@ use bitcoin::{Amount, CompactTarget, ScriptBuf, Transaction, TxIn, TxMerkleNode,
 use super::header::{BITS, meets_target};
 use super::merkle::{self, Node};
 use super::outline::{COMMITMENT_PREFIX, WtxidTree, txid_tree};
-use super::{Block, BlockError, BuilderKey, Outline, subsidy_sat};
+use super::{Block, BlockError, BuilderKey, Outline, coinbase_value_sat};
 use crate::{Script, Tip, Tx};
 
 /// The coinbase's witness, which BIP 141 reserves.
@@ -72,7 +72,7 @@ impl Draft {
             lock_time: bitcoin::absolute::LockTime::ZERO,
             input: vec![TxIn { script_sig, ..TxIn::default() }],
             output: vec![
-                output(subsidy_sat(height) + self.fee_sat, self.payout.to_vec()),
+                output(coinbase_value_sat(height, self.fee_sat), self.payout.to_vec()),
                 output(0, commitment_script(witness_root)),
             ],
         })

@@ -25,6 +25,7 @@ pub(crate) use outline::MAX_TX_BYTES;
 pub use outline::{MAX_BLOCK_TXS, Outline, PAGE_TXS};
 pub use prices::{BlockPrices, FeeTally};
 
+use crate::rules::MAX_MONEY_SAT;
 use crate::{COIN_SAT, Coin, Tx, prefetch};
 
 /// A signed header and the transactions that it commits to. It may still break the rules.
@@ -223,4 +224,10 @@ impl Default for ChainParams {
 /// What the coinbase at `height` may pay beyond the fees. It halves as regtest's does.
 pub fn subsidy_sat(height: u32) -> u64 {
     (50 * COIN_SAT).checked_shr(height / 150).unwrap_or(0)
+}
+
+/// What a coinbase claims of a block with these fees. No transaction may pay out more than
+/// [`MAX_MONEY_SAT`], and the genesis coins are far more than that.
+pub fn coinbase_value_sat(height: u32, fee_sat: u64) -> u64 {
+    subsidy_sat(height).saturating_add(fee_sat).min(MAX_MONEY_SAT)
 }

@@ -187,6 +187,7 @@ fn keep_best(notes: &mut [Note], spends: &[(u32, u32)], room_vbytes: u64) {
     for (child, parent) in spends.clone().rev() {
         // Descendants that meet again are counted for each way to them, so sums need a bound.
         let is_bounded = u64::from(worth[child].size) + u64::from(worth[parent].size) < 1 << 20;
+        let is_bounded = is_bounded && worth[child].fee.checked_add(worth[parent].fee).is_some();
         if is_bounded && worth[child].cmp_rate(worth[parent]).is_gt() {
             worth[parent] = worth[parent] + worth[child];
         }

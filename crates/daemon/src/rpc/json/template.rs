@@ -7,7 +7,7 @@ use bitcoin::block::Version;
 use bitcoin::hashes::Hash;
 use ferro_chain::hashing::KeyedHasher;
 use ferro_chain::{
-    OutPoint, PositionTable, Tip, Tx, prefetch, subsidy_sat, witness_commitment_script,
+    OutPoint, PositionTable, Tip, Tx, coinbase_value_sat, prefetch, witness_commitment_script,
 };
 use serde::Serialize;
 
@@ -183,7 +183,7 @@ fn head(
         vbrequired: 0,
         previousblockhash: tip.hash.into(),
         coinbaseaux: BTreeMap::new(),
-        coinbasevalue: subsidy_sat(tip.height + 1) + chosen.fee_sat,
+        coinbasevalue: coinbase_value_sat(tip.height + 1, chosen.fee_sat),
         longpollid: tip.hash.into(),
         work: Work::regtest(),
         mintime,
