@@ -11,7 +11,7 @@ impl Pool {
     ///
     /// # Panics
     ///
-    /// If anything disagrees, or a transaction is not valid on `chain`. Signatures are not checked.
+    /// If anything disagrees, or a transaction is not valid on `chain`, witnesses and all.
     pub fn assert_invariants(&self, chain: &dyn ChainView) {
         let mut linearizer = Linearizer::new(0);
         let mut keys = Vec::new();
@@ -78,6 +78,7 @@ impl Pool {
             let coins: Vec<_> = coins.collect::<Option<_>>().expect("every input exists");
             assert_eq!(policy::check_alone(tx, &self.limits, &tip), Ok(()));
             assert_eq!(policy::check_spends(tx, &coins, chain, &tip), Ok(self.fee_at(member.slot)));
+            assert_eq!(self.verify_afresh(tx, &coins), Ok(()), "no forged witness is pooled");
             assert_eq!(member.feerate(), self.graph.feerate(member.slot));
             assert_eq!(member.feerate().size, tx.vsize());
             graph.push(member.feerate(), parents).expect("parents come first");

@@ -6,6 +6,12 @@ use crate::{Limits, Reason, Refusal};
 
 /// The checks that need no coins.
 pub(crate) fn check_alone(tx: &Tx, limits: &Limits, tip: &Tip) -> Result<(), Refusal> {
+    check_timeless(tx, limits)?;
+    rules::check_final(tx, tip).map_err(|error| Refusal::invalid(tx, error))
+}
+
+/// Those of them that give the same answer on every tip.
+pub(crate) fn check_timeless(tx: &Tx, limits: &Limits) -> Result<(), Refusal> {
     rules::check_tx(tx).map_err(|error| Refusal::invalid(tx, error))?;
     if tx.is_coinbase() {
         return Err(Refusal::of(tx, Reason::Coinbase, "a coinbase belongs only in a block"));
@@ -14,8 +20,7 @@ pub(crate) fn check_alone(tx: &Tx, limits: &Limits, tip: &Tip) -> Result<(), Ref
         let detail = format!("it has {} vbytes, over {}", tx.vsize(), limits.tx_vbytes);
         return Err(Refusal::of(tx, Reason::TxSize, detail));
     }
-    check_dust(tx)?;
-    rules::check_final(tx, tip).map_err(|error| Refusal::invalid(tx, error))
+    check_dust(tx)
 }
 
 /// The checks that need the coins, apart from signatures. Returns the fee.

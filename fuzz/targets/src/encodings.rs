@@ -45,10 +45,10 @@ pub(crate) fn transaction(bytes: &[u8]) {
     let (chain, is_sound) = (MemoryView::new(), rules::check_tx(&ours).is_ok());
     let verifier = std::sync::Arc::new(ferro_chain::StandInVerifier::new(0));
     let mut pool = Pool::new(Limits::default(), verifier, 0);
-    for skip_signatures in [false, true] {
-        let options = Options { quote: true, skip_signatures, ..Options::default() };
-        assert!(pool.submit(std::slice::from_ref(&ours), &chain, options).is_err() || is_sound);
-    }
+    let (package, options) = ([ours], Options { quote: true, ..Options::default() });
+    let unchecked = Options { skip_signatures: true, ..options };
+    assert!(pool.test(&package, &chain, unchecked).is_err() || is_sound);
+    assert!(pool.submit(&package, &chain, options).is_err() || is_sound);
     pool.assert_invariants(&chain);
 }
 

@@ -1,7 +1,9 @@
 //! Transactions that are mostly valid, and that conflict with and descend from each other.
 
+use std::sync::LazyLock;
+
 use ferro_chain::wallet::{TxBuilder, Utxo, WITNESS_SCRIPT};
-use ferro_chain::{Script, Tx};
+use ferro_chain::{Coin, GENESIS_TXID, OutPoint, Script, StandInVerifier, Tx, Verifier};
 
 use crate::choices::Choices;
 
@@ -31,7 +33,15 @@ impl Wallet {
             5 => self.make_family(fee_sat, choices),
             6 => {
                 let Some(twin) = choices.pick(&self.recipes).cloned() else { return Vec::new() };
-                self.make(twin.witness_pad(choices.below(256) * 4));
+                match choices.below(256) {
+                    pad @ ..192 => _ = self.make(twin.witness_pad(pad * 5)),
+                    // A pool that has the parent, or whose chain has, does not look at this witness.
+                    _ => {
+                        let forged = self.make(twin.bad_signature());
+                        let coin = forged.output(0).map(|_| Utxo::of(forged, 0));
+                        coin.into_iter().for_each(|it| _ = self.make(paying(vec![it], fee_sat)));
+                    }
+                }
             }
             _ => return self.old(choices),
         }
@@ -61,6 +71,17 @@ impl Wallet {
         }
         let start = self.txs.len().saturating_sub(choices.below(256) + 1);
         self.txs[start..].iter().take(choices.below(128) + 1).cloned().collect()
+    }
+
+    /// Whether a witness of `tx` is invalid. It is not if its coins are unknown.
+    pub fn is_forged(&self, tx: &Tx) -> bool {
+        static VERIFIER: LazyLock<StandInVerifier> = LazyLock::new(|| StandInVerifier::new(0));
+        let coin = |spent: OutPoint| match self.txs.iter().find(|it| it.txid() == spent.txid) {
+            Some(parent) => parent.coin(spent.vout, 0),
+            None => (spent.txid == *GENESIS_TXID).then(Coin::genesis),
+        };
+        let coins: Option<Vec<_>> = tx.outpoints().map(coin).collect();
+        coins.is_some_and(|coins| VERIFIER.verify(tx, &coins).is_err())
     }
 
     /// A chain or a tree, of up to a few more than a cluster may hold.

@@ -67,7 +67,8 @@ struct Held {
 pub(super) struct Shown {
     pub(super) record: Arc<Record>,
     pub(super) rung: usize,
-    /// The unconfirmed transactions of that rung, with their ancestors.
+    /// The unconfirmed transactions of that rung, with their ancestors, as far as they are
+    /// [sendable](ferro_pool::Pool::sendable).
     pub(super) txs: Arc<[Tx]>,
 }
 
@@ -188,7 +189,7 @@ impl Cache {
 
     fn hand_over(&mut self, old: Option<Held>, new: &Shown, is_news: bool) -> Option<ParcelId> {
         let mut carried = old.and_then(|held| Some((held.parcel?, held.shown)));
-        let is_wanted = new.record.kind().is_by_courier();
+        let is_wanted = new.record.kind().is_by_courier() && !new.txs.is_empty();
         if let Some((id, _)) = carried.take_if(|(_, old)| old.rung != new.rung || !is_wanted) {
             self.effects.push_back(Effect::Forget(id));
         }

@@ -144,8 +144,7 @@ impl Reconciler {
     pub(super) fn place(&mut self, judged: Judged, is_new: bool, cx: &mut Context<'_>) {
         let Judged { slot, record, mut outlook } = judged;
         self.work_queue.remove(self.records.catalog.rank(slot));
-        // A client's call has just had its signatures verified.
-        if !record.is_verified && !is_new && self.awaits_check(slot, &outlook, cx) {
+        if !record.is_verified && self.awaits_check(slot, &outlook, cx) {
             return;
         }
         // A look earlier in this turn may have displaced it, before the pool's log has been read.
@@ -159,7 +158,7 @@ impl Reconciler {
         let mut blockers = self.review_ladder(slot, &record, &outlook, is_new, cx);
         let rung = self.ladders.shown(slot);
         let has_climbed = rung != old_rung;
-        let txs: Arc<[Tx]> = outlook.rungs.swap_remove(rung).unconfirmed.into();
+        let txs = outlook.rungs.swap_remove(rung).unconfirmed;
         let was_pooled = cx.is_pooled(&txs);
         let refusal = match was_pooled {
             true => None,
@@ -183,6 +182,7 @@ impl Reconciler {
         // then wakes it again.
         let (is_pooled, is_news) = (was_pooled || cx.is_pooled(&txs), is_new || has_climbed);
         let was_readmitted = is_pooled && !was_pooled && !is_news;
+        let txs = cx.pool.sendable(&txs, record.is_verified, cx.chain).into();
         let shown = Shown { record, rung, txs };
         self.publish(slot, Placement { shown, is_pooled, refusal, is_news, was_readmitted });
     }

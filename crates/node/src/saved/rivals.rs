@@ -34,6 +34,8 @@ pub(super) fn answer(
     if slots.is_empty() || rival.is_empty() {
         return;
     }
+    // Nobody verifies the witness that was sent for a pooled member, and a light one would raise the rival.
+    let rival: Package = rival.iter().map(|tx| cx.pool.twin_of(tx).unwrap_or(tx).clone()).collect();
     // A pool that holds nothing but the rival stands in for the one that refused.
     let mut elsewhere = Pool::new(cx.pool.limits().clone(), Arc::new(AcceptAllVerifier), 0);
     let unchecked = Options { skip_signatures: true, ..Options::default() };

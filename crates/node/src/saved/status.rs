@@ -160,7 +160,12 @@ pub(super) fn kept_out(
                 shown.any(|it| it == txid) || record.ancestors.iter().any(|it| it.txid() == txid);
             let outlook = RungOutlook::of([txid], &record, pool, chain);
             if is_shown && outlook.is_open() {
-                return Ok(outlook.unconfirmed);
+                // What is for any reason goes to the builders unjudged.
+                let txs = outlook.unconfirmed;
+                return Ok(match for_any_reason {
+                    true => pool.sendable(&txs, record.is_verified, chain),
+                    false => txs,
+                });
             }
         }
     }

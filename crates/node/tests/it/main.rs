@@ -1,5 +1,6 @@
 //! Tests of whole nodes, through their inputs and outputs alone.
 
+mod blame;
 mod fallback;
 mod islands;
 mod model;

@@ -8,8 +8,9 @@ use std::borrow::Cow;
 use ferro_chain::{ChainView, Tx};
 use ferro_linearize::{FeeRate, TxSet};
 
+use super::inputs::Newcomer;
 use super::package::Package;
-use super::{Accepted, Options};
+use super::{Accepted, Options, Standing};
 use crate::eviction::Outlook;
 use crate::{Pool, Reason, Refusal};
 
@@ -34,6 +35,16 @@ pub struct BidAccepted {
     pub kept_out: Option<Refusal>,
 }
 
+/// A peer's package that would be accepted but for this pool's floor or cap.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PassedAtPrice {
+    /// What its new members pay together.
+    pub feerate: FeeRate,
+    /// Its unconfirmed members, parents first, with the witnesses that were judged. Those that were
+    /// sent for pooled or confirmed members may be forged, and must go no further.
+    pub txs: Vec<Tx>,
+}
+
 impl Pool {
     /// Judges a bid, and admits it if the pool's own rules allow. A refusal quotes the cheaper way.
     pub fn submit_bid(
@@ -55,20 +66,26 @@ impl Pool {
         self.judge_bid(bid, chain, options, Self::test)
     }
 
-    /// What a package's new members pay together, if it would be accepted were there no cap, and `price`
-    /// for the floor.
+    /// Judges a package as if there were no cap, and `price` for the floor.
     pub fn test_at_price(
         &mut self,
         txs: &[Tx],
         price: FeeRate,
         chain: &dyn ChainView,
         options: Options,
-    ) -> Result<FeeRate, Refusal> {
+    ) -> Result<PassedAtPrice, Refusal> {
         let package = Package::new(txs, &self.limits)?;
         let plan = self.judge(&package, chain, options, Outlook::uncapped(self.vbytes(), price))?;
-        let newcomers = plan.resolved.newcomers.iter();
-        let fee_sat: u64 = newcomers.clone().map(|it| it.fee_sat).sum();
-        Ok(FeeRate::new(fee_sat.cast_signed(), newcomers.map(|it| it.tx.vsize()).sum()))
+        let members = Accepted::new(self, &package, &plan.resolved, plan.proposal.as_ref()).members;
+        let judged = |&position: &usize| match members[position].standing {
+            Standing::Added | Standing::Swapped | Standing::Pooled => Some(txs[position].clone()),
+            Standing::OtherWtxid(_) => self.twin_of(&txs[position]).cloned(),
+            Standing::Confirmed => None,
+        };
+        Ok(PassedAtPrice {
+            feerate: plan.resolved.newcomers.iter().map(Newcomer::feerate).sum(),
+            txs: package.order.iter().filter_map(judged).collect(),
+        })
     }
 
     fn judge_bid(
@@ -85,15 +102,13 @@ impl Pool {
         };
         let Some(going_price) = bid.going_price else { return Err(refusal) };
         let package = Package::new(&txs, &self.limits)?;
-        let lacks_fee = refusal.reason.is_fee();
         // When the pool is over its cap, any refusal may come from the eviction that admission
         // would start with. Judging by the going price evicts nothing, so it may still pass.
-        if !lacks_fee && self.vbytes() <= self.limits.max_vbytes {
+        if !refusal.reason.is_fee() && self.vbytes() <= self.limits.max_vbytes {
             return Err(refusal);
         }
-        let skip_signatures = options.skip_signatures || lacks_fee && options.quote;
         let outlook = Outlook::uncapped(self.vbytes(), going_price);
-        match self.judge(&package, chain, Options { skip_signatures, ..options }, outlook) {
+        match self.judge(&package, chain, options, outlook) {
             Ok(plan) => {
                 let judged = Accepted::new(self, &package, &plan.resolved, plan.proposal.as_ref());
                 let accepted = Accepted { replaced: Vec::new(), replacement: None, ..judged };

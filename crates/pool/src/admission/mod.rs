@@ -17,14 +17,14 @@ use smallvec::SmallVec;
 
 pub use accepted::{Accepted, Member, Replacement, Standing};
 use fees::{FeeJudge, new_fee_sat};
-pub use going_price::{Bid, BidAccepted};
+pub use going_price::{Bid, BidAccepted, PassedAtPrice};
 use inputs::{Resolved, Resolver, Twin};
 use package::Package;
 use proposal::{Proposal, conflict_txids, stage_package};
 pub(crate) use signatures::SignatureCache;
 pub use signatures::{SignatureCheck, Verified};
+use work::STAGED_TX_OPS;
 pub use work::Sender;
-use work::{PEER_REMAINS_OPS, STAGED_TX_OPS};
 
 use crate::eviction::Outlook;
 use crate::stored::{Locks, Stored};
@@ -46,7 +46,8 @@ pub struct Options {
     /// Work out [`Refusal::shortfall_sat`] for a local sender. Since that says that only fee is
     /// lacking, signatures are then checked before fees. Otherwise they are checked last.
     pub quote: bool,
-    /// Every one of these transactions has been verified with this very witness.
+    /// This node has verified every one of these transactions with this very witness, or else the
+    /// verdict is only a forecast. One verdict never sets it for another.
     pub skip_signatures: bool,
     /// Who wants the verdict, which decides how much work it may take.
     pub sender: Sender,
@@ -125,14 +126,15 @@ impl Pool {
         cause: AddCause,
     ) -> Result<Accepted, Refusal> {
         let package = Package::new(txs, &self.limits)?;
-        let plan = self.judge(&package, chain, options, self.present())?;
-        if plan.needs_drain {
+        let Plan { mut resolved, proposal, needs_drain } =
+            self.judge(&package, chain, options, self.present())?;
+        let accepted = Accepted::new(self, &package, &resolved, proposal.as_ref());
+        let Some(mut proposal) = proposal else { return Ok(accepted) };
+        if needs_drain {
             self.drain();
-            return self.admit(txs, chain, Options { skip_signatures: true, ..options }, cause);
+            self.restage(&mut resolved, &mut proposal, options.sender);
         }
-        let accepted = Accepted::new(self, &package, &plan.resolved, plan.proposal.as_ref());
-        let Some(proposal) = plan.proposal else { return Ok(accepted) };
-        self.commit(&plan.resolved, proposal, options.unix_s, chain.tip().height, cause);
+        self.commit(&resolved, proposal, options.unix_s, chain.tip().height, cause);
         match accepted.replacement {
             Some(Replacement { fee_gain_sat, bytes }) => {
                 self.stats.replacements += 1;
@@ -144,6 +146,18 @@ impl Pool {
             None => self.drain(),
         }
         Ok(accepted)
+    }
+
+    /// Copies a proposal afresh from the pool that a drain has left, with the same swaps and the same
+    /// conflicts. A second verdict could refuse it, or choose witnesses that nobody has verified.
+    fn restage(&mut self, resolved: &mut Resolved, proposal: &mut Proposal, sender: Sender) {
+        resolved.rivals = proposal.stage.removed().collect();
+        let mut stage = stage_package(self, self.present(), resolved, proposal.swaps);
+        stage.split();
+        stage.solve_new(&mut self.solver);
+        stage.solve_within(&mut self.solver, &mut sender.remains_ops());
+        proposal.first_new = stage.nodes().len() - resolved.newcomers.len();
+        proposal.stage = stage;
     }
 
     fn judge<'a>(
@@ -181,9 +195,11 @@ impl Pool {
         if let Some(max) = options.max_feerate {
             resolved.check_max_feerate(max)?;
         }
-        let (remains_ops, quote_ops) = match options.sender {
-            Sender::Local => (u64::MAX, if options.quote { u64::MAX } else { 0 }),
-            Sender::Peer { quote_ops } => (PEER_REMAINS_OPS, quote_ops),
+        let remains_ops = options.sender.remains_ops();
+        let quote_ops = match options.sender {
+            Sender::Local if options.quote => u64::MAX,
+            Sender::Local => 0,
+            Sender::Peer { quote_ops } => quote_ops,
         };
         let payer = package.only_childless().filter(|_| quote_ops > 0);
         let payer = resolved.newcomers.iter().position(|new| Some(new.position) == payer);

@@ -10,13 +10,13 @@ use std::fmt;
 use std::sync::Arc;
 
 use ferro_chain::hashing::KeyedHasher;
-use ferro_chain::{ChainView, Coin, OutPoint, SpendError, Tx, Txid, Verifier, Wtxid};
+use ferro_chain::{ChainView, Coin, OutPoint, SpendError, Tx, Txid, Verifier, Wtxid, rules};
 use ferro_linearize::TxSet;
 use smallvec::SmallVec;
 
 use super::inputs::Resolved;
 use super::work::{BYTES_PER_HASH_OP, CHEAP_WITNESS_OPS, COIN_OPS};
-use crate::{Pool, Reason, Refusal};
+use crate::{Pool, Reason, Refusal, policy};
 
 /// The answers in one of the cache's two generations. It bounds what a flood of forgeries can
 /// take to about 2 MiB. An answer that is pushed out is only worked out again.
@@ -134,6 +134,32 @@ impl Pool {
         verified.answers.iter().for_each(|&(wtxid, answer)| self.signatures.insert(wtxid, answer));
     }
 
+    /// Those of `txs` that may be sent to another node, because none could blame the sender for them.
+    /// Unless this node `has_verified` these very bytes before, each must be known to be valid now, or
+    /// else gives way to its pooled twin. What only a block may hold, such as dust, is left out too.
+    pub fn sendable(&self, txs: &[Tx], has_verified: bool, chain: &dyn ChainView) -> Vec<Tx> {
+        let relatives = if has_verified { BTreeMap::new() } else { by_txid(txs) };
+        let is_proven = |tx: &Tx| {
+            self.coins_of(tx, &relatives, chain).is_some_and(|coins| {
+                rules::fee_sat(tx, &coins).is_ok()
+                    && self.witness_answer(tx, &coins) == Some(Ok(()))
+            })
+        };
+        let is_blameless = |tx: &Tx| {
+            policy::check_timeless(tx, &self.limits).is_ok() && (has_verified || is_proven(tx))
+        };
+        let version = |tx| match self.twin_of(tx) {
+            twin if twin != Some(tx) && is_blameless(tx) => Some(tx),
+            twin => twin,
+        };
+        txs.iter().filter_map(version).cloned().collect()
+    }
+
+    /// Verifies a pooled transaction again, however costly that is, and trusts no earlier answer.
+    pub(crate) fn verify_afresh(&self, tx: &Tx, spent: &[Coin]) -> Answer {
+        self.signatures.verifier.verify(tx, spent)
+    }
+
     /// Whether the witnesses of `tx` are valid, unless that needs a [`SignatureCheck`] first.
     pub(super) fn witness_answer(&self, tx: &Tx, spent: &[Coin]) -> Option<Answer> {
         if self.signatures.verifier.costly_signatures(tx) > 0 {
@@ -170,8 +196,26 @@ impl Pool {
     /// A pooled transaction is known to be valid. It can still count as new, if the package is
     /// judged as if an eviction had removed it.
     fn known_answer(&self, tx: &Tx) -> Option<Answer> {
-        let is_pooled = || self.slot_of(&tx.txid()).is_some_and(|slot| self.tx_at(slot) == tx);
-        self.signatures.get(tx).or_else(|| is_pooled().then_some(Ok(())))
+        self.signatures.get(tx).or_else(|| (self.twin_of(tx) == Some(tx)).then_some(Ok(())))
+    }
+
+    /// The coins that `tx` spends, if they are among `relatives`, in the pool or in the chain.
+    fn coins_of(
+        &self,
+        tx: &Tx,
+        relatives: &BTreeMap<Txid, &Tx>,
+        chain: &dyn ChainView,
+    ) -> Option<SmallVec<[Coin; 2]>> {
+        let coin = |outpoint: OutPoint| {
+            self.meter(COIN_OPS);
+            let pooled = || Some(self.tx_at(self.slot_of(&outpoint.txid)?));
+            match relatives.get(&outpoint.txid).copied().or_else(pooled) {
+                // A signature covers a coin's value and script, and not its height.
+                Some(parent) => parent.coin(outpoint.vout, 0),
+                None => chain.coin(&outpoint),
+            }
+        };
+        tx.outpoints().map(coin).collect()
     }
 
     fn check_of<'a>(
@@ -182,21 +226,16 @@ impl Pool {
     ) -> Option<SignatureCheck> {
         let mut wanted = wanted.peekable();
         wanted.peek()?;
-        let relatives: BTreeMap<Txid, &Tx> = relatives.iter().map(|tx| (tx.txid(), tx)).collect();
-        let coin = |outpoint: OutPoint| {
-            self.meter(COIN_OPS);
-            let pooled = || Some(self.tx_at(self.slot_of(&outpoint.txid)?));
-            match relatives.get(&outpoint.txid).copied().or_else(pooled) {
-                // A signature covers a coin's value and script, and not its height.
-                Some(parent) => parent.coin(outpoint.vout, 0),
-                None => chain.coin(&outpoint),
-            }
-        };
-        let spend = |tx: &Tx| Some((tx.clone(), tx.outpoints().map(coin).collect::<Option<_>>()?));
+        let relatives = by_txid(relatives);
+        let spend = |tx: &Tx| Some((tx.clone(), self.coins_of(tx, &relatives, chain)?));
         let spends: Vec<_> = wanted.filter_map(spend).collect();
         let wtxids: SmallVec<[Wtxid; 2]> = spends.iter().map(|(tx, _)| tx.wtxid()).collect();
         let (verifier, lot) =
             (self.signatures.verifier.clone(), self.signatures.hasher.hash(&wtxids[..]));
         (!spends.is_empty()).then_some(SignatureCheck { verifier, spends, lot })
     }
+}
+
+fn by_txid(txs: &[Tx]) -> BTreeMap<Txid, &Tx> {
+    txs.iter().map(|tx| (tx.txid(), tx)).collect()
 }

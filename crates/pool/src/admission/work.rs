@@ -28,7 +28,7 @@ const SOLVED_TX_OPS: u64 = 12;
 /// What a peer's replacement may spend on linearizing what its conflicts leave behind. The rest
 /// keeps the order that it had. That can only make the new diagram look worse, so nothing is ever
 /// accepted wrongly, and it takes conflicts in dozens of hard clusters to make any difference.
-pub const PEER_REMAINS_OPS: u64 = 150_000;
+const PEER_REMAINS_OPS: u64 = 150_000;
 
 /// Who wants a verdict.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -42,6 +42,13 @@ pub enum Sender {
         /// It gets a quote only if that is found within this many operations.
         quote_ops: u64,
     },
+}
+
+impl Sender {
+    /// What its replacement may spend on the clusters that only lose members.
+    pub(super) fn remains_ops(self) -> u64 {
+        if self == Self::Local { u64::MAX } else { PEER_REMAINS_OPS }
+    }
 }
 
 impl Pool {

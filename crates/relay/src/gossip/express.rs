@@ -24,7 +24,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use ferro_chain::{OutPoint, Tx, Txid};
-use ferro_pool::Pool;
+use ferro_pool::{PassedAtPrice, Pool};
 
 use super::context::{Common, Context};
 use super::id::{Fingerprint, ShortId, sat_per_kvb};
@@ -204,14 +204,11 @@ impl Express {
     /// Queues what a neighbour sent by express, if only our floor or cap kept it out of the pool.
     pub(super) fn carry(&mut self, verdict: &Verdict, common: &Common) {
         let from = verdict.origin.link().and_then(|link| common.neighbours.slot_of(link));
-        if let Some(feerate) =
-            verdict.bid.filter(|_| from.is_some_and(|it| self.goes_on(it, common)))
-        {
-            let package = ending_with(&verdict.target, &verdict.txs);
-            self.queue.push_back(Outgoing {
-                payload: Payload::Unpooled(package, sat_per_kvb(feerate)),
-                from,
-            });
+        let bid = verdict.bid.as_ref().filter(|_| from.is_some_and(|it| self.goes_on(it, common)));
+        let Some(PassedAtPrice { feerate, txs }) = bid.map(Box::as_ref) else { return };
+        if let Some(target) = txs.iter().find(|tx| tx.txid() == verdict.target.txid()) {
+            let payload = Payload::Unpooled(ending_with(target, txs), sat_per_kvb(*feerate));
+            self.queue.push_back(Outgoing { payload, from });
         }
     }
 

@@ -2,7 +2,7 @@
 
 use ferro_chain::{Tx, Txid};
 use ferro_linearize::FeeRate;
-use ferro_pool::{Pool, Reason, Refusal};
+use ferro_pool::{PassedAtPrice, Pool, Reason, Refusal};
 
 use super::meter::{BYTES_PER_OP, DECODE_TX_OPS, SIGNATURE_OPS};
 use super::{Arrival, Origin, Outcome, Package, Verdict};
@@ -39,7 +39,7 @@ pub(super) struct Candidate {
     pub is_remainder: bool,
     /// What it is tested at if only the pool's floor or cap keeps it out, and whether it passed.
     pub price: Option<FeeRate>,
-    pub bid: Option<FeeRate>,
+    pub bid: Option<Box<PassedAtPrice>>,
 }
 
 impl Candidate {

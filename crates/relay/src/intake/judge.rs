@@ -35,7 +35,7 @@ pub(super) fn judge(
         }
         if let (Reason::MempoolMinFee, Some(price)) = (refusal.reason, candidate.price) {
             let answer = cx.pool.test_at_price(&candidate.txs, price, cx.view, options);
-            candidate.bid = answer.as_ref().ok().copied();
+            candidate.bid = answer.as_ref().ok().cloned().map(Box::new);
             return Err(answer.err().filter(|other| !other.reason.is_fee()).unwrap_or(refusal));
         }
         // Relatives that a peer sent to help may be the trouble.

@@ -1,8 +1,7 @@
 //! What goes into the intake, and what comes out.
 
 use ferro_chain::{Tx, Txid};
-use ferro_linearize::FeeRate;
-use ferro_pool::{Accepted, Refusal};
+use ferro_pool::{Accepted, PassedAtPrice, Refusal};
 use smallvec::SmallVec;
 
 use crate::LinkId;
@@ -54,7 +53,8 @@ pub struct Verdict {
     pub origin: Origin,
     /// That of its [`Arrival`], which gets exactly one verdict. An orphan's retry has none.
     pub token: Option<u64>,
-    /// What was judged in the end. Relatives may have been added or left out.
+    /// What was judged in the end. Relatives may have been added or left out. The witnesses of
+    /// members that were pooled or confirmed already are unverified.
     pub txs: Package,
     /// The member that the others were sent for.
     pub target: Tx,
@@ -62,9 +62,9 @@ pub struct Verdict {
     pub outcome: Outcome,
     /// All the work that it took, signatures included, in operations of about 15 ns.
     pub cost_ops: u64,
-    /// Its feerate, if it is valid and beats the price that came with it, and only this pool's floor or cap
+    /// What may be carried on, if it is valid and beats the price that came with it, and only this pool's floor or cap
     /// keeps it out. See [`Intake::submit_bid`](super::Intake::submit_bid).
-    pub bid: Option<FeeRate>,
+    pub bid: Option<Box<PassedAtPrice>>,
 }
 
 /// The kinds of [`Verdict`].

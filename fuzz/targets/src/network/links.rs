@@ -2,7 +2,10 @@
 
 use std::collections::VecDeque;
 
+use ferro_chain::Tx;
 use ferro_node::Input;
+use ferro_relay::courier::CourierMessage;
+use ferro_relay::gossip::GossipMessage;
 use ferro_relay::wire::{Lane, MAX_MESSAGE_BYTES, Message};
 use ferro_relay::{CloseReason, Contact, LinkAction, LinkId};
 
@@ -44,6 +47,8 @@ impl World {
                 let bytes = encode(&message, link);
                 assert!(bytes.len() <= MAX_MESSAGE_BYTES, "a message of {} bytes", bytes.len());
                 let message = Message::decode(&bytes).expect("a node sends only what nodes read");
+                let forged = judged_txs(&message).iter().find(|tx| self.wallet.is_forged(tx));
+                assert_eq!(forged, None, "a node passed on a forgery");
                 let Some(near) = self.links.get_mut(&End { host, link }) else { return };
                 match near.far {
                     Some(far) => {
@@ -178,4 +183,13 @@ fn encode(message: &Message, link: LinkId) -> Vec<u8> {
     let encode = if link.0 % 2 == 1 { Message::encode_compact } else { Message::encode };
     encode(message, &mut bytes);
     bytes
+}
+
+/// The transactions that need not be pooled here, and that the receiver holds against their sender.
+fn judged_txs(message: &Message) -> &[Tx] {
+    match message {
+        Message::Gossip(GossipMessage::Push(txs)) => txs,
+        Message::Courier(CourierMessage::Offer(_, txs)) => txs,
+        _ => &[],
+    }
 }

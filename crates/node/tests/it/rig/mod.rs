@@ -13,7 +13,7 @@ use ferro_node::{Call, CallId, Disk, Event, Input, Job, Node, Output, Reply, Set
 use ferro_relay::courier::CourierMessage;
 use ferro_relay::gossip::{GossipMessage, Package};
 use ferro_relay::wire::Message;
-use ferro_relay::{Clock, Contact, LinkAction, LinkId, Moment};
+use ferro_relay::{Clock, CloseReason, Contact, LinkAction, LinkId, Moment};
 
 pub use disk::{Health, SavedDisk};
 pub use members::{builder_key, contact, network};
@@ -242,7 +242,12 @@ impl Rig {
                     heard.push(((host, link), message));
                 }
             }
-            LinkAction::Close { link, .. } => self.hang_up((host, link)),
+            LinkAction::Close { link, reason } => {
+                let is_blamed = matches!(reason, CloseReason::Misbehaved(_));
+                let other = self.links.get(&(host, link)).map(|end| end.0);
+                assert!(!is_blamed || other.is_none(), "{host} blames {other:?}: {reason:?}");
+                self.hang_up((host, link));
+            }
             LinkAction::Pause { .. } | LinkAction::Credit { .. } => {}
         }
     }

@@ -139,3 +139,21 @@ fn a_relative_that_the_drain_cuts_off_can_still_make_room() {
     rig.accept(&[&child]);
     rig.assert_holds_only(&[&parent, &child, &dear]);
 }
+
+/// Its conflicts lie in 100 clusters, and the drain would split one of those.
+#[test]
+fn a_package_that_has_drained_the_pool_is_not_refused_after_all() {
+    let mut rig = Rig::with(|limits| limits.max_vbytes = 150_000);
+    let rivals: Vec<_> = (0..=100).map(|index| pay([coin(index)], 2_000)).collect();
+    let joiner = pay([Utxo::of(&rivals[0], 0), Utxo::of(&rivals[1], 0)], 200);
+    let filling =
+        (1_000..1_120).map(|index| spend([coin(index)]).pad(1_000).fee_sat(3_000).build());
+    rivals.into_iter().chain(filling).for_each(|tx| _ = rig.accept(&[&tx]));
+    rig.accept(&[&joiner]);
+    rig.accept(&[&pay([coin(2_000)], 2_000)]);
+    rig.accept(&[&spend([coin(2_000)]).pad(99_000).fee_sat(2_000_000).build()]);
+
+    let package = TxBuilder::new((0..=100).map(coin)).pad(30_000).fee_sat(3_000_000).build();
+    assert_eq!(rig.accept(&[&package]).replaced.len(), 101);
+    assert!(rig.holds(&package) && !rig.holds(&joiner));
+}

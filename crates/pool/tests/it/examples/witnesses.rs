@@ -1,6 +1,6 @@
 //! Witness swap (rule 9).
 
-use ferro_pool::{Replacement, Standing};
+use ferro_pool::{Replacement, Sender, Standing};
 
 use super::*;
 
@@ -61,4 +61,50 @@ fn the_quote_is_for_the_cheaper_way() {
         assert_eq!(paid_sat, u64::from(if is_swapped { by_swap } else { with_twin }));
         assert_eq!(rig.holds(&light), is_swapped);
     }
+}
+
+/// A peer's swaps are not tried among over 2,000 pooled transactions, and the drain leaves far fewer.
+#[test]
+fn a_drain_lets_in_no_witness_that_the_verdict_left_out() {
+    let mut rig = Rig::with(|limits| limits.max_vbytes = 300_000);
+    rig.pool = Pool::new(rig.pool.limits().clone(), Arc::new(StandInVerifier::new(128)), 1);
+    let twin = spend([coin(0)]).fee_sat(50_000);
+    let (pooled, forged) = (twin.clone().witness_pad(100).build(), twin.bad_signature().build());
+    let mut txs = vec![pooled.clone()];
+    for at in 0..32 {
+        let root = spend([coin(100 + at)]).outputs(63).fee_sat(40_000).build();
+        txs.extend([root.clone(), pay([Utxo::of(&root, 0), coin(200 + at)], 2_000)]);
+        txs.extend((1..63).map(|vout| pay([Utxo::of(&root, vout)], 120)));
+    }
+    txs.extend([pay([coin(1)], 2_000), spend([coin(1)]).pad(99_000).fee_sat(2_000_000).build()]);
+    let verified = Options { skip_signatures: true, ..Options::default() };
+    txs.chunks(1).for_each(|tx| _ = rig.pool.submit(tx, &rig.chain, verified).unwrap());
+
+    let coins = [Utxo::of(&pooled, 0)].into_iter().chain((200..232).map(coin));
+    let child = TxBuilder::new(coins).pad(30_000).fee_sat(2_000_000).build();
+    let check = rig.pool.signature_check(std::slice::from_ref(&child), &rig.chain);
+    rig.pool.note_verified(&check.unwrap().run());
+    let from_peer = Options { sender: Sender::Peer { quote_ops: 0 }, ..Options::default() };
+    rig.pool.submit(&[forged, child.clone()], &rig.chain, from_peer).unwrap();
+    assert!(rig.pool.len() < 2_000, "it was drained");
+    assert!(rig.holds(&pooled) && rig.holds(&child));
+    rig.settle();
+}
+
+#[test]
+fn only_what_no_peer_could_blame_is_sendable() {
+    let mut rig = Rig::new();
+    let payment = |index| spend([coin(index)]).fee_sat(1_000);
+    let forged = |index| payment(index).bad_signature().build();
+    let (pooled, sound) = (payment(0).build(), payment(1).build());
+    rig.accept(&[&pooled]);
+    let child = pay([Utxo::of(&forged(2), 0)], 1_000);
+    let orphan = pay([Utxo::of(&payment(3).build(), 0)], 1_000);
+    let unverified = payment(4).ecdsa().build();
+    let oversized = payment(5).pad(100_000).build();
+
+    let txs = [&forged(0), &sound, &forged(2), &child, &orphan, &unverified, &oversized];
+    assert_eq!(rig.pool.sendable(&owned(&txs), false, &rig.chain), [pooled, sound, child]);
+    let txs = [orphan, unverified, oversized];
+    assert_eq!(rig.pool.sendable(&txs, true, &rig.chain), txs[..2]);
 }

@@ -146,3 +146,33 @@ fn a_saved_package_crosses_a_new_link_first_even_between_different_tips() {
     mesh.run_ms(6 * 32);
     assert!(mesh.holds(0, &package.each_ref()));
 }
+
+#[test]
+fn a_relay_carries_on_no_witness_that_it_has_not_verified() {
+    for is_confirmed in [false, true] {
+        let mut mesh = Mesh::with_builders(2, 1);
+        let limits = Limits { max_vbytes: 200_000, ..Limits::default() };
+        mesh.members[1].pool = Pool::new(limits, Arc::new(StandInVerifier::new(0)), 0);
+        for coin in 100..130 {
+            let junk = TxBuilder::new([Utxo::genesis(coin)]).pad(9_000);
+            mesh.submit(1, &[&junk.fee_sat(u64::from(coin) * 6_000).build()]);
+        }
+        mesh.link(1, 0);
+        mesh.link(PUPPET, 1);
+        mesh.say(PUPPET, 1, GossipMessage::Open(SALT));
+        mesh.run_ms(3_000);
+
+        // The builder lacks the parent, so it verifies whichever witness it is sent.
+        let parent = TxBuilder::new([Utxo::genesis(0)]).fee_sat(500_000);
+        let (sound, forged) = (parent.build(), parent.bad_signature().build());
+        match is_confirmed {
+            true => mesh.mine(1, std::slice::from_ref(&sound)),
+            false => mesh.submit(1, &[&sound]),
+        }
+        let under_the_floor = child(&sound, 0, 1_000);
+        mesh.say(PUPPET, 1, GossipMessage::Push(smallvec![forged, under_the_floor.clone()]));
+        mesh.run_ms(200);
+        assert!(mesh.closed.is_empty(), "{:?}", mesh.closed);
+        assert_eq!(mesh.holds(0, &[&sound, &under_the_floor]), !is_confirmed);
+    }
+}
