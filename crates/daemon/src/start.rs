@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_node::Node;
+use ferro_relay::NodeId;
 use ferro_transport::{Identity, Transport};
 use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
@@ -66,7 +67,7 @@ async fn serve(config: Config, workers: Rc<Workers>) -> Result<Exit, StartError>
     let node = Node::new(settings, disk, seed, read_clock(&transport))?;
 
     let events = EventLog::default();
-    let rpc = start_rpc(&config, &handle, &events, hosts.clone())?;
+    let rpc = start_rpc(&config, identity.id(), &handle, &events, hosts.clone())?;
 
     info!(id = %identity.id(), %address, is_builder = config.is_builder(), "started");
     let gather = Duration::from_millis(config.node.gather_ms.into());
@@ -82,6 +83,7 @@ async fn serve(config: Config, workers: Rc<Workers>) -> Result<Exit, StartError>
 
 fn start_rpc(
     config: &Config,
+    id: NodeId,
     node: &NodeHandle,
     events: &EventLog,
     hosts: Arc<Hosts>,
@@ -103,7 +105,17 @@ fn start_rpc(
         .iter()
         .fold(Authenticator::new(&auth)?, |authenticator, it| authenticator.with_wallets(it));
     let block_vbytes = config.is_builder().then_some(config.network.block_vbytes);
-    Ok(Server::start(listener, authenticator, node.clone(), events.clone(), hosts, block_vbytes)?)
+    let run = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
+    let identity = ferro_rpc::Identity { network: config.network.network().id, key: id.0, run };
+    Ok(Server::start(
+        listener,
+        authenticator,
+        node.clone(),
+        identity,
+        events.clone(),
+        hosts,
+        block_vbytes,
+    )?)
 }
 
 fn handle_signals(handle: &NodeHandle) -> io::Result<()> {

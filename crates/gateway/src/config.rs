@@ -60,6 +60,12 @@ impl Config {
             "lists a node twice, and one disk is not two",
         )?;
         let are_urls = urls.iter().all(|url| url.starts_with("http://"));
+        let has_login = urls.iter().any(|url| url.contains('@'));
+        source.require(
+            !has_login,
+            "nodes",
+            "must have their passwords in `auth`, and not in `rpc`, which is shown",
+        )?;
         source.require(are_urls, "nodes", "must each have an `rpc` like \"http://host:port\"")?;
         source.require_in(1..=count, "copies", config.copies)?;
         source.require_in(10..=10_000, "patience_ms", config.patience_ms)?;

@@ -10,7 +10,7 @@ use ferro_rpc::events::{EventLog, missed};
 use serde_json::Value;
 use tokio::time::sleep;
 
-use crate::nodes::{Node, Nodes, Standing, is_trusted};
+use crate::nodes::{Node, Nodes, View};
 
 /// How long after one node has told an event another's is taken for the same.
 const ECHO_TIME: Duration = Duration::from_secs(10);
@@ -105,14 +105,15 @@ async fn read_stream(node: &Node, events: &Events) -> Result<(), CallError> {
 /// Tells clients when too few nodes are heard to be sure of every event, and again when that ends.
 pub async fn report_gaps(nodes: Nodes, events: Arc<Events>) {
     // None, some, or enough.
-    let coverage = |all: &[Standing]| {
-        let heard =
-            (0..all.len()).filter(|at| all[*at].is_streaming && is_trusted(all, *at)).count();
+    let coverage = |view: &View| {
+        let heard = (0..nodes.count())
+            .filter(|at| view.all[*at].is_streaming && view.is_trusted(*at))
+            .count();
         (heard > 0, heard >= nodes.quorum())
     };
-    let mut known = coverage(&nodes.standings());
+    let mut known = nodes.view(coverage);
     loop {
-        known = coverage(&nodes.until(|all| coverage(all) != known).await);
+        known = coverage(&nodes.until_view(|view| coverage(view) != known).await);
         events.log.push(missed("unreachable").to_string().into());
     }
 }

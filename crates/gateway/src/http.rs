@@ -11,7 +11,6 @@ use axum::{Json, Router};
 use ferro_rpc::envelope::{Body, Replies};
 use ferro_rpc::error::{Code, RpcError};
 use ferro_rpc::requests::{MAX_REQUEST_BYTES, Requests};
-use futures_util::future::join_all;
 use serde::Deserialize;
 use serde_json::Value;
 use serde_json::value::to_raw_value;
@@ -22,13 +21,45 @@ use crate::nodes::{Call, Nodes, Outcome};
 use crate::reads::Reader;
 use crate::report::{self, Changes};
 use crate::stamps::Stamps;
-use crate::status;
 use crate::writes::Writer;
+use crate::{polls, status};
 
 /// Neighbouring changes in a client's batch go to the nodes together, and share a sync there.
 const CHANGES_AT_ONCE: usize = 256;
-/// Neighbouring reads are made side by side.
+/// Neighbouring reads go to one node together.
 const READS_AT_ONCE: usize = 16;
+
+/// Which part carries out a call. Neighbours of one kind are carried out together.
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    /// A change that a node judges by its tip, or one that it only saves.
+    Change {
+        is_judged: bool,
+    },
+    Status,
+    Read,
+    Other,
+}
+
+impl Kind {
+    fn of(call: &Call) -> Self {
+        match call.method.as_str() {
+            method if Writer::takes(method) => Self::Change { is_judged: call.is_judged() },
+            "getpackagestatus" => Self::Status,
+            "getblocktemplate" => Self::Other,
+            method if Reader::takes(method) => Self::Read,
+            _ => Self::Other,
+        }
+    }
+
+    fn most_at_once(self) -> usize {
+        match self {
+            Self::Change { .. } => CHANGES_AT_ONCE,
+            Self::Status | Self::Read => READS_AT_ONCE,
+            Self::Other => 1,
+        }
+    }
+}
 
 pub struct Gateway {
     writer: Writer,
@@ -87,34 +118,34 @@ pub async fn call(gateway: Arc<Gateway>, request: Request) -> Response {
 impl Gateway {
     /// Each call sees the effects of those before it.
     async fn carry_out(&self, calls: &[Call]) -> Vec<Outcome> {
-        let are_alike = |a: &Call, b: &Call| {
-            [Writer::takes, Reader::takes].iter().any(|takes| takes(&a.method) && takes(&b.method))
-        };
         let mut outcomes = Vec::with_capacity(calls.len());
-        for run in calls.chunk_by(are_alike) {
-            if Writer::takes(&run[0].method) {
-                for changes in run.chunks(CHANGES_AT_ONCE) {
-                    let answered = self.writer.write(changes).await;
-                    outcomes.extend(answered.into_iter().inspect(|it| self.changes.record(it)));
+        let runs = calls.chunk_by(|a, b| Kind::of(a) == Kind::of(b));
+        let runs: Vec<_> =
+            runs.flat_map(|run| run.chunks(Kind::of(&run[0]).most_at_once())).collect();
+        for calls in runs {
+            outcomes.extend(match Kind::of(&calls[0]) {
+                Kind::Change { .. } => {
+                    let outcomes = self.writer.write(calls).await;
+                    outcomes.iter().for_each(|it| self.changes.record(it));
+                    outcomes
                 }
-            } else {
-                for calls in run.chunks(READS_AT_ONCE) {
-                    outcomes.extend(join_all(calls.iter().map(|call| self.answer(call))).await);
-                }
-            }
+                Kind::Status => status::read(&self.reader.nodes, calls).await,
+                Kind::Read => self.reader.read(calls).await,
+                Kind::Other => vec![self.answer(&calls[0]).await],
+            });
         }
         outcomes
     }
 
     async fn answer(&self, call: &Call) -> Outcome {
         match call.method.as_str() {
-            "getpackagestatus" => status::read(&self.reader, call).await,
+            "waitfornewblock" => polls::wait_for_block(&self.reader.nodes, call).await,
+            "getblocktemplate" => polls::template(&self.reader, call).await,
             "submitblock" | "generatetoaddress" | "generateblock" => self.reader.build(call).await,
             "stop" => {
                 self.stopping.cancel();
                 Ok(to_raw_value("ferro gateway stopping").expect("text is JSON"))
             }
-            method if Reader::takes(method) => self.reader.read(call).await,
             method => Err(not_served(method)),
         }
     }

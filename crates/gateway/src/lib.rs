@@ -5,10 +5,11 @@
 //! same nodes. That works because every change carries a *stamp*, and nodes that have had the same
 //! changes hold the same records, in whatever order the changes came.
 //!
-//! - `monitor` keeps asking each of the `nodes` for its tip, and so knows which are up.
+//! - `monitor` keeps asking each of the `nodes` for its tip, and so knows which are up. The
+//!   gateway has one tip of its own, and only a node on that tip answers or judges.
 //! - `writes` stamps a submission, gives it to every node that is up, and acknowledges it once
 //!   enough have it on disk.
-//! - `reads` asks the best node, and the next if that one is slow. It never goes back to less work.
+//! - `reads` asks the best node, and the next if that one is slow. `polls` wait for the tip.
 //! - `status` and `events` merge what all the nodes say of saved packages.
 //! - `repair` compares the nodes' records, and gives each what it lacks.
 //! - `http` routes calls to those, and `report` serves health and metrics.
@@ -18,6 +19,7 @@ mod events;
 mod http;
 mod monitor;
 mod nodes;
+mod polls;
 mod reads;
 mod repair;
 mod report;

@@ -1,4 +1,4 @@
-//! Keeps asking a node for its tip, to know whether it is up.
+//! Keeps asking a node for its tip, to know who it is and whether it is up.
 
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::nodes::{Call, Node, Tip};
 
-/// Shorter than any restart, so that a node cannot change its disk unnoticed.
+/// How late the gateway can be to hear of a block.
 const PERIOD: Duration = Duration::from_millis(50);
 /// Clocks that differ by more than this are reported.
 pub const CLOCK_TOLERANCE_S: f64 = 1.0;
@@ -16,9 +16,15 @@ pub const CLOCK_TOLERANCE_S: f64 = 1.0;
 pub async fn run(node: Node) {
     let mut has_complained = false;
     loop {
+        let known_tip = node.standing().tip;
         let answer = timeout(node.nodes.silence(), probe(&node)).await;
         match answer.unwrap_or(Err(CallError::TimedOut)) {
-            Ok((tip, clock_offset_s)) => node.update(|it| {
+            Ok((tip, clock_offset_s)) => node.nodes.change(|view| {
+                if view.objection(node.index).is_some() {
+                    return false;
+                }
+                let it = &mut view.all[node.index];
+                let before = it.clone();
                 if !it.is_up {
                     tracing::info!(node = node.url(), "a node is up");
                 }
@@ -31,7 +37,12 @@ pub async fn run(node: Node) {
                         "a node's clock differs from ours"
                     );
                 }
-                (it.is_up, it.work, it.clock_offset_s) = (true, tip.chainwork, clock_offset_s);
+                (it.is_up, it.clock_offset_s) = (true, clock_offset_s);
+                // A read may have brought a later tip meanwhile.
+                if it.tip == known_tip || tip.work > it.tip.work {
+                    it.tip = tip;
+                }
+                *it != before
             }),
             Err(error) if !has_complained && !node.standing().is_up => {
                 tracing::warn!(node = node.url(), %error, "a node does not answer");
@@ -50,9 +61,17 @@ pub async fn run(node: Node) {
 async fn probe(node: &Node) -> Result<(Tip, f64), CallError> {
     let sent_us = unix_us();
     let mut answer = node.client().stamped_batch(None, [(Call::tip().method.as_str(), ())]).await?;
+    // An older node may ignore stamps, and cannot be told from its twin.
+    let too_old = || CallError::Malformed("the node is too old for this gateway".to_owned());
+    let identity = answer.identity.ok_or_else(too_old)?;
+    node.nodes.change(|view| {
+        let is_news = view.identify(node.index, identity);
+        if let Some(objection) = view.objection(node.index).filter(|_| is_news) {
+            tracing::warn!(node = node.url(), objection, "a node counts as down");
+        }
+        is_news
+    });
     let tip = answer.replies.remove(0).parse()?;
-    // A node that ignored stamps would let late calls undo later ones.
-    let too_old = || CallError::Malformed("the node is too old to take stamps".to_owned());
     let clock_us = answer.clock_us.ok_or_else(too_old)?;
     let offset_us = clock_us as f64 - clock_us.clamp(sent_us, unix_us().max(sent_us)) as f64;
     // Rounded, so that the standing changes seldom.

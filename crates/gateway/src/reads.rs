@@ -1,84 +1,101 @@
-//! Reads: from the best node, from the next if that one is slow, and never from less work.
+//! Reads: from a node on the gateway's tip that has every change acknowledged so far, and from the
+//! next such node if that one is slow.
 
-use std::cmp::Reverse;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use ferro_rpc::client::CallError;
 use ferro_rpc::error::{Code, RpcError};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use crate::nodes::{Call, Node, Nodes, Outcome, Tip, Work, is_trusted, outcome_of};
+use crate::nodes::{Call, Node, Nodes, Outcome, Tip, View, outcome_of};
 
 /// Carries out the calls that change nothing.
 pub struct Reader {
     pub nodes: Nodes,
-    /// The most work that any answer may have come from.
-    shown: Mutex<Work>,
-    /// The node that answered last. It is kept to, so that a client sees one pool and one of two
-    /// tied tips, and so that a slow node costs only one read its head start.
+    /// The node that answered last. It is kept to, so that a client sees one pool, and so that a slow
+    /// node costs only one read its head start.
     favourite: AtomicUsize,
 }
 
-/// A node's answer, with the work of its tip just before and just after.
+/// A node's answers, with its tip just before and just after.
 pub struct Reading {
     pub node: usize,
-    pub outcome: Outcome,
-    pub work: [Work; 2],
+    pub outcomes: Vec<Outcome>,
+    pub tips: [Tip; 2],
+}
+
+/// The moment at which a read began, and what it asks of a node.
+#[derive(Clone, Copy)]
+struct Start {
+    at: Instant,
+    tip: Tip,
+    /// Otherwise it reads only the chain, which no saved package changes.
+    reads_pool: bool,
 }
 
 impl Reader {
     pub fn new(nodes: Nodes) -> Self {
-        Self { nodes, shown: Mutex::default(), favourite: AtomicUsize::new(0) }
+        Self { nodes, favourite: AtomicUsize::new(0) }
     }
 
     /// Whether `method` only reads, so that it is safe to ask several nodes.
     pub fn takes(method: &str) -> bool {
-        ["get", "list", "estimate", "test", "decode", "wait", "help", "uptime"]
+        ["get", "list", "estimate", "test", "decode", "help", "uptime"]
             .iter()
             .any(|start| method.starts_with(start))
     }
 
-    pub async fn read(&self, call: &Call) -> Outcome {
-        let (shown, mut unasked) = (self.shown(), self.best_first().into_iter());
+    /// All the answers come from one node, so they are in order as they would be there.
+    pub async fn read(&self, calls: &[Call]) -> Vec<Outcome> {
+        let start = self.start(!calls.iter().all(|call| reads_only_the_chain(&call.method)));
+        let mut unasked = self.best_first(start).into_iter();
         let mut asked = FuturesUnordered::new();
-        // A node may lack what another has, so "not found" is believed of a quorum, or of the last.
-        let (mut not_found, mut deadline) = (Vec::new(), None);
-        while not_found.len() < self.nodes.quorum() {
-            asked.extend(unasked.next().map(|node| ask(node, call)));
+        // A pool may lack what another has, so "not found" is believed of a quorum, or of the last.
+        let (mut readings, mut deadline) = (Vec::new(), None);
+        while readings.len() < self.nodes.quorum() {
+            asked.extend(unasked.next().map(|node| ask_when_fit(node, calls, start)));
             let reading = tokio::select! {
                 reading = asked.next() => reading,
                 () = sleep(self.nodes.head_start()), if unasked.len() > 0 => continue,
-                () = sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => None,
+                () = sleep_until(deadline.unwrap_or(start.at)), if deadline.is_some() => None,
             };
             match reading {
                 None => break,
-                Some(Ok(reading)) if reading.work[0] < shown => {}
-                Some(Ok(reading)) if reading.is_not_found() => {
+                Some(None) => {}
+                Some(Some(reading)) if reading.not_found() > 0 => {
                     deadline.get_or_insert(Instant::now() + self.nodes.patience());
-                    not_found.push(reading);
+                    readings.push(reading);
                 }
-                Some(Ok(reading)) => {
+                Some(Some(reading)) => {
                     self.favourite.store(reading.node, Relaxed);
-                    return self.show(reading);
+                    readings.push(reading);
+                    break;
                 }
-                Some(Err(_)) => {}
             }
         }
-        not_found.pop().map_or_else(|| Err(no_node()), |reading| self.show(reading))
+        // What a later tip lacks is not looked for on an earlier one.
+        let rank = |it: &Reading| (it.tips[0].work, std::cmp::Reverse(it.not_found()));
+        match readings.into_iter().max_by_key(rank) {
+            Some(reading) => self.show(reading),
+            None => vec![Err(no_node()); calls.len()],
+        }
     }
 
-    /// Gives a call that makes a block to one node after another, until one is a builder.
+    /// Gives a call that makes a block to one node after another, until one is a builder. A builder
+    /// on another tip would only make a fork.
     pub async fn build(&self, call: &Call) -> Outcome {
-        let mut outcome = Err(no_node());
-        for node in self.best_first() {
-            match ask(node, call).await {
-                Ok(Reading { outcome: Err(error), .. }) if error.code == Code::Misc => {
-                    outcome = Err(error)
-                }
-                Ok(reading) => return self.show(reading),
+        let (mut outcome, start) = (Err(no_node()), self.start(true));
+        for node in self.best_first(start) {
+            if !until_fit(&node, start).await {
+                continue;
+            }
+            match ask(&node, std::slice::from_ref(call)).await {
+                Ok(reading) => match &reading.outcomes[0] {
+                    Err(error) if error.code == Code::Misc => outcome = Err(error.clone()),
+                    _ => return self.show(reading).remove(0),
+                },
                 Err(CallError::NotConnected(_)) => {}
                 Err(error) => {
                     return Err(
@@ -90,44 +107,93 @@ impl Reader {
         outcome
     }
 
-    pub fn shown(&self) -> Work {
-        *self.shown.lock().expect("nothing panics while it holds this")
+    fn start(&self, reads_pool: bool) -> Start {
+        Start { at: Instant::now(), tip: self.nodes.view(|it| it.tip), reads_pool }
     }
 
-    /// Notes that a client is about to see `reading`.
-    pub fn show(&self, reading: Reading) -> Outcome {
-        let mut shown = self.shown.lock().expect("nothing panics while it holds this");
-        *shown = reading.work[0].max(reading.work[1]).max(*shown);
-        reading.outcome
+    fn show(&self, reading: Reading) -> Vec<Outcome> {
+        self.nodes.show(reading.tips[1]);
+        reading.outcomes
     }
 
-    /// The nodes that can be trusted, most work first.
-    pub fn best_first(&self) -> Vec<Node> {
-        let (all, favourite) = (self.nodes.standings(), self.favourite.load(Relaxed));
-        let mut nodes: Vec<_> =
-            self.nodes.all().filter(|node| is_trusted(&all, node.index)).collect();
-        nodes.sort_by_key(|node| (Reverse(all[node.index].work), node.index != favourite));
+    /// The nodes that are up. First come those that need no waiting for, and of those the one whose
+    /// pool has taken every change for longest.
+    fn best_first(&self, start: Start) -> Vec<Node> {
+        let favourite = self.favourite.load(Relaxed);
+        let mut nodes: Vec<_> = self.nodes.all().filter(|node| node.standing().is_up).collect();
+        nodes.sort_by_cached_key(|node| {
+            let (owes, unpooled) = match start.reads_pool {
+                true => node.debts(|it| (it.owes_from(start.at), it.last_unpooled)),
+                false => (false, None),
+            };
+            let is_ready = !owes && self.nodes.view(|view| start.admits(view, node.index));
+            (!is_ready, unpooled, node.index != favourite)
+        });
         nodes
     }
 }
 
-impl Reading {
-    pub fn is_not_found(&self) -> bool {
-        matches!(&self.outcome, Err(error) if error.code == Code::NotFound)
+impl Start {
+    fn admits(&self, view: &View, node: usize) -> bool {
+        view.is_on_tip(node) && (view.is_trusted(node) || !self.reads_pool && view.all[node].is_up)
     }
 }
 
-/// Makes `call` between two looks at the tip, in one batch. The first look is the least work that
-/// the answer can come from, and the second the most.
-pub async fn ask(node: Node, call: &Call) -> Result<Reading, CallError> {
-    let mut replies = node.send(None, &[Call::tip(), call.clone(), Call::tip()]).await?;
-    let outcome = outcome_of(replies.remove(1))?;
-    let [before, after] = [replies.remove(0), replies.remove(0)].map(|reply| reply.parse::<Tip>());
-    let work = [before?.chainwork, after?.chainwork];
-    node.update(|it| it.work = work[1]);
-    Ok(Reading { node: node.index, outcome, work })
+impl Reading {
+    /// Whether it comes from a tip that was the gateway's at some moment since `start` was.
+    pub fn is_on_tip(&self, nodes: &Nodes, start: Tip) -> bool {
+        nodes.view(|view| self.tips.iter().all(|tip| view.was_tip_since(start, *tip)))
+    }
+
+    fn not_found(&self) -> usize {
+        self.outcomes.iter().filter(|it| is_not_found(it)).count()
+    }
+}
+
+pub fn is_not_found(outcome: &Outcome) -> bool {
+    matches!(outcome, Err(error) if error.code == Code::NotFound)
+}
+
+fn reads_only_the_chain(method: &str) -> bool {
+    method.starts_with("getblock") && method != "getblocktemplate"
+        || ["getbestblockhash", "getchaintips"].contains(&method)
+}
+
+/// Waits until `node` may answer a read, and returns whether it came to that. The wait outlasts the
+/// silence of a better node, after which that one's tip no longer counts.
+async fn until_fit(node: &Node, start: Start) -> bool {
+    let is_fit = async {
+        if start.reads_pool {
+            node.until_paid(start.at).await;
+        }
+        let is_decided = |view: &View| start.admits(view, node.index) || !view.is_served();
+        node.nodes.until_view(is_decided).await.is_served()
+    };
+    let deadline = start.at + node.nodes.silence() * 2;
+    Instant::now() < deadline && timeout_at(deadline, is_fit).await == Ok(true)
+}
+
+async fn ask_when_fit(node: Node, calls: &[Call], start: Start) -> Option<Reading> {
+    while until_fit(&node, start).await {
+        let reading = ask(&node, calls).await.ok()?;
+        if reading.is_on_tip(&node.nodes, start.tip) {
+            return Some(reading);
+        }
+    }
+    None
+}
+
+/// Makes `calls` between two looks at the tip, in one batch.
+pub async fn ask(node: &Node, calls: &[Call]) -> Result<Reading, CallError> {
+    let mut replies = node.read(&[&[Call::tip()], calls, &[Call::tip()]].concat()).await?;
+    let before: Tip = replies.remove(0).parse()?;
+    let after: Tip = replies.remove(calls.len()).parse()?;
+    // Replies overtake each other, so only the monitor may lower a node's tip.
+    node.update(|it| it.tip = if after.work > it.tip.work { after } else { it.tip });
+    let outcomes = replies.into_iter().map(outcome_of).collect::<Result<_, _>>()?;
+    Ok(Reading { node: node.index, outcomes, tips: [before, after] })
 }
 
 pub fn no_node() -> RpcError {
-    Code::NotReady.because("No node that is up has caught up with what this gateway has shown")
+    Code::NotReady.because("No node that is up has the best tip and all that has been acknowledged")
 }

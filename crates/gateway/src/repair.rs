@@ -14,7 +14,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::task::JoinHandle;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::nodes::{Call, Node, Nodes, Standing};
 use crate::stamps::Stamps;
@@ -57,24 +57,30 @@ struct Entry {
 pub async fn run(nodes: Nodes, stamps: Arc<Stamps>) {
     let mut repairs: Vec<Option<JoinHandle<()>>> = nodes.all().map(|_| None).collect();
     let (mut horizon, mut differed) = (stamps.take(0), false);
+    let mut horizon_at = Instant::now();
     loop {
         // Changes that were stamped since the last survey may still be on their way.
         let before_stamp = std::mem::replace(&mut horizon, stamps.take(0));
+        let since = std::mem::replace(&mut horizon_at, Instant::now());
         let all = nodes.standings();
-        let (count, differs) = survey(&nodes, &all, before_stamp).await;
+        let (count, differs, surveyed) = survey(&nodes, &all, before_stamp).await;
         for (node, repair) in nodes.all().zip(&mut repairs) {
             let standing = &all[node.index];
             if !standing.is_up || repair.as_ref().is_some_and(|it| !it.is_finished()) {
                 continue;
             }
-            let others = all.iter().filter(|it| it.is_up).count() - 1;
-            let can_complete = !standing.is_complete && others >= nodes.sources_needed();
+            let others = all.iter().enumerate().filter(|(at, it)| it.is_up && *at != node.index);
+            let can_complete =
+                !standing.is_complete && nodes.are_enough_sources(others.map(|(_, it)| it));
             // Nodes end records when a block reaches them, so a difference seen once may be nothing.
             if !standing.is_current || can_complete || (differs && differed) {
                 let before_stamp = standing.is_complete.then_some(before_stamp);
-                *repair = Some(tokio::spawn(repair_node(node, before_stamp)));
+                *repair = Some(tokio::spawn(repair_node(node, before_stamp, since)));
             } else if !differs {
                 node.update(|it| it.missing = 0);
+                if surveyed.contains(&node.index) && surveyed.len() >= nodes.quorum() {
+                    node.update_debts(|it| it.note_repair(since));
+                }
             }
         }
         differed = differs;
@@ -85,37 +91,49 @@ pub async fn run(nodes: Nodes, stamps: Arc<Stamps>) {
     }
 }
 
-/// The most records that a current node has, and whether the current nodes differ.
-async fn survey(nodes: &Nodes, all: &[Standing], before_stamp: u64) -> (u64, bool) {
+/// The most records that a current node has, whether the current nodes differ, and which answered.
+async fn survey(nodes: &Nodes, all: &[Standing], before_stamp: u64) -> (u64, bool, Vec<usize>) {
     let current = nodes.all().filter(|node| all[node.index].is_current);
-    let answers =
-        join_all(current.map(|node| async move { digests(&node, 1, Some(before_stamp)).await }));
-    let answers: Vec<Digests> = answers.await.into_iter().flatten().collect();
+    let answers = join_all(current.map(|node| async move {
+        digests(&node, 1, Some(before_stamp)).await.map(|it| (node.index, it))
+    }));
+    let (surveyed, answers): (_, Vec<Digests>) = answers.await.into_iter().flatten().unzip();
     let count = answers.iter().map(|it| it.count).max().unwrap_or(0);
-    (count, answers.iter().any(|it| it.digests != answers[0].digests))
+    (count, answers.iter().any(|it| it.digests != answers[0].digests), surveyed)
 }
 
-/// Gives `node` what the others have. If that succeeds with any that is trusted, it is current.
-async fn repair_node(node: Node, before_stamp: Option<u64>) {
+/// Gives `node` what the others had at `since`. If that succeeds with any that is trusted, it is
+/// current.
+async fn repair_node(node: Node, before_stamp: Option<u64>, since: Instant) {
     let (outages, mut sources, mut is_current) =
-        (node.standing().outages, 0, node.nodes.count() == 1);
+        (node.standing().outages, Vec::new(), node.nodes.count() == 1);
     // One that is not trusted may still have the only other copy of a package.
     for source in node.nodes.all().filter(|it| it.index != node.index && it.standing().is_up) {
-        let is_trusted = source.is_trusted();
+        let (is_trusted, standing) = (source.is_trusted(), source.standing());
         match copy_missing(&source, &node, before_stamp).await {
-            Ok(()) => (sources, is_current) = (sources + 1, is_current || is_trusted),
+            Ok(()) => {
+                sources.push(standing);
+                is_current |= is_trusted;
+            }
             Err(error) => {
                 tracing::warn!(from = source.url(), to = node.url(), %error, "a repair was cut short");
             }
         }
     }
+    if sources.len() + 1 >= node.nodes.quorum() {
+        node.update_debts(|it| it.note_repair(since));
+    }
     node.update(|it| {
         if is_current && it.is_up && it.outages == outages {
             if !it.is_current {
-                tracing::info!(node = node.url(), sources, "a node has been refilled");
+                tracing::info!(
+                    node = node.url(),
+                    sources = sources.len(),
+                    "a node has been refilled"
+                );
             }
             (it.is_current, it.missing) = (true, 0);
-            it.is_complete |= sources >= node.nodes.sources_needed();
+            it.is_complete |= node.nodes.are_enough_sources(&sources);
         }
     });
 }

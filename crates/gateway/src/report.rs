@@ -8,6 +8,9 @@ use serde_json::{Value, json};
 use crate::monitor::CLOCK_TOLERANCE_S;
 use crate::nodes::{Nodes, Outcome, Standing};
 
+/// A node that lacks a block for this many times the allowed silence is not merely slow to get it.
+const SILENCES_BEHIND: u32 = 5;
+
 /// 503 if submissions cannot be acknowledged. A gateway that can still do that answers 200, with
 /// warnings if something needs mending.
 pub fn health(nodes: &Nodes) -> (StatusCode, Value) {
@@ -15,13 +18,19 @@ pub fn health(nodes: &Nodes) -> (StatusCode, Value) {
     for node in nodes.all() {
         let (url, it) = (node.url(), node.standing());
         up += usize::from(it.is_up);
-        if !it.is_up {
+        if let Some(objection) = node.objection() {
+            warnings.push(format!("{url} counts as down: {objection}"));
+        } else if !it.is_up {
             warnings.push(format!("{url} is down, so it gets no copies"));
         } else if it.missing > 0 {
             warnings.push(format!("{url} lacks {} copies", it.missing));
         } else if !it.is_current {
             warnings
                 .push(format!("{url} may lack copies: it has not been compared since it came up"));
+        }
+        if it.behind_since.is_some_and(|since| since.elapsed() > nodes.silence() * SILENCES_BEHIND)
+        {
+            warnings.push(format!("{url} is not on the best tip, so it is not read"));
         }
         if it.clock_offset_s.abs() > CLOCK_TOLERANCE_S {
             warnings

@@ -5,71 +5,101 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use serde_json::Value;
 use serde_json::value::to_raw_value;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::nodes::{Call, Outcome};
-use crate::reads::{Reader, Reading, ask, no_node};
+use crate::nodes::{Call, Nodes, Outcome, Tip, View};
+use crate::reads::{ask, is_not_found, no_node};
 
 /// From the least settled to the most. Between nodes on one tip, the later is the better informed.
 const STATES: [&str; 4] = ["waiting", "pooled", "conflicted", "confirmed"];
 
-pub async fn read(reader: &Reader, call: &Call) -> Outcome {
-    let shown = reader.shown();
-    let (readings, is_sure) = ask_all(reader, call).await;
-    let (mut not_found, mut found): (Vec<_>, Vec<_>) =
-        readings.into_iter().partition(Reading::is_not_found);
-    if found.is_empty() {
-        let doubt = "Too few nodes are up and refilled to tell whether that package is saved";
-        let last = not_found.pop().filter(|_| is_sure);
-        return last.map_or_else(|| Err(Code::NotReady.because(doubt)), |it| it.outcome);
-    }
-    found.sort_by_cached_key(|reading| {
-        let status = status_in(reading);
-        let state = STATES.iter().position(|state| status["state"] == *state);
-        (reading.work[0] >= shown, status["stamp"].as_u64(), reading.work[0], state)
-    });
-    let statuses: Vec<Value> = found.iter().map(status_in).collect();
-    let best = found.pop().filter(|best| best.work[0] >= shown).ok_or_else(no_node)?;
-    reader.show(best)?;
-    let mut merged = merge(statuses);
-    merged["may_be_stale"] = (!is_sure).into();
-    Ok(to_raw_value(&merged).expect("it is JSON already"))
+/// What one node has said of one package.
+struct Testimony {
+    outcome: Outcome,
+    /// Null if the outcome is an error.
+    status: Value,
+    /// The node's tip, if that was the gateway's.
+    tip: Option<Tip>,
+    /// Whether the node has every change that it ever acknowledged.
+    is_complete: bool,
 }
 
-/// Waits for a quorum of complete nodes, and a moment longer for the rest. Also returns whether it
-/// had that quorum: only then has some node that answered had every change that was acknowledged.
-async fn ask_all(reader: &Reader, call: &Call) -> (Vec<Reading>, bool) {
-    let (nodes, mut complete) = (&reader.nodes, 0);
-    let standings = nodes.standings();
+/// Waits until every answer is sure, and a moment longer for the other nodes.
+pub async fn read(nodes: &Nodes, calls: &[Call]) -> Vec<Outcome> {
+    // A node that is being refilled may be the first to get a block.
+    let has_witness = |view: &View| {
+        !view.is_served() || (0..nodes.count()).any(|at| view.is_trusted(at) && view.is_on_tip(at))
+    };
+    _ = timeout(nodes.silence(), nodes.until_view(has_witness)).await;
+    let (start, standings) = nodes.view(|view| (view.tip, view.all.clone()));
+    let trusted = nodes.all().filter(|node| node.is_trusted());
     let mut asked: FuturesUnordered<_> =
-        reader.best_first().into_iter().map(|it| ask(it, call)).collect();
-    let (mut readings, mut deadline) = (Vec::new(), Instant::now() + nodes.silence() * 30);
+        trusted.map(|node| async move { ask(&node, calls).await }).collect();
+    let mut heard: Vec<Vec<Testimony>> = calls.iter().map(|_| Vec::new()).collect();
+    let mut deadline = Instant::now() + nodes.silence() * 30;
     while let Ok(Some(reading)) = timeout_at(deadline, asked.next()).await {
         let Ok(reading) = reading else { continue };
-        complete += usize::from(standings[reading.node].is_complete);
-        readings.push(reading);
-        let wait = if complete >= nodes.quorum() { nodes.head_start() } else { nodes.silence() };
+        let tip = reading.is_on_tip(nodes, start).then_some(reading.tips[1]);
+        let is_complete = standings[reading.node].is_complete;
+        for (heard, outcome) in heard.iter_mut().zip(reading.outcomes) {
+            let status = outcome.as_ref().ok().and_then(|it| serde_json::from_str(it.get()).ok());
+            heard.push(Testimony { outcome, status: status.unwrap_or_default(), tip, is_complete });
+        }
+        let is_done = heard.iter().all(|heard| is_sure(heard, best(heard), nodes.quorum()));
+        let wait = if is_done { nodes.head_start() } else { nodes.silence() };
         deadline = deadline.min(Instant::now() + wait);
     }
-    (readings, complete >= nodes.quorum())
+    heard.iter().map(|heard| conclude(heard, nodes)).collect()
 }
 
-fn status_in(reading: &Reading) -> Value {
-    let result = reading.outcome.as_ref().ok();
-    result.and_then(|result| serde_json::from_str(result.get()).ok()).unwrap_or_default()
+/// The newest record that a node on the tip has.
+fn best(heard: &[Testimony]) -> Option<&Testimony> {
+    heard.iter().filter(|it| it.tip.is_some() && it.outcome.is_ok()).max_by_key(|it| {
+        let state = STATES.iter().position(|state| it.status["state"] == *state);
+        (it.status["stamp"].as_u64(), it.tip.map(|tip| tip.work), state)
+    })
 }
 
-/// The last status, with the best receipts that any node has for the same package, and how many
-/// nodes have it.
-fn merge(statuses: Vec<Value>) -> Value {
-    let mut merged = statuses.last().cloned().unwrap_or_default();
-    let copies: Vec<_> = statuses.iter().filter(|it| it["stamp"] == merged["stamp"]).collect();
-    let same_rung = copies.iter().filter(|it| it["txids"] == merged["txids"]);
-    let receipts = same_rung.map(|it| &it["builders"]).max_by_key(|builders| {
+/// Whether a quorum of complete nodes agree that this is the record, or that there is none. One of
+/// those has had every acknowledged change. It is not enough that they answered: "unknown" is also
+/// what a node says of a record that it has ended.
+fn is_sure(heard: &[Testimony], record: Option<&Testimony>, quorum: usize) -> bool {
+    let agrees = |it: &&Testimony| match record {
+        Some(record) => it.status["stamp"] == record.status["stamp"],
+        None => is_not_found(&it.outcome),
+    };
+    heard.iter().filter(|it| it.is_complete).filter(agrees).count() >= quorum
+}
+
+fn conclude(heard: &[Testimony], nodes: &Nodes) -> Outcome {
+    let record = best(heard);
+    let is_sure = is_sure(heard, record, nodes.quorum());
+    if let Some(Testimony { status, tip: Some(tip), .. }) = record {
+        nodes.show(*tip);
+        let mut merged = merge(status.clone(), heard);
+        merged["may_be_stale"] = (!is_sure).into();
+        return Ok(to_raw_value(&merged).expect("it is JSON already"));
+    }
+    let errors = || heard.iter().filter_map(|it| it.outcome.as_ref().err());
+    let error = errors().find(|it| (it.code == Code::NotFound) == is_sure);
+    Err(error.cloned().unwrap_or_else(|| match errors().next() {
+        Some(_) => Code::NotReady
+            .because("Too few nodes are up and refilled to tell whether that package is saved"),
+        None => no_node(),
+    }))
+}
+
+/// `status`, with the best receipts that any node has for the same package, and how many nodes have
+/// it.
+fn merge(mut status: Value, heard: &[Testimony]) -> Value {
+    let copies: Vec<_> = heard.iter().filter(|it| it.status["stamp"] == status["stamp"]).collect();
+    let same_rung =
+        copies.iter().filter(|it| it.tip.is_some() && it.status["txids"] == status["txids"]);
+    let receipts = same_rung.map(|it| &it.status["builders"]).max_by_key(|builders| {
         let refusing = builders["refusing"].as_array().map(Vec::len);
         (builders["asked"].as_bool(), builders["holding"].as_u64(), refusing)
     });
-    merged["builders"] = receipts.cloned().unwrap_or_default();
-    merged["copies"] = copies.len().into();
-    merged
+    status["builders"] = receipts.cloned().unwrap_or_default();
+    status["copies"] = copies.len().into();
+    status
 }

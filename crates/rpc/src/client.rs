@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
-use crate::{CLOCK_HEADER, STAMP_HEADER};
+use crate::{CLOCK_HEADER, Identity, NODE_HEADER, STAMP_HEADER};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 /// Short, so that we close an idle connection before the node does and no call races the close.
@@ -96,8 +96,9 @@ impl Client {
         if !replies.iter().map(|reply| reply.id).eq((0..calls.len()).map(Some)) {
             return Err(CallError::Malformed("the replies do not match the calls".to_owned()));
         }
-        let clock = response.headers().get(CLOCK_HEADER);
-        Ok(Replies { replies, clock_us: clock.and_then(|it| it.to_str().ok()?.parse().ok()) })
+        let header = |name| response.headers().get(name)?.to_str().ok();
+        let clock_us = header(CLOCK_HEADER).and_then(|it| it.parse().ok());
+        Ok(Replies { replies, clock_us, identity: header(NODE_HEADER).and_then(Identity::parse) })
     }
 
     /// The node's metrics.
@@ -237,6 +238,8 @@ pub struct Replies {
     pub replies: Vec<Reply>,
     /// The node's clock, in microseconds since 1970.
     pub clock_us: Option<u64>,
+    /// Who answered.
+    pub identity: Option<Identity>,
 }
 
 /// The reply to one call of a batch.

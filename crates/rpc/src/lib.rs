@@ -11,15 +11,20 @@ pub mod client;
 pub mod envelope;
 pub mod error;
 pub mod events;
+mod identity;
 pub mod requests;
 pub mod server;
 mod strangers;
+
+pub use identity::Identity;
 
 /// A request's header that gives the stamp of its first call, in microseconds since 1970. Each
 /// later call of a batch is stamped one higher.
 pub const STAMP_HEADER: &str = "ferro-stamp";
 /// A reply's header that gives the node's clock, in microseconds since 1970.
 pub const CLOCK_HEADER: &str = "ferro-clock";
+/// A reply's header that gives the node's [`Identity`].
+pub const NODE_HEADER: &str = "ferro-node";
 
 /// This machine's clock, in microseconds since 1970.
 pub fn unix_us() -> u64 {

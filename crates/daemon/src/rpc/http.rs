@@ -8,7 +8,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use ferro_node::Stamp;
 use ferro_rpc::auth::Role;
-use ferro_rpc::{CLOCK_HEADER, STAMP_HEADER, unix_us};
+use ferro_rpc::{CLOCK_HEADER, NODE_HEADER, STAMP_HEADER, unix_us};
 
 use super::coalescer::CallPattern;
 use super::{Backend, batch, dashboard, events, health, metrics};
@@ -43,6 +43,6 @@ pub(super) async fn call(
     };
     let (status, reply) = batch::run(&backend, body, role, stamp, pattern.note_call()).await;
     pattern.note_reply();
-    let clock = [(CLOCK_HEADER, HeaderValue::from(unix_us()))];
-    (status, [(CONTENT_TYPE, "application/json")], clock, reply).into_response()
+    let own = [(CLOCK_HEADER, unix_us().into()), (NODE_HEADER, backend.identity.clone())];
+    (status, [(CONTENT_TYPE, "application/json")], own, reply).into_response()
 }

@@ -37,14 +37,16 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
+use axum::http::HeaderValue;
 use ferro_rpc::requests::{MAX_REQUEST_BYTES, Requests};
-use ferro_rpc::{auth, envelope, error, server};
+use ferro_rpc::{Identity, auth, envelope, error, server};
 use tokio::sync::Mutex;
 use tokio_util::sync::CancellationToken;
 
 pub(crate) use auth::{Auth, Authenticator};
 pub(crate) use events::EventLog;
 pub use methods::table::{method_names, parameters};
+pub use methods::{BlockWait, LONG_POLL_LIMIT};
 pub(crate) use server::bind;
 
 use crate::hosts::Hosts;
@@ -65,6 +67,7 @@ struct Backend(Arc<Shared>);
 
 struct Shared {
     node: NodeHandle,
+    identity: HeaderValue,
     events: EventLog,
     hosts: Arc<Hosts>,
     admission: admission::Admission,
@@ -87,6 +90,7 @@ impl Server {
         listener: TcpListener,
         authenticator: Authenticator,
         node: NodeHandle,
+        identity: Identity,
         events: EventLog,
         hosts: Arc<Hosts>,
         block_vbytes: Option<u64>,
@@ -96,6 +100,7 @@ impl Server {
         let stopping = CancellationToken::new();
         let backend = Backend(Arc::new(Shared {
             node,
+            identity: identity.to_string().try_into().expect("hex is valid in a header"),
             events,
             hosts,
             admission: admission::Admission::new(),

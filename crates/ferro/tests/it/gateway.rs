@@ -15,20 +15,20 @@ fn network() -> Network {
     Network::start("--nodes 4 --builders 1")
 }
 
-fn knows(node: &Node, tx: &Tx) -> bool {
+pub fn knows(node: &Node, tx: &Tx) -> bool {
     node.try_call("getpackagestatus", json!([id(tx)])).is_ok()
 }
 
-fn health(gateway: &Node) -> (u16, Value) {
+pub fn health(gateway: &Node) -> (u16, Value) {
     let response = gateway.http_as_stranger("GET /health", "", "");
     (response.status, response.json())
 }
 
-fn until_healthy(gateway: &Node) {
+pub fn until_healthy(gateway: &Node) {
     until("every node to be refilled", || health(gateway).1["status"] == "ok");
 }
 
-fn until_down(gateway: &Node, index: usize) {
+pub fn until_down(gateway: &Node, index: usize) {
     until("the node to be missed", || health(gateway).1["nodes"][index]["up"] == false);
 }
 

@@ -16,7 +16,7 @@ use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{Tx, Txid};
 use ferro_launcher::NodeEntry;
 use ferro_rpc::client::{CallError, Client, RpcError};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, prlimit};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::runtime::{Builder, Runtime};
@@ -89,6 +89,11 @@ pub fn until(what: &str, mut condition: impl FnMut() -> bool) {
     }
 }
 
+/// `FERRO_PROGRAM` names another build to run, for comparisons.
+pub fn program() -> String {
+    std::env::var("FERRO_PROGRAM").unwrap_or(FERRO.into())
+}
+
 /// A running network, builders first. Blocks come only on request.
 pub struct Network {
     nodes: Vec<Node>,
@@ -102,10 +107,10 @@ impl Network {
         Self::start("--nodes 1 --builders 1")
     }
 
-    /// `flags` go to `ferro net up`. `FERRO_PROGRAM` names another build to run, for comparisons.
+    /// `flags` go to `ferro net up`.
     pub fn start(flags: &str) -> Self {
         let dir = TempDir::new().unwrap();
-        let launcher = Command::new(std::env::var("FERRO_PROGRAM").unwrap_or(FERRO.into()))
+        let launcher = Command::new(program())
             .args(["net", "up", "--block-interval", "0", "--dir"])
             .arg(dir.path())
             .args(flags.split_whitespace())
@@ -129,11 +134,17 @@ impl Network {
 
     /// Starts `ferro gateway` in front of these nodes. It is patient, since the machine may be slow.
     pub fn gateway(&self, nodes: RangeFrom<usize>, copies: usize) -> Node {
+        let entries: Vec<_> = self[nodes].iter().map(|node| node.entry.clone()).collect();
+        self.gateway_to(&entries, copies)
+    }
+
+    /// The same for any addresses.
+    pub fn gateway_to(&self, nodes: &[NodeEntry], copies: usize) -> Node {
         let listen = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
         let mut settings = format!(
             "listen = '{listen}'\nauth = 'wallet:secret'\ncopies = {copies}\npatience_ms = 1000\n"
         );
-        for NodeEntry { rpc, auth, .. } in self[nodes].iter().map(|node| &node.entry) {
+        for NodeEntry { rpc, auth, .. } in nodes {
             settings += &format!("[[nodes]]\nrpc = '{rpc}'\nauth = '{auth}'\n");
         }
         let file = self.dir().join(format!("gateway-{}.toml", listen.port()));
@@ -142,7 +153,7 @@ impl Network {
             name: "gateway".into(),
             rpc: format!("http://{listen}"),
             auth: "wallet:secret".into(),
-            command: [FERRO, "gateway", "--config", file.to_str().unwrap()]
+            command: [&program(), "gateway", "--config", file.to_str().unwrap()]
                 .map(String::from)
                 .into(),
             ..self[0].entry.clone()
@@ -317,6 +328,12 @@ impl Node {
             kill_process(self.pid(), Signal::KILL).unwrap();
             self.until_gone();
         }
+    }
+
+    /// Makes every write of the original process fail.
+    pub fn fill_disk(&self) {
+        let limit = Rlimit { current: Some(0), ..getrlimit(Resource::Fsize) };
+        prlimit(Some(self.pid()), Resource::Fsize, limit).unwrap();
     }
 
     /// Freezes the original process.

@@ -1,5 +1,7 @@
 //! Submissions, abandonments and imports: stamped, given to every node, and counted.
 
+mod aftermath;
+mod judges;
 mod round;
 mod tally;
 

@@ -13,8 +13,10 @@ use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use tokio::time::{Instant, timeout_at};
 
+use super::aftermath::Aftermath;
+use super::judges::{self, Choice};
 use super::tally::{Answer, Tally, parse};
-use crate::nodes::{Call, Node, Nodes, outcome_of};
+use crate::nodes::{Call, Node, Nodes};
 
 /// How long the first answer is waited for, from nodes that are up.
 const FIRST_ANSWER: Duration = Duration::from_secs(30);
@@ -66,17 +68,48 @@ impl<'a> Round<'a> {
         let asks_all = standings.iter().all(|it| !it.is_up)
             || calls.iter().any(|call| call.method == "abandonpackage");
         for node in nodes.all().filter(|node| asks_all || standings[node.index].is_up) {
-            round.tallies.iter_mut().for_each(|tally| tally.answers[node.index] = Answer::Awaited);
-            let request = tokio::spawn(send(node, stamp, round.calls.clone()));
-            round
-                .requests
-                .push(request.map(|news| news.expect("a panic ends the process")).boxed());
+            round.ask(node, Choice::OnTip);
         }
         round
     }
 
-    /// Waits until each change is acknowledged or has met a later stamp, or no more is to be hoped.
+    /// Waits for what is of use, and notes which nodes the acknowledgements have not waited for.
     pub async fn finish(mut self) -> Vec<Tally> {
+        self.wait().await;
+        // A rescue that no node on the tip can take is better off with the others than with none.
+        if self.tallies.iter().all(|tally| tally.count(Answer::is_verdict) == 0) {
+            let is_behind = |it: &Node| matches!(self.tallies[0].answers[it.index], Answer::Behind);
+            let behind: Vec<_> = self.nodes.all().filter(is_behind).collect();
+            if !behind.is_empty() {
+                behind.into_iter().for_each(|node| self.ask(node, Choice::Anyway));
+                self.wait().await;
+            }
+        }
+        if let Some(mut aftermath) = Aftermath::begin(self.nodes, &self.tallies) {
+            tokio::spawn(async move {
+                while let Some(news) = self.requests.next().await {
+                    if let News::Answers(node, answers) = news
+                        && aftermath.note_answers(node, &answers)
+                    {
+                        break;
+                    }
+                }
+            });
+        }
+        self.tallies
+    }
+
+    fn ask(&mut self, node: Node, choice: Choice) {
+        let (index, stamp, calls) = (node.index, self.stamp, self.calls.clone());
+        self.tallies.iter_mut().for_each(|tally| tally.answers[index] = Answer::Awaited);
+        let request = tokio::spawn(async move { judges::ask(&node, stamp, &calls, choice).await });
+        let news =
+            move |it: Result<_, _>| News::Answers(index, it.expect("a panic ends the process"));
+        self.requests.push(request.map(news).boxed());
+    }
+
+    /// Waits until each change is acknowledged or has met a later stamp, or no more is to be hoped.
+    async fn wait(&mut self) {
         let (start, mut first_answer) = (Instant::now(), None);
         while self.tallies.iter().all(|tally| tally.later_stamp().is_none()) {
             let Some(patience) = self.patience() else { break };
@@ -102,7 +135,6 @@ impl<'a> Round<'a> {
             }
             (0..self.calls.len()).for_each(|change| self.start_copies(change));
         }
-        self.tallies
     }
 
     /// How long the changes that are not yet acknowledged are worth waiting for, if there are any.
@@ -114,19 +146,20 @@ impl<'a> Round<'a> {
     }
 
     /// Makes up the number of copies with nodes whose pools refused the package, and if that
-    /// cannot be enough, with nodes that were taken to be down.
+    /// cannot be enough, with nodes that are behind or were taken to be down.
     fn start_copies(&mut self, change: usize) {
         let tally = &self.tallies[change];
         let Some((saver, result)) = tally.saver().filter(|_| !tally.is_acknowledged()) else {
             return;
         };
         let Some(txid) = a_txid_in(result) else { return };
-        let is_short =
-            tally.count(|it| !matches!(it, Answer::Skipped | Answer::Unknown(_))) < tally.needed;
+        let is_short = tally
+            .count(|it| !matches!(it, Answer::Skipped | Answer::Behind | Answer::Unknown(_)))
+            < tally.needed;
         for (node, answer) in tally.answers.iter().enumerate() {
             let is_wanted = match answer {
                 Answer::Refused(_) => true,
-                Answer::Skipped => is_short,
+                Answer::Skipped | Answer::Behind => is_short,
                 _ => false,
             };
             if is_wanted && self.copied.insert((node, change)) {
@@ -137,14 +170,6 @@ impl<'a> Round<'a> {
             }
         }
     }
-}
-
-async fn send(node: Node, stamp: u64, calls: Arc<[Call]>) -> News {
-    let answers = match node.send(Some(stamp), &calls).await {
-        Ok(replies) => replies.into_iter().map(|reply| Answer::new(outcome_of(reply))).collect(),
-        Err(error) => vec![Answer::new(Err(error)); calls.len()],
-    };
-    News::Answers(node.index, answers)
 }
 
 /// Gives `to` the record that `from` saved under `stamp`. Returns whether `to` now has it.

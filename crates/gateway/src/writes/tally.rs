@@ -13,13 +13,15 @@ use crate::nodes::Outcome;
 pub enum Answer {
     /// It is down, and was not asked or could not be reached. It has not saved the change.
     Skipped,
+    /// It is on another tip, so its verdict is worth nothing. It has not saved the change.
+    Behind,
     /// It has been asked, and has yet to answer.
     Awaited,
     /// It was asked, and whether it saved the change is not known.
     Unknown(String),
     /// It has the change on disk.
     Saved(Box<RawValue>),
-    /// It has on disk a copy of the record that another node saved.
+    /// It has the change on disk, but not by a verdict that counts.
     Copied,
     /// It has not saved the change.
     Refused(Outcome),
@@ -74,6 +76,17 @@ impl Answer {
     pub fn is_on_disk(&self) -> bool {
         matches!(self, Self::Saved(_) | Self::Copied)
     }
+
+    /// Whether the node has judged the change, as opposed to failing at it.
+    pub fn is_verdict(&self) -> bool {
+        match self {
+            Self::Saved(_) | Self::Later(_) => true,
+            Self::Refused(outcome) => {
+                refusal_in(outcome).is_none_or(|it| it.reason != "storage-failed")
+            }
+            _ => false,
+        }
+    }
 }
 
 impl Tally {
@@ -113,7 +126,9 @@ impl Tally {
             return Ok(result.to_owned());
         }
         if !self.may_be_saved() && !was_tried && !is_overruled {
-            let nobody = || Err(Code::NotReady.because("No node is up, so nothing was saved"));
+            let nobody = || {
+                Err(Code::NotReady.because("No node on the best tip is up, so nothing was saved"))
+            };
             return self.best_refusal().cloned().unwrap_or_else(nobody);
         }
         #[derive(Serialize)]
@@ -124,10 +139,11 @@ impl Tally {
         }
         let (copies, needed) = (self.count(Answer::is_on_disk), self.needed);
         let nodes = urls.iter().zip(&self.answers).map(|(url, answer)| Report::new(url, answer));
-        let message = format!(
-            "{copies} of the {needed} disks needed are known to have this, and it may take effect; \
-             send it again"
-        );
+        let doubt = match copies > 0 && self.saver().is_none() {
+            true => "No node on the best tip has accepted this, but another has".to_owned(),
+            false => format!("{copies} of the {needed} disks needed are known to have this"),
+        };
+        let message = format!("{doubt}, and it may take effect; send it again");
         Err(Code::Database.because(message).with_data(&Data {
             copies,
             needed,
@@ -143,17 +159,20 @@ impl Tally {
             _ => None,
         });
         refusals.min_by_key(|outcome| {
-            let refusal = match outcome {
-                Ok(result) => parse::<Verdict>(result).unwrap_or_default().refusal,
-                Err(error) => error.data.as_deref().and_then(parse),
-            };
-            refusal.map_or((false, u64::MAX), |Refusal { reason, shortfall_sat }| {
+            refusal_in(outcome).map_or((false, u64::MAX), |Refusal { reason, shortfall_sat }| {
                 // These may only be the one node's trouble, or its ignorance.
                 let is_local =
                     ["storage-failed", "bad-txns-inputs-missingorspent"].contains(&&*reason);
                 (is_local, shortfall_sat.unwrap_or(u64::MAX))
             })
         })
+    }
+}
+
+fn refusal_in(outcome: &Outcome) -> Option<Refusal> {
+    match outcome {
+        Ok(result) => parse::<Verdict>(result).unwrap_or_default().refusal,
+        Err(error) => error.data.as_deref().and_then(parse),
     }
 }
 
@@ -173,6 +192,7 @@ impl<'a> Report<'a> {
         let message = |text: &str| Some(serde_json::json!({"message": text}));
         let (outcome, result, error) = match answer {
             Answer::Skipped => ("down", None, None),
+            Answer::Behind => ("behind", None, None),
             Answer::Awaited => ("unknown", None, message("it has not answered yet")),
             Answer::Unknown(why) => ("unknown", None, message(why)),
             Answer::Saved(result) => ("saved", Some(&**result), None),

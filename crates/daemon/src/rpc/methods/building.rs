@@ -18,8 +18,8 @@ use crate::rpc::json::{Hex, Id, template};
 use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Outcome, Plan, if_ready, long_read, unexpected, when_ready};
 
-/// When it gives a new template although the tip has not moved.
-const LONG_POLL_LIMIT: Duration = Duration::from_secs(60);
+/// When `getblocktemplate` gives a new template although the tip has not moved.
+pub const LONG_POLL_LIMIT: Duration = Duration::from_secs(60);
 
 pub(super) const METHODS: &[Method] = &[
     Method {

@@ -10,8 +10,10 @@ use ferro_chain::{BlockHash, BlockReader, Chain, ChainView, HeaderId, Invalidate
 use ferro_node::{BlockCall, Call, Node, Reply};
 use serde::Serialize;
 use serde_json::json;
+use serde_json::value::RawValue;
 use serde_with::skip_serializing_none;
 
+use super::table;
 use crate::rpc::Backend;
 use crate::rpc::args::{Args, Verbosity};
 use crate::rpc::error::{Code, RpcError};
@@ -254,10 +256,31 @@ fn getchaintips(node: &Node) -> Outcome {
     Answer::of(tips.into_iter().map(describe).collect::<Vec<_>>())
 }
 
+/// The arguments of `waitfornewblock`.
+#[derive(Clone, Copy, Debug)]
+pub struct BlockWait {
+    /// How long to wait.
+    pub patience: Duration,
+    /// The tip that the client knows, if it has named one.
+    pub known: Option<BlockHash>,
+}
+
+impl BlockWait {
+    /// For a gateway, which waits by itself.
+    pub fn parse(params: Option<&RawValue>) -> Result<Self, RpcError> {
+        let method = table::find("waitfornewblock").expect("it is in this file");
+        Self::new(&Args::new(method.signature(), params)?)
+    }
+
+    fn new(args: &Args) -> Result<Self, RpcError> {
+        let timeout_ms = args.optional::<u32>("timeout")?.filter(|ms| *ms > 0);
+        let patience = timeout_ms.map_or(Duration::MAX, |ms| Duration::from_millis(ms.into()));
+        Ok(Self { patience, known: args.optional("current_tip")? })
+    }
+}
+
 fn waitfornewblock(args: &Args) -> Result<Plan, RpcError> {
-    let timeout_ms = args.optional::<u32>("timeout")?.filter(|ms| *ms > 0);
-    let patience = timeout_ms.map_or(Duration::MAX, |ms| Duration::from_millis(ms.into()));
-    let known: Option<BlockHash> = args.optional("current_tip")?;
+    let BlockWait { patience, known } = BlockWait::new(args)?;
     Ok(Plan::task(move |backend| async move {
         let read_tip = || backend.node.read(when_ready(|node| Ok(node.chain().tip())));
         let known = known.unwrap_or(read_tip().await??.hash);

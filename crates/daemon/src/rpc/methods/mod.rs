@@ -14,6 +14,9 @@ mod spends;
 mod submit;
 pub(super) mod table;
 
+pub use building::LONG_POLL_LIMIT;
+pub use chain::BlockWait;
+
 use super::method::Group;
 
 pub(super) const GROUPS: &[Group] = &[

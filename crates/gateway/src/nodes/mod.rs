@@ -1,22 +1,26 @@
 //! The nodes behind the gateway, what is known of each, and calls that do not outwait a silent one.
 
+mod debts;
+mod view;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_rpc::client::{CallError, Client, Reply};
 use ferro_rpc::error::{Code, RpcError};
-use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use serde_json::value::RawValue;
 use tokio::sync::{Semaphore, watch};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::Config;
+pub use debts::Debts;
+pub use view::{Standing, Tip, View};
 
-/// The requests of one lane that may be under way at one node, each on a connection of its own.
+/// The requests of each [`Lane`] that may be under way at one node, each on a connection of its own.
 /// Stops a flood of calls from using up the node's connections.
-const REQUESTS_PER_LANE: usize = 1_024;
+const REQUESTS_PER_LANE: [usize; 4] = [1_024, 1_024, 512, 256];
 /// Stops calls from piling up behind a node that answers the monitor and nothing else.
 const LONGEST_QUEUE: Duration = Duration::from_secs(10);
 /// The most that a client may wait for a node that is up. Making many blocks can take minutes.
@@ -32,37 +36,14 @@ pub struct Call {
     pub params: Option<Box<RawValue>>,
 }
 
-/// A tip's total work. Greater is more.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
-pub struct Work(#[serde(with = "hex::serde")] [u8; 32]);
-
-/// What the gateway needs of `getblockchaininfo`.
-#[derive(Clone, Copy, Debug, Deserialize)]
-pub struct Tip {
-    pub chainwork: Work,
-}
-
-/// What is known of one node.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct Standing {
-    /// Whether it answers, and has caught up with the chain.
-    pub is_up: bool,
-    /// How many times it has gone down.
-    pub outages: u64,
-    /// Whether it has been given all that another node holds, since it last came up.
-    pub is_current: bool,
-    /// Whether it was refilled from enough nodes to get back every package that it may have lost.
-    /// Only then is a missing record there evidence of anything.
-    pub is_complete: bool,
-    /// Whether its events are being read.
-    pub is_streaming: bool,
-    pub work: Work,
-    /// The least by which its clock is ahead of ours, or behind if negative.
-    pub clock_offset_s: f64,
-    /// The records that it is known to lack. Those not yet compared are not counted.
-    pub missing: u64,
-    /// The records that it has been given by repairs.
-    pub repaired: u64,
+/// Requests that wait only for each other, so that nothing else can hold up a rescue.
+#[derive(Clone, Copy)]
+enum Lane {
+    Rescues,
+    Payments,
+    Reads,
+    /// The gateway's own comparing and copying.
+    Copies,
 }
 
 /// Every node. Clones share them.
@@ -71,7 +52,7 @@ pub struct Nodes(Arc<Shared>);
 
 struct Shared {
     ports: Vec<Port>,
-    standings: watch::Sender<Vec<Standing>>,
+    view: watch::Sender<View>,
     copies: usize,
     patience: Duration,
 }
@@ -79,8 +60,9 @@ struct Shared {
 struct Port {
     url: String,
     client: Client,
-    /// For lone payments, and for everything else, so that a rescue never waits behind payments.
-    lanes: [Semaphore; 2],
+    lanes: [Semaphore; 4],
+    /// Not in the view, since these change with every call, and many wait on that.
+    debts: watch::Sender<Debts>,
 }
 
 /// One of the nodes.
@@ -95,6 +77,11 @@ impl Call {
         Self { method: method.to_owned(), params: serde_json::value::to_raw_value(&params).ok() }
     }
 
+    /// Whether it is a change that a node accepts or refuses by its tip and its pool.
+    pub fn is_judged(&self) -> bool {
+        ["submitpackage", "sendrawtransaction", "submitladder"].contains(&self.method.as_str())
+    }
+
     pub fn tip() -> Self {
         Self { method: "getblockchaininfo".to_owned(), params: None }
     }
@@ -106,12 +93,13 @@ impl Nodes {
             Ok(Port {
                 url: node.rpc.clone(),
                 client: Client::new(&node.rpc, &node.auth)?.with_timeout(LONGEST_CALL),
-                lanes: [REQUESTS_PER_LANE; 2].map(Semaphore::new),
+                lanes: REQUESTS_PER_LANE.map(Semaphore::new),
+                debts: watch::Sender::default(),
             })
         });
         Ok(Self(Arc::new(Shared {
             ports: ports.collect::<Result<_, CallError>>()?,
-            standings: watch::Sender::new(vec![Standing::default(); config.nodes.len()]),
+            view: watch::Sender::new(View::new(config.nodes.len())),
             copies: config.copies,
             patience: Duration::from_millis(config.patience_ms),
         })))
@@ -138,10 +126,12 @@ impl Nodes {
         self.count() - self.copies() + 1
     }
 
-    /// How many other nodes a node must be refilled from, so that they include a copy of every
-    /// package that it may have lost.
-    pub fn sources_needed(&self) -> usize {
-        self.quorum().min(self.count() - 1)
+    /// Whether a node that is refilled from these others gets back every package that it may have
+    /// lost. One that has lost its own copies too vouches for nothing, unless all are asked.
+    pub fn are_enough_sources<'a>(&self, sources: impl IntoIterator<Item = &'a Standing>) -> bool {
+        let are_complete: Vec<bool> = sources.into_iter().map(|it| it.is_complete).collect();
+        are_complete.len() + 1 == self.count()
+            || are_complete.iter().filter(|it| **it).count() >= self.quorum()
     }
 
     /// How much longer than the quickest node another is waited for, when it may not be needed.
@@ -159,21 +149,41 @@ impl Nodes {
         self.patience() * 5
     }
 
+    pub fn view<T>(&self, look: impl FnOnce(&View) -> T) -> T {
+        look(&self.0.view.borrow())
+    }
+
     pub fn standings(&self) -> Vec<Standing> {
-        self.0.standings.borrow().clone()
+        self.view(|it| it.all.clone())
     }
 
     /// Waits until `is_met` holds of the standings, and returns them.
     pub async fn until(&self, mut is_met: impl FnMut(&[Standing]) -> bool) -> Vec<Standing> {
-        let mut standings = self.0.standings.subscribe();
-        standings.wait_for(|all| is_met(all)).await.expect("`self` holds the sender").clone()
+        self.until_view(|view| is_met(&view.all)).await.all
     }
-}
 
-/// Whether to believe node `index`. A node that has come back may lack records, and hold some that
-/// have ended. So until it is refilled, it is used only if no other answers.
-pub fn is_trusted(all: &[Standing], index: usize) -> bool {
-    all[index].is_up && (all[index].is_current || !all.iter().any(|it| it.is_current))
+    /// The same for the whole view.
+    pub async fn until_view(&self, is_met: impl FnMut(&View) -> bool) -> View {
+        let mut view = self.0.view.subscribe();
+        view.wait_for(is_met).await.expect("`self` holds the sender").clone()
+    }
+
+    /// Notes that a client is about to see something of `tip`.
+    pub fn show(&self, tip: Tip) {
+        self.change(|view| {
+            view.show(tip);
+            false
+        });
+    }
+
+    /// `change` returns whether it did something that others may be waiting for.
+    pub fn change(&self, change: impl FnOnce(&mut View) -> bool) {
+        self.0.view.send_if_modified(|view| {
+            let (tip, has_changed) = (view.tip, change(view));
+            view.choose_tip(Instant::now());
+            has_changed || view.tip != tip
+        });
+    }
 }
 
 impl Node {
@@ -187,15 +197,32 @@ impl Node {
     }
 
     pub fn standing(&self) -> Standing {
-        self.nodes.0.standings.borrow()[self.index].clone()
+        self.nodes.view(|it| it.all[self.index].clone())
     }
 
     pub fn is_trusted(&self) -> bool {
-        is_trusted(&self.nodes.0.standings.borrow(), self.index)
+        self.nodes.view(|it| it.is_trusted(self.index))
+    }
+
+    pub fn objection(&self) -> Option<&'static str> {
+        self.nodes.view(|it| it.objection(self.index))
+    }
+
+    pub fn debts<T>(&self, look: impl FnOnce(&Debts) -> T) -> T {
+        look(&self.port().debts.borrow())
+    }
+
+    pub fn update_debts(&self, change: impl FnOnce(&mut Debts)) {
+        self.port().debts.send_modify(change);
+    }
+
+    /// Waits until the node has every change that had been acknowledged by `moment`.
+    pub async fn until_paid(&self, moment: Instant) {
+        _ = self.port().debts.subscribe().wait_for(|it| !it.owes_from(moment)).await;
     }
 
     pub fn update(&self, change: impl FnOnce(&mut Standing)) {
-        self.nodes.0.standings.send_if_modified(|all| {
+        self.nodes.change(|View { all, .. }| {
             let before = all[self.index].clone();
             change(&mut all[self.index]);
             all[self.index] != before
@@ -207,8 +234,7 @@ impl Node {
         self.update(|it| {
             if it.is_up {
                 tracing::warn!(node = self.url(), %error, "a node is down");
-                (it.is_up, it.is_current, it.outages) = (false, false, it.outages + 1);
-                it.is_complete = false;
+                it.go_down();
             }
         });
     }
@@ -230,14 +256,41 @@ impl Node {
 
     /// Sends `calls` as one batch. The first gets `stamp`, and each later one the next.
     pub async fn send(&self, stamp: Option<u64>, calls: &[Call]) -> Result<Vec<Reply>, CallError> {
-        let are_payments = calls.iter().all(|call| call.method == "sendrawtransaction");
+        let lane = match stamp {
+            None => Lane::Copies,
+            Some(_) if calls.iter().all(|it| it.method == "sendrawtransaction") => Lane::Payments,
+            Some(_) => Lane::Rescues,
+        };
+        self.send_in(lane, stamp, calls).await
+    }
+
+    /// Sends a client's reads as one batch.
+    pub async fn read(&self, calls: &[Call]) -> Result<Vec<Reply>, CallError> {
+        self.send_in(Lane::Reads, None, calls).await
+    }
+
+    async fn send_in(
+        &self,
+        lane: Lane,
+        stamp: Option<u64>,
+        calls: &[Call],
+    ) -> Result<Vec<Reply>, CallError> {
+        if let Some(objection) = self.objection() {
+            return Err(CallError::NotConnected(objection.to_owned()));
+        }
         let send = async {
-            let place = self.port().lanes[usize::from(are_payments)].acquire();
+            let place = self.port().lanes[lane as usize].acquire();
             let _place = timeout(LONGEST_QUEUE, place)
                 .await
                 .map_err(|_| CallError::NotConnected("too many calls are waiting for it".into()))?;
             let calls = calls.iter().map(|call| (call.method.as_str(), &call.params));
-            Ok(self.client().stamped_batch(stamp, calls).await?.replies)
+            let answer = self.client().stamped_batch(stamp, calls).await?;
+            // All that is known of the node is known of one run of one process.
+            let is_known = answer.identity.is_some() && answer.identity == self.standing().identity;
+            if !is_known || self.objection().is_some() {
+                return Err(CallError::Unreachable("another process answered".to_owned()));
+            }
+            Ok(answer.replies)
         };
         self.while_up(send).await
     }

@@ -1,0 +1,172 @@
+//! Which nodes a gateway believes: not a twin, a stranger, or one that lacks a block or a change.
+
+use std::thread;
+use std::time::Duration;
+
+use ferro_launcher::NodeEntry;
+use serde_json::{Value, json};
+
+use crate::gateway::{health, knows, until_down, until_healthy};
+use crate::harness::*;
+use crate::tap::Tap;
+
+/// Longer than a read is left to one node.
+const FAR: Duration = Duration::from_millis(500);
+
+fn cut_off(node: &Node) {
+    node.call("setnetworkactive", json!([false]));
+}
+
+fn until_warned(gateway: &Node, words: &str) {
+    until(words, || health(gateway).1["warnings"].to_string().contains(words));
+}
+
+/// The results of one batch.
+fn batch(node: &Node, calls: &[(&str, Value)]) -> Vec<Value> {
+    let replies = RUNTIME.block_on(node.client.batch(calls.iter().cloned())).unwrap();
+    replies.into_iter().map(|reply| reply.parse().unwrap()).collect()
+}
+
+#[test]
+fn a_node_with_two_addresses_is_one_copy() {
+    let network = Network::solo();
+    let twin = Tap::new(&network[0], "submitpackage", Duration::ZERO);
+    let gateway = network.gateway_to(&[network[0].entry.clone(), twin.entry.clone()], 2);
+    let doubt = gateway.error("submitpackage", json!([hexes([&payment(0, 500)])]));
+    assert_eq!((doubt.code, &doubt.data.unwrap()["copies"]), (-20, &json!(1)));
+    until_warned(&gateway, "one disk is not two");
+}
+
+#[test]
+fn a_node_of_another_network_is_neither_read_nor_given_packages() {
+    let (network, other) = (Network::start("--nodes 2 --builders 1"), Network::solo());
+    network.mine(2);
+    other.mine(9);
+    let entries = [&other[0], &network[0], &network[1]].map(|node| node.entry.clone());
+    let gateway = network.gateway_to(&entries, 2);
+    assert_eq!(gateway.tip(), network[0].tip());
+    until_warned(&gateway, "network file");
+    gateway.accept([&payment(0, 500)]);
+    assert!(!knows(&other[0], &payment(0, 500)));
+}
+
+#[test]
+fn a_node_that_is_behind_is_not_read_however_near_it_is() {
+    let network = Network::start("--nodes 2 --builders 1");
+    let far = Tap::new(&network[0], "getblockcount", FAR);
+    cut_off(&network[1]);
+    network[0].mine(20);
+    let gateway = network.gateway_to(&[network[1].entry.clone(), far.entry.clone()], 2);
+    assert_eq!(gateway.call("getblockcount", json!([])), 20);
+}
+
+#[test]
+fn a_lost_branch_neither_moves_the_tip_on_a_tie_nor_confirms_a_payment() {
+    let network = Network::start("--nodes 2 --builders 2");
+    let gateway = network.gateway(0.., 2);
+    let (winner, loser, lost) = (&network[0], &network[1], payment(1, 1_000));
+    cut_off(loser);
+    let first = winner.mine_only([&payment(1, 2_000)]);
+    until("the first block", || gateway.tip() == first);
+    loser.mine_only([&lost]);
+    assert_eq!(gateway.call("waitfornewblock", json!([1_000, first]))["hash"], first);
+    winner.mine(5);
+    until_warned(&gateway, "not on the best tip");
+    assert_eq!(gateway.error("getrawtransaction", json!([id(&lost), 1])).code, -5);
+}
+
+#[test]
+fn a_node_that_is_behind_holds_copies_but_judges_nothing() {
+    let network = Network::start("--nodes 2 --builders 1");
+    let (gateway, paid) = (network.gateway(0.., 2), payment(1, 1_000));
+    gateway.accept([&paid]);
+    cut_off(&network[1]);
+    network[0].mine(6);
+    until("the blocks", || gateway.tip() == network[0].tip());
+    gateway.refuse("bad-txns-inputs-missingorspent", [&payment(1, 2_000)]);
+    assert_eq!(gateway.status(&paid)["confirmations"], 6);
+    gateway.accept([&payment(2, 1_000)]);
+    assert!(knows(&network[1], &payment(2, 1_000)));
+
+    // With nobody else to take it, a rescue is still sent, but not vouched for.
+    network[0].kill();
+    let doubt = gateway.error("submitpackage", json!([hexes([&payment(3, 1_000)])]));
+    assert!(doubt.code == -20 && network[1].holds([&payment(3, 1_000)]));
+}
+
+#[test]
+fn a_read_waits_for_a_node_that_has_what_was_acknowledged() {
+    let network = Network::start("--nodes 2 --builders 1");
+    cut_off(&network[1]);
+    let late = Tap::new(&network[0], "sendrawtransaction", FAR);
+    let gateway = network.gateway_to(&[late.entry.clone(), network[1].entry.clone()], 1);
+    until_healthy(&gateway);
+    let tx = payment(0, 500);
+    let calls = [("sendrawtransaction", json!([hex(&tx)])), ("gettxout", json!([id(&tx), 0]))];
+    assert_eq!(batch(&gateway, &calls)[1]["confirmations"], 0);
+}
+
+#[test]
+fn long_polls_reach_no_node_and_later_calls_of_a_batch_wait_for_them() {
+    let network = Network::solo();
+    let tap = Tap::new(&network[0], "waitfornewblock", Duration::ZERO);
+    let polled = Tap::new(&network[0], r#""longpollid":""#, Duration::ZERO);
+    let [gateway, other] =
+        [&tap, &polled].map(|it| network.gateway_to(std::slice::from_ref(&it.entry), 1));
+    let genesis = gateway.tip();
+    let request = json!([{"rules": ["segwit"], "longpollid": genesis}]);
+    thread::scope(|scope| {
+        let calls = [("waitfornewblock", json!([0, genesis])), ("getblockcount", json!([]))];
+        let gateway = &gateway;
+        let results = scope.spawn(move || batch(gateway, &calls));
+        let template = scope.spawn(|| other.call("getblocktemplate", request));
+        thread::sleep(FAR);
+        network.mine(1);
+        let results = results.join().unwrap();
+        assert_eq!([&results[0]["height"], &results[1]], [1, 1]);
+        assert_eq!(template.join().unwrap()["height"], 2);
+    });
+    assert_eq!([tap.count(), polled.count()], [0, 0]);
+}
+
+#[test]
+fn a_record_that_only_a_full_disk_holds_is_not_called_sure() {
+    let network = Network::start("--nodes 3 --builders 1");
+    let (gateway, first) = (network.gateway(0.., 2), payment(0, 1_000));
+    until_healthy(&gateway);
+    gateway.accept([&first]);
+    network.until_all("every copy", |node| knows(node, &first));
+    until("a sure status", || gateway.status(&first)["may_be_stale"] == false);
+    network[2].fill_disk();
+    gateway.accept([&payment(0, 2_000)]);
+    let status = gateway.try_call("getpackagestatus", json!([id(&first)]));
+    assert!(status.is_err() || status.unwrap()["may_be_stale"] == true);
+}
+
+#[test]
+fn two_emptied_nodes_do_not_make_each_other_sure() {
+    let network = Network::start("--nodes 4 --builders 1");
+    let (nodes, gateway, tx) = (&network[1..], network.gateway(1.., 3), payment(0, 1_000));
+    gateway.accept([&tx]);
+    nodes.iter().for_each(Node::kill);
+    (0..3).for_each(|index| until_down(&gateway, index));
+    nodes[..2].iter().for_each(Node::wipe);
+    nodes[..2].iter().for_each(Node::start);
+    until("the refills", || (0..2).all(|at| health(&gateway).1["nodes"][at]["refilled"] == true));
+    assert_eq!(gateway.error("getpackagestatus", json!([id(&tx)])).code, -28);
+}
+
+#[test]
+fn a_password_in_a_nodes_address_is_refused_and_not_repeated() {
+    let network = Network::solo();
+    let NodeEntry { rpc, .. } = &network[0].entry;
+    let (rpc, file) = (rpc.replace("//", "//user:hidden@"), network.dir().join("gateway.toml"));
+    let node = format!("[[nodes]]\nrpc = '{rpc}'\nauth = 'user:other'");
+    let settings = format!("listen = '127.0.0.1:1'\nauth = 'wallet:secret'\ncopies = 1\n{node}");
+    std::fs::write(&file, settings).unwrap();
+    let mut check = std::process::Command::new(program());
+    let output = check.args(["gateway", "--check", "--config"]).arg(file).output().unwrap();
+    assert!(
+        !output.status.success() && !String::from_utf8_lossy(&output.stderr).contains("hidden")
+    );
+}

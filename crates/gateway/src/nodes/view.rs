@@ -1,0 +1,225 @@
+//! What is known of all the nodes at one moment, and what follows from it: which of them count, and
+//! which tip is the gateway's.
+
+use std::cmp::Reverse;
+
+use bitcoin::hashes::Hash;
+use ferro_chain::BlockHash;
+use ferro_rpc::Identity;
+use serde::Deserialize;
+use tokio::time::Instant;
+
+/// What the gateway needs of `getblockchaininfo`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub struct Tip {
+    /// Greater is more.
+    #[serde(rename = "chainwork", with = "hex::serde")]
+    pub work: [u8; 32],
+    #[serde(rename = "bestblockhash")]
+    pub hash: BlockHash,
+    #[serde(rename = "blocks")]
+    pub height: u32,
+}
+
+/// What is known of one node.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Standing {
+    /// Whether it answers, has caught up with the chain, and meets no [`View::objection`].
+    pub is_up: bool,
+    /// How many times it has gone down.
+    pub outages: u64,
+    /// Whether it has been given all that another node holds, since it last came up.
+    pub is_current: bool,
+    /// Whether it was refilled from enough nodes to get back every package that it may have lost.
+    /// Only then is a missing record there evidence of anything.
+    pub is_complete: bool,
+    /// Whether its events are being read.
+    pub is_streaming: bool,
+    /// Who last answered at its address. That outlasts an outage, so that a second address of the
+    /// same node cannot take over and have its disk counted again.
+    pub identity: Option<Identity>,
+    /// Whether another address had led to the same node first.
+    pub is_twin: bool,
+    pub tip: Tip,
+    /// Since when it has been up, and on another tip than the gateway's.
+    pub behind_since: Option<Instant>,
+    /// The least by which its clock is ahead of ours, or behind if negative.
+    pub clock_offset_s: f64,
+    /// The records that it is known to lack. Those not yet compared are not counted.
+    pub missing: u64,
+    /// The records that it has been given by repairs.
+    pub repaired: u64,
+}
+
+/// Every node's standing, and the tip that all answers must come from.
+#[derive(Clone, Debug)]
+pub struct View {
+    pub all: Vec<Standing>,
+    /// The most work among the nodes that are up, and never less than has been shown.
+    pub tip: Tip,
+    /// The last tip that any answer may have come from.
+    shown: Tip,
+    /// The network that those two are of.
+    network: Option<u64>,
+}
+
+impl Default for Tip {
+    /// Less than any chain has.
+    fn default() -> Self {
+        Self { work: [0; 32], hash: BlockHash::all_zeros(), height: 0 }
+    }
+}
+
+impl Standing {
+    /// It may come back with any disk.
+    pub fn go_down(&mut self) {
+        if self.is_up {
+            (self.is_up, self.is_current, self.is_complete) = (false, false, false);
+            self.outages += 1;
+        }
+    }
+}
+
+impl View {
+    pub fn new(nodes: usize) -> Self {
+        let (tip, shown) = Default::default();
+        Self { all: vec![Standing::default(); nodes], tip, shown, network: None }
+    }
+
+    /// Whether to believe node `index` about saved packages. One that has come back may lack records,
+    /// and hold some that have ended. So until it is refilled, it is used only if no other answers.
+    pub fn is_trusted(&self, index: usize) -> bool {
+        let all = &self.all;
+        all[index].is_up && (all[index].is_current || !all.iter().any(|it| it.is_current))
+    }
+
+    pub fn is_on_tip(&self, index: usize) -> bool {
+        self.all[index].tip == self.tip
+    }
+
+    /// Whether any node that is up is on the gateway's tip.
+    pub fn is_served(&self) -> bool {
+        self.all.iter().any(|it| it.is_up && it.tip == self.tip)
+    }
+
+    /// Whether `tip` may have been the gateway's at some moment since `start` was.
+    pub fn was_tip_since(&self, start: Tip, tip: Tip) -> bool {
+        tip == start || tip == self.tip || (start.work < tip.work && tip.work < self.tip.work)
+    }
+
+    /// Why node `index` counts as down, however well it answers.
+    pub fn objection(&self, index: usize) -> Option<&'static str> {
+        let Standing { identity, is_twin, .. } = self.all[index];
+        if is_twin {
+            return Some("it is the same node as another in the list, and one disk is not two");
+        }
+        identity
+            .filter(|it| Some(it.network) != self.commonest_network())
+            .map(|_| "its network file differs from the other nodes'")
+    }
+
+    /// Notes who has answered at the address of node `index`. Returns whether that is news.
+    pub fn identify(&mut self, index: usize, identity: Identity) -> bool {
+        let is_first = |(at, it): (usize, &Standing)| {
+            at != index && !it.is_twin && it.identity.is_some_and(|it| it.key == identity.key)
+        };
+        let is_twin = self.all.iter().enumerate().any(is_first);
+        let it = &mut self.all[index];
+        if (it.identity, it.is_twin) == (Some(identity), is_twin) {
+            return false;
+        }
+        it.go_down();
+        (it.identity, it.is_twin) = (Some(identity), is_twin);
+        for index in 0..self.all.len() {
+            if self.objection(index).is_some() {
+                self.all[index].go_down();
+            }
+        }
+        if let Some(network) = self.commonest_network()
+            && self.network.replace(network) != Some(network)
+        {
+            self.shown = Tip::default();
+        }
+        true
+    }
+
+    /// Notes that a client is about to see something of `tip`.
+    pub fn show(&mut self, tip: Tip) {
+        if tip == self.tip || tip.work > self.shown.work {
+            self.shown = tip;
+        }
+    }
+
+    /// Goes by the standings as they are now. On a tie it keeps to the tip that it has.
+    pub fn choose_tip(&mut self, now: Instant) {
+        let tips = self.all.iter().filter(|it| it.is_up).map(|it| it.tip);
+        let best = tips.min_by_key(|it| (Reverse(it.work), *it != self.shown, *it != self.tip));
+        self.tip = best.filter(|it| it.work >= self.shown.work).unwrap_or(self.shown);
+        for it in &mut self.all {
+            let is_behind = it.is_up && it.tip != self.tip;
+            it.behind_since = is_behind.then(|| it.behind_since.unwrap_or(now));
+        }
+    }
+
+    /// The network that more nodes have named than any other. With a tie, nobody is believed.
+    fn commonest_network(&self) -> Option<u64> {
+        let named = || self.all.iter().filter_map(|it| it.identity.filter(|_| !it.is_twin));
+        let votes = |network| named().filter(|it| it.network == network).count();
+        let best = named().map(|it| it.network).max_by_key(|it| votes(*it))?;
+        named().all(|it| it.network == best || votes(it.network) < votes(best)).then_some(best)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn tip(height: u8, branch: u8) -> Tip {
+        Tip {
+            work: [height; 32],
+            hash: BlockHash::from_byte_array([branch; 32]),
+            height: height.into(),
+        }
+    }
+
+    /// Node `index` is up with this tip, or down. Returns the gateway's tip.
+    fn set(view: &mut View, index: usize, tip: Option<Tip>) -> Tip {
+        (view.all[index].is_up, view.all[index].tip) = (tip.is_some(), tip.unwrap_or_default());
+        view.choose_tip(Instant::now());
+        view.tip
+    }
+
+    fn objections(view: &View) -> Vec<bool> {
+        (0..view.all.len()).map(|index| view.objection(index).is_some()).collect()
+    }
+
+    #[test]
+    fn the_tip_is_the_first_with_most_work_and_falls_back_only_if_it_was_never_shown() {
+        let mut view = View::new(3);
+        assert_eq!(set(&mut view, 1, Some(tip(1, 1))), tip(1, 1));
+        assert_eq!(set(&mut view, 0, Some(tip(1, 0))), tip(1, 1));
+        view.show(tip(1, 1));
+        assert_eq!(set(&mut view, 2, Some(tip(2, 2))), tip(2, 2));
+        assert_eq!(set(&mut view, 2, None), tip(1, 1));
+        set(&mut view, 2, Some(tip(2, 2)));
+        view.show(tip(2, 2));
+        assert_eq!((set(&mut view, 2, None), view.is_served()), (tip(2, 2), false));
+        assert_eq!((set(&mut view, 0, Some(tip(2, 0))), view.is_served()), (tip(2, 0), true));
+    }
+
+    #[test]
+    fn a_stranger_that_answers_first_is_outvoted_and_its_chain_is_forgotten() {
+        let (mut view, who) = (View::new(4), |network, key| Identity { network, key, run: 0 });
+        view.identify(0, who(9, [0; 32]));
+        set(&mut view, 0, Some(tip(9, 9)));
+        view.show(tip(9, 9));
+        view.identify(1, who(1, [1; 32]));
+        assert_eq!((objections(&view), view.all[0].is_up), (vec![true, true, false, false], false));
+        // A twin has no vote.
+        view.identify(2, who(1, [1; 32]));
+        assert_eq!(objections(&view), [true, true, true, false]);
+        view.identify(3, who(1, [3; 32]));
+        assert_eq!(objections(&view), [true, false, true, false]);
+        assert_eq!(set(&mut view, 1, Some(tip(2, 1))), tip(2, 1));
+    }
+}

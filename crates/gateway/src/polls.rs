@@ -1,0 +1,40 @@
+//! Long polls. They wait for the gateway's own tip, so however many there are, no node hears of them.
+
+use ferro_chain::BlockHash;
+use ferro_daemon::rpc::{BlockWait, LONG_POLL_LIMIT};
+use serde::Deserialize;
+use serde_json::value::to_raw_value;
+use serde_json::{Value, json};
+use tokio::time::timeout;
+
+use crate::nodes::{Call, Nodes, Outcome};
+use crate::reads::{Reader, no_node};
+
+pub async fn wait_for_block(nodes: &Nodes, call: &Call) -> Outcome {
+    let BlockWait { patience, known } = BlockWait::parse(call.params.as_deref())?;
+    let known = known.unwrap_or_else(|| nodes.view(|it| it.tip.hash));
+    _ = timeout(patience, until_tip_leaves(nodes, known)).await;
+    let tip = nodes.view(|it| it.is_served().then_some(it.tip)).ok_or_else(no_node)?;
+    nodes.show(tip);
+    let result = json!({"hash": tip.hash, "height": tip.height});
+    Ok(to_raw_value(&result).expect("it is JSON already"))
+}
+
+/// `getblocktemplate`. A `longpollid` is the hash of the tip that its template was built on.
+pub async fn template(reader: &Reader, call: &Call) -> Outcome {
+    let params = call.params.as_ref().and_then(|it| serde_json::from_str(it.get()).ok());
+    let mut params: Value = params.unwrap_or_default();
+    let known = ["/0", "/template_request", "/args/0"].into_iter().find_map(|place| {
+        let id = params.pointer_mut(place)?.get_mut("longpollid").filter(|it| it.is_string())?;
+        BlockHash::deserialize(id.take()).ok()
+    });
+    if let Some(known) = known {
+        _ = timeout(LONG_POLL_LIMIT, until_tip_leaves(&reader.nodes, known)).await;
+    }
+    reader.read(&[Call::new(&call.method, params)]).await.remove(0)
+}
+
+/// Also ends when no node is on the tip, since the client would otherwise take silence for calm.
+async fn until_tip_leaves(nodes: &Nodes, known: BlockHash) {
+    nodes.until_view(|view| view.tip.hash != known || !view.is_served()).await;
+}

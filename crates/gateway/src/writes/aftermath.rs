@@ -1,0 +1,55 @@
+//! Charges each node with the acknowledged changes that it does not have yet, so that reads avoid it.
+
+use tokio::time::Instant;
+
+use super::tally::{Answer, Tally};
+use crate::nodes::{Debts, Nodes};
+
+/// A round that has been answered, while some of its requests are still under way.
+pub struct Aftermath {
+    nodes: Nodes,
+    at: Instant,
+    /// The positions of the changes that were acknowledged.
+    changes: Vec<usize>,
+    awaited: usize,
+}
+
+impl Aftermath {
+    /// `None` if there is nothing more to hear.
+    pub fn begin(nodes: &Nodes, tallies: &[Tally]) -> Option<Self> {
+        let changes = (0..tallies.len()).filter(|at| tallies[*at].is_acknowledged()).collect();
+        let mut it = Self { nodes: nodes.clone(), at: Instant::now(), changes, awaited: 0 };
+        let first = &tallies[*it.changes.first()?];
+        for node in nodes.all() {
+            if matches!(first.answers[node.index], Answer::Awaited) {
+                node.update_debts(|debts| debts.await_answer(it.at));
+                it.awaited += 1;
+            } else {
+                node.update_debts(|debts| it.charge(debts, |at| &tallies[at].answers[node.index]));
+            }
+        }
+        (it.awaited > 0).then_some(it)
+    }
+
+    /// Returns whether those were the last.
+    pub fn note_answers(&mut self, node: usize, answers: &[Answer]) -> bool {
+        self.nodes.get(node).update_debts(|debts| {
+            debts.note_answer(self.at);
+            self.charge(debts, |at| &answers[at]);
+        });
+        self.awaited -= 1;
+        self.awaited == 0
+    }
+
+    fn charge<'a>(&self, debts: &mut Debts, answer_to: impl Fn(usize) -> &'a Answer) {
+        for answer in self.changes.iter().map(|at| answer_to(*at)) {
+            if !matches!(answer, Answer::Saved(_)) {
+                debts.note_unpooled(self.at);
+            }
+            // A pool that has refused it would not hold it after a repair either.
+            if !answer.is_on_disk() && !answer.is_verdict() {
+                debts.note_miss(self.at);
+            }
+        }
+    }
+}
