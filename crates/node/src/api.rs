@@ -18,8 +18,8 @@ use ferro_relay::{Contact, LinkAction, LinkId, NodeId};
 use crate::return_job::ReturnJob;
 use crate::storage::{StorageError, Write, WriteId};
 use crate::{
-    AbandonError, Assembly, BadLadder, BlockCall, BlockRefusal, Event, Import, ImportOutcome,
-    LadderSubmission, LadderVerdict, PackageStatus, Stamp, Submission,
+    AbandonError, Assembly, BadLadder, BatchId, BlockCall, BlockRefusal, Event, Import,
+    ImportOutcome, LadderSubmission, LadderVerdict, PackageStatus, Stamp, Submission,
 };
 
 /// Something that happened.
@@ -97,6 +97,9 @@ pub enum Call {
     Abandon(Txid),
     /// A `Submit`, `Ladder` or `Abandon` with the caller's stamp, in place of the node's own clock.
     Stamped(Stamp, Box<Call>),
+    /// A call that saves, and that gets the answer which it would get after the earlier calls of its
+    /// batch have had theirs. They may share a sync all the same.
+    Batched(BatchId, Box<Call>),
     /// Save a record that some node has listed, whether or not the pool takes it now.
     Import(Box<Import>),
     /// Make, add or rule out a block.

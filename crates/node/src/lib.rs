@@ -18,7 +18,6 @@ mod following;
 mod links;
 mod moving;
 mod node;
-mod pairing;
 mod pooling;
 mod prices;
 mod receiving;
@@ -34,7 +33,7 @@ pub use node::{Disk, DiskError, Node};
 pub use prices::{Confidence, estimate_feerate};
 pub use return_job::ReturnJob;
 pub use saved::{
-    AbandonError, BadLadder, Builders, Digests, Ending, Event, EventKind, Export, Import,
+    AbandonError, BadLadder, BatchId, Builders, Digests, Ending, Event, EventKind, Export, Import,
     ImportOutcome, LadderPosition, LadderSubmission, LadderVerdict, Listed, Listing, LoadError,
     MemorySaved, PackageId, PackageState, PackageStatus, Query, RecordKind, SavedReader,
     SavedSettings, SavedStats, Stamp, Submission,

@@ -19,12 +19,11 @@ use rand_chacha::ChaCha8Rng;
 use crate::building::Orders;
 use crate::fallback::CourierFallback;
 use crate::following::Following;
-use crate::pairing::Pairing;
 use crate::prices::GoingPrice;
-use crate::saved::{Request, Saved};
+use crate::saved::{Request, Saved, Sequence};
 use crate::{
     Call, CallId, ChainSettings, Input, Job, JobOutcome, LoadError, Output, Reply, SavedReader,
-    Settings, Stamp, Urgency,
+    SavedSettings, Settings, Urgency,
 };
 
 /// One node. See the [crate documentation](crate) for how to drive it.
@@ -45,9 +44,6 @@ pub struct Node {
     pub(crate) blocks: Blocks,
     pub(crate) following: Following,
     pub(crate) orders: Orders,
-    pairing: Pairing,
-    /// A call that waits for its parent's verdict, and all that came after it. The RPC server bounds them.
-    held_calls: VecDeque<(CallId, Call)>,
     pub(crate) saved: Saved,
     pub(crate) courier: Courier,
     pub(crate) endpoint: Endpoint,
@@ -104,7 +100,9 @@ impl Node {
         let retention =
             if orders.can_sign() { Retention::default() } else { Retention { blocks, bytes } };
         let chain = Chain::open(settings.params, disk.chain, verifier, retention)?;
-        let saved = Saved::load(&settings.saved, disk.saved, &chain, seeds.random())?;
+        let couriers_all = settings.courier.every_transaction;
+        let saved = SavedSettings { couriers_all, ..settings.saved };
+        let saved = Saved::load(&saved, disk.saved, &chain, seeds.random())?;
         let going = GoingPrice::new(pool.limits().min_relay_feerate(), chain.recent_prices());
         let me = peers.membership();
         let builders: Vec<_> =
@@ -130,7 +128,6 @@ impl Node {
             chain,
             following: Following::NEW,
             orders,
-            held_calls: VecDeque::new(),
             saved,
             courier: Courier::new(&settings.courier, builders, seeds.random(), clock.now),
             endpoint: Endpoint::new(seeds.random()),
@@ -140,7 +137,6 @@ impl Node {
             arrival_feed,
             fallback: CourierFallback::new(monitor),
             going,
-            pairing: Pairing::new(settings.courier.every_transaction, seeds.random()),
         };
         node.follow();
         Ok(node)
@@ -158,7 +154,7 @@ impl Node {
             Input::Malformed(link, _) => {
                 self.outbox.close(link, CloseReason::Misbehaved("malformed message"));
             }
-            Input::Call(id, call) => self.receive_call(id, call),
+            Input::Call(id, call) => self.handle_call(id, call, Sequence::default()),
             Input::JobDone(JobOutcome::Chain(outcome)) => self.handle_chain_outcome(outcome),
             Input::JobDone(JobOutcome::Returning(returning)) => self.begin_move(Some(returning)),
             Input::JobDone(JobOutcome::Blocks(outcome)) => {
@@ -178,11 +174,7 @@ impl Node {
 
     /// Takes the oldest output.
     pub fn poll_output(&mut self) -> Option<Output> {
-        let mut output = self.outputs.pop_front()?;
-        if let Output::Reply(id, reply) = &mut output {
-            self.pairing.handle_reply(*id, reply, self.clock.now);
-        }
-        Some(output)
+        self.outputs.pop_front()
     }
 
     /// When the node next wants an [`Input::Timer`]. A moment that has passed means that it has
@@ -225,44 +217,14 @@ impl Node {
         self.handle_courier_timeout();
     }
 
-    fn receive_call(&mut self, id: CallId, call: Call) {
-        if self.held_calls.is_empty() && !self.awaits_parent(&call) {
-            self.handle_call(id, call, None);
-        } else {
-            self.held_calls.push_back((id, call));
-        }
-    }
-
-    /// A parent that is still being verified may yet be refused for its fee, and paired with this call.
-    fn awaits_parent(&self, call: &Call) -> bool {
+    fn handle_call(&mut self, id: CallId, call: Call, sequence: Sequence) {
         match call {
-            Call::Stamped(_, call) => self.awaits_parent(call),
-            Call::Submit(submission) => self.saved.is_verifying_parent_of(&submission.txs),
-            Call::Test { txs, .. } => self.saved.is_verifying_parent_of(txs),
-            Call::Ladder(ladder) => self.saved.is_verifying_parent_of(&ladder.children),
-            _ => false,
-        }
-    }
-
-    pub(crate) fn release_held_calls(&mut self) {
-        let mut seen = 0;
-        while self.held_calls.front().is_some_and(|(_, call)| !self.awaits_parent(call)) {
-            self.settle();
-            for output in self.outputs.range_mut(seen..) {
-                if let Output::Reply(id, reply) = output {
-                    self.pairing.handle_reply(*id, reply, self.clock.now);
-                }
+            Call::Stamped(stamp, call) => {
+                self.handle_call(id, *call, Sequence { stamp: Some(stamp), ..sequence })
             }
-            seen = self.outputs.len();
-            let (id, call) = self.held_calls.pop_front().expect("it has a front");
-            self.handle_call(id, call, None);
-        }
-    }
-
-    fn handle_call(&mut self, id: CallId, mut call: Call, stamp: Option<Stamp>) {
-        self.pairing.handle_call(id, &mut call, &self.chain, self.clock.now);
-        match call {
-            Call::Stamped(stamp, call) => self.handle_call(id, *call, Some(stamp)),
+            Call::Batched(batch, call) => {
+                self.handle_call(id, *call, Sequence { batch: Some(batch), ..sequence })
+            }
             Call::Block(call) => self.handle_block_call(id, call),
             Call::SetNetworkActive(is_active) => {
                 self.peers.set_active(&mut self.outbox, is_active);
@@ -274,10 +236,10 @@ impl Node {
                 self.reply(id, Reply::Peers(outcome));
             }
             _ if !self.is_ready() => self.reply(id, Reply::NotReady),
-            Call::Submit(it) => self.handle_request(id, Request::Submit(it), stamp),
-            Call::Ladder(it) => self.handle_request(id, Request::Ladder(it), stamp),
-            Call::Abandon(txid) => self.handle_request(id, Request::Abandon(txid), stamp),
-            Call::Import(it) => self.handle_request(id, Request::Import(it), None),
+            Call::Submit(it) => self.handle_request(id, Request::Submit(it), sequence),
+            Call::Ladder(it) => self.handle_request(id, Request::Ladder(it), sequence),
+            Call::Abandon(txid) => self.handle_request(id, Request::Abandon(txid), sequence),
+            Call::Import(it) => self.handle_request(id, Request::Import(it), sequence),
             Call::Test { txs, max_feerate } => self.handle_test(id, txs, max_feerate),
             Call::PackageStatus(txid) => self.handle_status(id, txid),
         }

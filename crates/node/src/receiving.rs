@@ -52,7 +52,6 @@ impl Node {
         for token in self.intake.handle_verified(outcome, &mut self.pool) {
             self.drive_saved(|saved, cx| saved.handle_verified(token, cx));
         }
-        self.release_held_calls();
     }
 
     pub(crate) fn start_signature_jobs(&mut self) {

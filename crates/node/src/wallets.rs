@@ -5,10 +5,10 @@ use ferro_linearize::FeeRate;
 use ferro_relay::LinkId;
 use ferro_relay::courier::{ParcelId, Receipts};
 
-use crate::saved::{Coming, Context, Effect, Request, Saved};
+use crate::saved::{Coming, Context, Effect, Request, Saved, Sequence};
 use crate::{
     Builders, CallId, Digests, Listing, Node, PackageState, PackageStatus, Reply, SavedStats,
-    Stamp, StorageError,
+    StorageError,
 };
 
 /// The best saved records that a new gossip peer is offered at once. Pool sync brings it the rest.
@@ -65,13 +65,13 @@ impl Node {
         input(&mut self.saved, &mut cx)
     }
 
-    pub(crate) fn handle_request(&mut self, id: CallId, request: Request, stamp: Option<Stamp>) {
+    pub(crate) fn handle_request(&mut self, id: CallId, request: Request, sequence: Sequence) {
         self.courier.keep_warm(self.clock.now);
         if let Request::Submit(submission) = &request {
             self.watch_payment(submission);
             self.gossip.note_own(&submission.txs, self.clock.now);
         }
-        self.drive_saved(|saved, cx| saved.handle_request(id, request, stamp, cx));
+        self.drive_saved(|saved, cx| saved.handle_request(id, request, sequence, cx));
     }
 
     pub(crate) fn handle_test(&mut self, id: CallId, txs: Vec<Tx>, max_feerate: Option<FeeRate>) {

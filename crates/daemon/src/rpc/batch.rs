@@ -1,16 +1,17 @@
 //! Runs the calls of one HTTP request, as if one after another.
 //!
 //! Neighbouring reads share a trip to the main loop. Neighbouring submissions are handed over
-//! together, so that they share a sync; the node keeps those that touch each other in order.
+//! together, so that they share a sync; the node decides them in order.
 //! A change of kind is a barrier, so a read sees every submission before it and none after it.
 
 use std::iter::Peekable;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 use std::vec;
 
 use axum::body::Bytes;
 use axum::http::StatusCode;
-use ferro_node::Stamp;
+use ferro_node::{BatchId, Call, Stamp};
 use ferro_rpc::auth::Role;
 
 use super::Backend;
@@ -29,6 +30,9 @@ const INLINE_BODY_BYTES: usize = 128 << 10;
 const CALLS_PER_TRIP: usize = 256;
 /// Stops a batch of large reads from exhausting memory. Calls after this point are not run.
 const MAX_REPLY_BYTES: usize = 512 << 20;
+
+/// Counts the runs of submissions that were handed over together, to name each.
+static BATCHES: AtomicU64 = AtomicU64::new(0);
 
 /// Returns the HTTP status and body. If `may_wait`, a lone payment can wait for the node's next turn.
 /// The first call has `stamp`, and each of the others one more than the call before it.
@@ -116,7 +120,7 @@ async fn read_together(backend: &Backend, first: Read, plans: &mut Plans) -> Vec
 
 async fn submit_together(
     backend: &Backend,
-    (call, finish): (ferro_node::Call, Finish),
+    (call, finish): (Call, Finish),
     plans: &mut Plans,
     may_wait: bool,
 ) -> Vec<Outcome> {
@@ -130,9 +134,14 @@ async fn submit_together(
         calls.push((call, finish));
     }
     let _places = backend.admission.enter(lane, calls.len()).await;
+    let batch = (calls.len() > 1).then(|| BatchId(BATCHES.fetch_add(1, Relaxed)));
+    let in_order = |call| match batch {
+        Some(batch) => Call::Batched(batch, Box::new(call)),
+        None => call,
+    };
     let pending: Vec<_> = calls
         .into_iter()
-        .map(|(call, finish)| (backend.node.call_when(call, may_wait), finish))
+        .map(|(call, finish)| (backend.node.call_when(in_order(call), may_wait), finish))
         .collect();
     let mut outcomes = Vec::with_capacity(pending.len());
     // The last is answered last. Waiting for it first spares the main loop waking this thread for each.

@@ -10,32 +10,32 @@ use std::collections::{BTreeSet, VecDeque};
 use ferro_chain::{ChainView, GENESIS_TXID, Tx, Txid};
 use ferro_pool::Pool;
 
+use super::limits::{MAX_CONFIRMED_BYTES, Size};
 use super::record::Record;
 
-/// A record takes on no ancestors beyond this many transactions. Without a limit, a reorganization
-/// could hang whole blocks on one payment.
-const MAX_TXS_PER_RECORD: usize = 512;
 /// Ancestors with more confirmations than this are taken to be there for good.
 const MAX_CONFIRMATIONS: u32 = 6;
-/// Limits on the search for confirmed ancestors, so that a payment with many or large ones stays
-/// cheap to save.
+/// Limits the search for confirmed ancestors, so that a payment with many stays cheap to save.
 const MAX_CONFIRMED_LOOKUPS: usize = 16;
-const MAX_CONFIRMED_BYTES: u32 = 32 << 10;
 
 /// The ancestors of `record` that it lacks and that `source` has, nearest first.
 pub(super) fn missing_from(
     record: &Record,
     mut source: impl FnMut(&Txid) -> Option<Tx>,
 ) -> Vec<Tx> {
-    let room = MAX_TXS_PER_RECORD.saturating_sub(record.all_txs().count());
+    let mut size = Size::of(record);
     let mut wanted: VecDeque<Txid> = record.all_txs().flat_map(parents).collect();
-    let (mut found, mut asked) = (Vec::new(), BTreeSet::new());
-    while let Some(txid) = wanted.pop_front().filter(|_| found.len() < room) {
+    let mut asked: BTreeSet<Txid> = record.all_txs().map(Tx::txid).collect();
+    let mut found = Vec::new();
+    while let Some(txid) = wanted.pop_front() {
         // A coinbase goes with its block, and no pool would take it.
-        if record.find(&txid).is_none()
-            && asked.insert(txid)
+        if asked.insert(txid)
             && let Some(tx) = source(&txid).filter(|tx| !tx.is_coinbase())
         {
+            size = size.with(&tx, record.rung_count());
+            if size.check_work().is_err() {
+                break;
+            }
             wanted.extend(parents(&tx));
             found.push(tx);
         }
@@ -55,7 +55,7 @@ pub(super) fn recently_confirmed(record: &Record, chain: &dyn ChainView) -> Vec<
             return None;
         }
         let tx = chain.confirmed_tx(txid, min_height)?;
-        bytes_left = bytes_left.checked_sub(tx.size())?;
+        bytes_left = bytes_left.checked_sub(tx.bytes().len())?;
         Some(tx)
     })
 }

@@ -27,10 +27,6 @@ impl<T> Checks<T> {
         self.waiting.len()
     }
 
-    pub(super) fn waiters(&self) -> impl Iterator<Item = &T> {
-        self.waiting.values()
-    }
-
     pub(super) fn push(&mut self, check: SignatureCheck, waiter: T) {
         self.next_token += 2;
         self.waiting.insert(self.next_token, waiter);

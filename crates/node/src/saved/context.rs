@@ -2,7 +2,7 @@
 
 use ferro_chain::{BlockHash, ChainView, Tx};
 use ferro_linearize::FeeRate;
-use ferro_pool::{Accepted, Bid, BidAccepted, Options, Pool, Refusal};
+use ferro_pool::{Accepted, Bid, BidAccepted, Options, Pool, Refusal, Standing};
 use ferro_relay::Clock;
 
 /// The parts of the node that saved packages work on.
@@ -42,6 +42,19 @@ pub(super) struct ClientPackage {
     pub(super) max_feerate: Option<FeeRate>,
     /// Whether these very witnesses have been checked.
     pub(super) is_verified: bool,
+    /// Whether it came by `sendrawtransaction`, which fails if its transaction is confirmed.
+    pub(super) is_lone: bool,
+}
+
+impl ClientPackage {
+    pub(super) fn new(txs: Vec<Tx>, ancestors: Vec<Tx>, max_feerate: Option<FeeRate>) -> Self {
+        Self { txs, ancestors, max_feerate, is_verified: false, is_lone: false }
+    }
+
+    /// Whether the client is to be told that the call failed, although the pool has no objection.
+    pub(super) fn fails_as_confirmed(&self, accepted: &Accepted) -> bool {
+        self.is_lone && accepted.members.last().is_some_and(|it| it.standing == Standing::Confirmed)
+    }
 }
 
 impl Context<'_> {
@@ -90,7 +103,7 @@ impl Context<'_> {
     }
 
     fn terms_of<'t>(&self, client_package: &'t ClientPackage) -> (Bid<'t>, Options) {
-        let ClientPackage { txs, ancestors, max_feerate, is_verified } = client_package;
+        let ClientPackage { txs, ancestors, max_feerate, is_verified, .. } = client_package;
         let options = Options {
             unix_s: self.clock.unix_s().into(),
             max_feerate: *max_feerate,

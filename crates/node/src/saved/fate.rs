@@ -36,6 +36,26 @@ pub(super) struct RungOutlook {
     confirmed_height: Option<u32>,
 }
 
+/// Transactions in order of txid. A record can have 512, and a look asks about each input of each.
+struct TxIndex<'a>(SmallVec<[&'a Tx; 4]>);
+
+impl<'a> TxIndex<'a> {
+    fn of(record: &'a Record) -> Self {
+        Self::new(record.all_txs())
+    }
+
+    fn new(txs: impl Iterator<Item = &'a Tx>) -> Self {
+        let mut txs = SmallVec::<[&Tx; 4]>::from_iter(txs);
+        txs.sort_by_key(|tx| tx.txid());
+        Self(txs)
+    }
+
+    fn find(&self, txid: &Txid) -> Option<&'a Tx> {
+        let at = self.0.partition_point(|tx| tx.txid() < *txid);
+        self.0.get(at).copied().filter(|tx| tx.txid() == *txid)
+    }
+}
+
 impl Outlook {
     pub(super) fn of(record: &Record, pool: &Pool, chain: &dyn ChainView) -> Self {
         Self::knowing(record, |_| None, pool, chain)
@@ -48,7 +68,8 @@ impl Outlook {
         pool: &Pool,
         chain: &dyn ChainView,
     ) -> Self {
-        let rung = |rung| RungOutlook::knowing(record.txids(rung), record, height_of, pool, chain);
+        let txs = TxIndex::of(record);
+        let rung = |rung| RungOutlook::knowing(record.txids(rung), &txs, height_of, pool, chain);
         Self { rungs: (0..record.rung_count()).map(rung).collect() }
     }
 
@@ -74,12 +95,12 @@ impl RungOutlook {
         pool: &Pool,
         chain: &dyn ChainView,
     ) -> Self {
-        Self::knowing(txids, record, |_| None, pool, chain)
+        Self::knowing(txids, &TxIndex::of(record), |_| None, pool, chain)
     }
 
     fn knowing(
         txids: impl IntoIterator<Item = Txid>,
-        record: &Record,
+        record: &TxIndex<'_>,
         height_of: impl Fn(&Txid) -> Option<u32>,
         pool: &Pool,
         chain: &dyn ChainView,
@@ -102,7 +123,7 @@ impl RungOutlook {
             let Some(tx) = tx else { continue };
             outlook.unconfirmed.push(tx.clone());
             for parent in tx.outpoints().map(|coin| coin.txid) {
-                if !family.contains(&parent) && record.find(&parent).is_some() {
+                if record.find(&parent).is_some() && !family.contains(&parent) {
                     family.push(parent);
                 }
             }
@@ -117,7 +138,8 @@ impl RungOutlook {
     }
 
     fn check_coins(&mut self, pool: &Pool, chain: &dyn ChainView) {
-        let is_inside = |coin: &OutPoint| self.unconfirmed.iter().any(|tx| tx.txid() == coin.txid);
+        let inside = TxIndex::new(self.unconfirmed.iter());
+        let is_inside = |coin: &OutPoint| inside.find(&coin.txid).is_some();
         for tx in &self.unconfirmed {
             let is_pooled = pool.contains(&tx.txid());
             for coin in tx.outpoints().filter(|coin| !is_inside(coin)) {
@@ -139,7 +161,12 @@ impl RungOutlook {
 
 /// Whether `tx` is pooled, or a coin of it is unspent. Asking the chain for a txid that it does not have
 /// takes a read of the disk, and these seldom do.
-fn is_plainly_unconfirmed(tx: &Tx, record: &Record, pool: &Pool, chain: &dyn ChainView) -> bool {
+fn is_plainly_unconfirmed(
+    tx: &Tx,
+    record: &TxIndex<'_>,
+    pool: &Pool,
+    chain: &dyn ChainView,
+) -> bool {
     let mut outside = tx.outpoints().filter(|coin| record.find(&coin.txid).is_none());
     pool.contains(&tx.txid()) || outside.next().is_some_and(|coin| chain.coin(&coin).is_some())
 }

@@ -10,6 +10,7 @@ use super::catalog::{Entry, RecordSlot};
 use super::disk::format::{Body, Note, Serial};
 use super::disk::legacy::{self, OldRecord};
 use super::event::Ending;
+use super::limits::shed_excess;
 use super::reconciler::Reconciler;
 use crate::StorageError;
 
@@ -81,8 +82,14 @@ impl Loader<'_> {
         }
         if key == serial.body_key() {
             self.finish_last();
-            let body = Body::decode(bytes)?;
-            let entry = Entry::new(serial, &body.record, bytes.len());
+            let mut body = Body::decode(bytes)?;
+            let mut disk_bytes = bytes.len();
+            if !shed_excess(&mut body.record).is_empty() {
+                let bytes = body.encode();
+                disk_bytes = bytes.len();
+                self.reconciler.records.store.put_later(key, bytes);
+            }
+            let entry = Entry::new(serial, &body.record, disk_bytes);
             self.last = Some(Unfinished::Current(entry, Box::new(body), Note::default()));
             return Ok(());
         }

@@ -9,7 +9,7 @@
 //!
 //! | Part | What it owns or does |
 //! |---|---|
-//! | [`order`], [`record`], [`fate`], [`supersede`], [`ancestors`], [`offer`] | What a record is, and the rules. No state. |
+//! | [`order`], [`record`], [`limits`], [`fate`], [`supersede`], [`ancestors`], [`offer`] | What a record is, and the rules. No state. |
 //! | [`disk`] | The format, and the writes that nobody waits for. |
 //! | [`index`], [`catalog`], [`cache`] | A small entry for every record, and a way to find it; the transactions of the pooled and the best. |
 //! | [`records`] | Those, in step. |
@@ -35,6 +35,7 @@ mod event;
 mod fate;
 mod index;
 mod ladder;
+mod limits;
 mod listing;
 mod loader;
 mod offer;
@@ -69,10 +70,10 @@ use ferro_relay::gossip::Package;
 use crate::{CallId, Output, StorageError, WriteId};
 pub(crate) use cache::Effect;
 use calls::Calls;
-pub(crate) use calls::request::Request;
 pub use calls::request::{
-    AbandonError, ImportOutcome, LadderSubmission, LadderVerdict, Submission,
+    AbandonError, BatchId, ImportOutcome, LadderSubmission, LadderVerdict, Submission,
 };
+pub(crate) use calls::request::{Request, Sequence};
 pub use catalog::SavedStats;
 use checks::{Checks, Owner};
 pub(crate) use context::{Coming, Context};
@@ -116,20 +117,20 @@ impl Saved {
             checks: Checks::new(Owner::Reconciler),
             restores: settings.restore,
         };
-        let calls = Calls::new(loader::load(&mut reconciler, chain)?, settings.quota_bytes, seed);
+        let calls = Calls::new(loader::load(&mut reconciler, chain)?, settings, seed);
         let schedule = Schedule::new(if settings.restore { settings.rechecks_per_s } else { 0 });
         Ok(Self { reconciler, calls, schedule })
     }
 
-    /// Takes a call. Without a `stamp` it is later than all before it.
+    /// Takes a call.
     pub(crate) fn handle_request(
         &mut self,
         id: CallId,
         request: Request,
-        stamp: Option<Stamp>,
+        sequence: Sequence,
         cx: &mut Context<'_>,
     ) {
-        self.calls.handle_request(id, request, stamp, &mut self.reconciler, cx);
+        self.calls.handle_request(id, request, sequence, &mut self.reconciler, cx);
     }
 
     pub(crate) fn handle_written(
@@ -180,13 +181,12 @@ impl Saved {
 
     /// Does one slice of the work that is due.
     pub(crate) fn handle_timeout(&mut self, cx: &mut Context<'_>) {
-        self.calls.handle_timeout(&mut self.reconciler, cx.clock.now);
         self.reconciler.records.store.start_background_writes(cx.clock.now);
         self.schedule.run_slice(&mut self.reconciler, cx);
     }
 
     pub(crate) fn poll_timeout(&self, is_ready: bool, tip_height: u32) -> Moment {
-        let writes_at = self.calls.poll_timeout().min(self.reconciler.records.store.poll_timeout());
+        let writes_at = self.reconciler.records.store.poll_timeout();
         writes_at.min(self.schedule.poll_timeout(&self.reconciler, is_ready, tip_height))
     }
 
@@ -206,11 +206,6 @@ impl Saved {
     /// The next signatures to verify. The token must come back to [`handle_verified`](Self::handle_verified).
     pub(crate) fn poll_check(&mut self) -> Option<(u64, SignatureCheck)> {
         self.calls.poll_check().or_else(|| self.reconciler.checks.poll())
-    }
-
-    /// Whether `txs` spend from a lone transaction that is still being verified.
-    pub(crate) fn is_verifying_parent_of(&self, txs: &[Tx]) -> bool {
-        self.calls.is_verifying_parent_of(txs)
     }
 
     /// The pool has been told what a check found.

@@ -13,10 +13,19 @@ pub struct SavedSettings {
     pub quota_bytes: u64,
     /// How many waiting records and ladders are tried each second although nothing has woken them.
     pub rechecks_per_s: u32,
+    /// Whether every payment is saved as a package. The courier's settings say so.
+    #[serde(skip)]
+    pub couriers_all: bool,
 }
 
 impl Default for SavedSettings {
     fn default() -> Self {
-        Self { restore: true, keep_blocks: 144, quota_bytes: 8 << 30, rechecks_per_s: 256 }
+        Self {
+            restore: true,
+            keep_blocks: 144,
+            quota_bytes: 8 << 30,
+            rechecks_per_s: 256,
+            couriers_all: false,
+        }
     }
 }

@@ -5,6 +5,7 @@ use ferro_chain::{Tx, Txid};
 use ferro_relay::wire::{Reader, WireError, Writer};
 
 use super::disk::format::{Body, Note, VERSION};
+use super::limits::{self, Excess};
 
 const CHECKSUM_BYTES: usize = 8;
 
@@ -20,7 +21,7 @@ pub struct Export {
 }
 
 /// A record that some node has listed.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Import {
     pub(super) body: Body,
     pub(super) note: Note,
@@ -49,6 +50,8 @@ impl Import {
             Body::decode(reader.bytes(len as usize)?)?;
         let note_start = Vec::new().varint(len).len() + len as usize;
         let note = Note::decode(&bytes[note_start..], record.rung_count())?;
+        limits::fit_import(&mut record, confirmed_ancestors.0.len())
+            .map_err(|Excess(what)| WireError::Invalid(what))?;
         // A block template must never rest on another node's word.
         record.is_verified = false;
         let note = Note { is_superseded: false, ..note };

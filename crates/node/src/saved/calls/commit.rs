@@ -49,7 +49,10 @@ pub(super) fn commit(
     let reply = match then {
         Then::Admit(client_package) => {
             let verdict = cx.submit_package(&client_package).map(|it| it.accepted);
-            Reply::Judged(Ok(verdict.map_err(|refusal| Reply::Judged(Err(refusal)))?))
+            if verdict.as_ref().ok().is_none_or(|it| client_package.fails_as_confirmed(it)) {
+                return Err(Reply::Judged(verdict).into());
+            }
+            Reply::Judged(verdict)
         }
         Then::Climb(ladder, ancestors) => {
             note.progress = progress_before(wanted_before, reconciler);

@@ -1,9 +1,12 @@
 //! The first step of a call: its dry run, and the record that it would save. Nothing changes here.
 
+use std::collections::BTreeSet;
+
 use ferro_chain::{Tx, Txid};
-use ferro_pool::{Reason, Refusal, Standing};
+use ferro_pool::Standing;
 use ferro_relay::courier::Priority;
 
+use super::pairing::Paired;
 use super::relations::Relations;
 use super::request::{
     AbandonError, ImportOutcome, LadderSubmission, LadderVerdict, Request, Submission,
@@ -16,9 +19,10 @@ use crate::saved::fate::{Fate, Outlook, RungOutlook};
 use crate::saved::ladder::choice::choose;
 use crate::saved::ladder::climb::Climb;
 use crate::saved::ladder::vetting::{BadLadder, vet};
+use crate::saved::limits;
 use crate::saved::order::{Order, Stamp};
 use crate::saved::reconciler::Reconciler;
-use crate::saved::record::{MAX_RUNGS, Record, RecordKind, Rung, Terms};
+use crate::saved::record::{Record, RecordKind, Rung, Terms};
 use crate::saved::status::{kept_out, latest};
 use crate::saved::transfer::Import;
 use crate::{Reply, StorageError};
@@ -72,14 +76,16 @@ impl From<StorageError> for Stop {
 
 impl Draft {
     pub fn of(
-        request: Request,
+        Paired { request, ancestors, is_lone }: Paired,
         stamping: Stamping,
         reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
     ) -> Result<Self, Stop> {
         match request {
-            Request::Submit(submission) => Self::package(submission, stamping, reconciler, cx),
-            Request::Ladder(ladder) => Self::ladder(ladder, stamping, reconciler, cx),
+            Request::Submit(submission) => {
+                Self::package(submission, is_lone, stamping, reconciler, cx)
+            }
+            Request::Ladder(ladder) => Self::ladder(ladder, ancestors, stamping, reconciler, cx),
             Request::Abandon(txid) => Self::abandonment(txid, stamping, reconciler, cx),
             Request::Import(import) => Self::import(*import, reconciler, cx),
         }
@@ -92,14 +98,19 @@ impl Draft {
 
     fn package(
         Submission { txs, max_feerate, by_courier }: Submission,
+        is_lone: bool,
         stamping: Stamping,
         reconciler: &Reconciler,
         cx: &mut Context<'_>,
     ) -> Result<Self, Stop> {
         let ancestors = ancestors_kept_out(&txs, reconciler, cx)?;
-        let mut client_package = ClientPackage { txs, ancestors, max_feerate, is_verified: false };
+        let mut client_package =
+            ClientPackage { is_lone, ..ClientPackage::new(txs, ancestors, max_feerate) };
         let accepted =
             cx.test_package(&client_package).map_err(|it| Reply::Judged(Err(it)))?.accepted;
+        if client_package.fails_as_confirmed(&accepted) {
+            return Err(Reply::Judged(Ok(accepted)).into());
+        }
         let mut is_verified = true;
         let members = client_package.txs.iter().zip(&accepted.members).map(|(tx, member)| {
             good_witness(tx, member.standing == Standing::Confirmed, &mut is_verified, cx)
@@ -107,6 +118,7 @@ impl Draft {
         let members = members.collect();
         let terms = if by_courier { Terms::Package } else { Terms::Payment };
         let mut record = new_record(stamping, terms, members, &client_package.ancestors, cx);
+        limits::check(&record).map_err(|it| Reply::Judged(Err(it.into())))?;
         record.priority = worst_chunk(&accepted).map(Priority::from).unwrap_or_default();
         record.is_verified = is_verified;
         client_package.is_verified = has_verified(&record, &client_package.txs);
@@ -123,21 +135,16 @@ impl Draft {
 
     fn ladder(
         ladder: LadderSubmission,
+        remembered: Vec<Tx>,
         stamping: Stamping,
         reconciler: &Reconciler,
         cx: &mut Context<'_>,
     ) -> Result<Self, Stop> {
-        if !(1..=MAX_RUNGS).contains(&ladder.children.len()) {
-            return Err(Reply::Ladder(Err(BadLadder::Length)).into());
-        }
         let refused = |rung, it| Reply::Ladder(Ok(LadderVerdict { rung, verdict: Err(it) }));
-        if ladder.parents.len() >= cx.pool.limits().package_txs {
-            let detail = format!("it has {} parents", ladder.parents.len());
-            return Err(refused(0, Refusal::new(Reason::PackageTooManyTransactions, detail)).into());
-        }
         let all: Vec<Tx> = ladder.parents.iter().chain(&ladder.children).cloned().collect();
-        let ancestors = ancestors_kept_out(&all, reconciler, cx)?;
+        let ancestors = [ancestors_kept_out(&all, reconciler, cx)?, remembered].concat();
         let mut record = ladder_record(&ladder, stamping, &ancestors, cx);
+        limits::check(&record).map_err(|it| refused(0, it.into()))?;
         let mut relations = relate(&mut record, stamping, reconciler, cx)?;
         let old = repeated(&relations, reconciler);
         match old {
@@ -219,8 +226,8 @@ pub(super) fn ancestors_kept_out(
 ) -> Result<Vec<Tx>, StorageError> {
     let mut found: Vec<Tx> = Vec::new();
     let is_among = |txs: &[Tx], txid: Txid| txs.iter().any(|tx| tx.txid() == txid);
-    // The pool refuses a longer list at once, and looking through it would be slow.
-    for parent in txs.iter().take(2 * MAX_RUNGS).flat_map(parents) {
+    let mut asked = BTreeSet::new();
+    for parent in txs.iter().flat_map(parents).filter(|parent| asked.insert(*parent)) {
         let family = kept_out(reconciler, (parent, false), cx.pool, cx.chain)?;
         for tx in family {
             if !is_among(txs, tx.txid()) && !is_among(&found, tx.txid()) {
@@ -357,7 +364,7 @@ fn rung_package(ladder: &LadderSubmission, rung: usize, ancestors: &[Tx]) -> Cli
         next += 1;
     }
     let ancestors = txs.split_off(own);
-    ClientPackage { txs, ancestors, max_feerate: None, is_verified: false }
+    ClientPackage::new(txs, ancestors, None)
 }
 
 /// The version of a member to save. The pool skips one that is confirmed or pooled without looking at

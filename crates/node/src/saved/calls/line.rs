@@ -1,22 +1,28 @@
 //! Keeps related calls in order while unrelated ones share a disk write.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ferro_chain::hashing::KeyedHasher;
 use ferro_chain::table::ShardedMap;
 use ferro_chain::{Tx, Txid};
 use smallvec::SmallVec;
 
+use crate::BatchId;
+
 /// The calls that have arrived and not yet taken effect.
 ///
 /// A call *claims* its txids and the outpoints that it spends. It waits for the last earlier call
 /// that claims one of those, or one of its parents. So a client may send a parent, its child and a
 /// bump without waiting for replies. The line is as long as the RPC server lets calls pile up.
+///
+/// Calls that share no claim can still bear on each other, through the pool. So a call of a batch
+/// may start early, but it is decided only when it [is first](Self::is_first) in its batch.
 #[derive(Debug)]
 pub(super) struct CallQueue<T> {
     hasher: KeyedHasher,
     last_claimant: ShardedMap<u64, Ticket>,
     places: BTreeMap<Ticket, QueuedCall<T>>,
+    batches: BTreeSet<(BatchId, Ticket)>,
     tickets_issued: u64,
 }
 
@@ -34,7 +40,8 @@ pub(super) struct Footprint {
 #[derive(Debug)]
 struct QueuedCall<T> {
     claims: SmallVec<[u64; 6]>,
-    /// Present until the call may start.
+    batch: Option<BatchId>,
+    /// Present while the call may not start, or is parked.
     call: Option<T>,
     waits_for: usize,
     followers: Vec<Ticket>,
@@ -46,6 +53,7 @@ impl<T> CallQueue<T> {
             hasher: KeyedHasher::new(seed),
             last_claimant: ShardedMap::new(seed),
             places: BTreeMap::new(),
+            batches: BTreeSet::new(),
             tickets_issued: 0,
         }
     }
@@ -69,7 +77,12 @@ impl<T> CallQueue<T> {
     }
 
     /// Takes a place, and hands the call back if it may start at once.
-    pub(super) fn enter(&mut self, footprint: Footprint, call: T) -> Option<(Ticket, T)> {
+    pub(super) fn enter(
+        &mut self,
+        footprint: Footprint,
+        batch: Option<BatchId>,
+        call: T,
+    ) -> Option<(Ticket, T)> {
         self.tickets_issued += 1;
         let ticket = Ticket(self.tickets_issued);
         let mut waits_for = 0;
@@ -85,12 +98,24 @@ impl<T> CallQueue<T> {
             self.last_claimant.insert(*hash, ticket);
         }
         let (call, ready) = if waits_for == 0 { (None, Some(call)) } else { (Some(call), None) };
-        let place = QueuedCall { claims: footprint.claims, call, waits_for, followers: Vec::new() };
+        let place =
+            QueuedCall { claims: footprint.claims, batch, call, waits_for, followers: Vec::new() };
         self.places.insert(ticket, place);
+        self.batches.extend(batch.map(|batch| (batch, ticket)));
         ready.map(|call| (ticket, call))
     }
 
-    /// Gives up a place, and returns the calls that may start now, oldest first.
+    /// Whether the calls before this one in its batch have all left.
+    pub(super) fn is_first(&self, ticket: Ticket) -> bool {
+        self.places[&ticket].batch.is_none_or(|batch| self.first_of(batch) == Some(ticket))
+    }
+
+    /// Keeps a call that has started until it is the first of its batch.
+    pub(super) fn park(&mut self, ticket: Ticket, call: T) {
+        self.places.get_mut(&ticket).expect("it has a place").call = Some(call);
+    }
+
+    /// Gives up a place, and returns the calls that may go on now, oldest first.
     pub(super) fn leave(&mut self, ticket: Ticket) -> Vec<(Ticket, T)> {
         let place = self.places.remove(&ticket).expect("a call leaves once");
         for hash in &place.claims {
@@ -103,7 +128,20 @@ impl<T> CallQueue<T> {
             place.waits_for -= 1;
             Some((follower, place.call.take_if(|_| place.waits_for == 0)?))
         };
-        place.followers.into_iter().filter_map(release).collect()
+        let mut ready: Vec<_> = place.followers.into_iter().filter_map(release).collect();
+        if let Some(batch) = place.batch
+            && self.batches.remove(&(batch, ticket))
+            && let Some(first) = self.first_of(batch)
+            && let Some(next) = self.places.get_mut(&first).filter(|next| next.waits_for == 0)
+        {
+            ready.extend(next.call.take().map(|call| (first, call)));
+            ready.sort_by_key(|(ticket, _)| *ticket);
+        }
+        ready
+    }
+
+    fn first_of(&self, batch: BatchId) -> Option<Ticket> {
+        self.batches.range((batch, Ticket(0))..=(batch, Ticket(u64::MAX))).next().map(|it| it.1)
     }
 }
 
@@ -120,7 +158,7 @@ mod tests {
         let other = spend(&[Utxo::genesis(1)], 500);
         let child = spend(&[Utxo::of(&parent, 0), Utxo::genesis(1)], 500);
         let mut line = CallQueue::new(1);
-        let mut enter = |tx: &Tx, name| line.enter(line.footprint([tx], None), name);
+        let mut enter = |tx: &Tx, name| line.enter(line.footprint([tx], None), None, name);
 
         let (first, _) = enter(&parent, "parent").unwrap();
         let (second, _) = enter(&other, "other").unwrap();

@@ -7,16 +7,16 @@
 mod commit;
 mod draft;
 mod line;
+mod pairing;
 mod relations;
 pub(super) mod request;
+mod sizes;
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use ferro_chain::Tx;
 use ferro_linearize::FeeRate;
 use ferro_pool::{Reason, Refusal, SignatureCheck};
-use ferro_relay::Moment;
 
 use super::catalog::Entry;
 use super::checks::{Checks, Owner};
@@ -25,29 +25,27 @@ use super::disk::format::{Note, Serial};
 use super::order::Stamp;
 use super::reconciler::Reconciler;
 use super::record::RecordKind;
+use super::settings::SavedSettings;
 use crate::{CallId, Reply, StorageError, WriteId};
 use commit::{commit, revise_note};
 use draft::{Draft, Stamping, Stop, Then, ancestors_kept_out};
 use line::{CallQueue, Ticket};
-use relations::Handle;
-use request::{AbandonError, LadderVerdict, Request};
+use pairing::{Paired, Pairing};
+use relations::{Handle, Relations};
+use request::{AbandonError, LadderVerdict, Request, Sequence};
 
-/// How long to leave a failing disk alone.
-const RETRY: Duration = Duration::from_secs(1);
 /// The most times that a ladder's note is rewritten before the reply, in case the price keeps
 /// moving. After that the reply goes first, and the note follows.
 const MAX_REVISIONS: u8 = 8;
 
 /// The calls that have arrived and have not been answered.
 pub(super) struct Calls {
-    line: CallQueue<Waiting>,
+    line: CallQueue<Step>,
+    pairing: Pairing,
     /// The RPC server bounds these.
-    checks: Checks<Step>,
+    checks: Checks<Checking>,
     /// What to do when each unfinished write is done, oldest first.
     pending: VecDeque<(WriteId, Pending)>,
-    /// Refusals whose records could not be deleted, and when to try again. Only a call that was in
-    /// mid-write when the disk failed can get here.
-    stuck: (Vec<Undoing>, Moment),
     replies: VecDeque<(CallId, Reply)>,
     next_serial: Serial,
     last_own_stamp: Stamp,
@@ -59,54 +57,62 @@ pub(super) struct Calls {
 struct Waiting {
     id: CallId,
     request: Request,
-    stamp: Option<Stamp>,
+    stamping: Stamping,
 }
 
-/// What a call does once its signatures are verified. It keeps its place in the line meanwhile.
+/// What a call in the line does next.
 enum Step {
-    Start(Ticket, Waiting),
-    /// The answers of its first check were lost during the write, or it has come to need more.
+    Start(Waiting),
+    /// Its record is on disk.
     Commit(Box<Saving>),
+}
+
+/// What waits for signatures to be verified. A call keeps its place in the line meanwhile.
+enum Checking {
+    Call(Ticket, Step),
     Test(CallId, Vec<Tx>, Option<FeeRate>),
 }
 
 enum Pending {
-    Save(Box<Saving>),
+    Save(Ticket, Box<Saving>),
     Undo(Box<Undoing>),
+    /// Deletes a record that was drafted too early, so that its call can start again.
+    Retract(Ticket, Box<Waiting>, Entry),
 }
 
 struct Saving {
     id: CallId,
-    ticket: Ticket,
     failure: Failure,
     entry: Entry,
     draft: Draft,
     /// How often its note has been written again. From the first time on, its record is on disk.
     revisions: u8,
+    /// The call, if it was drafted before the earlier ones of its batch were over.
+    early: Option<Waiting>,
 }
 
 /// A package that the pool refused after its write. The refusal promises that nothing is saved, so it
-/// waits until these keys are deleted.
+/// waits until its record is deleted. If they cannot be, the call is in doubt.
 struct Undoing {
     id: CallId,
     reply: Reply,
-    keys: Vec<u64>,
+    entry: Entry,
 }
 
 /// Makes the reply by which one kind of call says that the disk failed it.
 type Failure = fn(StorageError) -> Reply;
 
 impl Calls {
-    pub(super) fn new(next_serial: Serial, quota_bytes: u64, seed: u64) -> Self {
+    pub(super) fn new(next_serial: Serial, settings: &SavedSettings, seed: u64) -> Self {
         Self {
             line: CallQueue::new(seed),
+            pairing: Pairing::new(settings.couriers_all, seed),
             checks: Checks::new(Owner::Calls),
             pending: VecDeque::new(),
-            stuck: (Vec::new(), Moment::NEVER),
             replies: VecDeque::new(),
             next_serial,
             last_own_stamp: Stamp::default(),
-            quota_bytes,
+            quota_bytes: settings.quota_bytes,
             writing_bytes: 0,
         }
     }
@@ -115,11 +121,14 @@ impl Calls {
         &mut self,
         id: CallId,
         request: Request,
-        stamp: Option<Stamp>,
+        Sequence { stamp, batch }: Sequence,
         reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
     ) {
-        let footprint = match &request {
+        if let Some(reply) = sizes::refuse(&request, cx) {
+            return self.reply(id, reply, cx);
+        }
+        let footprint = match &self.pair(id, &request, cx).request {
             Request::Submit(submission) => self.line.footprint(&submission.txs, None),
             Request::Ladder(it) => self.line.footprint(it.parents.iter().chain(&it.children), None),
             Request::Abandon(txid) => self.line.footprint([], Some(*txid)),
@@ -128,8 +137,10 @@ impl Calls {
                 self.line.footprint(record.submitted_txs(), record.names().next())
             }
         };
-        let ready = self.line.enter(footprint, Waiting { id, request, stamp });
-        self.start_all(ready.into_iter().collect(), reconciler, cx);
+        let stamping = stamp.map_or_else(|| Stamping::Own(self.own_stamp(cx)), Stamping::Given);
+        let ready =
+            self.line.enter(footprint, batch, Step::Start(Waiting { id, request, stamping }));
+        self.advance(ready, reconciler, cx);
     }
 
     pub(super) fn handle_written(
@@ -141,12 +152,24 @@ impl Calls {
     ) {
         let (oldest, pending) = self.pending.pop_front().expect("a write was asked for");
         assert_eq!(id, oldest, "writes finish in order");
-        match (pending, &result) {
-            (Pending::Save(saving), _) => self.finish(saving, result, reconciler, cx),
+        match (pending, result) {
+            (Pending::Save(ticket, saving), Ok(())) => {
+                self.advance([(ticket, Step::Commit(saving))], reconciler, cx)
+            }
+            (Pending::Save(ticket, saving), Err(error)) => {
+                self.fail(*saving, error, reconciler, cx);
+                let ready = self.line.leave(ticket);
+                self.advance(ready, reconciler, cx);
+            }
             (Pending::Undo(it), Ok(())) => self.replies.push_back((it.id, it.reply)),
-            (Pending::Undo(undoing), Err(_)) => {
-                self.stuck.0.push(*undoing);
-                self.stuck.1 = cx.clock.now + RETRY;
+            (Pending::Undo(it), Err(error)) => self.doubt(it.id, it.entry, &error, reconciler, cx),
+            (Pending::Retract(ticket, call, _), Ok(())) => {
+                self.advance([(ticket, Step::Start(*call))], reconciler, cx)
+            }
+            (Pending::Retract(ticket, call, entry), Err(error)) => {
+                self.doubt(call.id, entry, &error, reconciler, cx);
+                let ready = self.line.leave(ticket);
+                self.advance(ready, reconciler, cx);
             }
         }
     }
@@ -155,30 +178,23 @@ impl Calls {
     pub(super) fn handle_test(
         &mut self,
         id: CallId,
-        txs: Vec<Tx>,
+        sent: Vec<Tx>,
         max_feerate: Option<FeeRate>,
         reconciler: &Reconciler,
         cx: &mut Context<'_>,
     ) {
+        if let Some(reply) = sizes::refuse_package(&sent, cx) {
+            return self.reply(id, reply, cx);
+        }
+        let mut txs = sent.clone();
+        self.pairing.pair_test(id, &mut txs, cx.chain, cx.clock.now);
         if let Some(check) = signature_check(&txs, reconciler, cx) {
-            return self.checks.push(check, Step::Test(id, txs, max_feerate));
+            return self.checks.push(check, Checking::Test(id, sent, max_feerate));
         }
         let verdict = ancestors_kept_out(&txs, reconciler, cx).map_err(storage_refusal).and_then(
-            |ancestors| {
-                cx.test_package(&ClientPackage { txs, ancestors, max_feerate, is_verified: false })
-            },
+            |ancestors| cx.test_package(&ClientPackage::new(txs, ancestors, max_feerate)),
         );
-        self.replies.push_back((id, Reply::Judged(verdict.map(|it| it.accepted))));
-    }
-
-    /// Whether `txs` spend from a lone transaction whose call waits for its first verdict.
-    pub(super) fn is_verifying_parent_of(&self, txs: &[Tx]) -> bool {
-        self.checks.waiters().any(|step| match step {
-            Step::Start(_, Waiting { request: Request::Submit(it), .. }) if it.txs.len() == 1 => {
-                txs.iter().flat_map(Tx::outpoints).any(|spent| spent.txid == it.txs[0].txid())
-            }
-            _ => false,
-        })
+        self.reply(id, Reply::Judged(verdict.map(|it| it.accepted)), cx);
     }
 
     pub(super) fn poll_check(&mut self) -> Option<(u64, SignatureCheck)> {
@@ -192,27 +208,104 @@ impl Calls {
         cx: &mut Context<'_>,
     ) {
         match self.checks.finish(token) {
-            Some(Step::Start(ticket, call)) => {
-                self.start_all([(ticket, call)].into(), reconciler, cx)
-            }
-            Some(Step::Commit(saving)) => self.finish(saving, Ok(()), reconciler, cx),
-            Some(Step::Test(id, txs, max_feerate)) => {
+            Some(Checking::Call(ticket, step)) => self.advance([(ticket, step)], reconciler, cx),
+            Some(Checking::Test(id, txs, max_feerate)) => {
                 self.handle_test(id, txs, max_feerate, reconciler, cx)
             }
             None => {}
         }
     }
 
-    /// Ends a call whose write is over.
-    fn finish(
+    pub(super) fn poll_reply(&mut self) -> Option<(CallId, Reply)> {
+        self.replies.pop_front()
+    }
+
+    /// Takes these steps, and those of the calls that waited for any which is then over.
+    fn advance(
         &mut self,
-        mut saving: Box<Saving>,
-        result: Result<(), StorageError>,
+        ready: impl IntoIterator<Item = (Ticket, Step)>,
         reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
     ) {
+        let mut ready = VecDeque::from_iter(ready);
+        while let Some((ticket, step)) = ready.pop_front() {
+            let is_over = match step {
+                Step::Start(call) => self.start(ticket, call, reconciler, cx),
+                Step::Commit(saving) => self.finish(ticket, saving, reconciler, cx),
+            };
+            if is_over {
+                ready.extend(self.line.leave(ticket));
+            }
+        }
+    }
+
+    /// Takes a call as far as its write. Returns whether it is over without one.
+    fn start(
+        &mut self,
+        ticket: Ticket,
+        call: Waiting,
+        reconciler: &mut Reconciler,
+        cx: &mut Context<'_>,
+    ) -> bool {
+        // A parent that it waited for may have been refused for its fee meanwhile.
+        let paired = self.pair(call.id, &call.request, cx);
+        let check = match &paired.request {
+            Request::Submit(submission) => signature_check(&submission.txs, reconciler, cx),
+            Request::Ladder(it) => {
+                let txs = [&*it.parents, &it.children, &paired.ancestors].concat();
+                signature_check(&txs, reconciler, cx)
+            }
+            Request::Abandon(_) | Request::Import(_) => None,
+        };
+        if let Some(check) = check {
+            self.checks.push(check, Checking::Call(ticket, Step::Start(call)));
+            return false;
+        }
+        let (id, failure) = (call.id, failure_of(&call.request));
+        let draft = Draft::of(paired, call.stamping, reconciler, cx);
+        let reply = match draft.and_then(|draft| self.write(draft, reconciler)) {
+            Ok((write, entry, draft)) => {
+                let early = (!self.line.is_first(ticket)).then_some(call);
+                let saving = Box::new(Saving { id, failure, entry, draft, revisions: 0, early });
+                self.pending.push_back((write, Pending::Save(ticket, saving)));
+                return false;
+            }
+            // An earlier call of its batch may yet take the obstacle away.
+            Err(_) if !self.line.is_first(ticket) => {
+                self.line.park(ticket, Step::Start(call));
+                return false;
+            }
+            Err(Stop::Reply(reply)) => *reply,
+            Err(Stop::Storage(error)) => failure(error),
+        };
+        self.reply(id, reply, cx);
+        true
+    }
+
+    /// Lets a call whose record is on disk take effect. Returns whether it is over.
+    fn finish(
+        &mut self,
+        ticket: Ticket,
+        mut saving: Box<Saving>,
+        reconciler: &mut Reconciler,
+        cx: &mut Context<'_>,
+    ) -> bool {
+        if !self.line.is_first(ticket) {
+            self.line.park(ticket, Step::Commit(saving));
+            return false;
+        }
+        // Pairing gives a call members that it has not claimed, so the line may have let a rival by.
+        if let Some(call) = saving.early.take()
+            && Relations::of(&saving.draft.body.record, reconciler, cx).as_ref()
+                != Ok(&saving.draft.relations)
+        {
+            self.writing_bytes -= u64::from(saving.entry.disk_bytes);
+            let retract = Pending::Retract(ticket, Box::new(call), saving.entry);
+            self.pending.push_back((delete(saving.entry, reconciler), retract));
+            return false;
+        }
+        // The answers of its first check may have been lost meanwhile, or it may have come to need more.
         let unverified = match &saving.draft.then {
-            _ if result.is_err() => Vec::new(),
             Then::Admit(client_package) if !client_package.is_verified => {
                 [&*client_package.txs, &client_package.ancestors].concat()
             }
@@ -220,86 +313,48 @@ impl Calls {
             _ => Vec::new(),
         };
         if let Some(check) = cx.pool.signature_check(&unverified, cx.chain) {
-            return self.checks.push(check, Step::Commit(saving));
+            self.checks.push(check, Checking::Call(ticket, Step::Commit(saving)));
+            return false;
         }
-        if result.is_ok()
-            && saving.revisions < MAX_REVISIONS
-            && revise_note(&mut saving.draft, reconciler, cx)
-        {
+        if saving.revisions < MAX_REVISIONS && revise_note(&mut saving.draft, reconciler, cx) {
             (saving.entry.has_note, saving.revisions) = (true, saving.revisions + 1);
             let note = (saving.entry.serial.note_key(), Some(saving.draft.note.encode()));
             let write = reconciler.records.store.write(vec![note]);
-            return self.pending.push_back((write, Pending::Save(saving)));
+            self.pending.push_back((write, Pending::Save(ticket, saving)));
+            return false;
         }
-        let Saving { id, ticket, failure, entry, draft, revisions } = *saving;
+        let Saving { id, entry, draft, .. } = *saving;
         self.writing_bytes -= u64::from(entry.disk_bytes);
-        match result.map(|()| commit(entry, draft, reconciler, cx)) {
-            Ok(Ok(reply)) => self.replies.push_back((id, reply)),
-            Ok(Err(reply)) => {
-                self.undo(Undoing { id, reply: *reply, keys: entry.keys().collect() }, reconciler)
-            }
-            Err(error) if revisions > 0 => self.undo(
-                Undoing { id, reply: failure(error), keys: entry.keys().collect() },
-                reconciler,
-            ),
-            Err(error @ StorageError::InDoubt(_)) => {
-                self.replies.push_back((id, Reply::InDoubt(error)))
-            }
-            Err(error) => self.replies.push_back((id, failure(error))),
+        match commit(entry, draft, reconciler, cx) {
+            Ok(reply) => self.reply(id, reply, cx),
+            Err(reply) => self.undo(id, *reply, entry, reconciler, cx),
         }
-        let ready = self.line.leave(ticket);
-        self.start_all(ready.into(), reconciler, cx);
+        true
     }
 
-    pub(super) fn handle_timeout(&mut self, reconciler: &mut Reconciler, now: Moment) {
-        if self.poll_timeout() <= now {
-            let (stuck, _) = std::mem::replace(&mut self.stuck, (Vec::new(), Moment::NEVER));
-            stuck.into_iter().for_each(|undoing| self.undo(undoing, reconciler));
-        }
-    }
-
-    pub(super) fn poll_timeout(&self) -> Moment {
-        self.stuck.1
-    }
-
-    pub(super) fn poll_reply(&mut self) -> Option<(CallId, Reply)> {
-        self.replies.pop_front()
-    }
-
-    /// Starts these calls, and those that waited for any that needs no write.
-    fn start_all(
+    /// Ends a call whose write has failed.
+    fn fail(
         &mut self,
-        mut ready: VecDeque<(Ticket, Waiting)>,
+        Saving { id, failure, entry, revisions, .. }: Saving,
+        error: StorageError,
         reconciler: &mut Reconciler,
-        cx: &mut Context<'_>,
+        cx: &Context<'_>,
     ) {
-        while let Some((ticket, Waiting { id, request, stamp })) = ready.pop_front() {
-            let check = match &request {
-                Request::Submit(submission) => signature_check(&submission.txs, reconciler, cx),
-                Request::Ladder(it) => {
-                    signature_check(&[&*it.parents, &it.children].concat(), reconciler, cx)
-                }
-                Request::Abandon(_) | Request::Import(_) => None,
-            };
-            if let Some(check) = check {
-                self.checks.push(check, Step::Start(ticket, Waiting { id, request, stamp }));
-                continue;
-            }
-            let failure = failure_of(&request);
-            let stamping = stamp.map_or_else(|| Stamping::Own(self.own_stamp(cx)), Stamping::Given);
-            let draft = Draft::of(request, stamping, reconciler, cx);
-            let reply = match draft.and_then(|draft| self.write(draft, reconciler)) {
-                Ok((write, entry, draft)) => {
-                    let saving = Saving { id, ticket, failure, entry, draft, revisions: 0 };
-                    self.pending.push_back((write, Pending::Save(Box::new(saving))));
-                    continue;
-                }
-                Err(Stop::Reply(reply)) => *reply,
-                Err(Stop::Storage(error)) => failure(error),
-            };
-            self.replies.push_back((id, reply));
-            ready.extend(self.line.leave(ticket));
+        self.writing_bytes -= u64::from(entry.disk_bytes);
+        match error {
+            _ if revisions > 0 => self.undo(id, failure(error), entry, reconciler, cx),
+            StorageError::InDoubt(_) => self.reply(id, Reply::InDoubt(error), cx),
+            StorageError::Failed(_) => self.reply(id, failure(error), cx),
         }
+    }
+
+    fn pair(&mut self, id: CallId, request: &Request, cx: &Context<'_>) -> Paired {
+        self.pairing.pair(id, request.clone(), cx.chain, cx.clock.now)
+    }
+
+    fn reply(&mut self, id: CallId, mut reply: Reply, cx: &Context<'_>) {
+        self.pairing.handle_reply(id, &mut reply, cx.clock.now);
+        self.replies.push_back((id, reply));
     }
 
     fn own_stamp(&mut self, cx: &Context<'_>) -> Stamp {
@@ -346,11 +401,36 @@ impl Calls {
         Err(StorageError::Failed(format!("open records fill the {quota_bytes} bytes that {whose}")))
     }
 
-    fn undo(&mut self, undoing: Undoing, reconciler: &mut Reconciler) {
-        let write =
-            reconciler.records.store.write(undoing.keys.iter().map(|key| (*key, None)).collect());
-        self.pending.push_back((write, Pending::Undo(Box::new(undoing))));
+    fn undo(
+        &mut self,
+        id: CallId,
+        mut reply: Reply,
+        entry: Entry,
+        reconciler: &mut Reconciler,
+        cx: &Context<'_>,
+    ) {
+        // The calls that waited for this one go on now, and may be its children.
+        self.pairing.handle_reply(id, &mut reply, cx.clock.now);
+        let undoing = Box::new(Undoing { id, reply, entry });
+        self.pending.push_back((delete(entry, reconciler), Pending::Undo(undoing)));
     }
+
+    /// Answers a call whose record cannot be deleted for now, and that a start would find.
+    fn doubt(
+        &mut self,
+        id: CallId,
+        entry: Entry,
+        error: &StorageError,
+        reconciler: &mut Reconciler,
+        cx: &Context<'_>,
+    ) {
+        entry.keys().for_each(|key| reconciler.records.store.delete_later(key));
+        self.reply(id, Reply::InDoubt(StorageError::InDoubt(error.to_string())), cx);
+    }
+}
+
+fn delete(entry: Entry, reconciler: &mut Reconciler) -> WriteId {
+    reconciler.records.store.write(entry.keys().map(|key| (key, None)).collect())
 }
 
 /// What must be verified before the pool can judge `txs` with their saved ancestors.

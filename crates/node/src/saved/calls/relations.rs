@@ -23,14 +23,14 @@ use crate::saved::supersede::{supersedes, telling_coins};
 const CROWD: usize = 8;
 
 /// A record that may end while a write is under way.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Handle {
     slot: RecordSlot,
     pub serial: Serial,
 }
 
 /// What saving a record would mean for the others.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, PartialEq, Eq)]
 pub(super) struct Relations {
     /// The record with the same members, whatever its stamp.
     pub repeats: Option<Handle>,

@@ -4,11 +4,23 @@ use ferro_chain::{Tx, Txid};
 use ferro_linearize::FeeRate;
 use ferro_pool::{Accepted, Refusal};
 
-use crate::StorageError;
 use crate::saved::transfer::Import;
+use crate::{Stamp, StorageError};
+
+/// Names calls that a client has sent together. The driver chooses it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct BatchId(pub u64);
+
+/// Where a call stands among others, if its caller says.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Sequence {
+    /// Without one it is later than all before it. An import brings its own.
+    pub(crate) stamp: Option<Stamp>,
+    pub(crate) batch: Option<BatchId>,
+}
 
 /// A call that needs the disk.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) enum Request {
     Submit(Submission),
     Ladder(LadderSubmission),

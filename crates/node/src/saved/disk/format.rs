@@ -23,7 +23,7 @@ const MAX_MEMBERS: usize = 255;
 pub(in crate::saved) struct Serial(pub u64);
 
 /// A record, with what only the disk keeps of it.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(in crate::saved) struct Body {
     pub record: Record,
     /// Left encoded, so that a reader that has no use for them need not hash them.

@@ -2,6 +2,7 @@
 //!
 //! These are stories. The naive model that judges random histories is in `tests/it`.
 
+mod calls;
 mod copies;
 mod ladders;
 mod old_format;
@@ -18,7 +19,7 @@ use ferro_relay::{Clock, Moment};
 
 use super::{
     BlockContents, Coming, Context, Event, MemorySaved, PackageState, PackageStatus, Request,
-    Saved, SavedSettings, Stamp, Submission,
+    Saved, SavedSettings, Sequence, Stamp, Submission,
 };
 use crate::{CallId, Output, Reply, StorageError, Write};
 
@@ -109,7 +110,9 @@ impl Rig {
     fn call_stamped(&mut self, request: Request, stamp: Option<Stamp>) -> CallId {
         self.calls += 1;
         let id = CallId(self.calls);
-        self.with(|saved, cx| saved.handle_request(id, request, stamp, cx));
+        self.with(|saved, cx| {
+            saved.handle_request(id, request, Sequence { stamp, batch: None }, cx)
+        });
         id
     }
 

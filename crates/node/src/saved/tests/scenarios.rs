@@ -96,11 +96,10 @@ fn a_package_that_is_still_on_the_disk_is_not_said_to_be_refused() {
     finish_write(&mut rig, Ok(()));
     rig.is_disk_full = true;
     rig.settle();
-    assert!(!rig.replies.contains_key(&call) && !rig.is_disk_empty());
+    assert!(matches!(rig.replies[&call], Reply::InDoubt(_)) && !rig.is_disk_empty());
     assert_eq!(rig.submit(&[&rescue(90_000, 3).1]).unwrap_err().reason, Reason::StorageFailed);
     rig.is_disk_full = false;
     rig.settle();
-    assert_eq!(rig.verdict(call).unwrap_err().reason, Reason::InsufficientFee);
     assert!(rig.is_disk_empty());
 }
 

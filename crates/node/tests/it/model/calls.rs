@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ferro_chain::Tx;
 use ferro_node::{Call, CallId, Import, LadderSubmission, LadderVerdict, Reply, Stamp, Submission};
-use ferro_pool::{Accepted, Refusal};
+use ferro_pool::{Accepted, Refusal, Standing};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -127,6 +127,10 @@ impl History {
         self.tell(|_| format!("    reply {}: {}", id.0 % 1000, summary(reply.as_ref())));
         let Request { mut record, payment } = request;
         let verdict = reply.as_ref().and_then(verdict);
+        // This is error -27.
+        let is_confirmed = |it: &Accepted| it.members[0].standing == Standing::Confirmed;
+        let is_saved = verdict
+            .is_some_and(|it| it.as_ref().is_ok_and(|it| payment.is_none() || !is_confirmed(it)));
         if let (Some(tx), Some(Err(refusal))) = (payment, verdict)
             && refusal.reason.is_fee()
         {
@@ -143,7 +147,7 @@ impl History {
             None => Presence::Unknown,
             Some(Reply::InDoubt(_)) => Presence::InDoubt,
             Some(Reply::Imported(_) | Reply::Abandoned(Ok(()))) => record.presence,
-            _ if verdict.is_some_and(|verdict| verdict.is_ok()) => Presence::Saved,
+            _ if is_saved => Presence::Saved,
             _ => Presence::gone(Cause::NeverSaved),
         };
         if let Some(climb) = &mut record.climb {
@@ -156,7 +160,7 @@ impl History {
             }
         }
         record.was_buried |= record.is_buried(self.ledger.height(), self.setup.keep_blocks);
-        record.owed_event = verdict.is_some_and(|verdict| verdict.is_ok()).then_some("saved");
+        record.owed_event = is_saved.then_some("saved");
         match record.is_abandonment {
             true => self.records.abandon(record),
             false => self.records.add(record, &self.catalog),

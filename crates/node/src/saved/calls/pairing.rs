@@ -13,7 +13,8 @@ use ferro_linearize::MAX_TXS;
 use ferro_pool::{Accepted, Refusal};
 use ferro_relay::Moment;
 
-use crate::{Call, CallId, LadderVerdict, Reply};
+use super::request::{LadderVerdict, Request};
+use crate::{CallId, Reply};
 
 const REMEMBER_FOR: Duration = Duration::from_secs(600);
 /// Bounds the memory that a client can take by sending what it knows will be refused. The oldest
@@ -24,7 +25,7 @@ const ENTRY_BYTES: usize = 128;
 
 /// Remembers refused parents, and adds them to the calls that spend them.
 #[derive(Debug)]
-pub(crate) struct Pairing {
+pub(super) struct Pairing {
     /// Whether every lone transaction goes by courier, paired or not.
     couriers_all: bool,
     /// Each refused transaction, with how many of the `refusals` are its own.
@@ -44,19 +45,35 @@ struct OpenCall {
     added: usize,
 }
 
+/// A call, with the remembered transactions that it spends.
+pub(super) struct Paired {
+    pub request: Request,
+    /// Those that only some rungs of a ladder descend from, and that so cannot be among its parents.
+    pub ancestors: Vec<Tx>,
+    /// Whether it came by `sendrawtransaction`.
+    pub is_lone: bool,
+}
+
 impl Pairing {
     pub fn new(couriers_all: bool, seed: u64) -> Self {
         let (refusals, bytes, open) = Default::default();
         Self { couriers_all, refused: ShardedMap::new(seed), refusals, bytes, open }
     }
 
-    /// Adds to `call` the remembered transactions that it spends.
-    pub fn handle_call(&mut self, id: CallId, call: &mut Call, chain: &dyn ChainView, now: Moment) {
+    /// Adds to a call what is remembered now. It may be paired again, until its reply.
+    pub fn pair(
+        &mut self,
+        id: CallId,
+        mut request: Request,
+        chain: &dyn ChainView,
+        now: Moment,
+    ) -> Paired {
         self.forget_while(|oldest, _| now - oldest > REMEMBER_FOR);
-        let mut sent = Vec::new();
-        let added = match call {
-            Call::Submit(submission) => {
-                let added = self.add_parents(&mut submission.txs, &[], chain);
+        let (mut sent, mut ancestors) = (Vec::new(), Vec::new());
+        let added = match &mut request {
+            Request::Submit(submission) => {
+                let added =
+                    put_in_front(self.ancestors_of(&submission.txs, chain), &mut submission.txs);
                 // Only `sendrawtransaction` does without the courier.
                 if !submission.by_courier {
                     sent.clone_from(&submission.txs);
@@ -64,13 +81,29 @@ impl Pairing {
                 submission.by_courier |= added > 0 || self.couriers_all;
                 added
             }
-            Call::Ladder(ladder) => self.add_parents(&mut ladder.parents, &ladder.children, chain),
-            Call::Test { txs, .. } => self.add_parents(txs, &[], chain),
-            _ => 0,
+            Request::Ladder(ladder) => {
+                ancestors =
+                    self.ancestors_of(&[&*ladder.parents, &ladder.children].concat(), chain);
+                let mut shared = ancestors.clone();
+                for rung in (0..ladder.children.len()).filter(|_| !ancestors.is_empty()) {
+                    let own = self.ancestors_of(&ladder.package(rung), chain);
+                    shared.retain(|tx| own.contains(tx));
+                }
+                ancestors.retain(|tx| !shared.contains(tx));
+                put_in_front(shared, &mut ladder.parents)
+            }
+            Request::Abandon(_) | Request::Import(_) => 0,
         };
-        if added > 0 || !sent.is_empty() {
-            self.open.insert(id, OpenCall { sent, added });
-        }
+        let is_lone = sent.len() == added + 1;
+        self.open.insert(id, OpenCall { sent, added });
+        Paired { request, ancestors, is_lone }
+    }
+
+    /// The same, for a package that is only to be judged.
+    pub fn pair_test(&mut self, id: CallId, txs: &mut Vec<Tx>, chain: &dyn ChainView, now: Moment) {
+        self.forget_while(|oldest, _| now - oldest > REMEMBER_FOR);
+        let added = put_in_front(self.ancestors_of(txs, chain), txs);
+        self.open.insert(id, OpenCall { sent: Vec::new(), added });
     }
 
     /// Notes a refusal for fee, and takes the added parents out of an acceptance.
@@ -89,13 +122,13 @@ impl Pairing {
         }
     }
 
-    /// Puts the remembered, unconfirmed ancestors of `txs` and `children` in front of `txs`, and
-    /// returns their number. It stops once the package is too large to be accepted.
-    fn add_parents(&self, txs: &mut Vec<Tx>, children: &[Tx], chain: &dyn ChainView) -> usize {
-        if self.refused.is_empty() || txs.len() + children.len() > 2 * MAX_TXS {
-            return 0;
+    /// The remembered, unconfirmed ancestors of `txs`, furthest first. It stops once the package is
+    /// too large to be accepted.
+    fn ancestors_of(&self, txs: &[Tx], chain: &dyn ChainView) -> Vec<Tx> {
+        if self.refused.is_empty() || txs.len() > 2 * MAX_TXS {
+            return Vec::new();
         }
-        let mut family: Vec<&Tx> = txs.iter().chain(children).collect();
+        let mut family: Vec<&Tx> = txs.iter().collect();
         let (own, mut next) = (family.len(), 0);
         while let Some(&tx) = family.get(next) {
             for (parent, _) in tx.outpoints().filter_map(|spent| self.refused.get(&spent.txid)) {
@@ -108,10 +141,7 @@ impl Pairing {
             }
             next += 1;
         }
-        let parents: Vec<Tx> = family[own..].iter().rev().copied().cloned().collect();
-        let added = parents.len();
-        txs.splice(..0, parents);
-        added
+        family[own..].iter().rev().copied().cloned().collect()
     }
 
     fn remember(&mut self, tx: Tx, now: Moment) {
@@ -133,6 +163,13 @@ impl Pairing {
             }
         }
     }
+}
+
+/// Returns how many were added.
+fn put_in_front(parents: Vec<Tx>, txs: &mut Vec<Tx>) -> usize {
+    let added = parents.len();
+    txs.splice(..0, parents);
+    added
 }
 
 /// Makes a verdict describe the package without its first `count` members.
@@ -157,10 +194,9 @@ mod tests {
     fn refuse(pairing: &mut Pairing, tx: &Tx, reason: Reason, at_s: u64) -> Submission {
         let now = Moment::START + Duration::from_secs(at_s);
         let submission = Submission { txs: vec![tx.clone()], max_feerate: None, by_courier: false };
-        let mut call = Call::Submit(submission);
-        pairing.handle_call(CallId(0), &mut call, &MemoryView::new(), now);
+        let paired = pairing.pair(CallId(0), Request::Submit(submission), &MemoryView::new(), now);
         pairing.handle_reply(CallId(0), &mut Reply::Judged(Err(Refusal::new(reason, ""))), now);
-        let Call::Submit(submission) = call else { unreachable!() };
+        let Request::Submit(submission) = paired.request else { unreachable!() };
         submission
     }
 
