@@ -1,11 +1,23 @@
 # invalidation-is-forgotten
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** lost data
 - **Cases:** `invalidation_acknowledged_on_a_full_disk_is_lost`, `invalidateblock_that_succeeded_outlasts_a_restart`, `invalidateblock_outlasts_damage_to_the_chain`
-- **Tests:** none
+- **Tests:** `an_invalidation_is_refused_unless_it_is_on_the_disk`, `an_invalidation_outlasts_the_chain`, `a_ruling_outlasts_a_start_over`
 
-## Known issue
+## How it showed
 
-`invalidateblock` does not outlast a full disk or a start-over.
+`invalidateblock` succeeded on a full disk, and after a restart the block was the tip again. A node that fetched its chain again also forgot every invalidation.
+
+## Cause
+
+The operator's word was only a flag in the chain's log, which is written in the background and is given up when it is damaged.
+
+## Fix
+
+It is written first, as the empty file `chain/HASH.invalid`, and takes effect once that is synced. Starting over leaves those files. A start applies each to the stored headers, or to the header when it comes again.
+
+## Cost
+
+Two syncs for each call. Invalidations by an older program have no such file.

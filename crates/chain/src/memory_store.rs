@@ -26,6 +26,7 @@ struct State {
     /// From height 1 up.
     active: Vec<Arc<Block>>,
     tip: Option<BlockHash>,
+    ruled_out: Vec<BlockHash>,
     is_full: bool,
 }
 
@@ -48,6 +49,11 @@ impl MemoryStore {
     /// Makes commits fail as on a full disk, or work again.
     pub fn set_full(&self, is_full: bool) {
         lock(&self.state).is_full = is_full;
+    }
+
+    fn writable(&self) -> Result<MutexGuard<'_, State>, StoreError> {
+        let state = lock(&self.state);
+        if state.is_full { Err(StoreError::Io("no space left".into())) } else { Ok(state) }
     }
 
     fn body(&self, hash: &BlockHash) -> Result<Arc<Block>, StoreError> {
@@ -74,7 +80,8 @@ impl State {
 impl ChainStore for MemoryStore {
     fn load(&self) -> Result<StoredChain, StoreError> {
         let state = lock(&self.state);
-        Ok(StoredChain { headers: state.headers.values().cloned().collect(), tip: state.tip })
+        let headers = state.headers.values().cloned().collect();
+        Ok(StoredChain { headers, tip: state.tip, ruled_out: state.ruled_out.clone() })
     }
 
     fn output(&self, outpoint: &OutPoint) -> Result<Option<StoredOutput>, StoreError> {
@@ -98,10 +105,7 @@ impl ChainStore for MemoryStore {
     }
 
     fn commit(&self, commit: &Commit) -> Result<(), StoreError> {
-        let mut state = lock(&self.state);
-        if state.is_full {
-            return Err(StoreError::Io("no space left".into()));
-        }
+        let mut state = self.writable()?;
         let records = commit.headers.iter().map(|record| (record.header.hash(), record.clone()));
         state.headers.extend(records);
         let bodies = commit.blocks.iter().map(|block| (block.hash(), self.library.share(block)));
@@ -119,9 +123,15 @@ impl ChainStore for MemoryStore {
         Ok(())
     }
 
+    fn rule_out(&self, hash: &BlockHash) -> Result<(), StoreError> {
+        self.writable()?.ruled_out.push(*hash);
+        Ok(())
+    }
+
     fn clear(&self) -> Result<(), StoreError> {
         let mut state = lock(&self.state);
-        *state = State { is_full: state.is_full, ..State::default() };
+        let ruled_out = std::mem::take(&mut state.ruled_out);
+        *state = State { ruled_out, is_full: state.is_full, ..State::default() };
         Ok(())
     }
 

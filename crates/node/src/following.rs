@@ -65,11 +65,11 @@ impl Node {
                 tracing::warn!(%hash, %error, "a builder signed an invalid block");
                 self.orders.note_invalid(hash, error);
             }
-            // Trying again cannot help, and would leave the node serving a stale tip for ever.
-            Some(ChainEvent::StoreFailed(damage @ StoreError::Damaged(_))) => {
-                self.outputs.push_back(Output::Stop(damage));
+            Some(ChainEvent::StoreFailed(error)) => self.handle_store_failure(error),
+            Some(ChainEvent::Decided(written)) => {
+                self.handle_decided(written.is_ok());
+                written.unwrap_or_else(|error| self.handle_store_failure(error));
             }
-            Some(ChainEvent::StoreFailed(error)) => tracing::error!(%error, "will try again"),
             Some(ChainEvent::Stranded) => {
                 tracing::warn!("the best branch undoes a pruned block: fetching the chain again");
                 self.outputs.push_back(Output::Restart);
@@ -77,6 +77,14 @@ impl Node {
             None => {}
         }
         self.drive_blocks(Blocks::advance);
+    }
+
+    fn handle_store_failure(&mut self, error: StoreError) {
+        match error {
+            // Trying again cannot help, and would leave the node serving a stale tip for ever.
+            StoreError::Damaged(_) => self.outputs.push_back(Output::Stop(error)),
+            _ => tracing::error!(%error, "will try again"),
+        }
     }
 
     pub(crate) fn handle_chain_timeout(&mut self) {

@@ -17,6 +17,7 @@ pub struct ChainJob(pub(super) Work);
 pub(super) enum Work {
     Move(Box<Move>),
     Save(Arc<dyn ChainStore>, Commit),
+    RuleOut(Arc<dyn ChainStore>, BlockHash),
     /// Freeing 180,000 transactions takes long enough to be noticed.
     Free(Vec<Arc<Block>>),
 }
@@ -31,6 +32,7 @@ pub(super) enum Done {
     FoundInvalid(HeaderId, BlockError),
     CouldNotRead(StoreError),
     Saved(Result<(), StoreError>),
+    RuledOut(Result<(), StoreError>),
     Freed,
 }
 
@@ -40,6 +42,7 @@ impl ChainJob {
         ChainOutcome(match self.0 {
             Work::Move(plan) => plan.run().unwrap_or_else(Done::CouldNotRead),
             Work::Save(store, commit) => Done::Saved(store.commit(&commit)),
+            Work::RuleOut(store, hash) => Done::RuledOut(store.rule_out(&hash)),
             Work::Free(blocks) => {
                 drop(blocks);
                 Done::Freed
@@ -50,7 +53,7 @@ impl ChainJob {
     /// Whether no tip depends on it. A store that is behind by several blocks may soon hold one back.
     pub fn can_wait(&self) -> bool {
         match &self.0 {
-            Work::Move(_) => false,
+            Work::Move(_) | Work::RuleOut(..) => false,
             Work::Save(_, commit) => {
                 matches!((&commit.steps[..], &commit.blocks[..]), ([Step::Connect(..)], [_]))
             }
@@ -68,7 +71,7 @@ impl ChainJob {
             Work::Save(_, commit) => {
                 commit.steps.iter().map(|step| u64::from(step.tx_count())).sum()
             }
-            Work::Free(_) => 0,
+            Work::RuleOut(..) | Work::Free(_) => 0,
         }
     }
 }
@@ -78,6 +81,7 @@ impl fmt::Debug for ChainJob {
         f.write_str(match self.0 {
             Work::Move(_) => "ChainJob::Move",
             Work::Save(..) => "ChainJob::Save",
+            Work::RuleOut(..) => "ChainJob::RuleOut",
             Work::Free(_) => "ChainJob::Free",
         })
     }

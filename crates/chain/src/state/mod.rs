@@ -1,6 +1,7 @@
 //! The chain that a node follows.
 
 mod coins;
+mod deciding;
 mod job;
 mod moving;
 mod next_tip;
@@ -10,13 +11,15 @@ mod tree;
 mod validate;
 mod witnesses;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bitcoin::{BlockHash, OutPoint, Txid};
 
 use coins::Coins;
 pub use coins::History;
+use deciding::Decision;
+pub use deciding::InvalidateError;
 use job::Done;
 pub use job::{ChainJob, ChainOutcome};
 pub use next_tip::NextTip;
@@ -60,6 +63,9 @@ pub struct Chain {
     is_reorganizing: bool,
     saving: Saving,
     pruning: Pruning,
+    decision: Option<Decision>,
+    /// Blocks that the operator ruled out before the chain was lost, until their headers come again.
+    unseen_ruled_out: BTreeSet<BlockHash>,
 }
 
 /// A body in memory: unsaved, or so recent that peers are likely to ask for it.
@@ -89,6 +95,9 @@ pub enum ChainEvent {
     Invalid(BlockHash, BlockError),
     /// The store failed. Nothing is lost, and the chain will try again.
     StoreFailed(StoreError),
+    /// The chain has taken [a block of our own](Chain::add_own_block) or [a ruling](Chain::rule_out), or
+    /// has dropped it because the store failed.
+    Decided(Result<(), StoreError>),
     /// The chain [is stranded](Chain::is_stranded), and must be opened again.
     Stranded,
 }
@@ -102,20 +111,6 @@ pub struct TipChange {
     pub connected: Vec<Arc<Block>>,
     /// What space cost in each of those.
     pub prices: Vec<BlockPrices>,
-}
-
-/// Why the operator may not invalidate a block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum InvalidateError {
-    /// No such header is known.
-    #[error("Block not found")]
-    Unknown,
-    /// It is the genesis block, or is pruned.
-    #[error("the block cannot be disconnected")]
-    Irreversible,
-    /// It is ruled out, but the tip cannot leave it until the store works again.
-    #[error("the chain's disk is failing")]
-    StorageFailed,
 }
 
 impl Chain {
@@ -150,7 +145,10 @@ impl Chain {
             is_reorganizing: false,
             saving: Saving::default(),
             pruning: Pruning::new(retention, pruned_height as u32),
+            decision: None,
+            unseen_ruled_out: BTreeSet::new(),
         };
+        chain.recall_rulings(stored.ruled_out);
         chain.choose_best();
         if chain.is_stranded() {
             pruning::start_over(&*chain.coins.store, &chain.tree)?;
@@ -166,12 +164,11 @@ impl Chain {
         if let Some(id) = self.tree.find(&header.hash()) {
             return Ok(id);
         }
-        header.verify(&self.params)?;
-        let parent = self.tree.find(&header.parent()).ok_or(BlockError::UnknownParent)?;
-        if header.header().time <= self.tree[parent].median_time() {
-            return Err(BlockError::TimeTooOld);
-        }
+        let parent = self.check_header(header)?;
         let id = self.tree.insert(header.clone(), parent);
+        if self.unseen_ruled_out.remove(&header.hash()) {
+            self.tree.invalidate(id);
+        }
         if !self.tree[id].is_invalid() && self.height_of(id) > self.height_of(self.best_header) {
             self.best_header = id;
         }
@@ -200,21 +197,10 @@ impl Chain {
         Ok(id)
     }
 
-    /// Rules out a block and its descendants on this node, for good. If it is in the active chain,
-    /// jobs follow that move the tip.
-    pub fn invalidate(&mut self, hash: &BlockHash) -> Result<(), InvalidateError> {
-        let id = self.tree.find(hash).ok_or(InvalidateError::Unknown)?;
-        if self.is_active(id) && self.height_of(id) <= self.pruned_height() {
-            return Err(InvalidateError::Irreversible);
-        }
-        self.tree.invalidate(id);
-        self.choose_best();
-        Ok(())
-    }
-
     /// The next piece of work, if any can start.
     pub fn poll_job(&mut self) -> Option<ChainJob> {
-        self.plan_move().or_else(|| self.plan_save()).or_else(|| self.plan_free()).map(ChainJob)
+        let work = self.plan_move().or_else(|| self.plan_ruling());
+        work.or_else(|| self.plan_save()).or_else(|| self.plan_free()).map(ChainJob)
     }
 
     /// Takes the outcome of a job.
@@ -230,6 +216,11 @@ impl Chain {
             Done::CouldNotRead(error) => {
                 self.mover = Worker::Resting;
                 Some(ChainEvent::StoreFailed(error))
+            }
+            Done::RuledOut(result) => Some(ChainEvent::Decided(self.finish_decision(result))),
+            Done::Saved(result) if self.saving.has_own_block => {
+                let result = self.finish_save(result);
+                Some(ChainEvent::Decided(self.finish_decision(result)))
             }
             Done::Saved(result) => match self.finish_save(result) {
                 Ok(()) => (self.is_stranded() && self.is_saved()).then_some(ChainEvent::Stranded),
@@ -352,6 +343,16 @@ impl Chain {
     /// Roughly how much room the chain takes in its store.
     pub fn size_on_disk(&self) -> u64 {
         self.coins.store.size_bytes()
+    }
+
+    /// Returns its parent.
+    fn check_header(&self, header: &SignedHeader) -> Result<HeaderId, BlockError> {
+        header.verify(&self.params)?;
+        let parent = self.tree.find(&header.parent()).ok_or(BlockError::UnknownParent)?;
+        if header.header().time <= self.tree[parent].median_time() {
+            return Err(BlockError::TimeTooOld);
+        }
+        Ok(parent)
     }
 
     fn height_of(&self, id: HeaderId) -> u32 {

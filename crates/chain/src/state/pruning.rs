@@ -64,7 +64,8 @@ impl Chain {
         let Pruning { retention, wanted_height, needed_height, .. } = self.pruning;
         let (tip, mut pruned) = (self.tip_id(), Vec::new());
         // A reorganization, running or due, may need any body that is left.
-        if !self.is_pruning() || self.is_reorganizing || !self.tree.leads_to(tip, self.best) {
+        let may_turn_back = self.is_reorganizing || self.decision.is_some();
+        if !self.is_pruning() || may_turn_back || !self.tree.leads_to(tip, self.best) {
             return pruned;
         }
         let first_of_last = |blocks: u32| (self.height_of(tip) + 1).saturating_sub(blocks);

@@ -29,6 +29,7 @@ pub(super) struct Saving {
     headers: Vec<HeaderId>,
     bodies: Vec<HeaderId>,
     steps: usize,
+    pub(super) has_own_block: bool,
     /// Bodies that are pruned in the tree and not yet in the store.
     to_delete: Vec<BlockHash>,
     has_failed: bool,
@@ -66,8 +67,9 @@ impl Chain {
     pub(super) fn plan_save(&mut self) -> Option<Work> {
         // A block that is being validated waits for its step, so that it costs one sync, not two.
         let has_steps = !self.coins.unsaved.is_empty();
-        let is_worthwhile =
-            has_steps || (self.tree.has_news() && (self.mover != Worker::Busy || !self.has_room()));
+        let is_worthwhile = has_steps
+            || self.has_own_block()
+            || (self.tree.has_news() && (self.mover != Worker::Busy || !self.has_room()));
         if self.saving.worker != Worker::Idle || !is_worthwhile {
             return None;
         }
@@ -75,7 +77,7 @@ impl Chain {
         self.saving.to_delete.extend(pruned.iter().map(|id| self.tree[*id].hash()));
         let headers = self.tree.take_changed();
         let unsaved = || self.held.iter().filter(|(_, body)| !body.is_saved);
-        let commit = Commit {
+        let mut commit = Commit {
             headers: headers.iter().map(|id| self.tree[*id].record().clone()).collect(),
             blocks: unsaved().map(|(_, body)| body.block.clone()).collect(),
             steps: self.coins.unsaved.clone(),
@@ -83,6 +85,7 @@ impl Chain {
             tip: self.tree[self.tip_id()].hash(),
         };
         self.saving.bodies = unsaved().map(|(id, _)| *id).collect();
+        self.saving.has_own_block = self.put_own_block_in(&mut commit);
         self.saving.headers = headers;
         self.saving.steps = commit.steps.len();
         self.saving.worker = Worker::Busy;

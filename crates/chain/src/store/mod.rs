@@ -50,6 +50,9 @@ pub trait ChainStore: Send + Sync {
     /// one, and may add more.
     fn commit(&self, commit: &Commit) -> Result<(), StoreError>;
 
+    /// Notes durably that the operator has ruled out a block. That outlasts the loss of all commits.
+    fn rule_out(&self, hash: &BlockHash) -> Result<(), StoreError>;
+
     /// Forgets every commit. Nothing else uses the store meanwhile.
     fn clear(&self) -> Result<(), StoreError>;
 
@@ -64,6 +67,8 @@ pub struct StoredChain {
     pub headers: Vec<HeaderRecord>,
     /// The block that the coins are as of. `None` if nothing was ever committed.
     pub tip: Option<BlockHash>,
+    /// The blocks that were [ruled out](ChainStore::rule_out).
+    pub ruled_out: Vec<BlockHash>,
 }
 
 /// One atomic write, applied in the order of its fields.

@@ -40,7 +40,7 @@ pub enum BlockRefusal {
     /// It is kept, but another branch has as much work.
     #[error("the block is not on the best branch")]
     Inconclusive,
-    /// The disk has been failing for so long that the chain cannot go on without it.
+    /// The disk is failing, and a builder shows no block that it has not written.
     #[error("the chain cannot be saved")]
     StorageFailed,
 }

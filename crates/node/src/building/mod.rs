@@ -76,7 +76,18 @@ struct Order {
 enum Stage {
     Waiting,
     Assembling,
-    Connecting { id: HeaderId, block: Arc<Block>, is_trusted: bool, error: Option<BlockError> },
+    /// Nobody sees a block before it is on the disk, or a restart could lose what others build on.
+    Writing {
+        block: Arc<Block>,
+        is_trusted: bool,
+    },
+    Connecting {
+        id: HeaderId,
+        block: Arc<Block>,
+        is_trusted: bool,
+        error: Option<BlockError>,
+    },
+    WritingRuling,
     Invalidating,
 }
 
@@ -101,6 +112,14 @@ impl Orders {
     /// Whether the chain holds a block that a client filled, and that may yet prove invalid.
     pub(crate) fn has_untrusted_block(&self) -> bool {
         matches!(self.stage, Stage::Connecting { is_trusted: false, .. })
+    }
+
+    /// Whether the first order is a client's, for a block on whatever is the tip.
+    fn is_for_any_tip(&self) -> bool {
+        matches!(
+            self.queue.front(),
+            Some(Order { client: Some(_), call: BlockCall::Generate { .. } })
+        )
     }
 
     pub(crate) fn note_invalid(&mut self, hash: BlockHash, found: BlockError) {
@@ -144,6 +163,25 @@ impl Node {
             Err(refusal) => self.finish_order(Reply::Block(Err(refusal))),
         }
         self.follow();
+    }
+
+    /// Takes the news that the chain has the first order's block or ruling on its disk, or has dropped it.
+    pub(crate) fn handle_decided(&mut self, is_written: bool) {
+        let refused = |refusal| Reply::Block(Err(refusal));
+        match std::mem::replace(&mut self.orders.stage, Stage::Waiting) {
+            Stage::Writing { block, is_trusted } if is_written => {
+                let Some(id) = self.chain.tree().find(&block.hash()) else {
+                    return self.finish_order(refused(BlockError::InvalidParent.into()));
+                };
+                // One that was overtaken meanwhile is made again, from the new tip.
+                if self.chain.best_block() == id || !self.orders.is_for_any_tip() {
+                    self.orders.stage = Stage::Connecting { id, block, is_trusted, error: None };
+                }
+            }
+            Stage::Writing { .. } => self.finish_order(refused(BlockRefusal::StorageFailed)),
+            _ if is_written => self.orders.stage = Stage::Invalidating,
+            _ => self.finish_order(Reply::Invalidated(Err(InvalidateError::StorageFailed))),
+        }
     }
 
     pub(crate) fn poll_pulse_timeout(&self) -> Moment {
@@ -205,7 +243,7 @@ impl Node {
         let is_over = chain.is_settled() && (chain.is_saved() || chain.is_store_failing());
         match &self.orders.stage {
             Stage::Waiting => self.start_first_order(is_behind),
-            Stage::Assembling => None,
+            Stage::Assembling | Stage::Writing { .. } | Stage::WritingRuling => None,
             Stage::Connecting { .. } | Stage::Invalidating if !is_over && !chain.is_stuck() => None,
             Stage::Connecting { id, block, error, .. } => Some(Reply::Block(match error {
                 Some(error) => Err(error.clone().into()),
@@ -223,16 +261,16 @@ impl Node {
         let draft = self.orders.draft.take();
         let source = match &mut self.orders.queue.front_mut()?.call {
             BlockCall::Invalidate(hash) => {
-                if let Err(error) = self.chain.invalidate(hash) {
+                if let Err(error) = self.chain.rule_out(hash) {
                     return Some(Reply::Invalidated(Err(error)));
                 }
-                self.orders.stage = Stage::Invalidating;
-                return self.advance_first_order(is_behind);
+                self.orders.stage = Stage::WritingRuling;
+                return None;
             }
             _ if self.orders.key.is_none() => {
                 return Some(Reply::Block(Err(BlockRefusal::NotABuilder)));
             }
-            _ if self.chain.is_stuck() => {
+            _ if self.chain.is_store_failing() => {
                 return Some(Reply::Block(Err(BlockRefusal::StorageFailed)));
             }
             BlockCall::Submit(bytes) => Source::Bytes(std::mem::take(bytes)),
@@ -287,8 +325,8 @@ impl Node {
             }
         };
         let verified = vec![is_trusted; block.txs().len()];
-        let id = self.chain.add_block(block.clone(), verified)?;
-        self.orders.stage = Stage::Connecting { id, block, is_trusted, error: None };
+        self.chain.add_own_block(block.clone(), verified)?;
+        self.orders.stage = Stage::Writing { block, is_trusted };
         Ok(None)
     }
 

@@ -9,10 +9,10 @@ use ferro_relay::Moment;
 
 use crate::rig::{Rig, network};
 
-const BUILDER: usize = 0;
-const RELAY: usize = 1;
+pub const BUILDER: usize = 0;
+pub const RELAY: usize = 1;
 
-fn run(rig: &mut Rig) {
+pub fn run(rig: &mut Rig) {
     run_ms(rig, 5_000);
 }
 
@@ -21,7 +21,7 @@ fn run_ms(rig: &mut Rig, ms: u64) {
     while rig.turn(end).is_some() {}
 }
 
-fn call(rig: &mut Rig, host: usize, call: Call) -> Reply {
+pub fn call(rig: &mut Rig, host: usize, call: Call) -> Reply {
     rig.call(host, call);
     run(rig);
     rig.replies.pop_back().expect("the call is answered").1

@@ -29,6 +29,7 @@ mod ledger;
 mod log;
 mod merge;
 mod recent;
+mod rulings;
 mod run;
 mod secret;
 #[cfg(test)]
@@ -167,6 +168,10 @@ impl ChainStore for DiskChainStore {
         writer.commit(commit).map_err(|fault| self.report(fault))?;
         self.publish(&writer);
         Ok(())
+    }
+
+    fn rule_out(&self, hash: &BlockHash) -> Result<(), StoreError> {
+        rulings::add(&self.path, hash).map_err(|error| self.report(Fault::Io(error)))
     }
 
     fn clear(&self) -> Result<(), StoreError> {

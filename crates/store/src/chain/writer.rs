@@ -16,6 +16,7 @@ use super::ledger::{self, Flags};
 use super::log::{self, LogRecord};
 use super::merge::Merge;
 use super::recent::Pointers;
+use super::rulings;
 use super::run::Run;
 use super::secret::Secret;
 use crate::dir::{create_dir, sync_dir};
@@ -105,7 +106,8 @@ impl Writer {
         if end != self.log_bytes {
             return Err(Fault::Damaged("the log fails its checksum"));
         }
-        Ok(StoredChain { headers: headers.into_values().collect(), tip })
+        let ruled_out = rulings::list(&self.dir)?;
+        Ok(StoredChain { headers: headers.into_values().collect(), tip, ruled_out })
     }
 
     /// Writes and syncs `commit`. If that fails, it gives back the room that it took.

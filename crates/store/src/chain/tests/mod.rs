@@ -188,6 +188,16 @@ fn the_pages_of_a_forgotten_run_do_not_pass_for_those_of_a_later_one() {
 }
 
 #[test]
+fn a_ruling_outlasts_a_start_over() {
+    let fixture = Fixture::new(16, 2);
+    let tip = fixture.store.load().unwrap().tip.unwrap();
+    fixture.store.rule_out(&tip).unwrap();
+    fixture.store.clear().unwrap();
+    let stored = fixture.reopen().store.load().unwrap();
+    assert_eq!((stored.tip, stored.ruled_out), (None, vec![tip]));
+}
+
+#[test]
 fn runs_stay_few_and_pruned_blocks_go() {
     let mut fixture = Fixture::new(10, 0);
     for _ in 0..100 {
