@@ -1,11 +1,27 @@
 # ladder-counts-old-blocks
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** wrong answer
 - **Cases:** `blocks_from_before_a_ladder_existed_count_against_it`, `block_on_its_way_costs_a_new_ladder_nothing`, `ladder_pays_its_top_rung_after_a_false_start`
-- **Tests:** none
+- **Tests:** `only_the_blocks_that_were_made_after_a_ladder_count_against_it`, `blocks_that_are_fetched_again_after_a_false_start_cost_no_rung`, `a_block_on_its_way_costs_a_new_ladder_nothing_even_after_a_restart`, `a_tip_that_dips_on_its_way_up_costs_only_the_height_that_it_gains`
 
-## Known issue
+## How it showed
 
-It pays a rung for each block from before it existed, or that is fetched again.
+A node that was five blocks behind took a ladder, caught up, and showed rung 5. One that had lost its chain and wrongly thought itself caught up paid a rung for each block that it fetched again.
+
+## Cause
+
+A ladder counted how far its own node's tip had risen, and began again from any lower tip. The allowance for blocks on their way applied only when the rung rose.
+
+## Fix
+
+The counted height falls only when a running node's blocks are invalidated. Below it, a block counts only if it is dated after those that were counted.
+
+A ladder also notes a [cutoff](../../crates/node/src/saved/ladder/cutoff.rs) when it is first shown, and when anything but a block raises it. A block is older than that if its header was already known, or if its timestamp says so. Timestamps alone were not enough: blocks that come quickly are dated ahead of the clock. Those count as old for ten seconds, if the node was out of touch or followed a copy. Starting the count at the best header would have let a builder stop it, with headers that have no blocks.
+
+The checker of fault runs demanded a rung for a block that was older than the ladder. It now demands one only for newer blocks.
+
+## Cost
+
+Ladders now depend on clocks a little. If a node's is a block interval fast, or a builder's that slow, a ladder skips the climbs of one half minute after it is saved or outbid. Its deadline goes by height alone. A node that is cut off without knowing it still counts the blocks of its last two seconds.

@@ -1,11 +1,23 @@
 # ladder-shows-no-rung
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Cases:** none
-- **Tests:** none
+- **Tests:** `seeds_that_once_failed_pass`
 
-## Known issue
+## How it showed
 
-Its alarm ignores the price that is held after a reorganization.
+In seed 11566 of the model, a ladder showed no rung although one was acceptable. The usual run never got that far.
+
+## Cause
+
+After a reorganization a relay saves at a held price, which can fall while the going price stays. The ladder's alarm for a falling price was compared with the going price.
+
+## Fix
+
+It is compared with the price at which the relay saves. The tests now replay every seed on record that ever failed.
+
+## Cost
+
+Those seeds add about two seconds to the tests.

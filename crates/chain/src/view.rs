@@ -36,6 +36,11 @@ pub trait ChainView {
     /// The median time of the block at `height`, which is at most the tip's.
     fn median_time_at(&self, height: u32) -> u32;
 
+    /// The timestamp of that block. A view that keeps none gives the least that it can have been.
+    fn time_at(&self, height: u32) -> u32 {
+        self.median_time_at(height.saturating_sub(1)) + 1
+    }
+
     /// A transaction that is confirmed at `min_height` or above, if its block can be read.
     fn confirmed_tx(&self, _txid: &Txid, _min_height: u32) -> Option<Tx> {
         None

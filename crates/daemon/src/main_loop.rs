@@ -138,6 +138,8 @@ impl MainLoop {
 
     /// Hangs up on peers and callers, and waits for the writes that are under way.
     pub(crate) fn finish(mut self) -> Result<Exit, StoreError> {
+        self.node.prepare_to_stop();
+        self.carry_out();
         self.start_writes();
         drop((self.transport, self.requests, self.callers));
         drop(self.storage);

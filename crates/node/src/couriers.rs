@@ -48,7 +48,7 @@ impl Node {
                     .drive_endpoint(|endpoint, cx| endpoint.handle_message(link, message, cx));
             }
             (Direction::Outbound, CourierMessage::Prices(report)) => {
-                self.going.handle_report(peer.id, *report);
+                self.going.handle_report(peer.id, link, *report);
             }
             (Direction::Outbound, CourierMessage::Arrivals(arrivals)) => {
                 return self.fallback.handle_arrivals(link, arrivals, self.clock.now);

@@ -112,6 +112,7 @@ impl Node {
             self.courier.handle_peer_down(peer.link, self.clock.now);
             self.endpoint.handle_peer_down(peer.link);
             self.reporter.handle_peer_down(peer.link);
+            self.going.handle_link_down(peer.id, peer.link);
             self.arrival_feed
                 .iter_mut()
                 .for_each(|arrival_feed| arrival_feed.unsubscribe(peer.link));

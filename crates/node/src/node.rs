@@ -103,11 +103,14 @@ impl Node {
         let couriers_all = settings.courier.every_transaction;
         let saved = SavedSettings { couriers_all, ..settings.saved };
         let saved = Saved::load(&saved, disk.saved, &chain, seeds.random())?;
-        let going = GoingPrice::new(pool.limits().min_relay_feerate(), chain.recent_prices());
         let me = peers.membership();
         let builders: Vec<_> =
             me.network.published.iter().copied().filter(|it| it.id != me.id).collect();
         let courier = &settings.courier;
+        let reporters =
+            (if courier.enabled { builders.len() } else { 0 }, me.network.builders.len());
+        let going =
+            GoingPrice::new(pool.limits().min_relay_feerate(), reporters, chain.recent_prices());
         let keeps_watch = courier.enabled && courier.when_gossip_fails && !orders.can_sign();
         let monitor = DeliveryMonitor::new(
             if keeps_watch { builders.len() } else { 0 },

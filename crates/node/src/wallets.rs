@@ -45,6 +45,12 @@ impl Node {
         Ok(self.saved.kept_out(txid, &self.pool, &self.chain)?.into_iter().next())
     }
 
+    /// Asks for the writes that should not be lost at a stop. No input may follow.
+    pub fn prepare_to_stop(&mut self) {
+        self.saved.handle_stop();
+        self.saved.drain_outputs(&mut self.outputs);
+    }
+
     /// Gives the saved packages an input.
     pub(crate) fn drive_saved<T>(
         &mut self,
@@ -56,7 +62,7 @@ impl Node {
             is_out_of_touch: !self.is_builder()
                 && (self.clock.now < self.in_touch_from || !self.blocks.knows_a_peers_tip()),
             is_builder: self.is_builder(),
-            going_price: self.going_price(),
+            going_price: self.ladder_price(),
             saving_price: self.saving_price(),
             pool: &mut self.pool,
             chain: &self.chain,

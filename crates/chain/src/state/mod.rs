@@ -414,6 +414,10 @@ impl ChainView for Chain {
         self.tree[self.active[height as usize]].median_time()
     }
 
+    fn time_at(&self, height: u32) -> u32 {
+        self.tree[self.active[height as usize]].header().header().time
+    }
+
     fn confirmed_tx(&self, txid: &Txid, min_height: u32) -> Option<Tx> {
         let TxLocation { height, index } =
             self.locate(txid).filter(|it| it.height >= min_height)?;

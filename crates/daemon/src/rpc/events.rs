@@ -30,7 +30,7 @@ pub enum Logged {
 impl From<Event> for Logged {
     fn from(event: Event) -> Self {
         match event.kind {
-            EventKind::Saved => Self::Saved(event.txids),
+            EventKind::Saved { ahead_of: None } => Self::Saved(event.txids),
             EventKind::Confirmed { height } => Self::Confirmed(event.txids, height),
             EventKind::Ended(ending) => Self::Ended(event.txids, ending),
             _ => Self::Other(Arc::new(event)),
@@ -41,7 +41,7 @@ impl From<Event> for Logged {
 impl From<Logged> for Event {
     fn from(logged: Logged) -> Self {
         match logged {
-            Logged::Saved(txids) => Self { txids, kind: EventKind::Saved },
+            Logged::Saved(txids) => Self { txids, kind: EventKind::Saved { ahead_of: None } },
             Logged::Confirmed(txids, height) => {
                 Self { txids, kind: EventKind::Confirmed { height } }
             }
@@ -71,7 +71,11 @@ pub(super) async fn stream(
 
 fn describe(event: &Event) -> Value {
     let mut data = match &event.kind {
-        EventKind::Saved | EventKind::Restored | EventKind::Revived | EventKind::Delivered => {
+        EventKind::Saved { ahead_of: Some(block) } => json!({"ahead_of": block}),
+        EventKind::Saved { .. }
+        | EventKind::Restored
+        | EventKind::Revived
+        | EventKind::Delivered => {
             json!({})
         }
         EventKind::Displaced { txid, by } => json!({"txid": txid, "by": raw(by)}),

@@ -98,7 +98,7 @@ fn pool(page: &mut Page, node: &Node) {
         sat_per_vbyte(node.going_price()));
     page.add("ferro_builders_floor_sat_per_vbyte", "The median of their floors; NaN with no reports.",
         node.builders_report().map_or(f64::NAN, |report| sat_per_vbyte(report.floor)));
-    page.add("ferro_price_reports", "Builders that have reported since the block before last.",
+    page.add("ferro_price_reports", "Builders whose price reports are current.",
         node.report_count() as f64);
     page.add("ferro_block_price_sat_per_vbyte", "The median price of the last three blocks.",
         sat_per_vbyte(node.recent_block_price()));

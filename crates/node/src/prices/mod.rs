@@ -27,6 +27,11 @@ impl Node {
         if self.is_builder() { self.going_price() } else { self.going.saving_price() }
     }
 
+    /// The going price, if there is evidence enough for a ladder to climb to it.
+    pub fn ladder_price(&self) -> FeeRate {
+        if self.is_builder() { self.going_price() } else { self.going.ladder_price() }
+    }
+
     /// A feerate that this node takes from a wallet, and that has lately got into blocks.
     pub(crate) fn usual_price(&self) -> FeeRate {
         self.pool.entry_price().lower(self.saving_price()).higher(self.recent_block_price())
@@ -47,12 +52,12 @@ impl Node {
         self.going.recent_block_price()
     }
 
-    /// The lower medians of the builders' current reports, if there are any.
+    /// The lower medians of the builders' current reports, if a quorum has reported.
     pub fn builders_report(&self) -> Option<Report> {
         self.going.reported()
     }
 
-    /// How many builders have reported since the block before last.
+    /// How many builders' reports are current.
     pub fn report_count(&self) -> usize {
         self.going.report_count()
     }

@@ -18,9 +18,9 @@ pub(crate) struct Context<'a> {
     pub(crate) is_out_of_touch: bool,
     /// Whether this pool's template is a builder's. A relay's says nothing about the next block.
     pub(crate) is_builder: bool,
-    /// The least feerate that the builders take for their next block.
+    /// The least feerate that the builders take for their next block, as far as that is proved.
     pub(crate) going_price: FeeRate,
-    /// The least at which a relay saves what its own floor refuses. It is never above the going price.
+    /// The least at which a relay saves what its own floor refuses.
     pub(crate) saving_price: FeeRate,
 }
 

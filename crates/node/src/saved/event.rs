@@ -25,7 +25,10 @@ pub struct Event {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum EventKind {
     /// It is on disk. Unless `Waiting` follows, it is in the pool.
-    Saved,
+    Saved {
+        /// For a ladder, a block that was already on its way, and so costs it no rung.
+        ahead_of: Option<BlockHash>,
+    },
     /// The pool dropped some of it.
     Displaced {
         /// The first of its transactions to go.
@@ -80,7 +83,7 @@ impl EventKind {
     /// A stable name.
     pub fn as_str(&self) -> &'static str {
         match self {
-            Self::Saved => "saved",
+            Self::Saved { .. } => "saved",
             Self::Displaced { .. } => "displaced",
             Self::Waiting(_) => "waiting",
             Self::Restored => "restored",

@@ -13,8 +13,8 @@
 //! | [`disk`] | The format, and the writes that nobody waits for. |
 //! | [`index`], [`catalog`], [`cache`] | A small entry for every record, and a way to find it; the transactions of the pooled and the best. |
 //! | [`records`] | Those, in step. |
-//! | [`ladder`] | Where each ladder stands, and which rung it should show. |
 //! | [`work_queue`], [`scanner`], [`rechecker`] | Who is due for a look: by blockers, by blocks, and in turn. |
+//! | [`ladder`] | Where each ladder stands, and which rung it should show. |
 //! | [`checks`] | Who waits for signatures to be verified. |
 //! | [`reconciler`] | One look at one record. |
 //! | [`wakeups`], [`loader`], [`status`], [`listing`] | News from the rest of the node, a start, and reads. |
@@ -117,6 +117,7 @@ impl Saved {
             checks: Checks::new(Owner::Reconciler),
             restores: settings.restore,
         };
+        reconciler.ladders.set_height(chain.tip().height);
         let calls = Calls::new(loader::load(&mut reconciler, chain)?, settings, seed);
         let schedule = Schedule::new(if settings.restore { settings.rechecks_per_s } else { 0 });
         Ok(Self { reconciler, calls, schedule })
@@ -157,6 +158,7 @@ impl Saved {
         connected: Vec<Arc<dyn BlockContents>>,
         cx: &Context<'_>,
     ) {
+        self.reconciler.ladders.set_height(cx.tip_height());
         // The block scanner must hear if a block that it holds is undone.
         if !self.reconciler.records.catalog.is_empty() || !self.reconciler.scanner.is_idle() {
             wakeups::tip_changed(&mut self.reconciler, undone, connected, cx);
@@ -183,6 +185,11 @@ impl Saved {
     pub(crate) fn handle_timeout(&mut self, cx: &mut Context<'_>) {
         self.reconciler.records.store.start_background_writes(cx.clock.now);
         self.schedule.run_slice(&mut self.reconciler, cx);
+    }
+
+    /// The node is stopping, so a ladder's rung cannot wait for its turn to be written.
+    pub(crate) fn handle_stop(&mut self) {
+        self.reconciler.records.store.write_all_now();
     }
 
     pub(crate) fn poll_timeout(&self, is_ready: bool, tip_height: u32) -> Moment {

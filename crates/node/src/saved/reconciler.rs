@@ -9,6 +9,7 @@ use std::sync::Arc;
 use ferro_chain::{ChainView, Tx, Txid};
 use ferro_pool::blockers::Blockers;
 use ferro_pool::{Reason, Refusal};
+use ferro_relay::Moment;
 use ferro_relay::gossip::Package;
 
 use super::ancestors::{find_tx, missing_from, pooled_tx};
@@ -90,8 +91,23 @@ impl Reconciler {
         if note.is_abandoned {
             self.withdraw(slot);
         }
-        self.work_queue.make_due(self.records.catalog.rank(slot));
+        self.make_due(slot);
         slot
+    }
+
+    /// Gives a record a look as soon as its turn comes.
+    pub(super) fn make_due(&mut self, slot: RecordSlot) {
+        self.work_queue.make_due(self.records.catalog.rank(slot), self.ladders.urgency(slot));
+    }
+
+    /// Gives it one a little later.
+    pub(super) fn defer(&mut self, slot: RecordSlot, now: Moment) {
+        self.work_queue.defer(slot, self.ladders.urgency(slot), now);
+    }
+
+    /// Whether another record's signatures can be verified now.
+    pub(super) fn can_check(&self) -> bool {
+        self.checks.len() < MAX_CHECKS
     }
 
     /// Gives a record a whole look. If it `is_new`, a client has just submitted it.
@@ -108,7 +124,7 @@ impl Reconciler {
                 self.place(judged, is_new, cx)
             }
             Ok(_) => {}
-            Err(_) => self.work_queue.defer(slot, cx.clock.now),
+            Err(_) => self.defer(slot, cx.clock.now),
         }
     }
 
@@ -170,11 +186,13 @@ impl Reconciler {
         if self.ladders.get(slot).is_some_and(|climb| !climb.is_on_top()) {
             // What its relatives pay is part of its feerate.
             blockers.add_clusters_around(&txs, cx.pool);
-            blockers.next_block = true;
         }
-        self.work_queue.wait(slot, &blockers, cx.clock.now);
+        match blockers.is_incomplete {
+            true => self.defer(slot, cx.clock.now),
+            false => self.work_queue.wait(slot, &blockers),
+        }
         if has_climbed {
-            let ahead_of = self.ladders.get(slot).and_then(|climb| climb.ahead_of());
+            let ahead_of = self.ladders.get(slot).and_then(|climb| climb.ahead_of(cx));
             self.emit(slot, &record, EventKind::Climbed { rung, ahead_of });
             self.records.catalog.update(slot, |entry| entry.told = Told::Nothing);
         }
@@ -212,7 +230,8 @@ impl Reconciler {
         record: &Arc<Record>,
         cx: &Context<'_>,
     ) {
-        self.emit(slot, record, EventKind::Saved);
+        let ahead_of = self.ladders.get(slot).and_then(|climb| climb.ahead_of(cx));
+        self.emit(slot, record, EventKind::Saved { ahead_of });
         let Entry { state, told, .. } = self.records.catalog[slot];
         if told == Told::Waiting {
             self.records.catalog.update(slot, |entry| entry.told = Told::Displaced);
@@ -315,10 +334,9 @@ impl Reconciler {
         let txs: Vec<Tx> = outlook.rungs.iter().flat_map(|rung| rung.unconfirmed.clone()).collect();
         match cx.pool.signature_check(&txs, cx.chain) {
             None => return false,
-            Some(check) if self.checks.len() < MAX_CHECKS => {
-                self.checks.push(check, Checked::Record(slot))
-            }
-            Some(_) => self.work_queue.defer(slot, cx.clock.now),
+            Some(check) if self.can_check() => self.checks.push(check, Checked::Record(slot)),
+            Some(_) => (self.work_queue)
+                .await_check(self.records.catalog.rank(slot), self.ladders.urgency(slot)),
         }
         true
     }
@@ -413,7 +431,7 @@ impl Reconciler {
         if self.records.catalog[*slot].state.settled_height().is_some() {
             let forget = |it: &mut Entry| (it.state, it.told) = (State::Unjudged, Told::Nothing);
             self.records.catalog.update(*slot, forget);
-            self.work_queue.make_due(self.records.catalog.rank(*slot));
+            self.make_due(*slot);
             self.emit(*slot, record, EventKind::Revived);
         }
     }
@@ -446,7 +464,11 @@ impl Reconciler {
             climb.resume(cx.clock.now);
         }
         climb.catch_up(record, cx);
+        // A price that is not proved must not raise it by ruling out its rung, either.
+        let saving_price = cx.saving_price;
+        cx.saving_price = saving_price.lower(cx.going_price);
         let choice = choose(outlook, &climb, cx);
+        cx.saving_price = saving_price;
         climb.show(choice.rung, cx);
         self.set_climb(slot, climb, choice.alarm, cx.chain);
         choice.blockers

@@ -46,7 +46,8 @@ pub(super) fn answer(
     match cx.pool.test(&rival, cx.chain, Options { quote: true, ..Options::default() }) {
         Err(refusal) if !refusal.reason.is_fee() => {
             let check = cx.pool.signature_check_for(&refusal, &rival, cx.chain);
-            if let Some(check) = check.filter(|_| reconciler.checks.len() < MAX_CHECKS) {
+            // Imports can keep all their places for minutes, so rivals have as many again.
+            if let Some(check) = check.filter(|_| reconciler.checks.len() < 2 * MAX_CHECKS) {
                 reconciler.checks.push(check, Checked::Rival(loser, rival));
             }
         }
@@ -72,10 +73,10 @@ fn outbid(reconciler: &mut Reconciler, slot: RecordSlot, elsewhere: &mut Pool, c
     let rung = (climb.shown()..climb.rung_count()).find(gets_in);
     let Some(rung) = rung.filter(|rung| *rung > climb.least()) else { return };
     if elsewhere.contains(&record.rungs()[rung].child.txid()) {
-        climb.follow_copy(rung as u8, cx.clock.now);
+        climb.follow_copy(rung as u8, cx);
     } else {
         climb.outbid(rung as u8, cx);
     }
     reconciler.set_climb(slot, climb, None, cx.chain);
-    reconciler.work_queue.make_due(reconciler.records.catalog.rank(slot));
+    reconciler.make_due(slot);
 }

@@ -6,7 +6,6 @@ use ferro_relay::Moment;
 use super::catalog::{RecordSlot, State};
 use super::context::Context;
 use super::event::Ending;
-use super::ladder::choice::safe_price;
 use super::rechecker::Rechecker;
 use super::reconciler::Reconciler;
 use super::records::Records;
@@ -44,14 +43,12 @@ impl Schedule {
         }
         let now = cx.clock.now;
         if reconciler.ladders.poll_timeout() <= now {
-            reconciler
-                .work_queue
-                .make_all_due(reconciler.ladders.check_market(safe_price(cx).into(), now));
+            reconciler.work_queue.make_all_due(reconciler.ladders.check_market(cx));
         }
         reconciler.work_queue.begin_slice(&reconciler.records.catalog, cx.pool, now);
         let mut work = 0;
         while work < WORK_PER_SLICE
-            && let Some(slot) = reconciler.work_queue.next(cx.pool, now)
+            && let Some(slot) = reconciler.work_queue.next(cx.pool, reconciler.can_check(), now)
         {
             work += self.look(slot, reconciler, cx);
         }
@@ -84,7 +81,8 @@ impl Schedule {
             Moment::START
         } else {
             let may_miss = catalog.stats().waiting > 0 || ladders.nearest_deadline().is_some();
-            let looks_at = work_queue.poll_timeout().min(ladders.poll_timeout());
+            let looks_at =
+                work_queue.poll_timeout(reconciler.can_check()).min(ladders.poll_timeout());
             looks_at.min(self.rechecker.poll_timeout(may_miss))
         }
     }
@@ -111,7 +109,7 @@ impl Schedule {
                     tracing::error!(%error, "a saved package cannot be read; will try again");
                 }
                 reconciler.work_queue.remove(reconciler.records.catalog.rank(slot));
-                reconciler.work_queue.defer(slot, cx.clock.now);
+                reconciler.defer(slot, cx.clock.now);
             }
         }
         let was_offered = reconciler.records.catalog.get(slot).is_some_and(|entry| entry.is_open());
@@ -150,7 +148,7 @@ fn read_blocks(reconciler: &mut Reconciler, cx: &Context<'_>) {
     reconciler.scanner.read_slice(&reconciler.records, |slot| woken.push(slot));
     woken.dedup();
     for slot in woken {
-        reconciler.work_queue.make_due(reconciler.records.catalog.rank(slot));
+        reconciler.make_due(slot);
         // Its look is far off, and by then the height of a conflict would be forgotten.
         if !cx.is_ready {
             _ = reconciler.records.get(slot).and_then(|record| reconciler.judge(slot, record, cx));

@@ -172,8 +172,14 @@ pub(super) fn kept_out(
     Ok(Vec::new())
 }
 
+/// What beats the going price needs no more fee, whatever this pool would ask.
 fn why_out(txs: &[Tx], cx: &mut Context<'_>) -> Option<Refusal> {
-    connected_parts(txs)
-        .iter()
-        .find_map(|part| cx.dry_run(part, true).map_or_else(Some, |it| it.kept_out))
+    let mut kept_out = None;
+    for part in connected_parts(txs) {
+        match cx.dry_run(&part, true) {
+            Ok(verdict) => kept_out = kept_out.or(verdict.kept_out),
+            Err(refusal) => return Some(refusal),
+        }
+    }
+    kept_out.map(|refusal| Refusal { shortfall_sat: None, ..refusal })
 }

@@ -16,6 +16,7 @@ use super::context::Context;
 use super::event::EventKind;
 use super::reconciler::Reconciler;
 use super::scanner::BlockContents;
+use super::work_queue::Urgency;
 
 /// After this many looks in a row that changed nothing, a record no longer answers each change at once.
 const PROMPT_WAKINGS: u8 = 4;
@@ -70,6 +71,12 @@ pub(super) fn tip_changed(
     }
     reconciler.scanner.handle_tip_change(undone, connected, cx.tip_height(), &reconciler.records);
     reconciler.work_queue.handle_block();
+    // Whatever else a ladder waits for, a block may have passed it over or brought its deadline.
+    let Reconciler { ladders, work_queue, records, .. } = reconciler;
+    work_queue.make_all_due(ladders.climbing());
+    ladders
+        .pressing()
+        .for_each(|it| work_queue.make_due(records.catalog.rank(it), Urgency::Pressing));
 }
 
 /// The records have caught up with a new tip. If the block left out our best packages, they may
@@ -110,9 +117,9 @@ pub(super) fn builders_answered(
         reconciler.set_climb(slot, climb, None, cx.chain);
         // The look also puts it back among those that a higher price wakes.
         if climb.least() > least {
-            reconciler.work_queue.make_due(reconciler.records.catalog.rank(slot));
+            reconciler.make_due(slot);
         } else {
-            reconciler.work_queue.defer(slot, cx.clock.now);
+            reconciler.defer(slot, cx.clock.now);
         }
     }
 }
@@ -125,9 +132,9 @@ fn wake(reconciler: &mut Reconciler, slot: RecordSlot, now: Moment) {
         return;
     }
     if entry.vain_wakings < PROMPT_WAKINGS {
-        reconciler.work_queue.make_due(reconciler.records.catalog.rank(slot));
+        reconciler.make_due(slot);
     } else {
-        reconciler.work_queue.defer(slot, now);
+        reconciler.defer(slot, now);
     }
 }
 

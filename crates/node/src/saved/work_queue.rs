@@ -19,10 +19,20 @@ const PACE: Duration = Duration::from_micros(250);
 /// How many records of the backlog are put in order in one turn: about half a millisecond.
 const BACKLOG_PER_SLICE: usize = if cfg!(test) { 2 } else { 2_048 };
 
+/// A watchtower can have a million records due, and all may pay more than the one that cannot wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Urgency {
+    /// A ladder in the last blocks before its deadline.
+    Pressing,
+    Usual,
+}
+
 /// The records that need a look, now or when something changes.
 #[derive(Debug)]
 pub(super) struct WorkQueue {
-    due: BTreeSet<Rank>,
+    due: BTreeSet<(Urgency, Rank)>,
+    /// Records that wait until their signatures can be verified.
+    unchecked: BTreeSet<(Urgency, Rank)>,
     /// Records that fell due all at once, and have yet to take their places in `due`.
     backlog: Vec<RecordSlot>,
     deferred: BTreeSet<(Moment, RecordSlot)>,
@@ -38,6 +48,7 @@ impl WorkQueue {
     pub(super) fn new(seed: u64) -> Self {
         Self {
             due: BTreeSet::new(),
+            unchecked: BTreeSet::new(),
             backlog: Vec::new(),
             deferred: BTreeSet::new(),
             deferred_until: BTreeMap::new(),
@@ -47,8 +58,13 @@ impl WorkQueue {
         }
     }
 
-    pub(super) fn make_due(&mut self, rank: Rank) {
-        self.due.insert(rank);
+    pub(super) fn make_due(&mut self, rank: Rank, urgency: Urgency) {
+        self.due.insert((urgency, rank));
+    }
+
+    /// Gives a record a look when there is room to verify it.
+    pub(super) fn await_check(&mut self, rank: Rank, urgency: Urgency) {
+        self.unchecked.insert((urgency, rank));
     }
 
     /// Makes any number of records due, a slice at a time.
@@ -56,11 +72,12 @@ impl WorkQueue {
         self.backlog.extend(slots);
     }
 
-    /// Gives a record a look a little later, and stops watching for it until then.
-    pub(super) fn defer(&mut self, slot: RecordSlot, now: Moment) {
+    /// Gives a record a look a little later, and stops watching for it until then. The line can be
+    /// minutes long, so a pressing one does not join it.
+    pub(super) fn defer(&mut self, slot: RecordSlot, urgency: Urgency, now: Moment) {
         if !self.deferred_until.contains_key(&slot) {
-            let last = self.deferred.last().map_or(now, |(until, _)| *until + PACE);
-            let until = last.max(now + REST);
+            let last = self.deferred.last().filter(|_| urgency == Urgency::Usual);
+            let until = last.map_or(now, |(until, _)| *until + PACE).max(now + REST);
             self.deferred.insert((until, slot));
             self.deferred_until.insert(slot, until);
             self.waits.remove(slot);
@@ -68,18 +85,17 @@ impl WorkQueue {
     }
 
     /// Watches what `blockers` lists, for a record that has just had its look.
-    pub(super) fn wait(&mut self, slot: RecordSlot, blockers: &Blockers, now: Moment) {
-        if blockers.is_incomplete {
-            self.defer(slot, now);
-        } else {
-            self.waits.insert(slot, blockers);
-        }
+    pub(super) fn wait(&mut self, slot: RecordSlot, blockers: &Blockers) {
+        self.waits.insert(slot, blockers);
     }
 
     /// Takes a record off every list, because it is having its look or has ended.
     pub(super) fn remove(&mut self, rank: Rank) {
         let slot = rank.1;
-        self.due.remove(&rank);
+        for urgency in [Urgency::Pressing, Urgency::Usual] {
+            self.due.remove(&(urgency, rank));
+            self.unchecked.remove(&(urgency, rank));
+        }
         self.waits.remove(slot);
         if let Some(until) = self.deferred_until.remove(&slot) {
             self.deferred.remove(&(until, slot));
@@ -104,7 +120,8 @@ impl WorkQueue {
     /// Prepares one turn's calls of [`next`](Self::next).
     pub(super) fn begin_slice(&mut self, catalog: &Catalog, pool: &Pool, now: Moment) {
         let slots = self.backlog.drain(self.backlog.len().saturating_sub(BACKLOG_PER_SLICE)..);
-        self.due.extend(slots.filter(|it| catalog.get(*it).is_some()).map(|it| catalog.rank(it)));
+        let ranks = slots.filter(|it| catalog.get(*it).is_some()).map(|it| catalog.rank(it));
+        self.due.extend(ranks.map(|rank| (Urgency::Usual, rank)));
         if self.backlog.is_empty() {
             self.backlog = Vec::new();
         }
@@ -115,11 +132,15 @@ impl WorkQueue {
     }
 
     /// The record to look at now. The caller must [`remove`](Self::remove) it.
-    pub(super) fn next(&mut self, pool: &Pool, now: Moment) -> Option<RecordSlot> {
+    pub(super) fn next(&mut self, pool: &Pool, can_check: bool, now: Moment) -> Option<RecordSlot> {
+        let pressing = self.due.first().filter(|(urgency, _)| *urgency == Urgency::Pressing);
+        if let Some((_, (_, slot))) = pressing.or(self.unchecked.first().filter(|_| can_check)) {
+            return Some(*slot);
+        }
         if let Some((_, slot)) = self.deferred.first().filter(|(until, _)| *until <= now) {
             return Some(*slot);
         }
-        let due = self.due.first().map(|(_, slot)| *slot);
+        let due = self.due.first().map(|(_, (_, slot))| *slot);
         self.is_rounds_turn = !self.is_rounds_turn;
         if self.is_rounds_turn || due.is_none() {
             self.waits.next_with_room(pool).or(due)
@@ -136,13 +157,14 @@ impl WorkQueue {
     /// Whether this record might have a look soon even if nothing more changed.
     pub(super) fn may_come_to(&self, slot: RecordSlot) -> bool {
         self.has_due()
+            || !self.unchecked.is_empty()
             || self.waits.wants_round()
             || self.waits.is_in_round()
             || self.deferred_until.contains_key(&slot)
     }
 
-    pub(super) fn poll_timeout(&self) -> Moment {
-        if self.has_due() || self.waits.is_in_round() {
+    pub(super) fn poll_timeout(&self, can_check: bool) -> Moment {
+        if self.has_due() || self.waits.is_in_round() || can_check && !self.unchecked.is_empty() {
             return Moment::START;
         }
         let deferred = self.deferred.first().map_or(Moment::NEVER, |(until, _)| *until);

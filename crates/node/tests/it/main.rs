@@ -4,6 +4,7 @@ mod blame;
 mod failing_disk;
 mod fallback;
 mod islands;
+mod ladders;
 mod model;
 mod reorganizations;
 mod rig;

@@ -55,7 +55,7 @@ impl Reporter {
         }
     }
 
-    /// The tip has moved. Couriers let old reports lapse, so all need a new one.
+    /// The tip has moved. Couriers of older nodes let old reports lapse, so all need a new one.
     pub fn handle_block(&mut self) {
         (self.last_round, self.settled_changes) = (None, None);
     }

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use super::draft::{Draft, Then, first_rung};
+use super::draft::{Draft, Then, first_rung, imported_progress};
 use super::request::{ImportOutcome, LadderVerdict};
 use crate::Reply;
 use crate::saved::catalog::{Entry, RecordSlot};
 use crate::saved::context::Context;
-use crate::saved::disk::format::{Note, Progress};
+use crate::saved::disk::format::Note;
+use crate::saved::disk::progress::Progress;
 use crate::saved::event::Ending;
 use crate::saved::reconciler::Reconciler;
 
@@ -22,7 +23,13 @@ pub(super) fn revise_note(
     let mut note =
         Note { progress: progress_before(draft.repeated(reconciler), reconciler), ..draft.note };
     first_rung(&draft.body.record, &mut note, ladder, ancestors, cx);
-    std::mem::replace(&mut draft.note, note) != note
+    // The rest changes with the clock, and can follow in the background.
+    let place = |Note { progress: it, .. }: Note| (it.shown, it.least, it.counted_height);
+    let has_moved = place(note) != place(draft.note);
+    if has_moved {
+        draft.note = note;
+    }
+    has_moved
 }
 
 /// Where the ladder that a call repeats stands. A new one was not shown, so no block has passed it over.
@@ -46,6 +53,10 @@ pub(super) fn commit(
     let (record, mut note) = (Arc::new(body.record), written);
     let is_submission = matches!(then, Then::Admit(_) | Then::Climb(..));
     let ending = if matches!(then, Then::Abandon) { Ending::Abandoned } else { Ending::Superseded };
+    if matches!(then, Then::Import) {
+        // The ladder that it repeats may have climbed during the write.
+        note.progress = imported_progress(note, wanted_before, reconciler);
+    }
     let reply = match then {
         Then::Admit(client_package) => {
             let verdict = cx.submit_package(&client_package).map(|it| it.accepted);

@@ -15,6 +15,7 @@ use crate::saved::ancestors::{find_tx, missing_from, parents, pooled_tx, recentl
 use crate::saved::catalog::RecordSlot;
 use crate::saved::context::{ClientPackage, Context, worst_chunk};
 use crate::saved::disk::format::{Body, EncodedTxs, Note};
+use crate::saved::disk::progress::Progress;
 use crate::saved::fate::{Fate, Outlook, RungOutlook};
 use crate::saved::ladder::choice::choose;
 use crate::saved::ladder::climb::Climb;
@@ -208,12 +209,7 @@ impl Draft {
             return Err(Reply::Imported(ImportOutcome::Superseded).into());
         }
         note.is_abandoned |= relations.is_superseded;
-        if let Some(climb) =
-            repeated(&relations, reconciler).and_then(|old| reconciler.ladders.get(old))
-            && climb.progress.least >= note.progress.least
-        {
-            note.progress = climb.progress;
-        }
+        note.progress = imported_progress(note, repeated(&relations, reconciler), reconciler);
         Ok(Self { body, note, relations, then: Then::Import })
     }
 }
@@ -267,6 +263,19 @@ pub(super) fn first_rung(
         rung,
         ClientPackage { is_verified: has_verified(record, &client_package.txs), ..client_package },
     )
+}
+
+/// Where an imported ladder stands, if it repeats one that is here.
+pub(super) fn imported_progress(
+    note: Note,
+    repeats: Option<RecordSlot>,
+    reconciler: &Reconciler,
+) -> Progress {
+    let Some(mut climb) = repeats.and_then(|old| reconciler.ladders.get(old)) else {
+        return note.progress;
+    };
+    climb.import(note.progress);
+    climb.progress
 }
 
 fn repeated(relations: &Relations, reconciler: &Reconciler) -> Option<RecordSlot> {

@@ -8,6 +8,7 @@ use ferro_chain::{BlockHash, ChainView, Tx};
 use ferro_relay::courier::Priority;
 use ferro_relay::wire::{Reader, WireError, Writer};
 
+use super::progress::{Progress, read_block, write_block};
 use crate::saved::order::{Order, Stamp};
 use crate::saved::record::{MAX_RUNGS, Record, Rung, Terms};
 
@@ -48,17 +49,6 @@ pub(in crate::saved) struct Note {
     /// The block that holds its conflict. The chain knows that a coin is spent, but not since when.
     pub conflict: Option<(u32, BlockHash)>,
     pub progress: Progress,
-}
-
-/// How far a ladder has climbed.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(in crate::saved) struct Progress {
-    /// The rung that the network is shown.
-    pub shown: u8,
-    /// The lowest rung that will do. One below it is shown only while no other is acceptable.
-    pub least: u8,
-    /// The tip up to which the blocks that passed it over are counted, while that matters.
-    pub counted_height: Option<u32>,
 }
 
 impl Serial {
@@ -155,15 +145,9 @@ impl Note {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let Progress { shown, least, counted_height } = self.progress;
         let mut bytes = Vec::new();
         bytes.u8(VERSION).flag(self.is_abandoned).flag(self.is_superseded);
-        bytes.flag(self.conflict.is_some());
-        if let Some((height, hash)) = self.conflict {
-            bytes.u32(height).bytes(hash.as_ref());
-        }
-        bytes.u8(shown).u8(least).flag(counted_height.is_some());
-        counted_height.map(|height| bytes.u32(height));
+        self.progress.write(write_block(&mut bytes, self.conflict));
         bytes
     }
 
@@ -172,25 +156,10 @@ impl Note {
         let (mut reader, version) = versioned(bytes)?;
         let is_abandoned = reader.flag()?;
         let is_superseded = version != BARE_VERSION && reader.flag()?;
-        let conflict = read_conflict(&mut reader)?;
-        let (shown, least) = (reader.u8()?, reader.u8()?);
-        if usize::from(shown.max(least)) >= rung_count {
-            return Err(WireError::Invalid("rung"));
-        }
-        let counted_height = reader.flag()?.then(|| reader.u32()).transpose()?;
-        let progress = Progress { shown, least, counted_height };
+        let conflict = read_block(&mut reader)?;
+        let progress = Progress::read(&mut reader, rung_count)?;
         reader.finish().map(|()| Self { is_abandoned, is_superseded, conflict, progress })
     }
-}
-
-pub(super) fn read_conflict(
-    reader: &mut Reader<'_>,
-) -> Result<Option<(u32, BlockHash)>, WireError> {
-    if !reader.flag()? {
-        return Ok(None);
-    }
-    // Both kinds of hash are 32 bytes in wire order.
-    Ok(Some((reader.u32()?, BlockHash::from_raw_hash(reader.txid()?.to_raw_hash()))))
 }
 
 fn versioned(bytes: &[u8]) -> Result<(Reader<'_>, u8), WireError> {

@@ -5,7 +5,8 @@ use ferro_chain::{BlockHash, Tx};
 use ferro_relay::courier::Priority;
 use ferro_relay::wire::{Reader, WireError};
 
-use super::format::{Body, EncodedTxs, Note, Progress, Serial, read_conflict};
+use super::format::{Body, EncodedTxs, Note, Serial};
+use super::progress::{Progress, read_block};
 use crate::saved::order::{Order, Stamp};
 use crate::saved::record::{MAX_RUNGS, Record, Rung, Terms};
 
@@ -71,7 +72,7 @@ impl OldRecord {
 
     pub fn apply_note(&mut self, bytes: &[u8]) -> Result<(), WireError> {
         let mut reader = Reader::new(&bytes[1..]);
-        self.conflict = read_conflict(&mut reader)?;
+        self.conflict = read_block(&mut reader)?;
         self.ancestors.extend(reader.list(usize::MAX, Reader::tx)?);
         let chosen_at = reader.flag()?.then(|| reader.u32()).transpose()?;
         self.rung.iter_mut().for_each(|rung| rung.chosen_at = chosen_at);
@@ -118,7 +119,8 @@ pub(in crate::saved) fn convert(old: &[OldRecord]) -> (Body, Note) {
         is_verified: false,
     };
     let counted_height = old[shown].rung.and_then(|rung| rung.chosen_at);
-    let progress = Progress { shown: shown as u8, least: shown as u8, counted_height };
-    let note = Note { conflict: old[shown].conflict, progress, ..Note::default() };
+    let (rung, conflict) = (shown as u8, old[shown].conflict);
+    let progress = Progress { shown: rung, least: rung, counted_height, ..Progress::default() };
+    let note = Note { conflict, progress, ..Note::default() };
     (Body::new(record, EncodedTxs::new(&confirmed)), note)
 }

@@ -2,6 +2,7 @@
 
 pub(super) mod format;
 pub(super) mod legacy;
+pub(super) mod progress;
 mod reader;
 mod store;
 

@@ -109,6 +109,15 @@ impl Store {
         self.writing = Some(BackgroundWrites { id, puts, deletions });
     }
 
+    /// Makes one last try at all that the background has yet to put. The deletions can be lost.
+    pub fn write_all_now(&mut self) {
+        let puts = self.puts.iter().map(|(key, bytes)| (*key, Some(bytes.to_vec())));
+        let changes: Vec<_> = puts.collect();
+        if !changes.is_empty() {
+            self.write(changes);
+        }
+    }
+
     /// Takes the outcome of any write. Returns whether a client waits for that one.
     pub fn handle_written(
         &mut self,

@@ -61,7 +61,7 @@ pub(in crate::saved) fn choose(outlook: &Outlook, climb: &Climb, cx: &mut Contex
 }
 
 /// A rung that pays more than this makes the next block.
-pub(in crate::saved) fn safe_price(cx: &Context<'_>) -> FeeRate {
+pub(super) fn safe_price(cx: &Context<'_>) -> FeeRate {
     if cx.is_builder { cx.pool.next_block_feerate() } else { cx.going_price }
 }
 

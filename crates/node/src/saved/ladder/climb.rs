@@ -1,6 +1,9 @@
 //! The lowest rung that a ladder may show, and the things that raise it: blocks, the deadline,
 //! builders' refusals, and copies on other nodes.
+//!
+//! A climb cannot be taken back, so each needs evidence that no single builder can make up.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use ferro_chain::BlockHash;
@@ -8,18 +11,18 @@ use ferro_pool::Refusal;
 use ferro_relay::Moment;
 use ferro_relay::courier::Receipts;
 
-use crate::saved::context::{Coming, Context};
-use crate::saved::disk::format::Progress;
+use crate::saved::context::Context;
+use crate::saved::disk::progress::{Cutoff, Progress};
 use crate::saved::record::Record;
 
 /// Only the top rung will do from this many blocks before the deadline.
-const BLOCKS_ON_TOP: u32 = 2;
-/// A rung can overtake the block that made another node climb to it. So a block that comes this soon
-/// after a copy's rung has not passed that rung over.
-const COPY_GRACE: Duration = Duration::from_secs(10);
+pub(super) const BLOCKS_ON_TOP: u32 = 2;
 /// A pool refills over about this long after a start. Meanwhile its template can lack room that the whole
 /// pool's has, because a large chunk fits for now. A climb cannot be taken back.
 const REFILL: Duration = Duration::from_secs(1);
+/// No more old blocks are expected this long after the first have been caught up with. Without
+/// a limit, a clock that is an hour fast would make an hour's blocks look old.
+const CATCHING_UP: Duration = Duration::from_secs(30);
 
 /// One ladder's place.
 #[derive(Clone, Copy, Debug)]
@@ -27,22 +30,12 @@ pub(in crate::saved) struct Climb {
     pub progress: Progress,
     pub deadline_height: u32,
     top: u8,
-    earlier: Option<EarlierRung>,
-    /// The highest rung to which one builder's refusal alone may raise the ladder, and the tip at
-    /// which that was decided.
-    lone_reach: Option<(u8, u32)>,
     /// Until when a builder's template is no reason to leave the rung that it shows.
     steady_until: Moment,
-}
-
-/// The rung that a ladder has just left, while blocks may still come that were made before it did.
-/// Those passed over this rung, and not the new one.
-#[derive(Clone, Copy, Debug)]
-struct EarlierRung {
-    rung: u8,
-    until: Moment,
-    /// The height and hash of the last such block, if it is known.
-    last: Option<(u32, BlockHash)>,
+    /// Until when its cutoffs hold.
+    cutoffs_until: Moment,
+    /// Whether this node's tip has been at the counted height since the node started.
+    has_been_level: bool,
 }
 
 impl Climb {
@@ -53,9 +46,9 @@ impl Climb {
             progress,
             deadline_height,
             top,
-            earlier: None,
-            lone_reach: None,
             steady_until: Moment::START,
+            cutoffs_until: Moment::NEVER,
+            has_been_level: false,
         })
     }
 
@@ -72,8 +65,9 @@ impl Climb {
     }
 
     /// The block that was already made, and is still on its way, when it came to its rung.
-    pub fn ahead_of(&self) -> Option<BlockHash> {
-        Some(self.earlier?.last?.1)
+    pub fn ahead_of(&self, cx: &Context<'_>) -> Option<BlockHash> {
+        let Progress { left, begun, .. } = self.progress;
+        left.map(|(_, cutoff)| cutoff).or(begun)?.awaited_block(cx)
     }
 
     pub fn is_on_top(&self) -> bool {
@@ -92,25 +86,14 @@ impl Climb {
 
     /// Takes account of the blocks since the last look, the deadline, and its own rungs in the pool.
     pub fn catch_up(&mut self, record: &Record, cx: &Context<'_>) {
-        let (pool, tip_height, now) = (&*cx.pool, cx.tip_height(), cx.clock.now);
-        let counted_height = self.progress.counted_height.replace(tip_height);
-        let passed = counted_height.map_or(0, |height| tip_height.saturating_sub(height));
-        let passed = u8::try_from(passed).unwrap_or(u8::MAX);
-        self.earlier.take_if(|it| it.until <= now || passed > 0 && it.is_on_other_branch(cx));
-        let reached = match &mut self.earlier {
-            Some(EarlierRung { rung, .. }) => {
-                *rung = rung.saturating_add(passed);
-                *rung
-            }
-            None => self.progress.shown.saturating_add(passed),
-        };
-        self.raise(reached);
-        self.earlier.take_if(|it| it.last.is_some_and(|(height, _)| height <= tip_height));
-        if tip_height.saturating_add(BLOCKS_ON_TOP) >= self.deadline_height {
+        let heights = self.take_uncounted(cx);
+        self.count(heights, cx);
+        if cx.tip_height().saturating_add(BLOCKS_ON_TOP) >= self.deadline_height {
             self.raise(self.top);
         }
-        if let Some(rung) = record.rungs().iter().position(|it| pool.contains(&it.child.txid())) {
-            self.follow_copy(rung as u8, now);
+        let mut rungs = record.rungs().iter();
+        if let Some(rung) = rungs.position(|it| cx.pool.contains(&it.child.txid())) {
+            self.follow_copy(rung as u8, cx);
         }
     }
 
@@ -121,16 +104,28 @@ impl Climb {
         // On the top rung there is no need to count the blocks that pass it over, which saves
         // writing a note for each.
         if self.is_on_top() {
-            self.progress.counted_height = None;
+            self.settle(None);
         }
     }
 
     /// The chain has settled the ladder, so blocks no longer pass it over.
     pub fn settle(&mut self, confirmed_rung: Option<usize>) {
-        if let Some(rung) = confirmed_rung {
-            (self.progress.shown, self.progress.least) = (rung as u8, rung as u8);
+        let Progress { shown, least, .. } = self.progress;
+        let (shown, least) = confirmed_rung.map_or((shown, least), |it| (it as u8, it as u8));
+        self.progress = Progress { shown, least, ..Progress::default() };
+    }
+
+    /// Takes what another node's copy of the ladder says, if that has climbed further.
+    pub fn import(&mut self, theirs: Progress) {
+        let ours = self.progress;
+        if theirs.least > ours.least {
+            self.progress = Progress {
+                counted_height: ours.counted_height.max(theirs.counted_height),
+                counted_s: ours.counted_s.max(theirs.counted_s),
+                lone_reach: ours.lone_reach.into_iter().chain(theirs.lone_reach).min(),
+                ..theirs
+            };
         }
-        (self.progress.counted_height, self.earlier) = (None, None);
     }
 
     /// Climbs when so many builders ask for more that 95% of them cannot hold the rung, and only as
@@ -145,60 +140,111 @@ impl Climb {
         builder_count: usize,
         cx: &Context<'_>,
     ) {
-        let (chain, now) = (cx.chain, cx.clock.now);
-        let rungs = record.rungs();
+        let (rungs, shown) = (record.rungs(), self.shown());
         let fees_sat: Vec<_> =
-            rungs.iter().map(|rung| record.fee_sat(&rung.child, chain)).collect();
-        let (shown, mut asked) = (self.shown(), Vec::new());
+            rungs.iter().map(|rung| record.fee_sat(&rung.child, cx.chain)).collect();
         // A price that no rung meets is ignored. Climbing would only cost more once the pin is gone.
         let rung_to_pay = |refusal: &Refusal| {
             let needed_sat = fees_sat[shown]?.saturating_add(refusal.shortfall_sat.unwrap_or(1));
             fees_sat.iter().position(|fee_sat| fee_sat.is_some_and(|it| it >= needed_sat))
         };
-        for (_, refusal) in receipts.refusing.iter().filter(|(_, it)| it.reason.is_fee()) {
-            // One builder is believed here, because it can only name a rung that some node has
-            // already broadcast.
-            match rungs.iter().rposition(|rung| refusal.conflicts.contains(&rung.child.txid())) {
-                Some(own) if own > shown => self.follow_copy(own as u8, now),
-                _ => asked.extend(rung_to_pay(refusal).map(|rung| rung as u8)),
-            }
-        }
+        // A builder that names a higher rung asks for that one. It proves nothing: a txid covers no
+        // signature, and can be guessed.
+        let request = |refusal: &Refusal| match rungs
+            .iter()
+            .rposition(|rung| refusal.conflicts.contains(&rung.child.txid()))
+        {
+            Some(own) if own > shown => Some((own as u8, true)),
+            _ => Some((rung_to_pay(refusal)? as u8, false)),
+        };
+        let refusals = receipts.refusing.iter().filter(|(_, it)| it.reason.is_fee());
+        let mut asked: Vec<_> = refusals.filter_map(|(_, refusal)| request(refusal)).collect();
         asked.sort_unstable_by(|a, b| b.cmp(a));
         let is_rash = (2..20).contains(&builder_count)
-            && asked.first().is_some_and(|most| *most > self.lone_reach(chain.tip().height));
-        let ignored = builder_count / 20 + usize::from(is_rash);
-        if let Some(&rung) = asked.get(ignored) {
-            self.outbid(rung, cx);
+            && asked.first().is_some_and(|(most, _)| *most > self.lone_reach());
+        match asked.get(builder_count / 20 + usize::from(is_rash)) {
+            Some(&(rung, _)) if asked.contains(&(rung, true)) => self.follow_copy(rung, cx),
+            Some(&(rung, _)) => self.outbid(rung, cx),
+            None => {}
         }
     }
 
-    /// Moves to this rung because of a rival or the price. A block that is already on its way was
-    /// made earlier, so it does not count as passing the rung over. Nor do those that a node finds when it
-    /// is back in touch: a courier link can outlive its gossip links.
+    /// Moves to this rung because of a rival or the price.
     pub fn outbid(&mut self, rung: u8, cx: &Context<'_>) {
-        if let Some(Coming { height, hash, .. }) = cx.coming {
-            self.raise_ahead_of_blocks(rung, Some((height, hash)), cx.clock.now);
-        } else if cx.is_out_of_touch {
-            self.raise_ahead_of_blocks(rung, None, cx.clock.now);
-        } else if rung > self.progress.least {
-            (self.progress.least, self.earlier) = (rung, None);
-        }
+        self.raise_at(rung, Cutoff::now(cx));
     }
 
     /// The network already has this rung, from another node or by hand. It is no rival.
-    pub fn follow_copy(&mut self, rung: u8, now: Moment) {
-        self.raise_ahead_of_blocks(rung, None, now);
+    pub fn follow_copy(&mut self, rung: u8, cx: &Context<'_>) {
+        // One builder may have raised that copy, and must not get halfway again at each node.
+        if rung > self.progress.least {
+            self.lone_reach();
+        }
+        self.raise_at(rung, Cutoff::of_copy(cx));
     }
 
-    fn raise_ahead_of_blocks(&mut self, rung: u8, last: Option<(u32, BlockHash)>, now: Moment) {
-        if rung > self.progress.least {
-            let earlier = self.earlier.filter(|it| now < it.until);
-            self.earlier = Some(EarlierRung {
-                rung: earlier.map_or(self.progress.least, |it| it.rung),
-                until: now + COPY_GRACE,
-                last: last.filter(|_| earlier.is_none_or(|it| it.last.is_some())),
-            });
-            self.progress.least = rung;
+    /// The heights of the blocks that it has yet to count. A tip that is lower after a start, or on
+    /// its way to a higher one, will pass through blocks that were counted before.
+    fn take_uncounted(&mut self, cx: &Context<'_>) -> RangeInclusive<u32> {
+        let (tip_height, progress) = (cx.tip_height(), &mut self.progress);
+        let is_invalidated = self.has_been_level && cx.coming.is_none();
+        let counted = progress.counted_height.filter(|it| *it <= tip_height || !is_invalidated);
+        let counted = counted.unwrap_or_else(|| {
+            (progress.begun, progress.counted_s) = (Some(Cutoff::now(cx)), None);
+            self.cutoffs_until = Moment::NEVER;
+            tip_height
+        });
+        let mut first = counted.min(tip_height) + 1;
+        // If the counted blocks are lost for good, those in their place are dated later.
+        let is_later = |height| progress.counted_s.is_some_and(|it| cx.chain.time_at(height) > it);
+        while counted >= tip_height && first > 1 && is_later(first - 1) {
+            first -= 1;
+        }
+        self.has_been_level |= counted <= tip_height;
+        progress.counted_height = Some(counted.max(tip_height));
+        if progress.counted_s.is_some() || counted <= tip_height {
+            progress.counted_s = progress.counted_s.max(Some(cx.chain.time_at(tip_height)));
+        }
+        first..=tip_height
+    }
+
+    /// Each of these blocks costs one rung more than the rung that it passed over.
+    fn count(&mut self, heights: RangeInclusive<u32>, cx: &Context<'_>) {
+        if heights.is_empty() {
+            return;
+        }
+        let Progress { shown: mut reached, begun, left, lone_reach, .. } = self.progress;
+        let holds = cx.clock.now < self.cutoffs_until;
+        let (mut begun, mut left) = (begun.filter(|_| holds), left.filter(|_| holds));
+        let mut has_counted = false;
+        for height in heights {
+            if begun.is_some_and(|it| it.is_after_block(height, cx)) {
+                continue;
+            }
+            has_counted = true;
+            if let Some((rung, _)) = left.as_mut().filter(|it| it.1.is_after_block(height, cx)) {
+                *rung = self.top.min(*rung + 1);
+                reached = reached.max(*rung);
+            } else {
+                (reached, left) = (reached.saturating_add(1), None);
+                begun = begun.map(|it| Cutoff { doubt_until_s: 0, coming: None, ..it });
+            }
+        }
+        let lone_reach = lone_reach.filter(|_| !has_counted);
+        self.progress = Progress { begun, left, lone_reach, ..self.progress };
+        self.raise(reached);
+        if cx.coming.is_none() {
+            self.cutoffs_until = self.cutoffs_until.min(cx.clock.now + CATCHING_UP);
+        }
+    }
+
+    /// Raises it for something other than a block, so that older blocks count from the rung before.
+    fn raise_at(&mut self, rung: u8, cutoff: Cutoff) {
+        let Progress { least, left, .. } = &mut self.progress;
+        if rung > *least {
+            let merged = left.and_then(|(rung, earlier)| Some((rung, earlier.merged(cutoff)?)));
+            (*left, *least) = (merged.or(Some((*least, cutoff))), rung);
+            self.cutoffs_until = Moment::NEVER;
         }
     }
 
@@ -206,20 +252,9 @@ impl Climb {
         self.progress.least = self.progress.least.max(rung.min(self.top));
     }
 
-    /// The highest rung to which one builder alone can raise the ladder at this tip: halfway to the
-    /// top from where it stood when a builder first asked.
-    fn lone_reach(&mut self, tip_height: u32) -> u8 {
-        self.lone_reach.take_if(|(_, height)| *height != tip_height);
-        self.lone_reach.get_or_insert(((self.progress.shown + self.top).div_ceil(2), tip_height)).0
-    }
-}
-
-impl EarlierRung {
-    /// Whether the chain has grown by other blocks than those that were known to be on their way.
-    fn is_on_other_branch(&self, cx: &Context<'_>) -> bool {
-        self.last.is_some_and(|(height, hash)| match cx.chain.hash_at(height) {
-            Some(connected) => connected != hash,
-            None => cx.coming.is_none_or(|it| !it.extends_tip),
-        })
+    /// The highest rung to which one builder alone can raise the ladder before the next block:
+    /// halfway to the top from where it stood when a builder first asked.
+    fn lone_reach(&mut self) -> u8 {
+        *self.progress.lone_reach.get_or_insert((self.progress.shown + self.top).div_ceil(2))
     }
 }

@@ -1,10 +1,12 @@
 //! Fee ladders: alternative children of the same parents, of which the network is shown one at a time.
 //!
 //! [`climb`] keeps the lowest rung that will do, which blocks, builders, the deadline and copies on
-//! other nodes only ever raise. [`choice`] picks the rung to show, given that and the pool.
+//! other nodes only ever raise. [`cutoff`] says which blocks are too old to. [`choice`] picks the rung
+//! to show, given that and the pool.
 
 pub(super) mod choice;
 pub(super) mod climb;
+mod cutoff;
 pub(super) mod vetting;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,7 +16,9 @@ use ferro_relay::Moment;
 use ferro_relay::courier::Priority;
 
 use super::catalog::RecordSlot;
-use climb::Climb;
+use super::context::Context;
+use super::work_queue::Urgency;
+use climb::{BLOCKS_ON_TOP, Climb};
 
 /// How often the ladders that could still climb are compared with the price of the next block.
 const MARKET_CHECK: Duration = Duration::from_millis(500);
@@ -25,6 +29,10 @@ pub(super) struct Ladders {
     by_slot: BTreeMap<RecordSlot, Ladder>,
     /// The open ones, by deadline.
     deadlines: BTreeSet<(u32, RecordSlot)>,
+    /// Those of them that are below their top rungs.
+    climbing: BTreeSet<RecordSlot>,
+    /// A deadline up to this height calls for the top rung.
+    pressing_height: u32,
     alarms: BTreeSet<(Alarm, RecordSlot)>,
     next_check_at: Moment,
 }
@@ -65,6 +73,7 @@ impl Ladders {
     ) {
         self.remove(slot);
         self.deadlines.extend(is_open.then_some((climb.deadline_height, slot)));
+        self.climbing.extend((is_open && !climb.is_on_top()).then_some(slot));
         self.alarms.extend(alarm.map(|alarm| (alarm, slot)));
         self.by_slot.insert(slot, Ladder { climb, alarm });
     }
@@ -72,21 +81,48 @@ impl Ladders {
     pub(super) fn remove(&mut self, slot: RecordSlot) {
         let Some(Ladder { climb, alarm }) = self.by_slot.remove(&slot) else { return };
         self.deadlines.remove(&(climb.deadline_height, slot));
+        self.climbing.remove(&slot);
         alarm.map(|alarm| self.alarms.remove(&(alarm, slot)));
+    }
+
+    /// Notes the height that deadlines are compared with.
+    pub(super) fn set_height(&mut self, height: u32) {
+        self.pressing_height = height.saturating_add(BLOCKS_ON_TOP);
+    }
+
+    pub(super) fn urgency(&self, slot: RecordSlot) -> Urgency {
+        match self.by_slot.get(&slot) {
+            Some(it) if it.climb.deadline_height <= self.pressing_height => Urgency::Pressing,
+            _ => Urgency::Usual,
+        }
+    }
+
+    /// The open ladders that have a higher rung.
+    pub(super) fn climbing(&self) -> impl Iterator<Item = RecordSlot> {
+        self.climbing.iter().copied()
+    }
+
+    /// The open ladders that must be on their top rungs.
+    pub(super) fn pressing(&self) -> impl Iterator<Item = RecordSlot> {
+        let near = self.deadlines.iter().take_while(|(height, _)| *height <= self.pressing_height);
+        near.map(|(_, slot)| *slot)
     }
 
     pub(super) fn nearest_deadline(&self) -> Option<u32> {
         self.deadlines.first().map(|(height, _)| *height)
     }
 
-    /// Takes the ladders whose alarms `price` sets off. Those are at the two ends of the order.
-    pub(super) fn check_market(&mut self, price: Priority, now: Moment) -> Vec<RecordSlot> {
-        self.next_check_at = now + MARKET_CHECK;
+    /// Takes the ladders whose alarms the prices set off. Those are at the two ends of the order.
+    pub(super) fn check_market(&mut self, cx: &Context<'_>) -> Vec<RecordSlot> {
+        self.next_check_at = cx.clock.now + MARKET_CHECK;
+        // What makes the next block and what is saved under the floor can differ either way.
+        let rises = Alarm::RisesTo(choice::safe_price(cx).into());
+        let falls = Alarm::FallsTo(cx.saving_price.into());
         let mut slots = Vec::new();
-        while self.alarms.first().is_some_and(|(alarm, _)| *alarm <= Alarm::RisesTo(price)) {
+        while self.alarms.first().is_some_and(|(alarm, _)| *alarm <= rises) {
             slots.extend(self.alarms.pop_first().map(|(_, slot)| slot));
         }
-        while self.alarms.last().is_some_and(|(alarm, _)| *alarm >= Alarm::FallsTo(price)) {
+        while self.alarms.last().is_some_and(|(alarm, _)| *alarm >= falls) {
             slots.extend(self.alarms.pop_last().map(|(_, slot)| slot));
         }
         slots

@@ -21,12 +21,12 @@ impl Rig {
         listing.into_page()
     }
 
-    fn exports(&self) -> Vec<Vec<u8>> {
+    pub(super) fn exports(&self) -> Vec<Vec<u8>> {
         let export = |listed: &Listed| listed.export().unwrap().unwrap().bytes;
         self.list(Query::default(), 100).iter().map(export).collect()
     }
 
-    fn import(&mut self, bytes: &[u8]) -> ImportOutcome {
+    pub(super) fn import(&mut self, bytes: &[u8]) -> ImportOutcome {
         let call = self.call(Request::Import(Box::new(Import::decode(bytes).unwrap())));
         self.settle();
         let Some(Reply::Imported(outcome)) = self.replies.remove(&call) else {

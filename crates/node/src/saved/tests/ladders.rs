@@ -13,7 +13,11 @@ use crate::{BadLadder, LadderSubmission, LadderVerdict};
 const FEES_SAT: [u64; 5] = [2_000, 8_000, 32_000, 128_000, 512_000];
 
 impl Rig {
-    fn try_ladder(&mut self, children: &[Tx], deadline: u32) -> Result<LadderVerdict, BadLadder> {
+    pub(super) fn try_ladder(
+        &mut self,
+        children: &[Tx],
+        deadline: u32,
+    ) -> Result<LadderVerdict, BadLadder> {
         let (parents, children) = (vec![rescue(0, 1).0], children.to_vec());
         let ladder = LadderSubmission { parents, children, deadline_height: deadline };
         let call = self.call(Request::Ladder(ladder));
@@ -23,7 +27,7 @@ impl Rig {
     }
 
     /// The rung that the status names, whichever transaction it is asked about, and its state.
-    fn rung(&mut self) -> (usize, PackageState) {
+    pub(super) fn rung(&mut self) -> (usize, PackageState) {
         self.settle();
         let status = self.status(rescue(0, 1).0.txid()).expect("the ladder is saved");
         assert_eq!(self.status(rung(0).txid()).as_ref(), Some(&status));
@@ -31,14 +35,14 @@ impl Rig {
         (index.unwrap(), status.state)
     }
 
-    fn hear_quotes(&mut self, quotes_sat: &[u64], builder_count: usize) {
+    pub(super) fn hear_quotes(&mut self, quotes_sat: &[u64], builder_count: usize) {
         let refusal = Refusal::new(Reason::InsufficientFee, "");
         let quote =
             |sat: &u64| (NodeId([0; 32]), Refusal { shortfall_sat: Some(*sat), ..refusal.clone() });
         self.hear(quotes_sat.iter().map(quote).collect(), builder_count);
     }
 
-    fn hear(&mut self, refusing: Vec<(NodeId, Refusal)>, builder_count: usize) {
+    pub(super) fn hear(&mut self, refusing: Vec<(NodeId, Refusal)>, builder_count: usize) {
         let records = &self.saved.reconciler.records;
         let id =
             records.catalog.range(0..9).find_map(|(slot, _)| records.cache.parcel(slot)).unwrap();
@@ -48,11 +52,11 @@ impl Rig {
     }
 }
 
-fn rung(index: usize) -> Tx {
+pub(super) fn rung(index: usize) -> Tx {
     rescue(FEES_SAT[index], 1).1
 }
 
-fn with_ladder(limits: Limits, deadline: u32) -> Rig {
+pub(super) fn with_ladder(limits: Limits, deadline: u32) -> Rig {
     let mut rig = Rig::new(limits);
     let children: Vec<Tx> = (0..FEES_SAT.len()).map(rung).collect();
     rig.try_ladder(&children, deadline).unwrap().verdict.unwrap();

@@ -4,6 +4,7 @@
 
 mod calls;
 mod copies;
+mod ladder_guards;
 mod ladders;
 mod old_format;
 mod scenarios;
@@ -74,7 +75,7 @@ impl Rig {
     }
 
     fn with<T>(&mut self, act: impl FnOnce(&mut Saved, &mut Context<'_>) -> T) -> T {
-        let clock = Clock { now: self.now, unix_ms: 0 };
+        let clock = Clock { now: self.now, unix_ms: self.now.as_micros() / 1_000 };
         let mut cx = Context {
             is_builder: self.going_price.is_none(),
             going_price: self.going_price.unwrap_or(self.pool.next_block_price()),

@@ -204,7 +204,7 @@ impl History {
                 format!("    event: {} {}", event.kind.as_str(), it.catalog.names(&txs))
             });
             match event.kind {
-                EventKind::Saved | EventKind::Restored | EventKind::Climbed { .. } => {
+                EventKind::Saved { .. } | EventKind::Restored | EventKind::Climbed { .. } => {
                     self.span.arrivals.push(txs)
                 }
                 EventKind::Displaced { by, .. } if !by.is_empty() => self.span.arrivals.push(by),

@@ -14,6 +14,7 @@ mod checks;
 mod copies;
 mod history;
 mod ledger;
+mod liars;
 mod maker;
 mod mining;
 mod record;
@@ -28,7 +29,8 @@ use rand::rngs::SmallRng;
 use checks::Violation;
 use copies::Copies;
 use history::History;
-use search::{Trial, search};
+use liars::Liars;
+use search::{Trial, replay, search};
 
 #[test]
 fn one_node_keeps_its_promises() {
@@ -38,6 +40,18 @@ fn one_node_keeps_its_promises() {
 #[test]
 fn copies_of_a_ladder_climb_as_one() {
     search::<Copies>(3_200);
+}
+
+#[test]
+fn a_ladder_pays_what_it_must_among_liars_and_faults() {
+    search::<Liars>(3_200);
+}
+
+/// Every seed that has ever broken a promise. Add to the file, and remove none.
+#[test]
+fn seeds_that_once_failed_pass() {
+    let seeds = include_str!("failed-seeds.txt").split_whitespace();
+    replay::<History>(&Vec::from_iter(seeds.map(|seed| seed.parse().expect("a number"))));
 }
 
 impl Trial for History {

@@ -35,8 +35,7 @@ struct Finding {
 pub fn search<T: Trial>(default_steps: u64) {
     let all: Vec<u64> = (0..T::STEPS).collect();
     if let Some(seed) = variable("FERRO_SEED") {
-        let Some(Violation { kind, .. }) = run::<T>(seed, &all, false).violation else { return };
-        panic!("{}", explain::<T>(seed, &kind));
+        return replay::<T>(&[seed]);
     }
     let wanted_steps = variable("FERRO_STEPS").unwrap_or(default_steps);
     let first_seed = variable("FERRO_FIRST_SEED").unwrap_or(0);
@@ -76,6 +75,16 @@ pub fn search<T: Trial>(default_steps: u64) {
         println!("         the first seeds are {seeds:?}");
     }
     assert_eq!(failed, 0, "each kind is explained above");
+}
+
+/// Runs the histories of these seeds, and tells the first that breaks a promise.
+pub fn replay<T: Trial>(seeds: &[u64]) {
+    let all: Vec<u64> = (0..T::STEPS).collect();
+    for &seed in seeds {
+        if let Some(Violation { kind, .. }) = run::<T>(seed, &all, false).violation {
+            panic!("{}", explain::<T>(seed, &kind));
+        }
+    }
 }
 
 struct Outcome {

@@ -1,6 +1,7 @@
 //! A few real nodes wired together in memory, under virtual time, run one input at a time.
 
 mod disk;
+mod liar;
 mod members;
 mod stranger;
 
@@ -16,6 +17,7 @@ use ferro_relay::wire::Message;
 use ferro_relay::{Clock, CloseReason, Contact, LinkAction, LinkId, Moment};
 
 pub use disk::{Health, SavedDisk};
+pub use liar::Liar;
 pub use members::{builder_key, contact, network};
 
 /// The wall clock when a rig starts: early in 2027.
@@ -33,6 +35,8 @@ pub struct Rig {
     pub carries_parcels: bool,
     /// If this is set, every push is answered with the claim that this keeps it out.
     pub claimed_rival: Option<Package>,
+    /// A builder whose reports and receipts are forged.
+    pub liar: Option<Liar>,
     /// How long a message between hosts takes.
     pub delay: Duration,
     /// Replies that nobody has taken yet, oldest first.
@@ -86,6 +90,7 @@ impl Rig {
             carries_gossip: true,
             carries_parcels: true,
             claimed_rival: None,
+            liar: None,
             delay: Duration::ZERO,
             replies: VecDeque::new(),
             to_strangers: None,
@@ -151,7 +156,12 @@ impl Rig {
     /// Gives one node one input, unless nothing happens by `end`. Returns which node it was.
     pub fn turn(&mut self, end: Moment) -> Option<usize> {
         let next = self.inbox.iter().position(|(host, _)| !self.hosts[*host].is_paused);
-        let (host, input) = next.and_then(|at| self.inbox.remove(at)).or_else(|| self.wait(end))?;
+        let (mut host, mut input) =
+            next.and_then(|at| self.inbox.remove(at)).or_else(|| self.wait(end))?;
+        while self.hosts[host].is_paused {
+            self.inbox.push_back((host, input));
+            (host, input) = self.wait(end)?;
+        }
         self.deliver(host, input);
         Some(host)
     }
@@ -237,6 +247,7 @@ impl Rig {
                     _ => false,
                 };
                 if let Some(&(to, link)) = self.links.get(&(host, link)).filter(|_| !is_dropped) {
+                    let message = self.forge(host, (to, link), message);
                     self.queue_at(self.now + self.delay, to, Input::Message(link, message));
                 } else if let Some(heard) = self.to_strangers.as_mut().filter(|_| !is_dropped) {
                     heard.push(((host, link), message));

@@ -51,7 +51,8 @@ impl<'a> Reader<'a> {
         self.expander = Some(Box::default());
     }
 
-    pub(super) fn rest(&self) -> &'a [u8] {
+    /// What has not been read.
+    pub fn rest(&self) -> &'a [u8] {
         self.rest
     }
 

@@ -1,0 +1,110 @@
+//! How far a ladder has climbed. All of it is in the ladder's note, so that no start, repeat or
+//! import makes a block count twice or gives a builder a second say.
+
+use ferro_chain::BlockHash;
+use ferro_relay::wire::{Reader, WireError, Writer};
+
+/// How far a ladder has climbed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(in crate::saved) struct Progress {
+    /// The rung that the network is shown.
+    pub shown: u8,
+    /// The lowest rung that will do. One below it is shown only while no other is acceptable.
+    pub least: u8,
+    /// The tip up to which the blocks that passed it over are counted, while that matters.
+    pub counted_height: Option<u32>,
+    /// The latest timestamp of such a tip, if it is known.
+    pub counted_s: Option<u32>,
+    /// When it was first shown, while older blocks may still come. Those cost it nothing.
+    pub begun: Option<Cutoff>,
+    /// The rung that it has just left, and when. Older blocks passed that one over, and not the new one.
+    pub left: Option<(u8, Cutoff)>,
+    /// The highest rung to which one builder alone may raise it before the next block.
+    pub lone_reach: Option<u8>,
+}
+
+/// A moment, in terms that tell which blocks were made before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(in crate::saved) struct Cutoff {
+    /// Those with a timestamp under this were.
+    pub before_s: u32,
+    /// So were those that come before this time, with a timestamp that tells nothing.
+    pub doubt_until_s: u32,
+    /// So was this block, whose header had arrived, and so were its ancestors.
+    pub coming: Option<(u32, BlockHash)>,
+}
+
+impl Progress {
+    /// What follows the height is left out if it is empty, as it is in the notes of older nodes.
+    pub fn write(&self, bytes: &mut Vec<u8>) {
+        let Self { shown, least, counted_height, counted_s, begun, left, lone_reach } = *self;
+        bytes.u8(shown).u8(least);
+        write_some(bytes, counted_height, Writer::u32);
+        if *self != (Self { shown, least, counted_height, ..Self::default() }) {
+            write_some(bytes, counted_s, Writer::u32);
+            write_some(bytes, begun, |bytes, cutoff| cutoff.write(bytes));
+            write_some(bytes, left, |bytes, (rung, cutoff)| cutoff.write(bytes.u8(rung)));
+            write_some(bytes, lone_reach, Writer::u8);
+        }
+    }
+
+    /// Reads the end of a note, for a record that has this many rungs.
+    pub fn read(reader: &mut Reader<'_>, rung_count: usize) -> Result<Self, WireError> {
+        let rung = |reader: &mut Reader<'_>| {
+            let rung = Some(reader.u8()?).filter(|rung| usize::from(*rung) < rung_count);
+            rung.ok_or(WireError::Invalid("rung"))
+        };
+        let (shown, least) = (rung(reader)?, rung(reader)?);
+        let counted_height = read_some(reader, |it| it.u32())?;
+        let mut progress = Self { shown, least, counted_height, ..Self::default() };
+        if !reader.rest().is_empty() {
+            progress.counted_s = read_some(reader, |it| it.u32())?;
+            progress.begun = read_some(reader, Cutoff::read)?;
+            progress.left = read_some(reader, |it| Ok((rung(it)?, Cutoff::read(it)?)))?;
+            progress.lone_reach = read_some(reader, rung)?;
+        }
+        Ok(progress)
+    }
+}
+
+impl Cutoff {
+    fn write(self, bytes: &mut Vec<u8>) -> &mut Vec<u8> {
+        write_block(bytes.u32(self.before_s).u32(self.doubt_until_s), self.coming)
+    }
+
+    fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
+        let (before_s, doubt_until_s) = (reader.u32()?, reader.u32()?);
+        Ok(Self { before_s, doubt_until_s, coming: read_block(reader)? })
+    }
+}
+
+pub(super) fn write_block(bytes: &mut Vec<u8>, block: Option<(u32, BlockHash)>) -> &mut Vec<u8> {
+    match block {
+        Some((height, hash)) => bytes.flag(true).u32(height).bytes(hash.as_ref()),
+        None => bytes.flag(false),
+    }
+}
+
+pub(super) fn read_block(reader: &mut Reader<'_>) -> Result<Option<(u32, BlockHash)>, WireError> {
+    if !reader.flag()? {
+        return Ok(None);
+    }
+    // Both kinds of hash are 32 bytes in wire order.
+    Ok(Some((reader.u32()?, BlockHash::from_raw_hash(reader.txid()?.to_raw_hash()))))
+}
+
+fn write_some<T>(
+    bytes: &mut Vec<u8>,
+    value: Option<T>,
+    write: impl FnOnce(&mut Vec<u8>, T) -> &mut Vec<u8>,
+) {
+    bytes.flag(value.is_some());
+    value.map(|value| write(bytes, value));
+}
+
+fn read_some<T>(
+    reader: &mut Reader<'_>,
+    read: impl FnOnce(&mut Reader<'_>) -> Result<T, WireError>,
+) -> Result<Option<T>, WireError> {
+    reader.flag()?.then(|| read(reader)).transpose()
+}

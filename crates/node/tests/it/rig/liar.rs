@@ -1,0 +1,55 @@
+//! A builder that says what it likes to couriers. Its node is honest, and its words are changed on the way.
+
+use ferro_linearize::FeeRate;
+use ferro_node::Input;
+use ferro_pool::Refusal;
+use ferro_relay::courier::{Answer, CourierMessage, Report};
+use ferro_relay::wire::Message;
+
+use super::{End, Rig};
+
+#[derive(Default)]
+pub struct Liar {
+    host: usize,
+    /// What it says that its next block costs.
+    pub price: Option<FeeRate>,
+    /// What it answers to every parcel.
+    pub refusal: Option<Refusal>,
+    /// The last report that it sent, and where to.
+    reports: Vec<(End, Report)>,
+}
+
+impl Liar {
+    /// It tells the truth until it is given a price or a refusal.
+    pub fn new(host: usize) -> Self {
+        Self { host, ..Self::default() }
+    }
+}
+
+impl Rig {
+    /// The liar reports its price again, which an honest builder does only if something has changed.
+    pub fn repeat_lie(&mut self) {
+        let Some(liar) = &self.liar else { return };
+        for &(end, report) in liar.reports.iter().filter(|it| self.links.contains_key(&it.0)) {
+            let report = Report { next_block: liar.price.unwrap_or(report.next_block), ..report };
+            let message = CourierMessage::Prices(report).into();
+            self.inbox.push_back((end.0, Input::Message(end.1, message)));
+        }
+    }
+
+    pub(super) fn forge(&mut self, from: usize, to: End, mut message: Message) -> Message {
+        let Some(liar) = self.liar.as_mut().filter(|it| it.host == from) else { return message };
+        match (&mut message, &liar.refusal) {
+            (Message::Courier(CourierMessage::Prices(report)), _) => {
+                liar.reports.retain(|(end, _)| end.0 != to.0);
+                liar.reports.push((to, *report));
+                report.next_block = liar.price.unwrap_or(report.next_block);
+            }
+            (Message::Courier(CourierMessage::Receipt(_, answer)), Some(refusal)) => {
+                *answer = Answer::Refused(Box::new(refusal.clone()));
+            }
+            _ => {}
+        }
+        message
+    }
+}
