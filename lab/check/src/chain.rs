@@ -49,13 +49,17 @@ impl Chain {
         self.by_txid.get(txid).into_iter().flatten().map(|place| &self.blocks[*place])
     }
 
+    pub fn block(&self, hash: &BlockHash) -> Option<&Block> {
+        self.by_hash.get(hash).map(|place| &self.blocks[*place].0)
+    }
+
     /// The height of a recorded block, or of the parent of one.
     pub fn height(&self, hash: &BlockHash) -> Option<u32> {
         let of_child = || {
             let (child, _) = self.blocks.iter().find(|(block, _)| block.previous == *hash)?;
             child.height.checked_sub(1)
         };
-        self.by_hash.get(hash).map(|place| self.blocks[*place].0.height).or_else(of_child)
+        self.block(hash).map(|block| block.height).or_else(of_child)
     }
 
     /// The chain at `tip`, unless one of its blocks since the start was never recorded.

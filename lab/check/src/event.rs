@@ -168,6 +168,9 @@ pub struct Block {
     /// Its transactions, from the coinbase on.
     #[serde(alias = "tx")]
     pub txids: Vec<Txid>,
+    /// When the second of its timestamp ended, if the builders' clock is the history's.
+    #[serde(default)]
+    pub dated_us: Option<u64>,
 }
 
 /// An answer to `getpackagestatus`.

@@ -3,7 +3,7 @@
 use std::io::ErrorKind;
 use std::iter::once;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use ferro_chain::{BlockHash, Txid};
 use ferro_check::event::{Block, Event, Sighting};
@@ -177,10 +177,20 @@ pub(crate) async fn read_blocks(witness: &Witness) {
     }
 }
 
+/// A block with its timestamp.
+#[derive(serde::Deserialize)]
+struct Dated {
+    #[serde(flatten)]
+    block: Block,
+    time: u64,
+}
+
 async fn read_block(witness: &Witness, hash: BlockHash, first: usize) -> Option<Block> {
     for node in witness.nodes.iter().cycle().skip(first).take(witness.nodes.len()) {
-        if let Ok(block) = node.client.call("getblock", (hash, 1)).await {
-            return Some(block);
+        if let Ok(Dated { block, time }) = node.client.call("getblock", (hash, 1)).await {
+            let unix_us = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+            let dated_us = ((time + 1) * 1_000_000 + witness.now_us()).checked_sub(unix_us);
+            return Some(Block { dated_us, ..block });
         }
     }
     None

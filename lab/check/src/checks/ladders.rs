@@ -27,6 +27,8 @@ struct Shown {
     at_us: u64,
     /// A block that the event named, and that was therefore made before it.
     ahead_of: Option<BlockHash>,
+    /// Whether the event was `saved`, so that the node had shown no rung before.
+    is_first: bool,
 }
 
 /// A status of a ladder that the chain has yet to decide.
@@ -53,7 +55,7 @@ impl<'a> Ladders<'a> {
             if let Event::Heard { at_us, node, event, ref txids, ahead_of } = *event
                 && matches!(event, Notice::Saved | Notice::Climbed)
             {
-                let first = Shown { at_us, ahead_of };
+                let first = Shown { at_us, ahead_of, is_first: event == Notice::Saved };
                 txids.iter().for_each(|txid| _ = shown.entry((node, *txid)).or_insert(first));
             }
         }
@@ -156,8 +158,9 @@ impl<'a> Ladders<'a> {
 
     /// The least rung at the tip of `branch`, given a look at one of its ancestors. Each block since
     /// costs a rung, counted from that look's. But a block that is proved to be older than that rung
-    /// cannot have passed it over, and counts from the rung told before the block. It is proof if some
-    /// node had shown the block before this one told of the rung, or if this one named it as it did.
+    /// cannot have passed it over, and counts from the rung told before the block. One that is older
+    /// than the ladder costs nothing. It is proof if some node had shown the block before this one told
+    /// of the rung, if this one named it as it did, or if the block's timestamp had run out by then.
     fn rung_due(
         &self,
         Ladder { node, rungs, .. }: &Ladder,
@@ -168,11 +171,12 @@ impl<'a> Ladders<'a> {
         let told = || (0..=then.rung).filter_map(|rung| Some((rung, shown(rung)?)));
         let passed_over = |made_us: u64| {
             if shown(then.rung).is_none_or(|it| it.at_us <= made_us) {
-                return then.rung;
+                return Some(then.rung);
             }
             let before = told().rfind(|(_, it)| it.at_us <= made_us);
-            before.or(told().next()).map_or(then.rung, |(rung, _)| rung)
+            before.or(told().next().filter(|(_, it)| !it.is_first)).map(|(rung, _)| rung)
         };
+        let dated_us = |height| self.history.chain.block(branch.hash_at(height)?)?.dated_us;
         let seen_us = |height| Some(self.origins.get(branch.hash_at(height)?)?.at_us);
         let named_us = |height| {
             let naming = told().filter(move |(_, it)| {
@@ -184,7 +188,8 @@ impl<'a> Ladders<'a> {
         let due = (then.height + 1..=branch.height()).fold(0, |due: usize, height| {
             // A block is older than any on top of it.
             let made_us = (height..=branch.height()).filter_map(seen_us).chain(named_us(height));
-            due.max(passed_over(made_us.min().unwrap_or(u64::MAX))) + 1
+            let made_us = made_us.chain(dated_us(height)).min().unwrap_or(u64::MAX);
+            passed_over(made_us).map_or(due, |rung| due.max(rung) + 1)
         });
         due.min(rungs.len() - 1)
     }

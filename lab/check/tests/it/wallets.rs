@@ -152,12 +152,14 @@ fn a_block_costs_a_rung_from_the_one_that_was_shown_before_it_was_made() {
         it.add("", tip(4 * SECOND, 2, 102));
         it.set("due", "/statuses/tip", json!(hash(102)));
     });
-    // A block that is older than the ladder itself costs its first rung, as any other does.
-    expect(&[Check::Climbs], |it| {
-        climb(it, Some(0));
-        it.remove("second rung");
-        ["early", "due"].into_iter().for_each(|look| it.set(look, STATUS, on_rung(0)));
-    });
+    // A block that is older than the ladder itself costs nothing, and a newer one its first rung.
+    for (block_seen_s, broken) in [(0, &[][..]), (2, &[Check::Climbs])] {
+        expect(broken, |it| {
+            climb(it, Some(block_seen_s));
+            it.remove("second rung");
+            ["early", "due"].into_iter().for_each(|look| it.set(look, STATUS, on_rung(0)));
+        });
+    }
 }
 
 #[test]
