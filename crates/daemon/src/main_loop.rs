@@ -417,10 +417,7 @@ impl MainLoop {
                     self.workers.spawn(urgency, run);
                 }
                 Output::Write(write) => self.writes.push(write),
-                Output::Event(event) => {
-                    let bytes = event.kind.rivals().iter().map(|tx| tx.allocated_bytes()).sum();
-                    self.events.push_with_attachment(event.into(), bytes);
-                }
+                Output::Event(event) => self.events.push(event.into()),
                 Output::RememberContacts(contacts) => self.storage.remember(contacts),
                 Output::Stop(damage) => {
                     self.exit = Err(damage);

@@ -10,8 +10,8 @@ use axum::routing::get;
 use axum::{Json, Router};
 use ferro_rpc::envelope::{Body, Replies};
 use ferro_rpc::error::{Code, RpcError};
+use ferro_rpc::events::Filter;
 use ferro_rpc::requests::{MAX_REQUEST_BYTES, Requests};
-use serde::Deserialize;
 use serde_json::Value;
 use serde_json::value::to_raw_value;
 use tokio_util::sync::CancellationToken;
@@ -159,25 +159,12 @@ fn not_served(method: &str) -> RpcError {
     Code::MethodNotFound.because("Method not found")
 }
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Filter {
-    /// Only packages that hold this transaction.
-    txid: Option<String>,
-}
-
 async fn stream(
     State(gateway): State<Arc<Gateway>>,
     Query(filter): Query<Filter>,
     headers: HeaderMap,
 ) -> Response {
-    let txid = filter.txid.map(|txid| Value::from(txid.to_lowercase()));
-    gateway.events.log.stream(&headers, gateway.stopping.clone(), move |json| {
-        let event: Value = serde_json::from_str(json).ok()?;
-        // A gap has no txids, and concerns everyone.
-        let txids = txid.as_ref().zip(event["txids"].as_array());
-        txids.is_none_or(|(txid, txids)| txids.contains(txid)).then_some(event)
-    })
+    gateway.events.log.stream(&headers, filter, gateway.stopping.clone())
 }
 
 async fn health(State(gateway): State<Arc<Gateway>>) -> (StatusCode, Json<Value>) {

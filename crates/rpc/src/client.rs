@@ -119,7 +119,9 @@ impl Client {
         let response = tokio::time::timeout(self.timeout, self.open(request, Vec::new())).await;
         let response = response.map_err(|_| CallError::TimedOut)??;
         match response.status() {
-            StatusCode::OK => Ok(Events { body: response.into_body(), unread: VecDeque::new() }),
+            StatusCode::OK => {
+                Ok(Events { body: response.into_body(), unread: VecDeque::new(), searched: 0 })
+            }
             status => Err(CallError::Http(status)),
         }
     }
@@ -179,6 +181,8 @@ fn was_never_read(outcome: &Result<Response<Incoming>, legacy::Error>) -> bool {
 pub struct Events {
     body: Incoming,
     unread: VecDeque<u8>,
+    /// How much of that is known to hold no event's end.
+    searched: usize,
 }
 
 impl Events {
@@ -186,7 +190,8 @@ impl Events {
     pub async fn next<T: DeserializeOwned>(&mut self) -> Result<(Option<u64>, T), CallError> {
         loop {
             let unread = self.unread.make_contiguous();
-            if let Some(end) = unread.windows(2).position(|pair| pair == b"\n\n") {
+            let end = unread[self.searched..].windows(2).position(|pair| pair == b"\n\n");
+            if let Some(end) = end.map(|end| end + std::mem::take(&mut self.searched)) {
                 let text: Vec<u8> = self.unread.drain(..end + 2).collect();
                 let text = String::from_utf8_lossy(&text);
                 let field = |name| text.lines().find_map(|line| line.strip_prefix(name));
@@ -194,6 +199,7 @@ impl Events {
                 let id = field("id:").and_then(|id| id.trim().parse().ok());
                 return Ok((id, serde_json::from_str(data)?));
             }
+            self.searched = self.unread.len().saturating_sub(1);
             let Some(Ok(frame)) = self.body.frame().await else {
                 return Err(CallError::Unreachable("the stream ended".to_owned()));
             };

@@ -2,26 +2,59 @@
 //!
 //! The writer appends to one bounded log and never waits for a client. Each stream is only a
 //! position in that log, so a client that reconnects carries on where it was, and one that fell
-//! behind the log's end is told so.
+//! behind the log's end is told so. A stream writes its text as the socket takes it, so a client costs
+//! one chunk of memory, however large the events are.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
+use std::iter;
 use std::sync::Arc;
+use std::time::Duration;
 
+use axum::body::{Body, Bytes};
 use axum::http::HeaderMap;
-use axum::response::sse::{self, KeepAlive, Sse};
+use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
+use ferro_chain::Txid;
 use futures_util::{StreamExt, stream};
+use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::sync::watch;
+use tokio::task::yield_now;
+use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
 
-/// Stops a client that does not read from costing more memory than one that does.
 const MAX_EVENTS: usize = 1 << 17;
 /// Stops a stranger from filling the log's memory with large transactions that displace saved ones.
-const MAX_ATTACHED_BYTES: usize = 64 << 20;
-/// The most that a stream copies out while it holds the lock that the writer needs.
-const EVENTS_PER_READ: usize = 256;
+const MAX_BYTES: usize = 64 << 20;
+/// The longest piece of an event's text that a stream should be given at once.
+pub const PIECE_BYTES: usize = 256 << 10;
+/// A stream lets other connections run after this much text, or this many events.
+const TURN_BYTES: usize = 32 << 10;
+const TURN_EVENTS: usize = 256;
+/// A stream that has had nothing to say for this long sends a comment, so that proxies keep it open.
+const KEEP_ALIVE: Duration = Duration::from_secs(15);
+
+/// Text that is written only as it is needed.
+pub type Pieces = Box<dyn Iterator<Item = Bytes> + Send>;
+
+/// An event as a log holds it. Cloning it must be cheap.
+pub trait Logged: Clone + Send + Sync + 'static {
+    /// The memory that it keeps alive.
+    fn size_bytes(&self) -> usize;
+    /// Whether a client that follows this transaction should hear of it.
+    fn concerns(&self, txid: &Txid) -> bool;
+    /// Its name, and its JSON on one line.
+    fn describe(self) -> (String, Pieces);
+}
+
+/// The query of a request for a stream.
+#[derive(Debug, Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Filter {
+    /// Only packages that this transaction names.
+    txid: Option<Txid>,
+}
 
 /// The latest events. Clones share them.
 #[derive(Clone, Debug)]
@@ -33,15 +66,14 @@ struct Log<E> {
     start_id: u64,
     /// The id of the newest event, or `start_id` if there has been none.
     last_id: u64,
-    /// Each with the size of what it has attached.
-    events: VecDeque<(E, usize)>,
-    attached_bytes: usize,
+    events: VecDeque<E>,
+    bytes: usize,
 }
 
 /// What comes after some position in the log.
 #[derive(Debug, PartialEq)]
 enum Next<E> {
-    Events(Vec<E>),
+    Event(E),
     /// There is a gap, and the stream carries on from `resume_after`.
     Missed {
         reason: &'static str,
@@ -52,39 +84,32 @@ enum Next<E> {
 impl<E> Default for EventLog<E> {
     fn default() -> Self {
         let start_id = crate::unix_us();
-        let log = Log { start_id, last_id: start_id, events: VecDeque::new(), attached_bytes: 0 };
+        let log = Log { start_id, last_id: start_id, events: VecDeque::new(), bytes: 0 };
         Self(Arc::new(watch::Sender::new(log)))
     }
 }
 
-impl<E: Clone + Send + Sync + 'static> EventLog<E> {
+impl<E: Logged> EventLog<E> {
     /// Appends an event, and wakes the streams.
     pub fn push(&self, event: E) {
-        self.push_with_attachment(event, 0);
-    }
-
-    /// The same, for an event that holds this many bytes beyond what any other does.
-    pub fn push_with_attachment(&self, event: E, bytes: usize) {
         self.0.send_modify(|log| {
-            while (log.events.len() == MAX_EVENTS
-                || log.attached_bytes + bytes > MAX_ATTACHED_BYTES)
-                && let Some((_, oldest_bytes)) = log.events.pop_front()
+            log.bytes += event.size_bytes();
+            while (log.events.len() == MAX_EVENTS || log.bytes > MAX_BYTES)
+                && let Some(oldest) = log.events.pop_front()
             {
-                log.attached_bytes -= oldest_bytes;
+                log.bytes -= oldest.size_bytes();
             }
-            log.events.push_back((event, bytes));
-            log.attached_bytes += bytes;
+            log.events.push_back(event);
             log.last_id += 1;
         });
     }
 
-    /// Answers a request with these `headers` until `stopping` is cancelled. `describe` gives an
-    /// event's data, whose member `event` is its name, or `None` to leave it out.
+    /// Answers a request with these `headers` until `stopping` is cancelled.
     pub fn stream(
         &self,
         headers: &HeaderMap,
+        filter: Filter,
         stopping: CancellationToken,
-        describe: impl Fn(&E) -> Option<Value> + Send + 'static,
     ) -> Response {
         let log = self.0.subscribe();
         let position = match headers.get("last-event-id") {
@@ -92,13 +117,13 @@ impl<E: Clone + Send + Sync + 'static> EventLog<E> {
             None => log.borrow().last_id,
         };
         // An id without data dispatches nothing, but lets a client resume before its first event.
-        let opening = sse::Event::default().comment("ferro").id(position.to_string());
-        let rest = stream::unfold(Cursor { log, position, describe }, |mut cursor| async move {
-            Some((stream::iter(cursor.advance().await?), cursor))
-        });
-        let events = stream::iter([opening]).chain(rest.flatten()).map(Ok::<_, Infallible>);
-        let events = events.take_until(stopping.cancelled_owned());
-        Sse::new(events).keep_alive(KeepAlive::new()).into_response()
+        let opening = Bytes::from(format!(": ferro\nid: {position}\n\n"));
+        let cursor = Cursor { log, position, filter, unwritten: None };
+        let rest =
+            stream::unfold(cursor, |mut it| async move { Some((it.next_chunk().await?, it)) });
+        let chunks = stream::iter([opening]).chain(rest).map(Ok::<_, Infallible>);
+        let body = Body::from_stream(chunks.take_until(stopping.cancelled_owned()));
+        ([(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-cache")], body).into_response()
     }
 }
 
@@ -107,64 +132,142 @@ pub fn missed(reason: &str) -> Value {
     json!({"event": "missed", "reason": reason})
 }
 
+/// Short text, as one piece.
+pub fn whole(text: String) -> Pieces {
+    Box::new(iter::once(text.into()))
+}
+
 impl<E: Clone> Log<E> {
-    fn after(&self, id: u64) -> Next<E> {
+    fn after(&self, id: u64) -> Option<Next<E>> {
         let before_oldest = self.last_id - self.events.len() as u64;
-        let missed = |reason| Next::Missed { reason, resume_after: before_oldest };
+        let missed = |reason| Some(Next::Missed { reason, resume_after: before_oldest });
         if !(self.start_id..=self.last_id).contains(&id) {
             return missed("restarted");
         }
         let Some(skipped) = id.checked_sub(before_oldest) else { return missed("overflow") };
-        let events = self.events.range(skipped as usize..).take(EVENTS_PER_READ);
-        Next::Events(events.map(|(event, _)| event.clone()).collect())
+        self.events.get(skipped as usize).cloned().map(Next::Event)
     }
 }
 
-struct Cursor<E, D> {
+struct Cursor<E> {
     log: watch::Receiver<Log<E>>,
-    /// The id of the last event that this client has had.
+    /// The id of the last event that this client has been given any of.
     position: u64,
-    describe: D,
+    filter: Filter,
+    /// The rest of that event.
+    unwritten: Option<Pieces>,
 }
 
-impl<E: Clone, D: Fn(&E) -> Option<Value>> Cursor<E, D> {
-    async fn advance(&mut self) -> Option<Vec<sse::Event>> {
-        let position = self.position;
-        let next = self.log.wait_for(|log| log.last_id != position).await.ok()?.after(position);
-        let frame = |id: u64, data: Value| {
-            let name = data["event"].as_str().unwrap_or_default();
-            sse::Event::default().id(id.to_string()).event(name).data(data.to_string())
-        };
-        Some(match next {
+impl<E: Logged> Cursor<E> {
+    async fn next_chunk(&mut self) -> Option<Bytes> {
+        let keep_alive_at = Instant::now() + KEEP_ALIVE;
+        loop {
+            yield_now().await;
+            let chunk = self.take_turn();
+            if !chunk.is_empty() {
+                return Some(chunk.into());
+            }
+            if self.unwritten.is_some() {
+                continue;
+            }
+            let news = self.log.wait_for(|log| log.last_id != self.position);
+            match timeout_at(keep_alive_at, news).await {
+                Ok(log) if Instant::now() < keep_alive_at => drop(log.ok()?),
+                _ => return Some(Bytes::from_static(b":\n\n")),
+            }
+        }
+    }
+
+    /// Only an event that is longer than a piece is ever split between two turns.
+    fn take_turn(&mut self) -> Vec<u8> {
+        let mut chunk = Vec::new();
+        for _ in 0..TURN_EVENTS {
+            if let Some(pieces) = &mut self.unwritten {
+                let start = chunk.len();
+                for piece in pieces {
+                    chunk.extend_from_slice(&piece);
+                    if chunk.len() - start >= PIECE_BYTES {
+                        return chunk;
+                    }
+                }
+                chunk.extend_from_slice(b"\n\n");
+                self.unwritten = None;
+            }
+            let next = self.log.borrow().after(self.position);
+            let Some(next) = next.filter(|_| chunk.len() < TURN_BYTES) else { break };
+            self.unwritten = self.advance(next);
+        }
+        chunk
+    }
+
+    /// Moves past `next`, and returns its text unless the filter leaves it out.
+    fn advance(&mut self, next: Next<E>) -> Option<Pieces> {
+        let (name, data) = match next {
             Next::Missed { reason, resume_after } => {
                 self.position = resume_after;
-                vec![frame(resume_after, missed(reason))]
+                ("missed".to_owned(), whole(missed(reason).to_string()))
             }
-            Next::Events(events) => {
-                self.position += events.len() as u64;
-                let events = (position + 1..).zip(events);
-                events.filter_map(|(id, event)| Some(frame(id, (self.describe)(&event)?))).collect()
+            Next::Event(event) => {
+                self.position += 1;
+                self.filter.txid.is_none_or(|it| event.concerns(&it)).then(|| event.describe())?
             }
-        })
+        };
+        Some(Box::new(whole(format!("id: {}\nevent: {name}\ndata: ", self.position)).chain(data)))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
     use super::*;
+
+    /// How many pieces of text have been made of events.
+    static PIECES_MADE: AtomicUsize = AtomicUsize::new(0);
+
+    /// A number, and a length in pieces.
+    impl Logged for (usize, usize) {
+        fn size_bytes(&self) -> usize {
+            self.1 * PIECE_BYTES
+        }
+
+        fn concerns(&self, _: &Txid) -> bool {
+            true
+        }
+
+        fn describe(self) -> (String, Pieces) {
+            let piece = |_| {
+                PIECES_MADE.fetch_add(1, Relaxed);
+                vec![b'0'; PIECE_BYTES].into()
+            };
+            (self.0.to_string(), Box::new((0..self.1).map(piece)))
+        }
+    }
 
     #[test]
     fn a_reader_gets_every_event_or_is_told_of_the_gap() {
         let events = EventLog::default();
-        (1..=MAX_EVENTS + 2).for_each(|number| events.push(number));
+        (1..=MAX_EVENTS + 2).for_each(|number| events.push((number, 0)));
         let log = events.0.borrow();
-        let missed = |reason| Next::Missed { reason, resume_after: log.start_id + 2 };
+        let missed = |reason| Some(Next::Missed { reason, resume_after: log.start_id + 2 });
 
-        assert_eq!(log.after(log.last_id - 1), Next::Events(vec![MAX_EVENTS + 2]));
-        let oldest = (3..).take(EVENTS_PER_READ).collect();
-        assert_eq!(log.after(log.start_id + 2), Next::Events(oldest));
+        assert_eq!(log.after(log.last_id - 1), Some(Next::Event((MAX_EVENTS + 2, 0))));
+        assert_eq!(log.after(log.start_id + 2), Some(Next::Event((3, 0))));
         assert_eq!(log.after(log.start_id + 1), missed("overflow"));
         assert_eq!(log.after(log.start_id - 1), missed("restarted"));
         assert_eq!(log.after(log.last_id + 1), missed("restarted"));
+    }
+
+    #[tokio::test]
+    async fn the_log_is_bounded_in_bytes_and_a_listener_holds_one_piece() {
+        let events = EventLog::default();
+        let response =
+            events.stream(&HeaderMap::new(), Filter::default(), CancellationToken::new());
+        (0..60).for_each(|number| events.push((number, 4)));
+        let mut chunks = response.into_body().into_data_stream().skip(1);
+        assert!(chunks.next().await.unwrap().unwrap().len() < 2 * PIECE_BYTES);
+        assert_eq!(PIECES_MADE.load(Relaxed), 1);
+        (60..1_000).for_each(|number| events.push((number, 4)));
+        assert_eq!(events.0.borrow().events.len(), MAX_BYTES / (4 * PIECE_BYTES));
     }
 }

@@ -1,24 +1,25 @@
 //! `GET /events`: what happens to saved packages, as server-sent events.
 
+use std::iter::once;
 use std::sync::Arc;
 
+use axum::body::Bytes;
 use axum::extract::{Query, State};
 use axum::http::HeaderMap;
 use axum::response::Response;
 use ferro_chain::{Tx, Txid};
 use ferro_node::{Ending, Event, EventKind};
-use serde::Deserialize;
+use ferro_rpc::events::{self, Filter, PIECE_BYTES, Pieces, whole};
 use serde_json::{Value, json};
 
 use super::Backend;
-use super::json::Hex;
 use super::json::refusal::Refusal;
 
 /// The node's latest events. The main loop appends to it.
-pub type EventLog = ferro_rpc::events::EventLog<Logged>;
+pub type EventLog = events::EventLog<Logged>;
 
 /// An [`Event`] as the log holds it. Nearly all are of the three kinds that every payment has, and
-/// these then take 24 bytes and not 72.
+/// these then take 24 bytes and not 88.
 #[derive(Clone, Debug)]
 pub enum Logged {
     Saved(Arc<[Txid]>),
@@ -30,6 +31,7 @@ pub enum Logged {
 impl From<Event> for Logged {
     fn from(event: Event) -> Self {
         match event.kind {
+            _ if event.children.is_some() => Self::Other(Arc::new(event)),
             EventKind::Saved { ahead_of: None } => Self::Saved(event.txids),
             EventKind::Confirmed { height } => Self::Confirmed(event.txids, height),
             EventKind::Ended(ending) => Self::Ended(event.txids, ending),
@@ -38,24 +40,50 @@ impl From<Event> for Logged {
     }
 }
 
-impl From<Logged> for Event {
-    fn from(logged: Logged) -> Self {
-        match logged {
-            Logged::Saved(txids) => Self { txids, kind: EventKind::Saved { ahead_of: None } },
-            Logged::Confirmed(txids, height) => {
-                Self { txids, kind: EventKind::Confirmed { height } }
-            }
-            Logged::Ended(txids, ending) => Self { txids, kind: EventKind::Ended(ending) },
-            Logged::Other(event) => Arc::unwrap_or_clone(event),
+impl events::Logged for Logged {
+    fn size_bytes(&self) -> usize {
+        let rivals = match self {
+            Self::Other(event) => event.kind.rivals(),
+            _ => &[],
+        };
+        self.names().count() * size_of::<Txid>()
+            + rivals.iter().map(Tx::allocated_bytes).sum::<usize>()
+    }
+
+    fn concerns(&self, txid: &Txid) -> bool {
+        self.names().any(|name| name == txid)
+    }
+
+    fn describe(self) -> (String, Pieces) {
+        let plain = |txids, kind| Arc::new(Event { txids, children: None, kind });
+        let event = match self {
+            Self::Saved(txids) => plain(txids, EventKind::Saved { ahead_of: None }),
+            Self::Confirmed(txids, height) => plain(txids, EventKind::Confirmed { height }),
+            Self::Ended(txids, ending) => plain(txids, EventKind::Ended(ending)),
+            Self::Other(event) => event,
+        };
+        let (name, data) = (event.kind.as_str().to_owned(), all_but_rivals(&event).to_string());
+        if !matches!(event.kind, EventKind::Displaced { .. } | EventKind::Conflicted { .. }) {
+            return (name, whole(data));
         }
+        let rivals = event.kind.rivals().to_vec().into_iter().enumerate().flat_map(|(at, tx)| {
+            let opening = Bytes::from_static(if at == 0 { b"\"" } else { b",\"" });
+            once(opening).chain(in_hex(tx)).chain(once(Bytes::from_static(b"\"")))
+        });
+        let pieces =
+            whole(r#"{"by":["#.into()).chain(rivals).chain(whole(format!("],{}", &data[1..])));
+        (name, Box::new(pieces))
     }
 }
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(super) struct Filter {
-    /// Only packages that hold this transaction.
-    txid: Option<Txid>,
+impl Logged {
+    fn names(&self) -> impl Iterator<Item = &Txid> {
+        let (txids, children) = match self {
+            Self::Saved(txids) | Self::Confirmed(txids, _) | Self::Ended(txids, _) => (txids, None),
+            Self::Other(event) => (&event.txids, event.children.as_deref()),
+        };
+        txids.iter().chain(children.unwrap_or_default())
+    }
 }
 
 pub(super) async fn stream(
@@ -63,13 +91,10 @@ pub(super) async fn stream(
     Query(filter): Query<Filter>,
     headers: HeaderMap,
 ) -> Response {
-    backend.events.stream(&headers, backend.stopping.clone(), move |logged| {
-        let event = Event::from(logged.clone());
-        filter.txid.is_none_or(|txid| event.txids.contains(&txid)).then(|| describe(&event))
-    })
+    backend.events.stream(&headers, filter, backend.stopping.clone())
 }
 
-fn describe(event: &Event) -> Value {
+fn all_but_rivals(event: &Event) -> Value {
     let mut data = match &event.kind {
         EventKind::Saved { ahead_of: Some(block) } => json!({"ahead_of": block}),
         EventKind::Saved { .. }
@@ -78,11 +103,12 @@ fn describe(event: &Event) -> Value {
         | EventKind::Delivered => {
             json!({})
         }
-        EventKind::Displaced { txid, by } => json!({"txid": txid, "by": raw(by)}),
+        EventKind::Displaced { txid, .. } => json!({"txid": txid}),
         EventKind::Waiting(None) => json!({}),
         EventKind::Waiting(Some(refusal)) => json!({"refusal": Refusal::from(&**refusal)}),
-        EventKind::Confirmed { height } => json!({"height": height}),
-        EventKind::Conflicted { height, by } => json!({"height": height, "by": raw(by)}),
+        EventKind::Confirmed { height } | EventKind::Conflicted { height, .. } => {
+            json!({"height": height})
+        }
         EventKind::Climbed { rung, ahead_of: None } => json!({"rung": rung}),
         EventKind::Climbed { rung, ahead_of } => json!({"rung": rung, "ahead_of": ahead_of}),
         EventKind::BuilderRefused(builder, refusal) => {
@@ -92,9 +118,16 @@ fn describe(event: &Event) -> Value {
     };
     data["event"] = json!(event.kind.as_str());
     data["txids"] = json!(*event.txids);
+    if let Some(children) = &event.children {
+        data["children"] = json!(**children);
+    }
     data
 }
 
-fn raw(txs: &[Tx]) -> Vec<Hex<&[u8]>> {
-    txs.iter().map(|tx| Hex(tx.bytes())).collect()
+/// A stranger chooses how large a rival is, and every listener needs its text.
+fn in_hex(tx: Tx) -> impl Iterator<Item = Bytes> {
+    (0..tx.bytes().len()).step_by(PIECE_BYTES / 2).map(move |start| {
+        let rest = &tx.bytes()[start..];
+        faster_hex::hex_string(&rest[..rest.len().min(PIECE_BYTES / 2)]).into()
+    })
 }

@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 use crate::gateway::{health, knows, until_down, until_healthy};
 use crate::harness::*;
 use crate::tap::Tap;
+use crate::watching::Events;
 
 /// Longer than a read is left to one node.
 const FAR: Duration = Duration::from_millis(500);
@@ -73,6 +74,22 @@ fn a_lost_branch_neither_moves_the_tip_on_a_tie_nor_confirms_a_payment() {
     winner.mine(5);
     until_warned(&gateway, "not on the best tip");
     assert_eq!(gateway.error("getrawtransaction", json!([id(&lost), 1])).code, -5);
+}
+
+#[test]
+fn a_lost_branch_tells_of_no_confirmation() {
+    let network = Network::start("--nodes 2 --builders 2");
+    let (gateway, tx) = (network.gateway(0.., 2), payment(1, 1_000));
+    until_healthy(&gateway);
+    gateway.accept([&tx]);
+    let mut events = Events::open(&gateway, "", None);
+    cut_off(&network[1]);
+    network[0].mine_only([]);
+    let tip = network[0].mine_only([]);
+    until("the blocks", || gateway.tip() == tip);
+    network[1].mine_only([&tx]);
+    network[0].mine_only([&tx]);
+    assert_eq!(events.next("confirmed")["height"], 3);
 }
 
 #[test]

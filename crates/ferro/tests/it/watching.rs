@@ -142,3 +142,22 @@ fn a_wallet_can_wait_for_a_block_and_find_what_took_its_coin_there() {
     assert_eq!(tips[0], json!({"height": 146, "hash": block, "branchlen": 1, "status": "invalid"}));
     assert_eq!(tips[1]["status"], "active");
 }
+
+#[test]
+fn a_stream_follows_a_ladder_by_a_rung_that_it_has_left() {
+    let network = Network::solo();
+    let (node, gateway) = (&network[0], network.gateway(0.., 1));
+    crate::gateway::until_healthy(&gateway);
+    let rungs = [2_000, 4_000, 8_000].map(|fee_sat| payment(0, fee_sat));
+    let query = format!("?txid={}", id(&rungs[0]));
+    let streams = [node, &gateway].map(|it| Events::open(it, &query, None));
+    node.call("submitladder", json!([[], hexes(&rungs), 20]));
+    node.mine_only([]);
+    until("the climb", || node.holds([&rungs[1]]));
+    let rival = payment(0, 50_000);
+    node.mine_only([&rival]);
+    for mut events in streams {
+        let event = events.next("conflicted");
+        assert_eq!((&event["by"], &event["children"]), (&hexes([&rival]), &ids(&rungs)));
+    }
+}

@@ -17,6 +17,8 @@ use super::catalog::RecordSlot;
 pub struct Event {
     /// The package, as it was submitted.
     pub txids: Arc<[Txid]>,
+    /// Every child of a ladder. A client may know the ladder by any of them.
+    pub children: Option<Arc<[Txid]>>,
     /// What happened.
     pub kind: EventKind,
 }

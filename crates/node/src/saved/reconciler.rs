@@ -322,10 +322,10 @@ impl Reconciler {
 
     pub(super) fn emit(&mut self, slot: RecordSlot, record: &Record, kind: EventKind) {
         if self.records.catalog[slot].is_wanted() {
-            self.events.push(
-                slot,
-                Event { txids: record.txids(self.ladders.shown(slot)).collect(), kind },
-            );
+            let txids = record.txids(self.ladders.shown(slot)).collect();
+            let children = record.rungs().iter().map(|rung| rung.child.txid());
+            let children = (children.len() > 0).then(|| children.collect());
+            self.events.push(slot, Event { txids, children, kind });
         }
     }
 

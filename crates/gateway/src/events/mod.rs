@@ -1,0 +1,127 @@
+//! `GET /events`: every node's events as one stream, each told once.
+
+mod echoes;
+
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use axum::body::Bytes;
+use ferro_chain::Txid;
+use ferro_rpc::client::CallError;
+use ferro_rpc::events::{EventLog, Logged, PIECE_BYTES, Pieces, missed};
+use serde::Deserialize;
+use serde_json::Value;
+use tokio::time::{sleep, timeout};
+
+use crate::nodes::{Node, Nodes, View};
+use echoes::Echoes;
+
+const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
+
+/// The merged stream.
+#[derive(Default)]
+pub struct Events {
+    pub log: EventLog<Told>,
+    echoes: Mutex<Echoes>,
+}
+
+/// One event of that stream.
+#[derive(Clone)]
+pub struct Told {
+    name: Arc<str>,
+    /// The transactions that name its package. A gap has none, and concerns everyone.
+    names: Arc<[Txid]>,
+    /// As text it takes a fraction of the memory.
+    json: Bytes,
+}
+
+impl Told {
+    fn new(event: &Value) -> Self {
+        let lists = ["txids", "children"].into_iter().filter_map(|it| event[it].as_array());
+        Self {
+            name: event["event"].as_str().unwrap_or_default().into(),
+            names: lists.flatten().filter_map(|it| Txid::deserialize(it).ok()).collect(),
+            json: Bytes::copy_from_slice(event.to_string().as_bytes()),
+        }
+    }
+}
+
+impl Logged for Told {
+    fn size_bytes(&self) -> usize {
+        self.json.len() + size_of_val(&*self.names)
+    }
+
+    fn concerns(&self, txid: &Txid) -> bool {
+        self.names.is_empty() || self.names.contains(txid)
+    }
+
+    fn describe(self) -> (String, Pieces) {
+        let Self { name, mut json, .. } = self;
+        let next = move || (!json.is_empty()).then(|| json.split_to(json.len().min(PIECE_BYTES)));
+        (name.to_string(), Box::new(std::iter::from_fn(next)))
+    }
+}
+
+/// Reads one node's events whenever it is up and on the gateway's tip.
+pub async fn follow(node: Node, events: Arc<Events>) {
+    let mut has_been_away = false;
+    loop {
+        node.nodes
+            .until_view(|view| view.all[node.index].is_up && view.is_on_tip(node.index))
+            .await;
+        // What happened meanwhile is not asked for: others have told it, or `report_gaps` has.
+        let ending = node.while_up(read_stream(&node, &events, has_been_away)).await;
+        node.update(|it| it.is_streaming = false);
+        if let Err(error) = ending {
+            // A stream ends when its node does, however quickly the node is back.
+            node.mark_down(&error);
+        }
+        has_been_away = true;
+        sleep(RECONNECT_PAUSE).await;
+    }
+}
+
+/// Returns `Ok` if the node tells of a chain that is not the gateway's.
+async fn read_stream(node: &Node, events: &Events, has_been_away: bool) -> Result<(), CallError> {
+    let mut stream = node.client().events(None).await?;
+    node.update(|it| it.is_streaming = true);
+    let mut was_trusted = false;
+    loop {
+        let (_, mut event): (_, Value) = stream.next().await?;
+        // Nodes get a block at different moments, and that must not make two events of one.
+        event.as_object_mut().map(|fields| fields.remove("ahead_of"));
+        if let Some(height) = event["height"].as_u64() {
+            let is_ours =
+                |view: &View| view.is_on_tip(node.index) && u64::from(view.tip.height) >= height;
+            if timeout(node.nodes.silence(), node.nodes.until_view(is_ours)).await.is_err() {
+                return Ok(());
+            }
+        }
+        // A node that is being refilled tells old news.
+        let is_trusted = node.is_trusted();
+        let mut echoes = events.echoes.lock().expect("nothing panics while it holds this");
+        if is_trusted && !was_trusted && has_been_away {
+            echoes.join(node.index);
+        }
+        was_trusted = is_trusted;
+        if is_trusted && echoes.note(node.index, &event, Instant::now()) {
+            event["node"] = node.url().into();
+            events.log.push(Told::new(&event));
+        }
+    }
+}
+
+/// Tells clients when too few nodes are heard to be sure of every event, and again when that ends.
+pub async fn report_gaps(nodes: Nodes, events: Arc<Events>) {
+    // None, some, or enough.
+    let coverage = |view: &View| {
+        let is_heard = |at: &usize| view.all[*at].is_streaming && view.is_trusted(*at);
+        let heard = (0..nodes.count()).filter(is_heard).count();
+        (heard > 0, heard >= nodes.quorum())
+    };
+    let mut known = nodes.view(coverage);
+    loop {
+        known = coverage(&nodes.until_view(|view| coverage(view) != known).await);
+        events.log.push(Told::new(&missed("unreachable")));
+    }
+}
