@@ -1,14 +1,17 @@
 //! The gateway's routes, and which part carries out each call.
 
+use std::io::Write;
+use std::iter;
 use std::sync::Arc;
 
+use axum::body::Bytes;
 use axum::extract::{Query, Request, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
-use ferro_rpc::envelope::{Body, Replies};
+use ferro_rpc::envelope::{self, Body, Replies};
 use ferro_rpc::error::{Code, RpcError};
 use ferro_rpc::events::Filter;
 use ferro_rpc::requests::{MAX_REQUEST_BYTES, Requests};
@@ -38,6 +41,8 @@ enum Kind {
     },
     Status,
     Read,
+    /// One whose answer can take many megabytes.
+    LargeRead,
     Other,
 }
 
@@ -47,6 +52,9 @@ impl Kind {
             method if Writer::takes(method) => Self::Change { is_judged: call.is_judged() },
             "getpackagestatus" => Self::Status,
             "getblocktemplate" => Self::Other,
+            "getblock" | "getrawmempool" | "listpackages" | "gettxspendingprevout" => {
+                Self::LargeRead
+            }
             method if Reader::takes(method) => Self::Read,
             _ => Self::Other,
         }
@@ -56,7 +64,7 @@ impl Kind {
         match self {
             Self::Change { .. } => CHANGES_AT_ONCE,
             Self::Status | Self::Read => READS_AT_ONCE,
-            Self::Other => 1,
+            Self::LargeRead | Self::Other => 1,
         }
     }
 }
@@ -100,41 +108,50 @@ pub async fn call(gateway: Arc<Gateway>, request: Request) -> Response {
         Err(rejection) => return rejection.into_response(),
     };
     let Body { is_batch, calls: parsed } = Body::parse(&bytes);
-    let requests = parsed.iter().filter_map(|(_, request)| request.as_ref().ok());
-    let calls: Vec<Call> = requests
-        .map(|it| Call { method: it.method.to_string(), params: it.params.map(ToOwned::to_owned) })
-        .collect();
-    let mut outcomes = gateway.carry_out(&calls).await.into_iter();
     let (envelopes, requests): (_, Vec<_>) = parsed.into_iter().unzip();
-    let mut replies = Replies::new(is_batch, envelopes);
-    for request in requests {
-        let outcome = request.and_then(|_| outcomes.next().expect("each call has an outcome"));
-        replies.push(|json| outcome.map(|result| json.extend(result.get().as_bytes())));
+    let mut replies = Replies::new(is_batch, envelopes, gateway.reader.nodes.budget());
+    let into_call = |it: envelope::Request| Call {
+        method: it.method.into_owned(),
+        params: it.params.map(ToOwned::to_owned),
+    };
+    let mut calls =
+        requests.into_iter().map(|it| it.map(into_call)).collect::<Vec<_>>().into_iter().peekable();
+    // Each call sees the effects of those before it.
+    while let Some(first) = calls.next() {
+        let outcomes = match replies.check_room(0).and(first) {
+            Ok(first) => {
+                let kind = Kind::of(&first);
+                let is_alike =
+                    |it: &Result<Call, _>| it.as_ref().is_ok_and(|it| Kind::of(it) == kind);
+                let rest = iter::from_fn(|| calls.next_if(is_alike)?.ok());
+                let run: Vec<_> = iter::once(first).chain(rest).take(kind.most_at_once()).collect();
+                gateway.carry_out(kind, &run).await
+            }
+            Err(error) => vec![Err(error)],
+        };
+        for outcome in outcomes {
+            replies.push(|json| {
+                let written = json.write_all(outcome?.get().as_bytes());
+                written.map_err(|why| Code::Misc.because(why.to_string()))
+            });
+        }
     }
     let (status, json) = replies.finish();
-    (status, [(CONTENT_TYPE, "application/json")], json).into_response()
+    (status, [(CONTENT_TYPE, "application/json")], Bytes::from_owner(json)).into_response()
 }
 
 impl Gateway {
-    /// Each call sees the effects of those before it.
-    async fn carry_out(&self, calls: &[Call]) -> Vec<Outcome> {
-        let mut outcomes = Vec::with_capacity(calls.len());
-        let runs = calls.chunk_by(|a, b| Kind::of(a) == Kind::of(b));
-        let runs: Vec<_> =
-            runs.flat_map(|run| run.chunks(Kind::of(&run[0]).most_at_once())).collect();
-        for calls in runs {
-            outcomes.extend(match Kind::of(&calls[0]) {
-                Kind::Change { .. } => {
-                    let outcomes = self.writer.write(calls).await;
-                    outcomes.iter().for_each(|it| self.changes.record(it));
-                    outcomes
-                }
-                Kind::Status => status::read(&self.reader.nodes, calls).await,
-                Kind::Read => self.reader.read(calls).await,
-                Kind::Other => vec![self.answer(&calls[0]).await],
-            });
+    async fn carry_out(&self, kind: Kind, calls: &[Call]) -> Vec<Outcome> {
+        match kind {
+            Kind::Change { .. } => {
+                let outcomes = self.writer.write(calls).await;
+                outcomes.iter().for_each(|it| self.changes.record(it));
+                outcomes
+            }
+            Kind::Status => status::read(&self.reader.nodes, calls).await,
+            Kind::Read | Kind::LargeRead => self.reader.read(calls).await,
+            Kind::Other => vec![self.answer(&calls[0]).await],
         }
-        outcomes
     }
 
     async fn answer(&self, call: &Call) -> Outcome {

@@ -175,7 +175,13 @@ async fn until_fit(node: &Node, start: Start) -> bool {
 
 async fn ask_when_fit(node: Node, calls: &[Call], start: Start) -> Option<Reading> {
     while until_fit(&node, start).await {
-        let reading = ask(&node, calls).await.ok()?;
+        let reading = match ask(&node, calls).await {
+            Err(error @ CallError::NoRoom) => {
+                let outcomes = vec![Err(Code::Misc.because(error.to_string())); calls.len()];
+                return Some(Reading { node: node.index, outcomes, tips: [start.tip; 2] });
+            }
+            reading => reading.ok()?,
+        };
         if reading.is_on_tip(&node.nodes, start.tip) {
             return Some(reading);
         }

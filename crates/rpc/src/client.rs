@@ -9,7 +9,7 @@ use std::time::Duration;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use http_body_util::{BodyExt, Full};
-use hyper::body::{Bytes, Incoming};
+use hyper::body::{Body as _, Bytes, Incoming};
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
 use hyper::http::request::Builder;
 use hyper::{Request, Response, StatusCode, Uri};
@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
+use crate::text::{Budget, NO_ROOM};
 use crate::{CLOCK_HEADER, Identity, NODE_HEADER, STAMP_HEADER};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -35,6 +36,7 @@ pub struct Client {
     url: Uri,
     authorization: HeaderValue,
     timeout: Duration,
+    budget: Option<Budget>,
 }
 
 impl Client {
@@ -49,12 +51,17 @@ impl Client {
         let authorization = HeaderValue::try_from(format!("Basic {}", BASE64.encode(auth)))
             .expect("base64 is a valid header value");
         let url = url.parse().map_err(|_| CallError::BadUrl(url.to_owned()))?;
-        Ok(Self { http, url, authorization, timeout: DEFAULT_TIMEOUT })
+        Ok(Self { http, url, authorization, timeout: DEFAULT_TIMEOUT, budget: None })
     }
 
     /// The same client, giving up on each call after `timeout` instead of 30 seconds.
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
+    }
+
+    /// The same client, for a server that passes replies on: it reads none that `budget` has no room for.
+    pub fn with_budget(self, budget: Budget) -> Self {
+        Self { budget: Some(budget), ..self }
     }
 
     /// Calls `method`. `params` is anything that serializes to an array or an object, or `()`.
@@ -153,6 +160,9 @@ impl Client {
     async fn send(&self, request: Builder, body: Vec<u8>) -> Result<Response<Bytes>, CallError> {
         let exchange = async {
             let (head, body) = self.open(request, body).await?.into_parts();
+            let length = body.size_hint().lower() as usize;
+            let share = self.budget.as_ref().map(|it| it.take(length).ok_or(CallError::NoRoom));
+            let _share = share.transpose()?;
             let body = body.collect().await;
             let body = body.map_err(|error| CallError::Unreachable(error.to_string()))?.to_bytes();
             // An RPC error may come with any status, but always with a JSON body.
@@ -305,6 +315,9 @@ pub enum CallError {
     /// The reply was not the JSON that the caller expected.
     #[error("unexpected JSON: {0}")]
     Malformed(String),
+    /// The reply was too large to be read just now.
+    #[error("{NO_ROOM}")]
+    NoRoom,
     /// The node's address does not parse.
     #[error("`{0}` is not a URL")]
     BadUrl(String),

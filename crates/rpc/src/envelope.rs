@@ -11,6 +11,7 @@ use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
 use crate::error::{Code, RpcError};
+use crate::text::{Budget, Text};
 
 /// Stops one request from queueing work, and holding replies, without end.
 pub const MAX_BATCH_CALLS: usize = 100_000;
@@ -88,27 +89,28 @@ impl Envelope {
     /// `write_result` may fail halfway; what it wrote is then taken back.
     fn write_reply(
         &self,
-        out: &mut Vec<u8>,
-        write_result: impl FnOnce(&mut Vec<u8>) -> Result<(), RpcError>,
+        out: &mut Text,
+        write_result: impl FnOnce(&mut Text) -> Result<(), RpcError>,
     ) -> StatusCode {
         let (before_result, after_result, before_error) = match self.dialect {
             Dialect::V2 => (r#"{"jsonrpc":"2.0","result":"#, "", r#"{"jsonrpc":"2.0","error":"#),
             Dialect::Legacy => (r#"{"result":"#, r#","error":null"#, r#"{"result":null,"error":"#),
         };
-        let start = out.len();
-        out.extend_from_slice(before_result.as_bytes());
+        out.start_answer();
+        out.unbounded().extend_from_slice(before_result.as_bytes());
         let status = match write_result(out) {
             Ok(()) => {
-                out.extend_from_slice(after_result.as_bytes());
+                out.unbounded().extend_from_slice(after_result.as_bytes());
                 StatusCode::OK
             }
             Err(error) => {
-                out.truncate(start);
-                out.extend_from_slice(before_error.as_bytes());
-                serde_json::to_writer(&mut *out, &error).expect("an error is plain data");
+                out.take_answer_back();
+                out.unbounded().extend_from_slice(before_error.as_bytes());
+                serde_json::to_writer(out.unbounded(), &error).expect("an error is plain data");
                 self.status_of(error.code)
             }
         };
+        let out = out.unbounded();
         out.extend_from_slice(br#","id":"#);
         out.extend_from_slice(self.id.as_deref().unwrap_or(RawValue::NULL).get().as_bytes());
         out.push(b'}');
@@ -130,44 +132,47 @@ pub struct Replies {
     is_batch: bool,
     /// One for each call that has no reply yet.
     envelopes: std::vec::IntoIter<Envelope>,
-    json: Vec<u8>,
+    json: Text,
     status: StatusCode,
 }
 
 impl Replies {
     /// Starts the reply to the calls that have these `envelopes`.
-    pub fn new(is_batch: bool, envelopes: Vec<Envelope>) -> Self {
-        let json = Vec::with_capacity(1 << 10);
+    pub fn new(is_batch: bool, envelopes: Vec<Envelope>, budget: &Budget) -> Self {
+        let json = Text::new(budget);
         Self { is_batch, envelopes: envelopes.into_iter(), json, status: StatusCode::OK }
     }
 
-    /// How much has been written.
-    pub fn size_bytes(&self) -> usize {
-        self.json.len()
+    /// What to answer in place of running the next call, if the reply has grown too large.
+    /// `unwritten_bytes` are those that the server will add as it sends it.
+    pub fn check_room(&mut self, unwritten_bytes: usize) -> Result<(), RpcError> {
+        self.json.check_room(unwritten_bytes)
     }
 
     /// Answers the next call with what `write_result` writes, or with its error.
-    pub fn push(&mut self, write_result: impl FnOnce(&mut Vec<u8>) -> Result<(), RpcError>) {
+    pub fn push(&mut self, write_result: impl FnOnce(&mut Text) -> Result<(), RpcError>) {
         let envelope = self.envelopes.next().expect("each call has one outcome");
         if envelope.is_notification() {
             return;
         }
         if self.is_batch {
-            self.json.push(if self.json.is_empty() { b'[' } else { b',' });
+            let json = self.json.unbounded();
+            json.push(if json.is_empty() { b'[' } else { b',' });
         }
         self.status = envelope.write_reply(&mut self.json, write_result);
     }
 
     /// The HTTP status and body.
-    pub fn finish(mut self) -> (StatusCode, Vec<u8>) {
-        if self.json.is_empty() {
+    pub fn finish(mut self) -> (StatusCode, Text) {
+        let json = self.json.unbounded();
+        if json.is_empty() {
             return (StatusCode::NO_CONTENT, self.json);
         }
         if self.is_batch {
-            self.json.push(b']');
+            json.push(b']');
             self.status = StatusCode::OK;
         }
-        self.json.push(b'\n');
+        json.push(b'\n');
         (self.status, self.json)
     }
 }
@@ -252,12 +257,12 @@ mod tests {
     /// Answers 7 to the method `ok`, and fails any other after writing half a result.
     fn exchange(body: &str) -> (u16, String) {
         let (envelope, request) = Body::parse(body.as_bytes()).calls.remove(0);
-        let mut out = Vec::new();
+        let mut out = Text::new(&Budget::default());
         let status = envelope.write_reply(&mut out, |out| {
-            out.push(b'7');
+            out.unbounded().push(b'7');
             (request?.method == "ok").then_some(()).ok_or(Code::NotFound.because("no"))
         });
-        (status.as_u16(), String::from_utf8(out).unwrap())
+        (status.as_u16(), String::from_utf8(out.as_ref().into()).unwrap())
     }
 
     #[test]

@@ -2,7 +2,8 @@
 //!
 //! A node and a gateway serve their clients with the same parts: the [`server`] takes connections
 //! and checks credentials ([`auth`]), [`requests`] reads a body within bounds, the [`envelope`]
-//! splits it into calls and addresses each reply or [`error`], and [`events`] streams a log.
+//! splits it into calls and addresses each reply or [`error`], whose [`text`] is bounded too, and
+//! [`events`] streams a log.
 //! The [`client`] is the other end.
 
 mod accept_queue;
@@ -14,7 +15,9 @@ pub mod events;
 mod identity;
 pub mod requests;
 pub mod server;
+mod stalls;
 mod strangers;
+pub mod text;
 
 pub use identity::Identity;
 

@@ -16,7 +16,7 @@ pub const MAX_REQUEST_BYTES: usize = 32 << 20;
 const SMALL_REQUEST_BYTES: usize = 128 << 10;
 /// All larger requests together. Stops many clients with long batches from exhausting memory.
 const LARGE_REQUESTS_BYTES: usize = 64 << 20;
-/// Stops a client that is paused or cut off half way from keeping that room from all the others.
+/// Stops a client that is paused or cut off half way from keeping its place, or that room.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Reads requests. Large ones take turns.
@@ -56,12 +56,15 @@ impl Requests {
     async fn read_body(&self, body: Body) -> Option<(Bytes, Room<'_>)> {
         let announced = body.size_hint().exact().and_then(|bytes| usize::try_from(bytes).ok());
         if announced.is_some_and(|bytes| bytes <= SMALL_REQUEST_BYTES) {
-            return Some((to_bytes(body, SMALL_REQUEST_BYTES).await.ok()?, None));
+            let bytes = timeout(UPLOAD_TIMEOUT, to_bytes(body, SMALL_REQUEST_BYTES)).await;
+            return Some((bytes.ok()?.ok()?, None));
         }
         let (mut chunks, mut bytes) = (body.into_data_stream(), Vec::new());
         // One that gives no length counts as small until it is not, and then as the longest.
         while announced.is_none() && bytes.len() <= SMALL_REQUEST_BYTES {
-            let Some(chunk) = chunks.next().await else { return Some((bytes.into(), None)) };
+            let Some(chunk) = timeout(UPLOAD_TIMEOUT, chunks.next()).await.ok()? else {
+                return Some((bytes.into(), None));
+            };
             bytes.extend_from_slice(&chunk.ok()?);
         }
         let most_bytes =
@@ -130,5 +133,7 @@ mod tests {
         let stalled = requests.read_body(Body::from_stream(start.chain(stream::pending())));
         let (stalled, next) = join(stalled, requests.read_body(announced(LIMIT))).await;
         assert!(stalled.is_none() && next.is_some());
+        let small = requests.read_body(Body::from_stream(stream::pending::<io::Result<Bytes>>()));
+        assert!(timeout(UPLOAD_TIMEOUT * 2, small).await.unwrap().is_none());
     }
 }

@@ -26,6 +26,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::accept_queue::AcceptQueue;
 use crate::auth::{Authenticator, Role};
+use crate::stalls::Impatient;
 use crate::strangers::{Caller, Dismissal, MAX_STRANGERS, Strangers};
 
 /// Stops clients from using up the file descriptors that peers and the disk need. Strangers come on
@@ -117,7 +118,8 @@ pub async fn serve<C, F>(
             let caller = Arc::new(strangers.enter(address));
             let (respond, context, asker) = (respond.clone(), C::default(), caller.clone());
             let service = service_fn(move |request| respond(&asker, &context, request));
-            let mut connection = http.serve_connection(TokioIo::new(stream), service);
+            let mut connection =
+                http.serve_connection(TokioIo::new(Impatient::new(stream, IDLE_TIMEOUT)), service);
             let stopping = stopping.child_token();
             tokio::spawn(async move {
                 // The connection is polled first, so a request that has arrived always counts.
@@ -125,7 +127,7 @@ pub async fn serve<C, F>(
                     biased;
                     _ = &mut connection => {}
                     dismissal = caller.overstayed() => if dismissal == Dismissal::Silent {
-                        connection.into_parts().io.inner().try_write(NO_REQUEST).ok();
+                        connection.into_parts().io.inner().stream.try_write(NO_REQUEST).ok();
                     },
                     () = stopping.cancelled() => {
                         std::pin::Pin::new(&mut connection).graceful_shutdown();

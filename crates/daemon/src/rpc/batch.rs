@@ -13,6 +13,7 @@ use axum::body::Bytes;
 use axum::http::StatusCode;
 use ferro_node::{BatchId, Call, Stamp};
 use ferro_rpc::auth::Role;
+use ferro_rpc::text::Budget;
 
 use super::Backend;
 use super::admission::Lane;
@@ -28,8 +29,6 @@ use super::reply::{Draft, Reply, on_worker};
 const INLINE_BODY_BYTES: usize = 128 << 10;
 /// Stops a long batch from keeping the main loop to itself: other clients get a turn this often.
 const CALLS_PER_TRIP: usize = 256;
-/// Stops a batch of large reads from exhausting memory. Calls after this point are not run.
-const MAX_REPLY_BYTES: usize = 512 << 20;
 
 /// Counts the runs of submissions that were handed over together, to name each.
 static BATCHES: AtomicU64 = AtomicU64::new(0);
@@ -44,8 +43,11 @@ pub(super) async fn run(
     may_wait: bool,
 ) -> (StatusCode, Reply) {
     let (mut replies, plans) = match body.len() {
-        ..=INLINE_BODY_BYTES => decode(&body, role, stamp),
-        _ => on_worker(move || decode(&body, role, stamp)).await,
+        ..=INLINE_BODY_BYTES => decode(&body, role, stamp, &backend.budget),
+        _ => {
+            let budget = backend.budget.clone();
+            on_worker(move || decode(&body, role, stamp, &budget)).await
+        }
     };
     let is_lone_payment =
         matches!(&plans[..], [Plan::Submit(call, _)] if Lane::of(call) == Lane::Payments);
@@ -54,17 +56,23 @@ pub(super) async fn run(
     let waits = caller.as_ref().is_some_and(|caller| caller.waits);
     let mut plans = plans.into_iter().peekable();
     while let Some(first) = plans.next() {
+        if let Err(error) = replies.check_room() {
+            replies = replies.with(Err(error));
+            continue;
+        }
+        let are_reads = matches!(first, Plan::Read(_));
         let outcomes = match first {
-            _ if replies.size_bytes() > MAX_REPLY_BYTES => {
-                vec![Err(Code::Misc.because("Not run: the batch's reply is already too large"))]
-            }
             Plan::Read(read) => read_together(backend, read, &mut plans).await,
             Plan::Submit(call, finish) => {
                 submit_together(backend, (call, finish), &mut plans, waits).await
             }
             Plan::Task(task) => vec![task(backend.clone()).await],
         };
-        for outcome in outcomes {
+        for mut outcome in outcomes {
+            // A read that is not written might as well not have been run.
+            if are_reads && let Err(error) = replies.check_room() {
+                outcome = Err(error);
+            }
             if outcome.as_ref().is_ok_and(|answer| answer.is_slow) {
                 replies = on_worker(move || replies.with(outcome)).await;
             } else {
@@ -76,7 +84,7 @@ pub(super) async fn run(
     replies.finish()
 }
 
-fn decode(body: &[u8], role: Role, stamp: Option<Stamp>) -> (Draft, Vec<Plan>) {
+fn decode(body: &[u8], role: Role, stamp: Option<Stamp>, budget: &Budget) -> (Draft, Vec<Plan>) {
     let Body { is_batch, calls } = Body::parse(body);
     let (envelopes, plans): (Vec<_>, _) = calls
         .into_iter()
@@ -87,7 +95,7 @@ fn decode(body: &[u8], role: Role, stamp: Option<Stamp>) -> (Draft, Vec<Plan>) {
             (envelope, plan.unwrap_or_else(|error| Plan::settled(Err(error))))
         })
         .unzip();
-    (Draft::new(Replies::new(is_batch, envelopes)), plans)
+    (Draft::new(Replies::new(is_batch, envelopes, budget)), plans)
 }
 
 fn plan(request: Request, role: Role, stamp: Option<Stamp>) -> Result<Plan, RpcError> {

@@ -39,6 +39,7 @@ use std::time::Instant;
 
 use axum::http::HeaderValue;
 use ferro_rpc::requests::{MAX_REQUEST_BYTES, Requests};
+use ferro_rpc::text::Budget;
 use ferro_rpc::{Identity, auth, envelope, error, server};
 use tokio::sync::Mutex;
 use tokio_util::sync::CancellationToken;
@@ -79,6 +80,7 @@ struct Shared {
     /// main loop's queue.
     health_reads: Mutex<()>,
     requests: Requests,
+    budget: Budget,
     started: Instant,
     stopping: CancellationToken,
 }
@@ -109,6 +111,7 @@ impl Server {
             long_reads: Mutex::default(),
             health_reads: Mutex::default(),
             requests: Requests::new(MAX_REQUEST_BYTES.max(block_digits + (1 << 10))),
+            budget: Budget::default(),
             started: Instant::now(),
             stopping: stopping.clone(),
         }));

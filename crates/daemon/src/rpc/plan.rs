@@ -8,6 +8,7 @@ use std::ops::ControlFlow;
 
 use ferro_node::{Call, Node, Reply, Stamp, StorageError};
 use ferro_pool::{Entry, Pool, Survey};
+use ferro_rpc::text::Text;
 use futures_util::future::BoxFuture;
 use serde::Serialize;
 
@@ -132,7 +133,7 @@ pub(super) fn unexpected(reply: &Reply) -> RpcError {
     Code::Internal.because(format!("The node replied {reply:?}"))
 }
 
-type Write = Box<dyn FnOnce(&mut Vec<u8>) -> Result<Option<Insert>, RpcError> + Send>;
+type Write = Box<dyn FnOnce(&mut Text) -> Result<Option<Insert>, RpcError> + Send>;
 
 /// A result that is not JSON yet.
 pub(super) struct Answer {
@@ -152,9 +153,10 @@ impl Answer {
         items: usize,
         make: impl FnOnce() -> Result<T, RpcError> + Send + 'static,
     ) -> Outcome {
-        let write = move |out: &mut Vec<u8>| {
-            serde_json::to_writer(out, &make()?)
-                .map_err(|why| Code::Internal.because(why.to_string()))?;
+        let write = move |out: &mut Text| {
+            serde_json::to_writer(out, &make()?).map_err(|why| {
+                (if why.is_io() { Code::Misc } else { Code::Internal }).because(why.to_string())
+            })?;
             Ok(None)
         };
         Self::written(items, write)
@@ -163,7 +165,7 @@ impl Answer {
     /// The same for a result that writes its own JSON, and may leave a long part for later.
     pub fn written(
         items: usize,
-        write: impl FnOnce(&mut Vec<u8>) -> Result<Option<Insert>, RpcError> + Send + 'static,
+        write: impl FnOnce(&mut Text) -> Result<Option<Insert>, RpcError> + Send + 'static,
     ) -> Outcome {
         Ok(Self { is_slow: items > INLINE_ITEMS, write: Box::new(write) })
     }

@@ -10,12 +10,14 @@ use axum::body::{Body, Bytes};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_LENGTH;
 use axum::response::{IntoResponse, Response};
+use ferro_rpc::text::Text;
 use futures_util::future::ready;
 use futures_util::{FutureExt, StreamExt, stream};
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 
 use super::envelope::Replies;
+use super::error::RpcError;
 use super::plan::{Insert, Outcome};
 
 const LARGE_REPLY_BYTES: usize = 1 << 20;
@@ -30,7 +32,7 @@ pub(super) struct Draft {
 
 /// All the answers.
 pub(super) struct Reply {
-    json: Vec<u8>,
+    json: Text,
     inserts: Vec<Insert>,
 }
 
@@ -39,8 +41,9 @@ impl Draft {
         Self { replies, inserts: Vec::new() }
     }
 
-    pub fn size_bytes(&self) -> usize {
-        self.replies.size_bytes() + bytes_of(&self.inserts)
+    /// An error if the next call must not be run.
+    pub fn check_room(&mut self) -> Result<(), RpcError> {
+        self.replies.check_room(bytes_of(&self.inserts))
     }
 
     /// Answers the next call.
@@ -57,8 +60,8 @@ impl Draft {
 
 impl IntoResponse for Reply {
     fn into_response(self) -> Response {
-        let length = [(CONTENT_LENGTH, self.json.len() + bytes_of(&self.inserts))];
-        let json = Bytes::from_owner(Sent(self.json));
+        let length = [(CONTENT_LENGTH, self.json.as_ref().len() + bytes_of(&self.inserts))];
+        let json = Bytes::from_owner(Sent(Some(self.json)));
         if self.inserts.is_empty() {
             return Body::from(json).into_response();
         }
@@ -79,20 +82,20 @@ fn bytes_of(inserts: &[Insert]) -> usize {
 
 /// A reply's bytes. Handing a large buffer back to the system takes long enough to hold up every
 /// other connection, so a worker does that.
-struct Sent(Vec<u8>);
+struct Sent(Option<Text>);
 
 impl AsRef<[u8]> for Sent {
     fn as_ref(&self) -> &[u8] {
-        &self.0
+        self.0.as_ref().map_or(&[], Text::as_ref)
     }
 }
 
 impl Drop for Sent {
     fn drop(&mut self) {
-        if self.0.len() > LARGE_REPLY_BYTES
+        if self.as_ref().len() > LARGE_REPLY_BYTES
             && let Ok(runtime) = Handle::try_current()
         {
-            let bytes = mem::take(&mut self.0);
+            let bytes = self.0.take();
             runtime.spawn_blocking(|| drop(bytes));
         }
     }

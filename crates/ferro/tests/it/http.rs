@@ -5,6 +5,7 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 use ferro_chain::Tx;
+use ferro_chain::wallet::{TxBuilder, Utxo};
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -230,5 +231,19 @@ fn a_wallets_password_submits_and_reads_but_cannot_steer_the_node() {
     assert_eq!(call("getblockcount", json!([])), Ok(json!(0)));
     for method in ["stop", "invalidateblock", "generatetoaddress", "setnetworkactive", "setban"] {
         assert!(call(method, json!([])).unwrap_err().to_string().contains("does not allow"));
+    }
+}
+
+#[test]
+fn a_batch_stops_at_512_mib_at_a_node_and_at_a_gateway() {
+    let network = Network::solo();
+    let large =
+        |coin| TxBuilder::new([Utxo::genesis(coin)]).outputs(3_000).fee_sat(200_000).build();
+    let block = network[0].mine_only(&(0..40).map(large).collect::<Vec<_>>());
+    let call = json!({"jsonrpc": "2.0", "id": 1, "method": "getblock", "params": [block, 0]});
+    let body = json!(vec![call; 80]).to_string();
+    for server in [&network[0], &network.gateway(0.., 1)] {
+        let length: usize = server.post(&body).header("Content-Length").unwrap().parse().unwrap();
+        assert!((512..525).contains(&(length >> 20)), "{}: {length}", server.entry.name);
     }
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use ferro_rpc::client::{CallError, Client, Reply};
 use ferro_rpc::error::{Code, RpcError};
+use ferro_rpc::text::Budget;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use serde_json::value::RawValue;
@@ -53,6 +54,8 @@ pub struct Nodes(Arc<Shared>);
 struct Shared {
     ports: Vec<Port>,
     view: watch::Sender<View>,
+    /// For the replies that come from the nodes, and those that go to clients.
+    budget: Budget,
     copies: usize,
     patience: Duration,
 }
@@ -89,10 +92,13 @@ impl Call {
 
 impl Nodes {
     pub fn new(config: &Config) -> Result<Self, CallError> {
+        let budget = Budget::default();
         let ports = config.nodes.iter().map(|node| {
             Ok(Port {
                 url: node.rpc.clone(),
-                client: Client::new(&node.rpc, &node.auth)?.with_timeout(LONGEST_CALL),
+                client: Client::new(&node.rpc, &node.auth)?
+                    .with_timeout(LONGEST_CALL)
+                    .with_budget(budget.clone()),
                 lanes: REQUESTS_PER_LANE.map(Semaphore::new),
                 debts: watch::Sender::default(),
             })
@@ -100,6 +106,7 @@ impl Nodes {
         Ok(Self(Arc::new(Shared {
             ports: ports.collect::<Result<_, CallError>>()?,
             view: watch::Sender::new(View::new(config.nodes.len())),
+            budget,
             copies: config.copies,
             patience: Duration::from_millis(config.patience_ms),
         })))
@@ -115,6 +122,10 @@ impl Nodes {
 
     pub fn count(&self) -> usize {
         self.0.ports.len()
+    }
+
+    pub fn budget(&self) -> &Budget {
+        &self.0.budget
     }
 
     pub fn copies(&self) -> usize {

@@ -137,7 +137,7 @@ impl Draft {
         let outcome = chosen.map(|chosen| {
             Answer::written(chosen.txs.len(), move |out| {
                 let unix_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-                template::write(chosen, tip, block_vbytes, unix_s, out).map(Some)
+                template::write(chosen, tip, block_vbytes, unix_s, out.unbounded()).map(Some)
             })
         });
         (self, outcome)

@@ -77,7 +77,7 @@ fn find_spenders(node: &Node, outputs: Vec<OutPoint>, options: &SpendOptions) ->
         if options.mempool_only == Some(false) { &outputs } else { &[] },
     );
     let with_hex = options.return_spending_tx.unwrap_or(false);
-    let items = if search.blocks.is_empty() { outputs.len() } else { usize::MAX };
+    let items = if search.blocks.is_empty() && !with_hex { outputs.len() } else { usize::MAX };
     Answer::later(items, move || {
         let confirmed = search.run()?;
         Ok(Lazy::new(outputs.into_iter().zip(pooled).map(move |(outpoint, pooled)| {

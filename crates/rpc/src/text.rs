@@ -1,0 +1,186 @@
+//! The text of replies, within bounds on memory: for one answer, for one reply, and for all together.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use crate::error::{Code, RpcError};
+
+/// Stops one request from exhausting memory. No answer is longer, and no call of a batch is run once
+/// the answers before it are.
+const MAX_REPLY_BYTES: usize = 512 << 20;
+/// Stops many clients, or a few that do not read, from doing so together.
+const ALL_REPLIES_BYTES: usize = 2 << 30;
+/// An answer of this size is always written, so that a change is never made and then not reported.
+/// It is also the step by which room is taken.
+const SMALL_BYTES: usize = 1 << 20;
+
+/// The memory that a server's large replies share. Clones share it.
+#[derive(Clone, Debug)]
+pub struct Budget {
+    reply_bytes: usize,
+    all_bytes: usize,
+    taken_bytes: Arc<AtomicUsize>,
+}
+
+/// Part of a [`Budget`], until it is dropped.
+#[derive(Debug)]
+pub struct Share {
+    budget: Budget,
+    bytes: usize,
+}
+
+/// A reply, as it grows and until it has been sent. Writing to it fails at a bound.
+#[derive(Debug)]
+pub struct Text {
+    bytes: Vec<u8>,
+    share: Share,
+    /// Where the answer that is being written starts.
+    answer_start: usize,
+}
+
+impl Default for Budget {
+    fn default() -> Self {
+        Self::new(MAX_REPLY_BYTES, ALL_REPLIES_BYTES)
+    }
+}
+
+impl Budget {
+    pub(crate) fn new(reply_bytes: usize, all_bytes: usize) -> Self {
+        Self { reply_bytes, all_bytes, taken_bytes: Arc::default() }
+    }
+
+    /// Room for a reply of this length, if there is any.
+    pub fn take(&self, bytes: usize) -> Option<Share> {
+        let mut share = Share { budget: self.clone(), bytes: 0 };
+        share.cover(bytes);
+        (!share.is_overdrawn()).then_some(share)
+    }
+}
+
+impl Share {
+    /// Takes or gives back room, to fit a reply of this length. A small one takes none.
+    fn cover(&mut self, bytes: usize) {
+        let bytes = bytes - bytes % SMALL_BYTES;
+        if bytes != self.bytes {
+            self.budget.taken_bytes.fetch_add(bytes, Relaxed);
+            self.budget.taken_bytes.fetch_sub(std::mem::replace(&mut self.bytes, bytes), Relaxed);
+        }
+    }
+
+    fn is_overdrawn(&self) -> bool {
+        self.bytes > 0 && self.budget.taken_bytes.load(Relaxed) > self.budget.all_bytes
+    }
+}
+
+impl Drop for Share {
+    fn drop(&mut self) {
+        self.cover(0);
+    }
+}
+
+impl Text {
+    pub(crate) fn new(budget: &Budget) -> Self {
+        let share = Share { budget: budget.clone(), bytes: 0 };
+        Self { bytes: Vec::with_capacity(1 << 10), share, answer_start: 0 }
+    }
+
+    /// For parts whose length no client chooses.
+    pub fn unbounded(&mut self) -> &mut Vec<u8> {
+        &mut self.bytes
+    }
+
+    /// An error if no further call should be run. `unwritten_bytes` belong to the reply too.
+    pub(crate) fn check_room(&mut self, unwritten_bytes: usize) -> Result<(), RpcError> {
+        self.share.cover(self.bytes.len());
+        if self.bytes.len() + unwritten_bytes > self.share.budget.reply_bytes {
+            return Err(Code::Misc.because("Not run: the batch's reply is already too large"));
+        }
+        match self.share.is_overdrawn() {
+            true => Err(Code::Misc.because(format!("Not run: {NO_ROOM}"))),
+            false => Ok(()),
+        }
+    }
+
+    pub(crate) fn start_answer(&mut self) {
+        self.answer_start = self.bytes.len();
+    }
+
+    pub(crate) fn take_answer_back(&mut self) {
+        let was_large = self.bytes.len() - self.answer_start > SMALL_BYTES;
+        self.bytes.truncate(self.answer_start);
+        if was_large {
+            self.bytes.shrink_to_fit();
+            self.share.cover(self.bytes.len());
+        }
+    }
+
+    fn make_room(&mut self, length: usize) -> io::Result<()> {
+        let limit = self.share.budget.reply_bytes;
+        if length - self.answer_start > limit {
+            return Err(io::Error::other(format!(
+                "The answer takes over {limit} bytes; ask for less"
+            )));
+        }
+        self.share.cover(length);
+        if self.share.is_overdrawn() { Err(io::Error::other(NO_ROOM)) } else { Ok(()) }
+    }
+}
+
+/// Why a large answer is not given just now.
+pub const NO_ROOM: &str = "too many large replies are under way; try again";
+
+impl io::Write for Text {
+    #[inline]
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let length = self.bytes.len() + bytes.len();
+        if length >= self.answer_start.max(self.share.bytes) + SMALL_BYTES {
+            self.make_room(length)?;
+        }
+        self.bytes.extend_from_slice(bytes);
+        Ok(bytes.len())
+    }
+
+    #[inline]
+    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.write(bytes).map(drop)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl AsRef<[u8]> for Text {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+
+    /// Writes an answer of so many small steps, or takes it back.
+    fn answer(text: &mut Text, steps: usize) -> bool {
+        text.start_answer();
+        let written = (0..2 * steps).try_for_each(|_| text.write_all(&[0; SMALL_BYTES / 2]));
+        written.inspect_err(|_| text.take_answer_back()).is_ok()
+    }
+
+    #[test]
+    fn an_answer_a_reply_and_all_replies_together_each_have_a_bound() {
+        let budget = Budget::new(4 * SMALL_BYTES, 7 * SMALL_BYTES);
+        let [mut first, mut second] = [(); 2].map(|()| Text::new(&budget));
+        assert!(!answer(&mut first, 5) && first.as_ref().is_empty());
+        assert!(answer(&mut first, 3) && first.check_room(0).is_ok());
+        assert!(answer(&mut first, 3) && first.check_room(0).is_err());
+
+        assert!(!answer(&mut second, 2) && budget.take(2 * SMALL_BYTES).is_none());
+        assert!(second.write_all(b"small").is_ok() && second.check_room(0).is_ok());
+        drop(first);
+        assert!(answer(&mut second, 2));
+    }
+}
