@@ -1,11 +1,23 @@
 # gateway-health-shows-a-password
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** security
 - **Cases:** `gateways_health_does_not_show_a_password`
-- **Tests:** none
+- **Tests:** `a_password_in_a_nodes_address_is_refused_and_not_repeated`
 
-## Known issue
+## How it showed
 
-If it is written in a node's URL.
+If a node's `rpc` was written as `http://user:password@host`, anyone could read that in `/health`. It was in the log too.
+
+## Cause
+
+The address is the node's name in every report.
+
+## Fix
+
+The gateway refuses such a file. That password was never used: it belongs in `auth`.
+
+## Cost
+
+A gateway with such a file does not start until the address is mended.

@@ -1,11 +1,29 @@
 # gateway-misses-its-own-writes
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** wrong answer
 - **Cases:** `a_batch_at_a_gateway_reads_its_own_writes`, `a_batch_at_a_gateway_reads_after_its_long_poll`
-- **Tests:** none
+- **Tests:** `a_read_waits_for_a_node_that_has_what_was_acknowledged`, `long_polls_reach_no_node_and_later_calls_of_a_batch_wait_for_them`, `a_node_owes_until_it_answers_or_a_later_repair_ends`
 
-## Known issue
+## How it showed
 
-Even within one batch.
+In about 290 of 320 batches of `sendrawtransaction` and `gettxout`, the output that had just been acknowledged did not exist. The call after a
+`waitfornewblock` gave the height before the block.
+
+## Cause
+
+Reads kept to one node, which could be the one that the acknowledgement had not waited for. Neighbouring reads of a batch ran side by side.
+
+## Fix
+
+For each node the gateway notes the acknowledged changes that it has yet to answer, or that only a repair can bring it. A read of the pool
+or of saved packages waits for a node that owes none from before the read began. Neighbouring reads go to one node as one batch, and a long
+poll ends before the next call starts.
+
+A refusal by a node's pool is not a debt: a repair would not put the package in that pool, and in a fee spike every node would owe. Such a
+node is only read last. A gateway knows only its own acknowledgements, and not another gateway's.
+
+## Cost
+
+While every node that is up has missed some change, such reads wait for a repair, and get -28 after ten times `patience_ms`.

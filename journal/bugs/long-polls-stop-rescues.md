@@ -1,11 +1,23 @@
 # long-polls-stop-rescues
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** crash or hang, broken promise
 - **Cases:** `long_polls_do_not_stop_a_rescue`
-- **Tests:** none
+- **Tests:** `long_polls_reach_no_node_and_later_calls_of_a_batch_wait_for_them`
 
-## Known issue
+## How it showed
 
-They share a lane with submissions.
+With 1,100 clients in `waitfornewblock`, `submitpackage` got -28 after ten seconds, with all nodes up.
+
+## Cause
+
+Each long poll was sent to every node, and held a place in the lane that rescues used too.
+
+## Fix
+
+Long polls wait for the gateway's own tip, and reach no node. Rescues, payments, reads and the gateway's own copying each have a lane.
+
+## Cost
+
+A gateway may open 2,816 connections to a node, where it was 2,048. At most 512 reads are under way at each.

@@ -1,11 +1,28 @@
 # one-disk-counts-as-two
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data, wrong answer
 - **Cases:** `one_node_under_two_names_is_not_two_copies`, `a_node_of_another_network_is_not_read`
-- **Tests:** none
+- **Tests:** `a_node_with_two_addresses_is_one_copy`, `a_node_of_another_network_is_neither_read_nor_given_packages`, `a_stranger_that_answers_first_is_outvoted_and_its_chain_is_forgotten`
 
-## Known issue
+## How it showed
 
-Nodes are never identified, nor is their network.
+With one node listed as both `localhost` and `127.0.0.1`, `copies = 2` was acknowledged from one disk. With one node of three on another
+network, reads came from that node's longer chain. Health was `ok` both times.
+
+## Cause
+
+The gateway compared the addresses as text, and never asked who answered.
+
+## Fix
+
+Every reply names the node's network, key and run in `Ferro-Node`. A second address of one key counts as down, and so does a node
+that is not on the network which most nodes name. With a tie, all do. A reply from any other process than the one that the monitor
+knows counts for nothing. An address keeps its claim on a key while it is down: otherwise its twin could take over in the middle of a
+call, and be counted again.
+
+## Cost
+
+Nodes must be upgraded before their gateway, which takes an older node to be down. A gateway must be restarted if a key moves to
+another address in its list. While a node of another network is the only one that has ever answered, nothing shows that it is one.
