@@ -40,7 +40,7 @@ pool, and could throw away a node's one honest peer. We did not try it.
 
 Refilling broken slots is not enough. By the time a partition heals, each side has filled its slots
 with its own nodes, and nothing makes the halves meet. So a node keeps redialling the peers that it
-lost, every second at first and every ten for an hour, and one that answers takes its slot back. A peer
+lost, every second at first and every ten for an hour, and one that answers takes its slot back, [and no other](bugs/one-host-takes-every-outbound-slot.md). A peer
 that closes a link on purpose says `Goodbye` and is not redialled. The same rule gives a restarted node
 its inbound links back even if its disk was wiped.
 

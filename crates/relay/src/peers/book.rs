@@ -139,18 +139,19 @@ impl AddressBook {
     }
 
     /// Contacts to give to a peer: only those that we have met ourselves, and one from each address
-    /// group before a second from any. Those that dialled us come first, because every node dials
+    /// group before a second from any. Within that, those that dialled us come first, because every node dials
     /// about equally often. Passing on those that we dialled would make well-known nodes better
     /// known still.
     pub(super) fn sample(&self, rng: &mut impl Rng) -> Vec<Contact> {
         let is_sound = |it: &&Entry| it.evidence != Evidence::Gossiped && it.retry.failures == 0;
         let mut sound: Vec<&Entry> = self.entries.iter().filter(is_sound).collect();
         sound.shuffle(rng);
-        let mut crowds = BTreeMap::<(Evidence, Group), usize>::new();
+        sound.sort_by_key(|entry| entry.evidence == Evidence::Reached);
+        let mut crowds = BTreeMap::<Group, usize>::new();
         let mut ranked = Vec::from_iter(sound.into_iter().map(|entry| {
-            let crowd = crowds.entry((entry.evidence, entry.source)).or_default();
+            let crowd = crowds.entry(entry.source).or_default();
             *crowd += 1;
-            ((entry.evidence == Evidence::Reached, *crowd), entry.retry.contact)
+            (*crowd, entry.retry.contact)
         }));
         ranked.sort_by_key(|(rank, _)| *rank);
         ranked.into_iter().take(MAX_CONTACTS).map(|(_, contact)| contact).collect()
@@ -226,6 +227,18 @@ mod tests {
         let picks = (0..1000).filter_map(|_| book.pick(Moment::START, |_| false, &[], &mut rng));
         assert!(picks.filter(|pick| is_lie(*pick)).count() < 320, "about a quarter");
         assert_eq!(book.sample(&mut rng), [], "and none is passed on");
+    }
+
+    #[test]
+    fn callers_from_one_group_do_not_crowd_the_reached_out_of_a_sample() {
+        let (mut book, mut rng) = (AddressBook::default(), SmallRng::seed_from_u64(3));
+        let reached = [1, 2, 3].map(|group| contact(group, 0));
+        reached.iter().for_each(|it| book.add(*it, Evidence::Reached, it.address, &mut rng));
+        for caller in (0..100).map(|host| contact(66, host)) {
+            book.add(caller, Evidence::Called, caller.address, &mut rng);
+        }
+        let sample = book.sample(&mut rng);
+        assert!(reached.iter().all(|it| sample.contains(it)));
     }
 
     #[test]

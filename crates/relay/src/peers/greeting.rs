@@ -48,7 +48,7 @@ impl Peers {
         hello: Hello,
     ) -> Option<Peer> {
         let link = self.links.link(id).filter(|link| link.stage == Stage::Greeting)?;
-        let (peer, role) = (link.info.peer, link.role);
+        let (peer, role, slot) = (link.info.peer, link.role, link.slot);
         let verdict = if hello.version != wire::VERSION
             || hello.network != self.me.network.id
             || peer.id == self.me.id
@@ -61,7 +61,7 @@ impl Peers {
             role.inspect(|_| out.send(id, self.hello(hello.purpose, false)))
         } else {
             self.learn(now, peer.contact(), Evidence::Reached, peer.address);
-            let has_slot = role == Role::Persistent || self.take_outbound_slot(out, peer.contact());
+            let has_slot = slot.is_none_or(|slot| self.take_outbound_slot(out, peer.id, slot));
             if has_slot { Ok(role) } else { Err(GoodbyeReason::Busy) }
         };
         let role = verdict.inspect_err(|goodbye| self.dismiss(out, id, *goodbye)).ok()?;

@@ -77,6 +77,8 @@ pub(super) struct Link {
     pub(super) info: PeerInfo,
     pub(super) stage: Stage,
     pub(super) role: Role,
+    /// Which outbound slot it holds, or was dialled for.
+    pub(super) slot: Option<usize>,
     pub(super) paused_until: Moment,
     /// What it has brought that was new to us, ever and as of the last review.
     pub(super) usefulness: u64,
@@ -109,6 +111,7 @@ impl Link {
             info: PeerInfo { peer, since: now, round_trip: None, listen_port: 0 },
             stage,
             role,
+            slot: None,
             paused_until: Moment::START,
             usefulness: 0,
             reviewed_usefulness: 0,

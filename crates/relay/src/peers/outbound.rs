@@ -3,6 +3,9 @@
 //! A link that breaks is replaced at once, but its peer is also redialled, and takes the slot back
 //! when it answers. That is what mends a partition: by the time it heals, each side has filled its
 //! slots with its own kind, and nothing else would make the two halves meet.
+//!
+//! Slots are numbered, and each dial and each claim is for one of them. So however a peer hangs up
+//! and comes back, the only slot that it can have drawn again is its own.
 
 use std::time::Duration;
 
@@ -25,6 +28,8 @@ const PATIENT_WAIT: Duration = Duration::from_secs(10);
 const EAGER_REDIALS: u16 = 200;
 /// Failures after which a lost peer is given up, which takes about an hour.
 const LAST_REDIAL: u16 = 700;
+/// Lost peers that are redialled for one slot: its holder, and the first who stood in for that.
+const CLAIMS_PER_SLOT: usize = 2;
 /// A link that lasts less long counts as a failure, so that a flapping peer is backed off from.
 const SETTLED: Duration = Duration::from_secs(1);
 /// How many busy peers may turn us away before we insist on a slot. An attacker who makes honest
@@ -41,11 +46,18 @@ pub(super) struct Dialer {
     pub(super) added: Vec<Added>,
     bootstrap: Vec<Retry>,
     fellow_builders: Vec<Retry>,
-    /// Outbound peers whose links broke, first loss first. At most twice the slots.
-    lost: Vec<Retry>,
+    /// Outbound peers whose links broke, first loss first.
+    lost: Vec<Claim>,
     detours: u8,
     last_ask: Moment,
     ask_wait: Duration,
+}
+
+/// A lost peer, and the slot that it may take back.
+#[derive(Clone, Copy, Debug)]
+struct Claim {
+    retry: Retry,
+    slot: usize,
 }
 
 impl Dialer {
@@ -67,7 +79,9 @@ impl Dialer {
             added: Vec::new(),
             bootstrap: retries(&settings.bootstrap, &|_| true),
             fellow_builders: retries(&me.network.published, &|id| me.is_fellow_builder(id)),
-            lost: retries(anchors, &|id| !me.is_fellow_builder(id)),
+            lost: (retries(anchors, &|id| !me.is_fellow_builder(id)).into_iter().enumerate())
+                .map(|(slot, retry)| Claim { retry, slot })
+                .collect(),
             detours: 0,
             last_ask: Moment::START,
             ask_wait: LOOK_AGAIN,
@@ -90,11 +104,29 @@ impl Dialer {
     }
 
     pub(super) fn give_up(&mut self, peer: NodeId) {
-        self.lost.retain(|retry| retry.contact.id != peer);
+        self.lost.retain(|claim| claim.retry.contact.id != peer);
     }
 
     fn has_lost(&self, peer: NodeId) -> bool {
-        self.lost.iter().any(|retry| retry.contact.id == peer)
+        self.claim_of(peer).is_some()
+    }
+
+    fn claim_of(&self, peer: NodeId) -> Option<&Claim> {
+        self.lost.iter().find(|claim| claim.retry.contact.id == peer)
+    }
+
+    fn lost(&self) -> impl Iterator<Item = &Retry> {
+        self.lost.iter().map(|claim| &claim.retry)
+    }
+
+    /// Ends the claims of those who stood in for `peer`, now that it is back in `slot`.
+    fn end_later_claims(&mut self, peer: NodeId, slot: usize) {
+        let mut is_later = false;
+        self.lost.retain(|claim| {
+            let ends = is_later && claim.slot == slot;
+            is_later |= claim.retry.contact.id == peer;
+            !ends
+        });
     }
 
     fn retries(&mut self) -> impl Iterator<Item = &mut Retry> {
@@ -102,7 +134,7 @@ impl Dialer {
         self.bootstrap
             .iter_mut()
             .chain(&mut self.fellow_builders)
-            .chain(&mut self.lost)
+            .chain(self.lost.iter_mut().map(|claim| &mut claim.retry))
             .chain(added)
     }
 }
@@ -116,14 +148,14 @@ impl Peers {
         }
         let others = self.me.network.published.iter().filter(|it| it.id != self.me.id);
         let Some(builder) = others.choose(&mut self.rng) else { return };
-        self.dialer.lost.retain(|retry| !self.me.network.is_builder(retry.contact.id));
-        self.dialer.lost.push(Retry::new(*builder));
+        self.dialer.lost.retain(|claim| !self.me.network.is_builder(claim.retry.contact.id));
+        self.dialer.lost.push(Claim { retry: Retry::new(*builder), slot: 0 });
         self.dialer.next_look = Moment::START;
     }
 
     /// Whether a dial for gossip is unanswered, or a peer that the node keeps trying has no link.
     pub fn is_missing_peers(&self) -> bool {
-        let mut standing = self.dialer.fellow_builders.iter().chain(&self.dialer.lost);
+        let mut standing = self.dialer.fellow_builders.iter().chain(self.dialer.lost());
         standing.any(|retry| self.links.gossip_with(retry.contact.id).is_none())
             || self.links.gossip().any(|link| link.stage != Stage::Up)
     }
@@ -131,7 +163,7 @@ impl Peers {
     /// Dials whoever is missing and due, and decides when to look again.
     pub(super) fn dial_missing(&mut self, out: &mut Outbox, now: Moment) {
         let added = self.dialer.added.iter().map(|it| &it.retry);
-        let standing = self.dialer.fellow_builders.iter().chain(&self.dialer.lost).chain(added);
+        let standing = self.dialer.fellow_builders.iter().chain(self.dialer.lost()).chain(added);
         let missing: Vec<Retry> = standing
             .filter(|it| self.links.gossip_with(it.contact.id).is_none())
             .copied()
@@ -139,41 +171,45 @@ impl Peers {
         for retry in missing.iter().filter(|retry| retry.due <= now) {
             // A node that the operator added may be on another of the lists too.
             if self.links.gossip_with(retry.contact.id).is_none() {
-                self.dial(out, now, retry.contact);
+                let slot = self.dialer.claim_of(retry.contact.id).map(|claim| claim.slot);
+                self.dial(out, now, retry.contact, slot);
             }
         }
         // Slow dials hold no slot, but they are bounded all the same.
-        while self.open_slots(now) > 0
+        while let Some(slot) = self.open_slot(now)
             && self.links.count(Role::Outbound) < 5 * self.settings.outbound
             && let Some(contact) = self.pick(now)
         {
-            self.dial(out, now, contact);
+            self.dial(out, now, contact, Some(slot));
         }
         self.ask_for_contacts(out, now);
 
         let redial = missing.iter().map(|retry| retry.due).filter(|due| *due > now).min();
-        let retry = (self.open_slots(now) > 0).then_some(now + self.dialer.ask_wait);
+        let retry = self.open_slot(now).map(|_| now + self.dialer.ask_wait);
         self.dialer.next_look = redial.into_iter().chain(retry).min().unwrap_or(Moment::NEVER);
     }
 
-    /// A link of ours was accepted. Says whether it has a slot, after making room if it deserves one.
-    pub(super) fn take_outbound_slot(&mut self, out: &mut Outbox, contact: Contact) -> bool {
-        let was_lost = self.dialer.has_lost(contact.id);
+    /// A dial for `slot` was accepted. Says whether the peer has it, after making room if it deserves it.
+    pub(super) fn take_outbound_slot(
+        &mut self,
+        out: &mut Outbox,
+        peer: NodeId,
+        slot: usize,
+    ) -> bool {
         self.dialer.detours = 0;
         self.dialer.ask_wait = LOOK_AGAIN;
         self.contacts_changed = true;
-        let outbound =
-            || self.links.with_role(Role::Outbound).filter(|link| link.stage == Stage::Up);
-        if outbound().count() < self.settings.outbound {
-            return true;
-        }
-        let is_stand_in = |link: &&Link| was_lost && !self.dialer.has_lost(link.info.peer.id);
-        let newest = || outbound().filter(is_stand_in).max_by_key(|link| link.info.since);
-        let Some(victim) = outbound().find(|link| link.is_useless).or_else(newest) else {
-            return false;
+        self.dialer.end_later_claims(peer, slot);
+        let holds = |link: &&Link| link.stage == Stage::Up && link.slot == Some(slot);
+        let Some(holder) = self.links.with_role(Role::Outbound).find(holds) else {
+            return slot < self.settings.outbound;
         };
-        self.dismiss(out, victim.info.peer.link, GoodbyeReason::Busy);
-        true
+        let is_stand_in = self.dialer.has_lost(peer) && !self.dialer.has_lost(holder.info.peer.id);
+        let gives_way = holder.is_useless || is_stand_in;
+        if gives_way {
+            self.dismiss(out, holder.info.peer.link, GoodbyeReason::Busy);
+        }
+        gives_way
     }
 
     /// The peer of a link that we dialled closed it on purpose.
@@ -199,10 +235,10 @@ impl Peers {
         }
         if link.is_dismissed {
             self.dialer.give_up(peer.id);
-        } else if link.role == Role::Outbound && link.stage == Stage::Up {
-            let has_room = self.dialer.lost.len() < 2 * self.settings.outbound;
-            if has_room && !self.dialer.has_lost(peer.id) {
-                self.dialer.lost.push(Retry::new(contact));
+        } else if let Some(slot) = link.slot.filter(|_| link.stage == Stage::Up) {
+            let claims = self.dialer.lost.iter().filter(|claim| claim.slot == slot).count();
+            if claims < CLAIMS_PER_SLOT && !self.dialer.has_lost(peer.id) {
+                self.dialer.lost.push(Claim { retry: Retry::new(contact), slot });
             }
         }
         if peer.direction == Direction::Outbound && !link.is_dismissed && !had_settled {
@@ -223,7 +259,7 @@ impl Peers {
     /// Stops redialling those who are back for good, and those who are gone for good.
     pub(super) fn settle_lost(&mut self, now: Moment) {
         let links = &self.links;
-        self.dialer.lost.retain(|retry| {
+        self.dialer.lost.retain(|Claim { retry, .. }| {
             let link = links.gossip_with(retry.contact.id).filter(|link| link.stage == Stage::Up);
             retry.failures < LAST_REDIAL && link.is_none_or(|link| now - link.info.since < SETTLED)
         });
@@ -245,14 +281,16 @@ impl Peers {
         }
     }
 
-    fn open_slots(&self, now: Moment) -> usize {
-        let is_redial =
-            |id| self.dialer.lost.iter().any(|it| it.contact.id == id && it.failures > 0);
+    /// A slot that nobody holds or is about to, with as few claims on it as may be.
+    fn open_slot(&self, now: Moment) -> Option<usize> {
+        let is_redial = |id| self.dialer.claim_of(id).is_some_and(|it| it.retry.failures > 0);
         let holders = self.links.with_role(Role::Outbound).filter(|link| match link.stage {
             Stage::Up => !link.is_useless,
             _ => now - link.info.since < SLOW_DIAL && !is_redial(link.info.peer.id),
         });
-        self.settings.outbound.saturating_sub(holders.count())
+        let held: Vec<usize> = holders.filter_map(|link| link.slot).collect();
+        let open = (0..self.settings.outbound).filter(|slot| !held.contains(slot));
+        open.min_by_key(|slot| self.dialer.lost.iter().filter(|it| it.slot == *slot).count())
     }
 
     fn pick(&mut self, now: Moment) -> Option<Contact> {
@@ -261,10 +299,12 @@ impl Peers {
         let is_taken = |contact: Contact| {
             linked.contains(&contact.id)
                 || dialer.added.iter().any(|it| it.retry.contact.id == contact.id)
-                || dialer.lost.iter().any(|lost| lost.contact == contact)
+                || dialer.lost().any(|lost| lost.contact == contact)
         };
-        let groups = self.links.with_role(Role::Outbound).map(|it| Group::of(it.info.peer.address));
-        let groups: Vec<Group> = groups.collect();
+        // The lost count too, or a host would gain a slot by being away when another is drawn.
+        let holders = self.links.with_role(Role::Outbound).map(|it| it.info.peer.address);
+        let claimants = dialer.lost().map(|it| it.contact.address);
+        let groups: Vec<Group> = holders.chain(claimants).map(Group::of).collect();
         let from_book = self.book.pick(
             now,
             |it| is_taken(it) || me.is_fellow_builder(it.id),
@@ -291,7 +331,7 @@ impl Peers {
     /// Asks one peer for contacts: soon while slots are open, ever less often while that does not
     /// help, and now and then to keep the book fresh.
     fn ask_for_contacts(&mut self, out: &mut Outbox, now: Moment) {
-        let wait = if self.open_slots(now) > 0 { self.dialer.ask_wait } else { ASK_EVERY };
+        let wait = if self.open_slot(now).is_some() { self.dialer.ask_wait } else { ASK_EVERY };
         if now - self.dialer.last_ask < wait {
             return;
         }
@@ -308,9 +348,11 @@ impl Peers {
         self.dialer.ask_wait = (2 * self.dialer.ask_wait).min(ASK_EVERY);
     }
 
-    fn dial(&mut self, out: &mut Outbox, now: Moment, contact: Contact) {
+    fn dial(&mut self, out: &mut Outbox, now: Moment, contact: Contact, slot: Option<usize>) {
         let role = if self.is_persistent(contact.id) { Role::Persistent } else { Role::Outbound };
         let peer = self.peer(out.dial(contact), contact, Direction::Outbound, Purpose::Gossip);
-        self.links.insert(Box::new(Link::new(peer, Stage::Dialling, role, now)));
+        let mut link = Link::new(peer, Stage::Dialling, role, now);
+        link.slot = slot.filter(|_| role == Role::Outbound);
+        self.links.insert(Box::new(link));
     }
 }

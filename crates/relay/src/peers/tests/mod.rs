@@ -1,6 +1,7 @@
 //! Whole networks of [`Peers`], in virtual time.
 
 mod net;
+mod slots;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
