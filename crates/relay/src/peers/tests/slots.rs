@@ -44,7 +44,7 @@ impl Victim {
     /// Each dial is answered, refused, or left waiting if `answers` has no opinion.
     fn run(&mut self, steps: usize, mut answers: impl FnMut(Contact) -> Option<bool>) {
         for _ in 0..steps {
-            self.now = self.now + STEP;
+            self.now += STEP;
             self.peers.handle_timeout(&mut self.out, self.now, |_| 0);
             self.act();
             for (link, contact) in std::mem::take(&mut self.dials) {
