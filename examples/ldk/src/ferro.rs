@@ -1,6 +1,5 @@
 //! LDK's view of a ferro node: a source of blocks, a fee estimator and a broadcaster.
 
-use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
@@ -8,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use anyhow::Context;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bitcoin::consensus::encode::serialize_hex;
-use bitcoin::{Amount, Transaction, Txid};
+use bitcoin::{Amount, OutPoint, Transaction, Txid};
 use lightning::chain::chaininterface::{
     BroadcasterInterface, ConfirmationTarget, FEERATE_FLOOR_SATS_PER_KW, FeeEstimator,
 };
@@ -22,7 +21,7 @@ pub struct Ferro {
     rpc: Arc<RpcClient>,
     next_block_sat_per_kw: AtomicU32,
     /// LDK broadcasts while it holds its own locks, so packages wait here for [`Self::flush`].
-    outbox: Mutex<VecDeque<Vec<Transaction>>>,
+    outbox: Mutex<Vec<Vec<Transaction>>>,
 }
 
 /// A package that was submitted, and what ferro said.
@@ -70,31 +69,84 @@ impl Ferro {
         Ok(())
     }
 
-    /// Submits what LDK has broadcast. A package leaves the outbox only once it has an answer, and
-    /// submitting one twice does no harm, so after an error just call this again.
-    pub async fn flush(&self) -> anyhow::Result<Vec<Submission>> {
-        let mut submissions = Vec::new();
-        while let Some(txs) = self.oldest_package() {
-            // Parents and children may come in any order, which is as much as LDK promises.
-            let package: Vec<String> = txs.iter().map(serialize_hex).collect();
-            let mut reply: Value = self.rpc.call_method("submitpackage", &[json!(package)]).await?;
-            let refusal: Option<Refusal> = serde_json::from_value(reply["refusal"].take())?;
-            let unsaved = refusal.as_ref().is_some_and(|it| it.reason == "storage-failed");
-            anyhow::ensure!(!unsaved, "ferro cannot write to its disk");
-            self.outbox.lock().unwrap().pop_front();
-            submissions.push(Submission { txs, refusal });
+    /// Submits all that LDK has broadcast, and returns what got a clear answer. The rest stays for the
+    /// next call, since submitting a package twice does no harm, and holds nothing else back: a
+    /// gateway that gives error -20 may still have passed it on.
+    pub async fn flush(&self) -> Vec<Submission> {
+        let packages = self.outbox.lock().unwrap().clone();
+        let mut answers = Vec::new();
+        for txs in &packages {
+            let answer = self.submit(txs).await;
+            answers.push(answer.inspect_err(|error| tracing::warn!("in doubt: {error:#}")).ok());
         }
-        Ok(submissions)
+
+        // Newest first, so that each is seen beside the later ones that may stand.
+        let (mut submissions, mut standing) = (Vec::new(), Vec::<(&[Transaction], bool)>::new());
+        for (at, txs) in packages.iter().enumerate().rev() {
+            let answer = answers.pop().expect("one for each package");
+            let mut bumps = standing.iter().filter(|(later, _)| conflict(txs, later));
+            let mut earlier = packages[..at].iter().zip(&answers);
+            match answer {
+                None if bumps.any(|(_, is_saved)| *is_saved) => {}
+                None => {
+                    standing.push((txs, false));
+                    continue;
+                }
+                // This quote is for outbidding our own bump.
+                Some(Some(_)) if bumps.next().is_some() => {}
+                Some(Some(_))
+                    if earlier.any(|(it, answer)| answer.is_none() && spends(txs, it)) =>
+                {
+                    continue;
+                }
+                Some(refusal) => {
+                    standing.extend(refusal.is_none().then_some((&txs[..], true)));
+                    submissions.insert(0, Submission { txs: txs.clone(), refusal });
+                }
+            }
+            self.outbox.lock().unwrap().retain(|queued| queued != txs);
+        }
+        submissions
     }
 
-    fn oldest_package(&self) -> Option<Vec<Transaction>> {
-        self.outbox.lock().unwrap().front().cloned()
+    /// An error leaves it open whether the package was saved.
+    async fn submit(&self, txs: &[Transaction]) -> anyhow::Result<Option<Refusal>> {
+        // Parents and children may come in any order, which is as much as LDK promises.
+        let package: Vec<String> = txs.iter().map(serialize_hex).collect();
+        // The 0 turns off the fee cap, which would stop a small child from paying for a large parent.
+        let params = [json!(package), json!(0)];
+        let mut reply: Value = self.rpc.call_method("submitpackage", &params).await?;
+        let refusal: Option<Refusal> = serde_json::from_value(reply["refusal"].take())?;
+        let is_unsaved = refusal.as_ref().is_some_and(|it| it.reason == "storage-failed");
+        anyhow::ensure!(!is_unsaved, "ferro cannot save it");
+        Ok(refusal)
     }
+}
+
+/// Whether two different transactions, one of each package, spend the same coin.
+fn conflict(one: &[Transaction], other: &[Transaction]) -> bool {
+    let coins_of_own = |package: &[Transaction], shared: &[Transaction]| -> Vec<OutPoint> {
+        let own = package.iter().filter(|tx| !shared.contains(tx));
+        own.flat_map(|tx| &tx.input).map(|input| input.previous_output).collect()
+    };
+    let coins = coins_of_own(one, other);
+    coins_of_own(other, one).iter().any(|coin| coins.contains(coin))
+}
+
+/// Whether `package` spends an output of `earlier` that it does not bring along itself.
+fn spends(package: &[Transaction], earlier: &[Transaction]) -> bool {
+    let outside = earlier.iter().filter(|tx| !package.contains(tx));
+    let txids: Vec<Txid> = outside.map(Transaction::compute_txid).collect();
+    package.iter().flat_map(|tx| &tx.input).any(|input| txids.contains(&input.previous_output.txid))
 }
 
 impl BroadcasterInterface for Ferro {
     fn broadcast_transactions(&self, txs: &[&Transaction]) {
-        self.outbox.lock().unwrap().push_back(txs.iter().map(|&tx| tx.clone()).collect());
+        let package: Vec<Transaction> = txs.iter().map(|&tx| tx.clone()).collect();
+        let mut outbox = self.outbox.lock().unwrap();
+        if !outbox.contains(&package) {
+            outbox.push(package);
+        }
     }
 }
 

@@ -145,8 +145,8 @@ impl LightningNode {
 
     /// Follows the chain, acts on LDK's events, and submits what LDK has broadcast.
     pub async fn step(&mut self) -> anyhow::Result<Vec<Submission>> {
-        self.ferro.refresh_feerate().await?;
-        self.follow_chain().await?;
+        // A gateway that cannot answer a read may still carry a package, so errors wait for the end.
+        let (estimated, followed) = (self.ferro.refresh_feerate().await, self.follow_chain().await);
 
         self.channels.process_pending_htlc_forwards();
         let events = RefCell::new(Vec::new());
@@ -160,9 +160,9 @@ impl LightningNode {
         self.confirm_writes()?;
         self.peers.process_events();
 
-        let submissions = self.ferro.flush().await?;
+        let submissions = self.ferro.flush().await;
         submissions.iter().for_each(|submission| self.bumper.outbid(submission));
-        Ok(submissions)
+        estimated.and(followed).map(|()| submissions)
     }
 
     async fn follow_chain(&mut self) -> anyhow::Result<()> {

@@ -5,6 +5,7 @@ use std::cell::RefCell;
 use bitcoin::{Amount, BlockHash};
 use ferro_chain::Tx;
 use ferro_ldk_example::{Ferro, LightningNode, Log, Submission};
+use lightning::chain::chaininterface::BroadcasterInterface;
 use lightning::chain::channelmonitor::ChannelMonitor;
 use lightning::events::Event;
 use lightning::events::bump_transaction::BumpTransactionEvent;
@@ -61,6 +62,33 @@ fn a_force_close_confirms_although_it_is_pinned_and_then_cycled() {
     collect(&network, &mut alice);
     let gained_sat = (alice.wallet.balance() - before).to_sat();
     assert!(gained_sat > CHANNEL_SAT - paid_sat - 500, "{gained_sat}");
+}
+
+#[test]
+fn the_glue_sends_everything_through_a_gateway_that_has_too_few_nodes() {
+    let network = Network::start("--nodes 4 --builders 1");
+    let gateway = network.gateway(1.., 2);
+    let ferro = Ferro::new(gateway.address(), &gateway.entry.auth);
+    network[2..].iter().for_each(Node::kill);
+
+    // The second pays 0.2 coins for a kilobyte, which is far over the fee cap.
+    let packages = [rescue(0, 1, 5_000), rescue(2, 3, 20_000_000)];
+    for package in &packages {
+        let txs = package.each_ref().map(|tx| bitcoin::consensus::deserialize(tx.bytes()).unwrap());
+        ferro.broadcast_transactions(&txs.each_ref());
+    }
+    until("both to reach the builder", || {
+        assert!(RUNTIME.block_on(ferro.flush()).is_empty(), "one disk is no acknowledgement");
+        network[0].holds(packages.iter().flatten())
+    });
+
+    network[2].spawn();
+    let mut answered = Vec::new();
+    until("both to be saved", || {
+        answered.extend(RUNTIME.block_on(ferro.flush()));
+        answered.len() == 2
+    });
+    assert!(answered.iter().all(|submission| submission.refusal.is_none()));
 }
 
 #[test]
