@@ -27,6 +27,6 @@ mod workers;
 pub use error::StartError;
 pub use gauges::{Gauges, TurnTimes};
 pub use handle::{NodeHandle, Stopped};
-pub use logs::start_logs;
+pub use logs::{Logs, start_logs};
 pub use main_loop::Exit;
-pub use start::{raise_file_limit, run};
+pub use start::{ignore_harmless_signals, raise_file_limit, run};

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use ferro_node::Node;
 use ferro_relay::NodeId;
+use ferro_rpc::files::{room_for_strangers, spare_files};
 use ferro_transport::{Identity, Transport};
 use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
@@ -29,7 +30,7 @@ const RESERVED_FILES: u64 = 4_800;
 /// Runs a node on this thread until SIGTERM, SIGINT or the `stop` call. The process should exit
 /// afterwards: the pool's memory is left for the system to reclaim.
 pub fn run(config: Config) -> Result<Exit, StartError> {
-    logs::start_logs(&config.node.log, config.node.log_json);
+    let _logs = logs::start_logs(&config.node.log, config.node.log_json)?;
     for DefenceOff { setting, risk } in config.node.defences_off() {
         warn!(setting, "a defence is switched off: {risk}");
     }
@@ -51,9 +52,18 @@ async fn serve(config: Config, workers: Rc<Workers>) -> Result<Exit, StartError>
     let address = config.node.listen;
     let source = Some(address.ip()).filter(|ip| !ip.is_unspecified());
     let builders = config.network.builders.iter().map(|builder| builder.id).collect();
+    let files = raise_file_limit();
+    let max_handshakes = room_for_strangers();
     let mut transport = Transport::new(
         &identity,
-        ferro_transport::Config { latency, source, builders, compact: true, ..Default::default() },
+        ferro_transport::Config {
+            latency,
+            source,
+            builders,
+            max_handshakes,
+            compact: true,
+            ..Default::default()
+        },
     );
     let listening = transport.listen(address);
     let address =
@@ -61,7 +71,7 @@ async fn serve(config: Config, workers: Rc<Workers>) -> Result<Exit, StartError>
 
     let mut settings = config.settings(address.port());
     let couriers = &mut settings.peers.max_couriers;
-    *couriers = couriers_that_fit(*couriers, config.is_builder());
+    *couriers = couriers_that_fit(*couriers, files, config.is_builder());
     let mut seed = [0; 32];
     getrandom::fill(&mut seed).map_err(|error| io::Error::other(error.to_string()))?;
     let node = Node::new(settings, disk, seed, read_clock(&transport))?;
@@ -119,8 +129,7 @@ fn start_rpc(
 }
 
 fn handle_signals(handle: &NodeHandle) -> io::Result<()> {
-    // Caught and ignored, so that a file size limit makes a write fail instead of killing us.
-    drop(signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?);
+    ignore_harmless_signals()?;
     for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
         let (mut signals, handle) = (signal(kind)?, handle.clone());
         tokio::spawn(async move {
@@ -131,6 +140,14 @@ fn handle_signals(handle: &NodeHandle) -> io::Result<()> {
     Ok(())
 }
 
+/// Makes a write past a limit on file size fail instead of killing the process, and lets it outlive
+/// a hangup, after which no supervisor would start it again. It must be called inside a tokio runtime.
+pub fn ignore_harmless_signals() -> io::Result<()> {
+    [Signal::XFSZ, Signal::HUP]
+        .iter()
+        .try_for_each(|it| signal(SignalKind::from_raw(it.as_raw())).map(drop))
+}
+
 /// Raises the limit on open files as far as is allowed, and returns it.
 pub fn raise_file_limit() -> u64 {
     let limit = getrlimit(Resource::Nofile);
@@ -139,9 +156,8 @@ pub fn raise_file_limit() -> u64 {
 }
 
 /// Keeps couriers from using all the open files that are allowed.
-fn couriers_that_fit(wanted: usize, is_builder: bool) -> usize {
-    let files = raise_file_limit();
-    let room = files.saturating_sub(RESERVED_FILES).max(files / 4);
+fn couriers_that_fit(wanted: usize, files: u64, is_builder: bool) -> usize {
+    let room = files.saturating_sub(RESERVED_FILES).max(spare_files() as u64 / 3).max(32);
     let fit = usize::try_from(room).map_or(wanted, |room| room.min(wanted));
     if is_builder && fit < wanted {
         warn!(files, couriers = fit, "the open-file limit caps courier links: raise `ulimit -n`");

@@ -25,11 +25,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     if args.check {
         return Ok(ExitCode::SUCCESS);
     }
-    ferro_daemon::start_logs(&config.log, config.log_json);
+    let _logs = ferro_daemon::start_logs(&config.log, config.log_json)?;
     ferro_daemon::raise_file_limit();
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(THREADS).enable_all().build()?;
     runtime.block_on(async {
+        ferro_daemon::ignore_harmless_signals()?;
         let stopping = CancellationToken::new();
         for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
             let (mut signals, stopping) = (signal(kind)?, stopping.clone());

@@ -11,9 +11,6 @@ use std::os::fd::AsFd;
 
 use tokio::task::yield_now;
 
-/// The length of the queue. A connection with this many others behind it has had time to send its
-/// request's head.
-const PLACES: usize = 256;
 /// A head that is longer than this is served as if it were whole.
 const PEEK_BYTES: usize = 2_048;
 /// Connections closed before others get a turn.
@@ -25,12 +22,15 @@ pub(crate) struct AcceptQueue {
     /// The same socket. What it accepts is not yet known to the runtime.
     unwatched: TcpListener,
     waiting: VecDeque<(TcpStream, SocketAddr)>,
+    /// The length of the queue. A connection with this many others behind it has had time to send
+    /// its request's head.
+    places: usize,
 }
 
 impl AcceptQueue {
-    pub(crate) fn new(listener: tokio::net::TcpListener) -> io::Result<Self> {
+    pub(crate) fn new(listener: tokio::net::TcpListener, places: usize) -> io::Result<Self> {
         let unwatched = listener.as_fd().try_clone_to_owned()?.into();
-        Ok(Self { listener, unwatched, waiting: VecDeque::new() })
+        Ok(Self { listener, unwatched, waiting: VecDeque::new(), places })
     }
 
     /// The oldest connection that is worth serving.
@@ -41,7 +41,7 @@ impl AcceptQueue {
         let mut closed = 0;
         loop {
             let filled = self.fill();
-            let is_behind = self.waiting.len() == PLACES;
+            let is_behind = self.waiting.len() == self.places;
             let Some((stream, address)) = self.waiting.pop_front() else {
                 filled?;
                 return self.listener.accept().await;
@@ -58,7 +58,7 @@ impl AcceptQueue {
     }
 
     fn fill(&mut self) -> io::Result<()> {
-        while self.waiting.len() < PLACES {
+        while self.waiting.len() < self.places {
             match self.unwatched.accept() {
                 Ok(connection) => self.waiting.push_back(connection),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
@@ -81,12 +81,14 @@ mod tests {
 
     use super::*;
 
+    const PLACES: usize = 256;
+
     /// Which of a crowd is served first, if only the tenth has sent a whole head.
     async fn first_served(callers: usize, is_crowded: bool) -> usize {
         let listener = crate::server::bind(([127, 0, 0, 1], 0).into()).unwrap();
         let address = listener.local_addr().unwrap();
         let mut accept_queue =
-            AcceptQueue::new(tokio::net::TcpListener::from_std(listener).unwrap()).unwrap();
+            AcceptQueue::new(tokio::net::TcpListener::from_std(listener).unwrap(), PLACES).unwrap();
         let call = |nth| {
             let mut stream = TcpStream::connect(address).unwrap();
             let rest = if nth == 9 { "\r\n" } else { "X: " };

@@ -12,6 +12,7 @@ pub mod client;
 pub mod envelope;
 pub mod error;
 pub mod events;
+pub mod files;
 mod identity;
 pub mod requests;
 pub mod server;

@@ -26,8 +26,9 @@ use tokio_util::sync::CancellationToken;
 
 use crate::accept_queue::AcceptQueue;
 use crate::auth::{Authenticator, Role};
+use crate::files::room_for_strangers;
 use crate::stalls::Impatient;
-use crate::strangers::{Caller, Dismissal, MAX_STRANGERS, Strangers};
+use crate::strangers::{Caller, Dismissal, Strangers};
 
 /// Stops clients from using up the file descriptors that peers and the disk need. Strangers come on
 /// top.
@@ -96,11 +97,12 @@ pub async fn serve<C, F>(
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).title_case_headers(true);
     http.max_header_size(MAX_HEAD_BYTES);
-    let slot_count = MAX_CONNECTIONS + MAX_STRANGERS;
-    let (slots, strangers) = (Arc::new(Semaphore::new(slot_count)), Strangers::default());
+    let room = room_for_strangers();
+    let slot_count = MAX_CONNECTIONS + room;
+    let (slots, strangers) = (Arc::new(Semaphore::new(slot_count)), Strangers::new(room));
     let accept = async {
         let mut accept_queue =
-            AcceptQueue::new(listener).expect("a new process has a descriptor to spare");
+            AcceptQueue::new(listener, room / 4).expect("a new process has a descriptor to spare");
         for attempt in 0_u64.. {
             if attempt.is_multiple_of(ACCEPTS_PER_TURN) {
                 yield_now().await;

@@ -11,9 +11,6 @@ use ferro_relay::peers::EvictionOrder;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-/// Stops connections without a password from taking the wallets' room. A newcomer always gets in,
-/// and displaces another.
-pub(crate) const MAX_STRANGERS: usize = 1_024;
 /// How long a new connection may take to send a request's head.
 const HEAD_PATIENCE: Duration = Duration::from_secs(2);
 /// The end of that time, which is a wait of its own. A node that wakes from a stall can hear of its
@@ -23,11 +20,14 @@ const LAST_LOOK: Duration = Duration::from_millis(100);
 const ANSWER_PATIENCE: Duration = Duration::from_secs(8);
 
 /// All such connections.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(crate) struct Strangers(Arc<Mutex<Connections>>);
 
 #[derive(Default)]
 struct Connections {
+    /// Stops connections without a password from taking the wallets' room. A newcomer always gets
+    /// in, and displaces another.
+    room: usize,
     arrivals: u64,
     crowds: EvictionOrder<u64>,
     evictions: HashMap<u64, CancellationToken>,
@@ -52,6 +52,10 @@ pub(crate) enum Dismissal {
 }
 
 impl Strangers {
+    pub(crate) fn new(room: usize) -> Self {
+        Self(Arc::new(Mutex::new(Connections { room, ..Connections::default() })))
+    }
+
     /// Takes a new connection, and evicts another if there are too many.
     pub(crate) fn enter(&self, address: SocketAddr) -> Caller {
         let (mut connections, eviction) = (self.connections(), CancellationToken::new());
@@ -59,7 +63,7 @@ impl Strangers {
         let number = connections.arrivals;
         connections.crowds.insert(number, address);
         connections.evictions.insert(number, eviction.clone());
-        if connections.crowds.count() > MAX_STRANGERS {
+        if connections.crowds.count() > connections.room {
             connections.evict();
         }
         let (has_asked, is_admitted) = Default::default();
@@ -68,7 +72,8 @@ impl Strangers {
 
     /// Whether a newcomer would displace another.
     pub(crate) fn is_full(&self) -> bool {
-        self.connections().crowds.count() >= MAX_STRANGERS
+        let connections = self.connections();
+        connections.crowds.count() >= connections.room
     }
 
     /// Evicts one, if there is any, and says whether there was.
@@ -140,13 +145,15 @@ mod tests {
 
     use super::*;
 
+    const MAX_STRANGERS: usize = 1_024;
+
     fn enter(strangers: &Strangers) -> Caller {
         strangers.enter(([127, 0, 0, 1], 1).into())
     }
 
     #[tokio::test(start_paused = true)]
     async fn only_the_password_buys_more_than_a_few_seconds() {
-        let (strangers, start) = (Strangers::default(), Instant::now());
+        let (strangers, start) = (Strangers::new(MAX_STRANGERS), Instant::now());
         enter(&strangers).overstayed().await;
         assert_eq!(start.elapsed(), HEAD_PATIENCE);
 
@@ -162,7 +169,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_flood_displaces_its_oldest_and_never_a_wallet() {
-        let strangers = Strangers::default();
+        let strangers = Strangers::new(MAX_STRANGERS);
         let wallet = enter(&strangers);
         wallet.admit();
         let flood: Vec<_> = (0..2 * MAX_STRANGERS).map(|_| enter(&strangers)).collect();

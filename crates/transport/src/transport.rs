@@ -41,6 +41,10 @@ const WOKEN_PER_TURN: usize = 1024;
 /// again and again from using up the file descriptors.
 const MAX_LINGERING: usize = 256;
 
+/// Inbound links under one builder's key that are preferred: gossip and a courier's, and the two that
+/// they replace. Stops one builder from taking the time that is kept for all of them.
+const PREFERRED_PER_BUILDER: usize = 4;
+
 /// The name under which the listener waits for its turns.
 const LISTENER: LinkId = LinkId(u64::MAX);
 
@@ -62,6 +66,8 @@ pub struct Transport {
     callers: Callers,
     payers: Payers,
     dials: FxHashSet<LinkId>,
+    /// The preferred inbound links of each builder, oldest first. Some may have ended.
+    builders_links: FxHashMap<NodeId, Vec<LinkId>>,
     /// The inbound links that were closed last, oldest first.
     lingering: VecDeque<LinkId>,
     unflushed: Vec<LinkId>,
@@ -92,6 +98,7 @@ impl Transport {
             callers: Callers::new(config.max_handshakes),
             payers: Payers::default(),
             dials: FxHashSet::default(),
+            builders_links: FxHashMap::default(),
             lingering: VecDeque::new(),
             unflushed: Vec::new(),
             put_off: None,
@@ -422,8 +429,9 @@ impl Transport {
             }
             Poll::Ready(Ok(Step::Connected(peer))) => {
                 let is_dial = self.dials.remove(&id);
-                let is_preferred = is_dial || self.config.builders.contains(&peer.id);
-                let class = if is_preferred { Class::Preferred } else { Class::Newcomers };
+                let is_from_builder = !is_dial && self.config.builders.contains(&peer.id);
+                let class =
+                    if is_dial || is_from_builder { Class::Preferred } else { Class::Newcomers };
                 link.account = Account::new(class, now);
                 if is_dial {
                     self.handshaker.passes.set_taker(peer.id, peer.takes_passes);
@@ -432,7 +440,11 @@ impl Transport {
                 }
                 self.callers.remove(id);
                 let remote = Contact { id: peer.id, address: link.address };
-                Some(Event::Up { link: id, remote, direction: link.direction })
+                let direction = link.direction;
+                if is_from_builder {
+                    self.note_builders_link(peer.id, id, now);
+                }
+                Some(Event::Up { link: id, remote, direction })
             }
             Poll::Ready(Ok(Step::Received(Ok(message)))) => {
                 Some(Event::Message { link: id, message })
@@ -479,6 +491,18 @@ impl Transport {
         }
     }
 
+    /// If the builder now has too many preferred links, its oldest becomes like any other.
+    fn note_builders_link(&mut self, builder: NodeId, id: LinkId, now: Moment) {
+        let preferred = self.builders_links.entry(builder).or_default();
+        preferred.retain(|it| self.links.contains_key(it));
+        preferred.push(id);
+        if preferred.len() > PREFERRED_PER_BUILDER
+            && let Some(oldest) = self.links.get_mut(&preferred.remove(0))
+        {
+            oldest.account = Account::new(Class::Strangers, now);
+        }
+    }
+
     fn remove(&mut self, id: LinkId) -> Option<Box<Link>> {
         let mut link = self.links.remove(&id)?;
         if let Some(position) = link.position {
@@ -489,5 +513,35 @@ impl Transport {
         self.memory.update(&mut link.holding, 0);
         self.past_traffic = self.past_traffic + link.meter.read();
         Some(link)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn only_a_builders_newest_links_are_preferred() {
+        let [ours, theirs] = [1, 2].map(|secret| Identity::from_secret([secret; 32]));
+        let handshake_timeout = Duration::from_secs(60);
+        let config = Config { builders: vec![theirs.id()], handshake_timeout, ..Config::default() };
+        let (mut node, mut builder) =
+            (Transport::new(&ours, config.clone()), Transport::new(&theirs, config));
+        let address = node.listen(([127, 0, 0, 1], 0).into()).unwrap();
+        for link in (0..20).map(LinkId) {
+            builder.dial(link, Contact { id: ours.id(), address });
+            loop {
+                tokio::select! {
+                    _ = builder.next_event() => {}
+                    event = node.next_event() => match event {
+                        Event::Incoming(incoming) => node.accept(link, incoming),
+                        _ => break,
+                    },
+                }
+            }
+        }
+        let is_preferred =
+            |link: &u64| node.links[&LinkId(*link)].account.class() == Class::Preferred;
+        assert_eq!(Vec::from_iter((0..20).filter(is_preferred)), [16, 17, 18, 19]);
     }
 }

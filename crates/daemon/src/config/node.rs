@@ -108,7 +108,8 @@ impl NodeFile {
         source.require_in(0..=MAX_OUTBOUND, "peers.outbound", self.peers.outbound)?;
         let at_most = format!("must list at most {MAX_ADDED} nodes");
         source.require(self.peers.addnode.len() <= MAX_ADDED, "peers.addnode", &at_most)?;
-        source.require_in(1..=5_000, "gossip.tick_ms", self.gossip.tick_ms)
+        // A payment may wait a whole tick at each of ten hops, and has ten seconds.
+        source.require_in(1..=500, "gossip.tick_ms", self.gossip.tick_ms)
     }
 }
 

@@ -23,6 +23,7 @@ mod operating;
 mod peers;
 mod pool;
 mod prices;
+mod process;
 mod rescue;
 mod tap;
 mod tools;

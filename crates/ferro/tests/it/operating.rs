@@ -114,15 +114,21 @@ fn the_log_warns_of_a_defence_that_is_off_and_of_a_block_that_ldk_cannot_read() 
     let network = Network::start("--nodes 1 --builders 1 --set pool.defences.total_fee=false");
     let node = &network[0];
     let log = network.dir().join(&node.entry.name).join("node.log");
-    let warnings = |of: &str| fs::read_to_string(&log).unwrap().matches(of).count();
-    assert_eq!(warnings("breaks promise 2"), 1);
 
     let heavy = |coin| TxBuilder::new([Utxo::genesis(coin)]).witness_pad(390_000).build();
-    for (coins, expected) in [(0..10, 0), (10..21, 1), (21..32, 1)] {
+    let blocks = [0..10, 10..21, 21..32].map(|coins| {
         let block = node.mine_only(&coins.map(heavy).collect::<Vec<_>>());
         node.call("getblock", json!([block, 0]));
-        assert_eq!(warnings("over 4 MB"), expected);
-    }
+        block
+    });
+
+    // Only once the node has gone is its log sure to be whole.
+    node.call("stop", json!([]));
+    node.until_gone();
+    let log = fs::read_to_string(log).unwrap();
+    assert_eq!(log.matches("breaks promise 2").count(), 1);
+    let too_large: Vec<&str> = log.lines().filter(|line| line.contains("over 4 MB")).collect();
+    assert!(matches!(too_large[..], [line] if line.contains(&blocks[1])), "{too_large:?}");
 }
 
 #[test]
