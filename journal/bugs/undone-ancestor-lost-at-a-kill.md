@@ -1,11 +1,25 @@
 # undone-ancestor-lost-at-a-kill
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
 - **Cases:** `ancestor_from_an_undone_block_outlasts_a_kill`, `ancestor_from_an_undone_block_outlasts_a_kill_on_a_sound_disk`
-- **Tests:** none
+- **Tests:** `an_ancestor_from_an_undone_block_outlasts_a_kill`
 
-## Known issue
+## How it showed
 
-A kill just after a reorganization leaves a saved child without its parent.
+A child was saved after its large parent had confirmed. A reorganization undid the parent, and the node was killed. The child then waited for good for its missing input, although the node had the undone block.
+
+## Cause
+
+Only the block scanner's memory knew which blocks had been undone, and the chain could be committed before the record was written again.
+
+## Fix
+
+A start hands the scanner the blocks that were connected and then undone within the last 1,024 heights. They are read only if a record lacks a parent that nothing else has. A pruned node keeps an undone block until the ancestors taken from it are on the disk, and after a start until every record has had its look.
+
+Noting with the saved packages how far they have followed the chain would take a write for each block. Making the chain's commit wait would tie it to another disk's health.
+
+## Cost
+
+After a start, the first record that lacks a parent holds up the node while those blocks are read once. A pruned node whose saved packages cannot be written just after a reorganization does not prune the undone blocks meanwhile.

@@ -102,7 +102,8 @@ impl Node {
         let chain = Chain::open(settings.params, disk.chain, verifier, retention)?;
         let couriers_all = settings.courier.every_transaction;
         let saved = SavedSettings { couriers_all, ..settings.saved };
-        let saved = Saved::load(&saved, disk.saved, &chain, seeds.random())?;
+        let mut saved = Saved::load(&saved, disk.saved, &chain, seeds.random())?;
+        saved.recall_undone(chain.lately_undone());
         let me = peers.membership();
         let builders: Vec<_> =
             me.network.published.iter().copied().filter(|it| it.id != me.id).collect();

@@ -34,6 +34,9 @@ use crate::{
     StoreError, Tip, Tx, TxLocation, Verifier,
 };
 
+/// More than the blocks that one commit can add after those that it undoes.
+const LATELY_BLOCKS: u32 = 1_024;
+
 /// The header tree, and the coins at the tip of its best valid branch.
 ///
 /// Give it headers and blocks, run what [`poll_job`](Self::poll_job) returns, and hand each outcome
@@ -328,6 +331,19 @@ impl Chain {
         };
         let (tx_count, size) = (entry.tx_count(), entry.size().into());
         Some(BlockReader { hash: entry.hash(), tx_count, size, source })
+    }
+
+    /// The bodies of the blocks that were in the active chain not long ago, with their heights,
+    /// highest first.
+    pub fn lately_undone(&self) -> Vec<(u32, BlockReader)> {
+        let min_height = self.tip().height.saturating_sub(LATELY_BLOCKS);
+        let is_undone = |id: &HeaderId| {
+            // Only a block that has been connected has prices.
+            let entry = &self.tree[*id];
+            entry.height() >= min_height && entry.record().prices.is_some() && !self.is_active(*id)
+        };
+        let undone = self.tree.newest_first().filter(is_undone);
+        undone.filter_map(|id| Some((self.height_of(id), self.reader(id)?))).collect()
     }
 
     /// Where a confirmed transaction is. Panics as [`coin`](ChainView::coin) does.

@@ -5,9 +5,9 @@
 //! old blocks, but one whose chain data was lost meanwhile never sees those blocks. It could not
 //! broadcast the ancestors again, nor tell whether the new chain conflicts with them.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use ferro_chain::{ChainView, GENESIS_TXID, Tx, Txid};
+use ferro_chain::{ChainView, GENESIS_TXID, OutPoint, Tx, Txid};
 use ferro_pool::Pool;
 
 use super::limits::{MAX_CONFIRMED_BYTES, Size};
@@ -15,7 +15,7 @@ use super::record::Record;
 
 /// Ancestors with more confirmations than this are taken to be there for good.
 const MAX_CONFIRMATIONS: u32 = 6;
-/// Limits the search for confirmed ancestors, so that a payment with many stays cheap to save.
+/// Limits the search beyond a record's own parents, so that the end of a long chain stays cheap to save.
 const MAX_CONFIRMED_LOOKUPS: usize = 16;
 
 /// The ancestors of `record` that it lacks and that `source` has, nearest first.
@@ -47,15 +47,24 @@ pub(super) fn missing_from(
 pub(super) fn recently_confirmed(record: &Record, chain: &dyn ChainView) -> Vec<Tx> {
     let min_height = (chain.tip().height + 1).saturating_sub(MAX_CONFIRMATIONS);
     let (mut lookups_left, mut bytes_left) = (MAX_CONFIRMED_LOOKUPS, MAX_CONFIRMED_BYTES);
+    let mut misfits = 0;
+    let coins = record.all_txs().flat_map(Tx::outpoints);
+    let coins: BTreeMap<Txid, OutPoint> = coins.map(|coin| (coin.txid, coin)).collect();
     missing_from(record, |txid| {
-        lookups_left = lookups_left.checked_sub(1)?;
-        // The pool has just read these coins, and most are old enough to save a search of the disk.
-        let coin = record.all_txs().flat_map(Tx::outpoints).find(|coin| coin.txid == *txid);
-        if coin.and_then(|coin| chain.coin(&coin)).is_some_and(|coin| coin.height < min_height) {
-            return None;
+        match coins.get(txid) {
+            _ if misfits == MAX_CONFIRMED_LOOKUPS => return None,
+            None => lookups_left = lookups_left.checked_sub(1)?,
+            // The pool has just read these coins, and most are old enough to save a search of the disk.
+            Some(coin) if chain.coin(coin).is_some_and(|it| it.height < min_height) => return None,
+            Some(_) => {}
         }
         let tx = chain.confirmed_tx(txid, min_height)?;
-        bytes_left = bytes_left.checked_sub(tx.bytes().len())?;
+        // One that is too large has cost a read too.
+        let Some(left) = bytes_left.checked_sub(tx.bytes().len()) else {
+            misfits += 1;
+            return None;
+        };
+        bytes_left = left;
         Some(tx)
     })
 }

@@ -1,17 +1,19 @@
 //! Fills the catalog from the disk, at a start. No record is judged yet, so this costs no more than
 //! decoding them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ferro_chain::ChainView;
+use ferro_chain::{ChainView, Tx, Txid};
 use ferro_relay::wire::WireError;
 
 use super::catalog::{Entry, RecordSlot};
-use super::disk::format::{Body, Note, Serial};
+use super::disk::format::{Body, FIRST_SHARED_KEY, Note, Serial};
 use super::disk::legacy::{self, OldRecord};
 use super::event::Ending;
-use super::limits::shed_excess;
+use super::limits::{MAX_TXS, shed_excess};
 use super::reconciler::Reconciler;
+use super::records::Records;
 use crate::StorageError;
 
 /// Saved records that cannot be read. The node refuses to start rather than skip one.
@@ -40,6 +42,8 @@ struct Loader<'a> {
     slots: Vec<(Serial, RecordSlot)>,
     ended: Vec<RecordSlot>,
     abandoned: Vec<RecordSlot>,
+    /// The ancestors that were taken out of records which an older program let grow too large.
+    shed: BTreeMap<Txid, Tx>,
 }
 
 enum Unfinished {
@@ -60,10 +64,13 @@ pub(super) fn load(
         slots: Vec::new(),
         ended: Vec::new(),
         abandoned: Vec::new(),
+        shed: BTreeMap::new(),
     };
     let (mut result, mut next_serial) = (Ok(()), Serial(0));
     reader.scan(&mut |key, bytes| {
-        next_serial = Serial(Serial::of_key(key).0 + 1);
+        if key < FIRST_SHARED_KEY {
+            next_serial = Serial(Serial::of_key(key).0 + 1);
+        }
         if result.is_ok() {
             result = loader.take(key, bytes).map_err(|cause| LoadError::Damaged { key, cause });
         }
@@ -75,6 +82,10 @@ pub(super) fn load(
 
 impl Loader<'_> {
     fn take(&mut self, key: u64, bytes: &[u8]) -> Result<(), WireError> {
+        if key >= FIRST_SHARED_KEY {
+            let Records { shared, store, .. } = &mut self.reconciler.records;
+            return shared.load(key, bytes, store);
+        }
         let (serial, is_old) = (Serial::of_key(key), legacy::is_old(bytes));
         if key == serial.body_key() && is_old {
             self.take_old(OldRecord::decode(serial, bytes)?);
@@ -84,7 +95,9 @@ impl Loader<'_> {
             self.finish_last();
             let mut body = Body::decode(bytes)?;
             let mut disk_bytes = bytes.len();
-            if !shed_excess(&mut body.record).is_empty() {
+            let excess = shed_excess(&mut body.record);
+            if !excess.is_empty() {
+                self.shed.extend(excess.into_iter().take(MAX_TXS).map(|tx| (tx.txid(), tx)));
                 let bytes = body.encode();
                 disk_bytes = bytes.len();
                 self.reconciler.records.store.put_later(key, bytes);
@@ -151,6 +164,8 @@ impl Loader<'_> {
 
     /// Does what a later record says was done to an earlier, if the last run did not get to it.
     fn finish_background_writes(self, chain: &dyn ChainView) {
+        let Records { shared, store, .. } = &mut self.reconciler.records;
+        self.shed.values().for_each(|tx| shared.keep(tx, store));
         for slot in self.abandoned {
             if !self.reconciler.records.catalog[slot].is_abandoned {
                 self.reconciler.abandon(slot, Ending::Abandoned, chain);

@@ -12,6 +12,7 @@
 //! | [`order`], [`record`], [`limits`], [`fate`], [`supersede`], [`ancestors`], [`offer`] | What a record is, and the rules. No state. |
 //! | [`disk`] | The format, and the writes that nobody waits for. |
 //! | [`index`], [`catalog`], [`cache`] | A small entry for every record, and a way to find it; the transactions of the pooled and the best. |
+//! | [`shared`] | The large undone ancestors, once for all records. |
 //! | [`records`] | Those, in step. |
 //! | [`work_queue`], [`scanner`], [`rechecker`] | Who is due for a look: by blockers, by blocks, and in turn. |
 //! | [`ladder`] | Where each ladder stands, and which rung it should show. |
@@ -48,6 +49,7 @@ mod rivals;
 mod scanner;
 mod schedule;
 mod settings;
+mod shared;
 mod status;
 mod supersede;
 #[cfg(test)]
@@ -59,7 +61,7 @@ mod work_queue;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use ferro_chain::{ChainView, Tx, Txid, UndoneTxs};
+use ferro_chain::{BlockReader, ChainView, Tx, Txid, UndoneTxs};
 use ferro_linearize::FeeRate;
 use ferro_pool::blockers::Subject;
 use ferro_pool::{Change, Pool, SignatureCheck};
@@ -109,7 +111,7 @@ impl Saved {
         seed: u64,
     ) -> Result<Self, LoadError> {
         let mut reconciler = Reconciler {
-            records: Records::new(reader, settings.keep_blocks, seed),
+            records: Records::new(reader, settings, seed),
             ladders: Default::default(),
             work_queue: WorkQueue::new(seed),
             scanner: Default::default(),
@@ -293,7 +295,7 @@ impl Saved {
     pub(crate) fn stats(&self) -> SavedStats {
         SavedStats {
             missed_wakeups: self.schedule.missed_wakeups(),
-            ..self.reconciler.records.catalog.stats()
+            ..self.reconciler.records.stats()
         }
     }
 
@@ -310,8 +312,17 @@ impl Saved {
         self.reconciler.records.catalog.lowest_revivable_height(tip_height)
     }
 
-    /// The lowest undone block that may yet be read.
+    /// The lowest undone block that may yet be read, in this run or after a kill.
     pub(crate) fn lowest_undone_height(&self) -> Option<u32> {
-        self.reconciler.scanner.lowest_undone_height()
+        let Reconciler { scanner, records, .. } = &self.reconciler;
+        scanner.lowest_undone_height().into_iter().chain(records.unwritten_from_height()).min()
+    }
+
+    /// Takes the blocks that earlier runs undid, with their heights. A kill may have come before the
+    /// records had saved their ancestors from these.
+    pub(crate) fn recall_undone(&mut self, blocks: Vec<(u32, BlockReader)>) {
+        if !self.reconciler.records.catalog.is_empty() {
+            self.reconciler.scanner.recall(blocks);
+        }
     }
 }

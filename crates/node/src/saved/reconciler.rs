@@ -354,13 +354,16 @@ impl Reconciler {
             let once_confirmed = self.records.read(slot)?.confirmed_ancestors.decode();
             let found = missing_from(&record, |txid| {
                 pooled_tx(cx.pool, txid).or_else(|| {
-                    let tx =
-                        find_tx(&once_confirmed, txid).or_else(|| self.scanner.undone_tx(txid));
-                    tx.filter(|_| cx.chain.confirmed_height(txid).is_none())
+                    cx.chain.confirmed_height(txid).is_none().then_some(())?;
+                    (find_tx(&once_confirmed, txid))
+                        .or_else(|| self.records.shared.get(txid).cloned())
+                        .or_else(|| self.scanner.undone_tx(txid))
+                        .or_else(|| self.scanner.recalled_tx(txid))
                 })
             });
             if !found.is_empty() {
-                record = self.records.add_ancestors(slot, found)?;
+                let undone_height = self.scanner.lowest_undone_height();
+                record = self.records.add_ancestors(slot, found, undone_height)?;
                 outlook = Outlook::of(&record, cx.pool, cx.chain);
             }
         }

@@ -8,11 +8,23 @@ use ferro_pool::blockers::Subject;
 
 use super::ancestors::pooled_tx;
 use super::cache::Cache;
-use super::catalog::{Catalog, Entry, RecordSlot};
+use super::catalog::{Catalog, Entry, RecordSlot, SavedStats};
 use super::disk::format::{Body, Note};
 use super::disk::{SavedReader, Store};
+use super::limits::Size;
 use super::record::Record;
+use super::settings::SavedSettings;
+use super::shared::SharedAncestors;
 use crate::StorageError;
+
+/// A record takes in no more ancestors once they would make this much. It borrows the rest.
+const MAX_OWN_ANCESTOR_BYTES: usize = 128 << 10;
+/// Nor while this much waits for the disk, since all of it is in memory.
+const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
+/// Shared ancestors are in memory too. A stranger has to get this much into blocks that are undone.
+const MAX_SHARED_BYTES: u64 = 256 << 20;
+/// Ancestors have this much room however small the quota is.
+const MIN_ROOM_BYTES: u64 = 16 << 20;
 
 /// Every record of one node.
 #[derive(Debug)]
@@ -20,22 +32,37 @@ pub(super) struct Records {
     pub(super) catalog: Catalog,
     pub(super) cache: Cache,
     pub(super) store: Store,
+    pub(super) shared: SharedAncestors,
+    /// Records grow only while all of them take less than this. It is half of the quota, and shared
+    /// ancestors get a quarter, so no reorganization takes the last quarter from new packages.
+    growth_limit_bytes: u64,
+    /// The lowest undone block from which ancestors were taken that may not be on the disk yet.
+    taken_from_height: Option<u32>,
 }
 
 impl Records {
-    pub(super) fn new(reader: Arc<dyn SavedReader>, keep_blocks: u32, seed: u64) -> Self {
+    pub(super) fn new(reader: Arc<dyn SavedReader>, settings: &SavedSettings, seed: u64) -> Self {
+        let shared_bytes = (settings.quota_bytes / 4).clamp(MIN_ROOM_BYTES, MAX_SHARED_BYTES);
         Self {
-            catalog: Catalog::new(keep_blocks, seed),
+            catalog: Catalog::new(settings.keep_blocks, seed),
             cache: Cache::new(seed),
             store: Store::new(reader),
+            shared: SharedAncestors::new(shared_bytes),
+            growth_limit_bytes: (settings.quota_bytes / 2).max(MIN_ROOM_BYTES),
+            taken_from_height: None,
         }
     }
 
-    /// A record, from memory or with one read of the disk.
+    pub(super) fn stats(&self) -> SavedStats {
+        let (stats, shared) = (self.catalog.stats(), self.shared.bytes());
+        SavedStats { open_bytes: stats.open_bytes + shared, bytes: stats.bytes + shared, ..stats }
+    }
+
+    /// A record with the ancestors that it borrows, from memory or with one read of the disk.
     pub(super) fn get(&self, slot: RecordSlot) -> Result<Arc<Record>, StorageError> {
         match self.cache.get(slot) {
             Some(shown) => Ok(shown.record.clone()),
-            None => Ok(Arc::new(self.read(slot)?.record)),
+            None => Ok(Arc::new(self.with_loans(slot, self.read(slot)?.record))),
         }
     }
 
@@ -56,7 +83,7 @@ impl Records {
         Ok(record)
     }
 
-    /// Reads all that the disk has of a record.
+    /// Reads all that the disk has under a record's key, which leaves out what it borrows.
     pub(super) fn read(&self, slot: RecordSlot) -> Result<Body, StorageError> {
         let key = self.catalog[slot].serial.body_key();
         let unreadable = |why| StorageError::Failed(format!("the saved record {key} is {why}"));
@@ -84,27 +111,62 @@ impl Records {
         records.filter(move |it| it.as_ref().map_or(true, |it| it.1.names().any(|it| it == txid)))
     }
 
-    /// Adds ancestors to a record, and returns it as it is then.
+    /// Adds ancestors to a record as far as there is room, and returns it as it is then. They may be
+    /// from blocks as low as `undone_height`.
     pub(super) fn add_ancestors(
         &mut self,
         slot: RecordSlot,
         ancestors: Vec<Tx>,
+        undone_height: Option<u32>,
     ) -> Result<Arc<Record>, StorageError> {
         let mut body = self.read(slot)?;
-        let old = body.record.clone();
-        body.record.ancestors = old.ancestors.iter().cloned().chain(ancestors).collect();
-        let bytes = body.encode();
-        self.catalog.update(slot, |entry| entry.disk_bytes = bytes.len() as u32);
-        self.store.put_later(self.catalog[slot].serial.body_key(), bytes);
-        let record = Arc::new(body.record);
+        let old = self.with_loans(slot, body.record.clone());
+        self.taken_from_height =
+            self.unwritten_from_height().into_iter().chain(undone_height).min();
+        let may_grow = self.catalog.stats().bytes < self.growth_limit_bytes
+            && self.store.unwritten_bytes() < MAX_UNWRITTEN_BYTES;
+        let mut own_bytes: usize = body.record.ancestors.iter().map(|tx| tx.bytes().len()).sum();
+        let (mut size, mut own) = (Size::of(&body.record), Vec::new());
+        for tx in ancestors {
+            let (bytes, grown) = (own_bytes + tx.bytes().len(), size.with(&tx, old.rung_count()));
+            // What is shared stays so, or each start would copy it into every record.
+            let is_shared = self.shared.get(&tx.txid()).is_some();
+            if may_grow && !is_shared && bytes <= MAX_OWN_ANCESTOR_BYTES && grown.check().is_ok() {
+                (own_bytes, size) = (bytes, grown);
+                own.push(tx);
+            } else {
+                self.shared.keep(&tx, &mut self.store);
+                self.shared.lend(slot, &tx.txid());
+            }
+        }
+        if !own.is_empty() {
+            body.record.ancestors = body.record.ancestors.into_iter().chain(own).collect();
+            let bytes = body.encode();
+            self.catalog.update(slot, |entry| entry.disk_bytes = bytes.len() as u32);
+            self.store.put_later(self.catalog[slot].serial.body_key(), bytes);
+        }
+        let record = Arc::new(self.with_loans(slot, body.record));
         self.catalog.reindex(slot, Some(&old), &record);
         self.cache.replace(slot, &record);
         Ok(record)
     }
 
+    /// The lowest undone block that the next start would need, if it came now.
+    pub(super) fn unwritten_from_height(&self) -> Option<u32> {
+        self.taken_from_height.filter(|_| self.store.has_unwritten_bodies())
+    }
+
+    /// Deletes the shared ancestors that nobody needs. No record may be due for a look.
+    pub(super) fn sweep_shared(&mut self) {
+        if self.catalog.stats().unjudged == 0 {
+            self.shared.sweep(&mut self.store);
+        }
+    }
+
     /// Puts a repeat, which is on disk, in the place of the record that it repeats.
     pub(super) fn renew(&mut self, slot: RecordSlot, repeat: Entry, record: &Arc<Record>) {
         let old = self.get(slot).ok();
+        self.shared.end_loans(slot);
         self.catalog[slot].keys().for_each(|key| self.store.delete_later(key));
         self.catalog.reindex(slot, old.as_deref(), record);
         self.cache.replace(slot, record);
@@ -122,6 +184,15 @@ impl Records {
     /// Forgets a record, and deletes it in the background. `record` is its contents, if readable.
     pub(super) fn remove(&mut self, slot: RecordSlot, record: Option<&Record>) {
         self.cache.release(self.catalog.rank(slot));
+        self.shared.end_loans(slot);
         self.catalog.remove(slot, record).keys().for_each(|key| self.store.delete_later(key));
+    }
+
+    fn with_loans(&self, slot: RecordSlot, mut record: Record) -> Record {
+        let loans = self.shared.loans(slot);
+        if !loans.is_empty() {
+            record.ancestors = [&record.ancestors, loans].concat().into();
+        }
+        record
     }
 }

@@ -4,10 +4,13 @@
 //! and not the number of records. If few records are open, each is looked up in the block instead.
 //! Either is done in slices, and nothing waits for it: a look asks the chain, so it is right at any time.
 
+use std::cell::OnceCell;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use ferro_chain::{Block, OutPoint, Tx, Txid, UndoneTxs, prefetch};
+use ferro_chain::{
+    Block, BlockReader, OutPoint, StoreError, Tx, Txid, UndoneBlock, UndoneTxs, prefetch,
+};
 use ferro_pool::blockers::Subject;
 
 use super::catalog::{Catalog, RecordSlot, SavedStats};
@@ -40,6 +43,14 @@ pub(super) struct BlockScanner {
     undone: Vec<Arc<dyn UndoneTxs>>,
     /// The last height that none of `undone` had.
     fork_height: Option<u32>,
+    recalled: Vec<Recalled>,
+}
+
+/// A block that an earlier run undid. It is read only if a record lacks a parent, which is rare.
+struct Recalled {
+    height: u32,
+    reader: BlockReader,
+    block: OnceCell<Option<UndoneBlock>>,
 }
 
 struct Reading {
@@ -129,7 +140,23 @@ impl BlockScanner {
 
     /// The height of the lowest undone block that it may yet read.
     pub(super) fn lowest_undone_height(&self) -> Option<u32> {
-        self.fork_height.map(|height| height + 1)
+        let recalled = self.recalled.iter().map(|it| it.height);
+        recalled.chain(self.fork_height.map(|height| height + 1)).min()
+    }
+
+    /// Takes the blocks that earlier runs undid. They wake nobody: a start looks at every record.
+    pub(super) fn recall(&mut self, blocks: Vec<(u32, BlockReader)>) {
+        let recalled = |(height, reader)| Recalled { height, reader, block: OnceCell::new() };
+        self.recalled = blocks.into_iter().map(recalled).collect();
+    }
+
+    /// A transaction of one of those. The first call can take as long as reading them all.
+    pub(super) fn recalled_tx(&self, txid: &Txid) -> Option<Tx> {
+        self.recalled.iter().find_map(|Recalled { reader, block, .. }| {
+            let warn = |error: &StoreError| tracing::warn!(%error, "cannot read an undone block");
+            let read = || UndoneBlock::new(reader.clone()).inspect_err(warn).ok();
+            block.get_or_init(read).as_ref()?.find(txid)
+        })
     }
 
     /// Whether the block that was at this height may have been undone.

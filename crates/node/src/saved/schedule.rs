@@ -58,6 +58,7 @@ impl Schedule {
             if !std::mem::take(&mut reconciler.scanner).is_idle() {
                 wakeups::tip_followed(reconciler, cx);
             }
+            reconciler.records.sweep_shared();
             work += bury(WORK_PER_SLICE.saturating_sub(work), reconciler, cx);
         }
         if work == 0 {

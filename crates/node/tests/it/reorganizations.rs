@@ -107,6 +107,40 @@ fn a_pruned_relay_keeps_an_undone_block_until_it_has_read_it() {
     assert_eq!(rig.node(RELAY).chain().pruned_height(), 41 - 24);
 }
 
+#[test]
+fn an_ancestor_from_an_undone_block_outlasts_a_kill() {
+    for keep_blocks in [None, Some(24)] {
+        let mut settings = network(1, 1, 1_000_000, true);
+        settings[RELAY].chain.keep_blocks = keep_blocks;
+        let mut rig = Rig::new(settings, 1);
+        run(&mut rig);
+        // It is too large to be saved with its child while it is confirmed.
+        let parent = TxBuilder::new([Utxo::genesis(0)]).fee_sat(50_000).pad(42_000).build();
+        let child = TxBuilder::new([Utxo::of(&parent, 0)]).fee_sat(1_000).build();
+        make_block(&mut rig, vec![parent.clone()]);
+        let txs = vec![child.clone()];
+        call(
+            &mut rig,
+            RELAY,
+            Call::Submit(Submission { txs, max_feerate: None, by_courier: true }),
+        );
+
+        // The chain is written, and pruned if it may be, long before the record is.
+        rig.hosts[RELAY].saved.delay = Duration::from_secs(3_600);
+        let first = rig.node(BUILDER).chain().hash_at(1).unwrap();
+        call(&mut rig, BUILDER, Call::Block(BlockCall::Invalidate(first)));
+        (0..30).for_each(|_| make_block(&mut rig, Vec::new()));
+        [RELAY, BUILDER].into_iter().for_each(|host| rig.kill(host, 0));
+        rig.hosts[RELAY].saved.delay = Duration::ZERO;
+        [RELAY, BUILDER].into_iter().for_each(|host| rig.start(host));
+        (0..4).for_each(|_| run(&mut rig));
+        assert!(rig.node(BUILDER).pool().contains(&child.txid()), "keeping {keep_blocks:?}");
+
+        make_block(&mut rig, Vec::new());
+        assert_eq!(rig.node(RELAY).chain().pruned_height(), keep_blocks.map_or(0, |it| 31 - it));
+    }
+}
+
 /// A builder that is paused for five seconds, and the payment that its only peer takes meanwhile.
 fn miss_a_payment(rig: &mut Rig) -> Tx {
     rig.hosts[BUILDER].is_paused = true;

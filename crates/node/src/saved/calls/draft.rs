@@ -151,8 +151,7 @@ impl Draft {
         match old {
             // Some of its rungs may have lost their coins since, so they are not vetted again.
             Some(old) => {
-                record =
-                    Record { stamp: record.stamp, ..Record::clone(&*reconciler.records.get(old)?) };
+                record = Record { stamp: record.stamp, ..reconciler.records.read(old)?.record };
                 if let Terms::Ladder { deadline_height, .. } = &mut record.terms {
                     *deadline_height = ladder.deadline_height;
                 }
@@ -186,8 +185,11 @@ impl Draft {
         let mut record = new_record(stamping, terms, Box::default(), &[], cx);
         let mut holders = reconciler.records.named(txid, |_| true);
         if let Some((_, holder)) = holders.next().transpose()? {
-            record.ancestors =
-                RungOutlook::of([txid], &holder, cx.pool, cx.chain).unconfirmed.into();
+            let mut family = RungOutlook::of([txid], &holder, cx.pool, cx.chain).unconfirmed;
+            family.retain(|tx| {
+                tx.txid() == txid || reconciler.records.shared.get(&tx.txid()).is_none()
+            });
+            record.ancestors = family.into();
         }
         let relations = relate(&mut record, stamping, reconciler, cx)?;
         let body = Body::new(record, EncodedTxs::default());

@@ -381,7 +381,7 @@ impl Calls {
         let makes_room = beaten.any(|old| entry_of(old).is_some_and(|it| it.is_wanted()))
             || relations.repeats.and_then(|old| entry_of(&old)).is_some_and(|it| it.is_open());
         if entry.is_wanted() && !draft.note.is_abandoned && !makes_room {
-            self.check_quota(&entry, catalog.stats().open_bytes)?;
+            self.check_quota(&entry, reconciler.records.stats().open_bytes)?;
         }
         self.next_serial.0 += 1;
         self.writing_bytes += u64::from(entry.disk_bytes);

@@ -16,6 +16,8 @@ use crate::saved::record::{MAX_RUNGS, Record, Rung, Terms};
 pub(in crate::saved) const VERSION: u8 = 6;
 /// The version before, which is read as it is. Its records have only stamps, and none is superseded.
 const BARE_VERSION: u8 = 5;
+/// Each key from here on holds one ancestor that records share. They are even, like those of bodies.
+pub(in crate::saved) const FIRST_SHARED_KEY: u64 = 1 << 63;
 /// More members than a package may have, and few enough to count in a byte.
 const MAX_MEMBERS: usize = 255;
 

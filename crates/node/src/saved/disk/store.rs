@@ -11,11 +11,14 @@ use std::time::Duration;
 use ferro_relay::{Clock, Moment};
 
 use super::SavedReader;
+use super::format::FIRST_SHARED_KEY;
 use crate::{StorageError, Write, WriteId};
 
 /// Submissions share the disk with background writes, so a block that ends 100,000 records is
 /// written in pieces, one at a time.
 const CHANGES_PER_WRITE: usize = 512;
+/// And so are large records. A write takes no more once it has this much.
+const BYTES_PER_WRITE: usize = 4 << 20;
 /// How long to leave a failing disk alone.
 const RETRY: Duration = Duration::from_secs(1);
 
@@ -26,6 +29,7 @@ pub(in crate::saved) struct Store {
     /// The background writes. Each stays until it is synced. They are done in order of key, so a
     /// record is deleted before any later one that lists it as ended.
     puts: BTreeMap<u64, Arc<[u8]>>,
+    put_bytes: usize,
     deletions: BTreeSet<u64>,
     writing: Option<BackgroundWrites>,
     not_before: Moment,
@@ -48,6 +52,7 @@ impl Store {
         Self {
             reader,
             puts: BTreeMap::new(),
+            put_bytes: 0,
             deletions: BTreeSet::new(),
             writing: None,
             not_before: Moment::START,
@@ -64,6 +69,15 @@ impl Store {
     /// The value under `key`, if a background write has yet to write it.
     pub fn unwritten(&self, key: u64) -> Option<&Arc<[u8]>> {
         self.puts.get(&key)
+    }
+
+    pub fn unwritten_bytes(&self) -> usize {
+        self.put_bytes
+    }
+
+    /// Whether anything but notes and deletions has yet to be written.
+    pub fn has_unwritten_bodies(&self) -> bool {
+        self.puts.keys().any(|key| key % 2 == 0)
     }
 
     pub fn get(&self, key: u64) -> Result<Option<Vec<u8>>, StorageError> {
@@ -83,12 +97,14 @@ impl Store {
 
     pub fn put_later(&mut self, key: u64, bytes: Vec<u8>) {
         self.deletions.remove(&key);
+        self.forget_put(key);
+        self.put_bytes += bytes.len();
         self.puts.insert(key, bytes.into());
     }
 
     /// A key is deleted only after every put that was asked for before this.
     pub fn delete_later(&mut self, key: u64) {
-        self.puts.remove(&key);
+        self.forget_put(key);
         self.deletions.insert(key);
     }
 
@@ -96,13 +112,22 @@ impl Store {
         if self.poll_timeout() > now {
             return;
         }
-        // A note has the odd key after its record's, and the two are never parted.
-        let is_taken = |(at, (key, _)): &(usize, (&u64, _))| {
-            *at < CHANGES_PER_WRITE || *at == CHANGES_PER_WRITE && *key % 2 == 1
-        };
-        let puts = self.puts.iter().enumerate().take_while(is_taken);
-        let puts: Vec<_> = puts.map(|(_, (key, bytes))| (*key, bytes.clone())).collect();
-        let room = CHANGES_PER_WRITE.saturating_sub(puts.len());
+        // Shared ancestors go first, since a record may be about to give them up.
+        let due = self.puts.range(FIRST_SHARED_KEY..).chain(self.puts.range(..FIRST_SHARED_KEY));
+        let (mut puts, mut write_bytes) = (Vec::<(u64, Arc<[u8]>)>::new(), 0);
+        for (key, bytes) in due {
+            // A note has the odd key after its record's, and the two are never parted.
+            let is_note_of_last = key % 2 == 1 && puts.last().is_some_and(|it| it.0 == key - 1);
+            if (puts.len() >= CHANGES_PER_WRITE || write_bytes >= BYTES_PER_WRITE)
+                && !is_note_of_last
+            {
+                break;
+            }
+            write_bytes += bytes.len();
+            puts.push((*key, bytes.clone()));
+        }
+        let has_all_puts = puts.len() == self.puts.len();
+        let room = if has_all_puts { CHANGES_PER_WRITE.saturating_sub(puts.len()) } else { 0 };
         let deletions: Vec<u64> = self.deletions.iter().copied().take(room).collect();
         let changes = puts.iter().map(|(key, bytes)| (*key, Some(bytes.to_vec())));
         let id = self.write(changes.chain(deletions.iter().map(|key| (*key, None))).collect());
@@ -140,7 +165,7 @@ impl Store {
         }
         for (key, bytes) in background.puts {
             if self.puts.get(&key).is_some_and(|wanted| Arc::ptr_eq(wanted, &bytes)) {
-                self.puts.remove(&key);
+                self.forget_put(key);
             }
         }
         background.deletions.iter().for_each(|key| _ = self.deletions.remove(key));
@@ -158,5 +183,9 @@ impl Store {
 
     pub fn failed_unix_s(&self) -> Option<u32> {
         self.failed_unix_s
+    }
+
+    fn forget_put(&mut self, key: u64) {
+        self.put_bytes -= self.puts.remove(&key).map_or(0, |bytes| bytes.len());
     }
 }

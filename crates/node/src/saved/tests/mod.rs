@@ -2,6 +2,7 @@
 //!
 //! These are stories. The naive model that judges random histories is in `tests/it`.
 
+mod ancestors;
 mod calls;
 mod copies;
 mod ladder_guards;

@@ -1,0 +1,118 @@
+//! Undone ancestors that are kept once for all records.
+//!
+//! A stranger can pay thousands of our wallets out of one large family of transactions. If a
+//! reorganization undoes it, a copy in each record would take gigabytes. So a record takes in only
+//! what is small, and *borrows* the rest from here. It does not list its loans on the disk: after a
+//! start its first look finds them again, by the parents that it lacks.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ferro_chain::{Tx, Txid};
+use ferro_relay::wire::{Reader, WireError, Writer};
+
+use super::catalog::RecordSlot;
+use super::disk::Store;
+use super::disk::format::FIRST_SHARED_KEY;
+
+/// The shared ancestors. All are on the disk and in memory.
+#[derive(Debug)]
+pub(super) struct SharedAncestors {
+    kept: BTreeMap<Txid, Kept>,
+    loans: BTreeMap<RecordSlot, Vec<Tx>>,
+    unborrowed: BTreeSet<Txid>,
+    next_key: u64,
+    bytes: u64,
+    max_bytes: u64,
+}
+
+#[derive(Debug)]
+struct Kept {
+    tx: Tx,
+    key: u64,
+    borrowers: u32,
+}
+
+impl SharedAncestors {
+    pub(super) fn new(max_bytes: u64) -> Self {
+        let (kept, loans, unborrowed, bytes) = Default::default();
+        Self { kept, loans, unborrowed, next_key: FIRST_SHARED_KEY, bytes, max_bytes }
+    }
+
+    /// Takes one that the disk holds. It may be there twice, if it was kept again before its deletion.
+    pub(super) fn load(
+        &mut self,
+        key: u64,
+        bytes: &[u8],
+        store: &mut Store,
+    ) -> Result<(), WireError> {
+        let mut reader = Reader::new(bytes);
+        let tx = reader.tx()?;
+        if let Some(earlier) = self.remove(&tx.txid()) {
+            store.delete_later(earlier);
+        }
+        reader.finish().map(|()| self.insert(key, tx))
+    }
+
+    pub(super) fn get(&self, txid: &Txid) -> Option<&Tx> {
+        self.kept.get(txid).map(|kept| &kept.tx)
+    }
+
+    pub(super) fn loans(&self, slot: RecordSlot) -> &[Tx] {
+        self.loans.get(&slot).map_or(&[], Vec::as_slice)
+    }
+
+    pub(super) fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// Keeps `tx` until the next [sweep](Self::sweep) at least, if there is room.
+    pub(super) fn keep(&mut self, tx: &Tx, store: &mut Store) {
+        if !self.kept.contains_key(&tx.txid())
+            && self.bytes + u64::from(tx.size()) <= self.max_bytes
+        {
+            let mut bytes = Vec::new();
+            bytes.tx(tx);
+            store.put_later(self.next_key, bytes);
+            self.insert(self.next_key, tx.clone());
+        }
+    }
+
+    /// Lends a record the ancestor with this txid, if it is here.
+    pub(super) fn lend(&mut self, slot: RecordSlot, txid: &Txid) {
+        let Some(kept) = self.kept.get_mut(txid) else { return };
+        kept.borrowers += 1;
+        self.unborrowed.remove(txid);
+        self.loans.entry(slot).or_default().push(kept.tx.clone());
+    }
+
+    pub(super) fn end_loans(&mut self, slot: RecordSlot) {
+        for txid in self.loans.remove(&slot).iter().flatten().map(Tx::txid) {
+            let kept = self.kept.get_mut(&txid).expect("what is lent is kept");
+            kept.borrowers -= 1;
+            if kept.borrowers == 0 {
+                self.unborrowed.insert(txid);
+            }
+        }
+    }
+
+    /// Deletes what nobody borrows. Every record must have had a look since it was loaded or repeated.
+    pub(super) fn sweep(&mut self, store: &mut Store) {
+        for txid in std::mem::take(&mut self.unborrowed) {
+            store.delete_later(self.remove(&txid).expect("it was kept"));
+        }
+    }
+
+    fn insert(&mut self, key: u64, tx: Tx) {
+        self.next_key = self.next_key.max(key + 2);
+        self.bytes += u64::from(tx.size());
+        self.unborrowed.insert(tx.txid());
+        self.kept.insert(tx.txid(), Kept { tx, key, borrowers: 0 });
+    }
+
+    /// Returns its key.
+    fn remove(&mut self, txid: &Txid) -> Option<u64> {
+        let Kept { tx, key, .. } = self.kept.remove(txid)?;
+        self.bytes -= u64::from(tx.size());
+        Some(key)
+    }
+}

@@ -1,0 +1,99 @@
+//! Ancestors that a reorganization takes out of the chain.
+
+use super::*;
+use crate::saved::PackageState::{Confirmed, Conflicted, Waiting};
+
+/// Large transactions, and after them one that spends them all and pays this many wallets.
+fn payout(funds: u32, wallets: usize) -> Vec<Tx> {
+    let fund = |at| spend(&[coin(100 + at)], 200_000).pad(90_000).build();
+    let mut txs = Vec::from_iter((0..funds).map(fund));
+    let coins = Vec::from_iter(txs.iter().map(|tx| Utxo::of(tx, 0)));
+    txs.push(spend(&coins, 50_000).outputs(wallets).build());
+    txs
+}
+
+/// Saves a payment out of each of the payout's coins, and then undoes the payout.
+fn undo(rig: &mut Rig, family: &[Tx]) -> Vec<Tx> {
+    rig.mine(&Vec::from_iter(family));
+    let payout = family.last().unwrap();
+    let payment = |at| spend(&[Utxo::of(payout, at)], 1_000).build();
+    let payments = Vec::from_iter((0..payout.output_count() as u32).map(payment));
+    payments.iter().for_each(|tx| _ = rig.submit(&[tx]).unwrap());
+    rig.reorganize(1, &[vec![], vec![]]);
+    rig.settle();
+    payments
+}
+
+fn disk_bytes(rig: &Rig) -> usize {
+    rig.disk.records().values().map(Vec::len).sum()
+}
+
+#[test]
+fn large_undone_ancestors_are_kept_once_and_for_as_long_as_a_record_needs_them() {
+    let (mut rig, family) = (Rig::new(Limits::default()), payout(100, 20));
+    let payments = undo(&mut rig, &family);
+    assert!(disk_bytes(&rig) < 12_000_000, "{} bytes", disk_bytes(&rig));
+    assert!(rig.disk.records().values().all(|bytes| bytes.len() < 200_000));
+    assert_eq!(rig.saved.stats().open_bytes, disk_bytes(&rig) as u64);
+
+    // Nobody else has them, and they can only confirm in turns.
+    rig.restart();
+    rig.settle();
+    assert_eq!(rig.state(&payments[0]), Some(Waiting));
+    for txs in [&family[..100], &family[100..], &payments] {
+        assert!(txs.iter().all(|tx| rig.pool.contains(&tx.txid())));
+        rig.mine(&Vec::from_iter(txs));
+    }
+    assert_eq!(rig.state(&payments[0]), Some(Confirmed));
+    (0..24).for_each(|_| rig.mine(&[]));
+    assert!(rig.is_disk_empty());
+}
+
+#[test]
+fn a_conflict_of_a_shared_ancestor_is_one_of_every_record_that_borrows_it() {
+    let mut rig = Rig::new(Limits::default());
+    let payments = undo(&mut rig, &payout(5, 3));
+    rig.mine(&[&spend(&[coin(104)], 500).build()]);
+    assert_eq!(rig.saved.stats().conflicted, 3);
+    rig.restart();
+    rig.settle();
+    assert!(payments.iter().all(|tx| rig.state(tx) == Some(Conflicted)));
+}
+
+#[test]
+fn a_reorganization_leaves_room_in_the_quota_for_a_new_package() {
+    let mut rig = Rig::new(Limits::default());
+    rig.settings.quota_bytes = 40 << 20;
+    rig.restart();
+    undo(&mut rig, &payout(1, 500));
+    assert!(disk_bytes(&rig) < 30 << 20, "{} bytes", disk_bytes(&rig));
+    let (parent, child) = rescue(10_000, 1);
+    rig.submit(&[&parent, &child]).unwrap();
+}
+
+/// What a record is said to be, if the first of its parents lost to a conflict while the node had no chain.
+fn state_after_losing_the_chain(parents: Vec<Tx>, confirmations: usize) -> Option<PackageState> {
+    let mut rig = Rig::new(Limits::default());
+    rig.mine(&Vec::from_iter(&parents));
+    (1..confirmations).for_each(|_| rig.mine(&[]));
+    let coins = Vec::from_iter(parents.iter().rev().map(|tx| Utxo::of(tx, 0)));
+    let child = spend(&coins, 50_000).build();
+    rig.submit(&[&child]).unwrap();
+    rig.chain = MemoryView::new();
+    rig.chain.connect(&[spend(&[coin(0)], 900).build()]);
+    rig.restart();
+    rig.state(&child)
+}
+
+#[test]
+fn a_record_with_many_parents_is_conflicted_although_the_chain_was_lost() {
+    let parents = Vec::from_iter((0..100).map(|at| spend(&[coin(at)], 500).build()));
+    assert_eq!(state_after_losing_the_chain(parents, 1), Some(Conflicted));
+}
+
+#[test]
+#[should_panic(expected = "known bug conflict-of-a-distant-ancestor-goes-unseen")]
+fn a_record_with_a_deep_parent_is_conflicted_although_the_chain_was_lost() {
+    let state = state_after_losing_the_chain(vec![spend(&[coin(0)], 500).build()], 7);
+    assert_eq!(state, Some(Conflicted), "known bug conflict-of-a-distant-ancestor-goes-unseen");
+}
