@@ -1,11 +1,27 @@
 # damaged-chain-acknowledges
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
 - **Cases:** `blocks_acknowledged_after_damage_are_lost`
-- **Tests:** none
+- **Tests:** `a_damaged_or_missing_block_costs_only_that_block`, `no_commit_succeeds_once_the_coins_are_known_to_be_damaged`, `a_block_that_the_disk_has_lost_is_fetched_again`
 
-## Known issue
+## How it showed
 
-One bad bit unlinks the chain's log, and every later block is lost.
+A stranger asked a builder for a block with one flipped bit. The builder kept `/health` at 200 and acknowledged 30 more blocks. After a clean restart it had no chain at all.
+
+## Cause
+
+Any damage unlinked the chain's log, so that the next start would begin again. The writer kept the unlinked file open, and its commits went on succeeding.
+
+## Fix
+
+Damage in a block now costs that block. Every reader notes it (`state/mending.rs`), `/health` says so, a peer is asked for the block, and a commit stores it again, whole. A block's file that is missing at a start is treated in the same way.
+
+Damage in the coins still costs the store, because nothing else on the disk has those outputs. But no commit succeeds after it, and the node stops at once, whichever thread met it. Each commit opens the log by its name.
+
+The store's tests of damage, and its fuzz target, used to demand a start-over. They now give the store each block that it says is lost, and then demand every answer.
+
+## Cost
+
+A node whose damaged block no peer has stays `degraded`. If a reorganization needs such a block, the node gives up its chain after ten seconds, as it did at once before.

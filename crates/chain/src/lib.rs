@@ -45,8 +45,8 @@ pub use state::{
     InvalidateError, MIN_KEEP_BLOCKS, NextTip, Retention, TipChange,
 };
 pub use store::{
-    BlockReader, ChainStore, Commit, HeaderRecord, Step, StoreError, StoredChain, StoredOutput,
-    TxLocation, UndoneBlock, UndoneTxs,
+    BlockReader, ChainStore, Commit, HeaderRecord, Step, StoreError, StoredBody, StoredChain,
+    StoredOutput, TxLocation, UndoneBlock, UndoneTxs,
 };
 pub use tx::{DecodeError, Input, Output, Tx, Witness};
 pub use view::{ChainView, MemoryView, Tip};

@@ -1,14 +1,13 @@
 //! A [`ChainStore`] in memory, for the simulator and for tests.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bitcoin::{BlockHash, OutPoint, Txid};
 
 use crate::{
-    Block, ChainStore, Coin, Commit, GENESIS_TXID, HeaderRecord, Outline, Step, StoreError,
-    StoredChain, StoredOutput, Tx, TxLocation,
+    Block, ChainStore, Coin, Commit, GENESIS_TXID, HeaderRecord, Step, StoreError, StoredBody,
+    StoredChain, StoredOutput, TxLocation,
 };
 
 /// Keeps no coins of its own: it asks each block of the active chain in turn. That suits short
@@ -51,13 +50,14 @@ impl MemoryStore {
         lock(&self.state).is_full = is_full;
     }
 
+    /// Loses a block's body, as a bad disk might.
+    pub fn lose_body(&self, hash: &BlockHash) {
+        lock(&self.state).bodies.remove(hash);
+    }
+
     fn writable(&self) -> Result<MutexGuard<'_, State>, StoreError> {
         let state = lock(&self.state);
         if state.is_full { Err(StoreError::Io("no space left".into())) } else { Ok(state) }
-    }
-
-    fn body(&self, hash: &BlockHash) -> Result<Arc<Block>, StoreError> {
-        lock(&self.state).bodies.get(hash).cloned().ok_or(StoreError::MissingBlock(*hash))
     }
 }
 
@@ -81,7 +81,12 @@ impl ChainStore for MemoryStore {
     fn load(&self) -> Result<StoredChain, StoreError> {
         let state = lock(&self.state);
         let headers = state.headers.values().cloned().collect();
-        Ok(StoredChain { headers, tip: state.tip, ruled_out: state.ruled_out.clone() })
+        Ok(StoredChain {
+            headers,
+            tip: state.tip,
+            ruled_out: state.ruled_out.clone(),
+            lost: Vec::new(),
+        })
     }
 
     fn output(&self, outpoint: &OutPoint) -> Result<Option<StoredOutput>, StoreError> {
@@ -96,12 +101,9 @@ impl ChainStore for MemoryStore {
         Ok(lock(&self.state).locate(txid))
     }
 
-    fn outline(&self, hash: &BlockHash) -> Result<Arc<Outline>, StoreError> {
-        Ok(self.body(hash)?.outline().clone())
-    }
-
-    fn transactions(&self, hash: &BlockHash, indexes: Range<u32>) -> Result<Vec<Tx>, StoreError> {
-        Ok(self.body(hash)?.txs()[indexes.start as usize..indexes.end as usize].to_vec())
+    fn open_body(&self, hash: &BlockHash) -> Result<Arc<dyn StoredBody>, StoreError> {
+        let body = lock(&self.state).bodies.get(hash).cloned();
+        Ok(body.ok_or(StoreError::MissingBlock(*hash))?)
     }
 
     fn commit(&self, commit: &Commit) -> Result<(), StoreError> {

@@ -15,21 +15,22 @@ const CONTACTS_FILE: &str = "contacts";
 
 pub(crate) struct Storage {
     saved: SavedStore,
-    /// Declared last, so that the lock outlasts the writes.
     dir: Arc<DataDir>,
 }
 
 impl Storage {
-    /// Locks the directory, and reads what a node starts from.
+    /// Locks the directory until the process ends, and reads what a node starts from.
     pub(crate) fn open(path: &Path) -> Result<(Self, Disk), StartError> {
-        let dir = DataDir::lock(path)?;
+        let dir = Arc::new(DataDir::lock(path)?);
+        // Jobs and merges write to the chain until the very end, and only that is sure to come after them all.
+        std::mem::forget(dir.clone());
         let saved = SavedStore::open(&path.join("saved"))?;
         let records = Arc::new(Records(saved.reader()));
         let chain = Arc::new(DiskChainStore::open(&path.join("chain"))?);
         let contacts = dir.recall(CONTACTS_FILE).unwrap_or_default();
         let contacts = String::from_utf8_lossy(&contacts);
         let contacts = contacts.lines().filter_map(|line| line.parse().ok()).collect();
-        Ok((Self { saved, dir: Arc::new(dir) }, Disk { chain, saved: records, contacts }))
+        Ok((Self { saved, dir }, Disk { chain, saved: records, contacts }))
     }
 
     pub(crate) fn dir(&self) -> Arc<DataDir> {
@@ -76,5 +77,36 @@ fn storage_error(error: SavedError) -> StorageError {
     match error {
         SavedError::InDoubt { .. } => StorageError::InDoubt(error.to_string()),
         _ => StorageError::Failed(error.to_string()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::{self, Permissions};
+    use std::os::unix::fs::{MetadataExt, PermissionsExt};
+
+    use ferro_store::LockError;
+
+    use super::*;
+
+    #[test]
+    fn the_lock_outlasts_the_storage_since_a_job_may_still_write() {
+        let dir = tempfile::tempdir().unwrap();
+        let (storage, _disk) = Storage::open(dir.path()).unwrap();
+        drop(storage);
+        assert!(matches!(DataDir::lock(dir.path()), Err(LockError::InUse(_))));
+    }
+
+    #[test]
+    fn other_users_are_shut_out_of_saved_packages_even_in_an_old_directory() {
+        let dir = tempfile::tempdir().unwrap();
+        let saved = dir.path().join("saved");
+        fs::create_dir(&saved).unwrap();
+        fs::set_permissions(&saved, Permissions::from_mode(0o755)).unwrap();
+        Storage::open(dir.path()).unwrap();
+        let files = fs::read_dir(&saved).unwrap().map(|entry| entry.unwrap().path());
+        for path in files.chain([saved]) {
+            assert_eq!(path.metadata().unwrap().mode() & 0o077, 0, "{path:?}");
+        }
     }
 }

@@ -88,10 +88,13 @@ impl Node {
     }
 
     pub(crate) fn handle_chain_timeout(&mut self) {
+        if let Some(damage) = self.chain.damage() {
+            self.handle_store_failure(damage);
+        }
         if self.following.tick_at <= self.clock.now {
             self.following.tick_at = Moment::NEVER;
             self.chain.tick();
-        } else if self.poll_chain_timeout() > self.clock.now {
+        } else if self.poll_chain_timeout() > self.clock.now && !self.chain.is_damaged() {
             return;
         }
         self.drive_blocks(Blocks::advance);

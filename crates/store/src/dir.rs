@@ -1,10 +1,15 @@
 //! A node's data directory.
 
-use std::fs::{self, File, TryLockError};
-use std::io;
+use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use crate::checksum::{append_checksum, strip_checksum};
+
+/// The modes of what only its owner may read.
+pub const PRIVATE_FILE: u32 = 0o600;
+const PRIVATE_DIR: u32 = 0o700;
 
 /// A directory that this process alone may use, until the value is dropped or the process ends.
 #[derive(Debug)]
@@ -42,13 +47,12 @@ impl DataDir {
         &self.path
     }
 
-    /// Replaces a small file whose loss only costs time, such as the list of peers. It is not synced.
+    /// Replaces a small file, such as the list of bans, in one step that outlasts a power cut.
     pub fn remember(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         let mut checksummed = bytes.to_vec();
         append_checksum(&mut checksummed, 0, 0);
         let draft = self.path.join(format!("{name}.new"));
-        fs::write(&draft, checksummed)?;
-        fs::rename(draft, self.path.join(name))
+        put_in_place(&draft, &self.path.join(name), &checksummed, |from, to| fs::rename(from, to))
     }
 
     /// What was last [remembered](Self::remember) as `name`, unless it is missing or damaged.
@@ -58,13 +62,57 @@ impl DataDir {
     }
 }
 
+/// Makes sure of a store's directory, which only its owner may enter: saved packages hold signed rungs
+/// that anyone could broadcast. An older program left it open to all.
+pub fn create_private_dir(path: &Path) -> io::Result<()> {
+    create_dir(path)?;
+    // That cannot be done on a read-only disk, or by another user.
+    if fs::metadata(path)?.mode() & 0o077 != 0
+        && let Err(error) = fs::set_permissions(path, Permissions::from_mode(PRIVATE_DIR))
+    {
+        tracing::warn!(?path, %error, "cannot keep other users out");
+    }
+    Ok(())
+}
+
 /// Creates a directory and any missing parents, so that they outlast a power cut.
-pub fn create_dir(path: &Path) -> io::Result<()> {
+fn create_dir(path: &Path) -> io::Result<()> {
     let path = std::path::absolute(path)?;
-    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
+    let Some(parent) = path.parent() else { return Ok(()) };
     create_dir(parent)?;
-    fs::create_dir_all(&path)?;
+    if path.is_dir() {
+        // Whoever made it may have been killed before the sync. Not every parent allows one.
+        _ = sync_dir(parent);
+        return Ok(());
+    }
+    DirBuilder::new().recursive(true).mode(PRIVATE_DIR).create(&path)?;
     sync_dir(parent)
+}
+
+/// Makes a private file that is whole or absent after any crash. It never replaces one.
+pub fn create_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    // No lock keeps another process from doing the same.
+    let draft = path.with_added_extension(format!("{}.new", std::process::id()));
+    put_in_place(&draft, path, bytes, |draft, path| match fs::hard_link(draft, path) {
+        // Some file systems have no links.
+        Err(_) if !path.exists() => fs::rename(draft, path),
+        linked => linked.and_then(|()| fs::remove_file(draft)),
+    })
+}
+
+/// Writes and syncs `draft`, has `name` give it the name `path`, and syncs that.
+fn put_in_place(
+    draft: &Path,
+    path: &Path,
+    bytes: &[u8],
+    name: impl FnOnce(&Path, &Path) -> io::Result<()>,
+) -> io::Result<()> {
+    _ = fs::remove_file(draft);
+    let mut file = File::options().write(true).create_new(true).mode(PRIVATE_FILE).open(draft)?;
+    let named =
+        file.write_all(bytes).and_then(|()| file.sync_all()).and_then(|()| name(draft, path));
+    named.inspect_err(|_| _ = fs::remove_file(draft))?;
+    sync_dir(std::path::absolute(path)?.parent().unwrap_or(path))
 }
 
 /// Makes the names in a directory outlast a power cut.
@@ -84,6 +132,16 @@ mod tests {
         assert!(matches!(DataDir::lock(&path), Err(LockError::InUse(_))));
         drop(first);
         DataDir::lock(&path).unwrap();
+    }
+
+    #[test]
+    fn a_file_is_created_only_once_and_leaves_no_draft() {
+        let root = tempfile::tempdir().unwrap();
+        let path = root.path().join("key");
+        create_file(&path, b"first").unwrap();
+        assert!(create_file(&path, b"second").is_err());
+        assert_eq!(fs::read(&path).unwrap(), b"first");
+        assert_eq!(fs::read_dir(root.path()).unwrap().count(), 1);
     }
 
     #[test]

@@ -11,5 +11,5 @@ mod dir;
 mod saved;
 
 pub use chain::DiskChainStore;
-pub use dir::{DataDir, LockError};
+pub use dir::{DataDir, LockError, create_file};
 pub use saved::{Change, Record, SavedError, SavedReader, SavedStore};

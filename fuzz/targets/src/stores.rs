@@ -74,7 +74,8 @@ fn commit(store: &SavedStore, key: u64, bytes: Option<Vec<u8>>) -> Result<(), Sa
     result.recv().unwrap()
 }
 
-/// The store answers as some past commit did, or says that it is damaged and then starts over.
+/// The store answers as some past commit did, once it is given the blocks that it says are lost. Or it
+/// says that it is damaged, and then starts over.
 pub(crate) fn chain(input: &[u8]) {
     static PASTS: [OnceLock<(History, Vec<Files>)>; 8] = [const { OnceLock::new() }; 8];
     let mut choices = Choices(input);
@@ -93,7 +94,7 @@ pub(crate) fn chain(input: &[u8]) {
     let read_everything = || -> Result<usize, StoreError> {
         let store = DiskChainStore::open(dir.path()).expect("the disk itself works");
         let (commits, model) = history.model_of(&store.load()?);
-        history.compare(&store, &model).map(|()| commits)
+        history.mend_and_compare(&store, &model).map(|_| commits)
     };
     if let Err(error) = read_everything() {
         assert!(matches!(error, StoreError::Damaged(_)), "{error}");

@@ -3,6 +3,7 @@
 mod coins;
 mod deciding;
 mod job;
+mod mending;
 mod moving;
 mod next_tip;
 mod pruning;
@@ -22,6 +23,7 @@ use deciding::Decision;
 pub use deciding::InvalidateError;
 use job::Done;
 pub use job::{ChainJob, ChainOutcome};
+use mending::Mending;
 pub use next_tip::NextTip;
 use pruning::Pruning;
 pub use pruning::{MIN_KEEP_BLOCKS, Retention};
@@ -66,6 +68,7 @@ pub struct Chain {
     is_reorganizing: bool,
     saving: Saving,
     pruning: Pruning,
+    mending: Mending,
     decision: Option<Decision>,
     /// Blocks that the operator ruled out before the chain was lost, until their headers come again.
     unseen_ruled_out: BTreeSet<BlockHash>,
@@ -125,11 +128,12 @@ impl Chain {
         retention: Retention,
     ) -> Result<Self, StoreError> {
         let stored = store.load()?;
-        let tree = HeaderTree::from_records(stored.headers)?;
+        let tree = HeaderTree::from_records(stored.headers)
+            .ok_or_else(|| store.give_up("a header has no parent"))?;
         let tip = stored.tip.map_or(Some(HeaderId::GENESIS), |hash| tree.find(&hash));
         let tip = tip
             .filter(|tip| tree[*tip].is_complete())
-            .ok_or_else(|| StoreError::Damaged("the tip is not among the blocks".into()))?;
+            .ok_or_else(|| store.give_up("the tip is not among the blocks"))?;
         let mut active = vec![HeaderId::GENESIS];
         active.extend(tree.path(HeaderId::GENESIS, tip));
         let pruned_height = active.iter().rposition(|id| !tree[*id].has_body()).unwrap_or(0);
@@ -148,9 +152,11 @@ impl Chain {
             is_reorganizing: false,
             saving: Saving::default(),
             pruning: Pruning::new(retention, pruned_height as u32),
+            mending: Mending::default(),
             decision: None,
             unseen_ruled_out: BTreeSet::new(),
         };
+        chain.mending.lost.lock().extend(stored.lost);
         chain.recall_rulings(stored.ruled_out);
         chain.choose_best();
         if chain.is_stranded() {
@@ -186,6 +192,7 @@ impl Chain {
         verified: Vec<bool>,
     ) -> Result<HeaderId, BlockError> {
         let id = self.add_header(block.header())?;
+        self.mend(id, &block);
         if self.tree[self.tree[id].parent()].is_invalid() {
             return Err(BlockError::InvalidParent);
         }
@@ -209,7 +216,10 @@ impl Chain {
     /// Takes the outcome of a job.
     pub fn finish(&mut self, outcome: ChainOutcome) -> Option<ChainEvent> {
         match outcome.0 {
-            Done::FoundGood(next) => Some(ChainEvent::MoveReady(next)),
+            Done::FoundGood(next) => {
+                self.mending.failed_moves = 0;
+                Some(ChainEvent::MoveReady(next))
+            }
             Done::FoundInvalid(id, error) => {
                 self.mover = Worker::Idle;
                 self.tree.invalidate(id);
@@ -218,6 +228,7 @@ impl Chain {
             }
             Done::CouldNotRead(error) => {
                 self.mover = Worker::Resting;
+                self.mending.failed_moves += u32::from(error.is_of_one_body());
                 Some(ChainEvent::StoreFailed(error))
             }
             Done::RuledOut(result) => Some(ChainEvent::Decided(self.finish_decision(result))),
@@ -327,7 +338,7 @@ impl Chain {
         let source = match self.held.get(&id) {
             Some(body) => Source::Memory(body.block.clone()),
             None if id == HeaderId::GENESIS => Source::Memory(Block::genesis()),
-            None => Source::Store(self.coins.store.clone()),
+            None => Source::Store(self.coins.store.clone(), self.mending.lost.clone()),
         };
         let (tx_count, size) = (entry.tx_count(), entry.size().into());
         Some(BlockReader { hash: entry.hash(), tx_count, size, source })

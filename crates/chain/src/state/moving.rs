@@ -53,6 +53,7 @@ impl Chain {
             destination: connect.last().copied().unwrap_or(base),
             block_vbytes: self.params.block_vbytes,
             verifier: self.verifier.clone(),
+            is_last_try: self.mending.is_last_try(),
         };
         self.mover = Worker::Busy;
         self.is_reorganizing = !plan.disconnect.is_empty();

@@ -5,7 +5,7 @@ use std::ops::Index;
 
 use bitcoin::BlockHash;
 
-use crate::{BlockPrices, HeaderRecord, SignedHeader, StoreError};
+use crate::{BlockPrices, HeaderRecord, SignedHeader};
 
 /// Timestamps that the median time of a block is taken over.
 const MEDIAN_TIME_SPAN: usize = 11;
@@ -108,14 +108,12 @@ pub struct HeaderTree {
 }
 
 impl HeaderTree {
-    /// The tree that a store's records describe. Their signatures were checked before.
-    pub(super) fn from_records(mut records: Vec<HeaderRecord>) -> Result<Self, StoreError> {
+    /// The tree that a store's records describe, unless one lacks its parent. Their signatures were checked before.
+    pub(super) fn from_records(mut records: Vec<HeaderRecord>) -> Option<Self> {
         records.sort_by_key(|record| (record.height, record.header.hash()));
         let mut tree = Self::genesis();
         for record in records {
-            let parent = tree.find(&record.header.parent());
-            let parent =
-                parent.ok_or_else(|| StoreError::Damaged("a header has no parent".into()))?;
+            let parent = tree.find(&record.header.parent())?;
             let id = tree.insert(record.header, parent);
             if record.tx_count > 0 {
                 tree.add_body(id, record.tx_count, record.size_bytes);
@@ -126,7 +124,7 @@ impl HeaderTree {
             kept.prices = record.prices;
         }
         tree.take_changed();
-        Ok(tree)
+        Some(tree)
     }
 
     fn genesis() -> Self {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bitcoin::{BlockHash, OutPoint, Txid};
 
 pub use self::reader::BlockReader;
-pub(crate) use self::reader::Source;
+pub(crate) use self::reader::{LostBodies, Source};
 pub use self::undone::{UndoneBlock, UndoneTxs};
 use crate::{Block, BlockPrices, Coin, Outline, SignedHeader, Tx};
 
@@ -38,17 +38,28 @@ pub trait ChainStore: Send + Sync {
     /// Where a transaction is in the active chain, even if its block is pruned.
     fn locate(&self, txid: &Txid) -> Result<Option<TxLocation>, StoreError>;
 
-    /// The outline of a stored block.
-    fn outline(&self, hash: &BlockHash) -> Result<Arc<Outline>, StoreError>;
-
-    /// The transactions of a stored block at `indexes`, which the caller keeps within the block.
-    fn transactions(&self, hash: &BlockHash, indexes: Range<u32>) -> Result<Vec<Tx>, StoreError>;
+    /// The body of a stored block.
+    fn open_body(&self, hash: &BlockHash) -> Result<Arc<dyn StoredBody>, StoreError>;
 
     /// Writes and syncs `commit`. After a crash, all of it is there or none of it.
     ///
     /// Commits never overlap. After a failure, the next commit repeats the steps of the failed
     /// one, and may add more.
     fn commit(&self, commit: &Commit) -> Result<(), StoreError>;
+
+    /// Deletes the pruned bodies of a commit that has failed, which may be what lets the next one succeed.
+    /// If none does, the next start finds them [lost](StoredChain::lost).
+    fn make_room(&self, _pruned: &[BlockHash]) {}
+
+    /// The [damage](StoreError::Damaged) that any call has met. No commit succeeds after it.
+    fn damage(&self) -> Option<StoreError> {
+        None
+    }
+
+    /// Takes the store for damaged, so that the next start fetches the chain again. Returns that error.
+    fn give_up(&self, why: &'static str) -> StoreError {
+        StoreError::Damaged(why.into())
+    }
 
     /// Notes durably that the operator has ruled out a block. That outlasts the loss of all commits.
     fn rule_out(&self, hash: &BlockHash) -> Result<(), StoreError>;
@@ -60,6 +71,25 @@ pub trait ChainStore: Send + Sync {
     fn size_bytes(&self) -> u64;
 }
 
+/// A block's body that is open. It can be read even after it is pruned.
+pub trait StoredBody: Send + Sync {
+    /// Its outline.
+    fn outline(&self) -> Result<Arc<Outline>, StoreError>;
+
+    /// Its transactions at `indexes`, which the caller keeps within the block.
+    fn transactions(&self, indexes: Range<u32>) -> Result<Vec<Tx>, StoreError>;
+}
+
+impl StoredBody for Block {
+    fn outline(&self) -> Result<Arc<Outline>, StoreError> {
+        Ok(Block::outline(self).clone())
+    }
+
+    fn transactions(&self, indexes: Range<u32>) -> Result<Vec<Tx>, StoreError> {
+        Ok(self.txs()[indexes.start as usize..indexes.end as usize].to_vec())
+    }
+}
+
 /// What a node finds when it starts.
 #[derive(Clone, Debug, Default)]
 pub struct StoredChain {
@@ -69,6 +99,8 @@ pub struct StoredChain {
     pub tip: Option<BlockHash>,
     /// The blocks that were [ruled out](ChainStore::rule_out).
     pub ruled_out: Vec<BlockHash>,
+    /// The blocks whose bodies should be there, and are not.
+    pub lost: Vec<BlockHash>,
 }
 
 /// One atomic write, applied in the order of its fields.
@@ -76,7 +108,7 @@ pub struct StoredChain {
 pub struct Commit {
     /// New and changed headers. A record replaces any earlier one with the same hash.
     pub headers: Vec<HeaderRecord>,
-    /// Bodies to keep, whether or not they are in the active chain.
+    /// Bodies to keep, whether or not they are in the active chain. Each replaces any that was stored.
     pub blocks: Vec<Arc<Block>>,
     /// The way from the stored tip to `tip`. Each body is in `blocks` or was stored earlier.
     pub steps: Vec<Step>,
@@ -191,12 +223,22 @@ pub enum StoreError {
     /// The block was never stored, or has been pruned.
     #[error("block {0} is not stored")]
     MissingBlock(BlockHash),
+    /// The block's body is damaged or unreadable. The rest of the store may be sound.
+    #[error("block {0} is damaged: {1}")]
+    BadBlock(BlockHash, String),
     /// The disk is full or failing. Trying again later may work.
     #[error("the chain's disk failed: {0}")]
     Io(String),
-    /// What was read is not what was written.
+    /// What was read is not what was written, and only fetching the whole chain again can mend it.
     #[error("the chain's data is damaged: {0}")]
     Damaged(String),
+}
+
+impl StoreError {
+    /// Whether another copy of one block would cure it.
+    pub(crate) fn is_of_one_body(&self) -> bool {
+        matches!(self, Self::MissingBlock(_) | Self::BadBlock(..))
+    }
 }
 
 pub(crate) fn stop<T>(error: StoreError) -> T {

@@ -1,12 +1,16 @@
 //! Reading a block away from the main loop.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bitcoin::BlockHash;
 
-use crate::{Block, ChainStore, Outline, StoreError, Tx};
+use crate::{Block, ChainStore, Outline, StoreError, StoredBody, Tx};
+
+/// A block up to this long is kept in memory and not open, or a deep reorganization would use up our files.
+const MAX_LOADED_BYTES: u64 = 32 << 10;
 
 /// A handle on one block's body, wherever it is. It is cheap to take, and any thread may use it.
 #[derive(Clone)]
@@ -20,7 +24,18 @@ pub struct BlockReader {
 #[derive(Clone)]
 pub(crate) enum Source {
     Memory(Arc<Block>),
-    Store(Arc<dyn ChainStore>),
+    Store(Arc<dyn ChainStore>, LostBodies),
+    Open(Arc<dyn StoredBody>, LostBodies),
+}
+
+/// The blocks that a reader, on any thread, has found missing or damaged.
+#[derive(Clone, Default)]
+pub(crate) struct LostBodies(Arc<Mutex<BTreeSet<BlockHash>>>);
+
+impl LostBodies {
+    pub(crate) fn lock(&self) -> MutexGuard<'_, BTreeSet<BlockHash>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
 }
 
 impl BlockReader {
@@ -49,25 +64,31 @@ impl BlockReader {
     pub fn in_memory(&self) -> Option<&Arc<Block>> {
         match &self.source {
             Source::Memory(block) => Some(block),
-            Source::Store(_) => None,
+            Source::Store(..) | Source::Open(..) => None,
         }
+    }
+
+    /// A handle that needs no more files opened, and that pruning cannot take the block from.
+    pub(crate) fn kept_open(self) -> Result<Self, StoreError> {
+        let Source::Store(_, lost) = &self.source else { return Ok(self) };
+        if self.size <= MAX_LOADED_BYTES {
+            return self.block().map(Self::of);
+        }
+        Ok(Self { source: Source::Open(self.read(Ok)?, lost.clone()), ..self })
     }
 
     /// Its outline.
     pub fn outline(&self) -> Result<Arc<Outline>, StoreError> {
-        match &self.source {
-            Source::Memory(block) => Ok(block.outline().clone()),
-            Source::Store(store) => store.outline(&self.hash),
-        }
+        self.read(|body| body.outline())
     }
 
     /// Its transactions at `indexes`, or as many of them as it has.
     pub fn transactions(&self, indexes: Range<u32>) -> Result<Vec<Tx>, StoreError> {
-        let (start, end) = (indexes.start, indexes.end.min(self.tx_count));
-        match &self.source {
-            _ if start >= end => Ok(Vec::new()),
-            Source::Memory(block) => Ok(block.txs()[start as usize..end as usize].to_vec()),
-            Source::Store(store) => store.transactions(&self.hash, start..end),
+        let indexes = indexes.start..indexes.end.min(self.tx_count);
+        if indexes.is_empty() {
+            Ok(Vec::new())
+        } else {
+            self.read(|body| body.transactions(indexes))
         }
     }
 
@@ -77,6 +98,22 @@ impl BlockReader {
             return Ok(block.clone());
         }
         Ok(Arc::new(Block::from_pages(self.outline()?, self.transactions(0..self.tx_count)?)))
+    }
+
+    fn read<T>(
+        &self,
+        read: impl FnOnce(Arc<dyn StoredBody>) -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        let (body, lost) = match &self.source {
+            Source::Memory(block) => return read(block.clone()),
+            Source::Store(store, lost) => (store.open_body(&self.hash), lost),
+            Source::Open(body, lost) => (Ok(body.clone()), lost),
+        };
+        body.and_then(read).inspect_err(|error| {
+            if error.is_of_one_body() {
+                lost.lock().insert(self.hash);
+            }
+        })
     }
 }
 

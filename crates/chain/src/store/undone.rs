@@ -45,6 +45,7 @@ pub struct UndoneBlock {
 impl UndoneBlock {
     /// Reads through a valid block once.
     pub fn new(reader: BlockReader) -> Result<Self, StoreError> {
+        let reader = reader.kept_open()?;
         let [a, b, c, d, e, f, g, h, ..] = *AsRef::<[u8; 32]>::as_ref(&reader.hash());
         let hasher = KeyedHasher::new(u64::from_le_bytes([a, b, c, d, e, f, g, h]));
         let mut positions = PositionTable::with_capacity(reader.tx_count() as usize);

@@ -1,6 +1,9 @@
 //! Forks, pruning and a failing store.
 
-use ferro_chain::{ChainEvent, ChainView, InvalidateError, Retention, genesis_outpoint};
+use ferro_chain::{
+    ChainEvent, ChainView, InvalidateError, Retention, StoreError, UndoneBlock, UndoneTxs,
+    genesis_outpoint,
+};
 
 use crate::rig::{Rig, spend};
 
@@ -126,4 +129,31 @@ fn a_full_disk_costs_bounded_memory_and_heals() {
     assert!(!rig.chain.needs_tick(), "no body stays in memory");
     rig.restart();
     assert_eq!((rig.tip(), rig.chain.confirmed_height(&tx.txid())), (last, Some(1)));
+}
+
+#[test]
+fn a_lost_body_that_nobody_sends_does_not_hold_the_tip_for_ever() {
+    let mut rig = Rig::new();
+    let genesis = rig.tip();
+    let lost = rig.mine_empty(1)[0].hash();
+    rig.restart();
+    rig.store.lose_body(&lost);
+    rig.branch(genesis, 2);
+    let gives_up = (0..10).any(|_| {
+        rig.chain.tick();
+        let events = rig.settle();
+        events.iter().any(|it| matches!(it, ChainEvent::StoreFailed(StoreError::Damaged(_))))
+    });
+    assert!(gives_up);
+}
+
+#[test]
+fn an_undone_block_can_be_read_without_its_file() {
+    let mut rig = Rig::new();
+    let txs: Vec<_> = (0..2).map(|coin| spend(coin).witness_pad(20_000).build()).collect();
+    let hash = rig.mine(txs.clone()).unwrap().hash();
+    rig.restart();
+    let block = UndoneBlock::new(rig.chain.reader(rig.chain.tip_id()).unwrap()).unwrap();
+    rig.store.lose_body(&hash);
+    assert_eq!(block.read(1..3), txs);
 }

@@ -1,10 +1,7 @@
 //! The key file.
 
-use std::fmt;
-use std::fs::{self, OpenOptions};
-use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
+use std::{fmt, fs, io};
 
 use ferro_relay::NodeId;
 use ferro_transport::Identity;
@@ -37,9 +34,7 @@ impl Secret {
 
     /// Writes a key file that only its owner can read. It never overwrites one.
     pub fn create(&self, path: &Path) -> io::Result<()> {
-        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
-        writeln!(file, "{}", hex::encode(self.0))?;
-        file.sync_all()
+        ferro_store::create_file(path, format!("{}\n", hex::encode(self.0)).as_bytes())
     }
 
     /// The identity that this secret proves.

@@ -48,6 +48,7 @@ pub(super) fn warnings(node: &Node) -> Vec<&'static str> {
     let checks = [
         (cannot_save, "packages cannot be saved to the disk"),
         (chain.is_store_failing(), "blocks cannot be written to the disk"),
+        (chain.is_damaged(), "the chain on the disk is damaged"),
         (peers.has_configured_peers() && peers.iter().next().is_none(), "there are no peers"),
         (tip.height() > 0 && stale_s > 0 && tip_age_s > stale_s, "the tip is stale"),
     ];

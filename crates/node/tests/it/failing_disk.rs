@@ -68,3 +68,30 @@ fn an_invalidation_outlasts_the_chain() {
     restart(&mut rig, RELAY);
     assert_eq!(heights(&rig), [3, 2]);
 }
+
+fn read_block(rig: &Rig, host: usize, hash: &BlockHash) -> bool {
+    let chain = rig.node(host).chain();
+    chain.reader(chain.tree().find(hash).unwrap()).unwrap().block().is_ok()
+}
+
+#[test]
+fn a_block_that_the_disk_has_lost_is_fetched_again() {
+    let (mut rig, blocks) = pair();
+    run(&mut rig);
+    rig.hosts[BUILDER].chain.lose_body(&blocks[0]);
+    assert!(!read_block(&rig, BUILDER, &blocks[0]) && rig.node(BUILDER).chain().is_damaged());
+    run(&mut rig);
+    assert!(!rig.node(BUILDER).chain().is_damaged());
+    restart(&mut rig, BUILDER);
+    assert!(read_block(&rig, BUILDER, &blocks[0]));
+}
+
+#[test]
+fn a_reorganization_gets_a_lost_block_from_a_peer_that_has_left_it() {
+    let (mut rig, blocks) = pair();
+    restart(&mut rig, RELAY);
+    rig.hosts[RELAY].chain.lose_body(&blocks[2]);
+    call(&mut rig, BUILDER, Call::Block(BlockCall::Invalidate(blocks[2])));
+    (0..2).for_each(|_| _ = try_block(&mut rig).unwrap());
+    assert_eq!(heights(&rig), [4, 4]);
+}

@@ -19,6 +19,8 @@ const MAX_BLOCKS_AHEAD: u32 = 64;
 /// Later blocks wait while earlier ones add up to this, so a gap cannot fill the memory.
 const MAX_TXS_AHEAD: u32 = 200_000;
 const MAX_BYTES_AHEAD: u64 = 64 << 20;
+/// Blocks that our disk has lost are fetched again this many at a time.
+const MAX_LOST_BLOCKS: usize = 2;
 /// A block moves on to another peer after this long, if there is one. Nothing is lost by the move,
 /// and it defeats a peer that answers just in time.
 const TURN: Duration = Duration::from_secs(4);
@@ -80,21 +82,24 @@ impl Blocks {
         let tree = chain.tree();
         let wanted = |peer: &Neighbour| peer.better_block(chain).or(peer.rival_block(chain, now));
         let tips: BTreeSet<_> = self.neighbours.values().filter_map(wanted).collect();
+        let lost = chain.lost_bodies(MAX_LOST_BLOCKS);
         self.fetches.retain(|id, fetch| {
             let is_lacking = tree[*id].tx_count() == 0;
             let is_wanted = is_lacking && tips.iter().any(|tip| tree.leads_to(*id, *tip));
             if is_lacking && !is_wanted {
                 start_over(&mut self.setbacks, *id, &mut fetch.download);
             }
-            is_wanted
+            is_wanted || lost.contains(id)
         });
+        let mut lacking = lost;
         for tip in tips {
             let base = tree.last_ancestor(tip, |id| tree[id].is_complete());
             let horizon = tree.ancestor(tip, tree[base].height() + MAX_BLOCKS_AHEAD);
-            for id in tree.path(base, horizon).into_iter().filter(|id| tree[*id].tx_count() == 0) {
-                let (download, turn_ends_at) = (Download::NEW, Moment::START);
-                self.fetches.entry(id).or_insert(Fetch { download, source: None, turn_ends_at });
-            }
+            lacking.extend(tree.path(base, horizon).iter().filter(|id| tree[**id].tx_count() == 0));
+        }
+        for id in lacking {
+            let (download, turn_ends_at) = (Download::NEW, Moment::START);
+            self.fetches.entry(id).or_insert(Fetch { download, source: None, turn_ends_at });
         }
     }
 
@@ -113,8 +118,11 @@ impl Blocks {
             txs_ahead += fetch.download.tx_count();
             bytes_ahead += fetch.download.received_bytes();
 
+            // Peers that have left a block's branch do not say that they still have it.
+            let is_for_anyone = chain.awaits_lost_body() && chain.tree()[id].has_body();
             let able = self.neighbours.iter_mut().map(|(link, peer)| (*link, peer));
-            let able = able.filter(|(_, peer)| peer.is_usable(now) && peer.has(id, chain));
+            let able = able
+                .filter(|(_, peer)| peer.is_usable(now) && (is_for_anyone || peer.has(id, chain)));
             // No tip waits for a rival block, and strangers can spoil its download only once.
             let is_rival = chain.tree()[chain.best_header()].height() <= chain.tip().height;
             let least =

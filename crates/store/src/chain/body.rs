@@ -1,6 +1,6 @@
 //! One block in one file, but for the outputs that the ledger has.
 //!
-//! The file is the checksummed number of transactions, a table of offsets, and then checksummed
+//! The file is the checksummed number of transactions and salt, a table of offsets, and then checksummed
 //! *parts*: the outline, and the transactions in small groups. The offsets have no checksum of their
 //! own, because a wrong one makes a part fail its own.
 //!
@@ -12,39 +12,52 @@
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use ferro_chain::{Block, BlockHash, Outline, Tx, prefetch};
+use rustix::io::Errno;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::file::{self, Appender, Fault, Fields};
 use super::ledger::{self, Extent};
+use super::salt::Salt;
 use crate::checksum::CHECKSUM_BYTES;
 
 /// A peer that asks for one transaction costs a read of about 5 KB.
 pub const GROUP_TXS: u32 = 16;
-const COUNT_BYTES: usize = 4 + CHECKSUM_BYTES;
+const COUNT_BYTES: usize = 4 + 8 + CHECKSUM_BYTES;
 /// The two pieces of a transaction that has its ids are together at least this long.
 const LONG_TX_BYTES: usize = 1_024;
 const DAMAGE: &str = "a block fails its checksum";
 const UNDECODABLE: Fault = Fault::Damaged("a block's transaction does not decode");
 
 /// Part of the count's checksum.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Format {
     /// Groups are plain transactions.
     Plain = 0,
     WithoutIds = 1,
-    Current = 2,
+    WithoutSalt = 2,
+    Current = 3,
+}
+
+impl Format {
+    const ALL: [Self; 4] = [Self::Current, Self::WithoutSalt, Self::WithoutIds, Self::Plain];
+
+    /// How much comes before the offsets.
+    fn count_bytes(self) -> usize {
+        if self == Self::Current { COUNT_BYTES } else { COUNT_BYTES - 8 }
+    }
 }
 
 /// An open block file.
 pub struct Body {
     file: File,
     len: u64,
-    /// Ties each part to this block.
+    /// Ties each part to this block and its salt.
     place: u64,
+    /// That of its pages in the ledger.
+    salt: Salt,
     tx_count: u32,
     format: Format,
 }
@@ -66,17 +79,21 @@ impl Body {
     /// Writes and syncs the file of `block` in `dir`, and returns its length. `fill` adds the groups.
     pub fn write(
         dir: &Path,
-        block: &Block,
+        (block, salt): (&Block, Salt),
         fill: impl FnOnce(&mut BodyWriter) -> Result<(), Fault>,
     ) -> Result<u64, Fault> {
         let file = file::create(&dir.join(Self::name(&block.hash())))?;
         let (place, tx_count) = (xxh3_64(block.hash().as_ref()), block.outline().tx_count());
         let head_bytes = COUNT_BYTES as u64 + 8 * (u64::from(tx_count.div_ceil(GROUP_TXS)) + 2);
-        let mut head = tx_count.to_le_bytes().to_vec();
+        let mut head = [&tx_count.to_le_bytes()[..], &salt.0.to_le_bytes()].concat();
         crate::checksum::append_checksum(&mut head, 0, !place ^ Format::Current as u64);
         head.extend(head_bytes.to_le_bytes());
-        let mut writer =
-            BodyWriter { out: Appender::new(&file, head_bytes), place, head, parts: 0 };
+        let mut writer = BodyWriter {
+            out: Appender::new(&file, head_bytes),
+            place: place ^ salt.0,
+            head,
+            parts: 0,
+        };
         writer.add_part(|bytes| bytes.extend(block.outline().encode()))?;
         fill(&mut writer)?;
         assert_eq!(writer.head.len() as u64, head_bytes, "every group is written");
@@ -84,8 +101,8 @@ impl Body {
     }
 
     /// The same, for a block of which the ledger has nothing.
-    pub fn write_whole(dir: &Path, block: &Block) -> Result<u64, Fault> {
-        Self::write(dir, block, |writer| {
+    pub fn write_whole(dir: &Path, block: &Block, salt: Salt) -> Result<u64, Fault> {
+        Self::write(dir, (block, salt), |writer| {
             let mut fetched = prefetch::with_bytes(block.txs());
             for group in block.txs().chunks(GROUP_TXS as usize) {
                 fetched.by_ref().take(group.len()).for_each(drop);
@@ -99,18 +116,23 @@ impl Body {
     pub fn open(dir: &Path, hash: &BlockHash) -> Result<Option<Self>, Fault> {
         let file = match File::open(dir.join(Self::name(hash))) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {
+                return Err(Fault::Unreadable(error));
+            }
             file => file?,
         };
         let (place, mut checksummed) = (xxh3_64(hash.as_ref()), [0; COUNT_BYTES]);
-        file.read_exact_at(&mut checksummed, 0)?;
-        let open = |format| {
-            let count = Fields::strip_checksum(&checksummed, !place ^ format as u64, DAMAGE);
-            Some((format, count.ok()?.u32().ok()?))
+        file::read_at(&file, &mut checksummed, 0)?;
+        let open = |format: Format| {
+            let checksummed = &checksummed[..format.count_bytes()];
+            let mut fields =
+                Fields::strip_checksum(checksummed, !place ^ format as u64, DAMAGE).ok()?;
+            Some((format, fields.u32().ok()?, fields.u64().map_or(Salt::NONE, Salt)))
         };
-        let opened =
-            [Format::Current, Format::WithoutIds, Format::Plain].into_iter().find_map(open);
-        let (format, tx_count) = opened.ok_or(Fault::Damaged(DAMAGE))?;
-        Ok(Some(Self { len: file.metadata()?.len(), file, place, tx_count, format }))
+        let opened = Format::ALL.into_iter().find_map(open);
+        let (format, tx_count, salt) = opened.ok_or(Fault::Damaged(DAMAGE))?;
+        let (len, place) = (file.metadata()?.len(), place ^ salt.0);
+        Ok(Some(Self { file, len, place, salt, tx_count, format }))
     }
 
     pub fn outline(&self) -> Result<Outline, Fault> {
@@ -134,7 +156,7 @@ impl Body {
             if self.format == Format::Plain {
                 decode_plain(part, members, indexes.start, &mut txs)?;
             } else {
-                decode_group((part, self.format), ledger, members, indexes.start, &mut txs)?;
+                decode_group((part, self), ledger, members, indexes.start, &mut txs)?;
             }
         }
         Ok(txs)
@@ -143,7 +165,11 @@ impl Body {
     /// Where each of `parts` begins, and where the last ends.
     fn offsets(&self, parts: Range<u32>) -> Result<Vec<u64>, Fault> {
         let mut bytes = vec![0; 8 * (parts.len() + 1)];
-        self.file.read_exact_at(&mut bytes, COUNT_BYTES as u64 + 8 * u64::from(parts.start))?;
+        file::read_at(
+            &self.file,
+            &mut bytes,
+            self.format.count_bytes() as u64 + 8 * u64::from(parts.start),
+        )?;
         let offsets: Vec<u64> =
             bytes.as_chunks().0.iter().map(|at| u64::from_le_bytes(*at)).collect();
         if !offsets.is_sorted() || offsets[parts.len()] > self.len {
@@ -159,7 +185,7 @@ impl Body {
         bytes: &'a mut Vec<u8>,
     ) -> Result<Fields<'a>, Fault> {
         bytes.resize((bounds[1] - bounds[0]) as usize, 0);
-        self.file.read_exact_at(bytes, bounds[0])?;
+        file::read_at(&self.file, bytes, bounds[0])?;
         Fields::strip_checksum(bytes, self.place ^ u64::from(part), DAMAGE)
     }
 }
@@ -193,7 +219,7 @@ impl BodyWriter<'_> {
 
 /// Adds to `txs` those of the group's `members` that are at `start` or later.
 fn decode_group(
-    (mut part, format): (Fields, Format),
+    (mut part, body): (Fields, &Body),
     ledger: &File,
     members: Range<u32>,
     start: u32,
@@ -203,7 +229,7 @@ fn decode_group(
     let pages = pages.collect::<Result<Vec<_>, _>>()?;
     // The outputs of all the members in a row, and the length of each one's.
     let (mut outputs, mut lens) = (Vec::new(), [0; GROUP_TXS as usize]);
-    ledger::read_outputs(ledger, &pages, |index, bytes| {
+    ledger::read_outputs(ledger, (&pages, body.salt), |index, bytes| {
         if members.contains(&index) && index >= start {
             outputs.extend_from_slice(bytes);
             lens[(index - members.start) as usize] += bytes.len();
@@ -212,7 +238,8 @@ fn decode_group(
     let (mut outputs, mut joined) = (Fields(&outputs), Vec::new());
     for (index, len) in members.zip(lens) {
         let (before, outputs, after) = (part.sized()?, outputs.bytes(len)?, part.sized()?);
-        let has_ids = format == Format::Current && before.len() + after.len() >= LONG_TX_BYTES;
+        let has_ids =
+            body.format >= Format::WithoutSalt && before.len() + after.len() >= LONG_TX_BYTES;
         let ids = if has_ids { Some([part.array()?, part.array()?]) } else { None };
         if index >= start {
             joined.clear();

@@ -9,6 +9,7 @@ use super::file::{Appender, Fault};
 use super::index::{Index, WORD_MARK};
 use super::ledger::{self, Extent, Flags, PageWriter};
 use super::run::Entry;
+use super::salt::Salt;
 use super::secret::{RECORD_OUTPUTS, WORD_FLAGS};
 
 const MISSING: Fault = Fault::Damaged("a confirmed transaction is missing");
@@ -16,6 +17,7 @@ const MISSING: Fault = Fault::Damaged("a confirmed transaction is missing");
 /// What some steps do to an [`Index`].
 pub struct Changes<'a> {
     base: &'a Index,
+    salt: Salt,
     /// The flags from here on are unknown to `base`.
     first_new_flag: u64,
     next_flags: Flags,
@@ -27,9 +29,9 @@ pub struct Changes<'a> {
 }
 
 impl<'a> Changes<'a> {
-    pub fn new(base: &'a Index, next_flags: Flags) -> Self {
+    pub fn new(base: &'a Index, next_flags: Flags, salt: Salt) -> Self {
         let (pointers, marks, connected) = Default::default();
-        Self { base, first_new_flag: next_flags.0, next_flags, pointers, marks, connected }
+        Self { base, salt, first_new_flag: next_flags.0, next_flags, pointers, marks, connected }
     }
 
     /// Appends the records of `block` to `ledger`. Each group of its transactions is shown to `visit`
@@ -64,7 +66,7 @@ impl<'a> Changes<'a> {
                     if page.add(secret, tx, number, TxLocation { height, index }, self.next_flags)
                         || is_last
                     {
-                        let extent = page.finish(ledger)?;
+                        let extent = page.finish(ledger, self.salt)?;
                         self.pointers
                             .extend(keys.drain(..).map(|key| Entry { key, value: extent.0 }));
                         pages.push(extent);

@@ -1,9 +1,11 @@
 //! Reading and appending checksummed bytes.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::thread;
+use std::time::Duration;
 
 use crate::checksum::{append_checksum, strip_checksum};
 
@@ -12,6 +14,8 @@ const WRITE_BYTES: usize = 256 << 10;
 /// How much is written between syncs. A whole block flushed at once would fill the disk's queue, and
 /// a saved package's sync would wait behind it.
 const SYNC_BYTES: u64 = 1 << 20;
+/// A read that fails is tried again after each of these. Some errors pass, and the node cannot do without a coin.
+const READ_PAUSES_MS: [u64; 3] = [1, 10, 100];
 const TOO_SHORT: Fault = Fault::Damaged("a record is too short");
 
 /// Why the store could not go on.
@@ -21,6 +25,9 @@ pub enum Fault {
     Io(io::Error),
     #[error("{0}")]
     Damaged(&'static str),
+    /// A bad sector, or a disk that is away for now.
+    #[error("a file cannot be read: {0}")]
+    Unreadable(io::Error),
 }
 
 impl From<io::Error> for Fault {
@@ -100,14 +107,49 @@ pub fn append_sized(out: &mut Vec<u8>, bytes: &[u8]) {
     out.extend_from_slice(bytes);
 }
 
+/// Fills `bytes` from `offset` on.
+pub fn read_at(file: &File, bytes: &mut [u8], offset: u64) -> Result<(), Fault> {
+    let mut pauses = READ_PAUSES_MS.into_iter();
+    loop {
+        let read = may_fail_to_read().and_then(|()| file.read_exact_at(bytes, offset));
+        match (read.map_err(Fault::from), pauses.next()) {
+            (Err(Fault::Io(_)), Some(ms)) => thread::sleep(Duration::from_millis(ms)),
+            (Err(Fault::Io(error)), None) => return Err(Fault::Unreadable(error)),
+            (read, _) => return read,
+        }
+    }
+}
+
+/// Checks that the disk gives back the first `len` bytes, whatever they are.
+pub fn read_through(file: &File, len: u64) -> Result<(), Fault> {
+    let mut bytes = vec![0; WRITE_BYTES];
+    (0..len).step_by(WRITE_BYTES).try_for_each(|offset| {
+        read_at(file, &mut bytes[..(len - offset).min(WRITE_BYTES as u64) as usize], offset)
+    })
+}
+
+/// Opens a file to read, which a read-only disk allows, and creates it if there is none.
+pub fn open_to_read(path: &Path) -> io::Result<File> {
+    match File::open(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => open_or_create(path),
+        file => file,
+    }
+}
+
+/// Opens a file that must be there, to write.
+pub fn open_to_write(path: &Path) -> io::Result<File> {
+    File::options().write(true).open(path)
+}
+
 /// Opens a file to read and write, and creates it if need be.
 pub fn open_or_create(path: &Path) -> io::Result<File> {
     may_fail()?;
     File::options().read(true).write(true).create(true).truncate(false).open(path)
 }
 
-/// Creates an empty file to read and write.
+/// Creates an empty file to read and write. One of that name is replaced, and stays whole for its readers.
 pub fn create(path: &Path) -> io::Result<File> {
+    _ = fs::remove_file(path);
     let file = open_or_create(path)?;
     truncate(&file, 0)?;
     Ok(file)
@@ -152,15 +194,15 @@ impl<'a> Appender<'a> {
         self.buffer.extend_from_slice(bytes);
     }
 
-    /// Appends what `fill` adds to a buffer, checksummed for `place`.
+    /// Appends what `fill` adds to a buffer, checksummed for `place`, and returns the checksum.
     pub fn append_checksummed(
         &mut self,
         place: u64,
         fill: impl FnOnce(&mut Vec<u8>),
-    ) -> io::Result<()> {
+    ) -> io::Result<u64> {
         let from = self.buffer.len();
         fill(&mut self.buffer);
-        append_checksum(&mut self.buffer, from, place);
+        let checksum = append_checksum(&mut self.buffer, from, place);
         if self.buffer.len() >= WRITE_BYTES {
             self.write()?;
             if self.written - self.synced >= SYNC_BYTES {
@@ -168,7 +210,7 @@ impl<'a> Appender<'a> {
                 self.synced = self.written;
             }
         }
-        Ok(())
+        Ok(checksum)
     }
 
     /// Syncs what was appended, and returns where it ends.
@@ -202,5 +244,11 @@ impl<'a> Appender<'a> {
 fn may_fail() -> io::Result<()> {
     #[cfg(test)]
     super::tests::next_disk_operation()?;
+    Ok(())
+}
+
+fn may_fail_to_read() -> io::Result<()> {
+    #[cfg(test)]
+    super::tests::next_read()?;
     Ok(())
 }

@@ -5,16 +5,16 @@
 //! checked against the ledger. A *word* holds 63 flags, under a key that is its alone; the newest
 //! one counts, and a word that was never written is zero.
 
-use std::fs::File;
 use std::sync::Arc;
 
 use ferro_chain::{Coin, GENESIS_TXID, OutPoint, StoredOutput, Txid};
 
 use super::cache::{Cache, OutputName};
 use super::file::Fault;
-use super::ledger::{self, Extent, Found};
+use super::ledger::{self, Extent, Found, Ledger};
 use super::recent::{Pointers, Recent};
 use super::run::{Entry, Run};
+use super::salt::Salts;
 use super::secret::Secret;
 
 /// Set in the value of a word, and clear in that of a pointer.
@@ -23,7 +23,7 @@ pub const WORD_MARK: u64 = 1 << 63;
 /// The coins as of one commit. It never changes.
 pub struct Index {
     pub secret: Secret,
-    pub ledger: Arc<File>,
+    pub ledger: Ledger,
     /// Oldest first.
     runs: Vec<Arc<Run>>,
     recent: Recent,
@@ -31,14 +31,20 @@ pub struct Index {
 }
 
 impl Index {
-    pub fn new(secret: Secret, ledger: Arc<File>, runs: Vec<Arc<Run>>) -> Self {
+    pub fn new(secret: Secret, ledger: Ledger, runs: Vec<Arc<Run>>) -> Self {
         Self { secret, ledger, runs, recent: Recent::default(), cache: Cache::new() }
     }
 
-    /// The index after a commit that wrote `pointers` and `words`, and left these runs.
-    pub fn after(&self, pointers: Pointers, words: &[Entry], runs: Vec<Arc<Run>>) -> Self {
+    /// The index after a commit that wrote `pointers` and `words` with these salts, and left these runs.
+    pub fn after(
+        &self,
+        (pointers, words): (Pointers, &[Entry]),
+        salts: Salts,
+        runs: Vec<Arc<Run>>,
+    ) -> Self {
         let (recent, cache) = (self.recent.after(pointers), self.cache.after(words));
-        Self { secret: self.secret, ledger: self.ledger.clone(), runs, recent, cache }
+        let ledger = Ledger { file: self.ledger.file.clone(), salts };
+        Self { secret: self.secret, ledger, runs, recent, cache }
     }
 
     /// An output of the active chain, spent or not, and the flag that says which.

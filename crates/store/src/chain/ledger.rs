@@ -10,11 +10,12 @@
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 
 use ferro_chain::{Coin, Output, Tx, TxLocation, Txid};
 
 use super::file::{self, Appender, Fault, Fields};
+use super::salt::{Salt, Salts};
 use super::secret::{RECORD_OUTPUTS, Secret};
 
 pub const FILE: &str = "ledger";
@@ -27,6 +28,13 @@ const CONTINUES: u8 = 0x80;
 /// Stands in for a script that can never be spent: `OP_RETURN` alone.
 const UNSPENDABLE: &[u8] = &[0x6a];
 const DAMAGE: &str = "the ledger fails its checksum";
+
+/// The file, and what proves its pages.
+#[derive(Clone)]
+pub struct Ledger {
+    pub file: Arc<File>,
+    pub salts: Salts,
+}
 
 /// The flag that says genesis coin `vout` is spent.
 pub fn genesis_flag(vout: u32) -> u64 {
@@ -95,15 +103,19 @@ pub struct Found {
 
 /// Looks for output `vout` of `txid` in the page at `extent`.
 pub fn find(
-    ledger: &File,
+    ledger: &Ledger,
     extent: Extent,
     secret: Secret,
     (txid, vout): (&Txid, u32),
 ) -> Result<Option<Found>, Fault> {
     let mut checksummed = vec![0; extent.len()];
-    ledger.read_exact_at(&mut checksummed, extent.offset())?;
-    let Ok(mut page) = Page::open(&checksummed, extent) else {
-        return find_in_first_format(&checksummed, extent, txid, vout);
+    file::read_at(&ledger.file, &mut checksummed, extent.offset())?;
+    let salt = ledger.salts.at(extent.offset());
+    let mut page = match Page::open(&checksummed, extent, salt) {
+        Err(_) if salt == Salt::NONE => {
+            return find_in_first_format(&checksummed, extent, txid, vout);
+        }
+        page => page?,
     };
     let name = secret.record_name(txid);
     while let Some(record) = page.next_record()? {
@@ -118,18 +130,18 @@ pub fn find(
 }
 
 /// Shows `visit` each record of `pages`, which follow each other in the ledger: the position of its
-/// transaction, and its outputs in Bitcoin's encoding.
+/// transaction, and its outputs in Bitcoin's encoding. `salt` is that of the block which lists them.
 pub fn read_outputs(
     ledger: &File,
-    pages: &[Extent],
+    (pages, salt): (&[Extent], Salt),
     mut visit: impl FnMut(u32, &[u8]),
 ) -> Result<(), Fault> {
     let Some(first) = pages.first() else { return Ok(()) };
     let mut bytes = vec![0; pages.iter().map(|extent| extent.len()).sum()];
-    ledger.read_exact_at(&mut bytes, first.offset())?;
+    file::read_at(ledger, &mut bytes, first.offset())?;
     let mut unread = Fields(&bytes);
     for extent in pages {
-        let mut page = Page::open(unread.bytes(extent.len())?, *extent)?;
+        let mut page = Page::open(unread.bytes(extent.len())?, *extent, salt)?;
         while let Some(record) = page.next_record()? {
             visit(page.place.index, record.outputs);
         }
@@ -173,9 +185,9 @@ impl PageWriter {
     }
 
     /// Appends the page to the ledger, and starts another.
-    pub fn finish(&mut self, ledger: &mut Appender) -> io::Result<Extent> {
+    pub fn finish(&mut self, ledger: &mut Appender, salt: Salt) -> io::Result<Extent> {
         let offset = ledger.offset();
-        ledger.append_checksummed(!offset, |bytes| bytes.append(&mut self.0))?;
+        ledger.append_checksummed(!offset ^ salt.0, |bytes| bytes.append(&mut self.0))?;
         Ok(Extent::new(offset, ledger.offset() - offset))
     }
 }
@@ -196,8 +208,8 @@ struct Record<'a> {
 }
 
 impl<'a> Page<'a> {
-    fn open(checksummed: &'a [u8], extent: Extent) -> Result<Self, Fault> {
-        let mut fields = Fields::strip_checksum(checksummed, !extent.offset(), DAMAGE)?;
+    fn open(checksummed: &'a [u8], extent: Extent, salt: Salt) -> Result<Self, Fault> {
+        let mut fields = Fields::strip_checksum(checksummed, !extent.offset() ^ salt.0, DAMAGE)?;
         let number = fields.u32()?;
         let place = TxLocation { height: fields.u32()?, index: fields.u32()? };
         let flags = Flags(fields.u64()?);

@@ -2,27 +2,45 @@
 //!
 //! It is read up to the first record that fails its checksum. That is usually a torn write. If it is
 //! damage instead, the result is an older chain whose files are either all still there, and right,
-//! or found missing.
+//! or found missing. Each checksum covers the one before it, so no record passes in another history.
 
 use std::fs::File;
-use std::io::{self, BufReader, Read, Seek};
+use std::io;
 
 use bitcoin::hashes::Hash;
 use ferro_chain::{BlockHash, BlockPrices, HeaderRecord};
 
-use super::file::{Appender, Fault, Fields};
+use super::file::{self, Appender, Fault, Fields};
 use super::ledger::Flags;
 use super::run::Shape;
+use super::salt::Salt;
 use super::secret::Secret;
-use crate::checksum::CHECKSUM_BYTES;
+use crate::checksum::{CHECKSUM_BYTES, strip_checksum};
 
 pub const FILE: &str = "log";
 /// Part of every checksum, so that a store in another format reads as empty.
-const FORMAT: u64 = 1 << 56;
+const FORMAT: u64 = 2 << 56;
+/// Of the records that an older program wrote. They stay, and the newer ones follow them.
+const UNSALTED_FORMAT: u64 = 1 << 56;
+
+/// Where the next record goes, and the checksum of the one before.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct LogEnd {
+    pub offset: u64,
+    checksum: u64,
+}
+
+impl LogEnd {
+    fn place(self) -> u64 {
+        FORMAT ^ self.offset ^ self.checksum
+    }
+}
 
 /// One commit.
 pub struct LogRecord {
     pub secret: Secret,
+    /// That of the pages which it added to the ledger.
+    pub salt: Salt,
     pub tip: BlockHash,
     pub ledger_bytes: u64,
     pub next_flags: Flags,
@@ -35,12 +53,13 @@ pub struct LogRecord {
 }
 
 impl LogRecord {
-    /// Writes and syncs the record at `offset`, and returns where it ends.
-    pub fn append(&self, log: &File, offset: u64) -> io::Result<u64> {
+    /// Writes and syncs the record at `end`, and returns where it ends.
+    pub fn append(&self, log: &File, end: LogEnd) -> io::Result<LogEnd> {
         let mut bytes = self.tip.to_byte_array().to_vec();
         let counts = [self.runs.len(), self.headers.len(), self.bodies.len()].map(|len| len as u64);
-        let numbers =
-            [self.secret.0, self.ledger_bytes, self.next_flags.0].into_iter().chain(counts);
+        let numbers = [self.salt.0, self.secret.0, self.ledger_bytes, self.next_flags.0]
+            .into_iter()
+            .chain(counts);
         let runs =
             self.runs.iter().flat_map(|run| [run.id, run.entries, run.home_pages, run.pages]);
         bytes.extend(numbers.chain(runs).flat_map(u64::to_le_bytes));
@@ -51,35 +70,38 @@ impl LogRecord {
         for header in &self.headers {
             bytes.extend(header.prices.map_or(vec![0; BlockPrices::LEN], |prices| prices.encode()));
         }
-        let mut out = Appender::new(log, offset);
+        let mut out = Appender::new(log, end.offset);
         out.raw(&((bytes.len() + CHECKSUM_BYTES) as u64).to_le_bytes());
-        out.append_checksummed(FORMAT ^ offset, |buffer| buffer.extend(bytes))?;
-        out.finish()
+        let checksum = out.append_checksummed(end.place(), |buffer| buffer.extend(bytes))?;
+        Ok(LogEnd { offset: out.finish()?, checksum })
     }
 
     /// Shows `visit` each intact record within the first `len` bytes, and returns where they end.
-    pub fn replay(log: &File, len: u64, mut visit: impl FnMut(Self)) -> Result<u64, Fault> {
-        let mut reader = BufReader::new(log);
-        reader.rewind()?;
-        let (mut offset, mut prefix, mut checksummed) = (0, [0; 8], Vec::new());
-        while let Some(left) = len.checked_sub(offset + 8) {
-            reader.read_exact(&mut prefix)?;
-            checksummed.clear();
-            reader
-                .by_ref()
-                .take(u64::from_le_bytes(prefix).min(left))
-                .read_to_end(&mut checksummed)?;
-            let Ok(fields) = Fields::strip_checksum(&checksummed, FORMAT ^ offset, "") else {
+    pub fn replay(log: &File, len: u64, mut visit: impl FnMut(Self)) -> Result<LogEnd, Fault> {
+        let (mut end, mut prefix, mut checksummed) = (LogEnd::default(), [0; 8], Vec::new());
+        let mut has_salts = false;
+        while let Some(left) = len.checked_sub(end.offset + 8) {
+            file::read_at(log, &mut prefix, end.offset)?;
+            let record_bytes = u64::from_le_bytes(prefix);
+            if record_bytes > left {
                 break;
-            };
-            visit(Self::decode(fields)?);
-            offset += 8 + checksummed.len() as u64;
+            }
+            checksummed.resize(record_bytes as usize, 0);
+            file::read_at(log, &mut checksummed, end.offset + 8)?;
+            let current = strip_checksum(&checksummed, end.place());
+            has_salts |= current.is_some();
+            let older = || strip_checksum(&checksummed, UNSALTED_FORMAT ^ end.offset);
+            let intact = if has_salts { current } else { older() };
+            let Some((bytes, checksum)) = intact else { break };
+            visit(Self::decode(Fields(bytes), has_salts)?);
+            end = LogEnd { offset: end.offset + 8 + record_bytes, checksum };
         }
-        Ok(offset)
+        Ok(end)
     }
 
-    fn decode(mut fields: Fields) -> Result<Self, Fault> {
+    fn decode(mut fields: Fields, has_salt: bool) -> Result<Self, Fault> {
         let tip = BlockHash::from_byte_array(fields.array()?);
+        let salt = if has_salt { Salt(fields.u64()?) } else { Salt::NONE };
         let (secret, ledger_bytes) = (Secret(fields.u64()?), fields.u64()?);
         let next_flags = Flags(fields.u64()?);
         let (runs, headers, bodies) = (fields.u64()?, fields.u64()?, fields.u64()?);
@@ -100,6 +122,6 @@ impl LogRecord {
         for (header, prices) in headers.iter_mut().zip(fields.0.chunks_exact(BlockPrices::LEN)) {
             header.prices = BlockPrices::decode(prices);
         }
-        Ok(Self { secret, tip, ledger_bytes, next_flags, runs, headers, bodies })
+        Ok(Self { secret, salt, tip, ledger_bytes, next_flags, runs, headers, bodies })
     }
 }

@@ -15,7 +15,8 @@
 //!   written last, so it makes the commit atomic.
 //!
 //! Nothing that a reader can reach is ever overwritten, so readers never wait for the disk on a
-//! writer's behalf. Every byte that is read is under a checksum. Apart from a bounded [`cache`],
+//! writer's behalf. Every byte that is read is under a checksum, which names its commit by a [`salt`].
+//! Apart from a bounded [`cache`],
 //! the [`recent`] pointers and the [`filter`]s of the newest runs, what stays in memory is the
 //! kernel's page cache.
 
@@ -31,23 +32,25 @@ mod merge;
 mod recent;
 mod rulings;
 mod run;
+mod salt;
 mod secret;
 #[cfg(test)]
 mod tests;
 mod writer;
 
 use std::collections::VecDeque;
-use std::fs;
+use std::fs::{self, File};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, RwLock};
 
 use ferro_chain::{
-    BlockHash, ChainStore, Commit, OutPoint, Outline, StoreError, StoredChain, StoredOutput, Tx,
-    TxLocation, Txid,
+    BlockHash, ChainStore, Commit, OutPoint, Outline, StoreError, StoredBody, StoredChain,
+    StoredOutput, Tx, TxLocation, Txid,
 };
 
+use crate::dir::create_private_dir;
 use body::Body;
 use file::Fault;
 use index::Index;
@@ -56,58 +59,44 @@ use writer::Writer;
 /// Each submission reads its ancestors from the last six blocks, and opening a file was a third of
 /// that work. The limit keeps peers who ask for old blocks from using up our files.
 const MAX_OPEN_BODIES: usize = 8;
+/// Says that a read of the coins has failed. The disk may only have been away, so the next open reads
+/// them all before it gives them up.
+const SUSPECT_FILE: &str = "unreadable";
 
 /// A [`ChainStore`] in a directory.
 ///
-/// A commit that a crash cut short is dropped. Damage is never read as data: the call that meets it
-/// fails with [`StoreError::Damaged`], and the next [`open`](Self::open) starts from nothing, so
-/// that the node fetches the chain again.
+/// A commit that a crash cut short is dropped. Damage is never read as data. In a block it costs that
+/// block: the call fails with [`StoreError::BadBlock`], and a commit can store the block again. In the
+/// coins it costs all: the call and every later commit fail with [`StoreError::Damaged`], and the next
+/// [`open`](Self::open) starts from nothing, so that the node fetches the chain again.
 pub struct DiskChainStore {
     path: PathBuf,
     /// Locked only to copy or swap the pointer. The main loop must not wait for a job that copies it.
     index: RwLock<Arc<Index>>,
     /// The blocks opened since the last commit, which may prune them. Oldest first.
-    bodies: Mutex<VecDeque<(BlockHash, Arc<Body>)>>,
+    bodies: Mutex<VecDeque<Arc<OpenBody>>>,
     writer: Mutex<Writer>,
     size_bytes: AtomicU64,
+    damage: OnceLock<StoreError>,
 }
 
 impl DiskChainStore {
     /// Opens or creates the store in the directory `path`, which it must have to itself.
     pub fn open(path: &Path) -> Result<Self, StoreError> {
-        let opened = Writer::open(path).or_else(|fault| {
-            let Fault::Damaged(detail) = fault else { return Err(fault) };
-            tracing::warn!(?path, "the chain is damaged ({detail}), and will be fetched again");
-            fs::remove_file(path.join(log::FILE))?;
-            Writer::open(path)
-        });
         let writer =
-            opened.map_err(|fault| StoreError::Io(format!("{}: {fault}", path.display())))?;
+            open_writer(path).map_err(|it| StoreError::Io(format!("{}: {it}", path.display())))?;
         Ok(Self {
             path: path.to_owned(),
             index: RwLock::new(writer.index()),
             bodies: Mutex::default(),
             size_bytes: AtomicU64::new(writer.size_bytes()),
             writer: Mutex::new(writer),
+            damage: OnceLock::new(),
         })
     }
 
     fn index(&self) -> Arc<Index> {
         self.index.read().unwrap_or_else(PoisonError::into_inner).clone()
-    }
-
-    fn body(&self, hash: &BlockHash) -> Result<Arc<Body>, StoreError> {
-        if let Some((_, body)) = lock(&self.bodies).iter().find(|(open, _)| open == hash) {
-            return Ok(body.clone());
-        }
-        let body = Body::open(&self.path, hash).map_err(|fault| self.report(fault))?;
-        let body = Arc::new(body.ok_or(StoreError::MissingBlock(*hash))?);
-        let mut bodies = lock(&self.bodies);
-        if bodies.len() == MAX_OPEN_BODIES {
-            bodies.pop_front();
-        }
-        bodies.push_back((*hash, body.clone()));
-        Ok(body)
     }
 
     /// Lets readers see what `writer` has done.
@@ -116,21 +105,81 @@ impl DiskChainStore {
         let mut index = self.index.write().unwrap_or_else(PoisonError::into_inner);
         let old = std::mem::replace(&mut *index, writer.index());
         drop(index);
-        let bodies = std::mem::take(&mut *lock(&self.bodies));
-        drop((old, bodies));
+        drop(old);
+        self.close_bodies();
         self.size_bytes.store(writer.size_bytes(), Ordering::Relaxed);
+    }
+
+    fn close_bodies(&self) {
+        let bodies = std::mem::take(&mut *lock(&self.bodies));
+        drop(bodies);
     }
 
     /// Damage costs the store its log, which needs no free space, and makes the next open start over.
     #[cold]
     fn report(&self, fault: Fault) -> StoreError {
         let path = self.path.display();
-        let Fault::Damaged(detail) = fault else {
-            return StoreError::Io(format!("{path}: {fault}"));
-        };
-        // It may be gone already. If it cannot be removed, the damage will be met again.
-        let _ = fs::remove_file(self.path.join(log::FILE));
-        StoreError::Damaged(format!("{detail}, in {path}. Restart to fetch the chain again"))
+        // If neither can be done, the damage will be met again.
+        match fault {
+            Fault::Io(_) => return StoreError::Io(format!("{path}: {fault}")),
+            Fault::Damaged(_) => _ = fs::remove_file(self.path.join(log::FILE)),
+            Fault::Unreadable(_) => _ = file::open_or_create(&self.path.join(SUSPECT_FILE)),
+        }
+        let damage = format!("{fault}, in {path}. Restart to fetch the chain again");
+        self.damage.get_or_init(|| StoreError::Damaged(damage)).clone()
+    }
+}
+
+/// Starts over if the store is damaged, or if it was unreadable before and still is.
+fn open_writer(path: &Path) -> Result<Writer, Fault> {
+    create_private_dir(path)?;
+    let suspect_file = path.join(SUSPECT_FILE);
+    let is_suspect = suspect_file.exists();
+    let opened = Writer::open(path).and_then(|writer| {
+        is_suspect.then(|| writer.read_through()).transpose()?;
+        Ok(writer)
+    });
+    let writer = match opened {
+        Ok(writer) => writer,
+        Err(fault @ Fault::Io(_)) => return Err(fault),
+        Err(fault @ Fault::Unreadable(_)) if !is_suspect => {
+            file::open_or_create(&suspect_file)?;
+            return Err(fault);
+        }
+        Err(fault) => {
+            tracing::warn!(?path, "the chain is damaged ({fault}), and will be fetched again");
+            fs::remove_file(path.join(log::FILE))?;
+            Writer::open(path)?
+        }
+    };
+    if is_suspect {
+        _ = fs::remove_file(suspect_file);
+    }
+    Ok(writer)
+}
+
+/// A block's file, with the ledger that has its outputs.
+struct OpenBody {
+    hash: BlockHash,
+    body: Body,
+    ledger: Arc<File>,
+}
+
+impl StoredBody for OpenBody {
+    fn outline(&self) -> Result<Arc<Outline>, StoreError> {
+        self.body.outline().map(Arc::new).map_err(|fault| blame_block(self.hash, fault))
+    }
+
+    fn transactions(&self, indexes: Range<u32>) -> Result<Vec<Tx>, StoreError> {
+        self.body.transactions(&self.ledger, indexes).map_err(|fault| blame_block(self.hash, fault))
+    }
+}
+
+/// That holds even if the fault is in its pages of the ledger, since it is stored again without them.
+fn blame_block(hash: BlockHash, fault: Fault) -> StoreError {
+    match fault {
+        Fault::Io(error) => StoreError::Io(format!("block {hash}: {error}")),
+        _ => StoreError::BadBlock(hash, fault.to_string()),
     }
 }
 
@@ -153,21 +202,41 @@ impl ChainStore for DiskChainStore {
         Ok(found.map(|found| found.place))
     }
 
-    fn outline(&self, hash: &BlockHash) -> Result<Arc<Outline>, StoreError> {
-        self.body(hash)?.outline().map(Arc::new).map_err(|fault| self.report(fault))
-    }
-
-    fn transactions(&self, hash: &BlockHash, indexes: Range<u32>) -> Result<Vec<Tx>, StoreError> {
-        self.body(hash)?
-            .transactions(&self.index().ledger, indexes)
-            .map_err(|fault| self.report(fault))
+    fn open_body(&self, hash: &BlockHash) -> Result<Arc<dyn StoredBody>, StoreError> {
+        if let Some(open) = lock(&self.bodies).iter().find(|open| open.hash == *hash) {
+            return Ok(open.clone());
+        }
+        let body = Body::open(&self.path, hash).map_err(|fault| blame_block(*hash, fault))?;
+        let body = body.ok_or(StoreError::MissingBlock(*hash))?;
+        let open =
+            Arc::new(OpenBody { hash: *hash, body, ledger: self.index().ledger.file.clone() });
+        let mut bodies = lock(&self.bodies);
+        if bodies.len() == MAX_OPEN_BODIES {
+            bodies.pop_front();
+        }
+        bodies.push_back(open.clone());
+        Ok(open)
     }
 
     fn commit(&self, commit: &Commit) -> Result<(), StoreError> {
         let mut writer = lock(&self.writer);
+        self.damage().map_or(Ok(()), Err)?;
         writer.commit(commit).map_err(|fault| self.report(fault))?;
         self.publish(&writer);
-        Ok(())
+        self.damage().map_or(Ok(()), Err)
+    }
+
+    fn make_room(&self, pruned: &[BlockHash]) {
+        writer::remove_files(&self.path, pruned.iter().map(Body::name));
+        self.close_bodies();
+    }
+
+    fn damage(&self) -> Option<StoreError> {
+        self.damage.get().cloned()
+    }
+
+    fn give_up(&self, why: &'static str) -> StoreError {
+        self.report(Fault::Damaged(why))
     }
 
     fn rule_out(&self, hash: &BlockHash) -> Result<(), StoreError> {

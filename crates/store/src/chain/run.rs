@@ -6,7 +6,6 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use super::file::{self, Appender, Fault, Fields};
@@ -105,7 +104,7 @@ impl Run {
         }
         let mut checksummed = [0; PAGE_BYTES];
         for page in self.shape.home_page(key)..self.shape.pages {
-            self.file.read_exact_at(&mut checksummed, page * PAGE_BYTES as u64)?;
+            file::read_at(&self.file, &mut checksummed, page * PAGE_BYTES as u64)?;
             let entries = self.strip_checksum(page, &checksummed)?;
             let first = entries.partition_point(|entry| decode(entry).key < key);
             for entry in entries[first..].iter().map(decode) {
@@ -121,6 +120,10 @@ impl Run {
             }
         }
         Ok(None)
+    }
+
+    pub fn read_through(&self) -> Result<(), Fault> {
+        file::read_through(&self.file, self.shape.size_bytes())
     }
 
     /// Starts to read every entry in order.
@@ -167,7 +170,7 @@ impl Scan<'_> {
     fn refill(&mut self) -> Result<(), Fault> {
         let pages = SCAN_PAGES.min(self.run.shape.pages - self.next_page);
         self.checksummed.resize(pages as usize * PAGE_BYTES, 0);
-        self.run.file.read_exact_at(&mut self.checksummed, self.next_page * PAGE_BYTES as u64)?;
+        file::read_at(&self.run.file, &mut self.checksummed, self.next_page * PAGE_BYTES as u64)?;
         self.entries.clear();
         self.at = 0;
         for checksummed in self.checksummed.chunks(PAGE_BYTES) {

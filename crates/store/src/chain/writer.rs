@@ -12,25 +12,29 @@ use super::body::Body;
 use super::changes::Changes;
 use super::file::{self, Appender, Fault};
 use super::index::{Index, WORD_MARK};
-use super::ledger::{self, Flags};
-use super::log::{self, LogRecord};
+use super::ledger::{self, Flags, Ledger};
+use super::log::{self, LogEnd, LogRecord};
 use super::merge::Merge;
 use super::recent::Pointers;
 use super::rulings;
 use super::run::Run;
+use super::salt::{Salt, Salts};
 use super::secret::Secret;
-use crate::dir::{create_dir, sync_dir};
+use crate::dir::sync_dir;
 
 /// The store as of the last record in its log.
 pub struct Writer {
     dir: PathBuf,
+    /// For reading. Each commit opens anew what it writes, so it cannot succeed into a file that is gone.
     log: File,
-    log_bytes: u64,
-    ledger: Arc<File>,
+    log_end: LogEnd,
+    salt: Salt,
     ledger_bytes: u64,
     next_flags: Flags,
     /// The length of each block file.
     bodies: BTreeMap<BlockHash, u64>,
+    /// Those of them that were missing or cut short when the store was opened.
+    lost: Vec<BlockHash>,
     index: Arc<Index>,
     /// Oldest first. A finished merge takes effect here at once, and in the log with the next commit.
     runs: Vec<Arc<Run>>,
@@ -46,11 +50,11 @@ pub struct Writer {
 impl Writer {
     /// Returns to the last intact commit in `dir`, and clears away whatever came after it.
     pub fn open(dir: &Path) -> Result<Self, Fault> {
-        create_dir(dir)?;
-        let log = file::open_or_create(&dir.join(log::FILE))?;
-        let (mut bodies, mut last) = (BTreeMap::new(), None);
-        let log_bytes = LogRecord::replay(&log, log.metadata()?.len(), |record| {
+        let log = file::open_to_read(&dir.join(log::FILE))?;
+        let (mut bodies, mut salts, mut last) = (BTreeMap::new(), Salts::default(), None);
+        let log_end = LogRecord::replay(&log, log.metadata()?.len(), |record| {
             update_bodies(&mut bodies, &record);
+            salts.extend(last.as_ref().map_or(0, |it: &LogRecord| it.ledger_bytes), record.salt);
             last = Some(record);
         })?;
         let (secret, ledger_bytes, next_flags, shapes) = match last {
@@ -60,30 +64,43 @@ impl Writer {
             }
         };
 
-        let body_files = bodies.iter().map(|(hash, len)| (Body::name(hash), *len));
-        let run_files = shapes.iter().map(|shape| (Run::name(shape.id), shape.size_bytes()));
-        let leftovers = survey(dir, body_files.chain(run_files).collect())?;
+        let file = Arc::new(file::open_to_read(&dir.join(ledger::FILE))?);
+        let mut found = survey(dir)?;
+        let mut is_whole = |name: &str, len| found.remove(name).is_some_and(|it| it >= len);
+        let lost = bodies.iter().filter(|(hash, len)| !is_whole(&Body::name(hash), **len));
+        let lost = lost.map(|(hash, _)| *hash).collect();
+        let has_runs = shapes.iter().all(|it| is_whole(&Run::name(it.id), it.size_bytes()));
+        if !has_runs || file.metadata()?.len() < ledger_bytes {
+            return Err(Fault::Damaged("a file is missing or cut short"));
+        }
         let runs = shapes.iter().map(|shape| Run::open(dir, *shape).map(Arc::new));
         let runs = runs.collect::<Result<Vec<_>, _>>()?;
-        let ledger = Arc::new(file::open_or_create(&dir.join(ledger::FILE))?);
         let mut writer = Self {
             dir: dir.to_owned(),
             log,
-            log_bytes,
-            index: Arc::new(Index::new(secret, ledger.clone(), runs.clone())),
-            ledger,
+            log_end,
+            index: Arc::new(Index::new(secret, Ledger { file, salts }, runs.clone())),
             ledger_bytes,
             next_flags,
             bodies,
+            lost,
+            salt: Salt::random(),
             // A run's checksums name its id, so none may have that of a run which the log never named.
             next_run_id: RandomState::new().hash_one(()) >> 1,
             runs,
             merges: Vec::new(),
             superseded: Vec::new(),
-            unfinished: Some(leftovers),
+            unfinished: Some(found.into_keys().collect()),
         };
-        writer.clear_unfinished()?;
+        // A disk that cannot be written can still be read. The first commit tries again.
+        _ = writer.clear_unfinished();
         Ok(writer)
+    }
+
+    /// Checks that the disk gives back all that the coins are in.
+    pub fn read_through(&self) -> Result<(), Fault> {
+        file::read_through(&self.index.ledger.file, self.ledger_bytes)?;
+        self.runs.iter().try_for_each(|run| run.read_through())
     }
 
     /// The coins as of the last commit.
@@ -93,21 +110,28 @@ impl Writer {
 
     pub fn size_bytes(&self) -> u64 {
         let runs = self.runs.iter().map(|run| run.shape.size_bytes());
-        self.log_bytes + self.ledger_bytes + self.bodies.values().copied().chain(runs).sum::<u64>()
+        self.log_end.offset
+            + self.ledger_bytes
+            + self.bodies.values().copied().chain(runs).sum::<u64>()
     }
 
     /// The latest record of each header, and the tip.
     pub fn load(&self) -> Result<StoredChain, Fault> {
         let (mut headers, mut tip) = (BTreeMap::new(), None);
-        let end = LogRecord::replay(&self.log, self.log_bytes, |record| {
+        let end = LogRecord::replay(&self.log, self.log_end.offset, |record| {
             headers.extend(record.headers.into_iter().map(|record| (record.header.hash(), record)));
             tip = Some(record.tip);
         })?;
-        if end != self.log_bytes {
+        if end != self.log_end {
             return Err(Fault::Damaged("the log fails its checksum"));
         }
         let ruled_out = rulings::list(&self.dir)?;
-        Ok(StoredChain { headers: headers.into_values().collect(), tip, ruled_out })
+        Ok(StoredChain {
+            headers: headers.into_values().collect(),
+            tip,
+            ruled_out,
+            lost: self.lost.clone(),
+        })
     }
 
     /// Writes and syncs `commit`. If that fails, it gives back the room that it took.
@@ -115,6 +139,7 @@ impl Writer {
         self.clear_unfinished()?;
         self.finish_merges()?;
         if let Err(fault) = self.write(commit) {
+            self.salt = Salt::random();
             // If this fails too, it is tried again before anything else is written.
             let _ = self.clear_unfinished();
             return Err(fault);
@@ -128,35 +153,11 @@ impl Writer {
     /// Writes everything that the log record will name, and then the record.
     fn write(&mut self, commit: &Commit) -> Result<(), Fault> {
         let created = self.unfinished.insert(Vec::new());
-        let mut unwritten: BTreeMap<_, _> =
-            commit.blocks.iter().map(|it| (it.hash(), it)).collect();
-        unwritten.retain(|hash, _| !self.bodies.contains_key(hash));
-        created.extend(unwritten.keys().map(Body::name));
-
-        let mut ledger = Appender::new(&self.ledger, self.ledger_bytes);
-        let (mut changes, mut bodies) = (Changes::new(&self.index, self.next_flags), Vec::new());
-        for step in &commit.steps {
-            let (height, block) = match step {
-                Step::Connect(height, block) => (height, block),
-                Step::Disconnect(_, block) => {
-                    changes.disconnect(block)?;
-                    continue;
-                }
-            };
-            if unwritten.remove(&block.hash()).is_none() {
-                changes.connect((block, *height), &mut ledger, |_, _| Ok(()))?;
-            } else {
-                let len = Body::write(&self.dir, block, |body| {
-                    let add_group = |txs: &_, pages: &_| body.add_group(txs, pages);
-                    changes.connect((block, *height), &mut ledger, add_group)
-                })?;
-                bodies.push((block.hash(), len));
-            }
-        }
-        for (hash, block) in unwritten {
-            bodies.push((hash, Body::write_whole(&self.dir, block)?));
-        }
-        bodies.extend(commit.pruned.iter().map(|hash| (*hash, 0)));
+        let ledger = file::open_to_write(&self.dir.join(ledger::FILE))?;
+        let mut ledger = Appender::new(&ledger, self.ledger_bytes);
+        let mut changes = Changes::new(&self.index, self.next_flags, self.salt);
+        created.extend(commit.blocks.iter().map(|block| Body::name(&block.hash())));
+        let bodies = write_blocks((&self.dir, self.salt), commit, &mut changes, &mut ledger)?;
         let pointers = Pointers::new(changes.pointers());
         let (entries, next_flags) = changes.finish()?;
         let ledger_bytes = ledger.finish()?;
@@ -173,6 +174,7 @@ impl Writer {
 
         let record = LogRecord {
             secret: self.index.secret,
+            salt: self.salt,
             tip: commit.tip,
             ledger_bytes,
             next_flags,
@@ -180,9 +182,12 @@ impl Writer {
             headers: commit.headers.clone(),
             bodies,
         };
-        self.log_bytes = record.append(&self.log, self.log_bytes)?;
+        let log = file::open_to_write(&self.dir.join(log::FILE))?;
+        self.log_end = record.append(&log, self.log_end)?;
         update_bodies(&mut self.bodies, &record);
-        self.index = Arc::new(self.index.after(pointers, &words, runs.clone()));
+        let mut salts = self.index.ledger.salts.clone();
+        salts.extend(self.ledger_bytes, self.salt);
+        self.index = Arc::new(self.index.after((pointers, &words), salts, runs.clone()));
         (self.ledger_bytes, self.next_flags, self.runs) = (ledger_bytes, next_flags, runs);
         self.unfinished = None;
         Ok(())
@@ -192,9 +197,10 @@ impl Writer {
     /// outlive what it names.
     fn clear_unfinished(&mut self) -> Result<(), Fault> {
         if self.unfinished.is_some() {
-            file::truncate(&self.log, self.log_bytes)?;
-            file::sync(&self.log)?;
-            file::truncate(&self.ledger, self.ledger_bytes)?;
+            let log = file::open_to_write(&self.dir.join(log::FILE))?;
+            file::truncate(&log, self.log_end.offset)?;
+            file::sync(&log)?;
+            file::truncate(&file::open_to_write(&self.dir.join(ledger::FILE))?, self.ledger_bytes)?;
             remove_files(&self.dir, self.unfinished.take().into_iter().flatten());
         }
         Ok(())
@@ -241,6 +247,38 @@ impl Writer {
     }
 }
 
+/// Takes the steps of `commit` and writes its blocks. Returns the lengths of the files that it changes.
+fn write_blocks<'a>(
+    (dir, salt): (&Path, Salt),
+    commit: &'a Commit,
+    changes: &mut Changes<'a>,
+    ledger: &mut Appender,
+) -> Result<Vec<(BlockHash, u64)>, Fault> {
+    let mut unwritten: BTreeMap<_, _> = commit.blocks.iter().map(|it| (it.hash(), it)).collect();
+    commit.pruned.iter().for_each(|hash| _ = unwritten.remove(hash));
+    let mut bodies = Vec::new();
+    for step in &commit.steps {
+        match step {
+            Step::Disconnect(_, block) => changes.disconnect(block)?,
+            Step::Connect(height, block) if unwritten.remove(&block.hash()).is_some() => {
+                let len = Body::write(dir, (block, salt), |body| {
+                    let add_group = |txs: &_, pages: &_| body.add_group(txs, pages);
+                    changes.connect((block, *height), ledger, add_group)
+                })?;
+                bodies.push((block.hash(), len));
+            }
+            Step::Connect(height, block) => {
+                changes.connect((block, *height), ledger, |_, _| Ok(()))?;
+            }
+        }
+    }
+    for (hash, block) in unwritten {
+        bodies.push((hash, Body::write_whole(dir, block, salt)?));
+    }
+    bodies.extend(commit.pruned.iter().map(|hash| (*hash, 0)));
+    Ok(bodies)
+}
+
 fn update_bodies(bodies: &mut BTreeMap<BlockHash, u64>, record: &LogRecord) {
     for &(hash, len) in &record.bodies {
         match len {
@@ -250,24 +288,20 @@ fn update_bodies(bodies: &mut BTreeMap<BlockHash, u64>, record: &LogRecord) {
     }
 }
 
-/// Checks that the `expected` files are there in full, and returns the other blocks and runs.
-fn survey(dir: &Path, mut expected: BTreeMap<String, u64>) -> Result<Vec<String>, Fault> {
-    let mut leftovers = Vec::new();
+/// The length of each block and run in `dir`, by its name.
+fn survey(dir: &Path) -> Result<BTreeMap<String, u64>, Fault> {
+    let mut found = BTreeMap::new();
     for entry in fs::read_dir(dir)? {
         let entry = entry?;
         let name = entry.file_name().to_string_lossy().into_owned();
-        match expected.remove(&name) {
-            Some(len) if entry.metadata()?.len() < len => {
-                return Err(Fault::Damaged("a file is cut short"));
-            }
-            None if name.ends_with(".block") || name.ends_with(".run") => leftovers.push(name),
-            _ => {}
+        if name.ends_with(".block") || name.ends_with(".run") {
+            found.insert(name, entry.metadata()?.len());
         }
     }
-    if expected.is_empty() { Ok(leftovers) } else { Err(Fault::Damaged("a file is missing")) }
+    Ok(found)
 }
 
 /// One that cannot be removed only takes room, until the next open tries again.
-fn remove_files(dir: &Path, names: impl Iterator<Item = String>) {
+pub fn remove_files(dir: &Path, names: impl Iterator<Item = String>) {
     names.for_each(|name| _ = fs::remove_file(dir.join(name)));
 }

@@ -3,11 +3,11 @@
 use std::fmt::Debug;
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use crate::dir::create_dir;
+use crate::dir::{PRIVATE_FILE, create_private_dir};
 
 /// A directory of files. A change to its names may be lost with the power until it is synced.
 pub trait Directory: Debug + Send {
@@ -37,7 +37,7 @@ pub struct OsDirectory {
 
 impl OsDirectory {
     pub fn create(path: &Path) -> io::Result<Self> {
-        create_dir(path)?;
+        create_private_dir(path)?;
         Ok(Self { path: path.to_owned(), handle: File::open(path)? })
     }
 }
@@ -50,7 +50,14 @@ impl Directory for OsDirectory {
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         let mut options = File::options();
-        Ok(Arc::new(options.read(true).write(true).create(true).open(self.path.join(name))?))
+        Ok(Arc::new(
+            options
+                .read(true)
+                .write(true)
+                .create(true)
+                .mode(PRIVATE_FILE)
+                .open(self.path.join(name))?,
+        ))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {

@@ -97,18 +97,39 @@ impl History {
         assert_eq!((loaded.tip, loaded.headers), (expected.tip, expected.headers));
         for block in &self.blocks {
             let (hash, count) = (block.hash(), block.txs().len() as u32);
-            if let Err(missing) = model.outline(&hash) {
-                assert_eq!(store.outline(&hash), Err(missing));
+            let Ok(expected) = model.open_body(&hash) else {
+                assert_eq!(store.open_body(&hash).err(), Some(StoreError::MissingBlock(hash)));
                 continue;
-            }
-            assert_eq!(store.outline(&hash)?, *block.outline());
+            };
+            let body = store.open_body(&hash)?;
+            assert_eq!(body.outline()?, *block.outline());
             for indexes in [0..count, count / 2..count * 3 / 4, count - 1..count] {
-                let txs = store.transactions(&hash, indexes.clone())?;
-                let expected = model.transactions(&hash, indexes)?;
+                let txs = body.transactions(indexes.clone())?;
+                let expected = expected.transactions(indexes)?;
                 assert!(txs.iter().map(whole).eq(expected.iter().map(whole)), "seed {}", self.seed);
             }
         }
         self.compare_coins(store, model)
+    }
+
+    /// The same, but gives `store` again each block that it says is lost, as a node would. Returns how many.
+    pub fn mend_and_compare(
+        &self,
+        store: &impl ChainStore,
+        model: &MemoryStore,
+    ) -> Result<usize, StoreError> {
+        let mut mended = Vec::new();
+        loop {
+            let hash = match self.compare(store, model) {
+                Err(StoreError::BadBlock(hash, _) | StoreError::MissingBlock(hash)) => hash,
+                outcome => return outcome.map(|()| mended.len()),
+            };
+            assert!(!mended.contains(&hash), "{hash} is still lost");
+            mended.push(hash);
+            let blocks = self.blocks.iter().filter(|it| it.hash() == hash).cloned().collect();
+            let (tip, (headers, steps, pruned)) = (model.load()?.tip.unwrap(), Default::default());
+            store.commit(&Commit { headers, blocks, steps, pruned, tip })?;
+        }
     }
 
     pub fn compare_coins(

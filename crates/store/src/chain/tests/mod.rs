@@ -1,5 +1,6 @@
 //! Random histories against [`MemoryStore`], on disks that fill up, lose power and rot.
 
+mod damage;
 mod history;
 
 use std::cell::Cell;
@@ -15,6 +16,13 @@ use history::History;
 thread_local! {
     /// How many more of this thread's disk operations succeed, and how many then fail.
     static FAULT_PLAN: Cell<(u32, u32)> = const { Cell::new((0, 0)) };
+    /// How many of its next reads fail.
+    static FAILING_READS: Cell<u32> = const { Cell::new(0) };
+}
+
+pub fn next_read() -> io::Result<()> {
+    let failures = FAILING_READS.replace(FAILING_READS.get().saturating_sub(1));
+    if failures > 0 { Err(io::Error::other("a bad sector")) } else { Ok(()) }
 }
 
 pub fn next_disk_operation() -> io::Result<()> {
@@ -76,13 +84,14 @@ impl Fixture {
         self.history.compare(&self.store, &self.model).unwrap();
     }
 
-    /// Whatever was done to `dir`, the store in it must be some past commit, or say that it is
-    /// damaged and then start over. Returns how many commits it has, if it can be read.
+    /// Whatever was done to `dir`, the store in it must be some past commit but for blocks that it
+    /// says are lost, or say that it is damaged and then start over. Returns how many commits it has, if
+    /// all of it can be read.
     fn commits_in(&self, dir: &Path) -> Option<usize> {
         let store = DiskChainStore::open(dir).unwrap();
         let (commits, model) = self.history.model_of(&store.load().unwrap());
-        match self.history.compare(&store, &model) {
-            Ok(()) => return Some(commits),
+        match self.history.mend_and_compare(&store, &model) {
+            Ok(mended) => return (mended == 0).then_some(commits),
             Err(error) => assert!(matches!(error, StoreError::Damaged(_)), "{error}"),
         }
         drop(store);
@@ -301,7 +310,6 @@ fn the_run_of_a_dropped_commit_does_not_pass_for_its_rivals() {
 }
 
 #[test]
-#[ignore = "fails: the ledger's checksums name only an offset, which the next commit uses again"]
 fn the_ledger_pages_of_a_dropped_commit_do_not_pass_for_its_rivals() {
     a_dropped_commit_comes_back(ledger::FILE);
 }

@@ -1,0 +1,89 @@
+//! What damage costs, and files that belong to another store.
+
+use super::*;
+
+fn body_path(fixture: &Fixture, hash: &BlockHash) -> PathBuf {
+    fixture.dir.path().join(Body::name(hash))
+}
+
+fn tip(fixture: &Fixture) -> BlockHash {
+    fixture.store.load().unwrap().tip.unwrap()
+}
+
+fn compare_coins(fixture: &Fixture) -> Result<(), StoreError> {
+    fixture.history.compare_coins(&fixture.store, &fixture.model)
+}
+
+/// Two stores that have had the same commits.
+fn twins() -> [Fixture; 2] {
+    [(); 2].map(|()| Fixture::new(17, 3))
+}
+
+#[test]
+fn a_damaged_or_missing_block_costs_only_that_block() {
+    for spoil in [|path: &Path| fs::write(path, [0; 1 << 16]), |path: &Path| fs::remove_file(path)]
+    {
+        let fixture = Fixture::new(18, 3);
+        spoil(&body_path(&fixture, &tip(&fixture))).unwrap();
+        let mut fixture = fixture.reopen();
+        assert_eq!(fixture.history.mend_and_compare(&fixture.store, &fixture.model), Ok(1));
+        fixture.advance();
+        fixture.reopen().check();
+    }
+}
+
+#[test]
+fn no_commit_succeeds_once_the_coins_are_known_to_be_damaged() {
+    let mut fixture = Fixture::new(19, 3).reopen();
+    let path = fixture.dir.path().join(ledger::FILE);
+    fs::write(&path, vec![0; path.metadata().unwrap().len() as usize]).unwrap();
+    let damage = compare_coins(&fixture).unwrap_err();
+    let commit = fixture.history.commit_of(Vec::new());
+    assert_eq!(fixture.store.commit(&commit), Err(damage));
+}
+
+#[test]
+fn the_ledger_of_another_store_does_not_pass() {
+    let [ours, theirs] = twins();
+    let [to, from] = [&ours, &theirs].map(|it| it.dir.path().join(ledger::FILE));
+    fs::copy(from, to).unwrap();
+    assert!(matches!(compare_coins(&ours.reopen()), Err(StoreError::Damaged(_))));
+}
+
+#[test]
+fn a_block_that_points_into_another_stores_ledger_does_not_pass() {
+    let [ours, theirs] = twins();
+    let hash = tip(&ours);
+    fs::copy(body_path(&theirs, &hash), body_path(&ours, &hash)).unwrap();
+    let read = ours.reopen().store.open_body(&hash).unwrap().transactions(0..1);
+    assert!(matches!(read, Err(StoreError::BadBlock(..))), "{read:?}");
+}
+
+#[test]
+fn a_read_that_fails_once_is_tried_again() {
+    let fixture = Fixture::new(20, 3).reopen();
+    FAILING_READS.set(1);
+    compare_coins(&fixture).unwrap();
+}
+
+#[test]
+fn coins_that_cannot_be_read_are_given_up_only_if_that_outlasts_a_restart() {
+    for (failures_at_the_start, commits_left) in [(0, 3), (4, 0)] {
+        let fixture = Fixture::new(21, 3).reopen();
+        FAILING_READS.set(u32::MAX);
+        assert!(matches!(compare_coins(&fixture), Err(StoreError::Damaged(_))));
+        FAILING_READS.set(failures_at_the_start);
+        assert_eq!(fixture.commits_in(fixture.copy().path()), Some(commits_left));
+    }
+}
+
+#[test]
+fn a_store_that_cannot_be_written_opens_and_goes_on_once_it_can() {
+    let fixture = Fixture::new(22, 3);
+    FAULT_PLAN.set((0, u32::MAX));
+    let mut fixture = fixture.reopen();
+    fixture.check();
+    FAULT_PLAN.set((0, 0));
+    fixture.advance();
+    fixture.reopen().check();
+}
