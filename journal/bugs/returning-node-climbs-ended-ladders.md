@@ -1,11 +1,33 @@
 # returning-node-climbs-ended-ladders
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** wrong answer
 - **Cases:** none
-- **Tests:** none
+- **Tests:** `a_restarted_node_climbs_no_ladder_that_has_ended_meanwhile`, `a_paused_node_climbs_no_ladder_that_has_ended_meanwhile`, `a_node_climbs_again_once_its_gateway_has_refilled_it`, `a_node_that_was_away_climbs_only_once_it_is_refilled_or_the_deadline_is_near`
 
-## Known issue
+## How it showed
 
-It acts on its old records before it has been refilled.
+A ladder was replaced by a payment of 9,000 sat while one node was down or paused. That node came back, took the payment for a rival, and
+outbid it with a dearer rung before its gateway could tell it.
+
+## Cause
+
+A node did not know that it was behind a gateway, and so had no reason to doubt its own records.
+
+## Fix
+
+A gateway calls `setrefilled` once it has compared a node with enough others, and the node remembers in the file `gateway` that it has one.
+After a start or a pause, such a node keeps its old ladders on their rungs until it has that call again. The call names the run and the pause
+that it is about, so a late one releases nothing. A setting would have done too, but only for operators who knew to set it.
+
+A ladder within two blocks of its deadline waits only five seconds. Without that grace, one whose deadline had passed while the node was away
+would go straight to its top rung. The node still offers the rung that it showed before, which is public already.
+
+A node that keeps running, and that its gateway cannot reach, is [another bug](cut-off-node-climbs-ended-ladders.md).
+
+## Cost
+
+After a start or a pause a node's ladders climb about a second later, or as much later as its refill takes. With no gateway running they wait
+until their deadlines are near, and then pay the top rung. So whoever retires a gateway should delete that file. One new method, and a fourth
+field in `Ferro-Node`.

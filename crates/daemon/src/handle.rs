@@ -21,6 +21,7 @@ pub struct NodeHandle {
     /// Parked while it lets messages gather.
     main_thread: Thread,
     turn_gap_us: Arc<AtomicU64>,
+    pauses: Arc<AtomicU64>,
 }
 
 /// The main loop's ends of the queues.
@@ -51,7 +52,10 @@ impl NodeHandle {
     pub(crate) fn new() -> (Self, Requests) {
         let [(requests, prompt), (patient, later)] = [(); 2].map(|()| mpsc::unbounded_channel());
         let (main_thread, turn_gap_us) = (thread::current(), Arc::default());
-        (Self { requests, patient, main_thread, turn_gap_us }, Requests { prompt, patient: later })
+        (
+            Self { requests, patient, main_thread, turn_gap_us, pauses: Arc::default() },
+            Requests { prompt, patient: later },
+        )
     }
 
     /// Looks at the node between two inputs. The main loop waits, so take only a cheap snapshot.
@@ -111,6 +115,15 @@ impl NodeHandle {
 
     pub(crate) fn set_turn_gap(&self, gap: Duration) {
         self.turn_gap_us.store(gap.as_micros() as u64, Relaxed);
+    }
+
+    /// [`Node::pauses`], as of the last input.
+    pub(crate) fn pauses(&self) -> u64 {
+        self.pauses.load(Relaxed)
+    }
+
+    pub(crate) fn set_pauses(&self, pauses: u64) {
+        self.pauses.store(pauses, Relaxed);
     }
 
     /// If the main loop is gone the request is dropped, which is how its caller learns so.

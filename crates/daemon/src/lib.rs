@@ -13,6 +13,7 @@
 
 pub mod config;
 mod error;
+mod fronting;
 mod gauges;
 mod handle;
 mod hosts;

@@ -385,6 +385,7 @@ impl MainLoop {
 
     fn feed(&mut self, input: Input) {
         self.node.handle(read_clock(&self.transport), input);
+        self.handle.set_pauses(self.node.pauses());
         self.carry_out();
     }
 

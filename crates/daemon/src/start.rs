@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_node::Node;
-use ferro_relay::NodeId;
 use ferro_rpc::files::{room_for_strangers, spare_files};
 use ferro_transport::{Identity, Transport};
 use rustix::io::fcntl_dupfd_cloexec;
@@ -16,6 +15,7 @@ use tracing::{info, warn};
 
 use crate::config::{Config, DefenceOff};
 use crate::error::StartError;
+use crate::fronting::Fronting;
 use crate::hosts::{Bans, Hosts, Names, Origin};
 use crate::main_loop::{Exit, MainLoop, read_clock};
 use crate::pace::Pace;
@@ -74,10 +74,23 @@ async fn serve(config: Config, workers: Rc<Workers>) -> Result<Exit, StartError>
     *couriers = couriers_that_fit(*couriers, files, config.is_builder());
     let mut seed = [0; 32];
     getrandom::fill(&mut seed).map_err(|error| io::Error::other(error.to_string()))?;
-    let node = Node::new(settings, disk, seed, read_clock(&transport))?;
+    let mut node = Node::new(settings, disk, seed, read_clock(&transport))?;
+
+    let (network, key) = (config.network.network().id, identity.id().0);
+    let run = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
+    let fronting = Fronting {
+        identity: ferro_rpc::Identity { network, key, run, pauses: 0 },
+        dir: storage.dir(),
+    };
+    if fronting.has_gateway() {
+        info!(
+            "saved ladders will climb once a gateway has refilled this node, or near their deadlines"
+        );
+        node.expect_gateway();
+    }
 
     let events = EventLog::default();
-    let rpc = start_rpc(&config, identity.id(), &handle, &events, hosts.clone())?;
+    let rpc = start_rpc(&config, fronting, &handle, &events, hosts.clone())?;
 
     info!(id = %identity.id(), %address, is_builder = config.is_builder(), "started");
     let gather = Duration::from_millis(config.node.gather_ms.into());
@@ -93,7 +106,7 @@ async fn serve(config: Config, workers: Rc<Workers>) -> Result<Exit, StartError>
 
 fn start_rpc(
     config: &Config,
-    id: NodeId,
+    fronting: Fronting,
     node: &NodeHandle,
     events: &EventLog,
     hosts: Arc<Hosts>,
@@ -115,13 +128,11 @@ fn start_rpc(
         .iter()
         .fold(Authenticator::new(&auth)?, |authenticator, it| authenticator.with_wallets(it));
     let block_vbytes = config.is_builder().then_some(config.network.block_vbytes);
-    let run = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
-    let identity = ferro_rpc::Identity { network: config.network.network().id, key: id.0, run };
     Ok(Server::start(
         listener,
         authenticator,
         node.clone(),
-        identity,
+        fronting,
         events.clone(),
         hosts,
         block_vbytes,

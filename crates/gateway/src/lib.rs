@@ -11,7 +11,7 @@
 //!   enough have it on disk.
 //! - `reads` asks the best node, and the next if that one is slow. `polls` wait for the tip.
 //! - `status` and `events` merge what all the nodes say of saved packages.
-//! - `repair` compares the nodes' records, and gives each what it lacks.
+//! - `repair` compares the nodes' records, and gives each what it lacks. `release` tells it so.
 //! - `http` routes calls to those, and `report` serves health and metrics.
 
 mod config;
@@ -21,6 +21,7 @@ mod monitor;
 mod nodes;
 mod polls;
 mod reads;
+mod release;
 mod repair;
 mod report;
 mod stamps;
@@ -54,6 +55,7 @@ pub async fn run(config: Config, stopping: CancellationToken) -> io::Result<()> 
     let mut tasks = JoinSet::new();
     for node in nodes.all() {
         tasks.spawn(monitor::run(node.clone()));
+        tasks.spawn(release::run(node.clone()));
         tasks.spawn(events::follow(node, events.clone()));
     }
     tasks.spawn(repair::run(nodes.clone(), stamps.clone()));

@@ -106,6 +106,11 @@ pub enum Call {
     Block(BlockCall),
     /// Turn gossip and the courier on or off, until the next restart.
     SetNetworkActive(bool),
+    /// A gateway has given the node all that it missed, so its ladders may climb again.
+    Refilled {
+        /// What [`Node::pauses`](crate::Node::pauses) was before the gateway began.
+        pauses: u64,
+    },
     /// Add or remove a peer, or close links.
     Peers(PeerCommand),
 }

@@ -15,6 +15,7 @@ mod building;
 mod couriers;
 mod fallback;
 mod following;
+mod fronting;
 mod links;
 mod moving;
 mod node;

@@ -19,6 +19,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::building::Orders;
 use crate::fallback::CourierFallback;
 use crate::following::Following;
+use crate::fronting::Fronting;
 use crate::prices::GoingPrice;
 use crate::saved::{Request, Saved, Sequence};
 use crate::{
@@ -52,6 +53,7 @@ pub struct Node {
     pub(crate) arrival_feed: Option<ArrivalFeed>,
     pub(crate) fallback: CourierFallback,
     pub(crate) going: GoingPrice,
+    pub(crate) fronting: Fronting,
 }
 
 /// Why a node cannot start from what is on its disk.
@@ -127,6 +129,7 @@ impl Node {
             peers,
             pool,
             next_tip: None,
+            fronting: Fronting::default(),
             gossip: Gossip::new(settings.gossip, orders.can_sign(), seeds.random(), clock.now),
             blocks: Blocks::new(&chain, seeds.random()),
             chain,
@@ -233,6 +236,10 @@ impl Node {
             Call::SetNetworkActive(is_active) => {
                 self.peers.set_active(&mut self.outbox, is_active);
                 self.courier.set_active(is_active);
+                self.reply(id, Reply::Done);
+            }
+            Call::Refilled { pauses } => {
+                self.handle_refilled(pauses);
                 self.reply(id, Reply::Done);
             }
             Call::Peers(command) => {

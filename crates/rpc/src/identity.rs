@@ -11,19 +11,28 @@ pub struct Identity {
     pub key: [u8; 32],
     /// Different at every start.
     pub run: u64,
+    /// How often it has been paused in this run.
+    pub pauses: u64,
 }
 
 impl Identity {
-    pub(crate) fn parse(text: &str) -> Option<Self> {
-        let [network, key, run] = text.split(' ').collect::<Vec<_>>().try_into().ok()?;
+    /// Whether the two name one run of one node.
+    pub fn is_same_run(self, other: Self) -> bool {
+        self == Self { pauses: self.pauses, ..other }
+    }
+
+    /// Reads what `Display` writes.
+    pub fn parse(text: &str) -> Option<Self> {
+        let [network, key, run, pauses] = text.split(' ').collect::<Vec<_>>().try_into().ok()?;
         let number = |digits| u64::from_str_radix(digits, 16).ok();
         let key = hex::FromHex::from_hex(key).ok()?;
-        Some(Self { network: number(network)?, key, run: number(run)? })
+        Some(Self { network: number(network)?, key, run: number(run)?, pauses: number(pauses)? })
     }
 }
 
 impl fmt::Display for Identity {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(out, "{:016x} {} {:016x}", self.network, hex::encode(self.key), self.run)
+        let Self { network, key, run, pauses } = self;
+        write!(out, "{network:016x} {} {run:016x} {pauses:x}", hex::encode(key))
     }
 }

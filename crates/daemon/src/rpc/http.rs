@@ -8,7 +8,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use ferro_node::Stamp;
 use ferro_rpc::auth::Role;
-use ferro_rpc::{CLOCK_HEADER, NODE_HEADER, STAMP_HEADER, unix_us};
+use ferro_rpc::{CLOCK_HEADER, Identity, NODE_HEADER, STAMP_HEADER, unix_us};
 
 use super::coalescer::CallPattern;
 use super::{Backend, batch, dashboard, events, health, metrics};
@@ -43,6 +43,8 @@ pub(super) async fn call(
     };
     let (status, reply) = batch::run(&backend, body, role, stamp, pattern.note_call()).await;
     pattern.note_reply();
-    let own = [(CLOCK_HEADER, unix_us().into()), (NODE_HEADER, backend.identity.clone())];
+    let identity = Identity { pauses: backend.node.pauses(), ..backend.fronting.identity };
+    let identity = HeaderValue::try_from(identity.to_string()).expect("hex is valid in a header");
+    let own = [(CLOCK_HEADER, unix_us().into()), (NODE_HEADER, identity)];
     (status, [(CONTENT_TYPE, "application/json")], own, reply).into_response()
 }

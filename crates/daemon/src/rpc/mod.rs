@@ -37,10 +37,9 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
-use axum::http::HeaderValue;
 use ferro_rpc::requests::{MAX_REQUEST_BYTES, Requests};
 use ferro_rpc::text::Budget;
-use ferro_rpc::{Identity, auth, envelope, error, server};
+use ferro_rpc::{auth, envelope, error, server};
 use tokio::sync::Mutex;
 use tokio_util::sync::CancellationToken;
 
@@ -50,6 +49,7 @@ pub use methods::table::{method_names, parameters};
 pub use methods::{BlockWait, LONG_POLL_LIMIT};
 pub(crate) use server::bind;
 
+use crate::fronting::Fronting;
 use crate::hosts::Hosts;
 use crate::{NodeHandle, Stopped};
 
@@ -68,7 +68,7 @@ struct Backend(Arc<Shared>);
 
 struct Shared {
     node: NodeHandle,
-    identity: HeaderValue,
+    fronting: Fronting,
     events: EventLog,
     hosts: Arc<Hosts>,
     admission: admission::Admission,
@@ -92,7 +92,7 @@ impl Server {
         listener: TcpListener,
         authenticator: Authenticator,
         node: NodeHandle,
-        identity: Identity,
+        fronting: Fronting,
         events: EventLog,
         hosts: Arc<Hosts>,
         block_vbytes: Option<u64>,
@@ -102,7 +102,7 @@ impl Server {
         let stopping = CancellationToken::new();
         let backend = Backend(Arc::new(Shared {
             node,
-            identity: identity.to_string().try_into().expect("hex is valid in a header"),
+            fronting,
             events,
             hosts,
             admission: admission::Admission::new(),

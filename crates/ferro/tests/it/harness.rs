@@ -24,7 +24,7 @@ use tokio::runtime::{Builder, Runtime};
 pub const FERRO: &str = env!("CARGO_BIN_EXE_ferro");
 pub const FAUCET_ADDRESS: &str = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080";
 /// Only a guard against hanging. No test is about speed.
-const PATIENCE: Duration = Duration::from_secs(120);
+pub const PATIENCE: Duration = Duration::from_secs(120);
 
 pub static RUNTIME: LazyLock<Runtime> =
     LazyLock::new(|| Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap());

@@ -12,6 +12,7 @@ mod full_split;
 mod gateway;
 mod gateway_faults;
 mod gateway_reads;
+mod gateway_returns;
 mod harness;
 mod hosts;
 mod http;

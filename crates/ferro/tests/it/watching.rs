@@ -2,6 +2,7 @@
 
 use std::io::BufRead;
 use std::thread;
+use std::time::Instant;
 
 use serde_json::{Value, json};
 
@@ -24,7 +25,9 @@ impl Events {
     /// Skips to the next event of this kind, and returns its data. Each event is one HTTP chunk, so
     /// the chunks' lengths are only lines to pass over.
     pub fn next(&mut self, kind: &str) -> Value {
+        let start = Instant::now();
         for line in (&mut self.response.stream).lines().map(Result::unwrap) {
+            assert!(start.elapsed() < PATIENCE, "gave up waiting for `{kind}`");
             match line.split_once(": ") {
                 Some(("id", id)) => self.last_id = id.to_owned(),
                 Some(("data", data)) => {

@@ -15,6 +15,8 @@ pub struct Debts {
     awaited: BTreeMap<Instant, usize>,
     /// The first and the last change that only a repair can bring it.
     missed: Option<RangeInclusive<Instant>>,
+    /// Repairs have brought it all that was acknowledged before this, by any gateway.
+    pub repaired_to: Option<Instant>,
     /// The last change that its pool did not take when it was made.
     pub last_unpooled: Option<Instant>,
 }
@@ -47,6 +49,7 @@ impl Debts {
 
     /// It has been given all that was acknowledged before `horizon`.
     pub fn note_repair(&mut self, horizon: Instant) {
+        self.repaired_to = self.repaired_to.max(Some(horizon));
         let rest = self.missed.take().map(|it| horizon.max(*it.start())..=*it.end());
         self.missed = rest.filter(|it| !it.is_empty());
     }

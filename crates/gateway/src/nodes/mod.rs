@@ -227,6 +227,11 @@ impl Node {
         self.port().debts.send_modify(change);
     }
 
+    /// Waits until it has been given all that enough other nodes had at `moment`.
+    pub async fn until_compared(&self, moment: Instant) {
+        _ = self.port().debts.subscribe().wait_for(|it| it.repaired_to >= Some(moment)).await;
+    }
+
     /// Waits until the node has every change that had been acknowledged by `moment`.
     pub async fn until_paid(&self, moment: Instant) {
         _ = self.port().debts.subscribe().wait_for(|it| !it.owes_from(moment)).await;
@@ -297,7 +302,8 @@ impl Node {
             let calls = calls.iter().map(|call| (call.method.as_str(), &call.params));
             let answer = self.client().stamped_batch(stamp, calls).await?;
             // All that is known of the node is known of one run of one process.
-            let is_known = answer.identity.is_some() && answer.identity == self.standing().identity;
+            let both = answer.identity.zip(self.standing().identity);
+            let is_known = both.is_some_and(|(answered, known)| answered.is_same_run(known));
             if !is_known || self.objection().is_some() {
                 return Err(CallError::Unreachable("another process answered".to_owned()));
             }

@@ -128,7 +128,9 @@ impl View {
         if (it.identity, it.is_twin) == (Some(identity), is_twin) {
             return false;
         }
-        it.go_down();
+        if is_twin || !it.identity.is_some_and(|it| it.is_same_run(identity)) {
+            it.go_down();
+        }
         (it.identity, it.is_twin) = (Some(identity), is_twin);
         for index in 0..self.all.len() {
             if self.objection(index).is_some() {
@@ -209,7 +211,8 @@ mod tests {
 
     #[test]
     fn a_stranger_that_answers_first_is_outvoted_and_its_chain_is_forgotten() {
-        let (mut view, who) = (View::new(4), |network, key| Identity { network, key, run: 0 });
+        let (mut view, who) =
+            (View::new(4), |network, key| Identity { network, key, run: 0, pauses: 0 });
         view.identify(0, who(9, [0; 32]));
         set(&mut view, 0, Some(tip(9, 9)));
         view.show(tip(9, 9));

@@ -195,6 +195,7 @@ impl Node {
             return;
         }
         self.in_touch_from = now + WAIT_FOR_ALL;
+        self.note_absence();
         if self.is_builder() {
             self.orders.refill = Refill::Waiting { began: now, least: PAUSE };
             self.gossip.ask_for_best_of_pools(now);

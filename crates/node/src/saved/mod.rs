@@ -183,6 +183,19 @@ impl Saved {
         rivals::answer(&mut self.reconciler, loser, rival, cx);
     }
 
+    /// Keeps the ladders that it has now from climbing, unless their deadlines are near.
+    pub(crate) fn hold_ladders(&mut self) {
+        self.reconciler.ladders.hold.begin(self.calls.next_serial);
+    }
+
+    pub(crate) fn release_ladders(&mut self) {
+        for slot in self.reconciler.ladders.hold.end() {
+            if self.reconciler.ladders.get(slot).is_some() {
+                self.reconciler.make_due(slot);
+            }
+        }
+    }
+
     /// Does one slice of the work that is due.
     pub(crate) fn handle_timeout(&mut self, cx: &mut Context<'_>) {
         self.reconciler.records.store.start_background_writes(cx.clock.now);

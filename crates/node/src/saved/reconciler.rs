@@ -21,13 +21,13 @@ use super::disk::format::Note;
 use super::event::{Ending, Event, EventKind, Events};
 use super::fate::{Fate, Outlook, RungOutlook};
 use super::ladder::choice::choose;
-use super::ladder::climb::Climb;
+use super::ladder::climb::{self, Climb};
 use super::ladder::{Alarm, Ladders};
 use super::offer::offer;
 use super::record::{Record, RecordKind, Terms};
 use super::records::Records;
 use super::scanner::BlockScanner;
-use super::work_queue::WorkQueue;
+use super::work_queue::{Urgency, WorkQueue};
 use crate::StorageError;
 
 /// The records whose signatures are being verified at once. A million imports must not queue ahead of
@@ -467,6 +467,19 @@ impl Reconciler {
             climb.resume(cx.clock.now);
         }
         climb.catch_up(record, cx);
+        let is_pressing = self.ladders.urgency(slot) == Urgency::Pressing;
+        if self.ladders.hold.keeps(
+            slot,
+            self.records.catalog[slot].serial,
+            is_pressing,
+            cx.clock.now,
+        ) {
+            // It costs nothing to show a rung that another node has sent.
+            let rung = climb::pooled_rung(record, cx).unwrap_or(0).max(climb.shown());
+            climb.show(rung, cx);
+            self.set_climb(slot, climb, None, cx.chain);
+            return Blockers::default();
+        }
         // A price that is not proved must not raise it by ruling out its rung, either.
         let saving_price = cx.saving_price;
         cx.saving_price = saving_price.lower(cx.going_price);

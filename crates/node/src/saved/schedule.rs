@@ -45,6 +45,10 @@ impl Schedule {
         if reconciler.ladders.poll_timeout() <= now {
             reconciler.work_queue.make_all_due(reconciler.ladders.check_market(cx));
         }
+        if reconciler.ladders.hold.handle_timeout(now) {
+            let pressing: Vec<_> = reconciler.ladders.pressing().collect();
+            pressing.into_iter().for_each(|slot| reconciler.make_due(slot));
+        }
         reconciler.work_queue.begin_slice(&reconciler.records.catalog, cx.pool, now);
         let mut work = 0;
         while work < WORK_PER_SLICE
@@ -84,7 +88,7 @@ impl Schedule {
             let may_miss = catalog.stats().waiting > 0 || ladders.nearest_deadline().is_some();
             let looks_at =
                 work_queue.poll_timeout(reconciler.can_check()).min(ladders.poll_timeout());
-            looks_at.min(self.rechecker.poll_timeout(may_miss))
+            looks_at.min(ladders.hold.poll_timeout()).min(self.rechecker.poll_timeout(may_miss))
         }
     }
 

@@ -7,6 +7,7 @@ use ferro_chain::Txid;
 use ferro_node::{
     Call, Digests, Import, Listed, Listing, PackageId, PackageState, Query, Reply, Stamp,
 };
+use ferro_rpc::Identity;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use serde_with::skip_serializing_none;
@@ -70,6 +71,19 @@ pub(super) const METHODS: &[Method] = &[
         result: "`{count, digests}`, with one digest in hex for each bucket.",
         plan: getpackagedigests,
     },
+    Method {
+        name: "setrefilled",
+        about: "For gateways: says that the node has been given what it missed while it was down or \
+                paused. A node that has ever had this call climbs no old ladder after a start or a \
+                pause until it has it again, or the ladder's deadline is near.",
+        params: &[Param::required(
+            "node",
+            Kind::Text,
+            "its header `Ferro-Node` from before the refill; error -8 if it has restarted since",
+        )],
+        result: "null.",
+        plan: setrefilled,
+    },
 ];
 
 fn listpackages(args: &Args) -> Result<Plan, RpcError> {
@@ -115,6 +129,20 @@ fn getpackagedigests(args: &Args) -> Result<Plan, RpcError> {
             let digests = it.digests.iter().map(|digest| format!("{digest:016x}")).collect();
             Ok(Summary { count: it.count, digests })
         }))
+    }))
+}
+
+fn setrefilled(args: &Args) -> Result<Plan, RpcError> {
+    let named = Identity::parse(&args.required::<String>("node")?);
+    Ok(Plan::task(move |backend| async move {
+        let Identity { pauses, .. } = named
+            .filter(|it| it.is_same_run(backend.fronting.identity))
+            .ok_or_else(|| Code::InvalidParameter.because("That is not this run of this node"))?;
+        backend.node.call(Call::Refilled { pauses }).await?;
+        Answer::from_disk(move || {
+            let remembered = backend.fronting.remember_gateway();
+            remembered.map_err(|why| Code::Database.because(format!("storage-failed: {why}")))
+        })
     }))
 }
 

@@ -47,7 +47,7 @@ pub(super) struct Calls {
     /// What to do when each unfinished write is done, oldest first.
     pending: VecDeque<(WriteId, Pending)>,
     replies: VecDeque<(CallId, Reply)>,
-    next_serial: Serial,
+    pub(super) next_serial: Serial,
     last_own_stamp: Stamp,
     quota_bytes: u64,
     /// The size of the records that are being written.

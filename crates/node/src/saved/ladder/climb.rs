@@ -91,8 +91,7 @@ impl Climb {
         if cx.tip_height().saturating_add(BLOCKS_ON_TOP) >= self.deadline_height {
             self.raise(self.top);
         }
-        let mut rungs = record.rungs().iter();
-        if let Some(rung) = rungs.position(|it| cx.pool.contains(&it.child.txid())) {
+        if let Some(rung) = pooled_rung(record, cx) {
             self.follow_copy(rung as u8, cx);
         }
     }
@@ -257,4 +256,9 @@ impl Climb {
     fn lone_reach(&mut self) -> u8 {
         *self.progress.lone_reach.get_or_insert((self.progress.shown + self.top).div_ceil(2))
     }
+}
+
+/// The rung of a ladder that is in the pool, if any.
+pub(in crate::saved) fn pooled_rung(record: &Record, cx: &Context<'_>) -> Option<usize> {
+    record.rungs().iter().position(|it| cx.pool.contains(&it.child.txid()))
 }

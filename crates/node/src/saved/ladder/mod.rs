@@ -2,11 +2,12 @@
 //!
 //! [`climb`] keeps the lowest rung that will do, which blocks, builders, the deadline and copies on
 //! other nodes only ever raise. [`cutoff`] says which blocks are too old to. [`choice`] picks the rung
-//! to show, given that and the pool.
+//! to show, given that and the pool. A [`hold`] keeps them all still while they may have ended.
 
 pub(super) mod choice;
 pub(super) mod climb;
 mod cutoff;
+mod hold;
 pub(super) mod vetting;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +20,7 @@ use super::catalog::RecordSlot;
 use super::context::Context;
 use super::work_queue::Urgency;
 use climb::{BLOCKS_ON_TOP, Climb};
+use hold::Hold;
 
 /// How often the ladders that could still climb are compared with the price of the next block.
 const MARKET_CHECK: Duration = Duration::from_millis(500);
@@ -35,6 +37,7 @@ pub(super) struct Ladders {
     pressing_height: u32,
     alarms: BTreeSet<(Alarm, RecordSlot)>,
     next_check_at: Moment,
+    pub(super) hold: Hold,
 }
 
 #[derive(Debug)]

@@ -1,0 +1,88 @@
+//! What a node does with its old ladders when it has missed a change.
+
+use std::thread;
+use std::time::Duration;
+
+use ferro_chain::Tx;
+use serde_json::json;
+
+use crate::gateway::{knows, until_down};
+use crate::harness::*;
+
+fn ladder(coin: u32) -> [Tx; 3] {
+    [2_000, 20_000, 90_000].map(|fee_sat| payment(coin, fee_sat))
+}
+
+fn until_first_refill(node: &Node) {
+    until("the first refill", || node.entry.datadir.join("gateway").exists());
+}
+
+/// Makes two empty blocks, and returns whether the first relay is then still on the lowest rung.
+fn stays_low(network: &Network, rungs: &[Tx; 3]) -> bool {
+    for _ in 0..2 {
+        until("the relay", || network[1].answers() && knows(&network[1], &rungs[0]));
+        // A block that is older than a rung does not pass it over, and a block's time is in seconds.
+        thread::sleep(Duration::from_secs(2));
+        let tip = network[0].mine_only([]);
+        until("the block", || network[1].try_call("getbestblockhash", json!([])) == Ok(json!(tip)));
+    }
+    network[1].status(&rungs[0])["txids"] == ids([&rungs[0]])
+}
+
+fn returns_to_a_replaced_ladder(leave: fn(&Node), come_back: fn(&Node)) {
+    let network = Network::start("--nodes 4 --builders 1");
+    let (gateway, ended) = (network.gateway(1.., 2), ladder(0));
+    gateway.call("submitladder", json!([[], hexes(&ended), 50]));
+    until("every copy", || network[1..].iter().all(|node| knows(node, &ended[0])));
+    until_first_refill(&network[1]);
+    leave(&network[1]);
+    until_down(&gateway, 0);
+    let bump = payment(0, 9_000);
+    gateway.accept([&bump]);
+    gateway.kill();
+    come_back(&network[1]);
+    assert!(stays_low(&network, &ended));
+
+    gateway.start();
+    until("the refill", || !knows(&network[1], &ended[0]));
+    assert!(network[0].holds([&bump]));
+}
+
+#[test]
+fn a_restarted_node_climbs_no_ladder_that_has_ended_meanwhile() {
+    returns_to_a_replaced_ladder(Node::kill, Node::start);
+}
+
+#[test]
+fn a_paused_node_climbs_no_ladder_that_has_ended_meanwhile() {
+    returns_to_a_replaced_ladder(Node::pause, Node::resume);
+}
+
+#[test]
+fn a_node_climbs_again_once_its_gateway_has_refilled_it() {
+    let network = Network::start("--nodes 2 --builders 1");
+    let (node, _gateway) = (&network[1], network.gateway(1.., 1));
+    let rungs = ladder(0);
+    node.call("submitladder", json!([[], hexes(&rungs), 1_000_000]));
+    until_first_refill(node);
+    node.kill();
+    node.start();
+    until("the climb", || {
+        network[0].mine_only([]);
+        network[0].holds([&rungs[2]])
+    });
+}
+
+/// The node cannot tell this from a gateway that is switched off, and then it must climb.
+#[test]
+#[should_panic(expected = "known bug cut-off-node-climbs-ended-ladders")]
+fn a_running_node_that_its_gateway_cannot_reach_climbs_no_ladder_that_has_ended() {
+    let network = Network::start("--nodes 3 --builders 1");
+    let ended = ladder(0);
+    // No gateway refills the first relay here, or a stall of the machine would make it wait for another.
+    for node in &network[1..] {
+        node.call("submitladder", json!([[], hexes(&ended), 50]));
+    }
+    network.gateway(2.., 1).call("abandonpackage", json!([id(&ended[0])]));
+    assert!(stays_low(&network, &ended), "known bug cut-off-node-climbs-ended-ladders");
+}

@@ -1,0 +1,26 @@
+//! Tells a node when it has been refilled. After a start or a pause it climbs no old ladder until then.
+
+use std::time::Duration;
+
+use serde_json::json;
+use tokio::time::{Instant, sleep};
+
+use crate::nodes::{Node, Standing};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+pub async fn run(node: Node) {
+    let mut released = None;
+    loop {
+        let is_new = |all: &[Standing]| all[node.index].identity != released;
+        let identity = node.nodes.until(is_new).await[node.index].identity;
+        // Only a comparison that begins now is sure to cover its absence.
+        node.until_compared(Instant::now()).await;
+        node.nodes.until(|all| all[node.index].is_current).await;
+        let params = json!([identity.map(|it| it.to_string())]);
+        match node.ask::<()>("setrefilled", params).await {
+            Ok(()) => released = identity,
+            Err(_) => sleep(RETRY_PAUSE).await,
+        }
+    }
+}
