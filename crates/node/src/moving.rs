@@ -2,6 +2,10 @@
 //!
 //! Once the chain has found a move good, the pool prepares for it in slices, and the node serves
 //! from the old tip meanwhile. Then both switch within one input, and the other parts are told.
+//!
+//! A deep reorganization takes the chain through stages, and reaches the other parts as one move all the
+//! same. Until then they stay on the old tip, which the chain can no longer answer for. So while it is
+//! [between tips](ferro_chain::Chain::is_between_tips) nothing is judged, restored or looked at.
 
 use std::sync::Arc;
 
@@ -11,6 +15,7 @@ use ferro_relay::Moment;
 use ferro_relay::blocks::Blocks;
 
 use crate::return_job::ReturnJob;
+use crate::saved::Joined;
 use crate::{Job, Node, Output};
 
 /// The preparing that is done in one turn, in the pool's steps: about 2 ms.
@@ -25,10 +30,11 @@ impl Node {
     pub(crate) fn handle_next_tip(&mut self, next: Arc<NextTip>) {
         self.next_tip = Some(next.clone());
         let change = next.change();
-        if change.disconnected.is_empty() {
-            return self.begin_move(None);
-        }
-        let reorganization = self.pool.reorganization(undone(change), contents(&change.connected));
+        let reorganization = match change.passed {
+            Some(_) => self.pool.deep_reorganization(undone(change)),
+            None if change.disconnected.is_empty() => return self.begin_move(None),
+            None => self.pool.reorganization(undone(change), contents(&change.connected)),
+        };
         let job = Job::Return(Box::new(ReturnJob { reorganization, next }));
         self.outputs.push_back(Output::Job(job));
     }
@@ -75,16 +81,18 @@ impl Node {
         }
         self.pool.tidy(TIDY_TXS);
         self.drop_passed_over();
-        let shared = |blocks: &[Arc<Block>]| blocks.iter().map(|it| it.clone() as _).collect();
+        let passed = change.passed.iter().flatten().map(|it| Joined::Stored(Arc::new(it.clone())));
+        let connected = change.connected.iter().map(|it| Joined::InMemory(it.clone()));
+        let joined = passed.chain(connected).collect();
         self.drive_saved(|saved, cx| {
-            saved.handle_tip_change(undone(change), shared(&change.connected), cx);
+            saved.handle_tip_change(undone(change), joined, cx);
         });
         self.intake.handle_tip_change();
         self.forks.handle_tip_change(is_reorganization);
         self.drive_gossip(|gossip, context| gossip.handle_tip_change(is_reorganization, context));
         let tip = self.chain.tip();
         let (height, hash) = (tip.height, tip.hash);
-        match (change.disconnected.len(), change.connected.len()) {
+        match (change.disconnected.len(), change.joined()) {
             (0, connected) => tracing::debug!(height, %hash, connected, "new tip"),
             (disconnected, connected) => {
                 tracing::info!(height, %hash, disconnected, connected, "reorganized");

@@ -97,6 +97,7 @@ impl fmt::Debug for ChainJob {
 
 /// A way from the present tip to a better one, to be tried on a copy of the coins.
 pub(super) struct Move {
+    pub(super) part: Part,
     pub(super) coins: Coins,
     /// From the tip down.
     pub(super) disconnect: Vec<BlockReader>,
@@ -112,6 +113,15 @@ pub(super) struct Move {
     pub(super) verifier: Arc<dyn Verifier>,
     /// Whether to give up the store if a body is lost.
     pub(super) is_last_try: bool,
+}
+
+/// What a move is to those who follow the chain.
+pub(super) enum Part {
+    Whole,
+    /// They hear nothing of it.
+    Stage,
+    /// It tells them of the blocks that stages have undone and connected, each list lowest first.
+    Report { undone: Vec<BlockReader>, passed: Vec<BlockReader> },
 }
 
 /// A block to connect.
@@ -163,8 +173,16 @@ impl Move {
             connected.push(block);
         }
         let steps = self.coins.unsaved[first_step..].to_vec();
-        let change = TipChange { disconnected, connected, prices };
-        let Self { destination: id, coins, hashes, median_times, .. } = self;
-        Ok(Done::FoundGood(Arc::new(NextTip { id, change, steps, coins, hashes, median_times })))
+        let Self { part, destination: id, coins, hashes, median_times, .. } = self;
+        let is_stage = matches!(part, Part::Stage);
+        let mut change = TipChange { disconnected, connected, prices, passed: None };
+        if let Part::Report { undone, passed } = part {
+            change.passed = Some(passed);
+            for reader in undone {
+                change.disconnected.push(Arc::new(UndoneBlock::new(reader)?.without_coins()));
+            }
+        }
+        let next = NextTip { id, is_stage, change, steps, coins, hashes, median_times };
+        Ok(Done::FoundGood(Arc::new(next)))
     }
 }

@@ -66,6 +66,8 @@ pub struct Chain {
     mover: Worker,
     /// Whether the latest move that was planned disconnects blocks and is not yet made.
     is_reorganizing: bool,
+    /// Where the tip was before the stages of a reorganization, until they have been reported.
+    left_tip: Option<HeaderId>,
     saving: Saving,
     pruning: Pruning,
     mending: Mending,
@@ -108,7 +110,7 @@ pub enum ChainEvent {
     Stranded,
 }
 
-/// One move of the tip. A reorganization is one move, unless it is too large to hold in memory.
+/// One move of the tip. A reorganization is one move, however large it is.
 #[derive(Clone, Debug)]
 pub struct TipChange {
     /// The blocks that left the chain, lowest first.
@@ -117,6 +119,16 @@ pub struct TipChange {
     pub connected: Vec<Arc<Block>>,
     /// What space cost in each of those.
     pub prices: Vec<BlockPrices>,
+    /// Present instead of those two if the chain went in stages: the blocks that joined it are then too many
+    /// for memory.
+    pub passed: Option<Vec<BlockReader>>,
+}
+
+impl TipChange {
+    /// How many blocks joined the chain.
+    pub fn joined(&self) -> usize {
+        self.passed.as_ref().map_or(self.connected.len(), Vec::len)
+    }
 }
 
 impl Chain {
@@ -150,6 +162,7 @@ impl Chain {
             released: Vec::new(),
             mover: Worker::Idle,
             is_reorganizing: false,
+            left_tip: None,
             saving: Saving::default(),
             pruning: Pruning::new(retention, pruned_height as u32),
             mending: Mending::default(),
@@ -218,7 +231,10 @@ impl Chain {
         match outcome.0 {
             Done::FoundGood(next) => {
                 self.mending.failed_moves = 0;
-                Some(ChainEvent::MoveReady(next))
+                if next.is_stage {
+                    self.move_tip(&next);
+                }
+                (!next.is_stage).then_some(ChainEvent::MoveReady(next))
             }
             Done::FoundInvalid(id, error) => {
                 self.mover = Worker::Idle;
@@ -302,7 +318,7 @@ impl Chain {
 
     /// Whether every block that could move the tip has been judged.
     pub fn is_settled(&self) -> bool {
-        self.best == self.tip_id() && self.mover != Worker::Busy
+        self.best == self.tip_id() && self.mover != Worker::Busy && !self.is_between_tips()
     }
 
     /// The block at `height` in the active chain.

@@ -1,7 +1,12 @@
 //! Planning a move of the tip, and making it once a job has found it good.
+//!
+//! A reorganization that is too large for one move goes in stages, through tips with less work. The
+//! chain makes those by itself, and offers none. It then offers one last move, which goes nowhere and
+//! reports the whole way.
 
-use super::job::{Arrival, Move, Work};
+use super::job::{Arrival, Move, Part, Work};
 use super::{Chain, HeaderId, NextTip, Worker};
+use crate::BlockReader;
 
 /// How much one move may hold in memory.
 #[derive(Clone, Copy)]
@@ -10,19 +15,47 @@ struct Budget {
     bytes: u64,
 }
 
-/// A reorganization within this is made in one move, so that no reader sees a tip with less work.
-/// It holds six ample blocks and the seven that replace them.
+/// A reorganization within this is made in one move, and readers are served meanwhile. It holds six
+/// ample blocks of ordinary payments, and the seven that replace them.
 const WHOLE_REORGANIZATION: Budget = Budget { blocks: 512, bytes: 1 << 30 };
 /// Any other way is taken in stages of this much, and at least one block.
 const STAGE: Budget = Budget { blocks: 64, bytes: 32 << 20 };
 
 impl Chain {
+    /// Whether the tip is at a stage of a reorganization, which nobody should be shown. Whatever follows the
+    /// chain is still on the tip that it left, and must not be judged against this one.
+    pub fn is_between_tips(&self) -> bool {
+        self.left_tip.is_some()
+    }
+
+    /// The height of the last tip that was no stage.
+    pub fn shown_height(&self) -> u32 {
+        self.height_of(self.left_tip.unwrap_or(self.tip_id()))
+    }
+
     pub(super) fn plan_move(&mut self) -> Option<Work> {
         let tip = self.tip_id();
-        if self.mover != Worker::Idle || self.best == tip || !self.has_room_to_move() {
+        if self.mover != Worker::Idle || self.is_settled() {
             return None;
         }
-        let fork = self.tree.fork(tip, self.best);
+        let is_fit_to_show = |id| id == self.best || self.height_of(id) > self.shown_height();
+        let plan = match self.left_tip {
+            Some(left_tip) if is_fit_to_show(tip) => self.report(left_tip),
+            _ if !self.has_room_to_move() => return None,
+            _ => {
+                let plan = self.next_move();
+                let is_stage = self.is_between_tips() || !is_fit_to_show(plan.destination);
+                Move { part: if is_stage { Part::Stage } else { Part::Whole }, ..plan }
+            }
+        };
+        self.mover = Worker::Busy;
+        self.is_reorganizing = !plan.disconnect.is_empty();
+        Some(Work::Move(Box::new(plan)))
+    }
+
+    /// As much of the way to the best block as fits in memory.
+    fn next_move(&self) -> Move {
+        let fork = self.tree.fork(self.tip_id(), self.best);
         let fork_height = self.height_of(fork);
         let leaving = &self.active[fork_height as usize + 1..];
         // One block more than any budget is enough to know that the way is too long.
@@ -33,19 +66,35 @@ impl Chain {
             way.truncate(self.blocks_within(&way, STAGE).max(1));
         }
         let (disconnect, connect) = way.split_at(leaving.len().min(way.len()));
+        self.move_of(disconnect, connect)
+    }
+
+    /// The move that ends a reorganization in stages.
+    fn report(&self, left_tip: HeaderId) -> Move {
+        let fork = self.tree.fork(left_tip, self.tip_id());
+        let readers = |end| self.tree.path(fork, end).iter().map(|id| self.body(*id)).collect();
+        let part = Part::Report { undone: readers(left_tip), passed: readers(self.tip_id()) };
+        Move { part, ..self.move_of(&[], &[]) }
+    }
+
+    fn body(&self, id: HeaderId) -> BlockReader {
+        self.reader(id).expect("every block on the way is stored")
+    }
+
+    fn move_of(&self, disconnect: &[HeaderId], connect: &[HeaderId]) -> Move {
         let kept = &self.active[..self.active.len() - disconnect.len()];
         let base = kept[kept.len() - 1];
 
-        let reader = |id: &HeaderId| self.reader(*id).expect("the way to the best block is stored");
         let arrival = |id: &HeaderId| Arrival {
             id: *id,
             tip: self.tip_at(*id),
-            reader: reader(id),
+            reader: self.body(*id),
             verified: self.held.get(id).map(|body| body.verified.clone()).unwrap_or_default(),
         };
-        let plan = Move {
+        Move {
+            part: Part::Whole,
             coins: self.coins.clone(),
-            disconnect: disconnect.iter().map(reader).collect(),
+            disconnect: disconnect.iter().map(|id| self.body(*id)).collect(),
             base: self.tip_at(base),
             hashes: kept.iter().map(|id| self.tree[*id].hash()).collect(),
             median_times: kept.iter().map(|id| self.tree[*id].median_time()).collect(),
@@ -54,16 +103,14 @@ impl Chain {
             block_vbytes: self.params.block_vbytes,
             verifier: self.verifier.clone(),
             is_last_try: self.mending.is_last_try(),
-        };
-        self.mover = Worker::Busy;
-        self.is_reorganizing = !plan.disconnect.is_empty();
-        Some(Work::Move(Box::new(plan)))
+        }
     }
 
     /// Makes the move that [`finish`](Self::finish) last offered.
     pub fn move_tip(&mut self, next: &NextTip) {
         assert_eq!(self.mover, Worker::Busy, "a move is made once");
-        self.active.truncate(self.active.len() - next.change.disconnected.len());
+        self.left_tip = next.is_stage.then(|| self.left_tip.unwrap_or(self.tip_id()));
+        self.active.truncate(self.height_of(self.tree.fork(self.tip_id(), next.id)) as usize + 1);
         let arriving = self.tree.path(self.tip_id(), next.id);
         for (id, prices) in arriving.into_iter().zip(&next.change.prices) {
             self.tree.set_prices(id, *prices);

@@ -12,6 +12,7 @@ use crate::{ChainView, Coin, Step, Tip};
 /// it is given to [`Chain::move_tip`](super::Chain::move_tip).
 pub struct NextTip {
     pub(super) id: HeaderId,
+    pub(super) is_stage: bool,
     pub(super) change: TipChange,
     pub(super) steps: Vec<Step>,
     /// With those steps on top.

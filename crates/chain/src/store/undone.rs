@@ -83,6 +83,12 @@ impl UndoneBlock {
         })
     }
 
+    /// Lets go of what only the coins need, once they no longer do. Its transactions can still be found.
+    pub(crate) fn without_coins(self) -> Self {
+        let spent_positions = PositionTable::with_capacity(0);
+        Self { output_counts: Vec::new(), spent: Vec::new(), spent_positions, ..self }
+    }
+
     /// Its hash.
     pub fn hash(&self) -> BlockHash {
         self.reader.hash()
@@ -129,7 +135,7 @@ impl UndoneTxs for UndoneBlock {
     }
 
     fn read(&self, positions: Range<u32>) -> Vec<Tx> {
-        self.reader.transactions(positions).unwrap_or_else(stop)
+        self.reader.read(positions)
     }
 
     fn find(&self, txid: &Txid) -> Option<Tx> {
@@ -139,6 +145,21 @@ impl UndoneTxs for UndoneBlock {
             found.is_some()
         });
         found
+    }
+}
+
+/// For going through a block that is not in memory. It has no index, and panics as [`UndoneBlock`] does.
+impl UndoneTxs for BlockReader {
+    fn tx_count(&self) -> u32 {
+        self.tx_count
+    }
+
+    fn read(&self, positions: Range<u32>) -> Vec<Tx> {
+        self.transactions(positions).unwrap_or_else(stop)
+    }
+
+    fn find(&self, txid: &Txid) -> Option<Tx> {
+        pieces(self.tx_count).find_map(|piece| self.read(piece).find(txid))
     }
 }
 

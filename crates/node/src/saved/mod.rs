@@ -88,7 +88,7 @@ pub use order::Stamp;
 use reconciler::{Checked, Reconciler};
 pub use record::{PackageId, RecordKind};
 use records::Records;
-use scanner::BlockContents;
+pub(crate) use scanner::Joined;
 use schedule::Schedule;
 pub use settings::SavedSettings;
 pub use status::{Builders, PackageState, PackageStatus};
@@ -157,7 +157,7 @@ impl Saved {
     pub(crate) fn handle_tip_change(
         &mut self,
         undone: Vec<Arc<dyn UndoneTxs>>,
-        connected: Vec<Arc<dyn BlockContents>>,
+        connected: Vec<Joined>,
         cx: &Context<'_>,
     ) {
         self.reconciler.ladders.set_height(cx.tip_height());

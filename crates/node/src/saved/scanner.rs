@@ -5,7 +5,7 @@
 //! Either is done in slices, and nothing waits for it: a look asks the chain, so it is right at any time.
 
 use std::cell::OnceCell;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use ferro_chain::{
@@ -25,12 +25,21 @@ const SLOTS_PER_TX: u64 = 16;
 /// A node that is catching up must not keep the whole chain. Beyond this the oldest blocks go, and a
 /// conflict in one that has not been read by then counts from a later block.
 const MAX_CONNECTED_TXS: usize = 500_000;
+/// The same bound for the conflicts that are kept from blocks on the disk.
+const MAX_RIVAL_BYTES: usize = 64 << 20;
 
 /// What is asked of a block.
 pub(crate) trait BlockContents: Send + Sync {
     fn txs(&self) -> &[Tx];
     fn find(&self, txid: &Txid) -> Option<&Tx>;
     fn spender(&self, coin: &OutPoint) -> Option<&Tx>;
+}
+
+/// A block that has joined the chain.
+pub(crate) enum Joined {
+    InMemory(Arc<dyn BlockContents>),
+    /// The stages of a deep reorganization went past it.
+    Stored(Arc<dyn UndoneTxs>),
 }
 
 /// The blocks that have lately joined or left the chain.
@@ -40,8 +49,11 @@ pub(super) struct BlockScanner {
     /// With their heights, lowest first.
     connected: VecDeque<(u32, Arc<dyn BlockContents>)>,
     connected_txs: usize,
+    /// What stored blocks spend of the records' coins, with the heights, and the size of all that.
+    rivals: BTreeMap<OutPoint, (u32, Tx)>,
+    rival_bytes: usize,
     undone: Vec<Arc<dyn UndoneTxs>>,
-    /// The last height that none of `undone` had.
+    /// The last height below all the blocks that it reads from the disk.
     fork_height: Option<u32>,
     recalled: Vec<Recalled>,
 }
@@ -62,6 +74,8 @@ enum Unread {
     Connected(Arc<dyn BlockContents>),
     /// It may have to be read from the disk.
     Undone(Arc<dyn UndoneTxs>),
+    /// A connected block that is on the disk, with its height.
+    Stored(u32, Arc<dyn UndoneTxs>),
     /// A connected block, for which the catalog is read.
     ByRecords(Arc<dyn BlockContents>),
 }
@@ -71,12 +85,13 @@ impl BlockScanner {
     pub(super) fn handle_tip_change(
         &mut self,
         undone: Vec<Arc<dyn UndoneTxs>>,
-        connected: Vec<Arc<dyn BlockContents>>,
+        connected: Vec<Joined>,
         tip_height: u32,
         records: &Records,
     ) {
         let fork_height = tip_height - connected.len() as u32;
-        if !undone.is_empty() {
+        if !undone.is_empty() || matches!(connected.first(), Some(Joined::Stored(_))) {
+            self.rivals.retain(|_, (height, _)| *height <= fork_height);
             self.fork_height = Some(self.fork_height.map_or(fork_height, |it| it.min(fork_height)));
             self.connected.retain(|(height, _)| *height <= fork_height);
             self.connected_txs = self.connected.iter().map(|(_, block)| block.txs().len()).sum();
@@ -86,6 +101,14 @@ impl BlockScanner {
             self.undone.push(block);
         }
         for (height, block) in (fork_height + 1..).zip(connected) {
+            let block = match block {
+                Joined::InMemory(block) => block,
+                Joined::Stored(block) => {
+                    let block = Unread::Stored(height, block);
+                    self.unread.push_back(Reading { block, position: 0 });
+                    continue;
+                }
+            };
             let has_few = has_few_open(records, &*block);
             let way = if has_few { Unread::ByRecords } else { Unread::Connected };
             self.unread.push_back(Reading { block: way(block.clone()), position: 0 });
@@ -106,7 +129,7 @@ impl BlockScanner {
         while let Some(Reading { block, position }) = self.unread.front_mut().filter(|_| room > 0) {
             let len = match block {
                 Unread::Connected(block) => block.txs().len(),
-                Unread::Undone(block) => block.tx_count() as usize,
+                Unread::Undone(block) | Unread::Stored(_, block) => block.tx_count() as usize,
                 Unread::ByRecords(_) => catalog.slot_count(),
             };
             let slice = *position..len.min(*position + room);
@@ -116,6 +139,16 @@ impl BlockScanner {
                 Unread::Undone(block) => {
                     let txs = block.read(slice.start as u32..slice.end as u32);
                     find(&txs, true, catalog, &mut wake);
+                }
+                Unread::Stored(height, block) => {
+                    let txs = block.read(slice.start as u32..slice.end as u32);
+                    for (coin, tx) in rivals_among(&txs, catalog) {
+                        if self.rival_bytes < MAX_RIVAL_BYTES {
+                            self.rival_bytes += tx.allocated_bytes();
+                            self.rivals.insert(coin, (*height, tx.clone()));
+                        }
+                    }
+                    find(&txs, false, catalog, &mut wake);
                 }
                 Unread::ByRecords(block) => {
                     let open =
@@ -134,8 +167,13 @@ impl BlockScanner {
         !self.unread.is_empty()
     }
 
+    /// Whether a look now could not say what has conflicted a record, because that is still on the disk.
+    pub(super) fn lacks_rivals(&self) -> bool {
+        self.unread.iter().any(|it| matches!(it.block, Unread::Stored(..)))
+    }
+
     pub(super) fn is_idle(&self) -> bool {
-        self.unread.is_empty() && self.connected.is_empty() && self.undone.is_empty()
+        self.unread.is_empty() && self.connected.is_empty() && self.fork_height.is_none()
     }
 
     /// The height of the lowest undone block that it may yet read.
@@ -178,7 +216,9 @@ impl BlockScanner {
 
     /// The recent transaction that spent `coin`, with its height.
     pub(super) fn spender(&self, coin: &OutPoint) -> Option<(u32, &Tx)> {
-        self.connected.iter().find_map(|(height, block)| Some((*height, block.spender(coin)?)))
+        let stored = || self.rivals.get(coin).map(|(height, tx)| (*height, tx));
+        let mut blocks = self.connected.iter();
+        blocks.find_map(|(height, block)| Some((*height, block.spender(coin)?))).or_else(stored)
     }
 }
 
@@ -204,6 +244,15 @@ fn find(txs: &[Tx], is_undone: bool, catalog: &Catalog, wake: &mut impl FnMut(Re
             wake(slot);
         }
     });
+}
+
+/// Those of `txs` that spend a record's coin and are in no record, each with that coin.
+fn rivals_among<'a>(txs: &'a [Tx], catalog: &Catalog) -> impl Iterator<Item = (OutPoint, &'a Tx)> {
+    let is_known = |subject| catalog.find(subject).next().is_some();
+    let spends = txs.iter().flat_map(|tx| tx.outpoints().map(move |coin| (coin, tx)));
+    spends.filter(move |(coin, tx)| {
+        is_known(Subject::Coin(*coin)) && !is_known(Subject::Tx(tx.txid()))
+    })
 }
 
 /// Whether `block` concerns a record. One that is not in memory is left to its look.

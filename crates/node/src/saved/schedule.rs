@@ -38,7 +38,7 @@ impl Schedule {
     /// what has confirmed, and act on the word of a stale tip.
     pub(super) fn run_slice(&mut self, reconciler: &mut Reconciler, cx: &mut Context<'_>) {
         read_blocks(reconciler, cx);
-        if !cx.is_ready {
+        if !cx.is_ready || reconciler.scanner.lacks_rivals() {
             return;
         }
         let now = cx.clock.now;
@@ -155,7 +155,7 @@ fn read_blocks(reconciler: &mut Reconciler, cx: &Context<'_>) {
     for slot in woken {
         reconciler.make_due(slot);
         // Its look is far off, and by then the height of a conflict would be forgotten.
-        if !cx.is_ready {
+        if !cx.is_ready && !reconciler.scanner.lacks_rivals() {
             _ = reconciler.records.get(slot).and_then(|record| reconciler.judge(slot, record, cx));
         }
     }

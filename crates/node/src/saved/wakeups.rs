@@ -15,8 +15,8 @@ use super::catalog::{RecordSlot, State};
 use super::context::Context;
 use super::event::EventKind;
 use super::reconciler::Reconciler;
-use super::scanner::BlockContents;
 use super::work_queue::Urgency;
+use super::scanner::Joined;
 
 /// After this many looks in a row that changed nothing, a record no longer answers each change at once.
 const PROMPT_WAKINGS: u8 = 4;
@@ -59,7 +59,7 @@ pub(super) fn pool_changed(reconciler: &mut Reconciler, change: &Change, pool: &
 pub(super) fn tip_changed(
     reconciler: &mut Reconciler,
     undone: Vec<Arc<dyn UndoneTxs>>,
-    connected: Vec<Arc<dyn BlockContents>>,
+    connected: Vec<Joined>,
     cx: &Context<'_>,
 ) {
     if !undone.is_empty() {

@@ -36,7 +36,13 @@ impl Pool {
         connected: Vec<BlockTxs>,
     ) -> Reorganization {
         let (limits, hasher) = (self.limits.clone(), self.lookup.scratch_hasher());
-        Reorganization { disconnected, connected, limits, hasher }
+        Reorganization { disconnected, connected: Some(connected), limits, hasher }
+    }
+
+    /// The same if the new blocks are too many for memory. The new chain is then asked about every undone
+    /// and every pooled transaction, and [`begin_tip_change`](Self::begin_tip_change) needs no blocks.
+    pub fn deep_reorganization(&self, disconnected: Vec<Arc<dyn UndoneTxs>>) -> Reorganization {
+        Reorganization { connected: None, ..self.reorganization(disconnected, Vec::new()) }
     }
 
     /// Starts to prepare for a new tip. `returning` is present if blocks are disconnected.

@@ -35,6 +35,8 @@ const LATE_SLICES: u32 = 8;
 
 pub(crate) struct Plan {
     is_reorganization: bool,
+    /// Whether every pooled transaction must be checked, because the new blocks will not be read.
+    lacks_blocks: bool,
     unix_s: u64,
     /// What has yet to be read: the new blocks, the undone transactions, and the pool's stripes.
     connected: VecDeque<BlockTxs>,
@@ -84,10 +86,11 @@ impl Plan {
     ) -> Self {
         Self {
             is_reorganization: returning.is_some(),
+            lacks_blocks: returning.as_ref().is_some_and(|it| it.lacks_blocks),
             unix_s,
             connected: connected.into(),
             position: 0,
-            undone: returning.unwrap_or_default().0.into_iter(),
+            undone: returning.unwrap_or_default().undone.into_iter(),
             next_stripe: 0,
             fates: Fates::default(),
             group_fates: Fates::default(),
@@ -196,13 +199,14 @@ impl Plan {
         RETURN_STEPS + tx.input_count() / 2
     }
 
-    /// Looks in one stripe of the pool for what may no longer be final or mature.
+    /// Looks in one stripe of the pool for what may no longer be valid.
     fn read_locks(&mut self, pool: &Pool, next: &dyn ChainView) -> usize {
         let (tip, mut steps) = (next.tip(), 2);
         for slot in pool.graph.stripe(self.next_stripe) {
             let Stored { tx, locks, .. } = pool.graph.payload(slot);
-            steps += usize::from(*locks != Locks::None);
+            steps += usize::from(*locks != Locks::None || self.lacks_blocks);
             let is_in_doubt = match locks {
+                _ if self.lacks_blocks => true,
                 Locks::None => false,
                 Locks::Absolute => rules::check_final(tx, &tip).is_err(),
                 Locks::Relative => true,

@@ -24,18 +24,26 @@ use crate::{Limits, policy};
 const LARGEST_GROUP_TXS: usize = 2_048;
 /// However small the pool, this much returns, and is then evicted by the exact rule.
 const LEAST_ROOM_VBYTES: u64 = if cfg!(test) { 100_000 } else { 32_000_000 };
+/// Of a branch of any length, this many unconfirmed transactions are considered, oldest first. That is twice
+/// what a builder's pool holds, and bounds the notes to a few hundred megabytes.
+const MOST_DEEP_TXS: usize = 4 << 20;
 
 /// The blocks that a reorganization exchanges, to be [run](Self::run) on any thread.
 pub struct Reorganization {
     pub(super) disconnected: Vec<Arc<dyn UndoneTxs>>,
-    pub(super) connected: Vec<BlockTxs>,
+    /// `None` if they are too many for memory.
+    pub(super) connected: Option<Vec<BlockTxs>>,
     pub(super) limits: Limits,
     pub(super) hasher: KeyedHasher,
 }
 
 /// The old branch's transactions that the new one lacks, parents first.
 #[derive(Default)]
-pub struct Returning(pub(super) Vec<Undone>);
+pub struct Returning {
+    pub(super) undone: Vec<Undone>,
+    /// Whether the pool will not be shown the new blocks.
+    pub(super) lacks_blocks: bool,
+}
 
 pub(super) enum Undone {
     /// Its signatures were checked in its block.
@@ -73,18 +81,21 @@ impl Reorganization {
     /// Checks the undone transactions against `next`, the chain at its new tip.
     pub fn run(self, next: &dyn ChainView) -> Returning {
         let room_vbytes = self.limits.ceiling_vbytes().max(LEAST_ROOM_VBYTES);
-        let reconfirmed = self.index_connected();
+        let (reconfirmed, lacks_blocks) = (self.index_connected(), self.connected.is_none());
+        let most_txs =
+            (self.tx_count() as usize).min(if lacks_blocks { MOST_DEEP_TXS } else { usize::MAX });
         let unconfirmed = || {
             let is_reconfirmed = |tx: &Tx| {
                 let is_it = |other: &&Tx| other.txid() == tx.txid();
                 reconfirmed.find(self.hasher.hash(&tx.txid()), is_it).is_some()
+                    || lacks_blocks && next.confirmed_height(&tx.txid()).is_some()
             };
             let blocks = self.disconnected.iter();
             let txs =
                 blocks.flat_map(|it| it.pieces().into_iter().flat_map(|piece| it.read(piece)));
-            txs.filter(move |tx| !is_reconfirmed(tx))
+            txs.filter(move |tx| !is_reconfirmed(tx)).take(most_txs)
         };
-        let mut notes = Notes::new(self.tx_count() as usize, self.hasher.clone());
+        let mut notes = Notes::new(most_txs, self.hasher.clone());
         let (mut held, mut vbytes) = (Some(Vec::new()), 0);
         for tx in unconfirmed() {
             notes.add(&tx, &self.limits, next);
@@ -98,19 +109,20 @@ impl Reorganization {
             true => Undone::Returns { tx, fee_sat: note.feerate.fee as u64, locks: note.locks },
             false => Undone::Lost { txid: note.txid, outputs: note.outputs },
         };
-        Returning(match held {
+        let undone = match held {
             Some(txs) => list.into_iter().zip(txs).map(undone).collect(),
             None => {
                 keep_best(&mut list, &spends, room_vbytes);
                 list.into_iter().zip(unconfirmed()).map(undone).collect()
             }
-        })
+        };
+        Returning { undone, lacks_blocks }
     }
 
     fn index_connected(&self) -> ShardedTable<&Tx> {
         let hash = |tx: &&Tx| self.hasher.hash(&tx.txid());
         let mut table = ShardedTable::new();
-        for tx in self.connected.iter().flat_map(|block| prefetch::with_ids(txs_of(block))) {
+        for tx in self.connected.iter().flatten().flat_map(|block| prefetch::with_ids(txs_of(block))) {
             table.insert_unique(hash(&tx), tx, hash);
         }
         table
@@ -219,7 +231,7 @@ impl fmt::Debug for Reorganization {
 
 impl fmt::Debug for Returning {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Returning({} transactions)", self.0.len())
+        write!(f, "Returning({} transactions)", self.undone.len())
     }
 }
 
