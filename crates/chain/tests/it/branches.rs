@@ -11,7 +11,7 @@ use crate::rig::{Rig, spend};
 fn moves(events: Vec<ChainEvent>) -> Vec<(usize, usize)> {
     let changes = events.into_iter().filter_map(|event| match event {
         ChainEvent::MoveReady(next) => {
-            Some((next.change().disconnected.len(), next.change().connected.len()))
+            Some((next.change().disconnected.len(), next.change().joined()))
         }
         _ => None,
     });
@@ -43,8 +43,20 @@ fn a_reorganization_too_deep_for_memory_goes_in_stages() {
     rig.branch(genesis, 300);
     rig.settle();
     let rival = rig.branch(genesis, 301);
-    let moves = moves(rig.settle());
-    assert!(moves.len() > 1 && moves.iter().all(|(down, up)| down + up <= 512), "{moves:?}");
+    let (mut events, mut stages) = (Vec::new(), 0);
+    while let Some(job) = rig.chain.poll_job() {
+        let from = rig.chain.tip_id();
+        events.extend(rig.chain.finish_and_move(job.run()));
+        let (tree, to) = (rig.chain.tree(), rig.chain.tip_id());
+        assert!(
+            tree.path(tree.fork(from, to), from).len() + tree.path(tree.fork(from, to), to).len()
+                <= 512
+        );
+        stages += usize::from(rig.chain.is_between_tips());
+        assert!(rig.chain.is_between_tips() || rig.chain.tip().height >= 300);
+    }
+    assert!(stages > 1);
+    assert_eq!(moves(events), [(300, 301)]);
     assert_eq!(rig.tip(), rival);
 }
 
