@@ -41,7 +41,7 @@ impl Node {
     /// Whether the node may answer about the chain and the pool: it has heard from a peer, if it
     /// has any configured, and has caught up with what its peers have shown. Once true, it stays.
     pub fn is_ready(&self) -> bool {
-        self.following.is_ready
+        self.following.is_ready && !self.chain.is_between_tips()
     }
 
     /// Gives the block protocol an input, and acts on what that changed.
@@ -122,7 +122,7 @@ impl Node {
                 self.following.is_ready = true;
             }
         }
-        if self.following.is_ready {
+        if self.is_ready() {
             look_at = look_at.min(self.advance_orders(blocks_until.is_some()));
         }
         self.following.look_at = look_at;
@@ -131,7 +131,7 @@ impl Node {
         let is_in_doubt = self.orders.has_untrusted_block();
         let best = if is_in_doubt { self.chain.tip_id() } else { self.chain.best_block() };
         self.with_blocks(|blocks, context| blocks.announce(best, context));
-        if self.following.is_ready {
+        if self.is_ready() {
             self.with_blocks(Blocks::announce_caught_up);
             let rivals = self.blocks.rivals(&self.chain, now);
             self.forks.follow(&rivals, &self.chain, |block| self.blocks.arrived(block));

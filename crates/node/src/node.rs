@@ -38,6 +38,8 @@ pub struct Node {
     pub(crate) pool: Pool,
     /// The tip that the chain and the pool are about to move to.
     pub(crate) next_tip: Option<Arc<NextTip>>,
+    /// Writes and signature checks that ended while the chain was between tips. No new ones start meanwhile.
+    postponed: VecDeque<Input>,
     pub(crate) intake: Intake,
     pub(crate) forks: Forks,
     pub(crate) gossip: Gossip,
@@ -130,6 +132,7 @@ impl Node {
             pool,
             next_tip: None,
             fronting: Fronting::default(),
+            postponed: VecDeque::new(),
             gossip: Gossip::new(settings.gossip, orders.can_sign(), seeds.random(), clock.now),
             blocks: Blocks::new(&chain, seeds.random()),
             chain,
@@ -153,6 +156,20 @@ impl Node {
     pub fn handle(&mut self, clock: Clock, input: Input) {
         self.notice_pause(clock.now);
         self.clock = clock;
+        let needs_chain =
+            matches!(input, Input::Written(..) | Input::JobDone(JobOutcome::Verified(_)));
+        if needs_chain && self.chain.is_between_tips() {
+            return self.postponed.push_back(input);
+        }
+        self.dispatch(input);
+        while !self.chain.is_between_tips()
+            && let Some(input) = self.postponed.pop_front()
+        {
+            self.dispatch(input);
+        }
+    }
+
+    fn dispatch(&mut self, input: Input) {
         match input {
             Input::Timer => self.handle_timeout(),
             Input::LinkUp { link, peer, address } => self.handle_link_up(link, peer, address),
@@ -187,13 +204,14 @@ impl Node {
     /// When the node next wants an [`Input::Timer`]. A moment that has passed means that it has
     /// work left, and is only giving other inputs a turn.
     pub fn poll_timeout(&self) -> Moment {
+        let saved_at = self.saved.poll_timeout(self.is_ready(), self.chain.tip().height);
+        let judging_at = self.intake.poll_timeout().min(saved_at);
         self.peers
             .poll_timeout()
             .min(self.poll_chain_timeout())
             .min(self.poll_move_timeout())
-            .min(self.intake.poll_timeout())
+            .min(if self.chain.is_between_tips() { Moment::NEVER } else { judging_at })
             .min(self.poll_pool_timeout())
-            .min(self.saved.poll_timeout(self.is_ready(), self.chain.tip().height))
             .min(self.poll_courier_timeout())
             .min(self.poll_pulse_timeout())
     }
@@ -217,10 +235,15 @@ impl Node {
         self.handle_chain_timeout();
         self.advance_move();
         self.publish_pool_changes();
-        self.handle_intake_timeout();
-        self.publish_pool_changes();
+        let is_in_step = !self.chain.is_between_tips();
+        if is_in_step {
+            self.handle_intake_timeout();
+            self.publish_pool_changes();
+        }
         self.handle_pool_timeout();
-        self.drive_saved(Saved::handle_timeout);
+        if is_in_step {
+            self.drive_saved(Saved::handle_timeout);
+        }
         self.handle_courier_timeout();
     }
 

@@ -49,8 +49,8 @@ impl Node {
     }
 
     pub(crate) fn poll_pool_timeout(&self) -> Moment {
-        let has_work =
-            self.pool.wants_restore() || self.pool.wants_to_drop() || !self.pool.is_optimal();
+        let wants_restore = self.pool.wants_restore() && !self.chain.is_between_tips();
+        let has_work = wants_restore || self.pool.wants_to_drop() || !self.pool.is_optimal();
         if has_work { Moment::START } else { self.gossip.poll_timeout() }
     }
 
@@ -62,7 +62,9 @@ impl Node {
 
     /// Lets back in what the last input freed, and tells the other parts of every change.
     pub(crate) fn publish_pool_changes(&mut self) {
-        self.pool.restore(&self.chain, self.clock.unix_s().into());
+        if !self.chain.is_between_tips() {
+            self.pool.restore(&self.chain, self.clock.unix_s().into());
+        }
         let changes = self.pool.drain_changes();
         for batch in changes.chunks(prefetch::BATCH) {
             let txs =

@@ -100,7 +100,9 @@ impl Node {
 
     /// Does what the saved packages asked for. Gossip must have seen the pool's changes.
     pub(crate) fn apply_saved_effects(&mut self) {
-        while let Some((loser, txs)) = self.gossip.poll_rival() {
+        while !self.chain.is_between_tips()
+            && let Some((loser, txs)) = self.gossip.poll_rival()
+        {
             self.drive_saved(|saved, cx| saved.handle_rival(loser, txs, cx));
         }
         self.saved.drain_outputs(&mut self.outputs);

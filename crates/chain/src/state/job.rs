@@ -74,7 +74,11 @@ impl ChainJob {
         match &self.0 {
             Work::Move(plan) => {
                 let arriving = plan.connect.iter().map(|arrival| &arrival.reader);
-                plan.disconnect.iter().chain(arriving).map(|body| u64::from(body.tx_count)).sum()
+                let leaving = match &plan.part {
+                    Part::Report { undone, .. } => undone,
+                    Part::Whole | Part::Stage => &plan.disconnect,
+                };
+                leaving.iter().chain(arriving).map(|body| u64::from(body.tx_count)).sum()
             }
             Work::Save(_, commit) => {
                 commit.steps.iter().map(|step| u64::from(step.tx_count())).sum()
@@ -121,7 +125,10 @@ pub(super) enum Part {
     /// They hear nothing of it.
     Stage,
     /// It tells them of the blocks that stages have undone and connected, each list lowest first.
-    Report { undone: Vec<BlockReader>, passed: Vec<BlockReader> },
+    Report {
+        undone: Vec<BlockReader>,
+        passed: Vec<BlockReader>,
+    },
 }
 
 /// A block to connect.

@@ -28,9 +28,9 @@ impl Chain {
         self.left_tip.is_some()
     }
 
-    /// The height of the last tip that was no stage.
-    pub fn shown_height(&self) -> u32 {
-        self.height_of(self.left_tip.unwrap_or(self.tip_id()))
+    /// The last tip that was no stage.
+    pub fn shown_tip(&self) -> HeaderId {
+        self.left_tip.unwrap_or(self.tip_id())
     }
 
     pub(super) fn plan_move(&mut self) -> Option<Work> {
@@ -38,7 +38,8 @@ impl Chain {
         if self.mover != Worker::Idle || self.is_settled() {
             return None;
         }
-        let is_fit_to_show = |id| id == self.best || self.height_of(id) > self.shown_height();
+        let shown_height = self.height_of(self.shown_tip());
+        let is_fit_to_show = |id| id == self.best || self.height_of(id) > shown_height;
         let plan = match self.left_tip {
             Some(left_tip) if is_fit_to_show(tip) => self.report(left_tip),
             _ if !self.has_room_to_move() => return None,
@@ -109,7 +110,7 @@ impl Chain {
     /// Makes the move that [`finish`](Self::finish) last offered.
     pub fn move_tip(&mut self, next: &NextTip) {
         assert_eq!(self.mover, Worker::Busy, "a move is made once");
-        self.left_tip = next.is_stage.then(|| self.left_tip.unwrap_or(self.tip_id()));
+        self.left_tip = next.is_stage.then(|| self.shown_tip());
         self.active.truncate(self.height_of(self.tree.fork(self.tip_id(), next.id)) as usize + 1);
         let arriving = self.tree.path(self.tip_id(), next.id);
         for (id, prices) in arriving.into_iter().zip(&next.change.prices) {

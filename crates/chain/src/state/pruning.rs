@@ -64,7 +64,8 @@ impl Chain {
         let Pruning { retention, wanted_height, needed_height, .. } = self.pruning;
         let (tip, mut pruned) = (self.tip_id(), Vec::new());
         // A reorganization, running or due, may need any body that is left.
-        let may_turn_back = self.is_reorganizing || self.is_between_tips() || self.decision.is_some();
+        let may_turn_back =
+            self.is_reorganizing || self.is_between_tips() || self.decision.is_some();
         if !self.is_pruning() || may_turn_back || !self.tree.leads_to(tip, self.best) {
             return pruned;
         }

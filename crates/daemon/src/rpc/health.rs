@@ -39,7 +39,7 @@ pub(super) async fn report(State(backend): State<Backend>) -> (StatusCode, Json<
 /// What an operator should hear about. `getblockchaininfo` and `getnetworkinfo` show these too.
 pub(super) fn warnings(node: &Node) -> Vec<&'static str> {
     let (chain, peers) = (node.chain(), node.peers());
-    let tip = &chain.tree()[chain.tip_id()];
+    let tip = &chain.tree()[chain.shown_tip()];
     let now_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
     let age_s = |unix_s: u32| now_s.saturating_sub(unix_s.into());
     let tip_age_s = age_s(tip.header().header().time);

@@ -69,10 +69,11 @@ impl Node {
 
     /// Takes in the prices of new blocks. It comes before the pool's own change of tip, which evicts.
     pub(crate) fn follow_prices(&mut self, change: &TipChange) {
-        let first_height = self.chain.tip().height + 1 - change.connected.len() as u32;
-        for ((block, &prices), height) in
-            change.connected.iter().zip(&change.prices).zip(first_height..)
-        {
+        let heights = (0..=self.chain.tip().height).rev();
+        let joined: Vec<_> =
+            heights.zip(self.chain.recent_prices()).take(change.joined()).collect();
+        for (height, prices) in joined.into_iter().rev() {
+            let block = &self.chain.tree()[self.chain.active_at(height).expect("it has joined")];
             // A builder will mine what it holds, whatever other builders do.
             if !self.is_builder() {
                 let unix_s = block.header().header().time.min(self.clock.unix_s()).into();
@@ -85,7 +86,7 @@ impl Node {
             }
             self.pool.note_block_price(prices.price);
         }
-        self.going.handle_tip_change(change.connected.len(), self.chain.recent_prices());
+        self.going.handle_tip_change(change.joined(), self.chain.recent_prices());
         self.reporter.handle_block();
     }
 }

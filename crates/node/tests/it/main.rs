@@ -1,6 +1,7 @@
 //! Tests of whole nodes, through their inputs and outputs alone.
 
 mod blame;
+mod deep_reorganizations;
 mod failing_disk;
 mod fallback;
 mod islands;

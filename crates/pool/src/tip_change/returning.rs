@@ -122,7 +122,9 @@ impl Reorganization {
     fn index_connected(&self) -> ShardedTable<&Tx> {
         let hash = |tx: &&Tx| self.hasher.hash(&tx.txid());
         let mut table = ShardedTable::new();
-        for tx in self.connected.iter().flatten().flat_map(|block| prefetch::with_ids(txs_of(block))) {
+        for tx in
+            self.connected.iter().flatten().flat_map(|block| prefetch::with_ids(txs_of(block)))
+        {
             table.insert_unique(hash(&tx), tx, hash);
         }
         table

@@ -19,9 +19,10 @@ use ferro_chain::{ChainView, MemoryView, OutPoint, StandInVerifier, Tx, Txid};
 use ferro_pool::{Accepted, FeeRate, Limits, Options, Pool, Refusal};
 use ferro_relay::{Clock, Moment};
 
+use super::scanner::BlockContents;
 use super::{
-    BlockContents, Coming, Context, Event, MemorySaved, PackageState, PackageStatus, Request,
-    Saved, SavedSettings, Sequence, Stamp, Submission,
+    Coming, Context, Event, Joined, MemorySaved, PackageState, PackageStatus, Request, Saved,
+    SavedSettings, Sequence, Stamp, Submission,
 };
 use crate::{CallId, Output, Reply, StorageError, Write};
 
@@ -147,15 +148,14 @@ impl Rig {
         let mut undone: Vec<Vec<Tx>> = (0..depth).filter_map(|_| self.chain.disconnect()).collect();
         undone.reverse();
         blocks.iter().for_each(|block| self.chain.connect(block));
-        let shared =
-            |blocks: &[Vec<Tx>]| blocks.iter().map(|it| Arc::new(it.clone()) as _).collect();
+        let joined = blocks.iter().map(|it| Joined::InMemory(Arc::new(it.clone()))).collect();
         let [old, new] =
             [&undone[..], blocks].map(|it| Vec::from_iter(it.iter().map(Vec::as_slice)));
         self.with(|saved, cx| {
             cx.pool.note_block_price(cx.pool.limits().min_relay_feerate());
             cx.pool.apply_tip_change(&old, &new, cx.chain, 0);
             let undone = undone.iter().map(|txs| Arc::new(txs.clone()) as _).collect();
-            saved.handle_tip_change(undone, shared(blocks), cx);
+            saved.handle_tip_change(undone, joined, cx);
         });
     }
 

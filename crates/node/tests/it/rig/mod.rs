@@ -153,6 +153,12 @@ impl Rig {
         self.replies.remove(at.expect("the reply comes at once")).expect("it was found").1
     }
 
+    /// Ends a host's oldest write at once, ahead of all other inputs.
+    pub fn finish_write(&mut self, host: usize) {
+        let written = self.hosts[host].saved.finish();
+        self.deliver(host, written);
+    }
+
     /// Gives one node one input, unless nothing happens by `end`. Returns which node it was.
     pub fn turn(&mut self, end: Moment) -> Option<usize> {
         let next = self.inbox.iter().position(|(host, _)| !self.hosts[*host].is_paused);
