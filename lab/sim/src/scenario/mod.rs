@@ -8,6 +8,7 @@ mod reorg;
 mod sieges;
 mod splits;
 mod storms;
+mod web;
 
 use self::faults::Faults;
 use self::full_pools::FullPools;

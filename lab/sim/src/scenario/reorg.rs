@@ -7,6 +7,7 @@ use ferro_chain::{BlockHash, ChainView, Script as Payout, Tx};
 use ferro_node::{BlockCall, Call, Node};
 
 use super::Script;
+use super::web::Web;
 use crate::engine::Probe;
 use crate::network::Network;
 use crate::stage::Stage;
@@ -25,13 +26,14 @@ const EARLIER_TRAFFIC_S: f64 = 20.0 / 3.0;
 const EARLIER_SAT_PER_VBYTE: u64 = 10;
 const SPREADING: Duration = Duration::from_secs(30);
 
-/// By default, the first six blocks of the run are undone as soon as they are made.
+/// By default, the first six blocks of the run are undone a second after they are made, under a [`Web`].
 #[derive(Default)]
 pub(super) struct Reorg {
     is_of_earlier_blocks: bool,
     /// Each is spent once in the old branch, with a child, and once in the new.
     contested: Vec<Utxo>,
     first_height: u32,
+    web: Web,
     undone: Option<Undone>,
 }
 
@@ -70,9 +72,11 @@ impl Script for Reorg {
             for package in self.contest_coins(stage) {
                 stage.submit(stage.wallet_nodes[0], &package);
             }
+            self.web = Web::start(stage);
         } else if self.undone.is_none() && is_due {
-            self.undone = self.undo(stage);
+            self.undone = self.web.join(stage).then(|| self.undo(stage)).flatten();
         } else if let Some(undone) = self.undone.as_mut().filter(|undone| !undone.has_spread) {
+            self.web.bump(stage);
             undone.has_spread =
                 stage.network.running_builders().all(|(_, node)| has_left(node, undone.hash));
             if undone.has_spread {
