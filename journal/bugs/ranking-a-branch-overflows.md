@@ -1,11 +1,23 @@
 # ranking-a-branch-overflows
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** crash or hang
 - **Cases:** none
-- **Tests:** none
+- **Tests:** `ranking_an_old_branch_survives_large_fees`
 
-## Known issue
+## How it showed
 
-It takes 210 million coins of fees.
+The node stopped with an overflow, in a reorganization of more than its pool holds, whose old branch had 210,000,000 coins of fees under a ladder of diamonds.
+
+## Cause
+
+The ranking counts a descendant once for each way to it, and bounded only the sum of the sizes.
+
+## Fix
+
+A sum of fees that would overflow is not made.
+
+## Cost
+
+None.

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use ferro_chain::rules::{MAX_MONEY_SAT, output_total_sat};
 use ferro_chain::wallet::{TxBuilder, Utxo};
-use ferro_chain::{Block, BlockError, BuilderKey, ChainParams, ChainView, Draft, Tx};
+use ferro_chain::{Block, BlockError, BuilderKey, ChainParams, ChainView, Draft, Script, Tx};
 
 use crate::rig::{Rig, child_of, spend};
 
@@ -113,4 +114,14 @@ fn only_builders_sign_and_time_only_has_to_pass_the_median() {
         rig.chain.reader(rig.chain.active_at(0).unwrap()).unwrap().block().unwrap().hash(),
         Block::genesis().hash()
     );
+}
+
+#[test]
+fn a_block_is_valid_whatever_its_fees_add_up_to() {
+    let rig = Rig::new();
+    let (parent, payout) = (rig.chain.tip(), Script::faucet());
+    let fee_sat = 2 * MAX_MONEY_SAT;
+    let draft = Draft { parent, unix_s: 0, txs: Vec::new(), fee_sat, payout, extra_nonce: 0 };
+    let block = draft.assemble(&rig.key).unwrap();
+    assert_eq!(output_total_sat(block.outline().coinbase()), Ok(MAX_MONEY_SAT));
 }

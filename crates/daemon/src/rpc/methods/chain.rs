@@ -293,7 +293,9 @@ fn waitfornewblock(args: &Args) -> Result<Plan, RpcError> {
 }
 
 pub(super) async fn until_tip_leaves(backend: &Backend, known: BlockHash) -> Result<(), RpcError> {
-    while backend.node.read(|node| node.chain().tip().hash).await? == known {
+    while backend.node.read(|node| node.chain().tree()[node.chain().shown_tip()].hash()).await?
+        == known
+    {
         tokio::time::sleep(LONG_POLL_STEP).await;
     }
     Ok(())
