@@ -15,8 +15,8 @@ use super::catalog::{RecordSlot, State};
 use super::context::Context;
 use super::event::EventKind;
 use super::reconciler::Reconciler;
-use super::work_queue::Urgency;
 use super::scanner::Joined;
+use super::work_queue::Urgency;
 
 /// After this many looks in a row that changed nothing, a record no longer answers each change at once.
 const PROMPT_WAKINGS: u8 = 4;

@@ -26,7 +26,7 @@ const EARLIER_TRAFFIC_S: f64 = 20.0 / 3.0;
 const EARLIER_SAT_PER_VBYTE: u64 = 10;
 const SPREADING: Duration = Duration::from_secs(30);
 
-/// By default, the first six blocks of the run are undone a second after they are made, under a [`Web`].
+/// By default, the first six blocks of the run are undone just after they are made, under a [`Web`].
 #[derive(Default)]
 pub(super) struct Reorg {
     is_of_earlier_blocks: bool,

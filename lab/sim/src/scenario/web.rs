@@ -12,7 +12,7 @@ use crate::stage::Stage;
 const TRAFFIC_S: f64 = 1.0;
 /// The bumps for each payment of the traffic: 500 a second at peak.
 const BUMP_SHARE: f64 = 1.0 / 6.0;
-const SPREADING: Duration = Duration::from_secs(1);
+const SPREADING: Duration = Duration::from_millis(500);
 const FEE_SAT: u64 = 5_000;
 
 /// The default has no payments.
