@@ -50,7 +50,7 @@ pub async fn run(config: Config, stopping: CancellationToken) -> io::Result<()> 
     })?;
     let authenticator = Authenticator::new(&Auth::Password(config.auth.clone()))?;
     let nodes = Nodes::new(&config).map_err(io::Error::other)?;
-    let (stamps, events) = (Arc::new(Stamps::default()), Arc::new(Events::default()));
+    let (stamps, events) = (Arc::new(Stamps::new()), Arc::new(Events::default()));
 
     let mut tasks = JoinSet::new();
     for node in nodes.all() {

@@ -56,11 +56,12 @@ struct Entry {
 
 pub async fn run(nodes: Nodes, stamps: Arc<Stamps>) {
     let mut repairs: Vec<Option<JoinHandle<()>>> = nodes.all().map(|_| None).collect();
-    let (mut horizon, mut differed) = (stamps.take(0), false);
+    let (mut horizon, mut differed) = (stamps.take(0, &Default::default()).unix_us, false);
     let mut horizon_at = Instant::now();
     loop {
         // Changes that were stamped since the last survey may still be on their way.
-        let before_stamp = std::mem::replace(&mut horizon, stamps.take(0));
+        let before_stamp =
+            std::mem::replace(&mut horizon, stamps.take(0, &Default::default()).unix_us);
         let since = std::mem::replace(&mut horizon_at, Instant::now());
         let all = nodes.standings();
         let (count, differs, surveyed) = survey(&nodes, &all, before_stamp).await;

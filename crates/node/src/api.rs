@@ -18,8 +18,8 @@ use ferro_relay::{Contact, LinkAction, LinkId, NodeId};
 use crate::return_job::ReturnJob;
 use crate::storage::{StorageError, Write, WriteId};
 use crate::{
-    AbandonError, Assembly, BadLadder, BatchId, BlockCall, BlockRefusal, Event, Import,
-    ImportOutcome, LadderSubmission, LadderVerdict, PackageStatus, Stamp, Submission,
+    AbandonError, Assembly, BadLadder, BatchId, BlockCall, BlockRefusal, Event, GivenStamp, Import,
+    ImportOutcome, LadderSubmission, LadderVerdict, Mark, PackageStatus, Stamp, Submission,
 };
 
 /// Something that happened.
@@ -96,7 +96,7 @@ pub enum Call {
     /// Stop saving every package that holds this txid. Pools keep them.
     Abandon(Txid),
     /// A `Submit`, `Ladder` or `Abandon` with the caller's stamp, in place of the node's own clock.
-    Stamped(Stamp, Box<Call>),
+    Stamped(GivenStamp, Box<Call>),
     /// A call that saves, and that gets the answer which it would get after the earlier calls of its
     /// batch have had theirs. They may share a sync all the same.
     Batched(BatchId, Box<Call>),
@@ -125,8 +125,9 @@ pub enum Reply {
     /// The call has had no effect, but the disk holds a write of it that it will not give back. If
     /// the node is restarted before the disk recovers, the call may turn out to have succeeded.
     InDoubt(StorageError),
-    /// A stamped call has met a record with this stamp, which is not earlier. It had no effect.
-    LaterStamp(Stamp),
+    /// A stamped call has met records that it has not seen, and had no effect. Here is their highest
+    /// stamp, and if the call has a mark, what they have seen.
+    LaterStamp(Stamp, Vec<Mark>),
     /// A record could not be read, or an import could not be saved. The call had no effect.
     StorageFailed(StorageError),
     /// The verdict on a package. One that was submitted and accepted is on disk.

@@ -34,10 +34,10 @@ pub use node::{Disk, DiskError, Node};
 pub use prices::{Confidence, estimate_feerate};
 pub use return_job::ReturnJob;
 pub use saved::{
-    AbandonError, BadLadder, BatchId, Builders, Digests, Ending, Event, EventKind, Export, Import,
-    ImportOutcome, LadderPosition, LadderSubmission, LadderVerdict, Listed, Listing, LoadError,
-    MemorySaved, PackageId, PackageState, PackageStatus, Query, RecordKind, SavedReader,
-    SavedSettings, SavedStats, Stamp, Submission,
+    AbandonError, BadLadder, BatchId, Builders, Digests, Ending, Event, EventKind, Export,
+    GivenStamp, Import, ImportOutcome, LadderPosition, LadderSubmission, LadderVerdict, Listed,
+    Listing, LoadError, Mark, MemorySaved, PackageId, PackageState, PackageStatus, Query,
+    RecordKind, SavedReader, SavedSettings, SavedStats, Stamp, Submission,
 };
 pub use settings::{ChainSettings, Settings};
 pub use storage::{StorageError, Write, WriteId};

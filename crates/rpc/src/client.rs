@@ -20,8 +20,9 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
+use crate::stamp::{SEEN_HEADER, STAMP_HEADER, Stamp};
 use crate::text::{Budget, NO_ROOM};
-use crate::{CLOCK_HEADER, Identity, NODE_HEADER, STAMP_HEADER};
+use crate::{CLOCK_HEADER, Identity, NODE_HEADER};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 /// Short, so that we close an idle connection before the node does and no call races the close.
@@ -86,7 +87,7 @@ impl Client {
     /// As [`batch`](Self::batch), with the first call's stamp if the node is not to choose it.
     pub async fn stamped_batch<'a, P: Serialize>(
         &self,
-        stamp: Option<u64>,
+        stamp: Option<&Stamp>,
         calls: impl IntoIterator<Item = (&'a str, P)>,
     ) -> Result<Replies, CallError> {
         let calls = calls.into_iter().enumerate();
@@ -95,8 +96,10 @@ impl Client {
         if calls.is_empty() {
             return Ok(Replies::default());
         }
-        let request = Request::post(self.url.clone());
-        let request = stamp.into_iter().fold(request, |it, stamp| it.header(STAMP_HEADER, stamp));
+        let mut request = Request::post(self.url.clone());
+        if let Some(Stamp { unix_us, marks }) = stamp {
+            request = request.header(STAMP_HEADER, *unix_us).header(SEEN_HEADER, marks.to_string());
+        }
         let response = self.send(request, serde_json::to_vec(&calls)?).await?;
         let mut replies: Vec<Reply> = serde_json::from_slice(response.body())?;
         replies.sort_by_key(|reply| reply.id);

@@ -17,14 +17,12 @@ mod identity;
 pub mod requests;
 pub mod server;
 mod stalls;
+pub mod stamp;
 mod strangers;
 pub mod text;
 
 pub use identity::Identity;
 
-/// A request's header that gives the stamp of its first call, in microseconds since 1970. Each
-/// later call of a batch is stamped one higher.
-pub const STAMP_HEADER: &str = "ferro-stamp";
 /// A reply's header that gives the node's clock, in microseconds since 1970.
 pub const CLOCK_HEADER: &str = "ferro-clock";
 /// A reply's header that gives the node's [`Identity`].

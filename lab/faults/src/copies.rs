@@ -44,8 +44,8 @@ pub(crate) async fn run(witness: &Arc<Witness>, duration: Duration, seed: u64) {
 async fn call_out_of_order(witness: &Witness, channel: &Fight) -> Option<()> {
     let (node, package) = (channel.home, channel.close(0, 1, FEE_SAT));
     let (txid, stamp) = (package[1].txid(), UNIX_EPOCH.elapsed().ok()?.as_micros() as u64);
-    let call = async |stamp, call| {
-        let replies = witness.nodes[node].client.stamped_batch(Some(stamp), [call]).await;
+    let call = async |stamp: u64, call| {
+        let replies = witness.nodes[node].client.stamped_batch(Some(&stamp.into()), [call]).await;
         match replies.ok()?.replies.pop()?.parse::<Value>() {
             Err(CallError::Rpc(error)) => Some(json!(error)),
             result => result.ok(),

@@ -7,7 +7,7 @@ use bitcoin::address::NetworkUnchecked;
 use bitcoin::hashes::Hash;
 use bitcoin::{Address, Network};
 use ferro_chain::{BlockHash, OutPoint, Script, Tx, Txid};
-use ferro_node::{Call, Stamp};
+use ferro_node::{Call, GivenStamp};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
@@ -21,7 +21,7 @@ pub(super) struct Args<'a> {
     method: Signature,
     values: Vec<Option<&'a RawValue>>,
     /// From the request's header, if it has one.
-    pub stamp: Option<Stamp>,
+    pub stamp: Option<GivenStamp>,
 }
 
 impl<'a> Args<'a> {
@@ -47,7 +47,7 @@ impl<'a> Args<'a> {
 
     /// Gives a call that saves something the caller's stamp, if there is one.
     pub fn stamped(&self, call: Call) -> Call {
-        match self.stamp {
+        match self.stamp.clone() {
             Some(stamp) => Call::Stamped(stamp, Box::new(call)),
             None => call,
         }

@@ -11,7 +11,7 @@ use std::vec;
 
 use axum::body::Bytes;
 use axum::http::StatusCode;
-use ferro_node::{BatchId, Call, Stamp};
+use ferro_node::{BatchId, Call, GivenStamp};
 use ferro_rpc::auth::Role;
 use ferro_rpc::text::Budget;
 
@@ -39,7 +39,7 @@ pub(super) async fn run(
     backend: &Backend,
     body: Bytes,
     role: Role,
-    stamp: Option<Stamp>,
+    stamp: Option<GivenStamp>,
     may_wait: bool,
 ) -> (StatusCode, Reply) {
     let (mut replies, plans) = match body.len() {
@@ -84,13 +84,18 @@ pub(super) async fn run(
     replies.finish()
 }
 
-fn decode(body: &[u8], role: Role, stamp: Option<Stamp>, budget: &Budget) -> (Draft, Vec<Plan>) {
+fn decode(
+    body: &[u8],
+    role: Role,
+    stamp: Option<GivenStamp>,
+    budget: &Budget,
+) -> (Draft, Vec<Plan>) {
     let Body { is_batch, calls } = Body::parse(body);
     let (envelopes, plans): (Vec<_>, _) = calls
         .into_iter()
         .zip(0..)
         .map(|((envelope, request), position)| {
-            let stamp = stamp.map(|Stamp(first)| Stamp(first + position));
+            let stamp = stamp.as_ref().map(|first| first.after(position));
             let plan = request.and_then(|request| plan(request, role, stamp));
             (envelope, plan.unwrap_or_else(|error| Plan::settled(Err(error))))
         })
@@ -98,7 +103,7 @@ fn decode(body: &[u8], role: Role, stamp: Option<Stamp>, budget: &Budget) -> (Dr
     (Draft::new(Replies::new(is_batch, envelopes, budget)), plans)
 }
 
-fn plan(request: Request, role: Role, stamp: Option<Stamp>) -> Result<Plan, RpcError> {
+fn plan(request: Request, role: Role, stamp: Option<GivenStamp>) -> Result<Plan, RpcError> {
     let method = table::find(&request.method).ok_or_else(|| {
         Code::MethodNotFound.because(format!("Method not found: {:.80}", request.method))
     })?;

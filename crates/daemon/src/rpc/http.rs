@@ -3,12 +3,13 @@
 use axum::Router;
 use axum::extract::Request;
 use axum::http::header::CONTENT_TYPE;
-use axum::http::{HeaderValue, StatusCode};
+use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use ferro_node::Stamp;
+use ferro_node::{GivenStamp, Mark, Stamp};
 use ferro_rpc::auth::Role;
-use ferro_rpc::{CLOCK_HEADER, Identity, NODE_HEADER, STAMP_HEADER, unix_us};
+use ferro_rpc::stamp::{MAX_STAMP, Marks, SEEN_HEADER, STAMP_HEADER};
+use ferro_rpc::{CLOCK_HEADER, Identity, NODE_HEADER, unix_us};
 
 use super::coalescer::CallPattern;
 use super::{Backend, batch, dashboard, events, health, metrics};
@@ -28,14 +29,9 @@ pub(super) async fn call(
     role: Role,
     request: Request,
 ) -> Response {
-    // The upper bound leaves room to count on from any stamp.
-    let parse = |value: &HeaderValue| u64::try_from(value.to_str().ok()?.parse::<i64>().ok()?).ok();
-    let stamp = match request.headers().get(STAMP_HEADER).map(parse) {
-        Some(None) => {
-            let complaint = "Ferro-Stamp must be microseconds since 1970\n";
-            return (StatusCode::BAD_REQUEST, complaint).into_response();
-        }
-        stamp => stamp.flatten().map(Stamp),
+    let stamp = match given_stamp(request.headers()) {
+        Ok(stamp) => stamp,
+        Err(complaint) => return (StatusCode::BAD_REQUEST, complaint).into_response(),
     };
     let (body, _room) = match backend.requests.read(request).await {
         Ok(read) => read,
@@ -47,4 +43,17 @@ pub(super) async fn call(
     let identity = HeaderValue::try_from(identity.to_string()).expect("hex is valid in a header");
     let own = [(CLOCK_HEADER, unix_us().into()), (NODE_HEADER, identity)];
     (status, [(CONTENT_TYPE, "application/json")], own, reply).into_response()
+}
+
+/// What the caller says of the first call, if anything.
+fn given_stamp(headers: &HeaderMap) -> Result<Option<GivenStamp>, &'static str> {
+    let text = |name| headers.get(name).map(|it| it.to_str().unwrap_or("?"));
+    let Some(stamp) = text(STAMP_HEADER) else { return Ok(None) };
+    let stamp = stamp.parse().ok().filter(|it| *it <= MAX_STAMP).map(Stamp);
+    let stamp = stamp.ok_or("Ferro-Stamp must be microseconds since 1970\n")?;
+    let marks = text(SEEN_HEADER).unwrap_or_default().parse().ok();
+    let marks = marks.filter(|Marks(all)| all.first().is_none_or(|(_, tick)| *tick <= MAX_STAMP));
+    let Marks(marks) = marks.ok_or("Ferro-Seen must be writer:tick,writer:tick and so on\n")?;
+    let mut marks = marks.into_iter().map(|(writer, tick)| Mark { writer, tick });
+    Ok(Some(GivenStamp { stamp, mark: marks.next(), seen: marks.collect() }))
 }

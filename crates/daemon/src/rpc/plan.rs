@@ -8,6 +8,7 @@ use std::ops::ControlFlow;
 
 use ferro_node::{Call, Node, Reply, Stamp, StorageError};
 use ferro_pool::{Entry, Pool, Survey};
+use ferro_rpc::stamp::Marks;
 use ferro_rpc::text::Text;
 use futures_util::future::BoxFuture;
 use serde::Serialize;
@@ -117,9 +118,16 @@ pub(super) fn if_ready(reply: Reply) -> Result<Reply, RpcError> {
             "The call may or may not have taken effect, which a restart will show: {error}"
         ))),
         Reply::StorageFailed(error) => Err(storage_failed(&error)),
-        Reply::LaterStamp(Stamp(stamp)) => Err(Code::LaterStamp
-            .because("This node holds a later stamp, so the call saved nothing")
-            .with_data(&serde_json::json!({"later_stamp": stamp}))),
+        Reply::LaterStamp(Stamp(stamp), marks) => {
+            let mut data = serde_json::json!({"later_stamp": stamp});
+            if !marks.is_empty() {
+                let marks = Marks(marks.iter().map(|it| (it.writer, it.tick)).collect());
+                data["seen"] = marks.to_string().into();
+            }
+            let message =
+                "This node holds a change that the call has not seen, so it saved nothing";
+            Err(Code::LaterStamp.because(message).with_data(&data))
+        }
         reply => Ok(reply),
     }
 }

@@ -175,8 +175,9 @@ fn a_call_is_stamped_again_above_a_clock_that_ran_ahead() {
     let network = Network::start("--nodes 3 --builders 1");
     let (nodes, gateway) = (&network[1..], network.gateway(1.., 2));
     let package = &rescue(0, 1, 5_000);
-    let stamp = Some(ferro_rpc::unix_us() + 3_600_000_000);
-    let abandon = nodes[0].client.stamped_batch(stamp, [("abandonpackage", [id(&package[1])])]);
+    let stamp = (ferro_rpc::unix_us() + 3_600_000_000).into();
+    let abandon =
+        nodes[0].client.stamped_batch(Some(&stamp), [("abandonpackage", [id(&package[1])])]);
     RUNTIME.block_on(abandon).unwrap().replies.remove(0).parse::<()>().unwrap();
     gateway.accept(package);
     assert!(nodes.iter().all(|node| knows(node, &package[1])));

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use ferro_rpc::client::{CallError, Client, Reply};
 use ferro_rpc::error::{Code, RpcError};
+use ferro_rpc::stamp::Stamp;
 use ferro_rpc::text::Budget;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
@@ -271,7 +272,11 @@ impl Node {
     }
 
     /// Sends `calls` as one batch. The first gets `stamp`, and each later one the next.
-    pub async fn send(&self, stamp: Option<u64>, calls: &[Call]) -> Result<Vec<Reply>, CallError> {
+    pub async fn send(
+        &self,
+        stamp: Option<&Stamp>,
+        calls: &[Call],
+    ) -> Result<Vec<Reply>, CallError> {
         let lane = match stamp {
             None => Lane::Copies,
             Some(_) if calls.iter().all(|it| it.method == "sendrawtransaction") => Lane::Payments,
@@ -288,7 +293,7 @@ impl Node {
     async fn send_in(
         &self,
         lane: Lane,
-        stamp: Option<u64>,
+        stamp: Option<&Stamp>,
         calls: &[Call],
     ) -> Result<Vec<Reply>, CallError> {
         if let Some(objection) = self.objection() {

@@ -5,6 +5,8 @@
 
 use tokio::time::timeout_at;
 
+use ferro_rpc::stamp::Stamp;
+
 use super::tally::Answer;
 use crate::nodes::{Call, Node, View, outcome_of};
 
@@ -18,7 +20,7 @@ pub enum Choice {
 }
 
 /// Gives `calls` to `node`, and returns where it stands on each.
-pub async fn ask(node: &Node, stamp: u64, calls: &[Call], choice: Choice) -> Vec<Answer> {
+pub async fn ask(node: &Node, stamp: &Stamp, calls: &[Call], choice: Choice) -> Vec<Answer> {
     let counts = !calls.iter().any(Call::is_judged) || gets_to_the_tip(node).await;
     if !counts && choice == Choice::OnTip {
         let answer = if node.standing().is_up { Answer::Behind } else { Answer::Skipped };

@@ -10,10 +10,11 @@ use std::sync::Arc;
 use round::Round;
 
 use crate::nodes::{Call, Nodes, Outcome};
-use crate::stamps::Stamps;
+use crate::stamps::{Seen, Stamps};
 
 /// Stops a call from chasing for ever another client that keeps changing the same package.
-const MAX_ROUNDS: usize = 4;
+/// Each node may have something else to show it first.
+const MAX_ROUNDS: usize = 8;
 
 /// Carries out the calls that change saved packages.
 pub struct Writer {
@@ -30,26 +31,23 @@ impl Writer {
 
     /// Makes `calls` in order, and returns what the client is told of each.
     ///
-    /// A call is stamped again only while its client waits. Once it has been answered or given up,
-    /// a later stamp may be that client's own next call, which must stand.
+    /// A call is shown other changes only while its client waits. Once it has been answered or given
+    /// up, such a change may be that client's own next call, which must stand.
     pub async fn write(&self, calls: &[Call]) -> Vec<Outcome> {
         let nodes: Vec<_> = self.nodes.all().collect();
         let urls: Vec<_> = nodes.iter().map(|node| node.url()).collect();
         let (mut outcomes, mut were_tried) = (Vec::new(), vec![false; calls.len()]);
+        let mut seen = Seen::default();
         for round in 1..=MAX_ROUNDS {
             let first = outcomes.len();
-            let stamp = self.stamps.take(calls.len() - first);
+            let stamp = self.stamps.take(calls.len() - first, &seen);
             let tallies = Round::start(&self.nodes, &calls[first..], stamp).finish().await;
-            tallies
-                .iter()
-                .filter_map(|it| it.later_stamp())
-                .for_each(|it| self.stamps.rise_above(it));
+            tallies.iter().flat_map(|it| it.unseen()).for_each(|it| seen.add(it));
             // The round may have ended early. So it is repeated from the first call that is not
             // acknowledged, with all that follow it, which keeps their order.
-            let is_repeated =
-                round < MAX_ROUNDS && tallies.iter().any(|it| it.later_stamp().is_some());
+            let is_repeated = round < MAX_ROUNDS && tallies.iter().any(|it| it.is_overruled());
             let stands = |tally: &&tally::Tally| {
-                !is_repeated || (tally.is_acknowledged() && tally.later_stamp().is_none())
+                !is_repeated || (tally.is_acknowledged() && !tally.is_overruled())
             };
             let standing = tallies.iter().take_while(stands).zip(&were_tried[first..]);
             outcomes.extend(standing.map(|(tally, was_tried)| tally.outcome(&urls, *was_tried)));

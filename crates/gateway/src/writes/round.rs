@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_rpc::client::CallError;
+use ferro_rpc::stamp::Stamp;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
@@ -16,7 +17,7 @@ use tokio::time::{Instant, timeout_at};
 use super::aftermath::Aftermath;
 use super::judges::{self, Choice};
 use super::tally::{Answer, Tally, parse};
-use crate::nodes::{Call, Node, Nodes};
+use crate::nodes::{Call, Node, Nodes, outcome_of};
 
 /// How long the first answer is waited for, from nodes that are up.
 const FIRST_ANSWER: Duration = Duration::from_secs(30);
@@ -27,11 +28,11 @@ const PATIENCES_FOR_COPIES: u32 = 15;
 /// What a node has said.
 enum News {
     Answers(usize, Vec<Answer>),
-    /// Of a copy of one change's record.
+    /// Of a copy of one change's record, if that has settled anything.
     Copy {
         node: usize,
         change: usize,
-        is_saved: bool,
+        answer: Option<Answer>,
     },
 }
 
@@ -39,7 +40,7 @@ enum News {
 pub struct Round<'a> {
     nodes: &'a Nodes,
     calls: Arc<[Call]>,
-    stamp: u64,
+    stamp: Stamp,
     tallies: Vec<Tally>,
     requests: FuturesUnordered<BoxFuture<'static, News>>,
     /// Each node and change for which a copy has been tried.
@@ -48,7 +49,7 @@ pub struct Round<'a> {
 
 impl<'a> Round<'a> {
     /// Sends `calls`. Each request runs to its end, whether or not the round waits for it.
-    pub fn start(nodes: &'a Nodes, calls: &[Call], stamp: u64) -> Self {
+    pub fn start(nodes: &'a Nodes, calls: &[Call], stamp: Stamp) -> Self {
         let needed = |call: &Call| match &*call.method {
             // A node that missed it would go on offering the package.
             "abandonpackage" => nodes.count(),
@@ -100,18 +101,18 @@ impl<'a> Round<'a> {
     }
 
     fn ask(&mut self, node: Node, choice: Choice) {
-        let (index, stamp, calls) = (node.index, self.stamp, self.calls.clone());
+        let (index, stamp, calls) = (node.index, self.stamp.clone(), self.calls.clone());
         self.tallies.iter_mut().for_each(|tally| tally.answers[index] = Answer::Awaited);
-        let request = tokio::spawn(async move { judges::ask(&node, stamp, &calls, choice).await });
+        let request = tokio::spawn(async move { judges::ask(&node, &stamp, &calls, choice).await });
         let news =
             move |it: Result<_, _>| News::Answers(index, it.expect("a panic ends the process"));
         self.requests.push(request.map(news).boxed());
     }
 
-    /// Waits until each change is acknowledged or has met a later stamp, or no more is to be hoped.
+    /// Waits until each change is acknowledged or is overruled, or no more is to be hoped.
     async fn wait(&mut self) {
         let (start, mut first_answer) = (Instant::now(), None);
-        while self.tallies.iter().all(|tally| tally.later_stamp().is_none()) {
+        while self.tallies.iter().all(|tally| !tally.is_overruled()) {
             let Some(patience) = self.patience() else { break };
             // The others may take as long again as the first did, so a long batch is given its time.
             let deadline =
@@ -127,8 +128,8 @@ impl<'a> Round<'a> {
                         .zip(answers)
                         .for_each(|(it, answer)| it.answers[node] = answer);
                 }
-                Ok(Some(News::Copy { node, change, is_saved: true })) => {
-                    self.tallies[change].answers[node] = Answer::Copied;
+                Ok(Some(News::Copy { node, change, answer: Some(answer) })) => {
+                    self.tallies[change].answers[node] = answer;
                 }
                 Ok(Some(News::Copy { .. })) => {}
                 Ok(None) | Err(_) => break,
@@ -164,20 +165,25 @@ impl<'a> Round<'a> {
             };
             if is_wanted && self.copied.insert((node, change)) {
                 let [from, to] = [saver, node].map(|index| self.nodes.get(index));
-                let copy = copy(from, to, txid.clone(), self.stamp + change as u64);
-                let news = move |result| News::Copy { node, change, is_saved: result == Ok(true) };
+                let copy = copy(from, to, txid.clone(), self.stamp.unix_us + change as u64);
+                let news =
+                    move |it: Result<_, _>| News::Copy { node, change, answer: it.ok().flatten() };
                 self.requests.push(copy.map(news).boxed());
             }
         }
     }
 }
 
-/// Gives `to` the record that `from` saved under `stamp`. Returns whether `to` now has it.
-async fn copy(from: Node, to: Node, txid: String, stamp: u64) -> Result<bool, CallError> {
-    let Some(entry) = find(&from, &txid, stamp).await? else { return Ok(false) };
-    to.ask::<Value>("importpackage", json!([entry["record"]])).await?;
-    // An import succeeds even if the node holds a later change that ends the record at once.
-    Ok(find(&to, &txid, stamp).await?.is_some())
+/// Gives `to` the record that `from` saved under `stamp`. It counts as a copy only where the call
+/// itself would have had its full effect.
+async fn copy(from: Node, to: Node, txid: String, stamp: u64) -> Result<Option<Answer>, CallError> {
+    let Some(entry) = find(&from, &txid, stamp).await? else { return Ok(None) };
+    let import = Call::new("importpackage", json!([entry["record"], true]));
+    Ok(match Answer::new(outcome_of(to.send(None, &[import]).await?.remove(0))) {
+        Answer::Saved(_) => find(&to, &txid, stamp).await?.map(|_| Answer::Copied),
+        later @ Answer::Later(_) => Some(later),
+        _ => None,
+    })
 }
 
 /// The record that `node` is looking after with this member and stamp.

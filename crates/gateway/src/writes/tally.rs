@@ -7,6 +7,7 @@ use serde_json::Value;
 use serde_json::value::RawValue;
 
 use crate::nodes::Outcome;
+use crate::stamps::Seen;
 
 /// Where one node stands on one change.
 #[derive(Clone, Debug)]
@@ -25,8 +26,8 @@ pub enum Answer {
     Copied,
     /// It has not saved the change.
     Refused(Outcome),
-    /// It has not saved the change, because it holds this later stamp.
-    Later(u64),
+    /// It has not saved the change, because it holds these changes, which that one has not seen.
+    Later(Seen),
 }
 
 /// Every node's answer to one change.
@@ -60,7 +61,10 @@ impl Answer {
             Ok(Err(error)) => {
                 let data = error.data.as_deref().and_then(parse::<Value>).unwrap_or_default();
                 match (error.code, data["later_stamp"].as_u64()) {
-                    (Code::LaterStamp, Some(stamp)) => Self::Later(stamp),
+                    (Code::LaterStamp, Some(stamp)) => {
+                        let marks = data["seen"].as_str().and_then(|it| it.parse().ok());
+                        Self::Later(Seen::new(stamp, marks.unwrap_or_default()))
+                    }
                     (Code::NotReady, _) if data["in_doubt"] != true => Self::Skipped,
                     (Code::NotReady | Code::Database | Code::Internal, _) => {
                         Self::Unknown(error.message)
@@ -103,11 +107,16 @@ impl Tally {
         self.count(|it| it.is_on_disk() || matches!(it, Answer::Awaited | Answer::Unknown(_))) > 0
     }
 
-    /// The highest stamp that a node has put forward against the change.
-    pub fn later_stamp(&self) -> Option<u64> {
-        let stamp =
-            |answer: &Answer| if let Answer::Later(stamp) = answer { Some(*stamp) } else { None };
-        self.answers.iter().filter_map(stamp).max()
+    /// What nodes have put forward against the change.
+    pub fn unseen(&self) -> impl Iterator<Item = &Seen> {
+        self.answers.iter().filter_map(|answer| match answer {
+            Answer::Later(seen) => Some(seen),
+            _ => None,
+        })
+    }
+
+    pub fn is_overruled(&self) -> bool {
+        self.unseen().next().is_some()
     }
 
     /// A node that saved the change by its own judgement, and what it said.
@@ -120,7 +129,7 @@ impl Tally {
 
     /// What the client is told. `was_tried` says that an earlier stamp of the call may be saved.
     pub fn outcome(&self, urls: &[&str], was_tried: bool) -> Outcome {
-        let is_overruled = self.later_stamp().is_some();
+        let is_overruled = self.is_overruled();
         if let Some((_, result)) = self.saver().filter(|_| self.is_acknowledged() && !is_overruled)
         {
             return Ok(result.to_owned());
@@ -241,7 +250,7 @@ mod tests {
             Answer::Skipped,
             Answer::Awaited,
             Answer::new(Ok(Err(ferro_rpc::error::RpcError::stopping()))),
-            Answer::Later(9),
+            Answer::Later(Seen::default()),
         ];
         for (mix, was_tried) in (0..7 * 7 * 7).flat_map(|mix| [(mix, false), (mix, true)]) {
             let picks = [mix % 7, mix / 7 % 7, mix / 49];

@@ -1,20 +1,27 @@
 //! The little that memory holds of every record, and the index that finds one by txid or by coin.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, Range};
 
-use ferro_chain::prefetch;
+use ferro_chain::{OutPoint, prefetch};
 use ferro_pool::blockers::Subject;
 use ferro_relay::courier::Priority;
 
 use super::disk::format::Serial;
 use super::index::SubjectIndex;
-use super::order::Stamp;
-use super::record::{PackageId, Record, RecordKind};
+use super::order::{Mark, Order, Stamp, mix};
+use super::record::{MAX_RUNGS, PackageId, Record, RecordKind};
+use super::supersede::outside_coins;
 
 /// A confirmed payment is kept for no more blocks than this: nobody's deadline hangs on it.
 const PAYMENT_KEEP_BLOCKS: u32 = 24;
+/// The idle records that are kept of those with the same outside coins. An older one that comes back
+/// is superseded by these, which spend the same coins for more. Fewer would not do, since all but one
+/// of them and the live one may be rungs of an old ladder.
+const MAX_IDLE: usize = MAX_RUNGS;
+/// Stands for the marks of a record that several calls have saved.
+const SEVERAL: Mark = Mark { writer: u64::MAX, tick: u64::MAX };
 const PAGE_SLOTS: usize = if cfg!(test) { 4 } else { 4_096 };
 
 /// Every record's [`Entry`].
@@ -42,18 +49,25 @@ pub(super) struct RecordSlot(u32);
 /// Orders records best first.
 pub(super) type Rank = (Reverse<Priority>, RecordSlot);
 
-/// One record, in 48 bytes.
+/// One record, in 72 bytes.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Entry {
     pub(super) serial: Serial,
     pub(super) id: PackageId,
     pub(super) stamp: Stamp,
+    pub(super) mark: Mark,
+    /// A hash of all that it has seen.
+    pub(super) seen: u32,
+    /// A hash of the coins that it spends and does not create.
+    pub(super) coins: u32,
     pub(super) priority: Priority,
     pub(super) disk_bytes: u32,
     pub(super) kind: RecordKind,
     pub(super) state: State,
     /// It follows the chain until blocks end it, and is never offered or shown.
     pub(super) is_abandoned: bool,
+    /// The same, because this node has a later package that supersedes it.
+    pub(super) is_superseded: bool,
     pub(super) has_note: bool,
     pub(super) told: Told,
     /// Whether only the pool's floor or cap refused it the last time.
@@ -98,7 +112,7 @@ pub struct SavedStats {
     pub confirmed: u64,
     /// Conflicted, and kept in case of a reorganization.
     pub conflicted: u64,
-    /// Abandoned records, and the abandonments themselves.
+    /// Abandoned and superseded records, and the abandonments themselves.
     pub abandoned: u64,
     /// The size on disk of the pooled and waiting records, which is what the quota limits.
     pub open_bytes: u64,
@@ -114,11 +128,16 @@ impl Entry {
             serial,
             id: record.id(),
             stamp: record.stamp,
+            mark: record.order.only_mark().unwrap_or(SEVERAL),
+            seen: record.order.marks().fold(0, |sum, it| mix(mix(sum ^ it.writer) ^ it.tick))
+                as u32,
+            coins: outside_coins(record).map(hash_of).fold(0, u64::wrapping_add) as u32,
             priority: record.priority,
             disk_bytes: u32::try_from(disk_bytes).unwrap_or(u32::MAX),
             kind: record.kind(),
             state: State::Unjudged,
             is_abandoned: false,
+            is_superseded: false,
             has_note: false,
             told: Told::Nothing,
             is_under_floor: false,
@@ -128,7 +147,32 @@ impl Entry {
 
     /// Whether it is a package or ladder that a client still wants.
     pub(super) fn is_wanted(&self) -> bool {
-        !self.is_abandoned && self.kind != RecordKind::Abandonment
+        !self.is_idle() && self.kind != RecordKind::Abandonment
+    }
+
+    /// Whether a later call has ended it.
+    pub(super) fn is_idle(&self) -> bool {
+        self.is_abandoned || self.is_superseded
+    }
+
+    /// Whether it is listed only for those who copy records.
+    pub(super) fn is_hidden(&self) -> bool {
+        self.is_superseded && self.kind != RecordKind::Ladder
+    }
+
+    /// The call that saved it, unless several did.
+    pub(super) fn mark(&self) -> Option<Mark> {
+        Some(self.mark).filter(|mark| *mark != SEVERAL)
+    }
+
+    pub(super) fn is_seen_by(&self, order: &Order) -> bool {
+        self.mark().is_some_and(|mark| order.reaches(mark))
+    }
+
+    /// The same on two nodes unless importing one's copy would change the other's.
+    pub(super) fn version(&self) -> u64 {
+        let flags = u64::from(self.is_abandoned) << 1 | u64::from(self.kind == RecordKind::Package);
+        mix(mix(self.stamp.0) ^ (u64::from(self.seen) << 2 | flags))
     }
 
     /// Whether it belongs in the pool, as far as is known.
@@ -197,7 +241,10 @@ impl Catalog {
         debug_assert_eq!(new.priority, old.priority, "other parts find it by its rank");
         self.count(&old, -1);
         self.count(&new, 1);
-        if let Some(term) = self.term(&new).filter(|term| Some(*term) != self.term(&old)) {
+        if let Some(term) = self
+            .term(new.kind, new.state)
+            .filter(|term| Some(*term) != self.term(old.kind, old.state))
+        {
             self.settled.entry(term).or_default().push(slot);
             self.first_end_height =
                 self.first_end_height.into_iter().chain([end_height(term)]).min();
@@ -252,9 +299,21 @@ impl Catalog {
 
     /// Whether a record has been settled for so long that it ends.
     pub(super) fn is_buried(&self, slot: RecordSlot, tip_height: u32) -> bool {
-        self.get(slot)
-            .and_then(|it| self.term(it))
-            .is_some_and(|term| end_height(term) <= tip_height)
+        self.get(slot).is_some_and(|it| self.would_be_buried(it.kind, it.state, tip_height))
+    }
+
+    pub(super) fn would_be_buried(&self, kind: RecordKind, state: State, tip_height: u32) -> bool {
+        self.term(kind, state).is_some_and(|term| end_height(term) <= tip_height)
+    }
+
+    /// If a record is idle, the earliest of its like that are more than are kept. Nodes that have the
+    /// same records pick the same.
+    pub(super) fn surplus_beside(&self, slot: RecordSlot, record: &Record) -> Vec<RecordSlot> {
+        let coin = outside_coins(record).next().filter(|_| self[slot].is_idle());
+        let filed = coin.into_iter().flat_map(|coin| self.find(Subject::Coin(coin)));
+        let like = filed.filter(|(_, it)| it.is_idle() && it.coins == self[slot].coins);
+        let like: BTreeSet<_> = like.map(|(slot, it)| (it.stamp, it.id, slot)).collect();
+        like.into_iter().rev().skip(MAX_IDLE).map(|(.., slot)| slot).collect()
     }
 
     /// Whether [`next_buried`](Self::next_buried) has anything to look at.
@@ -311,8 +370,8 @@ impl Catalog {
     }
 
     /// For how many blocks a settled record is kept, and from which height.
-    fn term(&self, entry: &Entry) -> Option<(u32, u32)> {
-        match (entry.kind, entry.state) {
+    fn term(&self, kind: RecordKind, state: State) -> Option<(u32, u32)> {
+        match (kind, state) {
             (RecordKind::Payment, State::Confirmed { height }) => {
                 Some((self.payment_keep(), height))
             }
@@ -359,6 +418,11 @@ impl Index<RecordSlot> for Catalog {
     fn index(&self, slot: RecordSlot) -> &Entry {
         self.get(slot).expect("the slot is in use")
     }
+}
+
+fn hash_of(coin: OutPoint) -> u64 {
+    let txid: &[u8; 32] = coin.txid.as_ref();
+    mix(u64::from_le_bytes(*txid.first_chunk().expect("it has 32")) ^ u64::from(coin.vout))
 }
 
 fn end_height((keep_blocks, settled_height): (u32, u32)) -> u32 {

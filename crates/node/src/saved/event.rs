@@ -8,6 +8,7 @@ use ferro_pool::Refusal;
 use ferro_relay::NodeId;
 
 use super::catalog::RecordSlot;
+use super::record::RecordKind;
 
 /// Something happened to a saved package.
 ///
@@ -112,6 +113,11 @@ pub enum Ending {
 }
 
 impl Ending {
+    /// What a record of this kind makes of those that it ends.
+    pub(super) fn by(kind: RecordKind) -> Self {
+        if kind == RecordKind::Abandonment { Self::Abandoned } else { Self::Superseded }
+    }
+
     /// A stable name.
     pub fn as_str(self) -> &'static str {
         match self {

@@ -5,6 +5,7 @@
 //! meanwhile may be counted or not.
 
 use std::collections::{BTreeSet, BinaryHeap};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use ferro_chain::{ChainView, Txid};
@@ -13,7 +14,8 @@ use ferro_relay::courier::Priority;
 use super::catalog::{Catalog, Entry, RecordSlot};
 use super::disk::SavedReader;
 use super::disk::format::{Body, Note};
-use super::order::Stamp;
+use super::event::Ending;
+use super::order::{Stamp, mix};
 use super::reconciler::Reconciler;
 use super::record::{PackageId, RecordKind};
 use super::status::PackageState;
@@ -23,7 +25,7 @@ use crate::StorageError;
 /// Under half a millisecond.
 const SLOTS_PER_SLICE: usize = if cfg!(test) { 3 } else { 8_192 };
 
-/// Which records to list, and in which order. The default is all of them, best first.
+/// Which records to list, and in which order. The default is all but superseded packages, best first.
 #[derive(Clone, Debug, Default)]
 pub struct Query {
     /// In the order of their writes, instead of best first.
@@ -32,8 +34,10 @@ pub struct Query {
     pub after: Option<u128>,
     /// Only those in one of these [`Listed::state`]s.
     pub states: Option<Vec<Option<PackageState>>>,
-    /// Only those with a lower stamp.
-    pub before_stamp: Option<Stamp>,
+    /// Not those with these stamps.
+    pub left_out: Option<RangeInclusive<Stamp>>,
+    /// Superseded packages too. A superseded ladder is always listed.
+    pub with_superseded: bool,
     /// Only these.
     pub ids: Option<BTreeSet<PackageId>>,
     /// Only those whose bucket is true. There are as many buckets as this is long.
@@ -51,6 +55,8 @@ pub struct Listing {
     total: u64,
     /// The best so far, with the worst on top.
     best: BinaryHeap<(u128, RecordSlot)>,
+    /// The cursor of the worst of those, once the walk is over.
+    last: Option<u128>,
     /// Those that have been described, once the walk is over. The worst comes first.
     page: Vec<Listed>,
 }
@@ -64,9 +70,13 @@ pub struct Listed {
     pub id: PackageId,
     /// When it was last submitted.
     pub stamp: Stamp,
+    /// The same on two nodes that have the same copy of it.
+    pub version: u64,
+    /// Why it is idle, if it is. Only an abandonment is exported with it.
+    pub ending: Option<Ending>,
     /// Which call made it.
     pub kind: RecordKind,
-    /// Its state at its last look, or `None` if it is abandoned or is an abandonment. One that has
+    /// Its state at its last look, or `None` if it is idle or is an abandonment. One that has
     /// not had a look since a restart counts as waiting.
     pub state: Option<PackageState>,
     /// The feerate of its worst chunk when it was saved. For a ladder, that of its dearest rung.
@@ -96,26 +106,42 @@ pub struct LadderPosition {
 }
 
 /// A summary of the records in each bucket, while it is being gathered. Two nodes that have the same
-/// records in a bucket, with the same stamps and abandonments, have the same digest for it.
+/// records in a bucket, in the same versions, have the same digest for it.
 #[derive(Debug)]
 pub struct Digests {
-    before_stamp: Stamp,
+    left_out: Option<RangeInclusive<Stamp>>,
     position: usize,
     /// One for each bucket.
     pub digests: Vec<u64>,
-    /// The number of records in all of them.
+    /// The number of records in all of them, without the superseded packages.
     pub count: u64,
+    /// The number of those.
+    pub superseded: u64,
 }
 
 impl Listing {
     /// Asks for the first `count` records that `query` picks.
     pub fn new(query: Query, count: usize) -> Self {
-        Self { query, count, position: 0, total: 0, best: BinaryHeap::new(), page: Vec::new() }
+        Self {
+            query,
+            count,
+            position: 0,
+            total: 0,
+            best: BinaryHeap::new(),
+            last: None,
+            page: Vec::new(),
+        }
     }
 
     /// How many records the query picked, on this page and behind it.
     pub fn total(&self) -> u64 {
         self.total
+    }
+
+    /// The cursor behind which the next page starts, if there is one. The last records of this page
+    /// may have changed since the walk, and so be missing from it.
+    pub fn next(&self) -> Option<u128> {
+        self.last.filter(|_| self.total > self.count as u64)
     }
 
     /// What was found, in order.
@@ -145,6 +171,7 @@ impl Listing {
             return Ok(false);
         }
         self.position = usize::MAX;
+        self.last = self.last.or(self.best.peek().map(|(cursor, _)| *cursor));
         for (cursor, slot) in std::iter::from_fn(|| self.best.pop()).take(SLOTS_PER_SLICE / 2) {
             // The slot may hold another record by now, or none.
             if catalog.get(slot).is_some_and(|entry| self.query.picks(entry)) {
@@ -172,7 +199,8 @@ impl Query {
     fn picks(&self, entry: &Entry) -> bool {
         let is_in_bucket =
             |wanted: &Vec<bool>| wanted.get(bucket_of(entry.id, wanted.len())) == Some(&true);
-        self.before_stamp.is_none_or(|before| entry.stamp < before)
+        (self.with_superseded || !entry.is_hidden())
+            && !is_left_out(entry, &self.left_out)
             && self.buckets.as_ref().is_none_or(is_in_bucket)
             && self.ids.as_ref().is_none_or(|ids| ids.contains(&entry.id))
             && self.states.as_ref().is_none_or(|states| states.contains(&state_of(entry)))
@@ -205,9 +233,26 @@ impl Listed {
             Some(bytes) => Source::Unwritten(bytes.clone()),
             None => Source::Disk(store.reader().clone()),
         };
-        let Entry { id, stamp, kind, priority, .. } = *entry;
+        let (Entry { id, stamp, kind, priority, .. }, version) = (*entry, entry.version());
+        let ending = match (entry.is_abandoned, entry.is_superseded) {
+            (true, _) => Some(Ending::Abandoned),
+            (_, is_superseded) => is_superseded.then_some(Ending::Superseded),
+        };
         let (state, note) = (state_of(entry), reconciler.note(slot, chain));
-        Self { cursor, id, stamp, kind, state, priority, ladder, key, note, source }
+        Self {
+            cursor,
+            id,
+            stamp,
+            version,
+            ending,
+            kind,
+            state,
+            priority,
+            ladder,
+            key,
+            note,
+            source,
+        }
     }
 
     /// Reads the whole record from the disk, on any thread. `None` if it has ended since it was listed.
@@ -224,25 +269,29 @@ impl Listed {
 }
 
 impl Digests {
-    /// Asks for this many buckets, of the records whose stamps are under `before_stamp`.
-    pub fn new(buckets: usize, before_stamp: Stamp) -> Self {
-        Self { before_stamp, position: 0, digests: vec![0; buckets.max(1)], count: 0 }
+    /// Asks for this many buckets, of the records whose stamps are not `left_out`.
+    pub fn new(buckets: usize, left_out: Option<RangeInclusive<Stamp>>) -> Self {
+        Self { left_out, position: 0, digests: vec![0; buckets.max(1)], count: 0, superseded: 0 }
     }
 
     /// Does one slice. Returns whether that was the last.
     pub(super) fn advance(&mut self, catalog: &Catalog) -> bool {
         let end = self.position + SLOTS_PER_SLICE;
         for (_, entry) in catalog.range(self.position..end) {
-            if entry.stamp < self.before_stamp {
+            if !is_left_out(entry, &self.left_out) {
                 let bucket = bucket_of(entry.id, self.digests.len());
-                let version = entry.stamp.0 << 1 | u64::from(entry.is_abandoned);
-                self.digests[bucket] ^= mix(entry.id.0 ^ mix(version));
-                self.count += 1;
+                self.digests[bucket] ^= mix(entry.id.0 ^ entry.version());
+                self.count += u64::from(!entry.is_hidden());
+                self.superseded += u64::from(entry.is_hidden());
             }
         }
         self.position = end;
         end >= catalog.slot_count()
     }
+}
+
+fn is_left_out(entry: &Entry, stamps: &Option<RangeInclusive<Stamp>>) -> bool {
+    stamps.as_ref().is_some_and(|stamps| stamps.contains(&entry.stamp))
 }
 
 fn state_of(entry: &Entry) -> Option<PackageState> {
@@ -251,11 +300,4 @@ fn state_of(entry: &Entry) -> Option<PackageState> {
 
 fn bucket_of(id: PackageId, bucket_count: usize) -> usize {
     id.0.checked_rem(bucket_count as u64).unwrap_or_default() as usize
-}
-
-/// The last step of SplitMix64. It is written out because all nodes, of any version, must agree on it.
-fn mix(mut word: u64) -> u64 {
-    word = (word ^ word >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    word = (word ^ word >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-    word ^ word >> 31
 }

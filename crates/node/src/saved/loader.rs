@@ -40,14 +40,14 @@ struct Loader<'a> {
     last: Option<Unfinished>,
     /// Every record so far, in order.
     slots: Vec<(Serial, RecordSlot)>,
-    ended: Vec<RecordSlot>,
-    abandoned: Vec<RecordSlot>,
+    replaced: Vec<RecordSlot>,
+    ended: Vec<(RecordSlot, Ending)>,
     /// The ancestors that were taken out of records which an older program let grow too large.
     shed: BTreeMap<Txid, Tx>,
 }
 
 enum Unfinished {
-    Current(Entry, Box<Body>, Note),
+    Current(Entry, Box<Body>, Box<Note>),
     /// A package, or the rungs of a ladder so far.
     Old(Vec<OldRecord>),
 }
@@ -62,8 +62,8 @@ pub(super) fn load(
         reconciler,
         last: None,
         slots: Vec::new(),
+        replaced: Vec::new(),
         ended: Vec::new(),
-        abandoned: Vec::new(),
         shed: BTreeMap::new(),
     };
     let (mut result, mut next_serial) = (Ok(()), Serial(0));
@@ -103,12 +103,12 @@ impl Loader<'_> {
                 self.reconciler.records.store.put_later(key, bytes);
             }
             let entry = Entry::new(serial, &body.record, disk_bytes);
-            self.last = Some(Unfinished::Current(entry, Box::new(body), Note::default()));
+            self.last = Some(Unfinished::Current(entry, Box::new(body), Box::default()));
             return Ok(());
         }
         match &mut self.last {
             Some(Unfinished::Current(entry, body, note)) if entry.serial == serial && !is_old => {
-                (*note, entry.has_note) = (Note::decode(bytes, body.record.rung_count())?, true);
+                (**note, entry.has_note) = (Note::decode(bytes, body.record.rung_count())?, true);
                 return Ok(());
             }
             Some(Unfinished::Old(rungs)) if is_old => {
@@ -140,7 +140,7 @@ impl Loader<'_> {
     fn finish_last(&mut self) {
         let (entry, body, note) = match self.last.take() {
             None => return,
-            Some(Unfinished::Current(entry, body, note)) => (entry, *body, note),
+            Some(Unfinished::Current(entry, body, note)) => (entry, *body, *note),
             Some(Unfinished::Old(rungs)) => {
                 let (serial, (body, note)) = (rungs[0].serial, legacy::convert(&rungs));
                 let (store, bytes) = (&mut self.reconciler.records.store, body.encode());
@@ -156,8 +156,9 @@ impl Loader<'_> {
         let slot_of = |serial: &Serial| {
             Some(self.slots[self.slots.binary_search_by_key(serial, |it| it.0).ok()?].1)
         };
-        self.ended.extend(body.ends.iter().filter_map(slot_of));
-        self.abandoned.extend(body.abandons.iter().filter_map(slot_of));
+        self.replaced.extend(body.replaces.iter().filter_map(slot_of));
+        let ended = body.ends.iter().filter_map(slot_of);
+        self.ended.extend(ended.map(|slot| (slot, Ending::by(entry.kind))));
         self.slots
             .push((entry.serial, self.reconciler.add(entry, &Arc::new(body.record), note, None)));
     }
@@ -166,12 +167,10 @@ impl Loader<'_> {
     fn finish_background_writes(self, chain: &dyn ChainView) {
         let Records { shared, store, .. } = &mut self.reconciler.records;
         self.shed.values().for_each(|tx| shared.keep(tx, store));
-        for slot in self.abandoned {
-            if !self.reconciler.records.catalog[slot].is_abandoned {
-                self.reconciler.abandon(slot, Ending::Abandoned, chain);
-            }
+        for (slot, ending) in self.ended {
+            self.reconciler.retire(slot, ending, chain);
         }
-        for slot in self.ended {
+        for slot in self.replaced {
             if self.reconciler.records.catalog.get(slot).is_some() {
                 let record = self.reconciler.records.get(slot).ok();
                 self.reconciler.end(slot, record.as_deref(), Ending::Superseded);

@@ -84,7 +84,7 @@ pub use event::{Ending, Event, EventKind};
 pub use ladder::vetting::BadLadder;
 pub use listing::{Digests, LadderPosition, Listed, Listing, Query};
 pub use loader::LoadError;
-pub use order::Stamp;
+pub use order::{GivenStamp, Mark, Stamp};
 use reconciler::{Checked, Reconciler};
 pub use record::{PackageId, RecordKind};
 use records::Records;

@@ -80,7 +80,8 @@ impl Reconciler {
         note: Note,
         repeats: Option<RecordSlot>,
     ) -> RecordSlot {
-        let entry = Entry { is_abandoned: note.is_abandoned, ..entry };
+        let entry =
+            Entry { is_abandoned: note.is_abandoned, is_superseded: note.is_superseded, ..entry };
         let slot = repeats.unwrap_or_else(|| self.records.catalog.insert(entry, record));
         if repeats.is_some() {
             self.records.renew(slot, entry, record);
@@ -88,7 +89,7 @@ impl Reconciler {
         if let Some(climb) = Climb::new(record, note.progress) {
             self.ladders.set(slot, climb, self.records.catalog[slot].is_open(), None);
         }
-        if note.is_abandoned {
+        if note.is_idle() {
             self.withdraw(slot);
         }
         self.make_due(slot);
@@ -123,7 +124,8 @@ impl Reconciler {
             Ok(Some(judged)) if self.records.catalog[slot].is_open() => {
                 self.place(judged, is_new, cx)
             }
-            Ok(_) => {}
+            Ok(Some(judged)) => self.forget_surplus(&judged),
+            Ok(None) => {}
             Err(_) => self.defer(slot, cx.clock.now),
         }
     }
@@ -268,14 +270,24 @@ impl Reconciler {
         }
     }
 
-    /// Stops offering and showing a record. It stays until blocks end it.
-    pub(super) fn abandon(&mut self, slot: RecordSlot, ending: Ending, chain: &dyn ChainView) {
+    /// Stops offering and showing a record that is abandoned or superseded. It stays, idle, until
+    /// blocks end it.
+    pub(super) fn retire(&mut self, slot: RecordSlot, ending: Ending, chain: &dyn ChainView) {
+        let Entry { is_abandoned, is_superseded, .. } = self.records.catalog[slot];
+        let is_abandonment = ending == Ending::Abandoned;
+        if if is_abandonment { is_abandoned } else { is_superseded } {
+            return;
+        }
         if let Ok(record) = self.records.get(slot) {
             self.emit(slot, &record, EventKind::Ended(ending));
         }
-        self.records.catalog.update(slot, |entry| entry.is_abandoned = true);
+        self.records.catalog.update(slot, |entry| {
+            entry.is_abandoned |= is_abandonment;
+            entry.is_superseded |= !is_abandonment;
+        });
         self.withdraw(slot);
         self.records.write_note(slot, self.note(slot, chain));
+        self.make_due(slot);
     }
 
     /// Forgets a record for good. `record` is its contents, if they can be read.
@@ -302,7 +314,12 @@ impl Reconciler {
             _ => None,
         };
         let progress = self.ladders.get(slot).map(|climb| climb.progress).unwrap_or_default();
-        Note { is_abandoned: entry.is_abandoned, is_superseded: false, conflict, progress }
+        Note {
+            is_abandoned: entry.is_abandoned,
+            is_superseded: entry.is_superseded,
+            conflict,
+            progress,
+        }
     }
 
     /// Notes where a ladder stands, on disk too if that has changed.
@@ -326,6 +343,13 @@ impl Reconciler {
             let children = record.rungs().iter().map(|rung| rung.child.txid());
             let children = (children.len() > 0).then(|| children.collect());
             self.events.push(slot, Event { txids, children, kind });
+        }
+    }
+
+    /// Stops a loop of bumps from filling the disk with idle records.
+    fn forget_surplus(&mut self, Judged { slot, record, .. }: &Judged) {
+        for slot in self.records.catalog.surplus_beside(*slot, record) {
+            self.end(slot, self.records.get(slot).ok().as_deref(), Ending::Superseded);
         }
     }
 
@@ -439,7 +463,7 @@ impl Reconciler {
         }
     }
 
-    /// Takes an abandoned record out of the courier's hands, and stops its ladder.
+    /// Takes an idle record out of the courier's hands, and stops its ladder.
     fn withdraw(&mut self, slot: RecordSlot) {
         self.records.cache.release(self.records.catalog.rank(slot));
         self.records.catalog.update(slot, |entry| {
@@ -519,7 +543,7 @@ impl Reconciler {
 }
 
 /// An abandonment must outlast the late calls that it is there to stop, however old its txid is.
-fn at_least_made(settled_height: u32, record: &Record) -> u32 {
+pub(super) fn at_least_made(settled_height: u32, record: &Record) -> u32 {
     match record.terms {
         Terms::Abandonment { height, .. } => height.max(settled_height),
         _ => settled_height,

@@ -13,7 +13,7 @@ use ferro_chain::{OutPoint, Tx, Txid};
 use super::ancestors::parents;
 use super::record::Record;
 
-/// Whether `later` ends `earlier`, if its stamp is the higher. A later ladder counts at its dearest
+/// Whether `later` ends `earlier`, if it has seen it. A later ladder counts at its dearest
 /// rung, and an earlier one at its cheapest.
 ///
 /// The coins that both sides spend add the same to both fees, so their values are not needed.
@@ -65,6 +65,11 @@ pub(super) fn telling_coins(later: &Record, crowd: impl Fn(OutPoint) -> usize) -
         None => tx.outpoints().collect(),
     };
     dearest(later).filter(|tx| !told_by_a_child.contains(&tx.txid())).flat_map(coins).collect()
+}
+
+/// The coins that the dearest rung of a record spends and does not create.
+pub(super) fn outside_coins(record: &Record) -> impl Iterator<Item = OutPoint> {
+    dearest(record).flat_map(Tx::outpoints).filter(|coin| is_outside(coin, record))
 }
 
 /// The members of `later` that `earlier` neither has nor descends from.

@@ -25,6 +25,9 @@ pub struct Export {
 pub struct Import {
     pub(super) body: Body,
     pub(super) note: Note,
+    /// Whether the client of its call still waits. It is then refused as that call would be, if it
+    /// has not seen all that it bears on here.
+    pub is_awaited: bool,
 }
 
 impl Export {
@@ -55,7 +58,7 @@ impl Import {
         // A block template must never rest on another node's word.
         record.is_verified = false;
         let note = Note { is_superseded: false, ..note };
-        Ok(Self { body: Body::new(record, confirmed_ancestors), note })
+        Ok(Self { body: Body::new(record, confirmed_ancestors), note, is_awaited: false })
     }
 }
 

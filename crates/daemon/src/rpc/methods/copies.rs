@@ -1,11 +1,11 @@
 //! Listing, comparing and importing saved records: for backups, and for a gateway that keeps several
 //! nodes alike.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, RangeInclusive};
 
 use ferro_chain::Txid;
 use ferro_node::{
-    Call, Digests, Import, Listed, Listing, PackageId, PackageState, Query, Reply, Stamp,
+    Call, Digests, Ending, Import, Listed, Listing, PackageId, PackageState, Query, Reply, Stamp,
 };
 use ferro_rpc::Identity;
 use serde::{Deserialize, Serialize};
@@ -34,14 +34,15 @@ pub(super) const METHODS: &[Method] = &[
             Kind::Object,
             "{}",
             "`after`: the `next` of the page before; `limit`: 1,000 by default and at most 10,000, \
-             or 100,000 if `brief`; `brief`: leave out what must be read from the disk. The rest \
-             are filters: `state`, `txid`, `ids`, `before_stamp`, and `buckets` with `in_buckets`, \
-             a list of bucket numbers as in `getpackagedigests`",
+             or 100,000 if `brief`; `brief`: leave out what must be read from the disk; `superseded`: \
+             list superseded packages too, which a backup needs. The rest are filters: `state`, \
+             `txid`, `ids`, and as in `getpackagedigests`, `before_stamp`, `after_stamp`, and \
+             `buckets` with `in_buckets`, a list of bucket numbers",
         )],
-        result: "`{packages: [{id, stamp, kind, state, feerate, ladder?: {rung, rungs, \
+        result: "`{packages: [{id, version, stamp, kind, state, feerate, ladder?: {rung, rungs, \
                  deadline_height}, txids?, children?, record?}], next?, total}`. `id` is the same \
-                 on every node. `kind` is `payment`, `package`, `ladder` or `abandonment`. `state` \
-                 is as in `getpackagestatus`, or `abandoned`. `feerate` is in sat/vB. `total` counts \
+                 on every node, and `version` on those that have the same copy. `kind` is `payment`, `package`, `ladder` or `abandonment`. `state` \
+                 is as in `getpackagestatus`, `abandoned` or `superseded`. `feerate` is in sat/vB. `total` counts \
                  this page and those after it.",
         plan: listpackages,
     },
@@ -49,26 +50,42 @@ pub(super) const METHODS: &[Method] = &[
         name: "importpackage",
         about: "Saves a record that some node has listed, with its stamp, whether or not this pool \
                 takes it now. The order of imports does not matter, and neighbours in a batch share \
-                a sync. Error -20 if the disk or the quota refuses it.",
-        params: &[Param::required(
-            "package",
-            Kind::Object,
-            "an entry of `listpackages`, or only its `record`",
-        )],
-        result: "`{outcome}`: `saved`, `known` if this node has it with that stamp or a later one, \
-                 or `superseded` if it has a later package that ends it.",
+                a sync. Error -22 if it is damaged, and -20 if the disk refuses it or open records \
+                exceed the quota by a quarter.",
+        params: &[
+            Param::required(
+                "package",
+                Kind::Object,
+                "an entry of `listpackages`, or only its `record`",
+            ),
+            Param::optional(
+                "awaited",
+                Kind::Boolean,
+                "false",
+                "fail with -40 where the call that saved it would",
+            ),
+        ],
+        result: "`{outcome}`: `saved`, `known` if this node has that copy or a later one, \
+                 `superseded` if it has a later package that ends it, or `buried` if blocks have.",
         plan: importpackage,
     },
     Method {
         name: "getpackagedigests",
         about: "Summarizes the saved records, so that two nodes can be compared without listing \
                 them. A record is in the bucket `id` modulo `buckets`. Two nodes with the same \
-                records in a bucket, with the same stamps and abandonments, have the same digest.",
+                records in a bucket, in the same versions, have the same digest.",
         params: &[
             Param::optional("buckets", Kind::Number, "256", "1 to 65,536"),
             Param::optional("before_stamp", Kind::Number, "none", "leave out this stamp and later"),
+            Param::optional(
+                "after_stamp",
+                Kind::Number,
+                "none",
+                "but keep what is later than this",
+            ),
         ],
-        result: "`{count, digests}`, with one digest in hex for each bucket.",
+        result: "`{count, superseded, digests}`, with one digest in hex for each bucket. `count` \
+                 leaves out the `superseded` packages, and the digests do not.",
         plan: getpackagedigests,
     },
     Method {
@@ -95,9 +112,7 @@ fn listpackages(args: &Args) -> Result<Plan, RpcError> {
     let listing = Listing::new(options.into_query()?, limit);
     Ok(Plan::sliced(listing, move |node, mut listing| match node.list_saved(&mut listing) {
         Ok(false) => ControlFlow::Continue(listing),
-        Ok(true) => {
-            ControlFlow::Break(Answer::from_disk(move || Page::new(listing, limit, is_brief)))
-        }
+        Ok(true) => ControlFlow::Break(Answer::from_disk(move || Page::new(listing, is_brief))),
         Err(error) => ControlFlow::Break(Err(storage_failed(&error))),
     }))
 }
@@ -107,7 +122,9 @@ fn importpackage(args: &Args) -> Result<Plan, RpcError> {
     struct Imported {
         outcome: &'static str,
     }
-    Ok(Plan::submit(Call::Import(Box::new(args.required("package")?)), |reply| match reply {
+    let mut import: Import = args.required("package")?;
+    import.is_awaited = args.optional("awaited")?.unwrap_or(false);
+    Ok(Plan::submit(Call::Import(Box::new(import)), |reply| match reply {
         Reply::Imported(outcome) => Answer::of(Imported { outcome: outcome.as_str() }),
         other => Err(unexpected(&other)),
     }))
@@ -117,17 +134,18 @@ fn getpackagedigests(args: &Args) -> Result<Plan, RpcError> {
     #[derive(Serialize)]
     struct Summary {
         count: u64,
+        superseded: u64,
         digests: Vec<String>,
     }
     let buckets = bucket_count(args.optional("buckets")?.unwrap_or(256))?;
-    let before_stamp = args.optional("before_stamp")?.unwrap_or(Stamp(u64::MAX));
-    Ok(Plan::sliced(Digests::new(buckets, before_stamp), |node, mut it| {
+    let left_out = left_out(args.optional("before_stamp")?, args.optional("after_stamp")?);
+    Ok(Plan::sliced(Digests::new(buckets, left_out), |node, mut it| {
         if !node.digest_saved(&mut it) {
             return ControlFlow::Continue(it);
         }
         ControlFlow::Break(Answer::later(it.digests.len(), move || {
             let digests = it.digests.iter().map(|digest| format!("{digest:016x}")).collect();
-            Ok(Summary { count: it.count, digests })
+            Ok(Summary { count: it.count, superseded: it.superseded, digests })
         }))
     }))
 }
@@ -152,10 +170,12 @@ struct Options {
     after: Option<String>,
     limit: Option<usize>,
     brief: bool,
+    superseded: bool,
     state: Option<String>,
     txid: Option<Txid>,
     ids: Option<Vec<String>>,
     before_stamp: Option<u64>,
+    after_stamp: Option<u64>,
     buckets: Option<u32>,
     in_buckets: Option<Vec<usize>>,
 }
@@ -182,7 +202,8 @@ impl Options {
             newest_first: false,
             after: after.transpose()?,
             states: state.transpose()?,
-            before_stamp: self.before_stamp.map(Stamp),
+            left_out: left_out(self.before_stamp.map(Stamp), self.after_stamp.map(Stamp)),
+            with_superseded: self.superseded,
             ids: self.ids.map(|ids| ids.iter().map(id).collect()).transpose()?,
             buckets,
             txid: self.txid,
@@ -194,6 +215,10 @@ impl Options {
 pub(in crate::rpc) fn package_state(name: &str) -> Result<PackageState, RpcError> {
     let state = PackageState::ALL.into_iter().find(|state| state.as_str() == name);
     state.ok_or_else(|| Code::InvalidParameter.because("No such state"))
+}
+
+fn left_out(before: Option<Stamp>, after: Option<Stamp>) -> Option<RangeInclusive<Stamp>> {
+    Some(before?..=after.unwrap_or(Stamp(u64::MAX)))
 }
 
 fn bucket_count(count: u32) -> Result<usize, RpcError> {
@@ -213,6 +238,7 @@ struct Page {
 #[derive(Serialize)]
 struct Entry {
     id: String,
+    version: String,
     stamp: u64,
     kind: &'static str,
     state: &'static str,
@@ -232,13 +258,12 @@ pub(in crate::rpc) struct Ladder {
 
 impl Page {
     /// Reads the disk, unless the page is brief.
-    fn new(listing: Listing, limit: usize, is_brief: bool) -> Result<Self, RpcError> {
-        let total = listing.total();
+    fn new(listing: Listing, is_brief: bool) -> Result<Self, RpcError> {
+        let (total, mut next) = (listing.total(), listing.next());
         let (mut packages, mut bytes, mut last) = (Vec::new(), 0, None);
-        let mut has_more = total > limit as u64;
         for listed in listing.into_page() {
             if bytes > MAX_PAGE_BYTES {
-                has_more = true;
+                next = last;
                 break;
             }
             last = Some(listed.cursor);
@@ -255,18 +280,23 @@ impl Page {
             }
             packages.push(entry);
         }
-        let next = last.filter(|_| has_more).map(|cursor| format!("{cursor:x}"));
+        let next = next.map(|cursor| format!("{cursor:x}"));
         Ok(Self { packages, next, total })
     }
 }
 
 impl Entry {
     fn brief(listed: &Listed) -> Self {
+        let idle = match (listed.ending, listed.ladder) {
+            (Some(Ending::Superseded), None) => "superseded",
+            _ => "abandoned",
+        };
         Self {
             id: format!("{:016x}", listed.id.0),
+            version: format!("{:016x}", listed.version),
             stamp: listed.stamp.0,
             kind: listed.kind.as_str(),
-            state: listed.state.map_or("abandoned", PackageState::as_str),
+            state: listed.state.map_or(idle, PackageState::as_str),
             feerate: f64::from(listed.priority.0) / 1_000.,
             ladder: Ladder::of(listed),
             txids: None,

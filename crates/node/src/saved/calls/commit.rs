@@ -52,8 +52,8 @@ pub(super) fn commit(
     let Draft { body, note: written, relations, then } = draft;
     let (record, mut note) = (Arc::new(body.record), written);
     let is_submission = matches!(then, Then::Admit(_) | Then::Climb(..));
-    let ending = if matches!(then, Then::Abandon) { Ending::Abandoned } else { Ending::Superseded };
-    if matches!(then, Then::Import) {
+    let ending = Ending::by(record.kind());
+    if matches!(then, Then::Import { .. }) {
         // The ladder that it repeats may have climbed during the write.
         note.progress = imported_progress(note, wanted_before, reconciler);
     }
@@ -75,11 +75,12 @@ pub(super) fn commit(
                 .accepted))
         }
         Then::Abandon => Reply::Abandoned(Ok(())),
-        Then::Import if relations.is_superseded => Reply::Imported(ImportOutcome::Superseded),
-        Then::Import => Reply::Imported(ImportOutcome::Saved),
+        Then::Import { .. } if note.is_superseded => Reply::Imported(ImportOutcome::Superseded),
+        Then::Import { .. } => Reply::Imported(ImportOutcome::Saved),
     };
-    if let Some(old) = wanted_before.filter(|_| note.is_abandoned) {
-        reconciler.abandon(old, Ending::Abandoned, cx.chain);
+    if let Some(old) = wanted_before.filter(|_| note.is_idle()) {
+        let ending = if note.is_abandoned { Ending::Abandoned } else { Ending::Superseded };
+        reconciler.retire(old, ending, cx.chain);
     }
     let repeats = relations.repeats.and_then(|old| old.slot(&reconciler.records.catalog));
     let slot = reconciler.add(entry, &record, note, repeats);
@@ -87,14 +88,9 @@ pub(super) fn commit(
         reconciler.records.write_note(slot, note);
     }
     reconciler.tell_of_saving(slot, &record, cx);
-    for old in relations.supersedes {
-        if let Some(old) = old.slot(&reconciler.records.catalog) {
-            reconciler.end(old, reconciler.records.get(old).ok().as_deref(), Ending::Superseded);
-        }
-    }
-    for old in relations.abandons {
+    for old in relations.ends {
         old.slot(&reconciler.records.catalog)
-            .inspect(|old| reconciler.abandon(*old, ending, cx.chain));
+            .inspect(|old| reconciler.retire(*old, ending, cx.chain));
     }
     // An import waits for its turn, so that the best of many go first.
     if is_submission {

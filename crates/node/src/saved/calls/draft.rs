@@ -6,11 +6,9 @@ use ferro_chain::{Tx, Txid};
 use ferro_pool::Standing;
 use ferro_relay::courier::Priority;
 
-use super::pairing::Paired;
-use super::relations::Relations;
-use super::request::{
-    AbandonError, ImportOutcome, LadderSubmission, LadderVerdict, Request, Submission,
-};
+use super::relations::{Caller, Relations, repeat_of};
+use super::request::{AbandonError, LadderSubmission, LadderVerdict, Submission};
+use super::stamping::{Stamping, relate};
 use crate::saved::ancestors::{find_tx, missing_from, parents, pooled_tx, recently_confirmed};
 use crate::saved::catalog::RecordSlot;
 use crate::saved::context::{ClientPackage, Context, worst_chunk};
@@ -21,11 +19,9 @@ use crate::saved::ladder::choice::choose;
 use crate::saved::ladder::climb::Climb;
 use crate::saved::ladder::vetting::{BadLadder, vet};
 use crate::saved::limits;
-use crate::saved::order::{Order, Stamp};
 use crate::saved::reconciler::Reconciler;
 use crate::saved::record::{Record, RecordKind, Rung, Terms};
 use crate::saved::status::{kept_out, latest};
-use crate::saved::transfer::Import;
 use crate::{Reply, StorageError};
 
 /// A record to write, and what to do when it is on disk.
@@ -44,16 +40,9 @@ pub(super) enum Then {
     /// Admit the rung to start on, with these ancestors that the pool lacks.
     Climb(LadderSubmission, Vec<Tx>),
     Abandon,
-    Import,
-}
-
-/// Where a call's stamp came from.
-#[derive(Clone, Copy, Debug)]
-pub(super) enum Stamping {
-    /// From the caller, who is told if something here is later.
-    Given(Stamp),
-    /// From this node's clock. It is raised above anything later, so the call always takes effect.
-    Own(Stamp),
+    Import {
+        is_settled: bool,
+    },
 }
 
 /// Why a call needs no write.
@@ -76,31 +65,15 @@ impl From<StorageError> for Stop {
 }
 
 impl Draft {
-    pub fn of(
-        Paired { request, ancestors, is_lone }: Paired,
-        stamping: Stamping,
-        reconciler: &mut Reconciler,
-        cx: &mut Context<'_>,
-    ) -> Result<Self, Stop> {
-        match request {
-            Request::Submit(submission) => {
-                Self::package(submission, is_lone, stamping, reconciler, cx)
-            }
-            Request::Ladder(ladder) => Self::ladder(ladder, ancestors, stamping, reconciler, cx),
-            Request::Abandon(txid) => Self::abandonment(txid, stamping, reconciler, cx),
-            Request::Import(import) => Self::import(*import, reconciler, cx),
-        }
-    }
-
     /// The wanted record that this one repeats, if it has not ended.
     pub fn repeated(&self, reconciler: &Reconciler) -> Option<RecordSlot> {
         repeated(&self.relations, reconciler)
     }
 
-    fn package(
+    pub fn package(
         Submission { txs, max_feerate, by_courier }: Submission,
         is_lone: bool,
-        stamping: Stamping,
+        stamping: &Stamping,
         reconciler: &Reconciler,
         cx: &mut Context<'_>,
     ) -> Result<Self, Stop> {
@@ -124,7 +97,7 @@ impl Draft {
         record.is_verified = is_verified;
         client_package.is_verified = has_verified(&record, &client_package.txs);
 
-        let relations = relate(&mut record, stamping, reconciler, cx)?;
+        let relations = relate(&mut record, stamping.caller, reconciler, cx)??;
         let old = repeated(&relations, reconciler);
         // If the earlier record used the courier, its repeat does too.
         if old.is_some_and(|old| reconciler.records.catalog[old].kind == RecordKind::Package) {
@@ -134,10 +107,10 @@ impl Draft {
         Ok(Self { body: body_of(record, cx), note, relations, then: Then::Admit(client_package) })
     }
 
-    fn ladder(
+    pub fn ladder(
         ladder: LadderSubmission,
         remembered: Vec<Tx>,
-        stamping: Stamping,
+        stamping: &Stamping,
         reconciler: &Reconciler,
         cx: &mut Context<'_>,
     ) -> Result<Self, Stop> {
@@ -146,23 +119,25 @@ impl Draft {
         let ancestors = [ancestors_kept_out(&all, reconciler, cx)?, remembered].concat();
         let mut record = ladder_record(&ladder, stamping, &ancestors, cx);
         limits::check(&record).map_err(|it| refused(0, it.into()))?;
-        let mut relations = relate(&mut record, stamping, reconciler, cx)?;
-        let old = repeated(&relations, reconciler);
-        match old {
-            // Some of its rungs may have lost their coins since, so they are not vetted again.
-            Some(old) => {
-                record = Record { stamp: record.stamp, ..reconciler.records.read(old)?.record };
+        let old = repeat_of(&record, &reconciler.records)?;
+        let old = old.filter(|(slot, _)| reconciler.records.catalog[*slot].is_wanted());
+        match &old {
+            // Some of its rungs may have lost their coins since, so they are not vetted again. It may
+            // have ancestors that the pool has lost, and with them the values of coins.
+            Some((slot, _)) => {
+                let held = reconciler.records.read(*slot)?.record;
+                record = Record { stamp: record.stamp, order: record.order, ..held };
                 if let Terms::Ladder { deadline_height, .. } = &mut record.terms {
                     *deadline_height = ladder.deadline_height;
                 }
-                // It may have ancestors that the pool has lost, and with them the values of coins.
-                relations = relate(&mut record, stamping, reconciler, cx)?;
             }
             None => vet_rungs(&mut record, &ladder, &ancestors, cx)?,
         }
-        let mut note = old.map(|old| reconciler.note(old, cx.chain)).unwrap_or_default();
+        let mut note = old.map(|(old, _)| reconciler.note(old, cx.chain)).unwrap_or_default();
         let (rung, client_package) = first_rung(&record, &mut note, &ladder, &ancestors, cx);
         cx.test_package(&client_package).map_err(|refusal| refused(rung, refusal))?;
+        // Last, so that a gateway does not try again a call that is refused in any case.
+        let relations = relate(&mut record, stamping.caller, reconciler, cx)??;
         Ok(Self {
             body: body_of(record, cx),
             note,
@@ -171,14 +146,14 @@ impl Draft {
         })
     }
 
-    fn abandonment(
+    pub fn abandonment(
         txid: Txid,
-        stamping: Stamping,
+        stamping: &Stamping,
         reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
     ) -> Result<Self, Stop> {
         // A gateway's abandonment is kept even then: the package may be on its way here.
-        if latest(reconciler, txid, cx)?.is_none() && matches!(stamping, Stamping::Own(_)) {
+        if latest(reconciler, txid, cx)?.is_none() && stamping.caller == Caller::Node {
             return Err(Reply::Abandoned(Err(AbandonError::Unknown)).into());
         }
         let terms = Terms::Abandonment { txid: Box::new(txid), height: cx.tip_height() };
@@ -191,28 +166,9 @@ impl Draft {
             });
             record.ancestors = family.into();
         }
-        let relations = relate(&mut record, stamping, reconciler, cx)?;
+        let relations = relate(&mut record, stamping.caller, reconciler, cx)??;
         let body = Body::new(record, EncodedTxs::default());
         Ok(Self { body, note: Note::default(), relations, then: Then::Abandon })
-    }
-
-    fn import(import: Import, reconciler: &Reconciler, cx: &Context<'_>) -> Result<Self, Stop> {
-        let Import { body, mut note } = import;
-        let relations = Relations::of(&body.record, reconciler, cx)?;
-        note.is_abandoned |= relations.is_abandoned;
-        let catalog = &reconciler.records.catalog;
-        if let Some(old) = relations.repeats.and_then(|old| old.slot(catalog))
-            && (catalog[old].stamp, catalog[old].is_abandoned)
-                >= (body.record.stamp, note.is_abandoned)
-        {
-            return Err(Reply::Imported(ImportOutcome::Known).into());
-        }
-        if relations.is_superseded && body.record.kind() != RecordKind::Ladder {
-            return Err(Reply::Imported(ImportOutcome::Superseded).into());
-        }
-        note.is_abandoned |= relations.is_superseded;
-        note.progress = imported_progress(note, repeated(&relations, reconciler), reconciler);
-        Ok(Self { body, note, relations, then: Then::Import })
     }
 }
 
@@ -285,35 +241,16 @@ fn repeated(relations: &Relations, reconciler: &Reconciler) -> Option<RecordSlot
     relations.repeats?.slot(catalog).filter(|slot| catalog[*slot].is_wanted())
 }
 
-/// Finds a record's relations, and settles its stamp.
-fn relate(
-    record: &mut Record,
-    stamping: Stamping,
-    reconciler: &Reconciler,
-    cx: &Context<'_>,
-) -> Result<Relations, Stop> {
-    loop {
-        let relations = Relations::of(record, reconciler, cx)?;
-        match (relations.later_stamp, stamping) {
-            (None, _) => return Ok(relations),
-            (Some(Stamp(later)), Stamping::Own(_)) if later < u64::MAX => {
-                record.stamp = Stamp(later + 1)
-            }
-            (Some(later), _) => return Err(Reply::LaterStamp(later).into()),
-        }
-    }
-}
-
 /// A record with the ancestors that are pooled or among `kept_out`, and as yet no priority.
 fn new_record(
-    (Stamping::Given(stamp) | Stamping::Own(stamp)): Stamping,
+    stamping: &Stamping,
     terms: Terms,
     members: Box<[Tx]>,
     kept_out: &[Tx],
     cx: &Context<'_>,
 ) -> Record {
     let (ancestors, priority) = (Box::default(), Priority::default());
-    let order = Order::bare(stamp);
+    let (stamp, order) = (stamping.stamp, stamping.order.clone());
     let mut record =
         Record { stamp, order, terms, members, ancestors, priority, is_verified: true };
     let source = |txid: &Txid| pooled_tx(cx.pool, txid).or_else(|| find_tx(kept_out, txid));
@@ -323,7 +260,7 @@ fn new_record(
 
 fn ladder_record(
     ladder: &LadderSubmission,
-    stamping: Stamping,
+    stamping: &Stamping,
     kept_out: &[Tx],
     cx: &Context<'_>,
 ) -> Record {

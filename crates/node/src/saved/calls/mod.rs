@@ -6,11 +6,13 @@
 
 mod commit;
 mod draft;
+mod import;
 mod line;
 mod pairing;
 mod relations;
 pub(super) mod request;
 mod sizes;
+mod stamping;
 
 use std::collections::VecDeque;
 
@@ -22,17 +24,17 @@ use super::catalog::Entry;
 use super::checks::{Checks, Owner};
 use super::context::{ClientPackage, Context};
 use super::disk::format::{Note, Serial};
-use super::order::Stamp;
 use super::reconciler::Reconciler;
 use super::record::RecordKind;
 use super::settings::SavedSettings;
 use crate::{CallId, Reply, StorageError, WriteId};
 use commit::{commit, revise_note};
-use draft::{Draft, Stamping, Stop, Then, ancestors_kept_out};
+use draft::{Draft, Stop, Then, ancestors_kept_out};
 use line::{CallQueue, Ticket};
 use pairing::{Paired, Pairing};
-use relations::{Handle, Relations};
+use relations::{Caller, Handle, Relations};
 use request::{AbandonError, LadderVerdict, Request, Sequence};
+use stamping::{Stamper, Stamping};
 
 /// The most times that a ladder's note is rewritten before the reply, in case the price keeps
 /// moving. After that the reply goes first, and the note follows.
@@ -48,7 +50,7 @@ pub(super) struct Calls {
     pending: VecDeque<(WriteId, Pending)>,
     replies: VecDeque<(CallId, Reply)>,
     pub(super) next_serial: Serial,
-    last_own_stamp: Stamp,
+    stamper: Stamper,
     quota_bytes: u64,
     /// The size of the records that are being written.
     writing_bytes: u64,
@@ -102,6 +104,12 @@ struct Undoing {
 /// Makes the reply by which one kind of call says that the disk failed it.
 type Failure = fn(StorageError) -> Reply;
 
+impl Waiting {
+    fn caller(&self) -> Option<Caller> {
+        (!matches!(self.request, Request::Import(_))).then_some(self.stamping.caller)
+    }
+}
+
 impl Calls {
     pub(super) fn new(next_serial: Serial, settings: &SavedSettings, seed: u64) -> Self {
         Self {
@@ -111,7 +119,7 @@ impl Calls {
             pending: VecDeque::new(),
             replies: VecDeque::new(),
             next_serial,
-            last_own_stamp: Stamp::default(),
+            stamper: Stamper::new(seed),
             quota_bytes: settings.quota_bytes,
             writing_bytes: 0,
         }
@@ -137,7 +145,7 @@ impl Calls {
                 self.line.footprint(record.submitted_txs(), record.names().next())
             }
         };
-        let stamping = stamp.map_or_else(|| Stamping::Own(self.own_stamp(cx)), Stamping::Given);
+        let stamping = self.stamper.stamping(stamp, cx);
         let ready =
             self.line.enter(footprint, batch, Step::Start(Waiting { id, request, stamping }));
         self.advance(ready, reconciler, cx);
@@ -262,7 +270,7 @@ impl Calls {
             return false;
         }
         let (id, failure) = (call.id, failure_of(&call.request));
-        let draft = Draft::of(paired, call.stamping, reconciler, cx);
+        let draft = draft(paired, &call.stamping, reconciler, cx);
         let reply = match draft.and_then(|draft| self.write(draft, reconciler)) {
             Ok((write, entry, draft)) => {
                 let early = (!self.line.is_first(ticket)).then_some(call);
@@ -296,7 +304,7 @@ impl Calls {
         }
         // Pairing gives a call members that it has not claimed, so the line may have let a rival by.
         if let Some(call) = saving.early.take()
-            && Relations::of(&saving.draft.body.record, reconciler, cx).as_ref()
+            && Relations::of(&saving.draft.body.record, call.caller(), reconciler, cx).as_ref()
                 != Ok(&saving.draft.relations)
         {
             self.writing_bytes -= u64::from(saving.entry.disk_bytes);
@@ -357,31 +365,25 @@ impl Calls {
         self.replies.push_back((id, reply));
     }
 
-    fn own_stamp(&mut self, cx: &Context<'_>) -> Stamp {
-        self.last_own_stamp = Stamp((self.last_own_stamp.0 + 1).max(cx.clock.unix_ms * 1_000));
-        self.last_own_stamp
-    }
-
     fn write(
         &mut self,
         mut draft: Draft,
         reconciler: &mut Reconciler,
     ) -> Result<(WriteId, Entry, Draft), Stop> {
         let relations = &draft.relations;
-        let ended = relations.repeats.iter().chain(&relations.supersedes);
-        draft.body.ends = ended.map(|old| old.serial).collect();
-        draft.body.abandons = relations.abandons.iter().map(|old| old.serial).collect();
+        draft.body.replaces = relations.repeats.iter().map(|old| old.serial).collect();
+        draft.body.ends = relations.ends.iter().map(|old| old.serial).collect();
         let (serial, bytes) = (self.next_serial, draft.body.encode());
         let has_note = draft.note != Note::default();
         let entry = Entry { has_note, ..Entry::new(serial, &draft.body.record, bytes.len()) };
 
         let catalog = &reconciler.records.catalog;
         let entry_of = |old: &Handle| old.slot(catalog).map(|slot| catalog[slot]);
-        let mut beaten = relations.supersedes.iter().chain(&relations.abandons);
-        let makes_room = beaten.any(|old| entry_of(old).is_some_and(|it| it.is_wanted()))
-            || relations.repeats.and_then(|old| entry_of(&old)).is_some_and(|it| it.is_open());
-        if entry.is_wanted() && !draft.note.is_abandoned && !makes_room {
-            self.check_quota(&entry, reconciler.records.stats().open_bytes)?;
+        let makes_room =
+            relations.ends.iter().any(|old| entry_of(old).is_some_and(|it| it.is_wanted()))
+                || relations.repeats.and_then(|old| entry_of(&old)).is_some_and(|it| it.is_open());
+        if entry.is_wanted() && !draft.note.is_idle() && !makes_room {
+            self.check_quota(&entry, &draft.then, reconciler.records.stats().open_bytes)?;
         }
         self.next_serial.0 += 1;
         self.writing_bytes += u64::from(entry.disk_bytes);
@@ -390,9 +392,15 @@ impl Calls {
         Ok((reconciler.records.store.write(changes), entry, draft))
     }
 
-    fn check_quota(&self, entry: &Entry, open_bytes: u64) -> Result<(), StorageError> {
-        let (quota_bytes, whose) = match entry.kind {
-            RecordKind::Payment => (self.quota_bytes / 4 * 3, "payments may use"),
+    fn check_quota(&self, entry: &Entry, then: &Then, open_bytes: u64) -> Result<(), StorageError> {
+        let (quota_bytes, whose) = match (then, entry.kind) {
+            (Then::Import { is_settled: true }, _) => return Ok(()),
+            // Some node has accepted it already, and bumps and reorganizations may have taken that
+            // one over the same quota.
+            (Then::Import { .. }, _) => {
+                (self.quota_bytes.saturating_add(self.quota_bytes / 4), "imports may use")
+            }
+            (_, RecordKind::Payment) => (self.quota_bytes / 4 * 3, "payments may use"),
             _ => (self.quota_bytes, "saved.quota_bytes allows"),
         };
         if open_bytes + self.writing_bytes + u64::from(entry.disk_bytes) <= quota_bytes {
@@ -426,6 +434,20 @@ impl Calls {
     ) {
         entry.keys().for_each(|key| reconciler.records.store.delete_later(key));
         self.reply(id, Reply::InDoubt(StorageError::InDoubt(error.to_string())), cx);
+    }
+}
+
+fn draft(
+    Paired { request, ancestors, is_lone }: Paired,
+    stamping: &Stamping,
+    reconciler: &mut Reconciler,
+    cx: &mut Context<'_>,
+) -> Result<Draft, Stop> {
+    match request {
+        Request::Submit(it) => Draft::package(it, is_lone, stamping, reconciler, cx),
+        Request::Ladder(it) => Draft::ladder(it, ancestors, stamping, reconciler, cx),
+        Request::Abandon(txid) => Draft::abandonment(txid, stamping, reconciler, cx),
+        Request::Import(it) => import::draft(*it, reconciler, cx),
     }
 }
 

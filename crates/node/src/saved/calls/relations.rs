@@ -1,8 +1,9 @@
-//! How a new record stands to those that are saved: which it repeats, ends or abandons, and which
-//! have later stamps.
+//! How a new record stands to those that are saved: which it repeats or ends, which end it, and
+//! which of those its call has yet to see.
 
 use std::cell::LazyCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use ferro_chain::{Coin, GENESIS_TXID, OutPoint, Tx};
 use ferro_pool::blockers::Subject;
@@ -12,7 +13,7 @@ use crate::saved::ancestors::pooled_tx;
 use crate::saved::catalog::{Catalog, Entry, RecordSlot};
 use crate::saved::context::Context;
 use crate::saved::disk::format::Serial;
-use crate::saved::order::Stamp;
+use crate::saved::order::{Mark, Order, Stamp};
 use crate::saved::reconciler::Reconciler;
 use crate::saved::record::{Record, RecordKind};
 use crate::saved::records::Records;
@@ -21,6 +22,21 @@ use crate::saved::supersede::{supersedes, telling_coins};
 
 /// A coin that this many records spend is not worth counting further.
 const CROWD: usize = 8;
+/// A call is shown more earlier spenders of its coins than this without their being read. Else every
+/// bump after a restart would read a whole loop of bumps with fresh coins.
+const MAX_UNSEEN_READS: usize = 16;
+
+/// Who stamped a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Caller {
+    /// Nobody, so it is later than all that this node holds, and always takes effect.
+    Node,
+    /// It is told of what it has not seen. The node cannot add that by itself: the call may have been
+    /// on its way for long, and its client may have made those very records since.
+    Gateway,
+    /// It gave only a stamp, and is told of higher ones.
+    Clock,
+}
 
 /// A record that may end while a write is under way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,21 +48,37 @@ pub(super) struct Handle {
 /// What saving a record would mean for the others.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub(super) struct Relations {
-    /// The record with the same members, whatever its stamp.
+    /// The record with the same members, whichever is the later.
     pub repeats: Option<Handle>,
-    /// The packages that it supersedes, which are deleted.
-    pub supersedes: Vec<Handle>,
-    /// The records that it ends and that stay on disk, idle: those that it abandons, and the ladders
-    /// that it supersedes. What supersedes a ladder need not supersede what that ladder did, nor an
-    /// earlier ladder that shares a rung with it, so a node that was away could bring those back.
-    pub abandons: Vec<Handle>,
+    /// The records that it abandons or supersedes. They stay on disk, idle, and go on ending others:
+    /// what supersedes a record need not supersede what that record did.
+    pub ends: Vec<Handle>,
     /// Whether a later record supersedes it.
     pub is_superseded: bool,
     /// Whether a later abandonment names one of its members.
     pub is_abandoned: bool,
-    /// The highest stamp among the related records that are later than this one, if there are any.
-    /// It would need a higher stamp to take full effect.
-    pub later_stamp: Option<Stamp>,
+    /// What a call must have seen to take full effect, if it has not.
+    pub obstacles: Option<Obstacles>,
+}
+
+/// The records in a call's way, taken together.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(super) struct Obstacles {
+    /// The highest of theirs.
+    pub stamp: Stamp,
+    /// For each writer, the highest tick that they have seen.
+    pub marks: BTreeMap<u64, u64>,
+    /// Whether one of them is later than the call.
+    pub has_seen_it: bool,
+}
+
+/// A search for one record's relations.
+struct Search<'a> {
+    record: &'a Record,
+    /// Absent for a copy, which only has the effects that its call had.
+    caller: Option<Caller>,
+    records: &'a Records,
+    found: Relations,
 }
 
 impl Handle {
@@ -59,67 +91,87 @@ impl Handle {
 impl Relations {
     pub fn of(
         record: &Record,
+        caller: Option<Caller>,
         reconciler: &Reconciler,
         cx: &Context<'_>,
     ) -> Result<Self, StorageError> {
-        let (mut relations, records) = (Self::default(), &reconciler.records);
-        relations.find_repeat(record, records)?;
+        let records = &reconciler.records;
+        let mut search = Search { record, caller, records, found: Self::default() };
+        if let Some((slot, other)) = repeat_of(record, records)? {
+            search.found.repeats = Some(handle(slot, records));
+            // The same mark again is the same call again.
+            search.meet(&other, false);
+        }
         if record.kind() == RecordKind::Abandonment {
-            relations.find_holders(record, records)?;
+            search.find_holders()?;
         } else {
-            relations.find_abandonments(record, records)?;
-            relations.find_rivals(record, reconciler, cx)?;
+            search.find_abandonments()?;
+            search.find_namesakes()?;
+            search.find_rivals(|coin| value_sat(coin, &reconciler.scanner, cx))?;
         }
-        Ok(relations)
+        Ok(search.found)
     }
+}
 
-    fn find_repeat(&mut self, record: &Record, records: &Records) -> Result<(), StorageError> {
-        let id = LazyCell::new(|| record.id());
-        let txid = record.names().last().expect("every record has a name");
-        for found in records.named(txid, |entry| entry.id == *id) {
-            let (slot, other) = found?;
-            if other.is_same(record) {
-                self.repeats = Some(handle(slot, records));
-                // The same stamp again is the same call again.
-                self.meet(Some(other.stamp).filter(|stamp| *stamp > record.stamp));
-                break;
-            }
-        }
-        Ok(())
-    }
+/// The saved record that has the same members.
+pub(super) fn repeat_of(
+    record: &Record,
+    records: &Records,
+) -> Result<Option<(RecordSlot, Arc<Record>)>, StorageError> {
+    let id = LazyCell::new(|| record.id());
+    let txid = record.names().last().expect("every record has a name");
+    let mut found = records.named(txid, |entry| entry.id == *id);
+    found.find(|it| it.as_ref().map_or(true, |(_, other)| other.is_same(record))).transpose()
+}
 
-    fn find_holders(&mut self, record: &Record, records: &Records) -> Result<(), StorageError> {
-        for found in record.names().flat_map(|txid| records.named(txid, Entry::is_wanted)) {
+impl Search<'_> {
+    fn find_holders(&mut self) -> Result<(), StorageError> {
+        let Self { record, records, .. } = *self;
+        let may_hold = |it: &Entry| it.kind != RecordKind::Abandonment && !it.is_abandoned;
+        for found in record.names().flat_map(|txid| records.named(txid, may_hold)) {
             let (slot, holder) = found?;
-            if holder.stamp > record.stamp {
-                self.meet(Some(holder.stamp));
-            } else {
-                self.abandons.push(handle(slot, records));
+            self.meet(&holder, false);
+            if record.order.has_seen(&holder.order) {
+                self.found.ends.push(handle(slot, records));
             }
         }
         Ok(())
     }
 
-    fn find_abandonments(
-        &mut self,
-        record: &Record,
-        records: &Records,
-    ) -> Result<(), StorageError> {
-        let is_later = |it: &Entry| it.kind == RecordKind::Abandonment && it.stamp >= record.stamp;
-        for found in record.names().flat_map(|txid| records.named(txid, is_later)) {
-            self.is_abandoned = true;
-            self.meet(Some(found?.1.stamp));
+    fn find_abandonments(&mut self) -> Result<(), StorageError> {
+        let Self { record, records, .. } = *self;
+        let is_abandonment = |it: &Entry| it.kind == RecordKind::Abandonment;
+        for found in record.names().flat_map(|txid| records.named(txid, is_abandonment)) {
+            let (_, abandonment) = found?;
+            self.meet(&abandonment, true);
+            self.found.is_abandoned |= abandonment.order.has_seen(&record.order);
+        }
+        Ok(())
+    }
+
+    /// A status is that of the highest stamp, so a call must get above the earlier holders of its
+    /// members even if its clock is behind theirs. A gateway is told so only once, or a busy parent
+    /// could keep it trying.
+    fn find_namesakes(&mut self) -> Result<(), StorageError> {
+        let Self { record, records, caller, .. } = *self;
+        if caller.is_none_or(|it| it == Caller::Clock) || record.order.marks().count() > 1 {
+            return Ok(());
+        }
+        let is_ahead = |it: &Entry| it.is_wanted() && it.stamp >= record.stamp;
+        for found in record.names().filter_map(|txid| records.named(txid, is_ahead).next()) {
+            let (_, other) = found?;
+            if !other.order.has_seen(&record.order) {
+                self.meet(&other, false);
+            }
         }
         Ok(())
     }
 
     fn find_rivals(
         &mut self,
-        record: &Record,
-        reconciler: &Reconciler,
-        cx: &Context<'_>,
+        value_sat: impl Fn(&OutPoint) -> Option<u64> + Copy,
     ) -> Result<(), StorageError> {
-        let records = &reconciler.records;
+        let Self { record, records, caller, .. } = *self;
         let spenders = |coin: OutPoint| {
             let filed = records.catalog.find(Subject::Coin(coin));
             filed.filter(|(_, entry)| entry.kind != RecordKind::Abandonment)
@@ -129,29 +181,70 @@ impl Relations {
         if all_spenders().next().is_none() {
             return Ok(());
         }
+        // One that it has seen cannot end it.
+        let unseen = all_spenders().filter(|(_, it)| !it.is_seen_by(&record.order));
+        let mut unseen: BTreeMap<RecordSlot, &Entry> = unseen.collect();
+        self.meet_crowd(&mut unseen);
         let coins = telling_coins(record, |coin| spenders(coin).take(CROWD).count());
-        let earlier = coins.into_iter().flat_map(spenders);
-        let earlier = earlier.filter(|(_, it)| it.is_wanted() || it.kind != RecordKind::Ladder);
-        let later = all_spenders().filter(|(_, entry)| entry.stamp > record.stamp);
-        let value_sat = |coin: &OutPoint| value_sat(coin, &reconciler.scanner, cx);
-        for slot in earlier.chain(later).map(|(slot, _)| slot).collect::<BTreeSet<RecordSlot>>() {
+        let live = coins.into_iter().flat_map(spenders).filter(|(_, it)| !it.is_superseded);
+        let live: BTreeSet<RecordSlot> = live.map(|(slot, _)| slot).collect();
+        let idle = unseen.keys().filter(|slot| !live.contains(slot));
+        for slot in live.iter().chain(idle).copied() {
+            if caller.is_none() && self.found.is_superseded && !live.contains(&slot) {
+                break;
+            }
             let other = records.get(slot)?;
-            if other.stamp > record.stamp && supersedes(&other, record, value_sat) {
-                self.is_superseded = true;
-                self.meet(Some(other.stamp));
-            } else if supersedes(record, &other, value_sat) {
-                match other.kind() {
-                    _ if other.stamp >= record.stamp => self.meet(Some(other.stamp)),
-                    RecordKind::Ladder => self.abandons.push(handle(slot, records)),
-                    _ => self.supersedes.push(handle(slot, records)),
+            let [saw, was_seen] = [(record, &*other), (&other, record)]
+                .map(|(later, earlier)| later.order.has_seen(&earlier.order));
+            if !saw && supersedes(&other, record, value_sat) {
+                self.meet(&other, false);
+                self.found.is_superseded |= was_seen;
+            }
+            if supersedes(record, &other, value_sat) {
+                self.meet(&other, true);
+                if saw && !was_seen && live.contains(&slot) {
+                    self.found.ends.push(handle(slot, records));
                 }
             }
         }
         Ok(())
     }
 
-    fn meet(&mut self, stamp: Option<Stamp>) {
-        self.later_stamp = self.later_stamp.max(stamp);
+    /// Puts the earlier of these in a call's way, and takes them out, if they are too many to read.
+    fn meet_crowd(&mut self, unseen: &mut BTreeMap<RecordSlot, &Entry>) {
+        let Record { stamp, order, .. } = self.record;
+        let Some(own) = order.only_mark().filter(|_| self.caller.is_some()) else { return };
+        let earlier =
+            |it: &Entry| it.mark().filter(|mark| it.stamp < *stamp && mark.writer != own.writer);
+        let marks: Vec<Mark> = unseen.values().filter_map(|it| earlier(it)).collect();
+        if marks.len() > MAX_UNSEEN_READS && order.clone().learn(marks.iter().copied()) {
+            self.found.obstacles.get_or_insert_default().add(Stamp::default(), marks.into_iter());
+            unseen.retain(|_, it| earlier(it).is_none());
+        }
+    }
+
+    /// Puts a related record in a call's way, if the call has not seen all that the record has. Two
+    /// callers that trust their clocks can have the same mark, and `wins_tie` is for that.
+    fn meet(&mut self, other: &Record, wins_tie: bool) {
+        let order: &Order = &self.record.order;
+        let Some(own) = order.only_mark().filter(|_| self.caller.is_some()) else { return };
+        let tick = other.order.tick_of(own.writer);
+        let has_seen_it = tick > Some(own.tick) || wins_tie && tick == Some(own.tick);
+        if has_seen_it || order.clone().learn(other.order.marks()) {
+            let obstacles = self.found.obstacles.get_or_insert_default();
+            obstacles.add(other.stamp, other.order.marks());
+            obstacles.has_seen_it |= has_seen_it;
+        }
+    }
+}
+
+impl Obstacles {
+    fn add(&mut self, stamp: Stamp, marks: impl Iterator<Item = Mark>) {
+        self.stamp = self.stamp.max(stamp);
+        for Mark { writer, tick } in marks {
+            let highest = self.marks.entry(writer).or_default();
+            *highest = tick.max(*highest);
+        }
     }
 }
 

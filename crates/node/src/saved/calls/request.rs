@@ -5,17 +5,17 @@ use ferro_linearize::FeeRate;
 use ferro_pool::{Accepted, Refusal};
 
 use crate::saved::transfer::Import;
-use crate::{Stamp, StorageError};
+use crate::{GivenStamp, StorageError};
 
 /// Names calls that a client has sent together. The driver chooses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct BatchId(pub u64);
 
 /// Where a call stands among others, if its caller says.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Debug, Default)]
 pub(crate) struct Sequence {
     /// Without one it is later than all before it. An import brings its own.
-    pub(crate) stamp: Option<Stamp>,
+    pub(crate) stamp: Option<GivenStamp>,
     pub(crate) batch: Option<BatchId>,
 }
 
@@ -75,10 +75,12 @@ pub enum AbandonError {
 pub enum ImportOutcome {
     /// It is on disk.
     Saved,
-    /// The node has it already, with this stamp or a later one.
+    /// The node has it already, or a later copy.
     Known,
     /// The node has a later package that ends it.
     Superseded,
+    /// The node's chain settled it so long ago that it has ended.
+    Buried,
 }
 
 impl ImportOutcome {
@@ -88,6 +90,7 @@ impl ImportOutcome {
             Self::Saved => "saved",
             Self::Known => "known",
             Self::Superseded => "superseded",
+            Self::Buried => "buried",
         }
     }
 }

@@ -31,11 +31,11 @@ pub(in crate::saved) struct Body {
     pub record: Record,
     /// Left encoded, so that a reader that has no use for them need not hash them.
     pub confirmed_ancestors: EncodedTxs,
-    /// The records that this one repeats or supersedes. They are deleted in the background, and a
-    /// start that still finds one deletes it. So a bump takes one sync, and is never half done.
+    /// The record that this one repeats. It is deleted in the background, and a start that still
+    /// finds it deletes it. So a call takes one sync, and is never half done.
+    pub replaces: Vec<Serial>,
+    /// In the same way, the records that this one marks as abandoned or superseded.
     pub ends: Vec<Serial>,
-    /// In the same way, the records that this one marks as abandoned.
-    pub abandons: Vec<Serial>,
 }
 
 /// Transactions, one after another.
@@ -70,11 +70,11 @@ impl Serial {
 impl Body {
     /// The body of a record that changes no other.
     pub fn new(record: Record, confirmed_ancestors: EncodedTxs) -> Self {
-        Self { record, confirmed_ancestors, ends: Vec::new(), abandons: Vec::new() }
+        Self { record, confirmed_ancestors, replaces: Vec::new(), ends: Vec::new() }
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let Self { record, confirmed_ancestors: EncodedTxs(confirmed), ends, abandons } = self;
+        let Self { record, confirmed_ancestors: EncodedTxs(confirmed), replaces, ends } = self;
         let tx_bytes: usize = record.all_txs().map(|tx| tx.bytes().len() + 4).sum();
         let mut bytes = Vec::with_capacity(64 + tx_bytes + confirmed.len());
         bytes.u8(VERSION).u64(record.stamp.0).u32(record.priority.0).flag(record.is_verified);
@@ -88,7 +88,7 @@ impl Body {
         };
         bytes.list(&record.members, Writer::tx).list(&record.ancestors, Writer::tx);
         bytes.varint(confirmed.len() as u64).bytes(confirmed);
-        for serials in [ends, abandons] {
+        for serials in [replaces, ends] {
             bytes.list(serials, |bytes, serial| bytes.varint(serial.0));
         }
         bytes
@@ -115,9 +115,9 @@ impl Body {
         let ancestors = reader.list(usize::MAX, Reader::tx)?.into();
         let confirmed_ancestors = EncodedTxs::read(&mut reader)?;
         let mut serials = || reader.list(usize::MAX, |reader| reader.varint().map(Serial));
-        let (ends, abandons) = (serials()?, serials()?);
+        let (replaces, ends) = (serials()?, serials()?);
         let record = Record { stamp, order, terms, members, ancestors, priority, is_verified };
-        reader.finish().map(|()| Self { record, confirmed_ancestors, ends, abandons })
+        reader.finish().map(|()| Self { record, confirmed_ancestors, replaces, ends })
     }
 }
 
@@ -140,6 +140,11 @@ impl EncodedTxs {
 }
 
 impl Note {
+    /// Whether a later call has ended the record.
+    pub fn is_idle(&self) -> bool {
+        self.is_abandoned || self.is_superseded
+    }
+
     /// The height of its conflict, if the block that was there still is.
     pub fn conflict_height(&self, chain: &dyn ChainView) -> Option<u32> {
         let (height, hash) = self.conflict?;

@@ -10,7 +10,7 @@ use crate::{Digests, Import, ImportOutcome, LadderSubmission, Listed, Listing, Q
 
 impl Rig {
     fn stamped(&mut self, stamp: u64, request: Request) -> Reply {
-        let call = self.call_stamped(request, Some(Stamp(stamp)));
+        let call = self.call_stamped(request, Some(Stamp(stamp).into()));
         self.settle();
         self.replies.remove(&call).unwrap()
     }
@@ -23,7 +23,10 @@ impl Rig {
 
     pub(super) fn exports(&self) -> Vec<Vec<u8>> {
         let export = |listed: &Listed| listed.export().unwrap().unwrap().bytes;
-        self.list(Query::default(), 100).iter().map(export).collect()
+        self.list(Query { with_superseded: true, ..Query::default() }, 100)
+            .iter()
+            .map(export)
+            .collect()
     }
 
     pub(super) fn import(&mut self, bytes: &[u8]) -> ImportOutcome {
@@ -36,7 +39,7 @@ impl Rig {
     }
 
     fn digests(&self) -> Vec<u64> {
-        let mut digests = Digests::new(4, Stamp(u64::MAX));
+        let mut digests = Digests::new(4, None);
         while !self.saved.digest(&mut digests) {}
         digests.digests
     }
@@ -56,12 +59,12 @@ fn an_abandonment_stops_a_package_that_arrives_late_and_not_one_that_is_later() 
     let (mut rig, child) = (rig(), rescue(10_000, 1).1);
     assert!(matches!(rig.stamped(20, Request::Abandon(child.txid())), Reply::Abandoned(Ok(()))));
     rig.restart();
-    assert!(matches!(rig.stamped(10, package(10_000)), Reply::LaterStamp(Stamp(20))));
+    assert!(matches!(rig.stamped(10, package(10_000)), Reply::LaterStamp(Stamp(20), _)));
     assert!(rig.pool.is_empty() && rig.state(&child).is_none());
     assert!(matches!(rig.stamped(30, package(10_000)), Reply::Judged(Ok(_))));
     assert!(matches!(
         rig.stamped(25, Request::Abandon(child.txid())),
-        Reply::LaterStamp(Stamp(30))
+        Reply::LaterStamp(Stamp(30), _)
     ));
     assert_eq!(rig.state(&child), Some(Pooled));
 }

@@ -21,8 +21,8 @@ use ferro_relay::{Clock, Moment};
 
 use super::scanner::BlockContents;
 use super::{
-    Coming, Context, Event, Joined, MemorySaved, PackageState, PackageStatus, Request, Saved,
-    SavedSettings, Sequence, Stamp, Submission,
+    Coming, Context, Event, GivenStamp, Joined, MemorySaved, PackageState, PackageStatus, Request,
+    Saved, SavedSettings, Sequence, Stamp, Submission,
 };
 use crate::{CallId, Output, Reply, StorageError, Write};
 
@@ -110,7 +110,7 @@ impl Rig {
         self.call_stamped(request, None)
     }
 
-    fn call_stamped(&mut self, request: Request, stamp: Option<Stamp>) -> CallId {
+    fn call_stamped(&mut self, request: Request, stamp: Option<GivenStamp>) -> CallId {
         self.calls += 1;
         let id = CallId(self.calls);
         self.with(|saved, cx| {

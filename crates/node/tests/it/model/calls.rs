@@ -92,7 +92,7 @@ impl History {
         if self.setup.is_stamped {
             let skew_us = self.rng.random_range(0..2 * SKEW_US);
             record.stamp = self.rig.clock().unix_ms * 1_000 + skew_us - SKEW_US;
-            call = Call::Stamped(Stamp(record.stamp), Box::new(call));
+            call = Call::Stamped(Stamp(record.stamp).into(), Box::new(call));
         }
         self.send(call, Request { record, payment });
     }

@@ -21,7 +21,7 @@ impl History {
             return Ok(());
         }
         match (reply, verdict(reply)) {
-            (Reply::LaterStamp(Stamp(later)), _) => {
+            (Reply::LaterStamp(Stamp(later), _), _) => {
                 let mut known = self.records.live().chain(&self.records.abandonments);
                 if *later >= record.stamp && known.any(|it| it.stamp == *later) {
                     return Ok(());

@@ -1,0 +1,98 @@
+//! The first step of an import: what the record comes to beside those that are here.
+
+use std::cmp::Reverse;
+
+use super::draft::{Draft, Stop, Then, imported_progress};
+use super::relations::{Caller, Relations, repeat_of};
+use super::request::ImportOutcome;
+use super::stamping::relate;
+use crate::Reply;
+use crate::saved::catalog::{RecordSlot, State};
+use crate::saved::context::Context;
+use crate::saved::disk::format::{Body, Note};
+use crate::saved::fate::{Fate, Outlook};
+use crate::saved::order::Order;
+use crate::saved::reconciler::{Reconciler, at_least_made};
+use crate::saved::record::{Record, RecordKind, Terms};
+use crate::saved::transfer::Import;
+
+pub(super) fn draft(
+    Import { mut body, mut note, is_awaited }: Import,
+    reconciler: &Reconciler,
+    cx: &Context<'_>,
+) -> Result<Draft, Stop> {
+    if is_awaited {
+        relate(&mut body.record, Caller::Gateway, reconciler, cx)??;
+    }
+    if let Some((slot, held)) = repeat_of(&body.record, &reconciler.records)? {
+        merge(&mut body, &mut note, (slot, &held), reconciler)?;
+    }
+    let relations = Relations::of(&body.record, None, reconciler, cx)?;
+    note.is_abandoned |= relations.is_abandoned;
+    note.is_superseded |= relations.is_superseded;
+    let state = state(&body.record, &note, cx);
+    let catalog = &reconciler.records.catalog;
+    let changes_others = relations.repeats.is_some() || !relations.ends.is_empty();
+    if !changes_others && catalog.would_be_buried(body.record.kind(), state, cx.tip_height()) {
+        return Err(Reply::Imported(ImportOutcome::Buried).into());
+    }
+    let then = Then::Import { is_settled: state.settled_height().is_some() };
+    let mut draft = Draft { body, note, relations, then };
+    draft.note.progress = imported_progress(note, draft.repeated(reconciler), reconciler);
+    Ok(draft)
+}
+
+/// Makes one record of an import and the copy that is `held` here. Stops if that is no change.
+fn merge(
+    body: &mut Body,
+    note: &mut Note,
+    (slot, held): (RecordSlot, &Record),
+    reconciler: &Reconciler,
+) -> Result<(), Stop> {
+    let entry = &reconciler.records.catalog[slot];
+    let mut copies = [(held, entry.is_abandoned), (&body.record, note.is_abandoned)];
+    let (order, is_abandoned) = Order::merge(copies.map(|(it, flag)| (&it.order, flag)));
+    let is_stale = held.order.has_seen(&body.record.order);
+    let rank = |(it, is_abandoned): (&Record, bool)| (Reverse(is_abandoned), it.stamp);
+    let is_newer =
+        !is_stale && (body.record.order.has_seen(&held.order) || rank(copies[1]) > rank(copies[0]));
+    copies.swap(0, usize::from(is_newer));
+    // A package stays in the courier's hands, unless it was abandoned before it became a payment.
+    let [(newer, _), (older, was_abandoned)] = copies;
+    let is_package = newer.kind() == RecordKind::Package
+        || older.kind() == RecordKind::Package
+            && (!was_abandoned || older.order.has_seen(&newer.order));
+    let stamp = newer.stamp.max(older.stamp);
+
+    let is_same_order = order == held.order || is_abandoned && order.marks().eq(held.order.marks());
+    let was = (held.stamp, entry.is_abandoned, held.kind() == RecordKind::Package);
+    if is_same_order && (stamp, is_abandoned, is_package) == was {
+        let outcome =
+            if entry.is_hidden() { ImportOutcome::Superseded } else { ImportOutcome::Known };
+        return Err(Reply::Imported(outcome).into());
+    }
+    if !is_newer {
+        *body = reconciler.records.read(slot)?;
+        note.progress = reconciler.ladders.get(slot).map(|it| it.progress).unwrap_or_default();
+    }
+    (body.record.order, body.record.stamp) = (order, stamp);
+    if is_package {
+        body.record.terms = Terms::Package;
+    }
+    (note.is_abandoned, note.is_superseded) = (is_abandoned, is_stale && entry.is_superseded);
+    Ok(())
+}
+
+/// What the chain has made of the record, if anything.
+fn state(record: &Record, note: &Note, cx: &Context<'_>) -> State {
+    match Outlook::of(record, cx.pool, cx.chain).fate() {
+        Fate::Open => State::Unjudged,
+        Fate::Confirmed { height, .. } => {
+            State::Confirmed { height: at_least_made(height, record) }
+        }
+        Fate::Conflicted => {
+            let height = note.conflict_height(cx.chain).unwrap_or(cx.tip_height());
+            State::Conflicted { height: at_least_made(height, record) }
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! A call's place in the order: who gave it, and what the call does about records that it has not seen.
+
+use super::relations::{Caller, Obstacles, Relations};
+use crate::saved::context::Context;
+use crate::saved::order::{GivenStamp, Mark, Order, Stamp, mix};
+use crate::saved::reconciler::Reconciler;
+use crate::saved::record::Record;
+use crate::{Reply, StorageError};
+
+/// What a call's record starts with.
+#[derive(Debug)]
+pub(super) struct Stamping {
+    pub caller: Caller,
+    pub stamp: Stamp,
+    pub order: Order,
+}
+
+/// Stamps the calls that come without one.
+#[derive(Debug)]
+pub(super) struct Stamper(Mark);
+
+impl Stamper {
+    /// `seed` must differ at every start.
+    pub fn new(seed: u64) -> Self {
+        // It keys hash tables too, and a writer is no secret.
+        let hash = ferro_chain::hashing::sha256(&[b"writer", &seed.to_le_bytes()]);
+        let writer = u64::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes"));
+        Self(Mark { writer: writer | 1, tick: 0 })
+    }
+
+    pub fn stamping(&mut self, given: Option<GivenStamp>, cx: &Context<'_>) -> Stamping {
+        match given {
+            None => {
+                self.0.tick = (self.0.tick + 1).max(cx.clock.unix_ms * 1_000);
+                let (stamp, order) = (Stamp(self.0.tick), Order::new(self.0));
+                Stamping { caller: Caller::Node, stamp, order }
+            }
+            Some(GivenStamp { stamp, mark: None, .. }) => {
+                Stamping { caller: Caller::Clock, stamp, order: Order::bare(stamp) }
+            }
+            Some(GivenStamp { stamp, mark: Some(mark), seen }) => {
+                let mut order = Order::new(mark);
+                order.learn(seen.iter().copied());
+                Stamping { caller: Caller::Gateway, stamp, order }
+            }
+        }
+    }
+}
+
+/// Finds a record's relations, once it has seen all of them. If its caller must be told first, this
+/// gives the reply.
+pub(super) fn relate(
+    record: &mut Record,
+    caller: Caller,
+    reconciler: &Reconciler,
+    cx: &Context<'_>,
+) -> Result<Result<Relations, Reply>, StorageError> {
+    loop {
+        let mut relations = Relations::of(record, Some(caller), reconciler, cx)?;
+        let Some(Obstacles { stamp, marks, has_seen_it }) = relations.obstacles.take() else {
+            return Ok(Ok(relations));
+        };
+        match caller {
+            Caller::Gateway => {
+                let marks = marks.into_iter().map(|(writer, tick)| Mark { writer, tick });
+                return Ok(Err(Reply::LaterStamp(stamp, marks.collect())));
+            }
+            Caller::Clock if has_seen_it || stamp > record.stamp => {
+                let stamp = stamp.max(Stamp(marks.get(&0).copied().unwrap_or(0)));
+                return Ok(Err(Reply::LaterStamp(stamp, Vec::new())));
+            }
+            Caller::Clock => {}
+            Caller::Node => record.stamp = record.stamp.max(Stamp(stamp.0.saturating_add(1))),
+        }
+        // An import claims to be a later call of ours. Another writer can have seen that too.
+        if let Some(own) = record.order.only_mark().filter(|_| has_seen_it) {
+            let other = Order::new(Mark { writer: mix(own.writer) | 1, ..own });
+            let seen = std::mem::replace(&mut record.order, other);
+            record.order.learn(seen.marks());
+        }
+        let marks = marks.into_iter().map(|(writer, tick)| Mark { writer, tick });
+        if !record.order.learn(marks) && !has_seen_it {
+            return Ok(Ok(relations));
+        }
+    }
+}
