@@ -93,6 +93,8 @@ impl History {
             let skew_us = self.rng.random_range(0..2 * SKEW_US);
             record.stamp = self.rig.clock().unix_ms * 1_000 + skew_us - SKEW_US;
             call = Call::Stamped(Stamp(record.stamp).into(), Box::new(call));
+        } else {
+            record.disks.insert(self.records.wipes);
         }
         self.send(call, Request { record, payment });
     }

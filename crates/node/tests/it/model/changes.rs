@@ -36,6 +36,22 @@ impl Record {
         let is_later =
             version(&new) > version(self) || !new.is_certain() && new.stamp == self.stamp;
         let is_known = self.is_certain() && !self.is_vague && !self.was_buried;
+        if new.is_import {
+            // Copies are merged: a package stays one, and what has not been seen to end stays open.
+            let is_unordered = !new.is_of_same_disk(self);
+            let has_ended = [self.presence, new.presence].contains(&Presence::Abandoned);
+            self.disks.append(&mut new.disks);
+            new.disks = self.disks.clone();
+            if new.is_payment != self.is_payment {
+                self.is_vague |= has_ended || !new.is_certain() || !is_known;
+                (self.is_payment, new.is_payment) = (self.is_vague, self.is_vague);
+            }
+            if is_unordered && has_ended {
+                self.end(Presence::Unknown);
+                self.is_vague = true;
+            }
+        }
+        let is_known = is_known && !self.is_vague;
         if is_known && !is_later && new.is_import {
             return false;
         }
@@ -75,7 +91,7 @@ impl Record {
     }
 
     /// An abandonment stops every earlier record that has its transaction as a member.
-    pub fn meet_abandonment(&mut self, abandonment: &Self) {
+    pub fn meet_abandonment(&mut self, abandonment: &Self, has_seen: bool) {
         let is_earlier = self.stamp <= abandonment.stamp || self.is_vague;
         if !self.holds(&abandonment.rungs[0].child().txid()) || !is_earlier {
             return;
@@ -83,7 +99,9 @@ impl Record {
         match (self.presence, abandonment.presence) {
             (Presence::Abandoned, _) => {}
             (_, Presence::InDoubt) => self.end(Presence::InDoubt),
-            (Presence::Saved, Presence::Saved) if !self.is_vague => self.end(Presence::Abandoned),
+            (Presence::Saved, Presence::Saved) if has_seen && !self.is_vague => {
+                self.end(Presence::Abandoned)
+            }
             _ => self.end(Presence::Unknown),
         }
     }

@@ -17,6 +17,9 @@ pub struct Record {
     pub name: Name,
     /// Later submissions have higher stamps.
     pub stamp: u64,
+    /// How often the disk had been emptied before each call that saved it. A call without a stamp need
+    /// not have seen one from another disk.
+    pub disks: BTreeSet<u32>,
     pub presence: Presence,
     /// A plain package has one.
     pub rungs: Vec<Rung>,
@@ -69,7 +72,7 @@ pub struct Name {
 pub enum Presence {
     #[default]
     Saved,
-    /// On disk and listed, but idle.
+    /// On disk, but idle: abandoned or superseded.
     Abandoned,
     /// The specification allows either, as after a call that a crash left unanswered. The node's
     /// next answer decides, and binds it from then on.
@@ -86,7 +89,6 @@ pub enum Presence {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cause {
     NeverSaved,
-    Superseded,
     Buried,
     Wiped,
     /// The node was free to choose.
@@ -163,6 +165,7 @@ impl Record {
             rungs: self.rungs.clone(),
             on_disk: self.on_disk.clone(),
             stamp: self.stamp,
+            disks: self.disks.clone(),
             presence: self.presence,
             is_payment: self.is_payment,
             is_abandonment: self.is_abandonment,
@@ -170,6 +173,11 @@ impl Record {
             climb,
             ..Self::default()
         }
+    }
+
+    /// Whether the later of the two must have seen the other, when they meet by an import.
+    pub fn is_of_same_disk(&self, other: &Self) -> bool {
+        self.disks.union(&other.disks).count() <= 1
     }
 
     pub fn is_gone(&self) -> bool {

@@ -15,6 +15,8 @@ pub struct Records {
     pub abandonments: Vec<Record>,
     /// Whether the node deletes old blocks.
     pub is_pruned: bool,
+    /// How often the disk has been emptied.
+    pub wipes: u32,
 }
 
 impl Records {
@@ -40,11 +42,11 @@ impl Records {
         for abandonment in &self.abandonments {
             // Blocks since the last check may have ended it before this call came.
             match abandonment.was_buried && abandonment.is_certain() {
-                true => new.meet_abandonment(&Record {
-                    presence: Presence::Unknown,
-                    ..abandonment.clone()
-                }),
-                false => new.meet_abandonment(abandonment),
+                true => new.meet_abandonment(
+                    &Record { presence: Presence::Unknown, ..abandonment.clone() },
+                    true,
+                ),
+                false => new.meet_abandonment(abandonment, new.is_of_same_disk(abandonment)),
             }
         }
         let (at, mut arrived) = (at.unwrap_or(self.all.len()), new.clone());
@@ -72,23 +74,24 @@ impl Records {
         self.supersede(arrived, at, catalog);
     }
 
-    /// Applies the rule between a new record and every other, in the order of their stamps. An
-    /// import that a later package has already ended is not saved, and so ends nothing itself,
-    /// unless it is a ladder.
+    /// Applies the rule between a new record and every other, in the order of their stamps. One
+    /// that is superseded goes on ending others.
     fn supersede(&mut self, mut new: Record, at: usize, catalog: &Catalog) {
         let others = (0..self.all.len()).filter(|other| *other != at);
         for other in others.clone() {
             if let Some(outcome) = outcome(&self.all[other], &new, catalog, self.is_pruned) {
                 // Blocks since the last check may have ended the later one before this call came.
-                let may_be_gone = self.all[other].was_buried && outcome != Presence::InDoubt;
-                let outcome = if may_be_gone { Presence::Unknown } else { outcome };
+                let may_be_gone = self.all[other].was_buried;
+                let outcome =
+                    unless(may_be_gone || !new.is_of_same_disk(&self.all[other]), outcome);
                 self.all[at].end(outcome);
                 new.end(outcome);
             }
         }
         for other in others {
             if let Some(outcome) = outcome(&new, &self.all[other], catalog, self.is_pruned) {
-                self.all[other].end(outcome);
+                let may_be_unseen = new.is_import && !new.is_of_same_disk(&self.all[other]);
+                self.all[other].end(unless(may_be_unseen, outcome));
             }
         }
     }
@@ -96,7 +99,10 @@ impl Records {
     /// Adds an abandonment, whose outcome is its `presence`.
     pub fn abandon(&mut self, abandonment: Record) {
         if !abandonment.is_gone() {
-            self.live_mut().for_each(|record| record.meet_abandonment(&abandonment));
+            self.live_mut().for_each(|record| {
+                let has_seen = !abandonment.is_import || abandonment.is_of_same_disk(record);
+                record.meet_abandonment(&abandonment, has_seen)
+            });
             self.abandonments.push(abandonment);
         }
     }
@@ -171,12 +177,17 @@ impl Records {
     pub fn note_wipe(&mut self) {
         self.all.iter_mut().for_each(|record| record.presence = Presence::gone(Cause::Wiped));
         self.abandonments.clear();
+        self.wipes += 1;
     }
 
     /// These transactions are on their way to the pool, and not as the rungs of a ladder.
     pub fn note_foreign<'a>(&mut self, txs: impl Iterator<Item = &'a Tx> + Clone) {
         self.all.iter_mut().for_each(|record| record.note_foreign(txs.clone()));
     }
+}
+
+fn unless(is_unsure: bool, outcome: Presence) -> Presence {
+    if is_unsure && outcome != Presence::InDoubt { Presence::Unknown } else { outcome }
 }
 
 /// What becomes of `earlier` because of `later`, if anything.
@@ -193,11 +204,10 @@ fn outcome(
     match supersession::ends(later, earlier, catalog, is_pruned) {
         Some(false) => None,
         _ if !later.is_certain() => Some(later.presence),
-        Some(true) if is_order_known && earlier.climb.is_some() => {
-            // A ladder stays, idle, if it was there.
+        Some(true) if is_order_known => {
+            // It stays, idle, if it was there.
             Some(if earlier.is_certain() { Presence::Abandoned } else { earlier.presence })
         }
-        Some(true) if is_order_known => Some(Presence::gone(Cause::Superseded)),
         _ => Some(Presence::Unknown),
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use ferro_chain::Txid;
-use ferro_node::{Export, Listed, Listing, PackageState, Query, RecordKind};
+use ferro_node::{Ending, Export, Listed, Listing, PackageState, Query, RecordKind};
 use rand::Rng;
 
 use super::Violation;
@@ -51,6 +51,8 @@ impl History {
                 }
                 (_, Some(stamp)) => {
                     (abandonment.presence, abandonment.stamp) = (Presence::Saved, stamp);
+                    let earlier = kept.iter().filter(|it| it.name == abandonment.name);
+                    abandonment.disks.extend(earlier.flat_map(|it| &it.disks));
                     kept.retain(|it| {
                         it.name != abandonment.name || it.presence == Presence::InDoubt
                     });
@@ -70,13 +72,22 @@ impl History {
             let export = export(&entry);
             let record = match entry.kind {
                 RecordKind::Abandonment => {
-                    self.catalog.get(&export.txids[0]).map(Record::abandonment)
+                    let all = self.records.abandonments.iter();
+                    let disks =
+                        all.filter(|it| it.holds(&export.txids[0])).flat_map(|it| &it.disks);
+                    let (tx, disks) =
+                        (self.catalog.get(&export.txids[0]), disks.copied().collect());
+                    tx.map(|tx| Record { disks, ..Record::abandonment(tx) })
                 }
                 _ => self.records.live().find(|it| it.name == name(&export)).cloned(),
             };
             let record = record.filter(|it| it.is_certain() && !it.is_vague);
             if let Some(mut record) = record.filter(|_| self.rng.random_bool(0.7)) {
                 record.stamp = entry.stamp.0;
+                // Each node works out for itself what is superseded.
+                if entry.ending == Some(Ending::Superseded) {
+                    record.presence = Presence::Saved;
+                }
                 let blocks = self.blocks_connected;
                 self.backups.push(Backup { bytes: export.bytes, record, blocks });
             }
@@ -84,7 +95,8 @@ impl History {
     }
 
     fn listing(&self) -> Vec<Listed> {
-        let mut listing = Listing::new(Query::default(), usize::MAX);
+        let mut listing =
+            Listing::new(Query { with_superseded: true, ..Query::default() }, usize::MAX);
         while !self.node().list_saved(&mut listing).expect("the disk can be read") {}
         listing.into_page()
     }
