@@ -2,7 +2,7 @@
 //!
 //! A backup has one line for each entry of `listpackages`, and a last line that counts them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::fs::{self, File, OpenOptions};
 use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::os::unix::fs::OpenOptionsExt;
@@ -10,17 +10,16 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, bail, ensure};
+use ferro_gateway::transfer::{DIGITS_PER_BATCH, Failures, Fetch, import, list};
 use ferro_rpc::client::Client;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Deserialize;
 use serde_json::json;
-use serde_json::value::RawValue;
 
 use crate::target::Target;
 
-/// Few enough not to hold up a rescue that the node is given meanwhile.
-const RECORDS_PER_CALL: usize = 500;
-const IDS_PER_PAGE: usize = 100_000;
+/// Each pass of a backup has only what was saved during the one before.
+const MAX_PASSES: usize = 16;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Args {
@@ -36,12 +35,6 @@ pub struct Transfer {
     target: Target,
     /// The backup. It holds signed transactions that were never shown, so keep it private
     file: PathBuf,
-}
-
-#[derive(Deserialize)]
-struct Page<T> {
-    packages: Vec<T>,
-    next: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -66,83 +59,73 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 async fn backup(client: &Client, path: &Path) -> anyhow::Result<String> {
-    let ids = list_ids(client).await?;
-    // An earlier backup is replaced only by a whole one.
+    // An earlier backup is replaced only by a whole one. A draft that was left may be open to others.
     let draft = path.with_added_extension("new");
-    let file =
-        OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
-    let (mut out, bar, mut entries) = (BufWriter::new(file), progress(ids.len() as u64), 0);
-    for ids in ids.chunks(RECORDS_PER_CALL) {
-        let query = json!([{"ids": ids, "limit": ids.len()}]);
-        let page: Page<Box<RawValue>> = client.call("listpackages", query).await?;
-        page.packages.iter().try_for_each(|entry| writeln!(out, "{entry}"))?;
-        entries += page.packages.len();
-        bar.inc(ids.len() as u64);
-    }
+    _ = fs::remove_file(&draft);
+    let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&draft)?;
+    let mut out = BufWriter::new(file);
+    let (entries, failures) = write_records(client, &mut out).await?;
     writeln!(out, "{}", json!({"entries": entries}))?;
     out.into_inner()?.sync_all()?;
+    ensure!(failures.count == 0, "{failures}. The other {entries} are in {}", draft.display());
     fs::rename(draft, path)?;
     File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()?;
-    bar.finish_and_clear();
     Ok(format!("Wrote {entries} records to {}", path.display()))
 }
 
-/// A record that changes its state moves in the listing's order, and could slip between two pages.
-/// So each page is a whole bucket of ids, which a record never leaves.
-async fn list_ids(client: &Client) -> anyhow::Result<Vec<String>> {
-    #[derive(Deserialize)]
-    struct Entry {
-        id: String,
-        state: String,
-        feerate: Option<f64>,
+/// A package that is bumped meanwhile stays on the node, and is written as it was. If a record does
+/// go before it is read, after very many bumps or with its blocks, another pass takes what is new.
+async fn write_records(client: &Client, out: &mut impl Write) -> anyhow::Result<(usize, Failures)> {
+    let (mut asked, mut entries, mut failures) = (HashSet::new(), 0, Failures::default());
+    for pass in 0..MAX_PASSES {
+        let mut listed = list(client).await?;
+        listed.retain(|it| asked.insert(it.id));
+        let (mut fetch, bar) = (Fetch::new(&listed), progress(listed.len() as u64));
+        while let Some(page) = fetch.next(client).await? {
+            page.iter().try_for_each(|it| writeln!(out, "{}", it.entry))?;
+            entries += page.len();
+            bar.inc(page.len() as u64);
+        }
+        bar.finish_and_clear();
+        failures.add(fetch.failures);
+        asked.retain(|id| !fetch.gone.contains(id));
+        // Under a loop of bumps, some idle record goes in every pass.
+        if !listed.iter().any(|it| fetch.gone.contains(&it.id) && (pass == 0 || !it.is_idle())) {
+            return Ok((entries, failures));
+        }
     }
-    let digests: serde_json::Value = client.call("getpackagedigests", [1]).await?;
-    let buckets = digests["count"].as_u64().unwrap_or(0) as usize * 2 / IDS_PER_PAGE + 1;
-    let mut entries = Vec::new();
-    for bucket in 0..buckets {
-        let query = json!({"brief": true, "limit": IDS_PER_PAGE, "buckets": buckets, "in_buckets": [bucket]});
-        let page: Page<Entry> = client.call("listpackages", [query]).await?;
-        ensure!(page.next.is_none(), "the node is saving packages faster than they can be listed");
-        entries.extend(page.packages);
-    }
-    let place = |entry: &Entry| match entry.state.as_str() {
-        "abandoned" => 0,
-        "pooled" | "waiting" => 1,
-        _ => 2,
-    };
-    let feerate = |entry: &Entry| entry.feerate.unwrap_or(0.0);
-    entries.sort_by(|a, b| place(a).cmp(&place(b)).then(feerate(b).total_cmp(&feerate(a))));
-    Ok(entries.into_iter().map(|entry| entry.id).collect())
+    bail!("records keep ending before they can be read")
 }
 
 async fn restore(client: &Client, path: &Path) -> anyhow::Result<String> {
-    #[derive(Deserialize)]
-    struct Imported {
-        outcome: String,
-    }
     let file = File::open(path)?;
     let bar = progress(file.metadata()?.len());
-    let mut lines = BufReader::new(bar.wrap_read(file)).lines();
-    let (mut outcomes, mut expected) = (BTreeMap::<String, usize>::new(), None);
-    loop {
-        let mut records = Vec::new();
-        for line in lines.by_ref().take(RECORDS_PER_CALL) {
-            match serde_json::from_str(&line?) {
-                Ok(Line::Entry { record }) => records.push(("importpackage", [record])),
+    let mut lines = BufReader::new(bar.wrap_read(file)).split(b'\n').peekable();
+    let (mut outcomes, mut failures) = (BTreeMap::<String, usize>::new(), Failures::default());
+    let mut expected = None;
+    while lines.peek().is_some() {
+        let (mut records, mut digits) = (Vec::new(), 0);
+        while digits < DIGITS_PER_BATCH
+            && let Some(line) = lines.next()
+        {
+            match serde_json::from_slice(&line?) {
+                Ok(Line::Entry { record }) => {
+                    digits += record.len();
+                    records.push(record);
+                }
                 Ok(Line::End { entries }) => expected = Some(entries),
                 // The rest is worth having, and the count below will not add up.
                 Err(_) => {}
             }
         }
-        if records.is_empty() {
-            break;
-        }
-        for reply in client.batch(records).await? {
-            *outcomes.entry(reply.parse::<Imported>()?.outcome).or_default() += 1;
+        let records: Vec<&str> = records.iter().map(String::as_str).collect();
+        for outcome in import(client, &records, &mut failures).await?.into_iter().flatten() {
+            *outcomes.entry(outcome).or_default() += 1;
         }
     }
     bar.finish_and_clear();
     let count: usize = outcomes.values().sum();
+    ensure!(failures.count == 0, "{failures}. The other {count} were restored");
     if expected != Some(count) {
         bail!("the backup is cut short or damaged; only {count} of its records were restored");
     }

@@ -11,7 +11,8 @@
 //!   enough have it on disk.
 //! - `reads` asks the best node, and the next if that one is slow. `polls` wait for the tip.
 //! - `status` and `events` merge what all the nodes say of saved packages.
-//! - `repair` compares the nodes' records, and gives each what it lacks. `release` tells it so.
+//! - `repair` compares the nodes' records, and gives each what it lacks. It moves them by
+//!   [`transfer`], as backups do. `release` tells it so.
 //! - `http` routes calls to those, and `report` serves health and metrics.
 
 mod config;
@@ -26,6 +27,7 @@ mod repair;
 mod report;
 mod stamps;
 mod status;
+pub mod transfer;
 mod writes;
 
 use std::io;
@@ -58,7 +60,7 @@ pub async fn run(config: Config, stopping: CancellationToken) -> io::Result<()> 
         tasks.spawn(release::run(node.clone()));
         tasks.spawn(events::follow(node, events.clone()));
     }
-    tasks.spawn(repair::run(nodes.clone(), stamps.clone()));
+    tasks.spawn(repair::run(nodes.clone()));
     // Wait for the first probes. Otherwise the first calls would treat nodes that have not been
     // probed yet as down.
     let are_enough = nodes.until(|all| all.iter().filter(|it| it.is_up).count() >= config.copies);

@@ -28,6 +28,9 @@ pub fn health(nodes: &Nodes) -> (StatusCode, Value) {
             warnings
                 .push(format!("{url} may lack copies: it has not been compared since it came up"));
         }
+        if let Some(error) = it.repair_error.as_ref().filter(|_| it.is_up) {
+            warnings.push(format!("the repair of {url} fails: {error}"));
+        }
         if it.behind_since.is_some_and(|since| since.elapsed() > nodes.silence() * SILENCES_BEHIND)
         {
             warnings.push(format!("{url} is not on the best tip, so it is not read"));

@@ -47,6 +47,8 @@ pub struct Standing {
     pub clock_offset_s: f64,
     /// The records that it is known to lack. Those not yet compared are not counted.
     pub missing: u64,
+    /// Why its last repair did not give it all, if it did not.
+    pub repair_error: Option<String>,
     /// The records that it has been given by repairs.
     pub repaired: u64,
 }

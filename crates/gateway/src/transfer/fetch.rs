@@ -1,0 +1,116 @@
+//! Reading the records that were listed.
+
+use std::collections::BTreeSet;
+
+use ferro_rpc::client::{CallError, RpcError};
+use ferro_rpc::error::Code;
+use serde::Deserialize;
+use serde_json::json;
+use serde_json::value::RawValue;
+
+use super::{Failures, Listed, Port, ask, from_hex};
+
+/// Records that are asked for together. Each request costs the node a walk over its whole index.
+pub const RECORDS_PER_FETCH: usize = 4_000;
+/// Stops a node that lists a record and never gives it from holding a fetch for ever.
+const MAX_VAIN_TRIES: usize = 100;
+/// Finding each unreadable record takes a dozen requests, which a dead disk is not worth.
+const MAX_UNREADABLE: usize = 100;
+
+/// Records that are being read from a node. Each is given once, or fails, or turns out to be gone.
+pub struct Fetch {
+    /// The last is next.
+    parts: Vec<BTreeSet<u64>>,
+    /// Those that the node no longer has.
+    pub gone: BTreeSet<u64>,
+    /// Those that it cannot read.
+    pub failures: Failures,
+}
+
+/// One record.
+pub struct Fetched {
+    /// Its name on every node.
+    pub id: u64,
+    /// Which copy of it this is.
+    pub version: u64,
+    /// What an import takes.
+    pub record: String,
+    /// All that the node said of it.
+    pub entry: Box<RawValue>,
+}
+
+#[derive(Deserialize)]
+struct Page {
+    packages: Vec<Box<RawValue>>,
+    total: usize,
+}
+
+impl Fetch {
+    /// Asks for these, in about their order.
+    pub fn new(listed: &[Listed]) -> Self {
+        let parts = listed.chunks(RECORDS_PER_FETCH).rev();
+        let parts = parts.map(|part| part.iter().map(|it| it.id).collect()).collect();
+        Self { parts, gone: BTreeSet::new(), failures: Failures::default() }
+    }
+
+    /// As many as the node gives at once, or `None` when all are accounted for.
+    ///
+    /// A page leaves out what does not fit, and what was repeated while it was being read. So the rest
+    /// is asked for again, until the node's own count says that it has no more of them.
+    pub async fn next(&mut self, port: &impl Port) -> Result<Option<Vec<Fetched>>, CallError> {
+        let mut vain_tries = 0;
+        while let Some(mut ids) = self.parts.pop() {
+            let names: Vec<String> = ids.iter().map(|id| format!("{id:016x}")).collect();
+            let query = json!([{"ids": names, "limit": ids.len(), "superseded": true}]);
+            let page: Page = match ask(port, "listpackages", query).await {
+                Err(CallError::Rpc(error)) if self.may_go_on_after(&error) => {
+                    self.narrow_down(ids, error);
+                    continue;
+                }
+                page => page?,
+            };
+            let fetched = page.packages.into_iter().map(Fetched::new);
+            let fetched = fetched.collect::<Result<Vec<_>, _>>()?;
+            fetched.iter().for_each(|it| _ = ids.remove(&it.id));
+            if page.total <= fetched.len() {
+                self.gone.append(&mut ids);
+            }
+            self.parts.extend(Some(ids).filter(|ids| !ids.is_empty()));
+            if !fetched.is_empty() {
+                return Ok(Some(fetched));
+            }
+            vain_tries += usize::from(page.total > 0);
+            if vain_tries == MAX_VAIN_TRIES {
+                return Err(CallError::Malformed("records are listed and never given".into()));
+            }
+        }
+        Ok(None)
+    }
+
+    fn may_go_on_after(&self, error: &RpcError) -> bool {
+        error.code == Code::Database as i32 && self.failures.count < MAX_UNREADABLE
+    }
+
+    /// One unreadable record fails its whole page.
+    fn narrow_down(&mut self, mut ids: BTreeSet<u64>, error: RpcError) {
+        match ids.iter().nth(ids.len() / 2).copied().filter(|_| ids.len() > 1) {
+            Some(middle) => self.parts.extend([ids.split_off(&middle), ids]),
+            None => self.failures.note(error),
+        }
+    }
+}
+
+impl Fetched {
+    fn new(entry: Box<RawValue>) -> Result<Self, CallError> {
+        #[derive(Deserialize)]
+        struct Fields {
+            #[serde(deserialize_with = "from_hex")]
+            id: u64,
+            #[serde(deserialize_with = "from_hex")]
+            version: u64,
+            record: String,
+        }
+        let Fields { id, version, record } = serde_json::from_str(entry.get())?;
+        Ok(Self { id, version, record, entry })
+    }
+}

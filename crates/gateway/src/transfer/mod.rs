@@ -1,0 +1,121 @@
+//! The one way in which records are moved: to a backup, from one, and from node to node.
+//!
+//! [`list`] names them, a [`Fetch`] reads them, and [`import`] saves them. Every step is bounded in
+//! bytes, and accounts for every record that it is given. One that fails is counted among the
+//! [`Failures`], and holds up no other. The node that imports a record checks its checksum.
+
+mod fetch;
+mod listing;
+
+use std::fmt::{self, Display};
+
+use ferro_rpc::client::{CallError, Client, Reply};
+use ferro_rpc::requests::MAX_REQUEST_BYTES;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+pub use fetch::{Fetch, Fetched, RECORDS_PER_FETCH};
+pub use listing::{Digests, Listed, Window, digests, list, list_buckets};
+
+/// Records that are imported together, and share a sync. Few enough not to hold up a rescue.
+pub const RECORDS_PER_BATCH: usize = 500;
+/// The same in hexadecimal digits. A larger record goes alone.
+pub const DIGITS_PER_BATCH: usize = 4 << 20;
+
+/// A node, as a source or a target of records.
+pub trait Port: Sync {
+    /// Calls `method` once for each of `params`, in one batch.
+    fn call_each(
+        &self,
+        method: &str,
+        params: &[impl Serialize + Sync],
+    ) -> impl Future<Output = Result<Vec<Reply>, CallError>> + Send;
+}
+
+/// The records that could not be moved.
+#[derive(Debug, Default)]
+pub struct Failures {
+    /// How many there are.
+    pub count: usize,
+    first_cause: Option<String>,
+}
+
+impl Port for Client {
+    async fn call_each(
+        &self,
+        method: &str,
+        params: &[impl Serialize + Sync],
+    ) -> Result<Vec<Reply>, CallError> {
+        let calls: Vec<_> = params.iter().map(|it| (method, it)).collect();
+        self.batch(calls).await
+    }
+}
+
+impl Failures {
+    /// Counts one.
+    pub fn note(&mut self, cause: impl Display) {
+        self.count += 1;
+        self.first_cause.get_or_insert_with(|| cause.to_string());
+    }
+
+    /// Counts those too.
+    pub fn add(&mut self, others: Self) {
+        self.count += others.count;
+        self.first_cause = self.first_cause.take().or(others.first_cause);
+    }
+}
+
+impl Display for Failures {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let cause = self.first_cause.as_deref().unwrap_or_default();
+        write!(out, "{} records failed, the first with: {cause}", self.count)
+    }
+}
+
+/// Gives `records` to a node in order, and returns its outcome for each that did not fail.
+pub async fn import(
+    port: &impl Port,
+    mut records: &[&str],
+    failures: &mut Failures,
+) -> Result<Vec<Option<String>>, CallError> {
+    #[derive(Deserialize)]
+    struct Imported {
+        outcome: String,
+    }
+    let mut outcomes = Vec::with_capacity(records.len());
+    while let Some(first) = records.first() {
+        let mut digits = 0;
+        let fits = |record: &&&str| {
+            digits += record.len();
+            digits <= DIGITS_PER_BATCH
+        };
+        let count = records.iter().take(RECORDS_PER_BATCH).take_while(fits).count().max(1);
+        let batch: Vec<[&str; 1]> = records[..count].iter().map(|it| [*it]).collect();
+        records = &records[count..];
+        // The node would close the connection, which says nothing of why.
+        if first.len() + 1_024 > MAX_REQUEST_BYTES {
+            failures.note(format!("a record of {} bytes is too large", first.len() / 2));
+            outcomes.push(None);
+            continue;
+        }
+        for reply in port.call_each("importpackage", &batch).await? {
+            let imported = reply.parse::<Imported>().map_err(|error| failures.note(error));
+            outcomes.push(imported.ok().map(|it| it.outcome));
+        }
+    }
+    Ok(outcomes)
+}
+
+async fn ask<T: DeserializeOwned>(
+    port: &impl Port,
+    method: &str,
+    params: Value,
+) -> Result<T, CallError> {
+    port.call_each(method, &[params]).await?.remove(0).parse()
+}
+
+/// Reads an id or a version.
+fn from_hex<'de, D: serde::Deserializer<'de>>(json: D) -> Result<u64, D::Error> {
+    u64::from_str_radix(<&str>::deserialize(json)?, 16).map_err(serde::de::Error::custom)
+}
