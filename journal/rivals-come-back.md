@@ -41,5 +41,4 @@ none of 240 ladders without a courier. The run before them, on the same kind of 
 
 - No answer comes if the link's allowance for pushes is used up, if the rival is over about 100 kB or 62 transactions, or if the package was offered and
   not pushed to a node that had already refused it. The ladder then climbs at the next block, as before.
-- Of several conflicts only the first is sent.
 - A package that is not a ladder gets the rival too, and its wallet is not told.

@@ -39,20 +39,22 @@ pub(super) fn answer(
     // A pool that holds nothing but the rival stands in for the one that refused.
     let mut elsewhere = Pool::new(cx.pool.limits().clone(), Arc::new(AcceptAllVerifier), 0);
     let unchecked = Options { skip_signatures: true, ..Options::default() };
-    if elsewhere.submit(&rival, cx.chain, unchecked).is_err() {
-        return;
-    }
-    // With a quote, signatures are checked before fees.
-    match cx.pool.test(&rival, cx.chain, Options { quote: true, ..Options::default() }) {
-        Err(refusal) if !refusal.reason.is_fee() => {
-            let check = cx.pool.signature_check_for(&refusal, &rival, cx.chain);
+    for part in connected_parts(&rival) {
+        if elsewhere.submit(&part, cx.chain, unchecked).is_err() {
+            return;
+        }
+        // With a quote, signatures are checked before fees.
+        let verdict = cx.pool.test(&part, cx.chain, Options { quote: true, ..Options::default() });
+        if let Some(refusal) = verdict.err().filter(|it| !it.reason.is_fee()) {
+            let check = cx.pool.signature_check_for(&refusal, &part, cx.chain);
             // Imports can keep all their places for minutes, so rivals have as many again.
             if let Some(check) = check.filter(|_| reconciler.checks.len() < 2 * MAX_CHECKS) {
                 reconciler.checks.push(check, Checked::Rival(loser, rival));
             }
+            return;
         }
-        _ => slots.into_iter().for_each(|slot| outbid(reconciler, slot, &mut elsewhere, cx)),
     }
+    slots.into_iter().for_each(|slot| outbid(reconciler, slot, &mut elsewhere, cx));
 }
 
 /// Raises a ladder to the cheapest rung that `elsewhere` would take. A rival that no rung can replace

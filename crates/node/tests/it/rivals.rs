@@ -5,6 +5,7 @@ use std::time::Duration;
 use ferro_chain::Tx;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_node::{Call, LadderSubmission};
+use ferro_relay::courier::connected_parts;
 
 use crate::rig::{Rig, contact, network};
 
@@ -47,7 +48,7 @@ fn contest(pin: Vec<Tx>, builder_is_honest: bool) -> [Option<usize>; 2] {
     let parent = commitment(2);
     let rungs = [16_000, 24_000, 45_000, 90_000].map(|fee| child(&parent, 1, fee).ecdsa().build());
     if builder_is_honest {
-        rig.push_as_stranger(BUILDER, &[pin]);
+        rig.push_as_stranger(BUILDER, &connected_parts(&pin));
     } else {
         rig.claimed_rival = Some(pin[..].into());
     }
@@ -61,6 +62,22 @@ fn contest(pin: Vec<Tx>, builder_is_honest: bool) -> [Option<usize>; 2] {
 #[test]
 fn a_ladder_climbs_just_over_a_pin_that_its_node_would_refuse() {
     assert_eq!(contest(pin(33_000), true), [Some(2), Some(2)]);
+}
+
+#[test]
+fn a_ladder_climbs_over_two_pins_together() {
+    let pin = |coin| TxBuilder::new([Utxo::genesis(coin)]).fee_sat(16_500).pad(700).ecdsa().build();
+    assert_eq!(contest(vec![pin(0), pin(1)], true), [Some(2), Some(2)]);
+}
+
+#[test]
+#[should_panic(expected = "known bug large-pin-does-not-come-back")]
+fn a_ladder_climbs_over_a_pin_of_64_transactions() {
+    let spend = |coin| TxBuilder::new([coin]).fee_sat(500).build();
+    let chain =
+        std::iter::successors(Some(spend(Utxo::genesis(0))), |it| Some(spend(Utxo::of(it, 0))));
+    let [at_builder, _] = contest(chain.take(64).collect(), true);
+    assert_eq!(at_builder, Some(2), "known bug large-pin-does-not-come-back");
 }
 
 #[test]

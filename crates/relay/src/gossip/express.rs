@@ -67,6 +67,8 @@ const SENT_PER_TURN: usize = 512;
 const WATCHED_COINS: usize = 16_384;
 /// The carried packages that are remembered, so that none goes round a loop of routes.
 const CARRIED: usize = 8_192;
+/// A rival travels as a package, with the loser twice at its end.
+const MAX_RIVAL_TXS: usize = MAX_PACKAGE_TXS - 2;
 
 pub(super) struct Express {
     is_enabled: bool,
@@ -212,14 +214,23 @@ impl Express {
         }
     }
 
-    /// If a conflict kept out what a neighbour sent by express, sends the neighbour that conflict.
+    /// If conflicts kept out what a neighbour sent by express, sends the neighbour all that fit a message.
     pub(super) fn answer(&mut self, verdict: &Verdict, common: &Common, cx: &mut Context<'_>) {
         let Outcome::Refused { refusal, .. } = &verdict.outcome else { return };
-        let conflict = refusal.conflicts.first().filter(|_| refusal.reason.is_fee());
-        if let Some(key) = conflict.and_then(|txid| cx.pool.key_of(txid))
-            && let Some(to) = verdict.origin.link().and_then(|it| common.neighbours.slot_of(it))
-        {
-            let rival = packing::with_relatives(key, Scope::Cluster, 0, cx.pool);
+        let to = verdict.origin.link().and_then(|it| common.neighbours.slot_of(it));
+        let Some(to) = to.filter(|_| refusal.reason.is_fee()) else { return };
+        let mut rival = Package::new();
+        for txid in &refusal.conflicts {
+            let key = cx.pool.key_of(txid).filter(|_| rival.iter().all(|tx| tx.txid() != *txid));
+            let Some(key) = key else { continue };
+            let cluster = packing::with_relatives(key, Scope::Cluster, 0, cx.pool);
+            if rival.len() + cluster.len() > MAX_RIVAL_TXS {
+                break;
+            }
+            let news: Package = cluster.into_iter().filter(|tx| !rival.contains(tx)).collect();
+            rival.extend(news);
+        }
+        if !rival.is_empty() {
             self.send_rival(to, verdict.target.clone(), rival, common, cx);
         }
     }
@@ -338,7 +349,7 @@ impl Express {
         let bytes = bytes_of(&rival) + 2 * u64::from(loser.size());
         let demand = Demand { bytes, wait_bytes: Some(0) };
         let fits = self.links.get(to).is_some_and(|link| link.can_push(demand, cx.clock.now));
-        if fits && rival.len() + 2 <= MAX_PACKAGE_TXS {
+        if fits && rival.len() <= MAX_RIVAL_TXS {
             self.links[to].allowance.spend(MESSAGE_COST_BYTES + bytes, cx.clock.now);
             common.send(to, GossipMessage::Rival { loser, rival }, cx.outbox);
         }

@@ -19,10 +19,11 @@ fn two_blocks_at_once_do_not_leave_the_price_to_one_builder() {
     world.liar().price = Some(FeeRate::new(50_000, 1));
     world.submit(FAR_DEADLINE);
     world.run_s(3);
-    world.rig.kill(world.wallet, 0);
+    // The honest reports then come before the blocks that they follow.
+    world.rig.hosts[world.wallet].is_paused = true;
     (0..2).for_each(|_| world.pass_over(false));
     world.run_s(3);
-    world.rig.start(world.wallet);
+    world.rig.hosts[world.wallet].is_paused = false;
     for _ in 0..10 {
         world.run_s(1);
         world.rig.repeat_lie();
