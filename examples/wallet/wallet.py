@@ -11,8 +11,10 @@ import json
 import struct
 import sys
 import time
-import urllib.request
+from contextlib import suppress
+from http.client import HTTPException
 from pathlib import Path
+from urllib.request import Request, urlopen
 
 import bitcoin
 import bitcoin.rpc
@@ -21,11 +23,28 @@ from bitcoin.core import b2lx, b2x
 from bitcoin.core.script import CScript, CScriptWitness
 
 BUDGET_SAT = 50_000
+PATIENCE_S = 120
+QUIET_S = 5
+
+
+def call(node, method, *params):
+    """Calls again while there is no reply, or one that tells nothing. That does no harm."""
+    give_up = time.monotonic() + PATIENCE_S
+    while time.monotonic() < give_up:
+        try:
+            return node.call(method, *params)
+        except bitcoin.rpc.JSONRPCError as error:
+            if error.error["code"] not in (-20, -28):
+                raise
+        except (OSError, HTTPException):
+            node.close()
+        time.sleep(0.2)
+    raise TimeoutError(f"{method} got no answer: try another node")
 
 
 def submit(node, package):
     """Returns None once the package is saved, or else the refusal."""
-    result = node.call("submitpackage", [b2x(tx.serialize()) for tx in package], 0)
+    result = call(node, "submitpackage", [b2x(tx.serialize()) for tx in package], 0)
     return result.get("refusal")
 
 
@@ -46,21 +65,36 @@ def rescue(node, commitment, make_child, fee_sat):
 def submit_ladder(node, commitment, make_child, blocks_left):
     fees_sat = [BUDGET_SAT >> halvings for halvings in (4, 3, 2, 1, 0)]
     children = [b2x(make_child(fee_sat).serialize()) for fee_sat in fees_sat]
-    deadline = node.getblockcount() + blocks_left
-    result = node.call("submitladder", [b2x(commitment.serialize())], children, deadline)
+    deadline = call(node, "getblockcount") + blocks_left
+    result = call(node, "submitladder", [b2x(commitment.serialize())], children, deadline)
     return result.get("refusal")
 
 
 def follow(entry, txid):
-    """Opens the stream at once, and returns its events."""
+    """Its events, without end. Each time that the stream opens, the first is `missed`."""
     headers = {"Authorization": "Basic " + base64.b64encode(entry["auth"].encode()).decode()}
-    request = urllib.request.Request(f"{entry['rpc']}/events?txid={txid}", headers=headers)
-    stream = urllib.request.urlopen(request, timeout=120)
-    return (json.loads(line[5:]) for line in stream if line.startswith(b"data:"))
+    while True:
+        request = Request(f"{entry['rpc']}/events?txid={txid}", headers=headers)
+        with suppress(OSError, HTTPException), urlopen(request, timeout=QUIET_S) as stream:
+            yield {"event": "missed"}
+            fields = {}
+            for line in map(bytes.decode, stream):
+                name, _, value = line.partition(":")
+                fields[name] = value.strip()
+                if line == "\n" and "data" in fields:
+                    headers |= {"Last-Event-ID": fields["id"]} if "id" in fields else {}
+                    yield json.loads(fields.pop("data"))
+        time.sleep(0.2)
 
 
-def advice(node, txid):
-    status = node.call("getpackagestatus", txid)
+def wait_until(node, events, txid, is_reached):
+    """An event is only a reason to ask. The status has the last word."""
+    while not is_reached(status := call(node, "getpackagestatus", txid)):
+        next(events)
+    return status
+
+
+def advice(status):
     state, builders = status["state"], status["builders"]
     if state == "confirmed":
         return "count confirmations"
@@ -78,36 +112,46 @@ def main(directory):
     entries = json.loads(Path(directory, "nodes.json").read_text())
     builder, node = (connect(entry) for entry in (entries[0], entries[-1]))
 
-    def expect(events, name):
-        event = next(event for event in events if event["event"] == name)
-        print(f"{name}: {advice(node, event['txids'][-1])}")
+    def open_stream(parent):
+        events = follow(entries[-1], txid(parent))
+        next(events)
+        return events
+
+    def expect(name, is_reached):
+        status = wait_until(node, events, txid(ours), is_reached)
+        print(f"{name}: {advice(status)}")
+        return status["txids"]
+
+    def is_held(status):
+        return status["builders"]["holding"] == status["builders"]["total"]
+
+    def confirm():
+        builder.call("generatetoaddress", 1, FAUCET_ADDRESS)
+        expect("confirmed", lambda status: status["state"] == "confirmed")
 
     print("A channel that the partner has pinned")
     theirs, ours = commitment(0, 10_000), commitment(0, 20_000)
     pin = child(theirs, 1, 8_000)
     assert submit(builder, [theirs, pin]) is None
-    while txid(pin) not in node.call("getrawmempool"):
+    while txid(pin) not in call(node, "getrawmempool"):
         time.sleep(0.05)
-    events = follow(entries[-1], txid(ours))
+    events = open_stream(ours)
     rescue(node, ours, lambda fee_sat: child(ours, 2, fee_sat), 2_000)
-    expect(events, "delivered")
-    builder.call("generatetoaddress", 1, FAUCET_ADDRESS)
-    expect(events, "confirmed")
+    expect("delivered", is_held)
+    confirm()
 
     print("A ladder that a block passes over")
     ours = commitment(3, 20_000)
-    events = follow(entries[-1], txid(ours))
+    events = open_stream(ours)
     assert submit_ladder(node, ours, lambda fee_sat: child(ours, 4, fee_sat), 10) is None
-    expect(events, "delivered")
+    first_rung = expect("delivered", is_held)
     builder.call("generateblock", FAUCET_ADDRESS, [])
-    print("climbed to rung", next(it for it in events if it["event"] == "climbed")["rung"])
-    expect(events, "delivered")
-    builder.call("generatetoaddress", 1, FAUCET_ADDRESS)
-    expect(events, "confirmed")
+    expect("climbed", lambda status: status["txids"] != first_rung and is_held(status))
+    confirm()
 
 
 def connect(entry):
-    return bitcoin.rpc.Proxy(entry["rpc"].replace("://", f"://{entry['auth']}@"), timeout=120)
+    return bitcoin.rpc.Proxy(entry["rpc"].replace("://", f"://{entry['auth']}@"), timeout=PATIENCE_S)
 
 
 # The rest stands in for a wallet's coins and keys: see the specification's second section.

@@ -27,35 +27,35 @@ pub fn run(directory: &Path, out: &mut dyn Write) -> Result<()> {
     while node.call("getmempoolentry", json!([pin.compute_txid().to_string()])).is_err() {
         thread::sleep(Duration::from_millis(50));
     }
-    let mut events = node.follow(ours.compute_txid())?;
+    let mut events = node.follow(ours.compute_txid());
+    events.next();
     node.rescue(&ours, |fee_sat| child(&ours, 2, fee_sat), 2_000, out)?;
-    expect(node, &mut events, "delivered", out)?;
+    tell(out, "delivered", &node.wait_until(&mut events, ours.compute_txid(), is_held)?)?;
     builder.call("generatetoaddress", json!([1, FAUCET_ADDRESS]))?;
-    expect(node, &mut events, "confirmed", out)?;
+    tell(out, "confirmed", &node.wait_until(&mut events, ours.compute_txid(), is_confirmed)?)?;
 
     writeln!(out, "A ladder that a block passes over")?;
     let ours = commitment(3, 20_000);
-    let mut events = node.follow(ours.compute_txid())?;
+    let (txid, mut events) = (ours.compute_txid(), node.follow(ours.compute_txid()));
+    events.next();
     ensure!(node.submit_ladder(&ours, |fee_sat| child(&ours, 4, fee_sat), 10)?.is_none());
-    expect(node, &mut events, "delivered", out)?;
+    let first = node.wait_until(&mut events, txid, is_held)?;
+    tell(out, "delivered", &first)?;
     builder.call("generateblock", json!([FAUCET_ADDRESS, []]))?;
-    writeln!(out, "climbed to rung {}", next(&mut events, "climbed")?["rung"])?;
-    expect(node, &mut events, "delivered", out)?;
+    let has_climbed = |status: &Value| status["txids"] != first["txids"] && is_held(status);
+    tell(out, "climbed", &node.wait_until(&mut events, txid, has_climbed)?)?;
     builder.call("generatetoaddress", json!([1, FAUCET_ADDRESS]))?;
-    expect(node, &mut events, "confirmed", out)
+    tell(out, "confirmed", &node.wait_until(&mut events, txid, is_confirmed)?)
 }
 
-fn expect(
-    node: &Node,
-    events: &mut impl Iterator<Item = Result<Value>>,
-    name: &str,
-    out: &mut dyn Write,
-) -> Result<()> {
-    let txid = next(events, name)?["txids"][1].as_str().context("no child")?.parse()?;
-    Ok(writeln!(out, "{name}: {}", node.advice(txid)?)?)
+fn is_held(status: &Value) -> bool {
+    status["builders"]["holding"] == status["builders"]["total"]
 }
 
-fn next(events: &mut impl Iterator<Item = Result<Value>>, name: &str) -> Result<Value> {
-    let is_it = |event: &Result<Value>| event.as_ref().map_or(true, |it| it["event"] == name);
-    events.find(is_it).context("the stream ended")?
+fn is_confirmed(status: &Value) -> bool {
+    status["state"] == "confirmed"
+}
+
+fn tell(out: &mut dyn Write, name: &str, status: &Value) -> Result<()> {
+    Ok(writeln!(out, "{name}: {}", Node::advice(status))?)
 }

@@ -1,7 +1,8 @@
 //! A wallet's side of a rescue.
 
 use std::io::{BufRead, BufReader, Write};
-use std::time::Duration;
+use std::time::{Duration, Instant};
+use std::{iter, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -12,6 +13,8 @@ use serde_json::{Value, json};
 
 const BUDGET_SAT: u64 = 50_000;
 const PATIENCE: Duration = Duration::from_secs(120);
+const QUIET: Duration = Duration::from_secs(5);
+const PAUSE: Duration = Duration::from_millis(200);
 
 /// An address, and `user:password`.
 #[derive(Deserialize)]
@@ -68,22 +71,54 @@ impl Node {
         Ok(Option::deserialize(&self.call("submitladder", params)?["refusal"])?)
     }
 
-    /// Opens the stream at once, and returns its events.
-    pub fn follow(&self, txid: Txid) -> Result<impl Iterator<Item = Result<Value>> + use<>> {
-        let request = ureq::get(format!("{}/events?txid={txid}", self.rpc));
-        let stream = self.prepare(request).call()?.into_body().into_reader();
-        Ok(BufReader::new(stream).lines().filter_map(|line| match line {
-            Ok(line) => Some(serde_json::from_str(line.strip_prefix("data:")?).map_err(Into::into)),
-            Err(error) => Some(Err(error.into())),
-        }))
+    /// Its events, without end. Each time that the stream opens, the first is `missed`.
+    pub fn follow(&self, txid: Txid) -> impl Iterator<Item = Value> {
+        let (mut stream, mut last_id) = (None, None::<String>);
+        iter::from_fn(move || {
+            loop {
+                let Some(lines) = &mut stream else {
+                    thread::sleep(PAUSE);
+                    let request = ureq::get(format!("{}/events?txid={txid}", self.rpc));
+                    let request =
+                        last_id.iter().fold(request, |it, id| it.header("Last-Event-ID", id));
+                    let Ok(response) = self.prepare(request, QUIET).call() else { continue };
+                    stream = Some(BufReader::new(response.into_body().into_reader()).lines());
+                    return Some(json!({"event": "missed"}));
+                };
+                let head = lines.map_while(Result::ok).take_while(|line| !line.is_empty());
+                let fields: Vec<String> = head.collect();
+                let field = |name| fields.iter().find_map(|line| line.strip_prefix(name));
+                if let Some(Ok(event)) = field("data:").map(serde_json::from_str) {
+                    last_id = field("id:").map(|id| id.trim().to_owned()).or(last_id.take());
+                    return Some(event);
+                } else if fields.is_empty() {
+                    stream = None;
+                }
+            }
+        })
     }
 
-    pub fn advice(&self, txid: Txid) -> Result<&'static str> {
-        let status = self.call("getpackagestatus", json!([txid.to_string()]))?;
+    /// An event is only a reason to ask. The status has the last word.
+    pub fn wait_until(
+        &self,
+        events: &mut impl Iterator<Item = Value>,
+        txid: Txid,
+        is_reached: impl Fn(&Value) -> bool,
+    ) -> Result<Value> {
+        loop {
+            let status = self.call("getpackagestatus", json!([txid.to_string()]))?;
+            if is_reached(&status) {
+                return Ok(status);
+            }
+            events.next();
+        }
+    }
+
+    pub fn advice(status: &Value) -> &'static str {
         let builders = &status["builders"];
         let count = |name: &str| builders[name].as_u64().unwrap_or(0);
         let is_refused = builders["refusing"] != json!([]);
-        Ok(match status["state"].as_str() {
+        match status["state"].as_str() {
             Some("confirmed") => "count confirmations",
             Some("conflicted") => "look at what spent the coins",
             state if state == Some("waiting") || is_refused => {
@@ -93,20 +128,35 @@ impl Node {
                 "try another node if this lasts"
             }
             _ => "wait for a block",
-        })
+        }
     }
 
+    /// Calls again while there is no reply, or one that tells nothing. That does no harm.
     pub fn call(&self, method: &str, params: Value) -> Result<Value> {
         let call = json!({"jsonrpc": "2.0", "id": 0, "method": method, "params": params});
-        let mut response = self.prepare(ureq::post(&self.rpc)).send(call.to_string())?;
-        let mut reply: Value = serde_json::from_reader(response.body_mut().as_reader())?;
-        ensure!(reply["error"].is_null(), "{method}: {}", reply["error"]);
-        Ok(reply["result"].take())
+        let give_up = Instant::now() + PATIENCE;
+        while Instant::now() < give_up {
+            let response = self.prepare(ureq::post(&self.rpc), PATIENCE).send(call.to_string());
+            ensure!(!matches!(response, Err(ureq::Error::StatusCode(401))), "wrong password");
+            let body = response.and_then(|it| it.into_body().read_to_vec()).unwrap_or_default();
+            if let Ok(mut reply) = serde_json::from_slice::<Value>(&body)
+                && !matches!(reply["error"]["code"].as_i64(), Some(-20 | -28))
+            {
+                ensure!(reply["error"].is_null(), "{method}: {}", reply["error"]);
+                return Ok(reply["result"].take());
+            }
+            thread::sleep(PAUSE);
+        }
+        bail!("{method} got no answer: try another node")
     }
 
-    fn prepare<B>(&self, request: ureq::RequestBuilder<B>) -> ureq::RequestBuilder<B> {
+    fn prepare<B>(
+        &self,
+        request: ureq::RequestBuilder<B>,
+        time: Duration,
+    ) -> ureq::RequestBuilder<B> {
         let credentials = format!("Basic {}", BASE64_STANDARD.encode(&self.auth));
         let request = request.header("Authorization", credentials);
-        request.config().proxy(None).timeout_global(Some(PATIENCE)).build()
+        request.config().proxy(None).timeout_global(Some(time)).build()
     }
 }

@@ -1,6 +1,10 @@
 //! `docs/wallets.md`: its code is cut from the examples, and its transcript is what they print.
 
-use std::fs;
+use std::path::Path;
+use std::{fs, thread};
+
+use ferro_rpc::client::CallError;
+use serde_json::json;
 
 use crate::harness::*;
 use crate::tools;
@@ -28,16 +32,61 @@ fn the_guides_code_is_cut_from_the_examples() {
 
 #[test]
 fn the_rust_example_prints_the_guides_transcript() {
-    let (network, mut printed) = (Network::start(NETWORK), Vec::new());
-    ferro_wallet_example::run(network.dir(), &mut printed).unwrap();
-    assert_eq!([String::from_utf8(printed).unwrap()], *blocks("text"));
+    assert_eq!([rust_example(Network::start(NETWORK).dir())], *blocks("text"));
 }
 
 #[test]
 fn the_python_example_prints_the_guides_transcript() {
-    if tools::has("python-bitcoinlib", &["python3", "-c", "import bitcoin.rpc"]) {
-        let (network, mut python) = (Network::start(NETWORK), tools::command("python3"));
-        let printed = tools::output(python.arg("examples/wallet/wallet.py").arg(network.dir()));
-        assert_eq!([printed], *blocks("text"));
+    if has_python_library() {
+        assert_eq!([python_example(Network::start(NETWORK).dir())], *blocks("text"));
     }
+}
+
+#[test]
+fn the_rust_example_outlasts_a_gateways_troubles() {
+    assert_eq!([through_a_troubled_gateway(rust_example)], *blocks("text"));
+}
+
+#[test]
+fn the_python_example_outlasts_a_gateways_troubles() {
+    if has_python_library() {
+        assert_eq!([through_a_troubled_gateway(python_example)], *blocks("text"));
+    }
+}
+
+/// The wallet gets error -20 from a gateway with one node. Then it loses the gateway, which comes
+/// back with no node, and so gives -28. Its package is delivered while it cannot hear of that.
+fn through_a_troubled_gateway(example: fn(&Path) -> String) -> String {
+    let network = Network::start("--nodes 6 --builders 3");
+    let (gateway, wallets_dir) = (network.gateway(3.., 2), tempfile::tempdir().unwrap());
+    let listing = json!([network[0].entry, gateway.entry]).to_string();
+    fs::write(wallets_dir.path().join("nodes.json"), listing).unwrap();
+    network[4..].iter().for_each(Node::kill);
+    thread::scope(|scope| {
+        let wallet = scope.spawn(|| example(wallets_dir.path()));
+        until("one copy", || network[3].metric(r#"ferro_saved_packages{state="pooled"}"#) > 0.);
+        gateway.kill();
+        network[3].kill();
+        gateway.spawn();
+        until("-28", || {
+            let reply = gateway.try_call("getblockcount", json!([]));
+            matches!(reply, Err(CallError::Rpc(error)) if error.code == -28)
+        });
+        network[3..].iter().for_each(Node::spawn);
+        wallet.join().unwrap()
+    })
+}
+
+fn rust_example(dir: &Path) -> String {
+    let mut printed = Vec::new();
+    ferro_wallet_example::run(dir, &mut printed).unwrap();
+    String::from_utf8(printed).unwrap()
+}
+
+fn python_example(dir: &Path) -> String {
+    tools::output(tools::command("python3").arg("examples/wallet/wallet.py").arg(dir))
+}
+
+fn has_python_library() -> bool {
+    tools::has("python-bitcoinlib", &["python3", "-c", "import bitcoin.rpc"])
 }
