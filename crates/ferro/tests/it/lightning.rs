@@ -1,9 +1,11 @@
 //! Real Lightning nodes, from `examples/ldk`, close a zero-fee channel while under attack.
 
 use std::cell::RefCell;
+use std::ops::Range;
 
 use bitcoin::{Amount, BlockHash};
 use ferro_chain::Tx;
+use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_ldk_example::{Ferro, LightningNode, Log, Submission};
 use lightning::chain::chaininterface::BroadcasterInterface;
 use lightning::chain::channelmonitor::ChannelMonitor;
@@ -14,7 +16,7 @@ use lightning::ln::channelmanager::{PaymentId, RecipientOnionFields, Retry};
 use lightning::routing::router::{PaymentParameters, RouteParameters};
 use lightning::sign::InMemorySigner;
 use lightning::util::ser::{ReadableArgs, Writeable};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::harness::*;
 
@@ -89,6 +91,21 @@ fn the_glue_sends_everything_through_a_gateway_that_has_too_few_nodes() {
         answered.len() == 2
     });
     assert!(answered.iter().all(|submission| submission.refusal.is_none()));
+}
+
+#[test]
+#[should_panic(expected = "known bug ldk-node-stops-at-a-large-block")]
+fn ldks_own_client_reads_a_block_of_over_four_megabytes() {
+    let network = Network::solo();
+    let node = &network[0];
+    let client = Ferro::new(node.address(), &node.entry.auth).rpc();
+    let is_readable = |coins: Range<u32>| {
+        let heavy = |coin| TxBuilder::new([Utxo::genesis(coin)]).witness_pad(390_000).build();
+        let params = [json!(node.mine_only(&coins.map(heavy).collect::<Vec<_>>())), json!(0)];
+        RUNTIME.block_on(client.call_method::<Value>("getblock", &params)).is_ok()
+    };
+    assert!(is_readable(0..10), "the control");
+    assert!(is_readable(10..21), "known bug ldk-node-stops-at-a-large-block");
 }
 
 #[test]
