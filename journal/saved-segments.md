@@ -72,8 +72,8 @@ still needed, and the note is synced whenever a new one is begun.
 
 **What is left**, exactly. Acknowledged writes vanish silently only if both of these happen:
 
-1. The note of the log's end does not cover them. It is written after each commit and left to the kernel to flush, so that
-   takes a power cut within about half a minute of the write, or damage to the note itself.
+1. The note of the log's end does not cover them. It is written after each commit and synced a second later, so that
+   takes a power cut within that second, or damage to the note itself.
 2. The damage turns whole sectors into zeros: one of the first lost entry, and the head of every entry after it. That is
    byte for byte what a write that never happened leaves, so no reader could tell.
 

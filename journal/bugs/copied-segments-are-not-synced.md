@@ -1,11 +1,23 @@
 # copied-segments-are-not-synced
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** lost data
 - **Cases:** none
-- **Tests:** none
+- **Tests:** `a_store_that_was_just_copied_into_place_outlasts_a_power_cut_once_it_is_open`
 
-## Known issue
+## How it showed
 
-A start syncs only the newest, so a power cut can take what was just copied into place.
+It was found by reading, and then shown on the simulated disk. After `saved` was copied into place and the node started, a power cut could take the older files, and the store was then refused with all that had been acknowledged since.
+
+## Cause
+
+A start synced only the newest segment, the only one that a killed node can have left unsynced.
+
+## Fix
+
+It syncs them all.
+
+## Cost
+
+A few dozen syncs at a start, which have nothing to write as a rule.

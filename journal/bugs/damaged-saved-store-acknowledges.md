@@ -1,11 +1,23 @@
 # damaged-saved-store-acknowledges
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
 - **Cases:** `store_that_is_known_to_be_damaged_acknowledges_nothing_in_vain`
-- **Tests:** none
+- **Tests:** `nothing_is_acknowledged_in_vain_once_cleaning_has_met_damage`, `damage_while_the_store_is_open_is_neither_read_nor_copied`, `a_node_that_meets_a_damaged_record_says_so_and_the_others_are_salvaged`
 
-## Known issue
+## How it showed
 
-It goes on saving into a store that it will refuse at the next start.
+One bit flipped in a record that had ended. Cleaning met it and logged a warning. The node went on acknowledging packages, and then refused to start.
+
+## Cause
+
+The writer treated damage like a full disk, and a read that met damage told only its caller.
+
+## Fix
+
+When cleaning cannot read an entry, it copies that file's live records by the index, each under its own checksum, and removes the file. Nothing is committed until that is done. If a live record is damaged, whoever finds it marks the store: every write then fails, `/health` says why, and the other records are still offered until the operator [salvages](one-damaged-record-costs-all.md) them.
+
+## Cost
+
+Writes wait while one file of at most 64 MiB is copied. One damaged live record stops all saving on that node until it is salvaged.

@@ -1,11 +1,23 @@
 # failed-upgrade-looks-damaged
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** crash or hang
-- **Cases:** none
-- **Tests:** none
+- **Cases:** `full_disk_during_an_upgrade_can_be_backed_out_of`
+- **Tests:** `an_upgrade_that_failed_can_be_tried_again_after_the_older_program_has_run`
 
-## Known issue
+## How it showed
 
-After the older program has run again, good packages are refused.
+An upgrade ran out of room, and the older program ran meanwhile and changed a record. The next upgrade called the packages damaged.
+
+## Cause
+
+The upgrade went on from its earlier copy, and took any difference from the old table for another store's files.
+
+## Fix
+
+A file named `upgrading` marks the segments as a mere copy until the old files are gone, and each try begins from nothing. Without the mark, segments that differ from the table are still refused.
+
+## Cost
+
+An interrupted upgrade copies everything again. A stale copy that 33d1d67 left has no mark, and is still refused.

@@ -1,11 +1,25 @@
 # one-damaged-record-costs-all
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
 - **Cases:** none
-- **Tests:** none
+- **Tests:** `a_flipped_bit_or_a_blank_sector_costs_only_the_records_that_it_is_in`, `a_salvage_names_what_is_lost_and_leaves_a_sound_store_alone`, `a_copy_that_was_taken_while_the_store_was_written_is_salvaged`, `a_missing_file_costs_only_its_own_records`, `a_salvage_that_is_cut_short_can_be_done_again`, `a_node_that_meets_a_damaged_record_says_so_and_the_others_are_salvaged`
 
-## Known issue
+## How it showed
 
-The advice is to discard every intact record with it. A copy taken under load is refused whole.
+After one flipped bit the node refused to start, and advised moving all its saved packages away. So it did with a copy of `saved` that was taken under load, although every earlier record was in it.
+
+## Cause
+
+A start could only accept all of the log or none of it, and there was no other way to read it.
+
+## Fix
+
+`ferro node --salvage`, which the refusal now names, goes through every file, past bad sectors, headers and gaps. It takes each whole entry, and from a damaged one each record that passes its own checksum. It writes them to a new log, sets the old files aside, and lists what was wrong. It can be cut short and run again.
+
+A start does not do this by itself, since the node would then deny packages that it had acknowledged, and nobody would know to restore them. A copy taken under load is byte for byte a store that has lost its last writes, so it needs the command too.
+
+## Cost
+
+The node stays down until the operator runs the command, which needs room for a second copy. Deletions in a damaged entry are not believed, so a package that had ended can come back. A lost record is named by its key and place, since its txid is a hash of the damaged bytes.

@@ -31,3 +31,4 @@ pub use handle::{NodeHandle, Stopped};
 pub use logs::{Logs, start_logs};
 pub use main_loop::Exit;
 pub use start::{ignore_harmless_signals, raise_file_limit, run};
+pub use storage::salvage;

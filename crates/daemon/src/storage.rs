@@ -6,11 +6,12 @@ use std::sync::Arc;
 
 use ferro_node::{Disk, Input, SavedReader, StorageError, Write};
 use ferro_relay::Contact;
-use ferro_store::{DataDir, DiskChainStore, SavedError, SavedStore};
+use ferro_store::{DataDir, DiskChainStore, Salvaged, SavedError, SavedStore};
 
 use crate::handle::Request;
 use crate::{NodeHandle, StartError};
 
+const SAVED_DIR: &str = "saved";
 const CONTACTS_FILE: &str = "contacts";
 
 pub(crate) struct Storage {
@@ -24,7 +25,7 @@ impl Storage {
         let dir = Arc::new(DataDir::lock(path)?);
         // Jobs and merges write to the chain until the very end, and only that is sure to come after them all.
         std::mem::forget(dir.clone());
-        let saved = SavedStore::open(&path.join("saved"))?;
+        let saved = SavedStore::open(&path.join(SAVED_DIR))?;
         let records = Arc::new(Records(saved.reader()));
         let chain = Arc::new(DiskChainStore::open(&path.join("chain"))?);
         let contacts = dir.recall(CONTACTS_FILE).unwrap_or_default();
@@ -55,6 +56,12 @@ impl Storage {
     }
 }
 
+/// Keeps what is intact of the saved packages in a data directory that no node is using.
+pub fn salvage(path: &Path) -> Result<Salvaged, StartError> {
+    let _dir = DataDir::lock(path)?;
+    Ok(SavedStore::salvage(&path.join(SAVED_DIR))?)
+}
+
 /// The saved store, as the node reads it.
 #[derive(Debug)]
 struct Records(ferro_store::SavedReader);
@@ -70,6 +77,10 @@ impl SavedReader for Records {
             ControlFlow::Continue(())
         };
         self.0.scan(0, visit_all).map_err(storage_error)
+    }
+
+    fn is_damaged(&self) -> bool {
+        self.0.damage().is_some()
     }
 }
 

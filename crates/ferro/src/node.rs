@@ -32,6 +32,9 @@ pub struct Args {
     /// Check the settings, print the node's id, and exit
     #[arg(long)]
     check: bool,
+    /// If the saved packages are damaged, keep all that are intact, say what is lost, and exit
+    #[arg(long, conflicts_with = "check")]
+    salvage: bool,
     /// The launcher that started this node. The node dies with it
     #[arg(long, env = "FERRO_LAUNCHER_PID", hide = true)]
     launcher_pid: Option<i32>,
@@ -52,6 +55,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let config = Config::load(&args.config, &flags.chain(args.overrides).collect::<Vec<_>>())?;
     if args.check {
         println!("{}", config.id());
+    } else if args.salvage {
+        salvage(&config)?;
     } else {
         keep_freed_memory();
         if ferro_daemon::run(config)? == Exit::Restart {
@@ -85,5 +90,20 @@ fn die_with(launcher_pid: i32) -> anyhow::Result<()> {
     rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
     let parent = rustix::process::getppid().map(|pid| pid.as_raw_pid());
     anyhow::ensure!(parent == Some(launcher_pid), "the launcher has gone");
+    Ok(())
+}
+
+fn salvage(config: &Config) -> anyhow::Result<()> {
+    let salvaged = ferro_daemon::salvage(&config.node.datadir)?;
+    if salvaged.damage.is_empty() {
+        println!("The saved packages are not damaged");
+        return Ok(());
+    }
+    salvaged.damage.iter().for_each(|line| println!("- {line}"));
+    println!(
+        "Kept {} intact records and notes. The old files now end in .damaged, and can be deleted.\n\
+         Start the node. Then restore a backup, or have the wallets submit again what it lacks.",
+        salvaged.kept
+    );
     Ok(())
 }

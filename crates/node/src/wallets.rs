@@ -25,6 +25,11 @@ impl Node {
         self.saved.failed_unix_s()
     }
 
+    /// Whether a saved package has been found damaged. No more can be saved until they are salvaged.
+    pub fn is_saved_damaged(&self) -> bool {
+        self.saved.is_damaged()
+    }
+
     /// The lowest deadline height among the ladders that are still open.
     pub fn nearest_deadline(&self) -> Option<u32> {
         self.saved.nearest_deadline()

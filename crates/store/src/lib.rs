@@ -12,4 +12,4 @@ mod saved;
 
 pub use chain::DiskChainStore;
 pub use dir::{DataDir, LockError, create_file};
-pub use saved::{Change, Record, SavedError, SavedReader, SavedStore};
+pub use saved::{Change, Record, Salvaged, SavedError, SavedReader, SavedStore};

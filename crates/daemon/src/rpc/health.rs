@@ -47,6 +47,7 @@ pub(super) fn warnings(node: &Node) -> Vec<&'static str> {
     let stale_s = STALE_INTERVALS * u64::from(chain.params().block_interval_s);
     let checks = [
         (cannot_save, "packages cannot be saved to the disk"),
+        (node.is_saved_damaged(), "the saved packages are damaged"),
         (chain.is_store_failing(), "blocks cannot be written to the disk"),
         (chain.is_damaged(), "the chain on the disk is damaged"),
         (peers.has_configured_peers() && peers.iter().next().is_none(), "there are no peers"),

@@ -1,5 +1,9 @@
 //! Stamps, backups and how long records last, on real nodes.
 
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::process::Command;
+
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -105,4 +109,31 @@ fn a_node_that_kept_too_few_blocks_starts_over_and_revives_its_records() {
     until("the rescue to return", || builder.holds(&package));
     assert_eq!(wallet.tip(), builder.tip());
     assert_eq!(wallet.status(&package[1])["state"], "pooled");
+}
+
+#[test]
+fn a_node_that_meets_a_damaged_record_says_so_and_the_others_are_salvaged() {
+    let network = Network::solo();
+    let (node, txs) = (&network[0], [0, 1, 2].map(|coin| payment(coin, 1_000)));
+    txs.iter().for_each(|tx| _ = node.accept([tx]));
+    let path = node.entry.datadir.join("saved/0000000000000000.segment");
+    let lost = txs[1].bytes();
+    let at = fs::read(&path).unwrap().windows(lost.len()).position(|it| it == lost).unwrap();
+    File::options().write(true).open(&path).unwrap().write_all_at(b"bad", at as u64).unwrap();
+
+    // This reads every record.
+    _ = node.try_call("listpackages", json!([]));
+    let health = node.http("GET /health", "", "").json();
+    assert_eq!(health["warnings"], json!(["the saved packages are damaged"]));
+    node.refuse("storage-failed", [&payment(3, 1_000)]);
+
+    node.kill();
+    let (program, args) = node.entry.command.split_first().unwrap();
+    let refused = Command::new(program).args(args).output().unwrap();
+    assert!(String::from_utf8(refused.stderr).unwrap().contains("--salvage"));
+    let salvaged = Command::new(program).args(args).arg("--salvage").output().unwrap();
+    assert!(String::from_utf8(salvaged.stdout).unwrap().contains("Kept 2 "));
+    node.start();
+    until("the intact packages", || node.holds([&txs[0], &txs[2]]));
+    node.accept([&txs[1]]);
 }

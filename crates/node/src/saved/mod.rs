@@ -312,6 +312,10 @@ impl Saved {
         }
     }
 
+    pub(crate) fn is_damaged(&self) -> bool {
+        self.reconciler.records.store.reader().is_damaged()
+    }
+
     pub(crate) fn failed_unix_s(&self) -> Option<u32> {
         self.reconciler.records.store.failed_unix_s()
     }

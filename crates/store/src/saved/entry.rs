@@ -13,7 +13,7 @@ use crate::checksum::{CHECKSUM_BYTES, append_checksum, strip_checksum};
 /// The size of a head, and what every entry's size is a multiple of.
 pub const HEAD_BYTES: usize = 32;
 /// What a disk writes whole or not at all.
-const SECTOR_BYTES: usize = 512;
+pub const SECTOR_BYTES: usize = 512;
 /// What precedes a record: its key and its length.
 const LABEL_BYTES: usize = 8 + 4;
 /// In place of a record's length.
@@ -102,6 +102,18 @@ impl Draft {
     }
 }
 
+impl Stored<'_> {
+    /// Where the next label is.
+    pub fn end(&self) -> usize {
+        self.offset + self.checksummed.map_or(0, <[u8]>::len)
+    }
+
+    /// Whether it is a record that passes its own checksum.
+    pub fn is_intact(&self) -> bool {
+        self.checksummed.is_some_and(|bytes| strip_checksum(bytes, self.key).is_some())
+    }
+}
+
 impl Head {
     pub fn read(bytes: &[u8], address: Address) -> Option<Self> {
         let (mut fields, _) = strip_checksum(bytes.get(..HEAD_BYTES)?, address.seed)?;
@@ -141,14 +153,17 @@ pub fn find(bytes: &[u8], address: Address) -> Found<'_> {
 pub fn changes(entry: &[u8]) -> impl Iterator<Item = Stored<'_>> {
     let changes_bytes = entry.first_chunk().map_or(0, |bytes| u32::from_le_bytes(*bytes));
     let end = HEAD_BYTES + changes_bytes as usize;
-    let mut rest = &entry[HEAD_BYTES..end];
-    std::iter::from_fn(move || {
-        let key = u64::from_le_bytes(take(&mut rest)?);
-        let len = u32::from_le_bytes(take(&mut rest)?);
-        let offset = end - rest.len();
-        let checksummed = if len == DELETED { None } else { Some(rest.split_off(..len as usize)?) };
-        Some(Stored { key, offset, checksummed })
-    })
+    let change = move |at| change_at(&entry[..end], at);
+    std::iter::successors(change(HEAD_BYTES), move |last| change(last.end()))
+}
+
+/// The change whose label is at `at`, if there is room for it. Nothing is checked.
+pub fn change_at(bytes: &[u8], at: usize) -> Option<Stored<'_>> {
+    let mut rest = bytes.get(at..)?;
+    let key = u64::from_le_bytes(take(&mut rest)?);
+    let len = u32::from_le_bytes(take(&mut rest)?);
+    let checksummed = if len == DELETED { None } else { Some(rest.get(..len as usize)?) };
+    Some(Stored { key, offset: at + LABEL_BYTES, checksummed })
 }
 
 /// What a record of this length, checksum included, takes up in an entry.

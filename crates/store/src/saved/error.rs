@@ -25,8 +25,8 @@ pub enum SavedError {
     },
     /// Something that was saved is no longer there as it was written.
     #[error(
-        "the saved packages in {path} are damaged: {detail}. Restore that directory from a \
-         backup, or move it away and have the wallets submit their packages again"
+        "the saved packages in {path} are damaged: {detail}. To keep all that are intact, run \
+         `ferro node` once with --salvage while the node is stopped"
     )]
     Damaged {
         /// The store's directory.
@@ -45,12 +45,26 @@ pub enum Failure {
 }
 
 impl Failure {
-    pub fn at(self, path: &Path) -> SavedError {
-        let path = path.to_owned();
+    pub fn detail(&self) -> String {
         match self {
-            Self::Io(error) => SavedError::Io { path, detail: error.to_string() },
-            Self::InDoubt(error) => SavedError::InDoubt { path, detail: error.to_string() },
-            Self::Damaged(detail) => SavedError::Damaged { path, detail },
+            Self::Io(error) | Self::InDoubt(error) => error.to_string(),
+            Self::Damaged(detail) => detail.clone(),
+        }
+    }
+
+    pub fn without_doubt(self) -> Self {
+        match self {
+            Self::InDoubt(error) => Self::Io(error),
+            other => other,
+        }
+    }
+
+    pub fn at(self, path: &Path) -> SavedError {
+        let (path, detail) = (path.to_owned(), self.detail());
+        match self {
+            Self::Io(_) => SavedError::Io { path, detail },
+            Self::InDoubt(_) => SavedError::InDoubt { path, detail },
+            Self::Damaged(_) => SavedError::Damaged { path, detail },
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Where in the log each record lies.
 
-use super::entry;
+use super::entry::{self, Stored};
 use super::error::Failure;
 use super::locations::{Location, Locations};
 use super::segment::Segment;
@@ -26,18 +26,20 @@ pub struct Located {
 impl Index {
     /// Makes the changes of the entry at `position`.
     pub fn apply(&mut self, position: u64, entry: &[u8]) {
-        for change in entry::changes(entry) {
-            let old = match change.checksummed {
-                Some(checksummed) => {
-                    let (position, len) =
-                        (position + change.offset as u64, checksummed.len() as u32);
-                    self.live_bytes += entry::stored_bytes(len);
-                    self.records.insert(change.key, Location { position, len })
-                }
-                None => self.records.remove(change.key),
-            };
-            self.live_bytes -= old.map_or(0, |old| entry::stored_bytes(old.len));
-        }
+        entry::changes(entry).for_each(|change| self.apply_one(position, change));
+    }
+
+    /// Makes one change, whose offset counts from `position`.
+    pub fn apply_one(&mut self, position: u64, change: Stored<'_>) {
+        let old = match change.checksummed {
+            Some(checksummed) => {
+                let (position, len) = (position + change.offset as u64, checksummed.len() as u32);
+                self.live_bytes += entry::stored_bytes(len);
+                self.records.insert(change.key, Location { position, len })
+            }
+            None => self.records.remove(change.key),
+        };
+        self.live_bytes -= old.map_or(0, |old| entry::stored_bytes(old.len));
     }
 
     /// What the records would take up in a log that held nothing else.
@@ -59,6 +61,10 @@ impl Index {
 }
 
 impl Located {
+    pub fn position(&self) -> u64 {
+        self.location.position
+    }
+
     pub fn read(&self) -> Result<Vec<u8>, Failure> {
         let Location { position, len } = self.location;
         let mut bytes = self.segment.read(position, len as usize)?;

@@ -8,13 +8,14 @@ use std::sync::Arc;
 use super::disk::{Directory, DiskFile};
 use super::entry::{self, Draft, HEAD_BYTES};
 use super::error::Failure;
+use super::index::Index;
 use super::reader::SavedReader;
 use super::replay::replay;
 use super::segment::Segment;
 use crate::checksum::{CHECKSUM_BYTES, append_checksum, strip_checksum};
 
 /// Holds the log's end as of the last acknowledgement. It is not synced with each commit, which
-/// would double the wait, so after a power cut it may be behind. It is never ahead.
+/// would double the wait, so after a power cut it may be a second behind. It is never ahead.
 ///
 /// The format before this one had a file of this name too, so an older program refuses a newer
 /// store, and does not take it for an empty one.
@@ -27,6 +28,9 @@ const LIVE_PER_DEAD: u64 = 4;
 pub const SLACK_BYTES: u64 = if cfg!(test) { 32 << 10 } else { 4 << 20 };
 /// A start reads each segment into memory whole.
 const MAX_SEGMENT_BYTES: u64 = 64 << 20;
+
+/// Records that are copied by the index go in entries of about this size.
+const COPIED_PER_ENTRY: usize = 1 << 20;
 
 /// The open log.
 #[derive(Debug)]
@@ -45,6 +49,9 @@ pub struct Log {
     torn_bytes: u64,
     /// No live record lies before this position.
     cleaned_to: u64,
+    /// Whether cleaning could not read the oldest segment. A start could not either, so nothing is
+    /// committed until that file is gone.
+    needs_mending: bool,
 }
 
 impl Log {
@@ -60,7 +67,8 @@ impl Log {
         let newest = segments.last().cloned();
         let newest = newest.ok_or_else(|| Failure::Damaged("the log is missing".into()))?;
         // A process that was killed may have left an entry or a name only in the kernel's cache.
-        newest.sync()?;
+        // And files that were just copied into place may all be only there.
+        segments.iter().try_for_each(Segment::sync)?;
         dir.sync()?;
         let note = dir.open(NOTE_FILE)?;
         let replayed = replay(segments, read_note(&*note, newest.secret)?)?;
@@ -73,10 +81,41 @@ impl Log {
             end: replayed.end,
             torn_bytes: replayed.torn_bytes,
             cleaned_to: replayed.index.segments[0].start,
+            needs_mending: false,
             reader: SavedReader::new(path, replayed.index),
         };
         log.note_end();
         Ok(log)
+    }
+
+    /// Copies the records of `index` to a new log at `start`, which is beyond all of its segments.
+    pub fn rewrite(
+        dir: Box<dyn Directory>,
+        path: &Path,
+        mut index: Index,
+        start: u64,
+    ) -> Result<Self, Failure> {
+        let newest = Segment::create(&*dir, start, RandomState::new().hash_one(()))?;
+        index.segments.push(newest.clone());
+        let mut log = Self {
+            note: dir.open(NOTE_FILE)?,
+            dir,
+            reader: SavedReader::new(path, index),
+            limit: newest.limit()?,
+            end: newest.first_entry(),
+            newest,
+            is_newest_recorded: false,
+            torn_bytes: 0,
+            cleaned_to: 0,
+            needs_mending: false,
+        };
+        log.copy_records_before(start)?;
+        log.append(Draft::new())?;
+        Ok(log)
+    }
+
+    pub fn directory(&self) -> &dyn Directory {
+        &*self.dir
     }
 
     pub fn reader(&self) -> &SavedReader {
@@ -85,10 +124,23 @@ impl Log {
 
     /// Makes and syncs the changes, or leaves no trace of them, or says that it is in doubt.
     pub fn commit(&mut self, draft: Draft) -> Result<(), Failure> {
+        // What is in doubt then is only a copy of what is saved anyway.
+        self.mend().map_err(Failure::without_doubt)?;
+        self.append(draft)
+    }
+
+    /// Syncs the note, so that the loss of any commit so far would be noticed.
+    pub fn sync_note(&self) -> io::Result<()> {
+        self.note.sync()
+    }
+
+    fn append(&mut self, draft: Draft) -> Result<(), Failure> {
         self.make_room(draft.size() as u64).map_err(Failure::Io)?;
         let entry = draft.finish(self.newest.address(self.end), self.cleaned_to);
         let written = self.newest.write(self.end, &entry);
-        let is_whole = written.is_ok();
+        // A write that fails may have lacked only padding, or nothing.
+        let lacks_some = || self.newest.read(self.end, entry.len()).is_ok_and(|it| it != entry);
+        let is_whole = written.is_ok() || !lacks_some();
         if let Err(error) = written.and_then(|()| self.newest.sync()) {
             self.torn_bytes = entry.len() as u64;
             let may_return = self.erase_torn().is_err() && is_whole;
@@ -110,6 +162,9 @@ impl Log {
     /// Goes through about `max_bytes` of the oldest segment and commits its live records again.
     /// Removes the segment once it has none. Deletions need no copy: nothing older is left.
     pub fn clean(&mut self, max_bytes: u64) -> Result<(), Failure> {
+        if self.needs_mending || self.reader.damage().is_some() {
+            return self.mend();
+        }
         if self.reader.index().segments.len() == 1 {
             self.make_room(0).and_then(|()| self.start_segment()).map_err(Failure::Io)?;
         }
@@ -118,21 +173,62 @@ impl Log {
         let until = next.start.min(position + max_bytes);
         let mut copies = Draft::new();
         while position < until {
-            let entry = oldest.read_entry(position)?;
+            let entry = match oldest.read_entry(position) {
+                Ok(entry) => entry,
+                Err(failure) => {
+                    let (file, cause) = (oldest.name(), failure.detail());
+                    tracing::warn!(file, cause, "moving the saved packages out of a damaged file");
+                    self.needs_mending = true;
+                    return self.mend();
+                }
+            };
             self.copy_live(position, &entry, &mut copies);
             position += entry.len() as u64;
         }
         if !copies.is_empty() {
-            self.commit(copies)?;
+            self.append(copies)?;
         }
         self.cleaned_to = position;
-        if position == next.start {
-            // The log says that the file is not needed before it goes, or it would be missed. And
-            // one removal is synced before the next, or a power cut could leave a gap.
-            self.commit(Draft::new())?;
-            self.dir.remove(&oldest.name()).and_then(|()| self.dir.sync()).map_err(Failure::Io)?;
-            self.reader.index_mut().segments.remove(0);
+        if position == next.start { self.remove_oldest() } else { Ok(()) }
+    }
+
+    /// Fails unless the next start would accept the log, as far as is known. The index knows each
+    /// live record, and each has its own checksum, so damage to anything else costs nothing.
+    fn mend(&mut self) -> Result<(), Failure> {
+        if let Some(detail) = self.reader.damage() {
+            return Err(Failure::Damaged(detail.into()));
         }
+        if self.needs_mending {
+            let next_start = self.reader.index().segments[1].start;
+            self.copy_records_before(next_start)?;
+            self.remove_oldest()?;
+            self.needs_mending = false;
+        }
+        Ok(())
+    }
+
+    fn copy_records_before(&mut self, position: u64) -> Result<(), Failure> {
+        let (reader, mut copies) = (self.reader.clone(), Draft::new());
+        for located in reader.locate_from(0).filter(|it| it.position() < position) {
+            copies.push(located.key, Some(&reader.read(&located)?));
+            if copies.size() >= COPIED_PER_ENTRY {
+                self.append(std::mem::replace(&mut copies, Draft::new()))?;
+            }
+        }
+        if !copies.is_empty() {
+            self.append(copies)?;
+        }
+        self.cleaned_to = position;
+        Ok(())
+    }
+
+    fn remove_oldest(&mut self) -> Result<(), Failure> {
+        // The log says that the file is not needed before it goes, or it would be missed. And
+        // one removal is synced before the next, or a power cut could leave a gap.
+        self.append(Draft::new())?;
+        let name = self.reader.index().segments[0].name();
+        self.dir.remove(&name).and_then(|()| self.dir.sync()).map_err(Failure::Io)?;
+        self.reader.index_mut().segments.remove(0);
         Ok(())
     }
 

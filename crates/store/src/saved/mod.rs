@@ -13,13 +13,15 @@ mod locations;
 mod log;
 mod reader;
 mod replay;
+mod salvage;
 mod segment;
 #[cfg(test)]
 mod tests;
 mod upgrade;
 
+use std::io;
 use std::path::Path;
-use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -29,6 +31,7 @@ use error::Failure;
 pub use error::SavedError;
 use log::Log;
 pub use reader::SavedReader;
+pub use salvage::Salvaged;
 use segment::Segment;
 
 /// A group stops taking writes at this size, so that a backlog is answered as it is worked off.
@@ -39,6 +42,9 @@ const CLEANING_BYTES: u64 = 128 << 10;
 const CLEANED_PER_WRITTEN: u64 = 6;
 /// How long cleaning rests after it has failed.
 const CLEANING_PAUSE: Duration = Duration::from_secs(10);
+
+/// How soon after a commit the note of the log's end is synced. Nobody waits for that.
+const NOTE_DELAY: Duration = Duration::from_secs(1);
 
 /// A record's key and bytes.
 pub type Record = (u64, Vec<u8>);
@@ -76,6 +82,13 @@ impl SavedStore {
         open().map_err(|failure: Failure| failure.at(path))
     }
 
+    /// If the store in `path` is damaged, rewrites it with every record that is intact. That needs
+    /// room for a second copy. Nothing else may be using it.
+    pub fn salvage(path: &Path) -> Result<Salvaged, SavedError> {
+        let dir = || Ok(Box::new(OsDirectory::create(path)?) as _);
+        salvage_log(dir, path).map_err(|failure| failure.at(path))
+    }
+
     /// A handle for reading the records.
     pub fn reader(&self) -> SavedReader {
         self.reader.clone()
@@ -111,17 +124,40 @@ fn open_log(dir: Box<dyn Directory>, path: &Path) -> Result<Log, Failure> {
     let has = |file| names.iter().any(|name| name == file);
     if has(upgrade::TABLE_FILE) {
         upgrade::upgrade(&*dir, path)?;
+    } else if has(upgrade::UNFINISHED_FILE) {
+        upgrade::finish(&*dir)?;
     } else if !has(log::NOTE_FILE) && Segment::open_all(&*dir)?.is_empty() {
         Log::create(&*dir)?;
     }
     Log::open(dir, path)
 }
 
+fn salvage_log(
+    dir: impl Fn() -> io::Result<Box<dyn Directory>>,
+    path: &Path,
+) -> Result<Salvaged, Failure> {
+    match open_log(dir()?, path) {
+        Ok(log) => Ok(Salvaged { kept: log.reader().locate_from(0).count(), damage: Vec::new() }),
+        Err(failure) if dir()?.names()?.iter().any(|name| name == upgrade::TABLE_FILE) => {
+            let detail =
+                format!("a store of the older format cannot be salvaged: {}", failure.detail());
+            Err(io::Error::other(detail).into())
+        }
+        // A bad sector is an error of the system.
+        Err(failure) => salvage::salvage(dir()?, path, failure.detail()),
+    }
+}
+
 /// Takes turns between a group of writes and a step of cleaning, so that neither starves.
 fn run_writer(mut log: Log, writes: &Receiver<Write>) {
     let mut clean_from = Instant::now();
     let mut written_bytes = 0;
+    let mut sync_note_at: Option<Instant> = None;
     loop {
+        if sync_note_at.take_if(|at| *at <= Instant::now()).is_some() {
+            // If the disk is failing, the next commit says so.
+            _ = log.sync_note();
+        }
         let is_cleaning = log.wants_cleaning() && clean_from <= Instant::now();
         if is_cleaning
             && let Err(failure) = log.clean(CLEANING_BYTES.max(written_bytes * CLEANED_PER_WRITTEN))
@@ -130,14 +166,18 @@ fn run_writer(mut log: Log, writes: &Receiver<Write>) {
             tracing::warn!(%error, "cannot give back the space of ended packages for now");
             clean_from = Instant::now() + CLEANING_PAUSE;
         }
-        let first = match is_cleaning {
-            true => writes.try_recv(),
-            false => writes.recv().map_err(TryRecvError::from),
+        let first = match sync_note_at {
+            _ if is_cleaning => writes.recv_timeout(Duration::ZERO),
+            Some(at) => writes.recv_timeout(at.saturating_duration_since(Instant::now())),
+            None => writes.recv().map_err(RecvTimeoutError::from),
         };
         written_bytes = match first {
-            Ok(first) => commit_group(&mut log, first, writes),
-            Err(TryRecvError::Empty) => 0,
-            Err(TryRecvError::Disconnected) => return,
+            Ok(first) => {
+                sync_note_at.get_or_insert_with(|| Instant::now() + NOTE_DELAY);
+                commit_group(&mut log, first, writes)
+            }
+            Err(RecvTimeoutError::Timeout) => 0,
+            Err(RecvTimeoutError::Disconnected) => return,
         };
     }
 }

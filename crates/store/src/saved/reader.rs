@@ -2,10 +2,11 @@
 
 use std::ops::ControlFlow;
 use std::path::Path;
-use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use std::sync::{Arc, OnceLock, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use super::SavedError;
-use super::index::Index;
+use super::error::Failure;
+use super::index::{Index, Located};
 
 /// Reads a store from any thread. It sees every write that has been reported done and none that
 /// has failed, never waits for a sync, and goes on working when the disk is full.
@@ -14,17 +15,18 @@ pub struct SavedReader {
     path: Arc<Path>,
     /// Never held across a use of the disk.
     index: Arc<RwLock<Index>>,
+    damage: Arc<OnceLock<String>>,
 }
 
 impl SavedReader {
     pub(super) fn new(path: &Path, index: Index) -> Self {
-        Self { path: path.into(), index: Arc::new(RwLock::new(index)) }
+        Self { path: path.into(), index: Arc::new(RwLock::new(index)), damage: Arc::default() }
     }
 
     /// The record with this key.
     pub fn get(&self, key: u64) -> Result<Option<Vec<u8>>, SavedError> {
         let located = self.index().first_from(key).filter(|located| located.key == key);
-        located.map(|located| located.read()).transpose().map_err(|error| error.at(&self.path))
+        located.map(|located| self.read(&located)).transpose().map_err(|error| error.at(&self.path))
     }
 
     /// Shows `visit` each record from `from_key` on, in key order, until it breaks off. A record
@@ -34,11 +36,11 @@ impl SavedReader {
         from_key: u64,
         mut visit: impl FnMut(u64, &[u8]) -> ControlFlow<()>,
     ) -> Result<(), SavedError> {
-        let mut next_key = Some(from_key);
-        while let Some(located) = next_key.and_then(|key| self.index().first_from(key)) {
-            let bytes = located.read().map_err(|error| error.at(&self.path))?;
-            let goes_on = visit(located.key, &bytes).is_continue();
-            next_key = located.key.checked_add(1).filter(|_| goes_on);
+        for located in self.locate_from(from_key) {
+            let bytes = self.read(&located).map_err(|error| error.at(&self.path))?;
+            if visit(located.key, &bytes).is_break() {
+                break;
+            }
         }
         Ok(())
     }
@@ -51,6 +53,33 @@ impl SavedReader {
             ControlFlow::Continue(())
         })?;
         Ok(records)
+    }
+
+    /// What is wrong, if a record has been found damaged. The next start would refuse the store, so
+    /// every write fails from then on. The other records can still be read.
+    pub fn damage(&self) -> Option<&str> {
+        self.damage.get().map(String::as_str)
+    }
+
+    /// The records from `key` on. The index is held only while each is found.
+    pub(super) fn locate_from(&self, key: u64) -> impl Iterator<Item = Located> {
+        let mut next_key = Some(key);
+        std::iter::from_fn(move || {
+            let located = self.index().first_from(next_key?)?;
+            next_key = located.key.checked_add(1);
+            Some(located)
+        })
+    }
+
+    pub(super) fn read(&self, located: &Located) -> Result<Vec<u8>, Failure> {
+        let result = located.read();
+        if let Err(Failure::Damaged(detail)) = &result
+            && self.damage.set(detail.clone()).is_ok()
+        {
+            let error = Failure::Damaged(detail.clone()).at(&self.path);
+            tracing::error!(%error, "no more packages can be saved");
+        }
+        result
     }
 
     pub(super) fn path(&self) -> &Path {

@@ -44,22 +44,45 @@ impl Segment {
 
     /// Opens every segment in `dir`, oldest first.
     pub fn open_all(dir: &dyn Directory) -> Result<Vec<Self>, Failure> {
-        let mut names = dir.names()?;
-        names.sort();
-        let start_of = |name: &str| u64::from_str_radix(name.strip_suffix(".segment")?, 16).ok();
-        let open = |name: &str, start| {
-            let file = dir.open(name)?;
-            let header = file.read(0, HEAD_BYTES)?;
-            let secret = strip_checksum(&header, start)
-                .and_then(|(header, _)| header.strip_prefix(FORMAT)?.try_into().ok())
-                .ok_or_else(|| Failure::Damaged(format!("{name} has a bad header")))?;
-            Ok(Self { start, secret: u64::from_le_bytes(secret), file })
+        let checked = |(segment, is_sound): (Self, io::Result<bool>)| match is_sound? {
+            true => Ok(segment),
+            false => Err(Failure::Damaged(format!("{} has a bad header", segment.name()))),
         };
-        names.iter().filter_map(|name| Some(open(name, start_of(name)?))).collect()
+        Self::open_unchecked(dir)?.into_iter().map(checked).collect()
+    }
+
+    /// The same, each with whether its header is sound. If not, its secret may be wrong.
+    pub fn open_unchecked(dir: &dyn Directory) -> io::Result<Vec<(Self, io::Result<bool>)>> {
+        let open = |start| {
+            let file = dir.open(&name_of(start))?;
+            let header = file.read(0, HEAD_BYTES);
+            let secret = header.as_ref().ok().and_then(|it| it[FORMAT.len()..].first_chunk());
+            let secret = secret.copied().map_or(0, u64::from_le_bytes);
+            let is_sound =
+                header.map(|it| it.starts_with(FORMAT) && strip_checksum(&it, start).is_some());
+            Ok((Self { start, secret, file }, is_sound))
+        };
+        Self::starts(dir)?.into_iter().map(open).collect()
+    }
+
+    /// Removes every segment in `dir`.
+    pub fn remove_all(dir: &dyn Directory) -> io::Result<()> {
+        Self::starts(dir)?.into_iter().try_for_each(|start| dir.remove(&name_of(start)))?;
+        dir.sync()
+    }
+
+    fn starts(dir: &dyn Directory) -> io::Result<Vec<u64>> {
+        let start_of = |name: &String| {
+            let start = u64::from_str_radix(name.strip_suffix(".segment")?, 16).ok();
+            start.filter(|start| name_of(*start) == *name)
+        };
+        let mut starts = Vec::from_iter(dir.names()?.iter().filter_map(start_of));
+        starts.sort_unstable();
+        Ok(starts)
     }
 
     pub fn name(&self) -> String {
-        format!("{:016x}.segment", self.start)
+        name_of(self.start)
     }
 
     pub fn first_entry(&self) -> u64 {
@@ -118,4 +141,8 @@ impl Segment {
         let (name, offset) = (self.name(), position - self.start);
         Failure::Damaged(format!("the write at byte {offset} of {name} is not intact"))
     }
+}
+
+fn name_of(start: u64) -> String {
+    format!("{start:016x}.segment")
 }

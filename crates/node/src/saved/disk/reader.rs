@@ -16,6 +16,11 @@ pub trait SavedReader: Debug + Send + Sync {
 
     /// Shows `visit` every key and value, in the order of the keys.
     fn scan(&self, visit: &mut dyn FnMut(u64, &[u8])) -> Result<(), StorageError>;
+
+    /// Whether a record has been found damaged, so that nothing more can be saved.
+    fn is_damaged(&self) -> bool {
+        false
+    }
 }
 
 /// Saved records in memory, for tests and the simulator.

@@ -18,16 +18,6 @@ fn used_bytes(file: &[u8]) -> usize {
     file.iter().rposition(|byte| *byte != 0).unwrap() + 1
 }
 
-/// Three segments, after others have been cleaned away.
-fn several_segments() -> Fixture {
-    let mut fixture = Fixture::new();
-    for key in [20, 20, 20, 21, 22, 23] {
-        fixture.commit(&[put(key, 150_000)]).and_then(|()| fixture.clean()).unwrap();
-    }
-    assert!(fixture.disk.after_kill().len() > 3);
-    fixture
-}
-
 #[test]
 fn a_flipped_bit_in_any_entry_is_refused_even_without_the_note() {
     let mut fixture = Fixture::new();
@@ -105,6 +95,43 @@ fn damage_while_the_store_is_open_is_neither_read_nor_copied() {
     fixture.disk.open(&name).unwrap().write(200, b"spoiled").unwrap();
     assert!(matches!(fixture.log.reader().get(0), Err(SavedError::Damaged { .. })));
     assert_eq!(fixture.log.reader().get(1), Ok(put(1, 700).1));
+    assert!(matches!(fixture.commit(&[put(20, 100)]), Err(Failure::Damaged(_))));
+
+    let mut fixture = Fixture::new();
+    fixture.disk.open(&name).unwrap().write(200, b"spoiled").unwrap();
     fixture.commit(&[put(20, 100_000), (20, None)]).unwrap();
     assert!(matches!(fixture.clean(), Err(Failure::Damaged(_))));
+    assert!(matches!(fixture.commit(&[put(21, 100)]), Err(Failure::Damaged(_))));
+    assert!(fixture.log.reader().damage().is_some());
+}
+
+#[test]
+fn nothing_is_acknowledged_in_vain_once_cleaning_has_met_damage() {
+    for failing_step in 0.. {
+        let mut fixture = Fixture::new();
+        let name = fixture.disk.after_kill().into_keys().next().unwrap();
+        fixture.commit(&[put(20, 100_000), (20, None), (0, None)]).unwrap();
+        fixture.log.clean(0).unwrap();
+        fixture.disk.open(&name).unwrap().write(200, b"spoiled").unwrap();
+        fixture.disk.fail(failing_step, 1);
+        let is_mended_at_once = fixture.clean().is_ok();
+        let has_failed = fixture.disk.failures_left() == 0;
+        fixture.disk.fail(0, 0);
+        fixture.commit(&[put(21, 100)]).unwrap();
+        assert!(!fixture.is_refused(fixture.disk.after_power_cut(0), "mending"), "{failing_step}");
+        if !has_failed {
+            return assert!(is_mended_at_once);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug zeroed-sectors-go-unseen")]
+fn the_last_write_is_missed_if_the_disk_zeroes_it_and_the_power_fails() {
+    let mut fixture = Fixture::new();
+    let before = fixture.disk.after_kill();
+    fixture.commit(&[put(50, 3_000)]).unwrap();
+    // The disk has lost the synced sectors, and the note was not synced yet.
+    let is_seen = matches!(restart(before), Err(Failure::Damaged(_)));
+    assert!(is_seen, "known bug zeroed-sectors-go-unseen");
 }

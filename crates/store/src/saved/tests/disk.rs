@@ -24,6 +24,8 @@ struct State {
     /// How many more changes succeed before `failures` of them fail.
     fail_after: u32,
     failures: u32,
+    /// Whether the next write is made and synced, and yet fails.
+    next_write_lies: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -50,6 +52,16 @@ impl Disk {
     pub fn fail(&self, after: u32, failures: u32) {
         let mut state = self.0.lock().unwrap();
         (state.fail_after, state.failures) = (after, failures);
+    }
+
+    /// Has the next write reach the disk but fail, and all else fail after it.
+    pub fn fail_after_a_whole_write(&self) {
+        self.0.lock().unwrap().next_write_lies = true;
+    }
+
+    /// Leaves the files' bytes only in the cache, as if they had just been copied here.
+    pub fn forget_syncs(&self) {
+        self.0.lock().unwrap().contents.iter_mut().for_each(|file| file.synced.clear());
     }
 
     pub fn failures_left(&self) -> u32 {
@@ -148,6 +160,11 @@ impl DiskFile for OpenFile {
                 cached[range.clone()]
                     .copy_from_slice(&bytes[range.start - offset..range.end - offset]);
             })?;
+        }
+        if std::mem::take(&mut self.0.0.lock().unwrap().next_write_lies) {
+            self.sync()?;
+            self.0.fail(0, u32::MAX);
+            return Err(ErrorKind::TimedOut.into());
         }
         Ok(())
     }

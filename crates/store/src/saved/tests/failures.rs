@@ -166,3 +166,20 @@ fn nothing_acknowledged_is_lost_over_many_crashes() {
         }
     }
 }
+
+#[test]
+fn a_write_that_fails_although_it_reached_the_disk_is_in_doubt() {
+    let mut fixture = Fixture::new();
+    fixture.disk.fail_after_a_whole_write();
+    assert!(matches!(fixture.commit(&[put(20, 900)]), Err(Failure::InDoubt(_))));
+    assert!(restart(fixture.disk.after_power_cut(0)).unwrap() == fixture.with(&[put(20, 900)]));
+}
+
+#[test]
+fn a_store_that_was_just_copied_into_place_outlasts_a_power_cut_once_it_is_open() {
+    let disk = Disk::holding(several_segments().disk.after_kill());
+    disk.forget_syncs();
+    let mut fixture = Fixture::start(disk).unwrap();
+    fixture.commit(&[put(30, 100)]).unwrap();
+    assert!(crashes(&fixture.disk).all(|files| !fixture.is_refused(files, "a power cut")));
+}

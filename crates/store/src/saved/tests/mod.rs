@@ -3,6 +3,7 @@
 mod damage;
 mod disk;
 mod failures;
+mod salvage;
 
 use std::collections::BTreeMap;
 
@@ -63,6 +64,16 @@ impl Fixture {
         }
         false
     }
+}
+
+/// Three segments, after others have been cleaned away.
+fn several_segments() -> Fixture {
+    let mut fixture = Fixture::new();
+    for key in [20, 20, 20, 21, 22, 23] {
+        fixture.commit(&[put(key, 150_000)]).and_then(|()| fixture.clean()).unwrap();
+    }
+    assert!(fixture.disk.after_kill().len() > 3);
+    fixture
 }
 
 /// What another process would read from `files`.

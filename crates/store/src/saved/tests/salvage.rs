@@ -1,0 +1,97 @@
+//! Keeping what is intact of a damaged store.
+
+use super::*;
+use crate::saved::log::NOTE_FILE;
+
+fn salvage(disk: &Disk) -> Result<Salvaged, Failure> {
+    salvage_log(|| Ok(Box::new(disk.clone())), Path::new("test"))
+}
+
+/// Salvages `files`, and returns the keys of the fixture's records that they then lack.
+fn lost_by(fixture: &Fixture, files: Files) -> Vec<u64> {
+    let disk = Disk::holding(files);
+    let salvaged = salvage(&disk).unwrap();
+    let records = restart(disk.after_power_cut(0)).unwrap();
+    assert_eq!(salvaged.kept, records.len());
+    assert!(records.iter().all(|(key, bytes)| fixture.saved.get(key).is_none_or(|it| it == bytes)));
+    fixture.saved.keys().copied().filter(|key| records.iter().all(|it| it.0 != *key)).collect()
+}
+
+fn one_large_entry() -> Fixture {
+    let mut fixture = Fixture::new();
+    let changes = (20..40).map(|key| put(key, 300)).chain([(3, None), put(40, 300)]);
+    fixture.commit(&Vec::from_iter(changes)).unwrap();
+    fixture.commit(&[(5, None), put(41, 300)]).unwrap();
+    fixture
+}
+
+#[test]
+fn a_flipped_bit_or_a_blank_sector_costs_only_the_records_that_it_is_in() {
+    let fixture = one_large_entry();
+    let spoiled = |spoil: &dyn Fn(&mut Vec<u8>)| {
+        let mut files = fixture.disk.after_kill();
+        spoil(files.values_mut().next().unwrap());
+        lost_by(&fixture, files)
+    };
+    for at in (0..100).chain((100..16_500).step_by(61)) {
+        let lost = spoiled(&|file| file[at] ^= 1 << (at % 8));
+        assert!(lost.len() <= 1, "byte {at} cost {lost:?}");
+    }
+    for at in (0..16_500).step_by(512) {
+        let lost = spoiled(&|file| file[at..at + 512].fill(0));
+        assert!(lost.len() <= 3, "the sector at {at} cost {lost:?}");
+    }
+}
+
+#[test]
+fn a_salvage_names_what_is_lost_and_leaves_a_sound_store_alone() {
+    let fixture = one_large_entry();
+    let mut files = fixture.disk.after_kill();
+    assert_eq!(salvage(&Disk::holding(files.clone())).unwrap().damage, [""; 0]);
+    files.values_mut().next().unwrap()[1_000] ^= 1;
+    let disk = Disk::holding(files);
+    let Salvaged { kept, damage } = salvage(&disk).unwrap();
+    assert!(kept == fixture.saved.len() - 1 && damage[1].contains("keys [1]"), "{damage:?}");
+    assert!(restart(disk.after_kill()).unwrap() == fixture.with(&[(1, None)]));
+}
+
+#[test]
+fn a_copy_that_was_taken_while_the_store_was_written_is_salvaged() {
+    let mut fixture = several_segments();
+    let (mut files, copied) = (fixture.disk.after_kill(), fixture.with(&[]));
+    fixture.commit(&[put(30, 400_000)]).unwrap();
+    files.insert(NOTE_FILE.into(), fixture.disk.after_kill().remove(NOTE_FILE).unwrap());
+    let disk = Disk::holding(files);
+    assert!(!salvage(&disk).unwrap().damage.is_empty());
+    assert!(restart(disk.after_kill()).unwrap() == copied);
+}
+
+#[test]
+fn a_missing_file_costs_only_its_own_records() {
+    let fixture = several_segments();
+    let names = fixture.disk.after_kill().into_keys();
+    let lost = names.flat_map(|name| {
+        let mut files = fixture.disk.after_kill();
+        files.remove(&name);
+        lost_by(&fixture, files)
+    });
+    assert_eq!(lost.count(), fixture.saved.len());
+}
+
+#[test]
+fn a_salvage_that_is_cut_short_can_be_done_again() {
+    let fixture = one_large_entry();
+    let mut files = fixture.disk.after_kill();
+    files.values_mut().next().unwrap()[1_000] ^= 1;
+    for step in 0.. {
+        let disk = Disk::holding(files.clone());
+        disk.fail(step, u32::MAX);
+        let is_done = salvage(&disk).is_ok();
+        let left = disk.after_power_cut(step.into());
+        assert!(restart(left.clone()).ok().is_none_or(|it| it == fixture.with(&[(1, None)])));
+        assert_eq!(lost_by(&fixture, left), [1], "step {step}");
+        if is_done {
+            break;
+        }
+    }
+}
