@@ -4,7 +4,7 @@
 - **Rank:** 1
 - **Kind:** lost data
 - **Cases:** `ancestor_from_an_undone_block_outlasts_a_kill`, `ancestor_from_an_undone_block_outlasts_a_kill_on_a_sound_disk`
-- **Tests:** `an_ancestor_from_an_undone_block_outlasts_a_kill`
+- **Tests:** `an_ancestor_from_an_undone_block_outlasts_a_kill`, `a_newer_copy_of_a_record_does_not_take_away_its_undone_ancestors`
 
 ## How it showed
 
@@ -17,6 +17,8 @@ Only the block scanner's memory knew which blocks had been undone, and the chain
 ## Fix
 
 A start hands the scanner the blocks that were connected and then undone within the last 1,024 heights. They are read only if a record lacks a parent that nothing else has. A pruned node keeps an undone block until the ancestors taken from it are on the disk, and after a start until every record has had its look.
+
+An import could lose the same ancestor: a newer copy from a node that had not seen the reorganization replaced the record whole. It now keeps the ancestors that were here.
 
 Noting with the saved packages how far they have followed the chain would take a write for each block. Making the chain's commit wait would tie it to another disk's health.
 

@@ -82,8 +82,7 @@ pub(super) fn fit_import(record: &mut Record, confirmed_bytes: usize) -> Result<
     check(record)
 }
 
-/// Takes the furthest ancestors out of a record until it fits, and returns them. Only an older
-/// program makes such a record.
+/// Takes the furthest ancestors out of a record until it fits, and returns them.
 pub(super) fn shed_excess(record: &mut Record) -> Vec<Tx> {
     if Size::of(record).check().is_ok() {
         return Vec::new();

@@ -7,10 +7,12 @@ use super::relations::{Caller, Relations, repeat_of};
 use super::request::ImportOutcome;
 use super::stamping::relate;
 use crate::Reply;
+use crate::saved::ancestors::{find_tx, missing_from};
 use crate::saved::catalog::{RecordSlot, State};
 use crate::saved::context::Context;
 use crate::saved::disk::format::{Body, Note};
 use crate::saved::fate::{Fate, Outlook};
+use crate::saved::limits::shed_excess;
 use crate::saved::order::Order;
 use crate::saved::reconciler::{Reconciler, at_least_made};
 use crate::saved::record::{Record, RecordKind, Terms};
@@ -71,7 +73,13 @@ fn merge(
             if entry.is_hidden() { ImportOutcome::Superseded } else { ImportOutcome::Known };
         return Err(Reply::Imported(outcome).into());
     }
-    if !is_newer {
+    if is_newer {
+        // Its node may not have seen the reorganization that gave this one its ancestors.
+        let own = reconciler.records.read(slot)?.record.ancestors;
+        let lacking = missing_from(&body.record, |txid| find_tx(&own, txid));
+        body.record.ancestors = [&*body.record.ancestors, &lacking].concat().into();
+        shed_excess(&mut body.record);
+    } else {
         *body = reconciler.records.read(slot)?;
         note.progress = reconciler.ladders.get(slot).map(|it| it.progress).unwrap_or_default();
     }

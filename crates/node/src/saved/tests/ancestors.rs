@@ -1,6 +1,7 @@
 //! Ancestors that a reorganization takes out of the chain.
 
 use super::*;
+use crate::ImportOutcome;
 use crate::saved::PackageState::{Confirmed, Conflicted, Waiting};
 
 /// Large transactions, and after them one that spends them all and pays this many wallets.
@@ -96,4 +97,23 @@ fn a_record_with_many_parents_is_conflicted_although_the_chain_was_lost() {
 fn a_record_with_a_deep_parent_is_conflicted_although_the_chain_was_lost() {
     let state = state_after_losing_the_chain(vec![spend(&[coin(0)], 500).build()], 7);
     assert_eq!(state, Some(Conflicted), "known bug conflict-of-a-distant-ancestor-goes-unseen");
+}
+
+#[test]
+fn a_newer_copy_of_a_record_does_not_take_away_its_undone_ancestors() {
+    let parent = spend(&[coin(0)], 50_000).pad(42_000).build();
+    let child = spend(&[Utxo::of(&parent, 0)], 1_000).build();
+    let [mut here, mut behind] = [(); 2].map(|()| Rig::new(Limits::default()));
+    [&mut here, &mut behind].into_iter().for_each(|rig| rig.mine(&[&parent]));
+    here.submit(&[&child]).unwrap();
+    behind.import(&here.exports()[0]);
+    behind.submit(&[&child]).unwrap();
+
+    here.reorganize(1, &[vec![], vec![]]);
+    here.settle();
+    assert!(here.relay(&[&spend(&[coin(0)], 200_000).build()]));
+    assert_eq!(here.import(&behind.exports()[0]), ImportOutcome::Saved);
+    here.restart();
+    here.settle();
+    assert!(here.pool.contains(&child.txid()));
 }

@@ -118,7 +118,7 @@ fn nothing_is_acknowledged_in_vain_once_cleaning_has_met_damage() {
         let has_failed = fixture.disk.failures_left() == 0;
         fixture.disk.fail(0, 0);
         fixture.commit(&[put(21, 100)]).unwrap();
-        assert!(!fixture.is_refused(fixture.disk.after_power_cut(0), "mending"), "{failing_step}");
+        assert!(!fixture.is_refused(fixture.disk.after_kill(), "mending"), "{failing_step}");
         if !has_failed {
             return assert!(is_mended_at_once);
         }
