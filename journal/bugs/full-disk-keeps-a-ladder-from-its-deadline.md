@@ -1,11 +1,23 @@
 # full-disk-keeps-a-ladder-from-its-deadline
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** broken promise, wrong answer
 - **Cases:** `ladder_meets_its_deadline_while_the_disk_is_full`
-- **Tests:** none
+- **Tests:** `a_ladder_meets_its_deadline_while_the_disk_holds_the_tip_back`
 
-## Known issue
+## How it showed
 
-The tip stops after four blocks, and the node goes on answering from it.
+A relay's disk filled. Its tip stopped four full blocks later, and two blocks before the deadline the builder still had rung 4 of 11.
+
+## Cause
+
+Blocks that wait for the disk are bounded, so the tip must stop. Ladders went by the tip alone. After a restart such a node could not catch up either, and so looked at no record.
+
+## Fix
+
+While a failing or hung disk holds the tip back, deadlines go by the best signed header, which needs no disk. Records get their looks then even if the node is not ready.
+
+## Cost
+
+Such a node cannot see that a rung has confirmed, so it may show a top rung that the builders refuse. It does not climb for the blocks that it cannot connect.

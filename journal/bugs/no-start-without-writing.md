@@ -1,11 +1,23 @@
 # no-start-without-writing
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** crash or hang, broken promise
 - **Cases:** `full_disk_at_a_restart_does_not_stop_rebroadcasts`, `a_node_that_cannot_write_still_offers_what_it_saved`
-- **Tests:** none
+- **Tests:** `a_store_that_cannot_be_written_opens_and_goes_on_once_it_can`, `a_read_only_disk_gives_its_records_and_takes_none`, `the_last_cookie_serves_if_no_new_one_can_be_written`
 
-## Known issue
+## How it showed
 
-On a full or read-only disk it exits, and rebroadcasts nothing.
+On a full disk a node with the default settings exited at each start, and on a read-only disk any node did. Nothing that it had saved was sent again.
+
+## Cause
+
+The cookie needed a new file. Both stores opened their files for writing, and synced them.
+
+## Fix
+
+If no cookie can be written, the last one serves. The chain's store opens for reading, and each commit opens what it writes. On a read-only disk the saved packages open for reading, and their writes fail with `storage-failed`.
+
+## Cost
+
+After a read-only disk is mounted for writing again, packages are saved only after a restart. A start that must upgrade the packages of e160449, or give up a damaged chain, still needs to write.

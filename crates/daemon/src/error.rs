@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 
 use ferro_store::{LockError, SavedError};
 
@@ -11,6 +12,12 @@ pub enum StartError {
     /// The data directory is taken, or cannot be made.
     #[error(transparent)]
     DataDir(#[from] LockError),
+    /// The data directory was used with other builders, or another size of block.
+    #[error(
+        "{0} belongs to another network: its builders or its `block_vbytes` are not those of the \
+         network file. Restore that file, or choose another `datadir`"
+    )]
+    OtherNetwork(PathBuf),
     /// The saved packages cannot be read.
     #[error(transparent)]
     Saved(#[from] SavedError),

@@ -1,7 +1,7 @@
 //! How other threads reach the main loop.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
@@ -21,6 +21,7 @@ pub struct NodeHandle {
     /// Parked while it lets messages gather.
     main_thread: Thread,
     turn_gap_us: Arc<AtomicU64>,
+    is_told_to_stop: Arc<AtomicBool>,
     pauses: Arc<AtomicU64>,
 }
 
@@ -53,7 +54,14 @@ impl NodeHandle {
         let [(requests, prompt), (patient, later)] = [(); 2].map(|()| mpsc::unbounded_channel());
         let (main_thread, turn_gap_us) = (thread::current(), Arc::default());
         (
-            Self { requests, patient, main_thread, turn_gap_us, pauses: Arc::default() },
+            Self {
+                is_told_to_stop: Arc::default(),
+                requests,
+                patient,
+                main_thread,
+                turn_gap_us,
+                pauses: Arc::default(),
+            },
             Requests { prompt, patient: later },
         )
     }
@@ -105,7 +113,13 @@ impl NodeHandle {
 
     /// Stops the node, after the requests already queued.
     pub fn stop(&self) {
+        self.is_told_to_stop.store(true, Relaxed);
         self.request(Request::Stop);
+    }
+
+    /// Is set by [`stop`](Self::stop), even if the main loop has ended for another reason.
+    pub(crate) fn stop_flag(&self) -> Arc<AtomicBool> {
+        self.is_told_to_stop.clone()
     }
 
     /// The longest that a call which may wait will do so, as of the last rest.

@@ -3,6 +3,7 @@
 use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use ferro_node::Node;
@@ -10,12 +11,15 @@ use ferro_rpc::files::{room_for_strangers, spare_files};
 use ferro_transport::{Identity, Transport};
 use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::flag;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 
 use crate::config::{Config, DefenceOff};
 use crate::error::StartError;
 use crate::fronting::Fronting;
+use crate::handle::Requests;
 use crate::hosts::{Bans, Hosts, Names, Origin};
 use crate::main_loop::{Exit, MainLoop, read_clock};
 use crate::pace::Pace;
@@ -37,11 +41,23 @@ pub fn run(config: Config) -> Result<Exit, StartError> {
     // A builder's template waits for its tip. A relay passes on a rescue whichever tip it has.
     let niceness = if config.is_builder() { 0 } else { config.node.job_niceness };
     let workers = Rc::new(Workers::new(niceness)?);
-    workers.main.block_on(serve(config, workers.clone()))
+    let (handle, requests) = NodeHandle::new();
+    let (is_told_to_stop, is_restarting) = (handle.stop_flag(), Arc::new(AtomicBool::new(false)));
+    for signal in [SIGTERM, SIGINT] {
+        // No task hears of a signal once the main loop has ended, and a restart would forget it.
+        flag::register(signal, is_told_to_stop.clone())?;
+        flag::register_conditional_shutdown(signal, 0, is_restarting.clone())?;
+    }
+    let exit = workers.main.block_on(serve(config, (handle, requests), workers.clone()))?;
+    is_restarting.store(exit == Exit::Restart, SeqCst);
+    Ok(if is_told_to_stop.load(SeqCst) { Exit::Stopped } else { exit })
 }
 
-async fn serve(config: Config, workers: Rc<Workers>) -> Result<Exit, StartError> {
-    let (handle, requests) = NodeHandle::new();
+async fn serve(
+    config: Config,
+    (handle, requests): (NodeHandle, Requests),
+    workers: Rc<Workers>,
+) -> Result<Exit, StartError> {
     handle_signals(&handle)?;
     let (storage, disk) = Storage::open(&config.node.datadir)?;
     let hosts = Arc::new(Hosts { names: Names::default(), bans: Bans::load(storage.dir()) });
@@ -75,6 +91,7 @@ async fn serve(config: Config, workers: Rc<Workers>) -> Result<Exit, StartError>
     let mut seed = [0; 32];
     getrandom::fill(&mut seed).map_err(|error| io::Error::other(error.to_string()))?;
     let mut node = Node::new(settings, disk, seed, read_clock(&transport))?;
+    storage.bind_to(config.network.network().id, &node)?;
 
     let (network, key) = (config.network.network().id, identity.id().0);
     let run = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
@@ -147,6 +164,10 @@ fn handle_signals(handle: &NodeHandle) -> io::Result<()> {
             signals.recv().await;
             handle.stop();
         });
+    }
+    // One may have come before those tasks listened.
+    if handle.stop_flag().load(SeqCst) {
+        handle.stop();
     }
     Ok(())
 }

@@ -4,7 +4,8 @@ use std::ops::ControlFlow;
 use std::path::Path;
 use std::sync::Arc;
 
-use ferro_node::{Disk, Input, SavedReader, StorageError, Write};
+use ferro_chain::HeaderId;
+use ferro_node::{Disk, Input, Node, SavedReader, StorageError, Write};
 use ferro_relay::Contact;
 use ferro_store::{DataDir, DiskChainStore, Salvaged, SavedError, SavedStore};
 
@@ -13,6 +14,7 @@ use crate::{NodeHandle, StartError};
 
 const SAVED_DIR: &str = "saved";
 const CONTACTS_FILE: &str = "contacts";
+const NETWORK_FILE: &str = "network";
 
 pub(crate) struct Storage {
     saved: SavedStore,
@@ -32,6 +34,21 @@ impl Storage {
         let contacts = String::from_utf8_lossy(&contacts);
         let contacts = contacts.lines().filter_map(|line| line.parse().ok()).collect();
         Ok((Self { saved, dir }, Disk { chain, saved: records, contacts }))
+    }
+
+    /// Refuses a directory that was used on another network, unless `node` found nothing in it.
+    pub(crate) fn bind_to(&self, network_id: u64, node: &Node) -> Result<(), StartError> {
+        let id = network_id.to_le_bytes();
+        let is_empty =
+            node.chain().best_header() == HeaderId::GENESIS && node.saved_stats().bytes == 0;
+        match self.dir.recall(NETWORK_FILE) {
+            Some(known) if known == id => {}
+            Some(_) if !is_empty => return Err(StartError::OtherNetwork(self.dir.path().into())),
+            _ => self.dir.remember(NETWORK_FILE, &id).unwrap_or_else(|error| {
+                tracing::warn!(%error, "cannot note which network the data directory belongs to");
+            }),
+        }
+        Ok(())
     }
 
     pub(crate) fn dir(&self) -> Arc<DataDir> {

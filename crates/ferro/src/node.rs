@@ -68,10 +68,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 /// Runs the same command in this process, so that a supervisor notices nothing. It returns only if it fails.
 fn restart() -> io::Error {
-    match env::current_exe() {
-        Ok(program) => Command::new(program).args(env::args_os().skip(1)).exec(),
-        Err(error) => error,
-    }
+    // If an upgrade has replaced the program's file, Linux still has the one that is running.
+    let program = env::current_exe().ok().filter(|it| it.exists());
+    let mut args = env::args_os();
+    let name = args.next().unwrap_or_default();
+    Command::new(program.unwrap_or("/proc/self/exe".into())).arg0(name).args(args).exec()
 }
 
 /// Each block frees a hundred megabytes that the next minute needs again. By default the allocator

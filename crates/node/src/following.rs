@@ -7,6 +7,7 @@ use ferro_pool::Listing;
 use ferro_relay::Moment;
 use ferro_relay::blocks::{Blocks, Context};
 
+use crate::saved::Saved;
 use crate::{Job, Node, Output};
 
 /// The pace of [`Chain::tick`]: how soon a failed disk is tried again.
@@ -138,6 +139,9 @@ impl Node {
         }
         if self.blocks.needs_unpruned_peer(&self.chain, now) {
             self.peers.reach_a_builder();
+        }
+        if self.chain.held_back_from().is_some() {
+            self.drive_saved(Saved::handle_held_back);
         }
         self.start_chain_jobs();
         if self.chain.needs_tick() {

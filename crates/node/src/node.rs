@@ -204,7 +204,7 @@ impl Node {
     /// When the node next wants an [`Input::Timer`]. A moment that has passed means that it has
     /// work left, and is only giving other inputs a turn.
     pub fn poll_timeout(&self) -> Moment {
-        let saved_at = self.saved.poll_timeout(self.is_ready(), self.chain.tip().height);
+        let saved_at = self.saved.poll_timeout(self.tends_records(), self.chain.tip().height);
         let judging_at = self.intake.poll_timeout().min(saved_at);
         self.peers
             .poll_timeout()

@@ -56,13 +56,20 @@ impl Node {
         self.saved.drain_outputs(&mut self.outputs);
     }
 
+    /// Whether records are offered and ladders climb. A node whose disk holds its tip back may never be
+    /// ready, so it does that as one that is cut off would.
+    pub(crate) fn tends_records(&self) -> bool {
+        self.is_ready() || self.chain.held_back_from().is_some()
+    }
+
     /// Gives the saved packages an input.
     pub(crate) fn drive_saved<T>(
         &mut self,
         input: impl FnOnce(&mut Saved, &mut Context<'_>) -> T,
     ) -> T {
         let mut cx = Context {
-            is_ready: self.is_ready(),
+            is_ready: self.tends_records(),
+            held_back_from: self.chain.held_back_from(),
             coming: self.coming_block(),
             is_out_of_touch: !self.is_builder()
                 && (self.clock.now < self.in_touch_from || !self.blocks.knows_a_peers_tip()),

@@ -9,6 +9,8 @@ use std::path::{Path, PathBuf};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use subtle::ConstantTimeEq;
 
+const COOKIE_PREFIX: &str = "__cookie__:";
+
 /// What a client must know.
 #[derive(Clone, PartialEq, Eq)]
 pub enum Auth {
@@ -47,7 +49,7 @@ impl Authenticator {
     pub fn new(auth: &Auth) -> io::Result<Self> {
         let token = match auth {
             Auth::Password(credentials) => BASE64_STANDARD.encode(credentials),
-            Auth::Cookie(path) => BASE64_STANDARD.encode(write_cookie(path)?),
+            Auth::Cookie(path) => BASE64_STANDARD.encode(make_cookie(path)?),
         };
         Ok(Self { tokens: vec![(token, Role::Operator)] })
     }
@@ -67,18 +69,24 @@ impl Authenticator {
     }
 }
 
-/// Renames the cookie into place, so that a client never reads half of one.
-fn write_cookie(path: &Path) -> io::Result<String> {
+/// A new cookie, or the last one if the disk cannot be written: the node must run all the same.
+fn make_cookie(path: &Path) -> io::Result<String> {
     let mut secret = [0; 32];
     getrandom::fill(&mut secret).map_err(io::Error::other)?;
-    let credentials = format!("__cookie__:{}", hex::encode(secret));
+    let credentials = format!("{COOKIE_PREFIX}{}", hex::encode(secret));
+    let Err(error) = write_cookie(path, &credentials) else { return Ok(credentials) };
+    tracing::warn!(?path, %error, "cannot write a new cookie: only the last one will do, if it is there");
+    let is_whole = |it: &String| it.starts_with(COOKIE_PREFIX) && it.len() == credentials.len();
+    Ok(fs::read_to_string(path).ok().filter(is_whole).unwrap_or(credentials))
+}
 
+/// Renames the cookie into place, so that a client never reads half of one.
+fn write_cookie(path: &Path, credentials: &str) -> io::Result<()> {
     let draft = path.with_added_extension("new");
     let mut file =
         OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
     file.write_all(credentials.as_bytes())?;
-    fs::rename(draft, path)?;
-    Ok(credentials)
+    fs::rename(draft, path)
 }
 
 #[cfg(test)]
@@ -101,6 +109,16 @@ mod tests {
         for wrong in [&header("alice:secre")[..], &header("alice:secrets"), b"", b"Basic "] {
             assert!(authenticator.role(wrong).is_none());
         }
+    }
+
+    #[test]
+    fn the_last_cookie_serves_if_no_new_one_can_be_written() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join(".cookie");
+        Authenticator::new(&Auth::Cookie(path.clone())).unwrap();
+        fs::create_dir(path.with_added_extension("new")).unwrap();
+        let second = Authenticator::new(&Auth::Cookie(path.clone())).unwrap();
+        assert!(second.role(&header(&fs::read_to_string(&path).unwrap())).is_some());
     }
 
     #[test]

@@ -32,8 +32,8 @@ pub use tree::{HeaderEntry, HeaderId, HeaderTree};
 
 use crate::store::{BlockReader, Source, UndoneBlock, stop};
 use crate::{
-    Block, BlockError, BlockPrices, ChainParams, ChainStore, ChainView, Coin, SignedHeader,
-    StoreError, Tip, Tx, TxLocation, Verifier,
+    Block, BlockError, BlockPrices, ChainParams, ChainStore, ChainView, Coin, HeaderRecord,
+    SignedHeader, StoreError, Tip, Tx, TxLocation, Verifier,
 };
 
 /// More than the blocks that one commit can add after those that it undoes.
@@ -140,6 +140,7 @@ impl Chain {
         retention: Retention,
     ) -> Result<Self, StoreError> {
         let stored = store.load()?;
+        check_signers(&stored.headers, &params)?;
         let tree = HeaderTree::from_records(stored.headers)
             .ok_or_else(|| store.give_up("a header has no parent"))?;
         let tip = stored.tip.map_or(Some(HeaderId::GENESIS), |hash| tree.find(&hash));
@@ -149,6 +150,7 @@ impl Chain {
         let mut active = vec![HeaderId::GENESIS];
         active.extend(tree.path(HeaderId::GENESIS, tip));
         let pruned_height = active.iter().rposition(|id| !tree[*id].has_body()).unwrap_or(0);
+        let pruning = Pruning::new(retention, &tree, active[pruned_height]);
         let mut chain = Self {
             params,
             verifier,
@@ -164,7 +166,7 @@ impl Chain {
             is_reorganizing: false,
             left_tip: None,
             saving: Saving::default(),
-            pruning: Pruning::new(retention, pruned_height as u32),
+            pruning,
             mending: Mending::default(),
             decision: None,
             unseen_ruled_out: BTreeSet::new(),
@@ -276,6 +278,7 @@ impl Chain {
                 *worker = Worker::Idle;
             }
         }
+        self.saving.ticks = self.saving.ticks.saturating_add(1);
         self.coins.just_saved = None;
         self.held.values_mut().for_each(|body| body.age_ticks += 1);
         self.released.iter_mut().for_each(|(_, ticks)| *ticks += 1);
@@ -430,6 +433,15 @@ impl Chain {
         self.best_header = highest.unwrap_or(HeaderId::GENESIS);
         self.best = best.expect("the last pruned block, or else genesis, is always reachable");
     }
+}
+
+/// All networks share one genesis. A store's headers were all checked against one list of builders, so
+/// one header of each builder shows whether that is ours.
+fn check_signers(records: &[HeaderRecord], params: &ChainParams) -> Result<(), StoreError> {
+    let headers = records.iter().map(|record| &record.header);
+    let samples: BTreeMap<_, _> = headers.map(|header| (header.builder(), header)).collect();
+    let foreign = samples.values().find(|header| header.verify(params).is_err());
+    foreign.map_or(Ok(()), |header| Err(StoreError::Foreign(header.hash())))
 }
 
 /// # Panics

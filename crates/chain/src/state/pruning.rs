@@ -8,6 +8,9 @@ pub const MIN_KEEP_BLOCKS: u32 = 24;
 /// These stay whatever their size. Peers are still fetching them, and a late rival may undo them.
 const ALWAYS_KEPT_BLOCKS: u32 = 2;
 
+/// Blocks are fetched this far ahead of the tip, however few bytes are to be kept.
+const MIN_AHEAD_BYTES: u64 = 4 << 20;
+
 /// Which bodies a chain keeps. By default, all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Retention {
@@ -21,14 +24,21 @@ pub(super) struct Pruning {
     retention: Retention,
     /// The bodies at this height and above outlast [`Retention::blocks`].
     wanted_height: u32,
-    /// Those outlast everything.
+    /// The stale ones among those outlast everything.
     needed_height: u32,
     pruned_height: u32,
+    /// Stale bodies that the tip can no longer reach, until they are not needed.
+    doomed: Vec<HeaderId>,
 }
 
 impl Pruning {
-    pub(super) fn new(retention: Retention, pruned_height: u32) -> Self {
-        Self { retention, wanted_height: u32::MAX, needed_height: u32::MAX, pruned_height }
+    pub(super) fn new(retention: Retention, tree: &HeaderTree, last_pruned: HeaderId) -> Self {
+        let is_doomed = |id: &HeaderId| {
+            tree[*id].has_body() && !tree.leads_to(last_pruned, *id) && *id != HeaderId::GENESIS
+        };
+        let (pruned_height, doomed) =
+            (tree[last_pruned].height(), tree.newest_first().filter(is_doomed).collect());
+        Self { retention, wanted_height: u32::MAX, needed_height: u32::MAX, pruned_height, doomed }
     }
 }
 
@@ -43,7 +53,7 @@ impl Chain {
         self.pruning.wanted_height = height.unwrap_or(u32::MAX);
     }
 
-    /// Keeps the bodies from this height up in any case, stale ones too, because they are being read.
+    /// Keeps the stale bodies from this height up in any case, because they have yet to be read.
     pub fn need_bodies_from(&mut self, height: Option<u32>) {
         self.pruning.needed_height = height.unwrap_or(u32::MAX);
     }
@@ -71,7 +81,7 @@ impl Chain {
         }
         let first_of_last = |blocks: u32| (self.height_of(tip) + 1).saturating_sub(blocks);
         let first_young = retention.blocks.map_or(0, |it| first_of_last(it.max(MIN_KEEP_BLOCKS)));
-        let first_needed = first_of_last(ALWAYS_KEPT_BLOCKS).min(needed_height);
+        let first_needed = first_of_last(ALWAYS_KEPT_BLOCKS);
         let mut excess_bytes = retention.bytes.map_or(0, |it| self.body_bytes().saturating_sub(it));
         for height in self.pruned_height() + 1..first_needed {
             if excess_bytes == 0 && height >= first_young.min(wanted_height) {
@@ -83,12 +93,26 @@ impl Chain {
             let doomed = stale.chain([oldest]).filter(|id| self.tree[*id].has_body());
             for id in doomed.collect::<Vec<_>>() {
                 excess_bytes = excess_bytes.saturating_sub(self.tree[id].size().into());
-                self.tree.prune(id);
-                pruned.push(id);
+                if id == oldest { pruned.push(id) } else { self.pruning.doomed.push(id) }
             }
             self.pruning.pruned_height = height;
         }
+        let is_spare = |id: &mut HeaderId| self.tree[*id].height() < needed_height;
+        pruned.extend(self.pruning.doomed.extract_if(.., is_spare));
+        pruned.iter().for_each(|id| self.tree.prune(*id));
         pruned
+    }
+
+    /// Whether the bodies that wait for the tip are within the limit in bytes. Only the tip lets them be pruned.
+    pub(super) fn has_room_ahead(&self) -> bool {
+        let Some(mut left) = self.pruning.retention.bytes.map(|it| it.max(MIN_AHEAD_BYTES)) else {
+            return true;
+        };
+        let downward = std::iter::successors(Some(self.best), |id| Some(self.tree[*id].parent()));
+        downward.take_while(|id| !self.is_active(*id)).all(|id| {
+            left = left.saturating_sub(self.tree[id].size().into());
+            left > 0
+        })
     }
 
     /// The length of the bodies that pruning could delete.

@@ -13,6 +13,8 @@ use crate::{Block, Commit, Step, StoreError};
 const MAX_UNSAVED_BYTES: u64 = 192 << 20;
 /// Every lookup of a coin passes through each unsaved step.
 const MAX_UNSAVED_STEPS: usize = 256;
+/// A commit that has run for this many ticks may never end.
+const HUNG_TICKS: u32 = 15;
 /// A saved body stays in memory for this many ticks, while the block spreads.
 const HOLD_TICKS: u32 = 3;
 /// Bounds those bodies when blocks come in a rush. The newest one always stays.
@@ -33,6 +35,8 @@ pub(super) struct Saving {
     /// Bodies that are pruned in the tree and not yet in the store.
     to_delete: Vec<BlockHash>,
     has_failed: bool,
+    /// Since the latest commit began.
+    pub(super) ticks: u32,
 }
 
 impl Chain {
@@ -52,8 +56,22 @@ impl Chain {
         !self.is_settled() && (is_out_of_room || self.mover == Worker::Resting)
     }
 
-    /// Whether more bodies are welcome now. They are not while many wait for the store.
+    /// The height of the best header, if the store is what keeps the tip from getting there.
+    pub fn held_back_from(&self) -> Option<u32> {
+        let is_hung = self.saving.worker == Worker::Busy && self.saving.ticks >= HUNG_TICKS;
+        let is_full = || !self.has_room_to_save() || !self.has_room_to_move();
+        let is_held =
+            self.mover == Worker::Resting || (self.saving.has_failed || is_hung) && is_full();
+        Some(self.height_of(self.best_header))
+            .filter(|it| is_held && *it > self.height_of(self.tip_id()))
+    }
+
+    /// Whether more bodies are welcome now. They are not while many wait for the store, or for the tip.
     pub fn has_room(&self) -> bool {
+        self.has_room_to_save() && (self.has_room_ahead() || self.awaits_lost_body())
+    }
+
+    fn has_room_to_save(&self) -> bool {
         let unsaved = self.held.values().filter(|body| !body.is_saved);
         unsaved.map(|body| body.block.size()).sum::<u64>() < MAX_UNSAVED_BYTES
     }
@@ -88,7 +106,7 @@ impl Chain {
         self.saving.has_own_block = self.put_own_block_in(&mut commit);
         self.saving.headers = headers;
         self.saving.steps = commit.steps.len();
-        self.saving.worker = Worker::Busy;
+        (self.saving.worker, self.saving.ticks) = (Worker::Busy, 0);
         Some(Work::Save(self.coins.store.clone(), commit))
     }
 

@@ -229,6 +229,11 @@ pub enum StoreError {
     /// The disk is full or failing. Trying again later may work.
     #[error("the chain's disk failed: {0}")]
     Io(String),
+    /// It has a block that none of this network's builders signed.
+    #[error(
+        "the chain on the disk is another network's: the network file does not list who signed {0}"
+    )]
+    Foreign(BlockHash),
     /// What was read is not what was written, and only fetching the whole chain again can mend it.
     #[error("the chain's data is damaged: {0}")]
     Damaged(String),

@@ -1,8 +1,10 @@
 //! Forks, pruning and a failing store.
 
+use std::sync::Arc;
+
 use ferro_chain::{
-    ChainEvent, ChainView, InvalidateError, Retention, StoreError, UndoneBlock, UndoneTxs,
-    genesis_outpoint,
+    AcceptAllVerifier, BuilderKey, Chain, ChainEvent, ChainParams, ChainStore, ChainView,
+    InvalidateError, Retention, StoreError, UndoneBlock, UndoneTxs, genesis_outpoint,
 };
 
 use crate::rig::{Rig, spend};
@@ -91,13 +93,33 @@ fn a_limit_in_bytes_counts_stale_blocks_and_spares_only_what_is_needed() {
     let blocks = rig.mine_empty(40);
     assert_eq!(rig.chain.pruned_height(), 30);
 
-    rig.branch(blocks[36].hash(), 3);
+    let stale = rig.branch(blocks[36].hash(), 3);
     rig.mine_empty(1);
     assert_eq!(rig.chain.pruned_height(), 34);
 
     rig.chain.need_bodies_from(Some(36));
     rig.mine_empty(20);
-    assert_eq!(rig.chain.pruned_height(), 35);
+    let has_stale = |rig: &Rig| rig.store.open_body(&stale).is_ok();
+    assert_eq!((rig.chain.pruned_height(), has_stale(&rig)), (51, true));
+
+    rig.restart();
+    rig.mine_empty(1);
+    assert!(!has_stale(&rig), "nothing needs it now");
+}
+
+#[test]
+fn blocks_are_not_fetched_far_ahead_of_a_tip_that_must_prune_them() {
+    let mut rig = Rig::keeping(Retention { blocks: None, bytes: Some(1) });
+    let mut parent = rig.tip();
+    for coin in 0..12 {
+        assert!(rig.chain.has_room());
+        let block = rig.build(parent, vec![spend(coin).witness_pad(350_000).build()]);
+        parent = block.hash();
+        rig.chain.add_block(block, Vec::new()).unwrap();
+    }
+    assert!(!rig.chain.has_room());
+    rig.settle();
+    assert!(rig.chain.has_room());
 }
 
 #[test]
@@ -168,4 +190,14 @@ fn an_undone_block_can_be_read_without_its_file() {
     let block = UndoneBlock::new(rig.chain.reader(rig.chain.tip_id()).unwrap()).unwrap();
     rig.store.lose_body(&hash);
     assert_eq!(block.read(1..3), txs);
+}
+
+#[test]
+fn the_chain_of_other_builders_is_refused() {
+    let mut rig = Rig::new();
+    let hash = rig.mine_empty(1)[0].hash();
+    let builders = [BuilderKey::public_key(&[8; 32])].into();
+    let params = ChainParams { builders, ..rig.chain.params().clone() };
+    let opened = Chain::open(params, rig.store, Arc::new(AcceptAllVerifier), Retention::default());
+    assert_eq!(opened.err(), Some(StoreError::Foreign(hash)));
 }

@@ -26,6 +26,7 @@ mod pool;
 mod prices;
 mod process;
 mod rescue;
+mod restarts;
 mod tap;
 mod tools;
 mod wallets;

@@ -10,8 +10,10 @@ pub(crate) struct Context<'a> {
     pub(crate) pool: &'a mut Pool,
     pub(crate) chain: &'a dyn ChainView,
     pub(crate) clock: Clock,
-    /// Whether the node has caught up with the chain.
+    /// Whether the node has caught up with the chain, or as far as its disk lets it.
     pub(crate) is_ready: bool,
+    /// The height of the best header, while the disk keeps the tip from it.
+    pub(crate) held_back_from: Option<u32>,
     /// The best block that it knows of, if that is above the tip and so still on its way.
     pub(crate) coming: Option<Coming>,
     /// Whether blocks may have been made that it cannot know of: it has just woken, or no peer has shown it a tip.
@@ -96,6 +98,11 @@ impl Context<'_> {
 
     pub(super) fn tip_height(&self) -> u32 {
         self.chain.tip().height
+    }
+
+    /// The height that deadlines go by. They do not wait for our disk.
+    pub(super) fn reached_height(&self) -> u32 {
+        self.held_back_from.unwrap_or_else(|| self.tip_height())
     }
 
     fn second_way(&self) -> Option<FeeRate> {

@@ -160,10 +160,17 @@ impl Saved {
         connected: Vec<Joined>,
         cx: &Context<'_>,
     ) {
-        self.reconciler.ladders.set_height(cx.tip_height());
+        self.reconciler.ladders.set_height(cx.reached_height());
         // The block scanner must hear if a block that it holds is undone.
         if !self.reconciler.records.catalog.is_empty() || !self.reconciler.scanner.is_idle() {
             wakeups::tip_changed(&mut self.reconciler, undone, connected, cx);
+        }
+    }
+
+    /// Follows the headers while the disk holds the tip back.
+    pub(crate) fn handle_held_back(&mut self, cx: &mut Context<'_>) {
+        if self.reconciler.ladders.set_height(cx.reached_height()) {
+            self.reconciler.make_pressing_due();
         }
     }
 

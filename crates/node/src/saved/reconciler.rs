@@ -111,6 +111,12 @@ impl Reconciler {
         self.checks.len() < MAX_CHECKS
     }
 
+    /// Has every ladder looked at whose deadline calls for its top rung.
+    pub(super) fn make_pressing_due(&mut self) {
+        let pressing: Vec<_> = self.ladders.pressing().collect();
+        pressing.into_iter().for_each(|slot| self.make_due(slot));
+    }
+
     /// Gives a record a whole look. If it `is_new`, a client has just submitted it.
     pub(super) fn look(
         &mut self,

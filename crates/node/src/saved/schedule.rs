@@ -46,8 +46,7 @@ impl Schedule {
             reconciler.work_queue.make_all_due(reconciler.ladders.check_market(cx));
         }
         if reconciler.ladders.hold.handle_timeout(now) {
-            let pressing: Vec<_> = reconciler.ladders.pressing().collect();
-            pressing.into_iter().for_each(|slot| reconciler.make_due(slot));
+            reconciler.make_pressing_due();
         }
         reconciler.work_queue.begin_slice(&reconciler.records.catalog, cx.pool, now);
         let mut work = 0;

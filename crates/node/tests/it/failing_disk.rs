@@ -3,6 +3,7 @@
 use ferro_chain::{BlockHash, ChainStore, ChainView, InvalidateError, Script};
 use ferro_node::{BlockCall, BlockRefusal, Call, Reply};
 
+use crate::ladders::world::World;
 use crate::reorganizations::{BUILDER, RELAY, call, run};
 use crate::rig::{Rig, network};
 
@@ -94,4 +95,30 @@ fn a_reorganization_gets_a_lost_block_from_a_peer_that_has_left_it() {
     call(&mut rig, BUILDER, Call::Block(BlockCall::Invalidate(blocks[2])));
     (0..2).for_each(|_| _ = try_block(&mut rig).unwrap());
     assert_eq!(heights(&rig), [4, 4]);
+}
+
+#[test]
+fn a_ladder_meets_its_deadline_while_the_disk_holds_the_tip_back() {
+    for restarts in [false, true] {
+        let mut world = World::new(1, 12, 1);
+        let wallet = world.wallet;
+        world.rig.hosts[wallet].chain.set_full(true);
+        // The tip moves with each block, until too many wait for the disk.
+        while world.rig.node(wallet).chain().tip().height == world.height() {
+            world.pass_over(false);
+        }
+        // Ladders count no blocks from before their time, so these cannot raise it after a restart.
+        world.run_s(60);
+        world.submit(world.height() + 3);
+        world.run_s(1);
+        assert_eq!(world.rung_at(0), Some(0));
+        if restarts {
+            world.rig.kill(wallet, 0);
+            world.rig.start(wallet);
+            world.run_s(20);
+        }
+        world.pass_over(false);
+        world.run_s(5);
+        assert_eq!(world.rung_at(0), Some(11), "restarts: {restarts}");
+    }
 }

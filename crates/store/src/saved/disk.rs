@@ -9,14 +9,19 @@ use std::sync::Arc;
 
 use crate::dir::{PRIVATE_FILE, create_private_dir};
 
+const RESERVE_FILE: &str = "reserve";
+
 /// A directory of files. A change to its names may be lost with the power until it is synced.
 pub trait Directory: Debug + Send {
     fn names(&self) -> io::Result<Vec<String>>;
-    /// Opens a file for reading and writing, and makes an empty one if there is none.
+    /// Opens a file for reading and writing, and makes an empty one if there is none. On a read-only disk,
+    /// it is the writes that fail.
     fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     fn remove(&self, name: &str) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
+    /// Sets at least this much room aside, or with 0, gives it all back.
+    fn reserve(&self, bytes: u64) -> io::Result<()>;
 }
 
 /// An open file. Until it is synced, each 512-byte sector of a write may be lost with the power.
@@ -49,15 +54,13 @@ impl Directory for OsDirectory {
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        let mut options = File::options();
-        Ok(Arc::new(
-            options
-                .read(true)
-                .write(true)
-                .create(true)
-                .mode(PRIVATE_FILE)
-                .open(self.path.join(name))?,
-        ))
+        let (path, mut options) = (self.path.join(name), File::options());
+        match options.read(true).write(true).create(true).mode(PRIVATE_FILE).open(&path) {
+            Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => {
+                Ok(Arc::new(File::open(path).map_err(|_| error)?))
+            }
+            file => Ok(Arc::new(file?)),
+        }
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -73,6 +76,21 @@ impl Directory for OsDirectory {
 
     fn sync(&self) -> io::Result<()> {
         self.handle.sync_all()
+    }
+
+    fn reserve(&self, bytes: u64) -> io::Result<()> {
+        if bytes == 0 {
+            return self.remove(RESERVE_FILE);
+        }
+        // The file stays empty, so that a copy of the directory does not pay for it.
+        #[cfg(target_os = "linux")]
+        {
+            use rustix::fs::{FallocateFlags, fallocate};
+            let (path, mut options) = (self.path.join(RESERVE_FILE), File::options());
+            let file = options.append(true).create(true).mode(PRIVATE_FILE).open(path)?;
+            fallocate(file, FallocateFlags::KEEP_SIZE, 0, bytes)?;
+        }
+        Ok(())
     }
 }
 

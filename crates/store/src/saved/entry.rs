@@ -59,7 +59,7 @@ pub enum Found<'a> {
 }
 
 /// The changes of an entry that has yet to be given an address.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Draft(Vec<u8>);
 
 impl Draft {

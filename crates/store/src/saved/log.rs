@@ -68,8 +68,11 @@ impl Log {
         let newest = newest.ok_or_else(|| Failure::Damaged("the log is missing".into()))?;
         // A process that was killed may have left an entry or a name only in the kernel's cache.
         // And files that were just copied into place may all be only there.
-        segments.iter().try_for_each(Segment::sync)?;
-        dir.sync()?;
+        match segments.iter().try_for_each(Segment::sync).and_then(|()| dir.sync()) {
+            // Then no commit will succeed, and what was saved can still be offered.
+            Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => {}
+            synced => synced?,
+        }
         let note = dir.open(NOTE_FILE)?;
         let replayed = replay(segments, read_note(&*note, newest.secret)?)?;
         let log = Self {
@@ -152,11 +155,15 @@ impl Log {
         Ok(())
     }
 
+    /// How much of its files the log has used.
+    pub fn size_bytes(&self) -> u64 {
+        self.end - self.reader.index().segments[0].start
+    }
+
     /// Whether enough of the log is dead to be worth [cleaning](Self::clean).
     pub fn wants_cleaning(&self) -> bool {
-        let index = self.reader.index();
-        let dead_bytes = self.end - index.segments[0].start - index.live_bytes();
-        dead_bytes > index.live_bytes() / LIVE_PER_DEAD + SLACK_BYTES
+        let live_bytes = self.reader.index().live_bytes();
+        self.size_bytes() - live_bytes > live_bytes / LIVE_PER_DEAD + SLACK_BYTES
     }
 
     /// Goes through about `max_bytes` of the oldest segment and commits its live records again.

@@ -13,6 +13,7 @@ mod locations;
 mod log;
 mod reader;
 mod replay;
+mod reserve;
 mod salvage;
 mod segment;
 #[cfg(test)]
@@ -31,6 +32,7 @@ use error::Failure;
 pub use error::SavedError;
 use log::Log;
 pub use reader::SavedReader;
+use reserve::Reserve;
 pub use salvage::Salvaged;
 use segment::Segment;
 
@@ -151,7 +153,7 @@ fn salvage_log(
 /// Takes turns between a group of writes and a step of cleaning, so that neither starves.
 fn run_writer(mut log: Log, writes: &Receiver<Write>) {
     let mut clean_from = Instant::now();
-    let mut written_bytes = 0;
+    let (mut written_bytes, mut reserve) = (0, Reserve::default());
     let mut sync_note_at: Option<Instant> = None;
     loop {
         if sync_note_at.take_if(|at| *at <= Instant::now()).is_some() {
@@ -159,9 +161,8 @@ fn run_writer(mut log: Log, writes: &Receiver<Write>) {
             _ = log.sync_note();
         }
         let is_cleaning = log.wants_cleaning() && clean_from <= Instant::now();
-        if is_cleaning
-            && let Err(failure) = log.clean(CLEANING_BYTES.max(written_bytes * CLEANED_PER_WRITTEN))
-        {
+        let step_bytes = CLEANING_BYTES.max(written_bytes * CLEANED_PER_WRITTEN);
+        if is_cleaning && let Err(failure) = reserve.lend(&mut log, |log| log.clean(step_bytes)) {
             let error = failure.at(log.reader().path());
             tracing::warn!(%error, "cannot give back the space of ended packages for now");
             clean_from = Instant::now() + CLEANING_PAUSE;
@@ -174,7 +175,7 @@ fn run_writer(mut log: Log, writes: &Receiver<Write>) {
         written_bytes = match first {
             Ok(first) => {
                 sync_note_at.get_or_insert_with(|| Instant::now() + NOTE_DELAY);
-                commit_group(&mut log, first, writes)
+                commit_group(&mut log, &mut reserve, first, writes)
             }
             Err(RecvTimeoutError::Timeout) => 0,
             Err(RecvTimeoutError::Disconnected) => return,
@@ -183,9 +184,16 @@ fn run_writer(mut log: Log, writes: &Receiver<Write>) {
 }
 
 /// Commits `first` with whatever else is waiting. Returns the size of the entry.
-fn commit_group(log: &mut Log, first: Write, writes: &Receiver<Write>) -> u64 {
+fn commit_group(
+    log: &mut Log,
+    reserve: &mut Reserve,
+    first: Write,
+    writes: &Receiver<Write>,
+) -> u64 {
     let (mut draft, mut group) = (Draft::new(), Vec::new());
-    for write in [first].into_iter().chain(writes.try_iter()) {
+    let may_borrow = reserve.is_short() && first.changes.iter().any(|(_, record)| record.is_none());
+    let others = writes.try_iter().take(if reserve.is_short() { 0 } else { usize::MAX });
+    for write in [first].into_iter().chain(others) {
         write.changes.iter().for_each(|(key, record)| draft.push(*key, record.as_deref()));
         group.push(write.done);
         if draft.size() >= GROUP_BYTES {
@@ -193,7 +201,11 @@ fn commit_group(log: &mut Log, first: Write, writes: &Receiver<Write>) -> u64 {
         }
     }
     let bytes = draft.size() as u64;
-    let result = log.commit(draft).map_err(|failure| failure.at(log.reader().path()));
+    let result = match may_borrow {
+        true => reserve.lend(log, |log| log.commit(draft.clone())),
+        false => reserve.keep(log, |log| log.commit(draft)),
+    };
+    let result = result.map_err(|failure| failure.at(log.reader().path()));
     group.into_iter().for_each(|done| done(result.clone()));
     bytes
 }

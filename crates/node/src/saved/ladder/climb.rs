@@ -88,7 +88,7 @@ impl Climb {
     pub fn catch_up(&mut self, record: &Record, cx: &Context<'_>) {
         let heights = self.take_uncounted(cx);
         self.count(heights, cx);
-        if cx.tip_height().saturating_add(BLOCKS_ON_TOP) >= self.deadline_height {
+        if cx.reached_height().saturating_add(BLOCKS_ON_TOP) >= self.deadline_height {
             self.raise(self.top);
         }
         if let Some(rung) = pooled_rung(record, cx) {

@@ -88,9 +88,10 @@ impl Ladders {
         alarm.map(|alarm| self.alarms.remove(&(alarm, slot)));
     }
 
-    /// Notes the height that deadlines are compared with.
-    pub(super) fn set_height(&mut self, height: u32) {
-        self.pressing_height = height.saturating_add(BLOCKS_ON_TOP);
+    /// Notes the height that deadlines are compared with, and returns whether it has changed.
+    pub(super) fn set_height(&mut self, height: u32) -> bool {
+        let pressing_height = height.saturating_add(BLOCKS_ON_TOP);
+        std::mem::replace(&mut self.pressing_height, pressing_height) != pressing_height
     }
 
     pub(super) fn urgency(&self, slot: RecordSlot) -> Urgency {

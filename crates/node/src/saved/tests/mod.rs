@@ -87,6 +87,7 @@ impl Rig {
             clock,
             is_ready: true,
             coming: self.coming,
+            held_back_from: None,
             is_out_of_touch: self.is_out_of_touch,
         };
         let result = act(&mut self.saved, &mut cx);

@@ -78,6 +78,23 @@ fn coins_that_cannot_be_read_are_given_up_only_if_that_outlasts_a_restart() {
 }
 
 #[test]
+fn pruned_blocks_can_go_before_a_commit_says_so() {
+    let mut fixture = Fixture::new(23, 8);
+    let mut commit = fixture.history.next_commit();
+    while commit.pruned.is_empty() {
+        fixture.commit(&commit).unwrap();
+        commit = fixture.history.next_commit();
+    }
+    FAULT_PLAN.set((0, u32::MAX));
+    fixture.store.make_room(&commit.pruned);
+    FAULT_PLAN.set((0, 0));
+    let fixture = fixture.reopen();
+    assert!(fixture.store.load().unwrap().lost.contains(&commit.pruned[0]));
+    fixture.commit(&commit).unwrap();
+    fixture.reopen().check();
+}
+
+#[test]
 fn a_store_that_cannot_be_written_opens_and_goes_on_once_it_can() {
     let fixture = Fixture::new(22, 3);
     FAULT_PLAN.set((0, u32::MAX));

@@ -26,6 +26,19 @@ struct State {
     failures: u32,
     /// Whether the next write is made and synced, and yet fails.
     next_write_lies: bool,
+    /// What its files and its reserve may take together.
+    capacity: Option<usize>,
+    reserved: usize,
+    is_read_only: bool,
+}
+
+impl State {
+    fn check_room(&self, more: usize) -> io::Result<()> {
+        let used: usize =
+            self.names.cached.values().map(|at| self.contents[*at].cached.len()).sum();
+        let is_full = self.capacity.is_some_and(|it| more > 0 && used + self.reserved + more > it);
+        if is_full { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -64,6 +77,14 @@ impl Disk {
         self.0.lock().unwrap().contents.iter_mut().for_each(|file| file.synced.clear());
     }
 
+    pub fn set_capacity(&self, bytes: usize) {
+        self.0.lock().unwrap().capacity = Some(bytes);
+    }
+
+    pub fn set_read_only(&self) {
+        self.0.lock().unwrap().is_read_only = true;
+    }
+
     pub fn failures_left(&self) -> u32 {
         self.0.lock().unwrap().failures
     }
@@ -98,6 +119,9 @@ impl Disk {
 
     fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> io::Result<T> {
         let mut state = self.0.lock().unwrap();
+        if state.is_read_only {
+            return Err(ErrorKind::ReadOnlyFilesystem.into());
+        }
         if state.fail_after == 0 && state.failures > 0 {
             state.failures -= 1;
             return Err(ErrorKind::StorageFull.into());
@@ -113,6 +137,9 @@ impl Directory for Disk {
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        if let State { is_read_only: true, names, .. } = &*self.0.lock().unwrap() {
+            return Ok(Arc::new(OpenFile(self.clone(), names.cached[name])));
+        }
         let at = self.change(|State { contents, names, .. }| {
             *names.cached.entry(name.into()).or_insert_with(|| {
                 contents.push(Versions::default());
@@ -136,6 +163,13 @@ impl Directory for Disk {
     fn sync(&self) -> io::Result<()> {
         self.change(|state| state.names.synced = state.names.cached.clone())
     }
+
+    fn reserve(&self, bytes: u64) -> io::Result<()> {
+        let mut state = self.0.lock().unwrap();
+        state.check_room((bytes as usize).saturating_sub(state.reserved))?;
+        state.reserved = bytes as usize;
+        Ok(())
+    }
 }
 
 impl DiskFile for OpenFile {
@@ -152,6 +186,8 @@ impl DiskFile for OpenFile {
     /// A write that fails may have made its first pages, as on a full disk.
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let (offset, end) = (offset as usize, offset as usize + bytes.len());
+        let more = end.saturating_sub(self.size()? as usize);
+        self.0.0.lock().unwrap().check_room(more)?;
         let middle = offset.midpoint(end).next_multiple_of(4_096).min(end);
         for range in [offset..middle, middle..end].into_iter().filter(|range| !range.is_empty()) {
             self.0.change(|state| {

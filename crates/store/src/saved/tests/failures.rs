@@ -183,3 +183,37 @@ fn a_store_that_was_just_copied_into_place_outlasts_a_power_cut_once_it_is_open(
     fixture.commit(&[put(30, 100)]).unwrap();
     assert!(crashes(&fixture.disk).all(|files| !fixture.is_refused(files, "a power cut")));
 }
+
+#[test]
+fn a_read_only_disk_gives_its_records_and_takes_none() {
+    let old = Fixture::new();
+    let disk = Disk::holding(old.disk.after_kill());
+    disk.set_read_only();
+    let mut fixture = Fixture::start(disk).unwrap();
+    assert!(fixture.saved == old.saved);
+    assert!(matches!(fixture.commit(&[put(99, 700)]), Err(Failure::Io(_))));
+}
+
+#[test]
+fn a_full_disk_takes_deletions_and_then_records_again() {
+    let Fixture { disk, log, .. } = Fixture::new();
+    disk.set_capacity(3 << 20);
+    let (queue, writes) = mpsc::channel();
+    let writer = thread::spawn(move || run_writer(log, &writes));
+    let write = |changes| {
+        let (done, result) = mpsc::channel();
+        let done = Box::new(move |it| done.send(it).unwrap());
+        queue.send(Write { changes, done }).unwrap();
+        result.recv().unwrap().is_ok()
+    };
+    let mut keys = 0..;
+    for len in [20_000, 700, 1] {
+        _ = keys.find(|key| !write(vec![put(*key, len)]));
+    }
+    let delete_all = || write((0..keys.start).map(|key| (key, None)).collect());
+    assert!(delete_all() || delete_all());
+    // A step of cleaning comes between any two writes.
+    assert!((0..1_000).any(|_| write(vec![put(0, 20_000)])));
+    drop(queue);
+    writer.join().unwrap();
+}

@@ -1,0 +1,94 @@
+//! Starts that must be refused, and nodes that restart themselves.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::json;
+
+use crate::harness::*;
+
+/// A node's command, run by the test. It is killed when this is dropped.
+struct Process(Child);
+
+impl Process {
+    fn spawn(program: &Path, node: &Node) -> Self {
+        let mut command = Command::new(program);
+        Self(command.args(&node.entry.command[1..]).stderr(Stdio::piped()).spawn().unwrap())
+    }
+
+    fn has_exited(&mut self) -> bool {
+        self.0.try_wait().unwrap().is_some()
+    }
+
+    /// Whether it logs `text` before it ends.
+    fn says(&mut self, text: &str) -> bool {
+        let mut lines = BufReader::new(self.0.stderr.as_mut().unwrap()).lines();
+        lines.any(|line| line.unwrap().contains(text))
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+/// A builder, and a relay that `program` runs, which has pruned the first block.
+fn pruned_relay(program: &Path) -> (Network, Process, String) {
+    let network = Network::start("--nodes 2 --builders 1 --set chain.keep_bytes=1");
+    network[1].kill();
+    let relay = Process::spawn(program, &network[1]);
+    until("the relay", || network[1].answers());
+    let first = network[0].mine(6).remove(0);
+    until("the relay to prune", || {
+        let info = network[1].try_call("getblockchaininfo", json!([]));
+        info.is_ok_and(|it| it["blocks"] == 6 && it["pruneheight"].as_u64() > Some(1))
+    });
+    (network, relay, first)
+}
+
+fn undo_from(builder: &Node, block: &str) {
+    builder.call("invalidateblock", json!([block]));
+    builder.mine(7);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_relay_starts_over_although_its_program_is_gone() {
+    let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let program = dir.path().join("ferro");
+    fs::hard_link(FERRO, &program).unwrap();
+    let (network, mut relay, first) = pruned_relay(&program);
+    fs::remove_file(program).unwrap();
+    undo_from(&network[0], &first);
+    until("the relay to follow", || {
+        assert!(!relay.has_exited());
+        network[1].try_call("getblockcount", json!([])).is_ok_and(|height| height == 7)
+    });
+}
+
+#[test]
+fn a_signal_stops_a_relay_that_is_starting_over() {
+    let (network, mut relay, first) = pruned_relay(FERRO.as_ref());
+    std::thread::scope(|scope| {
+        scope.spawn(|| undo_from(&network[0], &first));
+        assert!(relay.says("stopped"));
+        kill_process(Pid::from_child(&relay.0), Signal::TERM).unwrap();
+    });
+    until("the relay to stop", || relay.has_exited());
+}
+
+#[test]
+fn the_packages_of_another_network_are_refused() {
+    let (ours, theirs) = (Network::solo(), Network::solo());
+    theirs[0].accept([&payment(0, 1_000)]);
+    [&ours, &theirs].iter().for_each(|network| network[0].kill());
+    fs::remove_dir_all(&ours[0].entry.datadir).unwrap();
+    fs::rename(&theirs[0].entry.datadir, &ours[0].entry.datadir).unwrap();
+    let mut node = Process::spawn(FERRO.as_ref(), &ours[0]);
+    until("the node to refuse", || node.has_exited() || ours[0].answers());
+    assert!(node.has_exited() && node.says("belongs to another network"));
+}

@@ -1,0 +1,80 @@
+//! Room on the disk that only deleting may use.
+//!
+//! A deletion is an entry too, and a file can go only once its live records have been copied. So a log
+//! that had filled its disk could never give any of it back.
+
+use std::io::ErrorKind;
+
+use super::error::Failure;
+use super::log::{Log, SLACK_BYTES};
+
+/// A large log reserves this fraction of its size: half for a segment's records, half for deletions.
+const BYTES_PER_RESERVED: u64 = 16;
+/// The reserve changes in steps of this much.
+const STEP_BYTES: u64 = 1 << 20;
+
+#[derive(Default)]
+pub struct Reserve {
+    held_bytes: u64,
+    /// Whether the disk has lacked room since a record was last saved.
+    is_short: bool,
+}
+
+impl Reserve {
+    /// If so, writes are made one at a time, so that none takes a deletion's room or fails it.
+    pub fn is_short(&self) -> bool {
+        self.is_short
+    }
+
+    /// Runs `save` only if the reserve is whole.
+    pub fn keep(
+        &mut self,
+        log: &mut Log,
+        save: impl FnOnce(&mut Log) -> Result<(), Failure>,
+    ) -> Result<(), Failure> {
+        let saved = self.fill(log).and_then(|()| save(log));
+        self.is_short = saved.as_ref().is_err_and(is_for_lack_of_room);
+        saved
+    }
+
+    /// Runs `free`, and if the disk is full, once more with the reserve's room.
+    pub fn lend(
+        &mut self,
+        log: &mut Log,
+        mut free: impl FnMut(&mut Log) -> Result<(), Failure>,
+    ) -> Result<(), Failure> {
+        match free(log) {
+            Err(failure) if is_for_lack_of_room(&failure) => {
+                (self.held_bytes, self.is_short) = (0, true);
+                _ = log.directory().reserve(0);
+                free(log)
+            }
+            freed => freed,
+        }
+    }
+
+    fn fill(&mut self, log: &Log) -> Result<(), Failure> {
+        // A log that is too small to be cleaned has nothing to give back.
+        let size_bytes = Some(log.size_bytes()).filter(|it| *it > SLACK_BYTES);
+        let wanted =
+            |size: u64| (SLACK_BYTES + size / BYTES_PER_RESERVED).next_multiple_of(STEP_BYTES);
+        let wanted_bytes = size_bytes.map_or(0, wanted);
+        if self.held_bytes > 2 * wanted_bytes {
+            self.held_bytes = 0;
+            _ = log.directory().reserve(0);
+        }
+        if self.held_bytes < wanted_bytes {
+            // Not every file system can set room aside.
+            match log.directory().reserve(wanted_bytes).map_err(Failure::Io) {
+                Err(failure) if is_for_lack_of_room(&failure) => return Err(failure),
+                _ => self.held_bytes = wanted_bytes,
+            }
+        }
+        Ok(())
+    }
+}
+
+fn is_for_lack_of_room(failure: &Failure) -> bool {
+    let Failure::Io(error) = failure else { return false };
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+}
