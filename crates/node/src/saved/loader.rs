@@ -8,7 +8,8 @@ use ferro_chain::{ChainView, Tx, Txid};
 use ferro_relay::wire::WireError;
 
 use super::catalog::{Entry, RecordSlot};
-use super::disk::format::{Body, FIRST_SHARED_KEY, Note, Serial};
+use super::census::Census;
+use super::disk::format::{Body, CENSUS_KEY, FIRST_SHARED_KEY, Note, Serial};
 use super::disk::legacy::{self, OldRecord};
 use super::event::Ending;
 use super::limits::{MAX_TXS, shed_excess};
@@ -44,6 +45,7 @@ struct Loader<'a> {
     ended: Vec<(RecordSlot, Ending)>,
     /// The ancestors that were taken out of records which an older program let grow too large.
     shed: BTreeMap<Txid, Tx>,
+    census: Census,
 }
 
 enum Unfinished {
@@ -59,6 +61,7 @@ pub(super) fn load(
 ) -> Result<Serial, LoadError> {
     let reader = reconciler.records.store.reader().clone();
     let mut loader = Loader {
+        census: Census::read(&reconciler.records.store),
         reconciler,
         last: None,
         slots: Vec::new(),
@@ -82,6 +85,9 @@ pub(super) fn load(
 
 impl Loader<'_> {
     fn take(&mut self, key: u64, bytes: &[u8]) -> Result<(), WireError> {
+        if key == CENSUS_KEY {
+            return Ok(());
+        }
         if key >= FIRST_SHARED_KEY {
             let Records { shared, store, .. } = &mut self.reconciler.records;
             return shared.load(key, bytes, store);
@@ -159,8 +165,11 @@ impl Loader<'_> {
         self.replaced.extend(body.replaces.iter().filter_map(slot_of));
         let ended = body.ends.iter().filter_map(slot_of);
         self.ended.extend(ended.map(|slot| (slot, Ending::by(entry.kind))));
-        self.slots
-            .push((entry.serial, self.reconciler.add(entry, &Arc::new(body.record), note, None)));
+        let slot = self.reconciler.add(entry, &Arc::new(body.record), note, None);
+        if self.census.was_settled(entry.serial) {
+            self.reconciler.work_queue.postpone(self.reconciler.records.catalog.rank(slot));
+        }
+        self.slots.push((entry.serial, slot));
     }
 
     /// Does what a later record says was done to an earlier, if the last run did not get to it.

@@ -16,6 +16,7 @@
 //! | [`records`] | Those, in step. |
 //! | [`work_queue`], [`scanner`], [`rechecker`] | Who is due for a look: by blockers, by blocks, and in turn. |
 //! | [`ladder`] | Where each ladder stands, and which rung it should show. |
+//! | [`census`] | Who can wait, after a start. |
 //! | [`checks`] | Who waits for signatures to be verified. |
 //! | [`reconciler`] | One look at one record. |
 //! | [`wakeups`], [`loader`], [`status`], [`listing`] | News from the rest of the node, a start, and reads. |
@@ -29,6 +30,7 @@ mod ancestors;
 mod cache;
 mod calls;
 mod catalog;
+mod census;
 mod checks;
 mod context;
 mod disk;

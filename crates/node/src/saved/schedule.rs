@@ -4,6 +4,7 @@
 use ferro_relay::Moment;
 
 use super::catalog::{RecordSlot, State};
+use super::census::{Census, CensusTaker};
 use super::context::Context;
 use super::event::Ending;
 use super::rechecker::Rechecker;
@@ -20,6 +21,7 @@ const OFFER_WORK: usize = 3;
 /// Shares out the background work.
 pub(super) struct Schedule {
     rechecker: Rechecker,
+    census: Option<CensusTaker>,
     missed_wakeups: u64,
     /// Whether the last read of a record failed.
     is_read_failing: bool,
@@ -29,6 +31,7 @@ impl Schedule {
     pub(super) fn new(rechecks_per_s: u32) -> Self {
         Self {
             rechecker: Rechecker::new(rechecks_per_s),
+            census: None,
             missed_wakeups: 0,
             is_read_failing: false,
         }
@@ -60,9 +63,12 @@ impl Schedule {
             // Every record that the blocks concern has had its look, so they are no longer needed.
             if !std::mem::take(&mut reconciler.scanner).is_idle() {
                 wakeups::tip_followed(reconciler, cx);
+                self.census =
+                    self.census.take().or_else(|| CensusTaker::begin(&reconciler.records));
             }
-            reconciler.records.sweep_shared();
+            self.census = self.census.take().and_then(|walk| walk.advance(&mut reconciler.records));
             work += bury(WORK_PER_SLICE.saturating_sub(work), reconciler, cx);
+            reconciler.records.sweep_shared();
         }
         if work == 0 {
             self.recheck(reconciler, cx);
@@ -81,7 +87,7 @@ impl Schedule {
             Moment::START
         } else if !is_ready {
             Moment::NEVER
-        } else if !scanner.is_idle() || catalog.has_buried(tip_height) {
+        } else if !scanner.is_idle() || catalog.has_buried(tip_height) || self.census.is_some() {
             Moment::START
         } else {
             let may_miss = catalog.stats().waiting > 0 || ladders.nearest_deadline().is_some();
@@ -171,6 +177,9 @@ fn bury(max_work: usize, reconciler: &mut Reconciler, cx: &Context<'_>) -> usize
         if reconciler.records.catalog.is_buried(slot, cx.tip_height()) {
             reconciler.end(slot, reconciler.records.get(slot).ok().as_deref(), Ending::Buried);
         }
+    }
+    if work > 0 {
+        Census::delete_if_void(&mut reconciler.records);
     }
     work
 }

@@ -25,6 +25,8 @@ pub(super) enum Urgency {
     /// A ladder in the last blocks before its deadline.
     Pressing,
     Usual,
+    /// A record that was settled before the node started.
+    Settled,
 }
 
 /// The records that need a look, now or when something changes.
@@ -62,6 +64,13 @@ impl WorkQueue {
         self.due.insert((urgency, rank));
     }
 
+    /// Puts a due record behind those that are likelier to be open.
+    pub(super) fn postpone(&mut self, rank: Rank) {
+        if self.due.remove(&(Urgency::Usual, rank)) {
+            self.due.insert((Urgency::Settled, rank));
+        }
+    }
+
     /// Gives a record a look when there is room to verify it.
     pub(super) fn await_check(&mut self, rank: Rank, urgency: Urgency) {
         self.unchecked.insert((urgency, rank));
@@ -92,7 +101,7 @@ impl WorkQueue {
     /// Takes a record off every list, because it is having its look or has ended.
     pub(super) fn remove(&mut self, rank: Rank) {
         let slot = rank.1;
-        for urgency in [Urgency::Pressing, Urgency::Usual] {
+        for urgency in [Urgency::Pressing, Urgency::Usual, Urgency::Settled] {
             self.due.remove(&(urgency, rank));
             self.unchecked.remove(&(urgency, rank));
         }

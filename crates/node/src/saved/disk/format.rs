@@ -18,6 +18,8 @@ pub(in crate::saved) const VERSION: u8 = 6;
 const BARE_VERSION: u8 = 5;
 /// Each key from here on holds one ancestor that records share. They are even, like those of bodies.
 pub(in crate::saved) const FIRST_SHARED_KEY: u64 = 1 << 63;
+/// Holds the census of settled records. It is odd, like the key of a note.
+pub(in crate::saved) const CENSUS_KEY: u64 = u64::MAX;
 /// More members than a package may have, and few enough to count in a byte.
 const MAX_MEMBERS: usize = 255;
 

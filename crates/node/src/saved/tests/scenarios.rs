@@ -476,3 +476,20 @@ fn a_record_is_not_displaced_by_its_own_members_or_ancestors() {
         assert_eq!(rig.events[1].kind.rivals(), []);
     }
 }
+
+#[test]
+fn after_a_start_an_open_record_does_not_wait_behind_settled_ones_that_pay_more() {
+    let (mut rig, open) = (rig(), spend(&[coin(0)], 200).build());
+    rig.submit(&[&open]).unwrap();
+    let settled = Vec::from_iter((1..500).map(|at| spend(&[coin(at)], 9_000).build()));
+    settled.iter().for_each(|tx| _ = rig.send(&[tx]));
+    rig.settle();
+    rig.mine(&Vec::from_iter(&settled));
+    rig.restart();
+    rig.with(Saved::handle_timeout);
+    assert!(rig.pool.contains(&open.txid()) && rig.saved.stats().unjudged > 0);
+
+    rig.mine(&[&open]);
+    (0..25).for_each(|_| rig.mine(&[]));
+    assert!(rig.is_disk_empty());
+}
