@@ -108,7 +108,6 @@ const RELAY_MUST_REACH: &[&str] = &[
     "dropped a chunk's descendants",
     "dropped part of a chunk",
     "spent barred coins",
-    "a bar expired",
 ];
 
 #[test]

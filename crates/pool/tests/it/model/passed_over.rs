@@ -14,7 +14,6 @@ use super::ledger::{Chunk, Rate, Txids};
 use super::rules::{Model, Verdict, paid_at};
 
 const GRACE_S: u64 = 3;
-const BARRED_BLOCKS: u32 = 12;
 /// A pool refuses a feerate if a package of this size could not enter with it.
 const SMALL_PACKAGE_VBYTES: i128 = 500;
 
@@ -45,7 +44,6 @@ struct Bar {
     txs: Vec<Tx>,
     coins: Vec<OutPoint>,
     fee_sat: i128,
-    height: u32,
 }
 
 impl Evidence {
@@ -158,7 +156,6 @@ impl Model {
             txs: doomed.iter().map(|&txid| self.ledger.tx(txid).clone()).collect(),
             coins: coins.filter(|coin| !doomed.contains(&coin.txid)).collect(),
             fee_sat: self.ledger.rate(doomed).fee,
-            height: self.evidence.blocks.last().expect("it has witnesses").height,
         });
         self.ledger.remove(doomed);
     }
@@ -172,18 +169,13 @@ impl Run {
         let unix_s = self.unix_s().saturating_sub(self.traffic.rng.random_range(0..3));
         self.pool.note_evidence(BlockEvidence { builder, height, unix_s, prices });
 
-        let Evidence { blocks, bars, .. } = &mut self.model.evidence;
+        let blocks = &mut self.model.evidence.blocks;
         if blocks.last().is_some_and(|last| last.height >= height) {
             blocks.clear();
         }
         blocks.push(Block { builder, height, unix_s, chunks: chunks.to_vec() });
-        let expired = bars.iter().take_while(|bar| bar.height + BARRED_BLOCKS <= height).count();
-        bars.drain(..expired);
         self.model.evidence.is_refusing =
             self.model.evidence_price().is_some_and(|price| self.model.refuses(price));
-        if expired > 0 {
-            self.reach("a bar expired");
-        }
     }
 
     /// Now and then, a package that has been dropped.
