@@ -174,11 +174,13 @@ fn moving_packages_between_two_gates_uses_up_their_credit() {
         let fee_sat = 100_000 + 600 * u64::from(version);
         rig.accept(&[&pay([coin(0), coin(1), coin(100 + version)], fee_sat)]);
     }
+    let mut tries_before = 0;
     for turn in 0..30 {
+        tries_before = rig.pool.totals().stats.restoration_tries;
         rig.accept(&[&pay([coin(turn % 2), coin(LEVER)], 200_000 + 400 * u64::from(turn))]);
     }
     // Of the loop, only the first version brought the pool more than a bump's fee.
-    assert!(rig.pool.totals().displaced_packages <= 1 + 29);
+    assert!(rig.pool.totals().stats.restoration_tries - tries_before <= 1);
     rig.accept(&[&pay([coin(LEVER)], 900_000)]);
     assert!(rig.pool.len() > 1);
 }
