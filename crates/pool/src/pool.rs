@@ -84,6 +84,8 @@ pub struct Stats {
     pub replacement_bytes: u64,
     /// Displaced packages that came back.
     pub restorations: u64,
+    /// How often one was tried again, whether or not it did.
+    pub restoration_tries: u64,
     /// Transactions that were dropped because blocks passed them over.
     pub passed_over_txs: u64,
 }

@@ -35,7 +35,7 @@ const MAX_UNFILED: usize = 16_384;
 
 /// How many failed retries a package gets for free. It earns one more for each input's worth of
 /// relay fee in its credit. Without a limit, each small replacement could make us retry every
-/// package in the store.
+/// package in the store. Beyond that it shares a few retries in each second, and has one after each block.
 const FREE_WAKINGS: u64 = 8;
 const INPUT_BYTES: u64 = 41;
 
@@ -45,10 +45,13 @@ impl Pool {
     pub fn restore(&mut self, chain: &dyn ChainView, unix_s: u64) {
         let options = Options { unix_s, skip_signatures: true, ..Options::default() };
         let (mut steps, end_ops) = (0, self.metered_ops() + OPS_PER_CALL);
+        self.displaced.note_time(unix_s);
         while steps < STEPS_PER_CALL && self.metered_ops() < end_ops && self.wants_restore() {
             steps += 1;
             let Some((package, obstacle)) = self.take_woken() else { continue };
+            let Some(package) = self.pay_for_retry(package, obstacle) else { continue };
             steps += package.inputs();
+            self.stats.restoration_tries += 1;
             if self.outbidding_conflict(&package).is_some() {
                 self.file_again(package, obstacle);
                 continue;
@@ -105,21 +108,24 @@ impl Pool {
         Some((self.displaced.take_passing(obstacle, self.level(obstacle))?, obstacle))
     }
 
-    /// Which of the transactions that `stage` displaces are worth storing. For a plain fee bump
-    /// there are none, and the bump inherits the old transaction's credit, which is returned too.
+    /// Which of the transactions that `stage` displaces are worth storing. A plain fee bump
+    /// inherits the old transaction's credit, which is returned too.
     pub(crate) fn worth_keeping<'a>(
         &self,
         stage: &Stage,
-        newcomers: impl ExactSizeIterator<Item = &'a Tx>,
+        newcomers: impl ExactSizeIterator<Item = &'a Tx> + Clone,
     ) -> (Vec<DisplacedPackage>, u64) {
         let mut packages = Vec::new();
         if stage.removed().next().is_none() || !self.limits.defences.restoration {
             return (packages, 0);
         }
         // Anything that displaces the bump would have displaced the old version too. The bump is
-        // then the one to bring back, so the old version need not be stored.
-        if let Some(victim) = self.plainly_bumped(stage, newcomers) {
-            return (packages, self.graph.payload(victim).credit_sat.into());
+        // then the one to bring back. So the old version need not be stored, unless a reorganization
+        // could lock out the bump alone.
+        let bumped = self.plainly_bumped(stage, newcomers.clone()).map(|it| self.graph.payload(it));
+        let inherited_sat = bumped.map_or(0, |old| old.credit_sat.into());
+        if bumped.is_some_and(|old| newcomers.into_iter().all(|bump| adds_no_lock(bump, &old.tx))) {
+            return (packages, inherited_sat);
         }
         let threshold = self.next_block_feerate();
         for nodes in stage.clusters_with_removals() {
@@ -134,7 +140,8 @@ impl Pool {
                 }
             }
         }
-        (packages, 0)
+        packages.iter_mut().for_each(|package| package.credit_sat -= inherited_sat);
+        (packages, inherited_sat)
     }
 
     /// The replaced transaction, if this is a plain fee bump: one new transaction replaces one old
@@ -181,13 +188,31 @@ impl Pool {
         self.displaced.insert(package, waits);
     }
 
-    /// Files a package again after a failed retry, unless it has failed too often.
+    /// Files a package again after a failed retry.
     fn file_again(&mut self, mut package: DisplacedPackage, obstacle: Obstacle) {
         package.vain_wakings += u64::from(obstacle != Obstacle::Tip);
+        self.file(package);
+    }
+
+    /// Returns a woken package if it may be retried now. Otherwise it waits for a spare retry.
+    fn pay_for_retry(
+        &mut self,
+        package: DisplacedPackage,
+        obstacle: Obstacle,
+    ) -> Option<DisplacedPackage> {
         let waking_sat = INPUT_BYTES * u64::from(self.limits.incremental_sat_per_byte);
-        if package.vain_wakings.saturating_sub(FREE_WAKINGS) * waking_sat <= package.credit_sat {
-            self.file(package);
+        let owed_sat = package.vain_wakings.saturating_sub(FREE_WAKINGS) * waking_sat;
+        if obstacle == Obstacle::Tip || owed_sat <= package.credit_sat {
+            return Some(package);
         }
+        if let Some(left) = self.displaced.spare_wakings.checked_sub(1) {
+            self.displaced.spare_wakings = left;
+            return Some(package);
+        }
+        let waits =
+            [Obstacle::Second, Obstacle::Tip].map(|obstacle| (obstacle, self.level(obstacle)));
+        self.displaced.insert(package, waits.into_iter().collect());
+        None
     }
 
     /// Whether a rival, a sibling or a full cluster is in its way.
@@ -249,7 +274,11 @@ impl Pool {
     /// The level of an obstacle: the fees of a conflict, or the size of a cluster. It is 0 if
     /// nothing is there.
     fn level(&self, obstacle: Obstacle) -> u64 {
-        let Obstacle::At(txid, kind) = obstacle else { return self.displaced.tip_level() };
+        let (txid, kind) = match obstacle {
+            Obstacle::At(txid, kind) => (txid, kind),
+            Obstacle::Tip => return self.displaced.tip_level(),
+            Obstacle::Second => return self.displaced.second_level(),
+        };
         let slot = match kind {
             ObstacleKind::Spender(vout) => self.spender_of(&OutPoint { txid, vout }),
             _ => self.slot_of(&txid),
@@ -292,4 +321,13 @@ fn spends_no_more_than(bump: &Tx, old: &Tx) -> bool {
     let mut spent: SmallVec<[OutPoint; 4]> = old.outpoints().collect();
     spent.sort_unstable();
     bump.outpoints().all(|outpoint| spent.binary_search(&outpoint).is_ok())
+}
+
+/// Whether `bump` is final on every tip on which `old` is. It errs toward no.
+fn adds_no_lock(bump: &Tx, old: &Tx) -> bool {
+    let sequences = |tx| Tx::inputs(tx).map(|input| (input.outpoint, input.sequence));
+    let is_unlocked = bump.lock_time() == 0 && sequences(bump).all(|(_, it)| it >> 31 == 1);
+    is_unlocked
+        || (bump.lock_time(), bump.version()) == (old.lock_time(), old.version())
+            && sequences(bump).eq(sequences(old))
 }

@@ -9,6 +9,8 @@ use smallvec::SmallVec;
 /// What the store's trees spend on a package, and on each of its obstacles.
 const PACKAGE_OVERHEAD_BYTES: usize = 400;
 const OBSTACLE_OVERHEAD_BYTES: usize = 650;
+/// The retries in each second for all the packages that have used up their own.
+const SPARE_WAKINGS: u32 = 16;
 
 /// A displaced transaction, or chunk, with all its unconfirmed ancestors.
 pub struct DisplacedPackage {
@@ -37,6 +39,9 @@ pub enum Obstacle {
     At(Txid, ObstacleKind),
     /// Anything that a block may change, such as the floor. Its level falls with every new tip.
     Tip,
+    /// The package has been retried in vain too often, and waits for a spare retry. The level falls with
+    /// every second.
+    Second,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -70,6 +75,9 @@ pub struct Displaced {
     /// Packages whose obstacles have yet to be found, oldest first.
     pub unfiled: VecDeque<DisplacedPackage>,
     tip_level: u64,
+    unix_s: u64,
+    /// What is left of this second's [`SPARE_WAKINGS`].
+    pub spare_wakings: u32,
     bytes: usize,
     max_bytes: usize,
 }
@@ -99,6 +107,8 @@ impl Displaced {
             marked: BTreeSet::new(),
             unfiled: VecDeque::new(),
             tip_level: u64::MAX,
+            unix_s: 0,
+            spare_wakings: SPARE_WAKINGS,
             bytes: 0,
             max_bytes,
         }
@@ -131,6 +141,7 @@ impl Displaced {
     /// can, the obstacle is no longer marked.
     pub fn take_passing(&mut self, obstacle: Obstacle, level: u64) -> Option<DisplacedPackage> {
         let queue = self.queues.get(&obstacle);
+        let queue = queue.filter(|_| obstacle != Obstacle::Second || self.spare_wakings > 0);
         match queue.and_then(BTreeSet::last).filter(|&&(threshold, _)| level < threshold) {
             Some(&(_, name)) => self.remove(name),
             None => {
@@ -165,6 +176,17 @@ impl Displaced {
     pub fn mark_all(&mut self) {
         self.tip_level -= 1;
         self.marked = self.queues.keys().copied().collect();
+    }
+
+    pub fn note_time(&mut self, unix_s: u64) {
+        if std::mem::replace(&mut self.unix_s, unix_s) != unix_s {
+            self.spare_wakings = SPARE_WAKINGS;
+            self.mark(Obstacle::Second);
+        }
+    }
+
+    pub fn second_level(&self) -> u64 {
+        u64::MAX - self.unix_s
     }
 
     pub fn next_marked(&self) -> Option<Obstacle> {

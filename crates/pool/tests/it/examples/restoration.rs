@@ -197,3 +197,33 @@ fn a_large_replacement_leaves_its_victims_to_be_stored_in_slices_and_loses_none(
     withdraw(&mut rig, 80_000);
     assert!(chain.iter().all(|tx| rig.holds(tx)));
 }
+
+#[test]
+fn a_package_that_is_woken_in_vain_again_and_again_is_not_forgotten() {
+    let mut rig = Rig::new();
+    let victim = pay([coin(0), coin(1)], 400);
+    rig.accept(&[&victim]);
+    // Each round frees one of its coins, while a rival holds the other.
+    let pin = |held, round: u32| pay([coin(held), coin(100 + round)], 2_000);
+    rig.accept(&[&pin(0, 0)]);
+    for round in 1..=60 {
+        rig.accept(&[&pin(round % 2, round)]);
+        rig.accept(&[&pay([coin(99 + round)], 3_000)]);
+        assert!(!rig.holds(&victim));
+    }
+    rig.accept(&[&pay([coin(160)], 3_000)]);
+    assert!(!rig.holds(&victim), "this second's spare retries are used up");
+    rig.pool.restore(&rig.chain, 1);
+    assert!(rig.holds(&victim));
+}
+
+#[test]
+fn a_bump_s_victim_returns_if_a_reorganization_locks_out_the_bump() {
+    let mut rig = Rig::new();
+    (0..2).for_each(|_| rig.mine(&[]));
+    let victim = pay([coin(0)], 1_000);
+    rig.accept(&[&victim]);
+    rig.accept(&[&spend([coin(0)]).lock_time(2).fee_sat(2_000).build()]);
+    rig.reorganize(1, &[]);
+    rig.assert_holds_only(&[&victim]);
+}
