@@ -5,7 +5,9 @@
 //! outbid the blocks of two different builders and is in neither is taken to be such junk.
 //!
 //! An honest package can look the same, if it has yet to reach the builders. So nothing is dropped
-//! unless the pool is refusing what blocks take, and then only enough to make room for that.
+//! unless the pool is refusing what blocks take, and then only enough to make room for that. What
+//! was dropped then bars its coins for as long as the pool is crowded. A bar keeps a package out of this
+//! pool, and not from the builders: gossip carries it on when it is offered again.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -19,10 +21,10 @@ use crate::{Pool, RemoveCause};
 const GRACE_S: u64 = 3;
 /// The chunks looked at, and the transactions dropped, in one call: about a millisecond.
 const STEPS_PER_CALL: usize = 1_024;
-/// How long a dropped transaction bars its coins. It bounds how long gossip can refuse an honest one.
-const BARRED_BLOCKS: u32 = 12;
-/// Bounds the memory of barred coins, against junk with very many inputs. The oldest go first.
-const MAX_BARRED_COINS: usize = 1 << 16;
+/// A pool remembers one barred coin for this many vbytes of its cap, which is more than all its ordinary
+/// payments spend. That bounds the memory against junk with very many inputs. The oldest go first.
+const VBYTES_PER_BARRED_COIN: u64 = 100;
+const LEAST_BARRED_COINS: u64 = 1 << 16;
 
 /// A new block, as evidence of which transactions its builder left out.
 #[derive(Clone, Copy, Debug)]
@@ -43,9 +45,10 @@ pub(crate) struct PassedOver {
     blocks_seen: [Option<BlockEvidence>; 2],
     /// Present while chunks are being dropped: those ahead of this place are still to be looked at.
     cursor: Option<ChunkKey>,
-    /// The coins that dropped transactions spent.
-    barred: BTreeMap<OutPoint, Bar>,
-    barred_order: VecDeque<(OutPoint, u32)>,
+    /// The coins that dropped transactions spent, by their keyed hashes.
+    barred: BTreeMap<u64, Bar>,
+    /// The same, oldest first, each with the number of its drop.
+    barred_order: VecDeque<(u64, u32)>,
     drops: u32,
 }
 
@@ -55,7 +58,6 @@ struct Bar {
     /// Tells one drop from another.
     number: u32,
     fee_sat: u64,
-    height: u32,
 }
 
 impl Pool {
@@ -69,7 +71,6 @@ impl Pool {
             [Some(last), other] if last.builder == block.builder => [Some(block), other],
             [last, _] => [Some(block), last],
         };
-        state.unbar_while(|height, _| height + BARRED_BLOCKS <= block.height);
         let is_refusing = |price: &FeeRate| self.entry_price().cmp_rate(*price).is_gt();
         let price = self.evidence_price().filter(is_refusing);
         let price = price.filter(|_| self.limits.defences.drop_passed_over);
@@ -125,12 +126,8 @@ impl Pool {
     /// cost to replace those, if they were still pooled. It is zero while the pool has room to
     /// spare.
     pub(crate) fn price_of_return_sat<'a>(&self, txs: impl Iterator<Item = &'a Tx> + Clone) -> u64 {
-        let barred = &self.passed_over.barred;
-        if barred.is_empty() {
-            return 0;
-        }
         let spent = txs.clone().flat_map(Tx::outpoints);
-        let bars: BTreeSet<&Bar> = spent.filter_map(|coin| barred.get(&coin)).collect();
+        let bars: BTreeSet<&Bar> = spent.filter_map(|coin| self.bar_on(&coin)).collect();
         if bars.is_empty() {
             return 0;
         }
@@ -138,6 +135,16 @@ impl Pool {
         let total = |size: fn(&Tx) -> u32| txs.clone().map(size).map(u64::from).sum::<u64>();
         let relay_sat = total(Tx::size) * u64::from(self.limits.incremental_sat_per_byte);
         if self.is_crowded(total(Tx::vsize)) { fee_sat + relay_sat } else { 0 }
+    }
+
+    /// Whether something that spent `coin` was dropped.
+    pub fn is_barred(&self, coin: &OutPoint) -> bool {
+        self.bar_on(coin).is_some()
+    }
+
+    fn bar_on(&self, coin: &OutPoint) -> Option<&Bar> {
+        let barred = Some(&self.passed_over.barred).filter(|barred| !barred.is_empty())?;
+        barred.get(&self.lookup.scratch_hasher().hash(coin))
     }
 
     /// The higher of the two blocks' prices.
@@ -183,32 +190,23 @@ impl Pool {
 
     /// Bars the coins that `doomed` spends from outside itself, and returns how many inputs it has.
     fn bar_coins(&mut self, doomed: &[TxSlot]) -> usize {
-        let height = self.passed_over.blocks_seen[0].map_or(0, |block| block.height);
         let fee_sat = doomed.iter().map(|&slot| self.fee_at(slot)).sum();
         let mut coins: Vec<_> = doomed.iter().flat_map(|&it| self.tx_at(it).outpoints()).collect();
         let inputs = coins.len();
         coins.retain(|coin| self.slot_of(&coin.txid).is_none_or(|slot| !doomed.contains(&slot)));
-        self.passed_over.drops = self.passed_over.drops.wrapping_add(1);
-        let bar = Bar { number: self.passed_over.drops, fee_sat, height };
-        for coin in coins {
-            self.passed_over.barred.insert(coin, bar);
-            self.passed_over.barred_order.push_back((coin, height));
+        let (state, hasher) = (&mut self.passed_over, self.lookup.scratch_hasher());
+        state.drops = state.drops.wrapping_add(1);
+        for coin in coins.iter().map(|coin| hasher.hash(coin)) {
+            state.barred.insert(coin, Bar { number: state.drops, fee_sat });
+            state.barred_order.push_back((coin, state.drops));
         }
-        self.passed_over.unbar_while(|_, count| count > MAX_BARRED_COINS);
-        inputs
-    }
-}
-
-impl PassedOver {
-    /// Frees the oldest coins for as long as `is_due` holds of their height and of the count.
-    fn unbar_while(&mut self, is_due: impl Fn(u32, usize) -> bool) {
-        while let Some(&(coin, height)) = self.barred_order.front()
-            && is_due(height, self.barred_order.len())
-        {
-            self.barred_order.pop_front();
-            if self.barred.get(&coin).is_some_and(|bar| bar.height == height) {
-                self.barred.remove(&coin);
+        let most = LEAST_BARRED_COINS.max(self.limits.max_vbytes / VBYTES_PER_BARRED_COIN);
+        let excess = state.barred_order.len().saturating_sub(most as usize);
+        for (coin, number) in state.barred_order.drain(..excess) {
+            if state.barred.get(&coin).is_some_and(|bar| bar.number == number) {
+                state.barred.remove(&coin);
             }
         }
+        inputs
     }
 }

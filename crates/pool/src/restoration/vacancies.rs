@@ -26,6 +26,8 @@ const HOLDER_BYTES: u32 = 1 << 20;
 #[derive(Default)]
 pub(crate) struct Vacated {
     holders: BTreeMap<Txid, (Tx, u64)>,
+    /// Barred coins that have become vacant nearer to the builders.
+    barred: BTreeSet<OutPoint>,
     bytes: u32,
     has_overflowed: bool,
 }
@@ -49,16 +51,26 @@ impl Pool {
         }
     }
 
+    /// Notes vacancies in a pool that is nearer to the builders. Where this pool dropped the spender, it
+    /// has no answer and no winner of its own, so it passes the question on.
+    pub fn note_vacant_ahead(&mut self, coins: &[OutPoint]) {
+        for coin in coins {
+            if self.is_barred(coin) && self.vacated.barred.len() <= MAX_VACANCIES {
+                self.vacated.barred.insert(*coin);
+            }
+        }
+    }
+
     /// Whether [`take_vacancies`](Self::take_vacancies) has anything to look at.
     pub fn has_vacancies(&self) -> bool {
-        !self.vacated.holders.is_empty()
+        !self.vacated.holders.is_empty() || !self.vacated.barred.is_empty()
     }
 
     /// The coins that winners have given up since the last call, except those whose new spender
     /// pays at least as much. So a loop of fee bumps yields none.
     pub fn take_vacancies(&mut self, chain: &dyn ChainView) -> Vacancies {
-        let Vacated { holders, has_overflowed, .. } = std::mem::take(&mut self.vacated);
-        let mut coins = BTreeSet::new();
+        let Vacated { holders, barred: mut coins, has_overflowed, .. } =
+            std::mem::take(&mut self.vacated);
         for (tx, level) in holders.into_values() {
             let is_cheaper = |coin: &OutPoint| {
                 self.level(Obstacle::At(coin.txid, ObstacleKind::Spender(coin.vout))) < level
@@ -98,7 +110,7 @@ impl Pool {
         for holder in cluster.slots(family) {
             let tx = &self.graph.payload(holder).tx;
             let level = self.level_at(holder, ObstacleKind::Spender(0));
-            let Vacated { holders, bytes, has_overflowed } = &mut self.vacated;
+            let Vacated { holders, bytes, has_overflowed, .. } = &mut self.vacated;
             if let Some((_, highest)) = holders.get_mut(&tx.txid()) {
                 *highest = level.max(*highest);
             } else if *bytes < HOLDER_BYTES {

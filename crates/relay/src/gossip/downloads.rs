@@ -406,8 +406,11 @@ impl Downloads {
         });
         self.pending[token] = Some(Pending { slot, request });
         let (origin, token, target) = (Origin::Gossip(link), token as u64, target.txid());
+        // What was dropped as junk may be a rescue whose pin has gone, or whose wallet's node insists.
+        let is_barred = || txs.iter().flat_map(Tx::outpoints).any(|coin| cx.pool.is_barred(&coin));
+        let may_be_carried = is_express || source == Source::Again && is_barred();
         let arrival = Arrival { origin, token, txs, target, priority };
-        if is_express {
+        if may_be_carried {
             cx.intake.submit_bid(arrival, cx.block_price, cx.pool);
         } else {
             cx.intake.submit(arrival, cx.pool);

@@ -203,7 +203,7 @@ impl Express {
         }
     }
 
-    /// Queues what a neighbour sent by express, if only our floor or cap kept it out of the pool.
+    /// Queues what was judged as a bid, if only our floor, our cap or a bar kept it out of the pool.
     pub(super) fn carry(&mut self, verdict: &Verdict, common: &Common) {
         let from = verdict.origin.link().and_then(|link| common.neighbours.slot_of(link));
         let bid = verdict.bid.as_ref().filter(|_| from.is_some_and(|it| self.goes_on(it, common)));

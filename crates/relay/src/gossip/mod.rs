@@ -171,8 +171,8 @@ impl Gossip {
         self.downloads.tracker.prefetch_requests(prefixes.clone());
         self.common.inventory.recent.prefetch(prefixes, drop);
         for verdict in verdicts {
+            self.express.carry(&verdict, &self.common);
             if self.downloads.is_express(&verdict) {
-                self.express.carry(&verdict, &self.common);
                 self.express.answer(&verdict, &self.common, cx);
             }
             self.downloads.handle_verdict(verdict, &mut self.common, cx);
@@ -382,6 +382,9 @@ impl Gossip {
                 self.serving.request_list(slot, request);
             }
             (_, GossipMessage::Vacant(coins)) => {
+                if self.routes.is_ahead(slot, common) {
+                    cx.pool.note_vacant_ahead(&coins);
+                }
                 self.serving.request_list(slot, ListRequest::Spenders(coins));
             }
             (_, GossipMessage::Undone { tip }) => self.sync.handle_undone(slot, tip, cx),

@@ -70,6 +70,12 @@ impl Routes {
         }
     }
 
+    /// Whether a neighbour is nearer to a builder than we are. What follows this never goes round a loop.
+    pub(super) fn is_ahead(&self, slot: PeerSlot, common: &Common) -> bool {
+        self.ranked.contains(&slot)
+            && (common.neighbours[slot].is_builder || self.claimed[slot].millis < self.ours.millis)
+    }
+
     /// Ranks the neighbours by how near they are to a builder, and late ones last. `link` gives a
     /// neighbour's round trip, and whether it answers promptly. Strangers are left out, or anyone
     /// could draw the packages of a whole region.

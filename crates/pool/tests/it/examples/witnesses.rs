@@ -108,3 +108,27 @@ fn only_what_no_peer_could_blame_is_sendable() {
     let txs = [orphan, unverified, oversized];
     assert_eq!(rig.pool.sendable(&txs, true, &rig.chain), txs[..2]);
 }
+
+#[test]
+#[should_panic(expected = "known bug builders-refuse-what-a-wallets-node-takes")]
+fn a_peer_s_package_gets_a_wallet_s_verdict_however_much_it_touches() {
+    let mut rig = Rig::new();
+    let (light, heavy) = twins(0, 200_000);
+    let mut txs = vec![vec![heavy.clone(), pay([Utxo::of(&heavy, 0), coin(1)], 60_000)]];
+    for at in 0..32 {
+        let root = spend([coin(100 + at)]).outputs(63).fee_sat(40_000).build();
+        let others = (1..63).map(|vout| pay([Utxo::of(&root, vout)], 500));
+        let rival = pay([Utxo::of(&root, 0), coin(200 + at)], 200);
+        txs.push(others.chain([rival, root.clone()]).collect());
+    }
+    txs.iter().for_each(|txs| _ = rig.pool.submit(txs, &rig.chain, QUOTED).unwrap());
+    rig.mine(&[&pay([coin(1)], 0)]);
+
+    // It pays for its parent's light witness, and not for the heavy one.
+    let coins = [Utxo::of(&light, 1)].into_iter().chain((200..232).map(coin));
+    let package = [light, TxBuilder::new(coins).fee_sat(20_000).build()];
+    rig.pool.test(&package, &rig.chain, QUOTED).expect("a wallet's node takes it");
+    let from_peer = Options { sender: Sender::Peer { quote_ops: 0 }, ..Options::default() };
+    let verdict = rig.pool.test(&package, &rig.chain, from_peer);
+    assert!(verdict.is_ok(), "known bug builders-refuse-what-a-wallets-node-takes: {verdict:?}");
+}
