@@ -106,6 +106,8 @@ pub enum Call {
     Block(BlockCall),
     /// Turn gossip and the courier on or off, until the next restart.
     SetNetworkActive(bool),
+    /// Another node has refused this for its fee. Pair it with its child, but neither judge nor save it.
+    RememberParent(Tx),
     /// A gateway has given the node all that it missed, so its ladders may climb again.
     Refilled {
         /// What [`Node::pauses`](crate::Node::pauses) was before the gateway began.

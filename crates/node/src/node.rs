@@ -261,6 +261,10 @@ impl Node {
                 self.courier.set_active(is_active);
                 self.reply(id, Reply::Done);
             }
+            Call::RememberParent(tx) => {
+                self.saved.remember_parent(tx, self.clock.now);
+                self.reply(id, Reply::Done);
+            }
             Call::Refilled { pauses } => {
                 self.handle_refilled(pauses);
                 self.reply(id, Reply::Done);

@@ -112,6 +112,36 @@ fn a_node_that_is_behind_holds_copies_but_judges_nothing() {
 }
 
 #[test]
+fn a_parent_is_paired_with_its_child_by_a_node_that_was_behind_when_it_came() {
+    let network = Network::start("--nodes 2 --builders 2");
+    let (gateway, [parent, child]) = (network.gateway(0.., 2), rescue(0, 1, 5_000));
+    cut_off(&network[1]);
+    network[0].mine_only([]);
+    until("the first branch", || gateway.tip() == network[0].tip());
+    assert_eq!(gateway.error("sendrawtransaction", json!([hex(&parent)])).code, -26);
+    network[1].mine(2);
+    until("the other branch", || gateway.tip() == network[1].tip());
+    assert_eq!(gateway.call("sendrawtransaction", json!([hex(&child)])), id(&child));
+}
+
+#[test]
+fn a_child_is_not_refused_for_an_acknowledged_parent_that_the_node_on_the_tip_lacks() {
+    let network = Network::start("--nodes 2 --builders 2");
+    let unrepaired = Tap::new(&network[1], "importpackage", PATIENCE);
+    let gateway = network.gateway_to(&[network[0].entry.clone(), unrepaired.entry.clone()], 1);
+    until_healthy(&gateway);
+    cut_off(&network[1]);
+    network[0].mine_only([]);
+    until("the first branch", || gateway.tip() == network[0].tip());
+    let parent = payment(0, 500);
+    gateway.accept([&parent]);
+    network[1].mine(2);
+    until("the other branch", || gateway.tip() == network[1].tip());
+    let child = json!([hex(&child_of(&parent, 0, 500))]);
+    assert_eq!(gateway.error("sendrawtransaction", child).code, -28);
+}
+
+#[test]
 fn a_read_waits_for_a_node_that_has_what_was_acknowledged() {
     let network = Network::start("--nodes 2 --builders 1");
     cut_off(&network[1]);

@@ -28,6 +28,10 @@ impl Debts {
             || self.missed.as_ref().is_some_and(|missed| *missed.start() <= moment)
     }
 
+    pub fn has_missed(&self) -> bool {
+        self.missed.is_some()
+    }
+
     pub fn await_answer(&mut self, at: Instant) {
         *self.awaited.entry(at).or_default() += 1;
     }

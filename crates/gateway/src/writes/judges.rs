@@ -3,12 +3,14 @@
 //! A node on another tip may accept a double spend, and its record would then spread and end the
 //! right one. So it is not asked while a node on the gateway's tip can be.
 
-use tokio::time::timeout_at;
+use ferro_rpc::error::Code;
+use futures_util::future::join_all;
+use tokio::time::{timeout, timeout_at};
 
 use ferro_rpc::stamp::Stamp;
 
-use super::tally::Answer;
-use crate::nodes::{Call, Node, View, outcome_of};
+use super::tally::{Answer, MISSING_INPUTS, Tally};
+use crate::nodes::{Call, Node, Nodes, View, outcome_of};
 
 /// What to do with a node that is on another tip.
 #[derive(Clone, Copy, PartialEq)]
@@ -26,6 +28,7 @@ pub async fn ask(node: &Node, stamp: &Stamp, calls: &[Call], choice: Choice) -> 
         let answer = if node.standing().is_up { Answer::Behind } else { Answer::Skipped };
         return vec![answer; calls.len()];
     }
+    let may_lack_parents = !has_informed_judge(&node.nodes);
     let answers = match node.send(Some(stamp), calls).await {
         Ok(replies) => replies.into_iter().map(|reply| Answer::new(outcome_of(reply))).collect(),
         Err(error) => vec![Answer::new(Err(error)); calls.len()],
@@ -33,9 +36,41 @@ pub async fn ask(node: &Node, stamp: &Stamp, calls: &[Call], choice: Choice) -> 
     let discount = |answer| match answer {
         Answer::Saved(_) if !counts => Answer::Copied,
         Answer::Refused(_) if !counts => Answer::Behind,
+        _ if may_lack_parents && answer.refusal().is_some_and(|it| it.reason == MISSING_INPUTS) => {
+            let doubt =
+                "No node on the best tip has all that was acknowledged yet; nothing was saved";
+            Answer::Refused(Err(Code::NotReady.because(doubt)))
+        }
         answer => answer,
     };
     answers.into_iter().map(discount).collect()
+}
+
+/// Tells the nodes that were left out of the payments which were refused for their fees. Such a node
+/// may be the one on the tip when the child comes.
+pub async fn pass_on_parents(nodes: &Nodes, calls: &[Call], tallies: &[Tally]) {
+    let lacks_fee = |answer: &Answer| answer.refusal().is_some_and(|it| it.shortfall_sat.is_some());
+    let pass_on = |node: Node| async move {
+        let parents = calls.iter().zip(tallies).filter(|(call, tally)| {
+            matches!(tally.answers[node.index], Answer::Behind)
+                && call.method == "sendrawtransaction"
+                && tally.count(lacks_fee) > 0
+        });
+        let remember = |call: &Call| Call { method: "rememberparent".into(), ..call.clone() };
+        let calls: Vec<_> = parents.map(|(call, _)| remember(call)).collect();
+        if !calls.is_empty() {
+            _ = timeout(nodes.patience(), node.send(None, &calls)).await;
+        }
+    };
+    join_all(nodes.all().map(pass_on)).await;
+}
+
+/// Whether some node on the tip has missed no acknowledged change, such as a submission's parent.
+fn has_informed_judge(nodes: &Nodes) -> bool {
+    nodes.all().any(|node| {
+        nodes.view(|view| view.all[node.index].is_up && view.is_on_tip(node.index))
+            && !node.debts(|it| it.has_missed())
+    })
 }
 
 /// Waits a moment for a block that is still spreading. A node that is taken to be down goes by the

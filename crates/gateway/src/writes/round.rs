@@ -86,6 +86,7 @@ impl<'a> Round<'a> {
                 self.wait().await;
             }
         }
+        judges::pass_on_parents(self.nodes, &self.calls, &self.tallies).await;
         if let Some(mut aftermath) = Aftermath::begin(self.nodes, &self.tallies) {
             tokio::spawn(async move {
                 while let Some(news) = self.requests.next().await {

@@ -9,6 +9,8 @@ use serde_json::value::RawValue;
 use crate::nodes::Outcome;
 use crate::stamps::Seen;
 
+pub const MISSING_INPUTS: &str = "bad-txns-inputs-missingorspent";
+
 /// Where one node stands on one change.
 #[derive(Clone, Debug)]
 pub enum Answer {
@@ -46,9 +48,9 @@ struct Verdict {
 }
 
 #[derive(Deserialize)]
-struct Refusal {
-    reason: String,
-    shortfall_sat: Option<u64>,
+pub struct Refusal {
+    pub reason: String,
+    pub shortfall_sat: Option<u64>,
 }
 
 impl Answer {
@@ -79,6 +81,10 @@ impl Answer {
 
     pub fn is_on_disk(&self) -> bool {
         matches!(self, Self::Saved(_) | Self::Copied)
+    }
+
+    pub fn refusal(&self) -> Option<Refusal> {
+        if let Self::Refused(outcome) = self { refusal_in(outcome) } else { None }
     }
 
     /// Whether the node has judged the change, as opposed to failing at it.
@@ -170,8 +176,7 @@ impl Tally {
         refusals.min_by_key(|outcome| {
             refusal_in(outcome).map_or((false, u64::MAX), |Refusal { reason, shortfall_sat }| {
                 // These may only be the one node's trouble, or its ignorance.
-                let is_local =
-                    ["storage-failed", "bad-txns-inputs-missingorspent"].contains(&&*reason);
+                let is_local = ["storage-failed", MISSING_INPUTS].contains(&&*reason);
                 (is_local, shortfall_sat.unwrap_or(u64::MAX))
             })
         })

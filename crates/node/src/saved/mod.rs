@@ -192,6 +192,11 @@ impl Saved {
         rivals::answer(&mut self.reconciler, loser, rival, cx);
     }
 
+    /// Treats `parent` as if it had just been refused for its fee.
+    pub(crate) fn remember_parent(&mut self, parent: Tx, now: Moment) {
+        self.calls.pairing.remember(parent, now);
+    }
+
     /// Keeps the ladders that it has now from climbing, unless their deadlines are near.
     pub(crate) fn hold_ladders(&mut self) {
         self.reconciler.ladders.hold.begin(self.calls.next_serial);

@@ -83,6 +83,20 @@ pub(super) const METHODS: &[Method] = &[
         plan: sendrawtransaction,
     },
     Method {
+        name: "rememberparent",
+        about: "For gateways: takes a `sendrawtransaction` that another node has refused for its \
+                fee, and remembers it as this node would have. It judges and saves nothing.",
+        params: &[
+            Param::required("hexstring", Kind::Text, "the transaction"),
+            MAXFEERATE,
+            MAXBURNAMOUNT,
+        ],
+        result: "null.",
+        plan: |args| {
+            Ok(Plan::call(Call::RememberParent(args.required("hexstring")?), |_| Answer::of(())))
+        },
+    },
+    Method {
         name: "testmempoolaccept",
         about: "Judges a package exactly as `submitpackage` would, replacements included, and \
                 changes nothing.",

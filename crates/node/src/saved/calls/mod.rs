@@ -43,7 +43,7 @@ const MAX_REVISIONS: u8 = 8;
 /// The calls that have arrived and have not been answered.
 pub(super) struct Calls {
     line: CallQueue<Step>,
-    pairing: Pairing,
+    pub(super) pairing: Pairing,
     /// The RPC server bounds these.
     checks: Checks<Checking>,
     /// What to do when each unfinished write is done, oldest first.

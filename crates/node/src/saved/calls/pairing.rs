@@ -25,7 +25,7 @@ const ENTRY_BYTES: usize = 128;
 
 /// Remembers refused parents, and adds them to the calls that spend them.
 #[derive(Debug)]
-pub(super) struct Pairing {
+pub(in crate::saved) struct Pairing {
     /// Whether every lone transaction goes by courier, paired or not.
     couriers_all: bool,
     /// Each refused transaction, with how many of the `refusals` are its own.
@@ -46,7 +46,7 @@ struct OpenCall {
 }
 
 /// A call, with the remembered transactions that it spends.
-pub(super) struct Paired {
+pub(in crate::saved) struct Paired {
     pub request: Request,
     /// Those that only some rungs of a ladder descend from, and that so cannot be among its parents.
     pub ancestors: Vec<Tx>,
@@ -144,7 +144,7 @@ impl Pairing {
         family[own..].iter().rev().copied().cloned().collect()
     }
 
-    fn remember(&mut self, tx: Tx, now: Moment) {
+    pub fn remember(&mut self, tx: Tx, now: Moment) {
         self.bytes += tx.allocated_bytes() + ENTRY_BYTES;
         let (latest, count) = self.refused.get_or_insert_with(tx.txid(), || (tx.clone(), 0));
         (*latest, *count) = (tx.clone(), *count + 1);
