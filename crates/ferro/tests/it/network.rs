@@ -95,7 +95,7 @@ fn an_emptied_node_gives_no_answer_until_it_has_caught_up() {
 }
 
 #[test]
-fn emptied_nodes_do_not_take_each_other_s_word_at_once() {
+fn emptied_nodes_do_not_take_each_other_s_word() {
     let network = Network::start("--nodes 3 --builders 1");
     network.mine(5);
     network.iter().for_each(Node::kill);
@@ -103,8 +103,13 @@ fn emptied_nodes_do_not_take_each_other_s_word_at_once() {
     relays.iter().for_each(|node| node.wipe());
     let start = Instant::now();
     relays.iter().for_each(|node| node.spawn());
-    until("an answer, since nobody knows better", || relays[0].answers());
-    assert!(start.elapsed() >= Duration::from_secs(3), "they waited for no third opinion");
+    until("five seconds", || {
+        assert!(!relays[0].answers(), "it answers from an empty chain");
+        start.elapsed() > Duration::from_secs(5)
+    });
+    network[0].spawn();
+    until("an answer", || relays[0].answers());
+    assert_eq!(relays[0].call("getblockcount", json!([])), 5);
 }
 
 #[test]
