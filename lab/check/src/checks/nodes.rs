@@ -54,15 +54,18 @@ pub(super) fn judge(history: &History, report: &mut Report) {
     judge_returns(history, &lives, report);
 }
 
-/// A restarted node must have heard from a peer, so its first tip is no lower than the lowest that
-/// any possible peer had when it started.
+/// A restarted node must have the word of a ready peer, so its first tip is no lower than the lowest that
+/// any such peer had when it started. With no such peer it needs every builder's tip, and so has as much as
+/// any node had before.
 fn judge_returns(history: &History, lives: &BTreeMap<usize, Life>, report: &mut Report) {
     for (event, line) in &history.observations {
         let Event::Returned { sighting, absent_us } = event else { continue };
         let Sighting { at_us, node, hash, .. } = sighting;
         report.totals.restart_ms.push(at_us.saturating_sub(*absent_us) / 1_000);
         let others = lives.iter().filter(|(other, _)| *other != node);
-        let lowest = others.filter_map(|(_, life)| life.could_show(*absent_us, *at_us)).min();
+        let others = others.map(|(_, life)| life);
+        let ready = others.clone().filter_map(|life| life.could_vouch(*absent_us, *at_us)).min();
+        let lowest = ready.or_else(|| others.filter_map(|life| life.last_height(*absent_us)).min());
         match (history.chain.height(hash), lowest) {
             (Some(height), Some(lowest @ 1..)) => {
                 let problem =
@@ -76,20 +79,25 @@ fn judge_returns(history: &History, lives: &BTreeMap<usize, Life>, report: &mut 
 }
 
 impl Life {
-    /// The lowest height that this node could have shown a peer between these times, if any.
-    fn could_show(&self, from_us: u64, until_us: u64) -> Option<u32> {
-        if self.starts.iter().any(|(start, ready)| *start <= until_us && *ready >= from_us) {
-            return Some(0);
-        }
-        let mut earlier = self.heights.range(..=from_us).rev().map(|(_, height)| *height);
-        match earlier.next() {
-            Some(Some(height)) => Some(height),
+    /// The lowest height that this node could have vouched for between these times, if any.
+    fn could_vouch(&self, from_us: u64, until_us: u64) -> Option<u32> {
+        let mut starts = self.starts.iter();
+        let start = starts.find(|(start, ready)| *start <= until_us && *ready >= from_us);
+        let before = self.heights.range(..=from_us).next_back().map(|(_, height)| *height);
+        match (before, start) {
+            (Some(Some(height)), _) => Some(height),
+            // One that began later has its tip from the others, and excuses nothing.
+            (_, Some((start, ready))) => (*start < from_us).then(|| self.last_height(*ready))?,
             // It was down, and may have been only paused.
-            Some(None) => {
+            (Some(None), None) => {
                 let mut meanwhile = self.heights.range(from_us..=until_us.max(from_us));
-                meanwhile.any(|(_, it)| it.is_some()).then(|| earlier.flatten().next().unwrap_or(0))
+                meanwhile.any(|(_, it)| it.is_some()).then(|| self.last_height(from_us).unwrap_or(0))
             }
-            None => Some(0),
+            (None, None) => Some(0),
         }
+    }
+
+    fn last_height(&self, by_us: u64) -> Option<u32> {
+        self.heights.range(..=by_us).rev().find_map(|(_, height)| *height)
     }
 }
