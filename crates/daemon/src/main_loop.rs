@@ -12,7 +12,7 @@
 //! answer looks late. So links that have proved themselves are read *before* the node's own work, which
 //! takes the best first, for up to two thirds of the time. Strangers come after both.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::future::poll_fn;
 use std::ops::ControlFlow;
 use std::pin::{Pin, pin};
@@ -51,6 +51,10 @@ const STRANGERS_TURN: Duration = Duration::from_micros(500);
 /// before the next. A slice that was interrupted for longer counts only up to the limit.
 const INPUTS_SHARE: (u32, Duration) = (2, Duration::from_millis(30));
 
+/// Clients of a node that has ceased to be ready wait this long before they are told so. After a pause it
+/// is usually ready again within a round trip.
+const HOLD: Duration = Duration::from_secs(3);
+
 /// How a node's run ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Exit {
@@ -72,6 +76,9 @@ pub(crate) struct MainLoop {
     requests: Requests,
     callers: HashMap<CallId, oneshot::Sender<Reply>>,
     calls_made: u64,
+    /// Reads and calls that wait for the node to be ready again, and until when any do.
+    held: VecDeque<Request>,
+    holds_until: Option<Moment>,
     /// Kept back while more calls are ready, so that all of them share a sync.
     writes: Vec<Write>,
     /// What the timer is set for.
@@ -114,6 +121,8 @@ impl MainLoop {
             requests,
             callers: HashMap::new(),
             calls_made: 0,
+            held: VecDeque::new(),
+            holds_until: None,
             writes: Vec::new(),
             alarm: Moment::START,
             yields_until: Moment::START,
@@ -141,7 +150,7 @@ impl MainLoop {
         self.node.prepare_to_stop();
         self.carry_out();
         self.start_writes();
-        drop((self.transport, self.requests, self.callers));
+        drop((self.transport, self.requests, self.held, self.callers));
         drop(self.storage);
         // Freeing a million transactions one by one would only delay the exit.
         std::mem::forget(self.node);
@@ -213,6 +222,7 @@ impl MainLoop {
             let ended = self.transport.now();
             self.yields_until = ended + INPUTS_SHARE.0 * (ended - now).min(INPUTS_SHARE.1);
         }
+        self.release_held();
         self.start_writes();
         if self.pace.awaits_tick(self.transport.now(), self.node.gossip().next_tick()) {
             self.transport.flush_except_gossip();
@@ -322,6 +332,38 @@ impl MainLoop {
     }
 
     fn handle_request(&mut self, request: Request) -> ControlFlow<()> {
+        let is_clients = matches!(request, Request::Read(_) | Request::Call(..));
+        if is_clients && (self.is_holding() || !self.held.is_empty()) {
+            self.held.push_back(request);
+            return ControlFlow::Continue(());
+        }
+        self.serve(request)
+    }
+
+    /// Reads are no inputs, so this is also where they find out about a pause.
+    fn is_holding(&mut self) -> bool {
+        let clock = read_clock(&self.transport);
+        if self.node.was_paused(clock) {
+            self.holds_until = None;
+            self.feed(Input::Timer);
+        }
+        let is_unready = self.node.has_started() && !self.node.is_ready();
+        self.holds_until = is_unready.then(|| self.holds_until.unwrap_or(clock.now + HOLD));
+        self.holds_until.is_some_and(|until| clock.now < until)
+    }
+
+    /// An unready node's timer runs often, so no request waits much beyond its time.
+    fn release_held(&mut self) {
+        self.holds_until.take_if(|_| self.node.is_ready());
+        while !self.held.is_empty()
+            && !self.is_holding()
+            && let Some(request) = self.held.pop_front()
+        {
+            _ = self.serve(request);
+        }
+    }
+
+    fn serve(&mut self, request: Request) -> ControlFlow<()> {
         match request {
             Request::Read(read) => {
                 read(&self.node, Gauges { transport: &self.transport, turns: self.turns });

@@ -53,7 +53,8 @@ impl LocalNetwork {
         network.describe(program, &names)?;
 
         // The bootstrap nodes link up first, so that even with one link each no island can form.
-        let first = names.len().min(BOOTSTRAP_NODES);
+        // A new network is not ready until they and all its builders are up.
+        let first = names.len().min(BOOTSTRAP_NODES.max(options.builders));
         network.spawn(0..first)?;
         network.wait(0..first, |_| usize::from(first > 1))?;
         network.spawn(first..names.len())?;

@@ -113,6 +113,8 @@ pub enum Call {
         /// What [`Node::pauses`](crate::Node::pauses) was before the gateway began.
         pauses: u64,
     },
+    /// Become ready without evidence, as when a builder or a named node is gone for good.
+    AssumeReady,
     /// Add or remove a peer, or close links.
     Peers(PeerCommand),
 }
@@ -123,7 +125,7 @@ pub enum Reply {
     /// It is done, and there is nothing more to say.
     Done,
     /// The node has not caught up with the chain yet, so it did nothing.
-    NotReady,
+    NotReady(crate::Unready),
     /// The call has had no effect, but the disk holds a write of it that it will not give back. If
     /// the node is restarted before the disk recovers, the call may turn out to have succeeded.
     InDoubt(StorageError),

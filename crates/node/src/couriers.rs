@@ -1,5 +1,6 @@
 //! Both ends of the courier: this node's packages going out, and a builder's endpoint.
 
+use ferro_chain::ChainView;
 use ferro_relay::courier::{ArrivalFeed, Courier, CourierMessage, Endpoint, EndpointContext};
 use ferro_relay::{Direction, Moment, Peer};
 
@@ -21,6 +22,7 @@ impl Node {
         self.courier.handle_peer_up(peer.link, &mut self.outbox, self.clock.now);
         if peer.direction == Direction::Outbound && !self.is_builder() {
             self.outbox.send(peer.link, CourierMessage::WantPrices);
+            self.readiness.builders_tips.insert(peer.link, None);
         }
     }
 
@@ -28,8 +30,8 @@ impl Node {
         let link = peer.link;
         match (peer.direction, &message) {
             (Direction::Inbound, CourierMessage::WantPrices) => {
-                let pool = self.is_ready().then_some(&self.pool);
-                return self.reporter.subscribe(link, pool, &mut self.outbox);
+                let state = self.is_ready().then(|| (&self.pool, self.chain.tip().into()));
+                return self.reporter.subscribe(link, peer.revision > 0, state, &mut self.outbox);
             }
             (Direction::Inbound, CourierMessage::WantArrivals(is_wanted)) => {
                 let Some(arrival_feed) = &mut self.arrival_feed else { return };
@@ -49,6 +51,14 @@ impl Node {
             }
             (Direction::Outbound, CourierMessage::Prices(report)) => {
                 self.going.handle_report(peer.id, link, *report);
+                // A tip comes before the first report, unless the builder is too old to name it.
+                if self.readiness.builders_tips.get(&link) == Some(&None) {
+                    self.readiness.builders_tips.remove(&link);
+                }
+            }
+            (Direction::Outbound, CourierMessage::Tip(tip)) => {
+                self.readiness.builders_tips.entry(link).and_modify(|it| *it = Some(*tip));
+                self.follow();
             }
             (Direction::Outbound, CourierMessage::Arrivals(arrivals)) => {
                 return self.fallback.handle_arrivals(link, arrivals, self.clock.now);
@@ -56,7 +66,18 @@ impl Node {
             (Direction::Outbound, _) => {}
         }
         let news = self.courier.handle_message(link, message, &mut self.outbox, self.clock.now);
-        if let Some(news) = news.filter(|news| !CourierFallback::owns(news.id)) {
+        if let Some(news) = news.filter(|news| !CourierFallback::owns(news.id))
+            && (news.refusal.is_some() || !self.held_news.contains_key(&news.id))
+        {
+            self.held_news.insert(news.id, news);
+        }
+    }
+
+    /// A builder's answer can make a ladder climb, so it waits until the node is ready.
+    pub(crate) fn pass_on_news(&mut self) {
+        while self.tends_records()
+            && let Some((_, news)) = self.held_news.pop_first()
+        {
             let receipts = self.courier.receipts(news.id);
             let builder_count = self.peers.membership().network.builders.len();
             self.drive_saved(|saved, cx| saved.handle_news(news, &receipts, builder_count, cx));
@@ -80,7 +101,8 @@ impl Node {
         }
         self.endpoint.handle_timeout(&mut self.outbox);
         if self.is_ready() {
-            self.reporter.handle_timeout(&self.pool, &mut self.outbox, self.clock.now);
+            let tip = self.chain.tip().into();
+            self.reporter.handle_timeout(&self.pool, tip, &mut self.outbox, self.clock.now);
         }
     }
 
@@ -88,7 +110,7 @@ impl Node {
         &mut self,
         input: impl FnOnce(&mut Endpoint, &mut EndpointContext<'_>),
     ) {
-        let (now, is_ready) = (self.clock.now, self.is_ready());
+        let (now, is_ready) = (self.clock.now, self.is_relaying());
         let (pool, view, outbox) = (&self.pool, &self.chain, &mut self.outbox);
         let intake = &mut self.intake;
         input(

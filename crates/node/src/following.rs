@@ -15,7 +15,6 @@ const TICK: Duration = Duration::from_secs(2);
 
 /// What the node remembers between looks at the chain.
 pub(crate) struct Following {
-    is_ready: bool,
     tick_at: Moment,
     /// When a wait for blocks, or for a builder's turn, runs out.
     look_at: Moment,
@@ -25,7 +24,7 @@ pub(crate) struct Following {
 
 impl Following {
     pub(crate) const NEW: Self =
-        Self { is_ready: false, tick_at: Moment::NEVER, look_at: Moment::NEVER, listing: None };
+        Self { tick_at: Moment::NEVER, look_at: Moment::NEVER, listing: None };
 }
 
 impl Node {
@@ -37,12 +36,6 @@ impl Node {
     /// The block protocol: the peers' tips, and totals.
     pub fn blocks(&self) -> &Blocks {
         &self.blocks
-    }
-
-    /// Whether the node may answer about the chain and the pool: it has heard from a peer, if it
-    /// has any configured, and has caught up with what its peers have shown. Once true, it stays.
-    pub fn is_ready(&self) -> bool {
-        self.following.is_ready && !self.chain.is_between_tips()
     }
 
     /// Gives the block protocol an input, and acts on what that changed.
@@ -109,21 +102,8 @@ impl Node {
     pub(crate) fn follow(&mut self) {
         let now = self.clock.now;
         let blocks_until = self.blocks.awaits_blocks_until(&self.chain, now);
-        let is_caught_up = blocks_until.is_none() && self.chain.is_settled();
-        let mut look_at = blocks_until.unwrap_or(Moment::NEVER);
-        if !self.following.is_ready {
-            // In a new network the builders go first.
-            let witness_until =
-                self.blocks.awaits_caught_up_peer_until(now).filter(|_| !self.is_builder());
-            let start_until = self.blocks.awaits_start_until(&self.chain, now).max(witness_until);
-            let has_heard = self.blocks.has_heard() || !self.peers.has_configured_peers();
-            look_at = look_at.min(start_until.unwrap_or(Moment::NEVER));
-            if has_heard && start_until.is_none() && is_caught_up {
-                tracing::info!(height = self.chain.tip().height, "caught up with the chain");
-                self.following.is_ready = true;
-            }
-        }
-        if self.is_ready() {
+        let mut look_at = blocks_until.unwrap_or(Moment::NEVER).min(self.review_readiness());
+        if self.has_started() {
             look_at = look_at.min(self.advance_orders(blocks_until.is_some()));
         }
         self.following.look_at = look_at;
@@ -132,13 +112,11 @@ impl Node {
         let is_in_doubt = self.orders.has_untrusted_block();
         let best = if is_in_doubt { self.chain.tip_id() } else { self.chain.best_block() };
         self.with_blocks(|blocks, context| blocks.announce(best, context));
-        if self.is_ready() {
-            self.with_blocks(Blocks::announce_caught_up);
+        let is_ready = self.is_ready();
+        self.with_blocks(|blocks, context| blocks.announce_readiness(is_ready, context));
+        if self.is_relaying() {
             let rivals = self.blocks.rivals(&self.chain, now);
             self.forks.follow(&rivals, &self.chain, |block| self.blocks.arrived(block));
-        }
-        if self.blocks.needs_unpruned_peer(&self.chain, now) {
-            self.peers.reach_a_builder();
         }
         if self.chain.held_back_from().is_some() {
             self.drive_saved(Saved::handle_held_back);
@@ -153,6 +131,7 @@ impl Node {
         // A pruned node should not have to start over for a reorganization that revives a record.
         self.chain.want_bodies_from(self.saved.lowest_revivable_height(self.chain.tip().height));
         self.chain.need_bodies_from(self.saved.lowest_undone_height());
+        self.chain.set_starting(!self.has_started());
         let (mut listing, mut is_unfinished) = (self.following.listing.take(), false);
         let mut pooled = || {
             let txs = self.pool.advance_listing(listing.get_or_insert_default());

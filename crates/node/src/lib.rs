@@ -21,6 +21,7 @@ mod moving;
 mod node;
 mod pooling;
 mod prices;
+mod readiness;
 mod receiving;
 mod return_job;
 mod saved;
@@ -32,6 +33,7 @@ pub use api::{Call, CallId, Input, Job, JobOutcome, Output, Reply, Urgency};
 pub use building::{Assembly, BlockCall, BlockRefusal};
 pub use node::{Disk, DiskError, Node};
 pub use prices::{Confidence, estimate_feerate};
+pub use readiness::Unready;
 pub use return_job::ReturnJob;
 pub use saved::{
     AbandonError, BadLadder, BatchId, Builders, Digests, Ending, Event, EventKind, Export,

@@ -39,6 +39,9 @@ impl Node {
             if let Some(peer) = self.peers.handle_message(&mut self.outbox, now, link, message) {
                 self.handle_peer_up(&peer);
             }
+            if !self.is_ready() {
+                self.follow();
+            }
             return;
         }
         let Some(peer) = self.peers.handle_traffic(link) else {
@@ -110,6 +113,7 @@ impl Node {
             self.drive_gossip(|gossip, context| gossip.handle_peer_down(peer.link, context));
         } else {
             self.courier.handle_peer_down(peer.link, self.clock.now);
+            self.readiness.builders_tips.remove(&peer.link);
             self.endpoint.handle_peer_down(peer.link);
             self.reporter.handle_peer_down(peer.link);
             self.going.handle_link_down(peer.id, peer.link);

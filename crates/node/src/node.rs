@@ -1,13 +1,15 @@
 //! The node itself: hands each input to the part that it concerns, then lets the parts react to
 //! each other until all is still.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use ferro_chain::{Chain, ChainStore, ChainView, NextTip, Retention, StandInVerifier, StoreError};
 use ferro_pool::{Limits, Pool};
 use ferro_relay::blocks::Blocks;
-use ferro_relay::courier::{ArrivalFeed, Courier, DeliveryMonitor, Endpoint, Reporter};
+use ferro_relay::courier::{
+    ArrivalFeed, Courier, DeliveryMonitor, Endpoint, News, ParcelId, Reporter,
+};
 use ferro_relay::forks::Forks;
 use ferro_relay::gossip::Gossip;
 use ferro_relay::intake::Intake;
@@ -21,6 +23,7 @@ use crate::fallback::CourierFallback;
 use crate::following::Following;
 use crate::fronting::Fronting;
 use crate::prices::GoingPrice;
+use crate::readiness::Readiness;
 use crate::saved::{Request, Saved, Sequence};
 use crate::{
     Call, CallId, ChainSettings, Input, Job, JobOutcome, LoadError, Output, Reply, SavedReader,
@@ -46,9 +49,12 @@ pub struct Node {
     pub(crate) chain: Chain,
     pub(crate) blocks: Blocks,
     pub(crate) following: Following,
+    pub(crate) readiness: Readiness,
     pub(crate) orders: Orders,
     pub(crate) saved: Saved,
     pub(crate) courier: Courier,
+    /// The builders' answers, until the node is ready to act on them. There is one for each parcel at most.
+    pub(crate) held_news: BTreeMap<ParcelId, News>,
     pub(crate) endpoint: Endpoint,
     pub(crate) reporter: Reporter,
     /// Only a builder has one.
@@ -147,6 +153,8 @@ impl Node {
             arrival_feed,
             fallback: CourierFallback::new(monitor),
             going,
+            readiness: Readiness::new(seeds.random(), clock.now),
+            held_news: BTreeMap::new(),
         };
         node.follow();
         Ok(node)
@@ -154,8 +162,11 @@ impl Node {
 
     /// Takes one input.
     pub fn handle(&mut self, clock: Clock, input: Input) {
-        self.notice_pause(clock.now);
+        let was_paused = self.was_paused(clock);
         self.clock = clock;
+        if was_paused {
+            self.handle_pause();
+        }
         let needs_chain =
             matches!(input, Input::Written(..) | Input::JobDone(JobOutcome::Verified(_)));
         if needs_chain && self.chain.is_between_tips() {
@@ -243,6 +254,7 @@ impl Node {
         self.handle_pool_timeout();
         if is_in_step {
             self.drive_saved(Saved::handle_timeout);
+            self.carry_while_starting();
         }
         self.handle_courier_timeout();
     }
@@ -269,11 +281,15 @@ impl Node {
                 self.handle_refilled(pauses);
                 self.reply(id, Reply::Done);
             }
+            Call::AssumeReady => {
+                self.assume_ready();
+                self.reply(id, Reply::Done);
+            }
             Call::Peers(command) => {
                 let outcome = self.peers.handle_command(&mut self.outbox, command);
                 self.reply(id, Reply::Peers(outcome));
             }
-            _ if !self.is_ready() => self.reply(id, Reply::NotReady),
+            _ if let Some(why) = self.why_not_ready() => self.reply(id, Reply::NotReady(why)),
             Call::Submit(it) => self.handle_request(id, Request::Submit(it), sequence),
             Call::Ladder(it) => self.handle_request(id, Request::Ladder(it), sequence),
             Call::Abandon(txid) => self.handle_request(id, Request::Abandon(txid), sequence),
@@ -292,6 +308,7 @@ impl Node {
     fn settle(&mut self) {
         self.pass_on_verdicts();
         self.publish_pool_changes();
+        self.pass_on_news();
         self.apply_saved_effects();
         while let Some(action) = self.outbox.poll() {
             self.handle_link_action(action);

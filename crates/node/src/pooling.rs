@@ -37,7 +37,7 @@ impl Node {
     pub(crate) fn drive_gossip(&mut self, input: impl FnOnce(&mut Gossip, &mut Context<'_>)) {
         let mut context = Context {
             clock: self.clock,
-            is_ready: self.is_ready(),
+            is_ready: self.is_relaying(),
             block_price: self.recent_block_price(),
             pool: &mut self.pool,
             view: &self.chain,

@@ -112,7 +112,7 @@ impl Node {
 
     /// Does what the saved packages asked for. Gossip must have seen the pool's changes.
     pub(crate) fn apply_saved_effects(&mut self) {
-        while !self.chain.is_between_tips()
+        while self.is_ready()
             && let Some((loser, txs)) = self.gossip.poll_rival()
         {
             self.drive_saved(|saved, cx| saved.handle_rival(loser, txs, cx));
@@ -146,9 +146,16 @@ impl Node {
         }
     }
 
+    /// A node that is slow to start hands its packages to the courier as they were saved.
+    pub(crate) fn carry_while_starting(&mut self) {
+        if self.is_slow_to_start() {
+            self.drive_saved(Saved::carry_unjudged);
+        }
+    }
+
     /// A new link may end a partition, so saved packages cross it before the rest of the pool.
     pub(crate) fn offer_saved_packages(&mut self, link: LinkId) {
-        if self.lacks_courier() && self.is_ready() {
+        if self.lacks_courier() && self.is_relaying() {
             let packages = self.saved.best_packages(OFFERED_TO_NEW_PEERS);
             self.drive_gossip(|gossip, context| gossip.offer_first(link, &packages, context));
         }

@@ -32,8 +32,8 @@ impl RpcError {
     }
 
     /// The node did nothing, because it has yet to catch up.
-    pub fn not_ready() -> Self {
-        Code::NotReady.because("Catching up with the chain; try again in a moment")
+    pub fn not_ready(why: impl std::fmt::Display) -> Self {
+        Code::NotReady.because(format!("Catching up with the chain: {why}"))
     }
 
     /// The node is stopping, and lost track of the call.

@@ -112,7 +112,7 @@ impl Traffic {
             Reply::Judged(Ok(_)) => Answer::Accepted,
             Reply::Judged(Err(refusal)) => Answer::Refused(refusal.reason.as_str().into()),
             Reply::InDoubt(error) => Answer::None(error.to_string()),
-            Reply::NotReady => Answer::None("catching up".into()),
+            Reply::NotReady(_) => Answer::None("catching up".into()),
             other => Answer::Nonsense(format!("{other:?}")),
         };
         self.workload.handle_answer(id, answer == Answer::Accepted);

@@ -7,7 +7,7 @@ use bitcoin::hashes::Hash;
 use bitcoin::script::Builder;
 use bitcoin::{Amount, CompactTarget, ScriptBuf, Transaction, TxIn, TxMerkleNode, TxOut, Witness};
 
-use super::header::{BITS, meets_target};
+use super::header::{BITS, LAST_CLOCK_TIME, meets_target};
 use super::merkle::{self, Node};
 use super::outline::{COMMITMENT_PREFIX, WtxidTree, txid_tree};
 use super::{Block, BlockError, BuilderKey, Outline, coinbase_value_sat};
@@ -43,11 +43,12 @@ impl Draft {
         let mut txs = self.txs;
         txs.insert(0, coinbase.clone());
         let (merkle_root, coinbase_branch) = txid_tree(&txs);
+        let unix_s = if self.unix_s > LAST_CLOCK_TIME { 0 } else { self.unix_s };
         let mut header = Header {
             version: Version::NO_SOFT_FORK_SIGNALLING,
             prev_blockhash: self.parent.hash,
             merkle_root: TxMerkleNode::from_byte_array(merkle_root),
-            time: self.unix_s.max(self.parent.median_time.saturating_add(1)),
+            time: unix_s.max(self.parent.median_time.saturating_add(1)),
             bits: CompactTarget::from_consensus(BITS),
             nonce: 0,
         };

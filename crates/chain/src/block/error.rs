@@ -29,7 +29,7 @@ pub enum BlockError {
     /// Its timestamp is not past its parent's median time.
     #[error("the timestamp is not after the median time")]
     TimeTooOld,
-    /// Its timestamp is hours ahead. Only a builder asks this, before it signs.
+    /// Its timestamp is decades ahead, or hours ahead of the builder that is asked to sign it.
     #[error("the timestamp is over two hours ahead")]
     TimeTooNew,
     /// The txids are not those that the header commits to.

@@ -11,6 +11,9 @@ use super::{BlockError, ChainParams};
 
 /// Regtest's difficulty, which never changes: every block is worth two hashes.
 pub const BITS: u32 = 0x207f_ffff;
+/// A time in 2096. A later block must be dated as early as it can be, or a wrong clock could take the
+/// median to the last timestamp that there is, and no block could follow.
+pub(crate) const LAST_CLOCK_TIME: u32 = 4_000_000_000;
 
 /// Keeps a signature over a block from meaning anything else that a node's key signs.
 const DOMAIN: &[u8] = b"ferrocoin block";

@@ -19,6 +19,7 @@ use bitcoin::{BlockHash, OutPoint, Txid, VarInt};
 pub(crate) use draft::height_script;
 pub use draft::{Draft, witness_commitment_script};
 pub use error::BlockError;
+pub(crate) use header::LAST_CLOCK_TIME;
 pub use header::{BITS, BuilderKey, SignedHeader};
 use index::BlockIndex;
 pub(crate) use outline::MAX_TX_BYTES;

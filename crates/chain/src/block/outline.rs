@@ -70,6 +70,12 @@ impl Outline {
             .expect("the genesis block matches its header")
     }
 
+    /// The same block under another signature.
+    pub fn signed_as(self, header: SignedHeader) -> Self {
+        assert_eq!(header.hash(), self.hash(), "it is the header of this block");
+        Self { header, ..self }
+    }
+
     /// The header.
     pub fn header(&self) -> &SignedHeader {
         &self.header

@@ -30,6 +30,7 @@ pub use pruning::{MIN_KEEP_BLOCKS, Retention};
 use saving::Saving;
 pub use tree::{HeaderEntry, HeaderId, HeaderTree};
 
+use crate::block::LAST_CLOCK_TIME;
 use crate::store::{BlockReader, Source, UndoneBlock, stop};
 use crate::{
     Block, BlockError, BlockPrices, ChainParams, ChainStore, ChainView, Coin, HeaderRecord,
@@ -397,6 +398,9 @@ impl Chain {
         let parent = self.tree.find(&header.parent()).ok_or(BlockError::UnknownParent)?;
         if header.header().time <= self.tree[parent].median_time() {
             return Err(BlockError::TimeTooOld);
+        }
+        if header.header().time > LAST_CLOCK_TIME.max(self.tree[parent].median_time() + 1) {
+            return Err(BlockError::TimeTooNew);
         }
         Ok(parent)
     }

@@ -27,6 +27,7 @@ pub(super) struct Pruning {
     /// The stale ones among those outlast everything.
     needed_height: u32,
     pruned_height: u32,
+    is_starting: bool,
     /// Stale bodies that the tip can no longer reach, until they are not needed.
     doomed: Vec<HeaderId>,
 }
@@ -38,7 +39,14 @@ impl Pruning {
         };
         let (pruned_height, doomed) =
             (tree[last_pruned].height(), tree.newest_first().filter(is_doomed).collect());
-        Self { retention, wanted_height: u32::MAX, needed_height: u32::MAX, pruned_height, doomed }
+        Self {
+            retention,
+            wanted_height: u32::MAX,
+            needed_height: u32::MAX,
+            is_starting: false,
+            pruned_height,
+            doomed,
+        }
     }
 }
 
@@ -56,6 +64,12 @@ impl Chain {
     /// Keeps the stale bodies from this height up in any case, because they have yet to be read.
     pub fn need_bodies_from(&mut self, height: Option<u32>) {
         self.pruning.needed_height = height.unwrap_or(u32::MAX);
+    }
+
+    /// While a node is starting, nothing is pruned on a branch that does not lead to the best header. Whoever
+    /// kept a lost branch can serve it first, and would have the node start over again and again.
+    pub fn set_starting(&mut self, is_starting: bool) {
+        self.pruning.is_starting = is_starting;
     }
 
     /// The height of the last block whose body was deleted, or 0.
@@ -76,7 +90,8 @@ impl Chain {
         // A reorganization, running or due, may need any body that is left.
         let may_turn_back =
             self.is_reorganizing || self.is_between_tips() || self.decision.is_some();
-        if !self.is_pruning() || may_turn_back || !self.tree.leads_to(tip, self.best) {
+        let is_astray = self.pruning.is_starting && !self.tree.leads_to(tip, self.best_header);
+        if !self.is_pruning() || may_turn_back || is_astray || !self.tree.leads_to(tip, self.best) {
             return pruned;
         }
         let first_of_last = |blocks: u32| (self.height_of(tip) + 1).saturating_sub(blocks);

@@ -20,20 +20,23 @@ const FAILED_SAVE_S: u64 = 60;
 pub(super) struct Health {
     status: &'static str,
     warnings: Vec<&'static str>,
+    /// Why the node is not ready.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reason: Option<String>,
 }
 
 /// 200 if the node is ready and has no warning; otherwise 503.
 pub(super) async fn report(State(backend): State<Backend>) -> (StatusCode, Json<Health>) {
     let _turn = backend.health_reads.lock().await;
-    let (status, warnings) = match backend.node.read(|node| (node.is_ready(), warnings(node))).await
-    {
-        Ok((true, warnings)) if warnings.is_empty() => ("ok", warnings),
-        Ok((true, warnings)) => ("degraded", warnings),
-        Ok((false, warnings)) => ("starting", warnings),
-        Err(_) => ("stopping", Vec::new()),
+    let state = backend.node.read(|node| (node.why_not_ready(), warnings(node))).await;
+    let (status, warnings, reason) = match state {
+        Ok((None, warnings)) if warnings.is_empty() => ("ok", warnings, None),
+        Ok((None, warnings)) => ("degraded", warnings, None),
+        Ok((Some(why), warnings)) => ("starting", warnings, Some(why.to_string())),
+        Err(_) => ("stopping", Vec::new(), None),
     };
     let code = if status == "ok" { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
-    (code, Json(Health { status, warnings }))
+    (code, Json(Health { status, warnings, reason }))
 }
 
 /// What an operator should hear about. `getblockchaininfo` and `getnetworkinfo` show these too.

@@ -123,7 +123,7 @@ fn pool(page: &mut Page, node: &Node) {
 fn chain_and_saved(page: &mut Page, node: &Node) {
     let (chain, saved) = (node.chain(), node.saved_stats());
     let tip = &chain.tree()[chain.shown_tip()];
-    page.add("ferro_ready", "Whether the node has caught up since it started.", node.is_ready());
+    page.add("ferro_ready", "Whether the node has caught up, and answers.", node.is_ready());
     page.add("ferro_chain_height", "The tip's height.", tip.height());
     page.add("ferro_chain_tip_timestamp_seconds", "The tip's time.", tip.header().header().time);
     page.add("ferro_chain_disk_bytes", "The chain's size on disk.", chain.size_on_disk() as f64);

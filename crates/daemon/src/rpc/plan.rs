@@ -108,12 +108,12 @@ pub(super) async fn long_read<T: Send + 'static>(
 pub(super) fn when_ready<T>(
     read: impl FnOnce(&Node) -> Result<T, RpcError>,
 ) -> impl FnOnce(&Node) -> Result<T, RpcError> {
-    |node| if node.is_ready() { read(node) } else { Err(RpcError::not_ready()) }
+    |node| node.why_not_ready().map_or_else(|| read(node), |why| Err(RpcError::not_ready(why)))
 }
 
 pub(super) fn if_ready(reply: Reply) -> Result<Reply, RpcError> {
     match reply {
-        Reply::NotReady => Err(RpcError::not_ready()),
+        Reply::NotReady(why) => Err(RpcError::not_ready(why)),
         Reply::InDoubt(error) => Err(Code::Database.because(format!(
             "The call may or may not have taken effect, which a restart will show: {error}"
         ))),

@@ -22,6 +22,7 @@ use api::Source;
 pub use api::{Assembly, BlockCall, BlockRefusal};
 use schedule::Schedule;
 
+use crate::readiness::PAUSE;
 use crate::{CallId, Job, Node, Output, Reply};
 
 /// A builder does not sign a client's block that is dated further ahead than this.
@@ -32,13 +33,10 @@ const MAX_FUTURE_S: u32 = 2 * 60 * 60;
 const WAIT_FOR_ALL: Duration = Duration::from_secs(2);
 /// How long it waits for half of them. After ten seconds the next builder would step in.
 const WAIT_FOR_HALF: Duration = Duration::from_secs(8);
-/// A node whose timer comes this late has been paused. A builder's pool is then as stale as a new one's. It
-/// waits at least this long, so that peers which have given it up can dial again.
-const PAUSE: Duration = Duration::from_secs(1);
+/// Those waits run while no pool that is being read makes progress. This stops a peer whose pool has no end.
+const LONGEST_REFILL: Duration = Duration::from_secs(30);
 /// How often it looks meanwhile.
 const REFILL_LOOK: Duration = Duration::from_millis(20);
-/// An idle builder runs this often, or it could not tell a short pause from its own sleep.
-const PULSE: Duration = Duration::from_millis(250);
 
 /// The orders, and what a builder needs to fill them.
 pub(crate) struct Orders {
@@ -57,7 +55,10 @@ pub(crate) struct Orders {
 /// A pool starts empty, and a block made from it would pass over rescues whose deadlines count blocks.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Refill {
-    NotBegun,
+    /// The wait begins when the node is ready, and will last for `least` in any case.
+    Due {
+        least: Duration,
+    },
     /// The best of the peers' pools has been awaited since `began`, and is for `least` in any case.
     Waiting {
         began: Moment,
@@ -100,13 +101,18 @@ impl Orders {
             extra_nonce: seed,
             queue: VecDeque::new(),
             stage: Stage::Waiting,
-            refill: Refill::NotBegun,
+            refill: Refill::Due { least: Duration::ZERO },
             draft: None,
         }
     }
 
     pub(crate) fn can_sign(&self) -> bool {
         self.key.is_some()
+    }
+
+    /// The pool is as stale as a new one. Peers that have given the node up need time to dial again.
+    pub(crate) fn handle_pause(&mut self) {
+        self.refill = Refill::Due { least: PAUSE };
     }
 
     /// Whether the chain holds a block that a client filled, and that may yet prove invalid.
@@ -138,8 +144,9 @@ impl Node {
     }
 
     pub(crate) fn handle_block_call(&mut self, id: CallId, call: BlockCall) {
-        if !self.is_ready() {
-            return self.reply(id, Reply::NotReady);
+        // A node that has started is unready only for a while, and the order waits.
+        if let Some(why) = self.why_not_ready().filter(|_| !self.has_started()) {
+            return self.reply(id, Reply::NotReady(why));
         }
         self.orders.queue.push_back(Order { client: Some(id), call });
         self.follow();
@@ -148,11 +155,14 @@ impl Node {
     /// Takes the orders as far as they can go, and says when the schedule next needs a look.
     /// `is_behind` means that peers have shown blocks which are still on their way.
     pub(crate) fn advance_orders(&mut self, is_behind: bool) -> Moment {
-        let look_at = self.await_refill().min(self.take_turn(is_behind));
+        let (is_behind, refill_at) = (is_behind || !self.is_ready(), self.await_refill());
+        // A turn gives way to the orders, so it gets another look after each.
+        let mut turn_at = self.take_turn(is_behind);
         while let Some(reply) = self.advance_first_order(is_behind) {
             self.finish_order(reply);
+            turn_at = self.take_turn(is_behind);
         }
-        if self.orders.draft.is_some() { Moment::START } else { look_at }
+        if self.orders.draft.is_some() { Moment::START } else { refill_at.min(turn_at) }
     }
 
     pub(crate) fn handle_assembled(&mut self, block: Result<Arc<Block>, BlockError>) {
@@ -184,38 +194,31 @@ impl Node {
         }
     }
 
-    pub(crate) fn poll_pulse_timeout(&self) -> Moment {
-        if self.is_builder() { self.clock.now + PULSE } else { Moment::NEVER }
-    }
-
-    /// Call this before the clock moves on to `now`.
-    pub(crate) fn notice_pause(&mut self, now: Moment) {
-        let is_past = |moment: Moment, by| moment < now && now - moment > by;
-        if !is_past(self.clock.now, PAUSE) || !is_past(self.poll_timeout(), PAUSE - PULSE) {
-            return;
-        }
-        self.in_touch_from = now + WAIT_FOR_ALL;
-        self.note_absence();
-        if self.is_builder() {
-            self.orders.refill = Refill::Waiting { began: now, least: PAUSE };
-            self.gossip.ask_for_best_of_pools(now);
-        }
-    }
-
     /// Says when to look again at whether the pool has refilled.
     fn await_refill(&mut self) -> Moment {
         let now = self.clock.now;
-        if self.orders.refill == Refill::NotBegun && self.is_builder() {
-            self.orders.refill = Refill::Waiting { began: now, least: Duration::ZERO };
+        match self.orders.refill {
+            _ if !self.is_builder() => {}
+            Refill::Due { least } if self.is_ready() => {
+                self.orders.refill = Refill::Waiting { began: now, least };
+                self.gossip.ask_for_best_of_pools(now);
+            }
+            // Peers' pools mean little to a node that is behind their chain.
+            Refill::Waiting { .. } | Refill::Over if !self.is_ready() => {
+                self.orders.refill = Refill::Due { least: Duration::ZERO };
+            }
+            _ => {}
         }
         let Refill::Waiting { began, least } = self.orders.refill else { return Moment::NEVER };
         // While a peer is missing, those that have answered may be cut off, or have just started too.
-        let wait = match self.gossip.best_of_pools(now) {
-            Heard::All if !self.peers.is_missing_peers() => least,
-            Heard::All | Heard::Half => WAIT_FOR_ALL,
-            Heard::Few => WAIT_FOR_HALF,
+        let (heard, progress_at) = self.gossip.best_of_pools(&self.pool, now);
+        let ends_at = match heard {
+            Heard::All if !self.peers.is_missing_peers() => began + least,
+            Heard::All => began + WAIT_FOR_ALL,
+            Heard::Half => began.max(progress_at) + WAIT_FOR_ALL,
+            Heard::Few => began.max(progress_at) + WAIT_FOR_HALF,
         };
-        if now < began + wait {
+        if now < ends_at.min(began + LONGEST_REFILL) {
             return now + REFILL_LOOK;
         }
         self.orders.refill = Refill::Over;
@@ -224,11 +227,12 @@ impl Node {
 
     fn take_turn(&mut self, is_behind: bool) -> Moment {
         let Some(schedule) = &mut self.orders.schedule else { return Moment::NEVER };
-        let (best, unix_ms) = (&self.chain.tree()[self.chain.best_header()], self.clock.unix_ms);
+        let (best, unix_ms) = (&self.chain.tree()[self.chain.best_block()], self.clock.unix_ms);
         schedule.observe(best.height(), best.header().header().time, unix_ms);
         if schedule.wait(unix_ms).is_zero() {
             // Whatever is in the way will bring us back here when it ends.
-            if is_behind || !self.chain.is_settled() || !self.orders.queue.is_empty() {
+            let is_busy = self.orders.refill != Refill::Over || !self.orders.queue.is_empty();
+            if is_behind || is_busy || !self.chain.is_settled() {
                 return Moment::NEVER;
             }
             schedule.fill(unix_ms);
@@ -260,6 +264,9 @@ impl Node {
 
     fn start_first_order(&mut self, is_behind: bool) -> Option<Reply> {
         let draft = self.orders.draft.take();
+        if !self.is_ready() && !self.chain.is_stuck() && !self.chain.is_store_failing() {
+            return None;
+        }
         let source = match &mut self.orders.queue.front_mut()?.call {
             BlockCall::Invalidate(hash) => {
                 if let Err(error) = self.chain.rule_out(hash) {
@@ -311,7 +318,8 @@ impl Node {
     fn add_own_block(&mut self, block: Arc<Block>) -> Result<Option<Arc<Block>>, BlockRefusal> {
         let Some(order) = self.orders.queue.front() else { return Ok(None) };
         let tree = self.chain.tree();
-        let is_overtaken = block.header().parent() != tree[self.chain.best_block()].hash();
+        let is_overtaken =
+            block.header().parent() != tree[self.chain.best_block()].hash() || !self.is_ready();
         let is_trusted = match &order.call {
             BlockCall::Generate { submit: false, .. } => return Ok(Some(block)),
             BlockCall::Generate { .. } if is_overtaken && order.client.is_none() => {
@@ -333,14 +341,14 @@ impl Node {
 
     fn check_submitted(&self, block: &Block) -> Result<(), BlockRefusal> {
         let tree = self.chain.tree();
+        // Another builder's clock can have taken the chain's time beyond ours.
+        let parent = tree.find(&block.header().parent());
+        let earliest_s = parent.map_or(0, |id| tree[id].median_time().saturating_add(1));
+        let latest_s = self.clock.unix_s().saturating_add(MAX_FUTURE_S).max(earliest_s);
         match tree.find(&block.hash()).map(|id| &tree[id]) {
             Some(known) if known.is_invalid() => Err(BlockRefusal::DuplicateInvalid),
             Some(known) if known.tx_count() > 0 => Err(BlockRefusal::Duplicate),
-            _ if block.header().header().time
-                > self.clock.unix_s().saturating_add(MAX_FUTURE_S) =>
-            {
-                Err(BlockError::TimeTooNew.into())
-            }
+            _ if block.header().header().time > latest_s => Err(BlockError::TimeTooNew.into()),
             _ => Ok(()),
         }
     }

@@ -34,7 +34,7 @@ impl Schedule {
         })
     }
 
-    /// Notes the height and timestamp of the best header.
+    /// Notes the height and timestamp of the best block. A bare header fills no round: its block may never come.
     pub(super) fn observe(&mut self, height: u32, timestamp_s: u32, unix_ms: u64) {
         if std::mem::replace(&mut self.height, height) < height || self.filled_round.is_none() {
             let claimed_ms = u64::from(timestamp_s) * 1000;

@@ -210,6 +210,11 @@ impl Saved {
         }
     }
 
+    /// Hands the courier one slice of the records, at their saved rungs. It judges, climbs and ends nothing.
+    pub(crate) fn carry_unjudged(&mut self, cx: &mut Context<'_>) {
+        self.schedule.carry_slice(&mut self.reconciler, cx);
+    }
+
     /// Does one slice of the work that is due.
     pub(crate) fn handle_timeout(&mut self, cx: &mut Context<'_>) {
         self.reconciler.records.store.start_background_writes(cx.clock.now);

@@ -3,10 +3,12 @@
 
 use ferro_relay::Moment;
 
+use super::cache::Shown;
 use super::catalog::{RecordSlot, State};
 use super::census::{Census, CensusTaker};
 use super::context::Context;
 use super::event::Ending;
+use super::fate::RungOutlook;
 use super::rechecker::Rechecker;
 use super::reconciler::Reconciler;
 use super::records::Records;
@@ -25,6 +27,8 @@ pub(super) struct Schedule {
     missed_wakeups: u64,
     /// Whether the last read of a record failed.
     is_read_failing: bool,
+    /// The slots that were gone through for the courier before the node was ready.
+    carried: usize,
 }
 
 impl Schedule {
@@ -34,6 +38,7 @@ impl Schedule {
             census: None,
             missed_wakeups: 0,
             is_read_failing: false,
+            carried: 0,
         }
     }
 
@@ -72,6 +77,25 @@ impl Schedule {
         }
         if work == 0 {
             self.recheck(reconciler, cx);
+        }
+    }
+
+    /// Gives the courier the next few open records, without a look at them.
+    pub(super) fn carry_slice(&mut self, reconciler: &mut Reconciler, cx: &Context<'_>) {
+        let Reconciler { records, ladders, .. } = reconciler;
+        let slots = self.carried..self.carried + WORK_PER_SLICE;
+        self.carried = slots.end.min(records.catalog.slot_count());
+        let entries = records.catalog.range(slots);
+        let open = entries.filter(|(_, it)| it.is_open() && it.kind.is_by_courier());
+        for slot in open.map(|(slot, _)| slot).collect::<Vec<_>>() {
+            let (Ok(record), rung) = (records.get(slot), ladders.shown(slot)) else { continue };
+            let outlook = RungOutlook::of(record.txids(rung), &record, cx.pool, cx.chain);
+            if outlook.is_open() {
+                let txs =
+                    cx.pool.sendable(&outlook.unconfirmed, record.is_verified, cx.chain).into();
+                let shown = Shown { record, rung, txs };
+                records.cache.hold(records.catalog.rank(slot), shown, false, false);
+            }
         }
     }
 

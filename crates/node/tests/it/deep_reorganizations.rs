@@ -160,7 +160,7 @@ fn play(depth: u32) -> Outcome {
     let mut stages = 0;
     scene.heal(depth, |rig| {
         stages += 1;
-        assert!(matches!(rig.ask(LOSER, submission(&saved[0])), Reply::NotReady));
+        assert!(matches!(rig.ask(LOSER, submission(&saved[0])), Reply::NotReady(_)));
     });
     assert_eq!(stages > 0, depth == DEEP);
     scene.outcome()

@@ -7,6 +7,7 @@ mod fallback;
 mod islands;
 mod ladders;
 mod model;
+mod readiness;
 mod reorganizations;
 mod rig;
 mod rivals;

@@ -12,7 +12,7 @@ use super::matching::{Matches, Matching};
 use super::message::{BlockMessage, BlockRequest, BlockResponse, FULL_RESPONSE_BYTES};
 use super::neighbour::{Neighbour, SentRequest};
 use super::{Blocks, Context, Misbehaviour};
-use crate::{CloseReason, Direction, LinkId, Moment};
+use crate::{CloseReason, LinkId, Moment};
 
 /// Blocks fetched at once toward one tip, so that many small ones share each round trip.
 const MAX_BLOCKS_AHEAD: u32 = 64;
@@ -59,7 +59,7 @@ impl Fetch {
         let is_turn_over = now >= self.turn_ends_at;
         able.sort_by_key(|(link, peer)| {
             let is_second_choice = (self.source == Some(*link)) == is_turn_over;
-            (is_second_choice, peer.direction == Direction::Inbound, peer.strikes, peer.asked.len())
+            (is_second_choice, peer.is_stranger(), peer.strikes, peer.asked.len())
         });
         let Some(&(source, _)) = able.first() else { return able };
         if self.source.replace(source) != Some(source) || is_turn_over {
@@ -157,7 +157,6 @@ impl Blocks {
         let mut ask = neighbour.asked.pop_front().ok_or(Misbehaviour("unrequested block data"))?;
         let is_available = response != BlockResponse::Unavailable;
         neighbour.awaited_since = context.now;
-        neighbour.failed_to_serve = false;
         neighbour.strikes =
             neighbour.strikes.saturating_sub((is_available && !ask.is_overdue).into());
         Self::release(&mut self.fetches, &mut ask);
@@ -169,7 +168,10 @@ impl Blocks {
             (BlockRequest::Outline(hash), Some(id), BlockResponse::Outline(outline))
                 if outline.hash() == hash =>
             {
-                self.handle_outline(id, outline, context);
+                // The hash covers neither the signature nor the signer, so the peer's may be anything.
+                let header = context.chain.tree()[id].header().clone();
+                let outline = Arc::unwrap_or_clone(outline).signed_as(header);
+                self.handle_outline(id, Arc::new(outline), context);
             }
             (BlockRequest::ShortIds { batch, .. }, Some(id), BlockResponse::ShortIds(ids)) => {
                 if let Some(Download::Ids(list)) = self.download(id) {
@@ -215,9 +217,11 @@ impl Blocks {
         context: &mut Context<'_>,
     ) {
         self.stats.transactions_fetched += txs.len() as u64;
+        let checked = self.download(id).map_or(0, |it| it.checked_pages());
         let Some(Download::Body(body)) = self.download(id) else { return };
         let added = body.add(positions, txs, link);
-        if added.is_ok() {
+        // Transactions that have not been checked may be junk.
+        if self.download(id).is_some_and(|it| it.checked_pages() > checked) {
             self.note_progress(id, context.now);
         }
         let Some(Fetch { download, .. }) = self.fetches.get_mut(&id) else { return };
@@ -285,7 +289,7 @@ impl Blocks {
             let (block, verified) = body.into_block();
             self.stats.blocks_fetched += 1;
             self.setbacks.remove(&id);
-            self.progress_at = context.now;
+            self.note_whole_block(id, context.chain, context.now);
             // The header is in the tree, so only an ancestor's fault can have it refused.
             if let Err(error) = context.chain.add_block(Arc::new(block), verified) {
                 tracing::debug!(%error, "dropped a block that was on its way");
@@ -304,7 +308,7 @@ impl Blocks {
             Some(most) => *most = pages,
             None => {}
         }
-        self.progress_at = now;
+        self.wait.note_piece(now);
     }
 
     /// Whether a job is matching a block whose download has never restarted. Only those are worth

@@ -17,14 +17,19 @@ const STAGGER_PER_TX: Duration = Duration::from_nanos(250);
 impl Blocks {
     /// Makes `block` the tip that peers are told about. The node must have it and all before it.
     pub fn announce(&mut self, block: HeaderId, context: &mut Context<'_>) {
-        if std::mem::replace(&mut self.announced, block) != block {
+        let pruned_height = context.chain.pruned_height();
+        // Pruning follows every block, and matters only to a peer that still lacks what has gone.
+        let is_cut_short = std::mem::replace(&mut self.pruned_height, pruned_height)
+            != pruned_height
+            && self.neighbours.values().any(|it| it.is_below(pruned_height, context.chain));
+        if std::mem::replace(&mut self.announced, block) != block || is_cut_short {
             self.tell_all(context);
         }
     }
 
-    /// Tells peers that this node has caught up, so that those who are starting can trust its tip.
-    pub fn announce_caught_up(&mut self, context: &mut Context<'_>) {
-        if !std::mem::replace(&mut self.is_caught_up, true) {
+    /// Tells peers whether this node is ready, and so whether those that are not can trust its tip.
+    pub fn announce_readiness(&mut self, is_ready: bool, context: &mut Context<'_>) {
+        if std::mem::replace(&mut self.is_caught_up, is_ready) != is_ready {
             self.tell_all(context);
         }
     }
@@ -79,18 +84,18 @@ impl Blocks {
                     context.outbox.pause(link, context.now + Duration::from_secs(1));
                 }
                 if is_new {
-                    self.progress_at = context.now;
+                    self.wait.note_header(context.now);
                 }
             }
             Err(BlockError::UnknownParent) => {
                 let reached = HeaderId::GENESIS;
                 neighbour.search = Some(HeaderSearch { target: header, reached, newer: None });
+                if !neighbour.is_stranger() {
+                    self.wait.note_header(context.now);
+                }
                 self.ask_for_headers(link, context);
             }
             Err(error) => return Err(error.into()),
-        }
-        if !std::mem::replace(&mut self.has_heard, true) {
-            self.progress_at = context.now;
         }
         Ok(())
     }
@@ -107,7 +112,7 @@ impl Blocks {
         let before = chain.tree()[search.reached].height();
         for header in headers {
             if chain.tree().find(&header.hash()).is_none() {
-                self.progress_at = context.now;
+                self.wait.note_header(context.now);
             }
             search.reached = chain.add_header(header)?;
         }

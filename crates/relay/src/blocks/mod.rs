@@ -17,7 +17,8 @@
 //! A branch that only ties with ours is fetched too, for its transactions. It is not followed, not
 //! announced, and not waited for.
 //!
-//! `serving` is the other side of all this, and `readiness` says when a node has caught up.
+//! `serving` is the other side of all this, and `readiness` says what peers have shown that the node
+//! lacks, and for how long that is worth a `wait`.
 
 mod client;
 mod download;
@@ -31,6 +32,7 @@ mod serving;
 mod short_id;
 #[cfg(test)]
 mod tests;
+mod wait;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
@@ -44,8 +46,10 @@ use fetching::Fetch;
 use matching::{Matches, Matching};
 pub use message::{BlockMessage, BlockRequest, BlockResponse};
 use neighbour::Neighbour;
+pub use readiness::{FAR_BEHIND, Shown, Standing};
 use serving::{Answer, Task};
 pub use short_id::ShortId;
+use wait::Wait;
 
 use crate::{CloseReason, LinkId, Moment, Outbox, Peer};
 
@@ -63,17 +67,16 @@ pub struct Blocks {
     is_matching: bool,
     hasher: KeyedHasher,
     announced: HeaderId,
+    pruned_height: u32,
     announce_at: Moment,
     inbound_pace: Pace,
     serving_jobs: usize,
     jobs: VecDeque<BlockJob>,
-    has_heard: bool,
-    /// Whether this node has caught up since it started, and whether any peer has said that it has
-    /// caught up too.
+    /// Whether peers are told that this node is ready.
     is_caught_up: bool,
-    has_caught_up_peer: bool,
-    /// When a new piece of the chain last arrived.
-    progress_at: Moment,
+    wait: Wait,
+    /// The first and last arrival in the latest run of whole blocks that were far from their peer's tip.
+    far_blocks: Option<(Moment, Moment)>,
     wake_at: Moment,
     grace: Duration,
     stats: BlockStats,
@@ -117,14 +120,14 @@ impl Blocks {
             is_matching: false,
             hasher: KeyedHasher::new(seed),
             announced: chain.tip_id(),
+            pruned_height: chain.pruned_height(),
             announce_at: Moment::NEVER,
             inbound_pace: Pace::default(),
             serving_jobs: 0,
             jobs: VecDeque::new(),
-            has_heard: false,
             is_caught_up: false,
-            has_caught_up_peer: false,
-            progress_at: Moment::START,
+            wait: Wait::default(),
+            far_blocks: None,
             wake_at: Moment::NEVER,
             grace: Duration::ZERO,
             stats: BlockStats::default(),
@@ -162,7 +165,6 @@ impl Blocks {
         let is_bulk = matches!(message, BlockMessage::Request(BlockRequest::Transactions { .. }));
         let result = match message {
             BlockMessage::Tip { header, pruned_height, is_caught_up } => {
-                self.has_caught_up_peer |= is_caught_up;
                 (neighbour.pruned_height, neighbour.is_caught_up) = (pruned_height, is_caught_up);
                 self.handle_tip(link, *header, context)
             }
@@ -209,10 +211,11 @@ impl Blocks {
         let now = context.now;
         self.excuse_own_stall(now);
         if !context.chain.has_room() {
-            self.progress_at = now;
+            self.wait.start_over(now);
         }
         self.expire_requests(context);
         self.choose_downloads(context.chain, now);
+        self.end_far_blocks(context.chain);
         self.send_requests(context);
         self.send_announcements(context);
         self.serve(context);

@@ -19,7 +19,7 @@ pub(super) const WINDOW: usize = 24;
 pub(super) const PATIENCE: Duration = Duration::from_secs(2);
 /// A node that is short of CPU leaves answers unread. It adds this many times what gossip adds to its own
 /// patience, since a window of a block takes longer to read. Otherwise it would ask everybody for everything.
-const GRACES: u32 = 3;
+pub(super) const GRACES: u32 = 3;
 /// How long a peer that could not serve is left alone, for each of its strikes.
 const REST: Duration = Duration::from_millis(500);
 const MAX_STRIKES: u32 = 20;
@@ -38,7 +38,7 @@ pub(super) struct Neighbour {
     pub(super) direction: Direction,
     pub(super) is_builder: bool,
     opened_at: Moment,
-    /// Whether it has said that it has finished starting.
+    /// Whether it says that it is ready.
     pub(super) is_caught_up: bool,
     /// The last tip that it announced, among those that we could place in the tree.
     pub(super) claim: Option<HeaderId>,
@@ -53,8 +53,6 @@ pub(super) struct Neighbour {
     /// Recent failures. Each good answer takes one away.
     pub(super) strikes: u32,
     pub(super) resting_until: Moment,
-    /// Whether its last answer was that it cannot serve what it announced.
-    pub(super) failed_to_serve: bool,
     pub(super) needs_our_tip: bool,
     pub(super) client: Client,
 }
@@ -93,7 +91,6 @@ impl Neighbour {
             awaited_since: now,
             strikes: 0,
             resting_until: Moment::START,
-            failed_to_serve: false,
             needs_our_tip: false,
             client: Client::default(),
         }
@@ -152,6 +149,11 @@ impl Neighbour {
             && self.claim.is_some_and(|claim| chain.tree().leads_to(block, claim))
     }
 
+    /// Whether it has yet to show a tip of this height.
+    pub(super) fn is_below(&self, height: u32, chain: &Chain) -> bool {
+        self.claim.is_none_or(|claim| chain.tree()[claim].height() < height)
+    }
+
     /// Whether this is an inbound peer that is no builder. An attacker can open such links freely,
     /// just to leave our requests unanswered.
     pub(super) fn is_stranger(&self) -> bool {
@@ -187,7 +189,6 @@ impl Neighbour {
     /// Notes that it did not deliver what it announced.
     pub(super) fn note_unserved(&mut self, now: Moment) {
         self.strike();
-        self.failed_to_serve = true;
         self.resting_until = now + REST * self.strikes;
     }
 }

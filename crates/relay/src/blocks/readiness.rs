@@ -1,31 +1,51 @@
-//! Whether the node has the blocks that its peers have shown.
+//! What peers have shown of the chain, and whether the rest of it is coming.
 
 use std::time::Duration;
 
-use ferro_chain::Chain;
+use ferro_chain::{Chain, HeaderId};
 
 use super::Blocks;
-use super::neighbour::{Neighbour, PATIENCE};
-use crate::{Direction, Moment};
+use super::neighbour::{GRACES, PATIENCE};
+use super::wait::SILENCE;
+use crate::{LinkId, Moment};
 
-/// How long a starting node waits for the first word from a link that is up.
-const GREETING_WAIT: Duration = Duration::from_secs(1);
-/// A peer that leaves a request unanswered for this long has not shown what it announced.
-const SILENCE: Duration = Duration::from_secs(6);
-/// How long inbound peers' claims count while nothing at all arrives. Anyone can open link after
-/// link to repeat a header whose body is withheld.
-const INBOUND_WAIT: Duration = Duration::from_secs(10);
-/// The same for outbound peers. It is the time for finding an unpruned peer, if they are pruned.
-const OUTBOUND_WAIT: Duration = Duration::from_secs(60);
-/// How long a starting node waits to meet a peer that has caught up. If all nodes are starting at
-/// once, none has, and the wait must end.
-const CAUGHT_UP_PEER_WAIT: Duration = Duration::from_secs(3);
+/// A node that lacks this many blocks is behind. Fewer are ordinary news.
+pub const FAR_BEHIND: u32 = 3;
 const HEARTBEAT: Duration = Duration::from_secs(1);
 
+/// What one peer has shown.
+#[derive(Clone, Copy, Debug)]
+pub struct Shown {
+    /// Its link.
+    pub link: LinkId,
+    /// How its tip compares with our best block.
+    pub standing: Standing,
+    /// Whether it says that it is ready, and so vouches for that tip.
+    pub is_ready: bool,
+}
+
+/// How another node's tip compares with our best block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// It has shown none, or one that has not been placed in the tree.
+    Unknown,
+    /// It is higher, and not known to be invalid.
+    Ahead,
+    /// We have as much.
+    Had,
+}
+
 impl Blocks {
-    /// Whether any peer has told us its tip.
-    pub fn has_heard(&self) -> bool {
-        self.has_heard
+    /// What each peer has shown.
+    pub fn shown<'a>(&'a self, chain: &'a Chain) -> impl Iterator<Item = Shown> + 'a {
+        self.neighbours.iter().map(|(link, peer)| {
+            let standing = match peer.better_block(chain) {
+                Some(_) => Standing::Ahead,
+                None if peer.claim.is_none() || peer.search.is_some() => Standing::Unknown,
+                None => Standing::Had,
+            };
+            Shown { link: *link, standing, is_ready: peer.is_caught_up }
+        })
     }
 
     /// Whether a peer that is linked now has shown its tip. If not, any number of blocks may have been made.
@@ -33,57 +53,52 @@ impl Blocks {
         self.neighbours.values().any(|neighbour| neighbour.claim.is_some())
     }
 
-    /// Until when a node that has just started should wait, beyond
-    /// [`awaits_blocks_until`](Self::awaits_blocks_until), before it first answers clients.
-    pub fn awaits_start_until(&self, chain: &Chain, now: Moment) -> Option<Moment> {
-        let mute = self.neighbours.values().filter(|n| n.claim.is_none() && n.search.is_none());
-        let greeting = mute.map(|n| n.awaited_since.min(self.progress_at) + GREETING_WAIT).max();
-
-        // If the peers that were sending us blocks are gone or silent, we are known to be behind,
-        // and keep waiting. But if a peer that has caught up has our tip, the headers beyond it are
-        // more likely to be a bluff. One that has not may have lost the same source.
-        let (tree, best, goal) = (chain.tree(), chain.best_block(), chain.best_header());
-        let has_fetched = self.stats.blocks_fetched + self.stats.transactions_fetched > 0;
-        let is_half_way = (has_fetched || tree[best].height() == 0)
-            && tree[goal].height() > tree[best].height()
-            && !self.neighbours.values().any(|n| n.is_caught_up && n.claim == Some(best));
-        // A peer that left before we had reached its tip is no evidence that we have caught up.
-        let is_deserted = self.has_heard
-            && self.neighbours.values().all(|n| n.claim.is_none() && n.search.is_none());
-        let rest = (is_half_way || is_deserted).then(|| self.progress_at + OUTBOUND_WAIT);
-        greeting.max(rest).filter(|until| *until > now)
-    }
-
-    /// Until when to doubt the peers' tips because all of those peers are still catching up.
-    pub fn awaits_caught_up_peer_until(&self, now: Moment) -> Option<Moment> {
-        let is_in_doubt = self.has_heard && !self.has_caught_up_peer;
-        Some(self.progress_at + CAUGHT_UP_PEER_WAIT).filter(|until| is_in_doubt && *until > now)
-    }
-
     /// Until when a better chain is worth waiting for if no more of it arrives, or `None` if the
     /// node has all that its peers have shown. Only a builder's signature can start such a wait.
     pub fn awaits_blocks_until(&self, chain: &Chain, now: Moment) -> Option<Moment> {
-        let ahead = self.neighbours.values().filter(|neighbour| {
-            neighbour.search.is_some() || neighbour.better_block(chain).is_some()
-        });
-        let until = ahead.map(|neighbour| self.credit_ends_at(neighbour)).max()?;
+        let mut neighbours = self.neighbours.values();
+        let is_shown = neighbours
+            .any(|it| it.better_block(chain).is_some() || it.search.is_some() && !it.is_stranger());
         // If it is our own disk or job that holds things up, the peers are not to be doubted.
         let is_our_delay = self.is_matching_first_try() || !chain.has_room();
-        Some(if is_our_delay { Moment::NEVER } else { until }).filter(|until| *until > now)
+        let until = if is_our_delay { Moment::NEVER } else { self.stalls_at(SILENCE) };
+        Some(until).filter(|until| is_shown && *until > now)
     }
 
-    /// Whether the next block that we need is one that every peer who knows it has pruned.
-    pub fn needs_unpruned_peer(&self, chain: &Chain, now: Moment) -> bool {
-        // The first to announce a block may only be pretending, so the others get a moment.
-        let first = self.fetches.keys().next().filter(|_| now >= self.progress_at + PATIENCE);
-        first.is_some_and(|id| !self.neighbours.values().any(|peer| peer.has(*id, chain)))
+    /// When the blocks that are lacking should be sought elsewhere, if no more of them arrives.
+    pub fn needs_another_source_at(&self) -> Moment {
+        self.stalls_at(PATIENCE)
+    }
+
+    /// Whether whole blocks of a chain that is far ahead have been arriving for `least`, and still are.
+    /// Bare headers do not count, or one builder could stop all the others with them.
+    pub fn is_fetching_far_chain(&self, least: Duration, now: Moment) -> bool {
+        self.far_blocks.is_some_and(|(first, last)| last >= first + least && now < last + SILENCE)
+    }
+
+    pub(super) fn note_whole_block(&mut self, id: HeaderId, chain: &Chain, now: Moment) {
+        self.wait.start_over(now);
+        let (tree, best) = (chain.tree(), chain.tree()[chain.best_block()].height());
+        let chosen = self.neighbours.values().filter(|it| !it.is_stranger());
+        let mut tips = chosen.filter_map(|it| it.better_block(chain));
+        if tips.any(|tip| tree[tip].height() >= best + FAR_BEHIND && tree.leads_to(id, tip)) {
+            let run = self.far_blocks.filter(|(_, last)| now < *last + SILENCE);
+            self.far_blocks = Some((run.map_or(now, |(first, _)| first), now));
+        }
+    }
+
+    /// Ends such a run once nothing is lacking, so that two rushes of blocks do not count as one.
+    pub(super) fn end_far_blocks(&mut self, chain: &Chain) {
+        let mut neighbours = self.neighbours.values();
+        self.far_blocks
+            .take_if(|_| neighbours.all(|it| it.is_stranger() || it.better_block(chain).is_none()));
     }
 
     /// Starts every wait over if this node has been paused or starved. The answers may be lying
     /// unread, and to take that for silence would be to answer clients from an old tip.
     pub(super) fn excuse_own_stall(&mut self, now: Moment) {
         if now - self.wake_at > HEARTBEAT {
-            self.progress_at = now;
+            self.wait.start_over(now);
             for neighbour in self.neighbours.values_mut() {
                 neighbour.awaited_since = now;
                 neighbour.asked.iter_mut().for_each(|ask| ask.at = now);
@@ -98,15 +113,7 @@ impl Blocks {
         if is_waiting { now + HEARTBEAT } else { Moment::NEVER }
     }
 
-    fn credit_ends_at(&self, neighbour: &Neighbour) -> Moment {
-        let is_inbound = neighbour.direction == Direction::Inbound;
-        let stalled_at = self.progress_at + if is_inbound { INBOUND_WAIT } else { OUTBOUND_WAIT };
-        if neighbour.failed_to_serve {
-            stalled_at.min(self.progress_at + SILENCE)
-        } else if neighbour.asked.is_empty() {
-            stalled_at
-        } else {
-            stalled_at.min(neighbour.awaited_since + SILENCE)
-        }
+    fn stalls_at(&self, after: Duration) -> Moment {
+        self.wait.progress_at() + after + self.grace * GRACES
     }
 }

@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::hashes::Hash;
-use ferro_chain::{Tx, Txid};
+use ferro_chain::{BlockHash, Tx, Txid};
 use ferro_linearize::{Band, FeeRate};
 use ferro_pool::{Reason, Refusal};
 
-use super::{Arrivals, ParcelId, Priority, Report};
+use super::{Arrivals, BuildersTip, ParcelId, Priority, Report};
 use crate::wire::{Reader, WireError, Writer};
 
 /// The most transactions in a parcel. A package has 64, but saved ancestors come on top.
@@ -48,6 +48,8 @@ pub enum CourierMessage {
     WantPrices,
     /// What the builder's pool and its next block cost.
     Prices(Report),
+    /// The builder is ready, and this is its tip. It comes before the first `Prices` and after each block.
+    Tip(BuildersTip),
     /// Please start, or stop, sending [`Arrivals`](Self::Arrivals). This too is written as an `Ask`, for
     /// the txid whose bytes are all 1, or all 2.
     WantArrivals(bool),
@@ -128,6 +130,10 @@ impl CourierMessage {
         if kind == 5 {
             return Ok(Self::Arrivals(Arc::new(Arrivals::read(reader)?)));
         }
+        if kind == 6 {
+            let hash = BlockHash::from_byte_array(reader.array()?);
+            return Ok(Self::Tip(BuildersTip { hash, height: reader.u32()? }));
+        }
         let id = ParcelId { priority: Priority(reader.u32()?), serial: reader.varint()? };
         match kind {
             0 => Ok(Self::Offer(id, some(reader.list(MAX_PARCEL_TXS, Reader::tx)?)?.into())),
@@ -169,6 +175,7 @@ impl CourierMessage {
             Self::Notice(id) => write_id(writer.u8(3), *id),
             Self::SlowDown(span) => write_span(writer.u8(3), *span).varint(SLOW_DOWN),
             Self::Paused(span) => write_span(writer.u8(3), *span).varint(PAUSED),
+            Self::Tip(tip) => writer.u8(6).bytes(tip.hash.as_ref()).u32(tip.height),
             Self::Prices(report) => write_report(writer.u8(4), report),
         };
     }

@@ -34,7 +34,7 @@ pub use endpoint::{Endpoint, EndpointContext, EndpointStats};
 pub use message::{Answer, CourierMessage};
 pub use monitor::DeliveryMonitor;
 pub use parcel::{ParcelId, Priority};
-pub use report::Report;
+pub use report::{BuildersTip, Report};
 pub use reporter::Reporter;
 pub use route::CourierStats;
 pub use sender::{Courier, News, Receipts};

@@ -1,10 +1,26 @@
-//! What a builder says about its prices.
+//! What a builder says about its prices and its tip.
 
+use ferro_chain::{BlockHash, Tip};
 use ferro_linearize::{Band, FeeRate};
 use ferro_pool::Pool;
 
 /// A change of price by less than one part in this many is small.
 const SMALL_CHANGE_PARTS: i128 = 16;
+
+/// The tip of a builder that is ready.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BuildersTip {
+    /// The block, which the builder has validated.
+    pub hash: BlockHash,
+    /// Its height.
+    pub height: u32,
+}
+
+impl From<Tip> for BuildersTip {
+    fn from(Tip { hash, height, .. }: Tip) -> Self {
+        Self { hash, height }
+    }
+}
 
 /// What a builder says about its pool.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

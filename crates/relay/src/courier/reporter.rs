@@ -1,13 +1,13 @@
-//! A builder tells the couriers that have asked what its next block costs.
+//! A builder tells the couriers that have asked what its tip is, and what its next block costs.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::time::Duration;
 
 use ferro_pool::Pool;
 
 use super::CourierMessage;
-use super::report::Report;
+use super::report::{BuildersTip, Report};
 use crate::{CloseReason, LinkId, Moment, Outbox};
 
 /// How often the pool is looked at while it changes.
@@ -25,7 +25,7 @@ const SMALL_CHANGE_DELAY_EACH: Duration = Duration::from_millis(1);
 #[derive(Debug, Default)]
 pub struct Reporter {
     /// The cap on courier links bounds it.
-    subscribers: BTreeSet<LinkId>,
+    subscribers: BTreeMap<LinkId, Subscriber>,
     /// Present while a round of reports is under way: the subscribers that it has yet to reach.
     rest: Option<Bound<LinkId>>,
     /// The report with which the last round began, and when. A block clears it.
@@ -35,16 +35,44 @@ pub struct Reporter {
     next_look_at: Moment,
 }
 
+#[derive(Debug)]
+struct Subscriber {
+    /// An older node would end the link over a tip.
+    reads_tips: bool,
+    /// The last one that it was told.
+    tip: Option<BuildersTip>,
+}
+
+impl Subscriber {
+    fn tell(&mut self, link: LinkId, tip: BuildersTip, report: Report, outbox: &mut Outbox) {
+        if self.reads_tips && self.tip.replace(tip) != Some(tip) {
+            outbox.send(link, CourierMessage::Tip(tip));
+        }
+        outbox.send(link, CourierMessage::Prices(report));
+    }
+}
+
 impl Reporter {
-    /// A courier asks for reports. `pool` is absent until the builder has caught up with the chain.
-    pub fn subscribe(&mut self, link: LinkId, pool: Option<&Pool>, outbox: &mut Outbox) {
-        if !self.subscribers.insert(link) {
+    /// A courier asks for reports. `state` is absent while the builder is not ready.
+    pub fn subscribe(
+        &mut self,
+        link: LinkId,
+        reads_tips: bool,
+        state: Option<(&Pool, BuildersTip)>,
+        outbox: &mut Outbox,
+    ) {
+        if self.subscribers.contains_key(&link) {
             return outbox.close(link, CloseReason::Misbehaved("it asked for prices twice"));
         }
-        let Some(pool) = pool else { return self.handle_block() };
-        // The newcomer is told what the others were, so that one comparison serves for all.
-        let report = self.last_round.map_or_else(|| Report::of(pool), |(report, _)| report);
-        outbox.send(link, CourierMessage::Prices(report));
+        let mut subscriber = Subscriber { reads_tips, tip: None };
+        if let Some((pool, tip)) = state {
+            // The newcomer is told what the others were, so that one comparison serves for all.
+            let report = self.last_round.map_or_else(|| Report::of(pool), |(report, _)| report);
+            subscriber.tell(link, tip, report, outbox);
+        } else {
+            self.handle_block();
+        }
+        self.subscribers.insert(link, subscriber);
     }
 
     /// A link is gone, whether or not it was a subscriber's.
@@ -68,7 +96,13 @@ impl Reporter {
     }
 
     /// Sends the reports that are due.
-    pub fn handle_timeout(&mut self, pool: &Pool, outbox: &mut Outbox, now: Moment) {
+    pub fn handle_timeout(
+        &mut self,
+        pool: &Pool,
+        tip: BuildersTip,
+        outbox: &mut Outbox,
+        now: Moment,
+    ) {
         if now < self.poll_timeout(pool) {
             return;
         }
@@ -87,12 +121,12 @@ impl Reporter {
             }
         }
         let start = self.rest.take().unwrap_or(Bound::Unbounded);
-        let mut links = self.subscribers.range((start, Bound::Unbounded)).copied();
+        let mut links = self.subscribers.range_mut((start, Bound::Unbounded));
         let report = self.last_round.map_or(report, |(report, _)| report);
-        for link in links.by_ref().take(REPORTS_PER_LOOK) {
-            outbox.send(link, CourierMessage::Prices(report));
+        for (link, subscriber) in links.by_ref().take(REPORTS_PER_LOOK) {
+            subscriber.tell(*link, tip, report, outbox);
         }
-        self.rest = links.next().map(Bound::Included);
+        self.rest = links.next().map(|(link, _)| Bound::Included(*link));
     }
 }
 
@@ -101,7 +135,7 @@ mod tests {
     use std::sync::Arc;
 
     use ferro_chain::wallet::{TxBuilder, Utxo};
-    use ferro_chain::{AcceptAllVerifier, MemoryView};
+    use ferro_chain::{AcceptAllVerifier, ChainView, MemoryView};
     use ferro_pool::{Limits, Options};
 
     use super::*;
@@ -117,7 +151,7 @@ mod tests {
         let (mut outbox, mut sent) = (Outbox::default(), Vec::new());
         while reporter.poll_timeout(pool) != Moment::NEVER {
             *now = reporter.poll_timeout(pool).max(*now);
-            reporter.handle_timeout(pool, &mut outbox, *now);
+            reporter.handle_timeout(pool, MemoryView::new().tip().into(), &mut outbox, *now);
             while let Some(action) = outbox.poll() {
                 let LinkAction::Send { link, message } = action else { panic!("{action:?}") };
                 let mut bytes = Vec::new();
@@ -138,7 +172,9 @@ mod tests {
         let mut pool = Pool::new(limits, Arc::new(AcceptAllVerifier), 1);
         let (mut reporter, mut now) = (Reporter::default(), Moment::START);
         let links: Vec<_> = (0..4_100).map(LinkId).collect();
-        links.iter().for_each(|&link| reporter.subscribe(link, None, &mut Outbox::default()));
+        links
+            .iter()
+            .for_each(|&link| reporter.subscribe(link, false, None, &mut Outbox::default()));
         run(&mut reporter, &pool, &mut now);
 
         let tx = TxBuilder::new([Utxo::genesis(0)]).pad(3_000).fee_sat(30_000).build();

@@ -215,8 +215,8 @@ impl Courier {
             CourierMessage::SlowDown(span) => self.routes[index].repeats.slow_down(span, now),
             CourierMessage::Paused(span) => self.routes[index].repeats.note_pause(span, now),
             CourierMessage::Prices(report) => self.routes[index].handle_floor(report.floor.into()),
-            // The node's delivery monitor reads these.
-            CourierMessage::Arrivals(_) => {}
+            // Other parts of the node read these.
+            CourierMessage::Arrivals(_) | CourierMessage::Tip(_) => {}
             CourierMessage::Offer(..)
             | CourierMessage::Ask(..)
             | CourierMessage::WantPrices

@@ -144,6 +144,15 @@ impl Downloads {
         self.to_pass_on.retain(|(_, from)| *from != slot);
     }
 
+    /// Whether something that this peer listed at `least` or more has yet to arrive, or to be judged.
+    pub(super) fn awaits_listed(&self, slot: PeerSlot, least: Magnitude) -> bool {
+        let is_listed =
+            |want: &WantedOffer| want.source == Source::Sync && want.offer.feerate >= least;
+        let mut pending = self.pending.iter().flatten().filter(|it| it.slot == slot);
+        self.tracker.wants(slot, least).any(is_listed)
+            || pending.any(|it| matches!(&it.request, Request::Answered(it) if is_listed(&it.want)))
+    }
+
     pub(super) fn handle_offers(
         &mut self,
         slot: PeerSlot,

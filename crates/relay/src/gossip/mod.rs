@@ -35,6 +35,7 @@ mod packing;
 mod prefix_map;
 mod ranking;
 mod recent;
+mod refill;
 mod refusals;
 mod relatives;
 mod requests;
@@ -68,6 +69,7 @@ use self::inventory::Inventory;
 use self::message::bytes_of;
 pub use self::message::{GossipMessage, MAX_ITEMS, Offer, Package, PageEnd, PageStart, Scope};
 use self::neighbour::{MESSAGE_COST_BYTES, Neighbours};
+pub use self::refill::Heard;
 pub use self::requests::MAX_WAIT;
 use self::requests::Source;
 use self::routes::{Route, Routes};
@@ -76,7 +78,6 @@ pub use self::settings::Settings;
 pub use self::slots::MAX_NEIGHBOURS;
 use self::slots::PeerSlot;
 pub use self::stats::{GossipStats, PeerStats};
-pub use self::sync::Heard;
 use self::sync::PoolSync;
 use self::ticker::Ticker;
 use crate::intake::Verdict;
@@ -292,17 +293,6 @@ impl Gossip {
         self.work(cx);
     }
 
-    /// From how many neighbours' pools the best packages should have arrived by `now`.
-    pub fn best_of_pools(&self, now: Moment) -> Heard {
-        self.sync.heard(&self.common, now)
-    }
-
-    /// Forgets that any have, and asks each neighbour for its best again.
-    pub fn ask_for_best_of_pools(&mut self, now: Moment) {
-        self.sync.ask_for_best(now);
-        self.ticker.wake(now);
-    }
-
     /// Totals since the start.
     pub fn stats(&self) -> &GossipStats {
         &self.common.stats
@@ -345,7 +335,9 @@ impl Gossip {
                 self.take_offers(slot, &offers, Source::Express, cx)
             }
             (_, GossipMessage::Page { end, offers }) => {
-                let page = (end, offers.is_empty());
+                let least = refill::least_in_next_block(cx.pool);
+                let is_deep = offers.last().is_some_and(|it| it.feerate < least);
+                let page = (end, offers.is_empty(), is_deep);
                 self.sync.handle_page(slot, page, common, &mut self.rng, now)?;
                 self.take_offers(slot, &offers, Source::Sync, cx);
             }

@@ -36,6 +36,8 @@ const EXTRA_PAGES_AT_ONCE: usize = 4;
 const EXTRA_PAGES: (u64, u64) = (1, 200);
 /// About how long the packages of a full page take to judge, with real signatures.
 const PAGE_JUDGING: Duration = Duration::from_millis(200);
+/// A page that takes longer than this was held up by its sender, and not by the distance.
+const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(1);
 /// The pause after a page that could not be compared.
 const OTHER_TIP_GAP: Duration = Duration::from_millis(500);
 /// The mean pause between one link's routine pages.
@@ -51,17 +53,6 @@ const VACANCY_DELAY: Duration = Duration::from_millis(500);
 /// How long a branch that a neighbour has pooled may take to arrive as blocks, if it is on its way.
 /// That is all that a peer gains by serving it slowly.
 const BRANCH_WAIT: Duration = Duration::from_secs(4);
-
-/// How many neighbours' best packages have had time to arrive.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Heard {
-    /// Those of every neighbour, if there is any.
-    All,
-    /// Those of at least half. Strangers count only at a node that has no other neighbours.
-    Half,
-    /// Fewer.
-    Few,
-}
 
 pub(super) struct PoolSync {
     peers: PerPeer<Progress>,
@@ -85,8 +76,10 @@ struct Progress {
     looks_back: bool,
     /// The quickest that a page has come, which is as good as a ping.
     round_trip: Option<Duration>,
-    /// When the best of the peer's pool should have arrived, once its first page has.
+    /// When the best of the peer's pool should have arrived, once it is listed down to what a block holds.
     best_due: Moment,
+    /// When the last page of that came.
+    listed_at: Moment,
     /// A full sync is under way.
     is_running: bool,
     /// A full sync must start, once any that is under way has ended.
@@ -133,6 +126,7 @@ impl PoolSync {
             looks_back: false,
             round_trip: None,
             best_due: Moment::NEVER,
+            listed_at: Moment::START,
             is_running: false,
             is_wanted: true,
             peeks_next: false,
@@ -151,22 +145,19 @@ impl PoolSync {
             || self.peers.values().any(|peer| peer.is_pressing() && peer.owed.is_empty())
     }
 
-    pub(super) fn heard(&self, common: &Common, now: Moment) -> Heard {
-        let count = |counts: &dyn Fn(PeerSlot) -> bool| {
-            let slots = || self.peers.slots().iter().filter(|slot| counts(*slot));
-            (slots().filter(|slot| self.peers[*slot].best_due <= now).count(), slots().count())
-        };
-        match (count(&|_| true), count(&|slot| !common.neighbours[slot].is_stranger())) {
-            ((heard, all), _) if heard == all => Heard::All,
-            ((heard, all), (_, 0)) | (_, (heard, all @ 1..)) if 2 * heard >= all => Heard::Half,
-            _ => Heard::Few,
-        }
+    /// Whether all of this peer's pool that could be in the next block has been listed, and has had time to
+    /// arrive. And when the last page of that came.
+    pub(super) fn best_listed(&self, slot: PeerSlot, now: Moment) -> (bool, Moment) {
+        (self.peers[slot].best_due <= now, self.peers[slot].listed_at)
     }
 
+    /// Reads every pool again from the top.
     pub(super) fn ask_for_best(&mut self, now: Moment) {
         self.stale_before = now;
         for slot in self.peers.slots().iter() {
-            (self.peers[slot].best_due, self.peers[slot].due) = (Moment::NEVER, now);
+            let peer = &mut self.peers[slot];
+            (peer.best_due, peer.due) = (Moment::NEVER, now);
+            (peer.is_running, peer.is_wanted) = (false, true);
         }
     }
 
@@ -233,7 +224,6 @@ impl PoolSync {
         if !peer.owed.is_empty() || peer.due > now || !is_open || !cx.is_ready {
             return;
         }
-        peer.peeks_next |= peer.best_due == Moment::NEVER;
         let (start, limit) = peer.next_page();
         peer.asked = now;
         peer.owed.push_back(start);
@@ -254,11 +244,11 @@ impl PoolSync {
         }
     }
 
-    /// A page has come. Its offers are the caller's to pursue.
+    /// A page has come. Its offers are the caller's to pursue. If it `is_deep`, it ends below the next block.
     pub(super) fn handle_page(
         &mut self,
         slot: PeerSlot,
-        (end, is_empty): (PageEnd, bool),
+        (end, is_empty, is_deep): (PageEnd, bool, bool),
         common: &Common,
         rng: &mut impl Rng,
         now: Moment,
@@ -267,10 +257,14 @@ impl PoolSync {
         let start = peer.owed.pop_front().ok_or("a page that was not asked for")?;
         let took = now - peer.asked;
         peer.round_trip = Some(peer.round_trip.map_or(took, |best| best.min(took)));
-        if end != PageEnd::OtherTip && peer.asked >= self.stale_before {
-            // One round trip for the packages, one for relatives that they lack, and time to judge them.
-            // An empty page proves nothing: it leaves out the saved packages that were offered first.
-            peer.best_due = peer.best_due.min(now + 2 * took + PAGE_JUDGING);
+        let is_fresh = end != PageEnd::OtherTip && peer.asked >= self.stale_before;
+        if is_fresh && start != PageStart::Peek && peer.best_due == Moment::NEVER {
+            peer.listed_at = now;
+            if is_deep || end == PageEnd::Last && !peer.is_wanted {
+                // One round trip for the packages, one for relatives that they lack, and time to judge them.
+                // An empty page proves nothing: it leaves out the saved packages that were offered first.
+                peer.best_due = now + 2 * took.min(LONGEST_ROUND_TRIP) + PAGE_JUDGING;
+            }
         }
         if is_empty && !peer.owed.is_empty() {
             peer.extra_pages.refund(1);

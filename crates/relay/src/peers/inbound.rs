@@ -7,6 +7,7 @@ use rand::seq::IndexedRandom;
 use super::book::Evidence;
 use super::group::Group;
 use super::link::{Link, Role, Stage};
+use super::outbound::Dialer;
 use super::{GoodbyeReason, Hello, MAX_GOSSIP_LINKS, PeerMessage, Peers};
 use crate::{Contact, Direction, LinkId, Moment, Outbox, Peer, Purpose};
 
@@ -88,10 +89,13 @@ impl Peers {
     }
 
     fn inbound_limit(&self) -> usize {
+        self.settings.max_inbound.min(MAX_GOSSIP_LINKS.saturating_sub(self.reserved_links()))
+    }
+
+    pub(super) fn reserved_links(&self) -> usize {
+        let Dialer { fellow_builder_count, added, roll_call, .. } = &self.dialer;
         // A link comes up an instant before the one or two that it displaces go down.
-        let reserved =
-            self.settings.outbound + self.dialer.fellow_builder_count + self.dialer.added.len() + 2;
-        self.settings.max_inbound.min(MAX_GOSSIP_LINKS.saturating_sub(reserved))
+        self.settings.outbound + fellow_builder_count + added.len() + roll_call.len() + 2
     }
 
     /// The most useful quarter and then the oldest quarter are safe, since an attacker can only get

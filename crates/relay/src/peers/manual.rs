@@ -87,7 +87,7 @@ impl Peers {
 
     /// Whether a link to this node is always kept, and so takes no outbound or inbound slot.
     pub(super) fn is_persistent(&self, id: NodeId) -> bool {
-        self.me.is_fellow_builder(id) || self.is_added(id)
+        self.me.is_fellow_builder(id) || self.is_added(id) || self.dialer.is_calling(id)
     }
 
     pub(super) fn add(&mut self, contact: Contact, is_once: bool) -> Result<(), PeerCommandError> {

@@ -8,6 +8,7 @@
 //! - `outbound` keeps the node's own slots filled, spread over address `group`s, from the `book`.
 //! - `inbound` caps the links that others open, and evicts from the most crowded group.
 //! - `manual` carries out the operator's orders: `addnode`, and closing links.
+//! - `witnesses` says whose word about the chain counts, and reaches them.
 //! - `link` pings, and notices a peer that is paused or cut off.
 
 mod backoff;
@@ -25,6 +26,7 @@ mod settings;
 mod table;
 #[cfg(test)]
 mod tests;
+mod witnesses;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -42,6 +44,7 @@ pub use self::message::{GoodbyeReason, Hello, MAX_CONTACTS, PeerMessage};
 use self::outbound::Dialer;
 pub use self::settings::{MAX_GOSSIP_LINKS, MAX_OUTBOUND, Membership, Network, Settings};
 use self::table::Table;
+pub use self::witnesses::Trust;
 use crate::{CloseReason, Contact, Direction, LinkId, Moment, Outbox, Peer, Purpose, wire};
 
 const TICK: Duration = Duration::from_secs(1);

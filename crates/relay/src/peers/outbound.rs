@@ -48,6 +48,12 @@ pub(super) struct Dialer {
     fellow_builders: Vec<Retry>,
     /// Outbound peers whose links broke, first loss first.
     lost: Vec<Claim>,
+    /// A source of blocks that has been put among those, to be given a slot as they are.
+    pub(super) sought: Option<NodeId>,
+    /// The outbound peers of the last run.
+    pub(super) anchors: Vec<Contact>,
+    /// Those whose tips a starting builder needs, and that nothing else would dial.
+    pub(super) roll_call: Vec<Retry>,
     detours: u8,
     last_ask: Moment,
     ask_wait: Duration,
@@ -82,6 +88,9 @@ impl Dialer {
             lost: (retries(anchors, &|id| !me.is_fellow_builder(id)).into_iter().enumerate())
                 .map(|(slot, retry)| Claim { retry, slot })
                 .collect(),
+            sought: None,
+            anchors: anchors.to_vec(),
+            roll_call: Vec::new(),
             detours: 0,
             last_ask: Moment::START,
             ask_wait: LOOK_AGAIN,
@@ -95,7 +104,11 @@ impl Dialer {
     /// Whether the next greeting should insist on a slot.
     pub(super) fn insists(&self, peer: NodeId) -> bool {
         let is_added = self.added.iter().any(|it| it.retry.contact.id == peer);
-        self.detours >= DETOURS || self.has_lost(peer) || is_added
+        self.detours >= DETOURS || self.has_lost(peer) || is_added || self.is_calling(peer)
+    }
+
+    pub(super) fn is_calling(&self, peer: NodeId) -> bool {
+        self.roll_call.iter().any(|retry| retry.contact.id == peer)
     }
 
     pub(super) fn forgive(&mut self) {
@@ -107,7 +120,14 @@ impl Dialer {
         self.lost.retain(|claim| claim.retry.contact.id != peer);
     }
 
-    fn has_lost(&self, peer: NodeId) -> bool {
+    /// Treats a source of blocks as if it had been lost from the first slot.
+    pub(super) fn seek(&mut self, source: Contact) {
+        self.sought = Some(source.id);
+        self.lost.push(Claim { retry: Retry::new(source), slot: 0 });
+        self.next_look = Moment::START;
+    }
+
+    pub(super) fn has_lost(&self, peer: NodeId) -> bool {
         self.claim_of(peer).is_some()
     }
 
@@ -135,34 +155,22 @@ impl Dialer {
             .iter_mut()
             .chain(&mut self.fellow_builders)
             .chain(self.lost.iter_mut().map(|claim| &mut claim.retry))
+            .chain(&mut self.roll_call)
             .chain(added)
     }
 }
 
 impl Peers {
-    /// Gives an outbound slot to a builder, unless one is linked already. Builders keep every
-    /// block, which a node needs when all its peers have pruned what it lacks.
-    pub fn reach_a_builder(&mut self) {
-        if self.links.gossip().any(|link| link.info.peer.is_builder) {
-            return;
-        }
-        let others = self.me.network.published.iter().filter(|it| it.id != self.me.id);
-        let Some(builder) = others.choose(&mut self.rng) else { return };
-        self.dialer.lost.retain(|claim| !self.me.network.is_builder(claim.retry.contact.id));
-        self.dialer.lost.push(Claim { retry: Retry::new(*builder), slot: 0 });
-        self.dialer.next_look = Moment::START;
-    }
-
     /// Whether a dial for gossip is unanswered, or a peer that the node keeps trying has no link.
     pub fn is_missing_peers(&self) -> bool {
         let mut standing = self.dialer.fellow_builders.iter().chain(self.dialer.lost());
         standing.any(|retry| self.links.gossip_with(retry.contact.id).is_none())
-            || self.links.gossip().any(|link| link.stage != Stage::Up)
+            || self.is_dialling(Purpose::Gossip)
     }
 
     /// Dials whoever is missing and due, and decides when to look again.
     pub(super) fn dial_missing(&mut self, out: &mut Outbox, now: Moment) {
-        let added = self.dialer.added.iter().map(|it| &it.retry);
+        let added = self.dialer.added.iter().map(|it| &it.retry).chain(&self.dialer.roll_call);
         let standing = self.dialer.fellow_builders.iter().chain(self.dialer.lost()).chain(added);
         let missing: Vec<Retry> = standing
             .filter(|it| self.links.gossip_with(it.contact.id).is_none())
@@ -299,6 +307,7 @@ impl Peers {
         let is_taken = |contact: Contact| {
             linked.contains(&contact.id)
                 || dialer.added.iter().any(|it| it.retry.contact.id == contact.id)
+                || dialer.is_calling(contact.id)
                 || dialer.lost().any(|lost| lost.contact == contact)
         };
         // The lost count too, or a host would gain a slot by being away when another is drawn.

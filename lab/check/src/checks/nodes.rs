@@ -91,7 +91,9 @@ impl Life {
             // It was down, and may have been only paused.
             (Some(None), None) => {
                 let mut meanwhile = self.heights.range(from_us..=until_us.max(from_us));
-                meanwhile.any(|(_, it)| it.is_some()).then(|| self.last_height(from_us).unwrap_or(0))
+                meanwhile
+                    .any(|(_, it)| it.is_some())
+                    .then(|| self.last_height(from_us).unwrap_or(0))
             }
             (None, None) => Some(0),
         }

@@ -177,7 +177,8 @@ fn a_peer_that_is_starting_too_excuses_no_low_answer() {
     let mut story = Story::new();
     story.set("return", "/returned/hash", json!(hash(0)));
     story.add("", json!({"liveness": {"at_us": 20 * SECOND, "node": 0, "running": false}}));
-    let back = json!({"at_us": 22 * SECOND, "node": 0, "absent_us": 20 * SECOND, "hash": hash(101)});
+    let back =
+        json!({"at_us": 22 * SECOND, "node": 0, "absent_us": 20 * SECOND, "hash": hash(101)});
     story.add("", json!({"returned": back}));
     assert!(story.judge().broken().contains(&Check::Readiness));
 }

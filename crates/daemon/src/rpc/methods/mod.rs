@@ -41,6 +41,7 @@ pub(super) const OPERATORS_ONLY: &[&str] = &[
     "generatetoaddress",
     "generateblock",
     "setnetworkactive",
+    "assumeready",
     "addnode",
     "disconnectnode",
     "setban",

@@ -60,6 +60,14 @@ pub(super) const METHODS: &[Method] = &[
         result: "the new state.",
         plan: setnetworkactive,
     },
+    Method {
+        name: "assumeready",
+        about: "Ends the node's start at its present tip, although no peer has confirmed it. A \
+                restart forgets it.",
+        params: &[],
+        result: "null.",
+        plan: |_| Ok(Plan::call(Call::AssumeReady, |_| Answer::of(()))),
+    },
 ];
 
 fn getnetworkinfo(node: &Node, _: Gauges) -> Outcome {

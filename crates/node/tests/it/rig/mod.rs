@@ -57,6 +57,9 @@ pub struct Host {
     pub settings: Settings,
     pub chain: Arc<MemoryStore>,
     pub saved: SavedDisk,
+    /// What the node last asked to have remembered. A start is given it only if it `remembers`.
+    pub contacts: Vec<Contact>,
+    pub remembers: bool,
     /// Events that nobody has taken yet, oldest first.
     pub events: Vec<Event>,
     /// A paused node takes no inputs. They wait for it, and its links stay open.
@@ -76,6 +79,8 @@ impl Rig {
             settings,
             chain: Arc::default(),
             saved: SavedDisk::default(),
+            contacts: Vec::new(),
+            remembers: false,
             events: Vec::new(),
             is_paused: false,
             wants_restart: false,
@@ -120,8 +125,8 @@ impl Rig {
         let mut seed = [0; 32];
         seed[..8].copy_from_slice(&self.next_serial().to_le_bytes());
         let (clock, host) = (self.clock(), &mut self.hosts[index]);
-        let disk =
-            Disk { chain: host.chain.clone(), saved: host.saved.reader(), contacts: Vec::new() };
+        let contacts = if host.remembers { host.contacts.clone() } else { Vec::new() };
+        let disk = Disk { chain: host.chain.clone(), saved: host.saved.reader(), contacts };
         let node = Node::new(host.settings.clone(), disk, seed, clock).expect("a sound disk");
         (host.node, host.wants_restart) = (Some(Box::new(node)), false);
         self.carry_out(index);
@@ -180,9 +185,12 @@ impl Rig {
             [(host.saved.due_at().max(now), false, index), (host.timeout.max(now), true, index)]
         });
         let (at, is_timer, index) = next.min().expect("there is a host");
-        if let Some(first) = self.coming.first_entry().filter(|it| it.key().0 <= at.min(end)) {
+        while let Some(first) = self.coming.first_entry().filter(|it| it.key().0 <= at.min(end)) {
             self.now = first.key().0.max(now);
-            return Some(first.remove());
+            match first.remove() {
+                input if self.hosts[input.0].is_paused => self.inbox.push_back(input),
+                input => return Some(input),
+            }
         }
         self.now = at.min(end).max(now);
         (at <= end).then(|| match is_timer {
@@ -223,7 +231,7 @@ impl Rig {
                 Output::Job(job) => self.run_job(host, job),
                 Output::Write(write) => self.hosts[host].saved.push(write, self.now),
                 Output::Event(event) => self.hosts[host].events.push(event),
-                Output::RememberContacts(_) => {}
+                Output::RememberContacts(contacts) => self.hosts[host].contacts = contacts,
                 Output::Restart => {
                     let pruned_height = self.node(host).chain().pruned_height();
                     assert!(pruned_height > 0, "a node that has every block asks to start over");

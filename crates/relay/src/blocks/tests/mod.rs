@@ -90,17 +90,16 @@ fn a_branch_of_equal_work_is_fetched_but_neither_followed_nor_waited_for() {
 }
 
 #[test]
-fn pruned_peers_keep_a_node_waiting_until_it_finds_one_that_is_not() {
+fn pruned_peers_send_a_node_looking_for_one_that_is_not() {
     let mut net = Net::new(3);
     net.nodes[1] = Node::new(Some(24));
     for _ in 0..40 {
         net.mine(&[0, 1], Vec::new());
     }
     net.link(2, 1);
-    net.run_for(seconds(20));
-    assert!(
-        net.is_behind(2) && net.nodes[2].blocks.needs_unpruned_peer(&net.nodes[2].chain, net.now)
-    );
+    net.run_for(seconds(3));
+    assert!(net.is_behind(2) && net.nodes[2].blocks.needs_another_source_at() <= net.now);
+    net.run_for(seconds(17));
     net.link(2, 0);
     net.run_for(seconds(1));
     assert_eq!(net.height(2), 40);
@@ -144,64 +143,6 @@ fn half_way() -> Net {
         net.run_for(ONE_WAY);
     }
     net
-}
-
-#[test]
-fn a_node_that_loses_its_source_half_way_is_not_ready() {
-    let mut net = half_way();
-    net.nodes[0].tamper = Box::new(|_| None);
-    net.run_for(seconds(30));
-    let Node { blocks, chain, .. } = &net.nodes[1];
-    assert!(blocks.awaits_start_until(chain, net.now).is_some());
-}
-
-#[test]
-fn a_peer_that_is_stuck_at_the_same_block_is_a_witness_only_once_it_has_caught_up() {
-    for height in [0, 100] {
-        let mut net = Net::new(3);
-        (0..300).for_each(|_| _ = net.mine(&[0], Vec::new()));
-        net.link(1, 0);
-        net.link(2, 1);
-        let best_header = |Node { chain, .. }: &Node| chain.tree()[chain.best_header()].height();
-        while net.height(1) < height || best_header(&net.nodes[1]) == 0 {
-            net.run_for(ONE_WAY / 4);
-        }
-        net.cut(0);
-        net.run_for(seconds(5));
-        let is_waiting = |net: &Net| {
-            let Node { blocks, chain, .. } = &net.nodes[1];
-            blocks.awaits_start_until(chain, net.now).is_some()
-        };
-        assert!(net.height(2) == net.height(1) && is_waiting(&net), "at {}", net.height(1));
-
-        net.drive(2, Blocks::announce_caught_up);
-        net.run_for(seconds(1));
-        assert!(!is_waiting(&net));
-    }
-}
-
-#[test]
-fn a_node_whose_only_peer_leaves_before_sending_anything_waits_for_another() {
-    for behind in [1, 5] {
-        let mut net = Net::new(3);
-        (0..behind).for_each(|_| _ = net.mine(&[0, 2], Vec::new()));
-        net.link(1, 0);
-        while !net.nodes[1].blocks.has_heard() {
-            net.run_for(ONE_WAY / 4);
-        }
-        let link = *net.nodes[1].blocks.neighbours.keys().next().unwrap();
-        net.drive(1, |blocks, context| blocks.handle_peer_down(link, context));
-        let is_waiting = |net: &Net| {
-            let Node { blocks, chain, .. } = &net.nodes[1];
-            blocks.awaits_start_until(chain, net.now).is_some()
-        };
-        net.run_for(seconds(5));
-        assert!(net.height(1) == 0 && is_waiting(&net));
-
-        net.link(1, 2);
-        net.run_for(seconds(2));
-        assert!(net.height(1) == behind && !is_waiting(&net));
-    }
 }
 
 #[test]

@@ -474,6 +474,15 @@ impl Tracker {
         if self.has_queue(slot) { 0 } else { self.peers[slot].window.room_bytes() }
     }
 
+    /// What a peer owes, and what is queued for it at `least` or more.
+    pub(super) fn wants(
+        &self,
+        slot: PeerSlot,
+        least: Magnitude,
+    ) -> impl Iterator<Item = &WantedOffer> {
+        self.peers[slot].window.owed().chain(self.peers[slot].queue.at_least(least))
+    }
+
     pub(super) fn is_overfull(&self, slot: PeerSlot) -> bool {
         self.peers[slot].window.is_overfull()
     }

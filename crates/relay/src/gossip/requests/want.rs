@@ -116,6 +116,11 @@ impl Queue {
         self.len() == 0
     }
 
+    /// Those with a feerate of `least` or more.
+    pub(super) fn at_least(&self, least: Magnitude) -> impl Iterator<Item = &WantedOffer> {
+        self.kinds[0].by_feerate.range(least..).flat_map(|(_, wants)| wants)
+    }
+
     /// Whether something of the same kind is better.
     pub(super) fn outranks(&self, want: &WantedOffer) -> bool {
         let best = self.kinds[want.kind()].by_feerate.last_key_value();

@@ -1,0 +1,203 @@
+//! Whether the node may answer, climb ladders and sign blocks.
+//!
+//! A start ends only on `evidence`, or on an operator's order. Timers limit how long better evidence is
+//! waited for, and they end the doubt after a pause: that leaves the node no worse than one that is cut
+//! off. While it lacks evidence or blocks, it is `seeking` them beyond the peers that it has.
+
+mod evidence;
+mod seeking;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::Duration;
+
+use ferro_chain::ChainView;
+use ferro_relay::blocks::FAR_BEHIND;
+use ferro_relay::courier::BuildersTip;
+use ferro_relay::{Clock, LinkId, Moment, NodeId};
+
+use crate::Node;
+use seeking::Seeking;
+
+/// A node whose timer comes this late has been paused.
+pub(crate) const PAUSE: Duration = Duration::from_secs(1);
+/// An idle builder runs this often, or it could not tell a short pause from its own sleep.
+const PULSE: Duration = Duration::from_millis(250);
+/// A rush of blocks that is over sooner than this does not make a node unready.
+const LAG: Duration = Duration::from_secs(1);
+/// A start that takes longer than this does not keep the saved packages from the builders.
+const SLOW_START: Duration = Duration::from_secs(1);
+/// How often a node in doubt looks at its links again.
+const LOOK: Duration = Duration::from_millis(50);
+
+/// Why a node does not answer about the chain and the pool.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unready {
+    /// No peer whose word counts has vouched for its tip since it started.
+    Starting,
+    /// The same at a builder, which has also not seen the tip of this node on its roll.
+    Missing(NodeId),
+    /// It has just started, and knows of blocks that it lacks.
+    Lacking,
+    /// It was paused, and its peers have yet to answer.
+    Woken,
+    /// It is several blocks behind.
+    Behind,
+    /// Its tip is on the way from one branch to another.
+    Reorganizing,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Doubt {
+    Starting,
+    Woken(Moment),
+}
+
+pub(crate) struct Readiness {
+    doubt: Option<Doubt>,
+    began_at: Moment,
+    /// When there first was evidence against that doubt.
+    evidence_since: Moment,
+    /// One on the roll whose tip has not been seen.
+    missing: Option<NodeId>,
+    is_behind: bool,
+    /// Since when several blocks have waited to be validated, or for the disk.
+    lags_since: Moment,
+    /// The courier's links, with the tip that each builder last named. A builder names none until it is ready.
+    pub(crate) builders_tips: BTreeMap<LinkId, Option<BuildersTip>>,
+    seeking: Seeking,
+}
+
+impl Readiness {
+    pub(crate) fn new(seed: u64, now: Moment) -> Self {
+        Self {
+            doubt: Some(Doubt::Starting),
+            began_at: now,
+            evidence_since: Moment::NEVER,
+            missing: None,
+            is_behind: false,
+            lags_since: Moment::NEVER,
+            builders_tips: BTreeMap::new(),
+            seeking: Seeking::new(seed, now),
+        }
+    }
+}
+
+impl Node {
+    /// Whether the node may answer about the chain and the pool, climb ladders and sign blocks.
+    pub fn is_ready(&self) -> bool {
+        self.why_not_ready().is_none()
+    }
+
+    /// Whether it has ever been ready.
+    pub fn has_started(&self) -> bool {
+        self.readiness.doubt != Some(Doubt::Starting)
+    }
+
+    /// Whether it gossips, and takes couriers' parcels. That does no harm on a tip which may be old.
+    pub(crate) fn is_relaying(&self) -> bool {
+        self.has_started() && !self.chain.is_between_tips()
+    }
+
+    /// What the node is waiting for, if it is not ready.
+    pub fn why_not_ready(&self) -> Option<Unready> {
+        let (tree, state) = (self.chain.tree(), &self.readiness);
+        let tip = tree[self.chain.tip_id()].height();
+        match state.doubt {
+            Some(Doubt::Starting) if tree[self.chain.best_header()].height() > tip => {
+                Some(Unready::Lacking)
+            }
+            Some(Doubt::Starting) => {
+                Some(state.missing.map_or(Unready::Starting, Unready::Missing))
+            }
+            Some(Doubt::Woken(_)) => Some(Unready::Woken),
+            None if self.chain.is_between_tips() => Some(Unready::Reorganizing),
+            None => state.is_behind.then_some(Unready::Behind),
+        }
+    }
+
+    /// Whether the node has been paused since its last input. If so, give it one before reading from it.
+    pub fn was_paused(&self, clock: Clock) -> bool {
+        let (last, now) = (self.clock, clock.now);
+        // The monotonic clock stands still while a machine is suspended.
+        let on_the_wall = Duration::from_millis(clock.unix_ms.saturating_sub(last.unix_ms));
+        on_the_wall > (now - last.now) + PAUSE
+            || now - last.now > PAUSE && now - self.poll_timeout() > PAUSE - PULSE
+    }
+
+    pub(crate) fn poll_pulse_timeout(&self) -> Moment {
+        if self.is_builder() { self.clock.now + PULSE } else { Moment::NEVER }
+    }
+
+    pub(crate) fn handle_pause(&mut self) {
+        let now = self.clock.now;
+        self.in_touch_from = now + 2 * PAUSE;
+        self.orders.handle_pause();
+        self.note_absence();
+        let others = self.chain.params().builders.len() - usize::from(self.is_builder());
+        if self.has_started() && others > 0 && !self.peers.roll().is_empty() {
+            self.readiness.doubt = Some(Doubt::Woken(now));
+            self.readiness.evidence_since = Moment::NEVER;
+            self.peers.ping_all(&mut self.outbox, now);
+        }
+        // Peers must hear that our word is void before we answer their pings.
+        self.drive_blocks(ferro_relay::blocks::Blocks::advance);
+    }
+
+    pub(crate) fn is_slow_to_start(&self) -> bool {
+        !self.has_started() && self.clock.now >= self.readiness.began_at + SLOW_START
+    }
+
+    /// The operator says that the chain as it stands here is all that there is.
+    pub(crate) fn assume_ready(&mut self) {
+        if self.readiness.doubt.take().is_some() {
+            tracing::warn!(height = self.chain.tip().height, "ready by the operator's order");
+        }
+        self.follow();
+    }
+
+    /// Brings readiness up to date, and says when to look again.
+    pub(crate) fn review_readiness(&mut self) -> Moment {
+        let (now, tip, best) = (self.clock.now, self.chain.tip().height, self.best_height());
+        if self.readiness.doubt.is_some_and(|doubt| self.is_dispelled(doubt)) {
+            if !self.has_started() {
+                tracing::info!(height = tip, "caught up with the chain");
+            }
+            self.readiness.doubt = None;
+        }
+        let state = &mut self.readiness;
+        let lags = self.chain.held_back_from().unwrap_or(best) >= tip + FAR_BEHIND;
+        state.lags_since = if lags { state.lags_since.min(now) } else { Moment::NEVER };
+        state.is_behind = now >= state.lags_since + LAG
+            || self.blocks.is_fetching_far_chain(LAG, now)
+            || state.is_behind && best > tip;
+        let seeks_at = self.seek();
+        if self.is_ready() && !lags { seeks_at } else { now + LOOK }
+    }
+
+    fn best_height(&self) -> u32 {
+        self.chain.tree()[self.chain.best_block()].height()
+    }
+}
+
+impl fmt::Display for Unready {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let gone = "is gone for good, call assumeready on the builder with the highest tip";
+        match self {
+            Self::Starting => f.write_str(
+                "it is starting, and waits for a ready builder or peer to confirm its tip",
+            ),
+            Self::Missing(id) => write!(
+                f,
+                "it is starting, and has heard neither from a ready peer nor from {id}. If that node {gone}"
+            ),
+            Self::Lacking => write!(
+                f,
+                "it is starting, and lacks blocks whose headers it has. If every copy of them {gone}"
+            ),
+            Self::Woken => f.write_str("it was paused, and is asking its peers for their tips"),
+            Self::Behind => f.write_str("it is several blocks behind"),
+            Self::Reorganizing => f.write_str("it is in the middle of a deep reorganization"),
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! Turning to other nodes while nothing comes of the links that there are.
+
+use std::time::Duration;
+
+use ferro_relay::Moment;
+use ferro_relay::blocks::Standing;
+use ferro_relay::peers::Trust;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::evidence::Word;
+use crate::Node;
+
+/// How long a start takes before others are dialled, and the pause between one and the next. That doubles
+/// up to a limit, since a whole network may be waiting for the same builders.
+const FIRST_GAP: Duration = Duration::from_secs(1);
+const LONGEST_GAP: Duration = Duration::from_secs(30);
+/// A block that most builders have, and that no peer has shown after this long, is not coming by gossip.
+const SPREADING: Duration = Duration::from_secs(10);
+/// Nor is one after this many more block intervals, whatever the builders say.
+const OVERDUE_INTERVALS: u32 = 3;
+/// A builder keeps the links of its roll call this long after its start, so that they can have its word.
+const ROLL_CALL_LINGERS: Duration = Duration::from_secs(3);
+
+pub(super) struct Seeking {
+    /// The height of the best block, and when that last changed or the node started.
+    height: u32,
+    moved_at: Moment,
+    /// Since when most builders have been ahead of it.
+    outrun_since: Moment,
+    gap: Duration,
+    next_at: Moment,
+    roll_call_ends_at: Moment,
+    rng: ChaCha8Rng,
+}
+
+impl Seeking {
+    pub(super) fn new(seed: u64, now: Moment) -> Self {
+        Self {
+            height: 0,
+            moved_at: now,
+            outrun_since: Moment::NEVER,
+            gap: FIRST_GAP,
+            next_at: now,
+            roll_call_ends_at: Moment::NEVER,
+            rng: ChaCha8Rng::seed_from_u64(seed),
+        }
+    }
+}
+
+impl Node {
+    /// Dials one more source if that is due, and says when to look again.
+    pub(super) fn seek(&mut self) -> Moment {
+        let (now, is_starting) = (self.clock.now, !self.has_started());
+        let needed_at = self.source_needed_at();
+        let state = &mut self.readiness.seeking;
+        if now < needed_at {
+            (state.gap, state.next_at) = (FIRST_GAP, now);
+            self.peers.stop_seeking();
+        } else if now >= state.next_at {
+            state.next_at = now + state.gap.mul_f32(state.rng.random_range(1.0..2.0));
+            state.gap = LONGEST_GAP.min(2 * state.gap);
+            match is_starting && self.orders.can_sign() {
+                true => self.peers.call_the_roll(),
+                false => self.peers.seek_a_source(),
+            }
+        }
+        if is_starting {
+            state.roll_call_ends_at = now + ROLL_CALL_LINGERS;
+        } else if state.roll_call_ends_at <= now {
+            state.roll_call_ends_at = Moment::NEVER;
+            self.peers.end_roll_call(&mut self.outbox);
+        }
+        needed_at.max(state.next_at).min(state.roll_call_ends_at)
+    }
+
+    /// When the present peers will have had their chance, if nothing changes.
+    fn source_needed_at(&mut self) -> Moment {
+        let (now, height) = (self.clock.now, self.best_height());
+        let saying = |standing| self.builders_words().filter(|it| it.says(standing)).count();
+        let is_outrun = saying(Standing::Ahead) > saying(Standing::Had);
+        let (is_lacking, is_starting) = (self.lacks_blocks(), !self.has_started());
+
+        let state = &mut self.readiness.seeking;
+        if std::mem::replace(&mut state.height, height) != height {
+            (state.moved_at, state.outrun_since) = (now, Moment::NEVER);
+        }
+        state.outrun_since = if is_outrun { state.outrun_since.min(now) } else { Moment::NEVER };
+        let interval = Duration::from_secs(self.chain.params().block_interval_s.into());
+        let overdue_at = match interval.is_zero() {
+            true => Moment::NEVER,
+            false => state.moved_at + OVERDUE_INTERVALS * interval,
+        };
+        if !self.chain.has_room() {
+            Moment::NEVER
+        } else if is_lacking {
+            self.blocks.needs_another_source_at()
+        } else if is_starting {
+            state.moved_at + FIRST_GAP
+        } else {
+            state.outrun_since.min(overdue_at) + SPREADING
+        }
+    }
+
+    /// Whether a peer has shown blocks that we lack. Any stranger can repeat the header of a lost block,
+    /// so that counts only while no other peer vouches for our tip.
+    fn lacks_blocks(&self) -> bool {
+        let is_ahead = |it: &Word| it.standing == Standing::Ahead;
+        let words = || self.peers_words(None);
+        self.chain.tree()[self.chain.best_header()].height() > self.best_height()
+            && words().any(|it| is_ahead(&it))
+            && (words().any(|it| is_ahead(&it) && it.trust > Trust::Stranger)
+                || !words().any(|it| it.says(Standing::Had)))
+    }
+}

@@ -1,0 +1,142 @@
+//! A node gets its blocks from whoever has them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ferro_chain::{ChainView, Outline};
+use ferro_node::{Call, Settings};
+use ferro_relay::blocks::{BlockRequest, BlockResponse};
+
+use super::{chain_of, layout, publish};
+use crate::rig::{Rig, contact};
+
+/// Host 1 keeps two blocks, and is all that host 2 starts from.
+fn behind_a_pruned_relay() -> Vec<Settings> {
+    let mut settings = layout(1, 2, &[(1, 0)]);
+    settings[1].chain.keep_bytes = Some(1);
+    (settings[2].peers.outbound, settings[2].peers.bootstrap) = (1, vec![contact(1)]);
+    settings[2].courier.enabled = false;
+    settings
+}
+
+#[test]
+fn a_stranger_that_claims_every_block_keeps_no_node_from_the_builders() {
+    let mut rig = chain_of(behind_a_pruned_relay(), 40);
+    let chain = rig.node(0).chain();
+    let headers: Vec<_> =
+        (1..=40).map(|it| chain.tree()[chain.active_at(it).unwrap()].header().clone()).collect();
+    rig.restart_emptied(2);
+    rig.show(2, headers);
+    assert!(rig.happens(30, |rig| {
+        rig.serve(|_| Some(BlockResponse::Unavailable));
+        rig.height(2) == 40
+    }));
+}
+
+#[test]
+fn a_neighbour_that_prunes_what_it_announced_strands_nobody() {
+    let mut rig = chain_of(behind_a_pruned_relay(), 1);
+    rig.hosts[2].is_paused = true;
+    rig.hosts[1].is_paused = true;
+    rig.mine(0, 10);
+    rig.hosts[1].is_paused = false;
+    assert!(rig.happens(1, |rig| rig.node(1).chain().pruned_height() > 5));
+    rig.hosts[2].is_paused = false;
+    assert!(rig.happens(10, |rig| rig.height(2) == 11));
+}
+
+#[test]
+fn a_relay_with_no_outbound_slots_dials_no_builder() {
+    let mut settings = layout(1, 2, &[(1, 0), (2, 1)]);
+    settings[1].chain.keep_bytes = Some(1);
+    settings[2].courier.enabled = false;
+    let mut rig = chain_of(settings, 1);
+    rig.kill(2, 0);
+    rig.mine(0, 10);
+    rig.run_s(5);
+    let greeted = rig.node(0).peers().stats().greeted;
+    rig.start(2);
+    rig.run_s(30);
+    assert_eq!(rig.node(0).peers().stats().greeted, greeted);
+}
+
+#[test]
+fn an_island_rejoins_when_the_builders_move_on_or_its_tip_is_overdue() {
+    for interval_s in [0, 10] {
+        // Three relays fill their slots with each other, and cannot learn the builder's address from them.
+        let mut settings = super::scheduled(layout(1, 3, &[]), interval_s);
+        for (host, it) in settings.iter_mut().enumerate().skip(1) {
+            (it.peers.outbound, it.peers.bootstrap) = (1, vec![contact(host % 3 + 1)]);
+            it.courier.enabled = interval_s == 0;
+        }
+        let mut rig = Rig::new(settings, 1);
+        (1..=3).for_each(|host| _ = rig.ask(host, Call::AssumeReady));
+        rig.run_s(5);
+        rig.mine(0, 1);
+        rig.run_s(2);
+        assert_eq!(rig.height(1), 0);
+        assert!(rig.happens(60, |rig| (1..=3).all(|host| rig.height(host) == rig.height(0))));
+    }
+}
+
+#[test]
+fn silent_strangers_do_not_keep_a_builder_from_a_fellow_builders_block() {
+    let mut settings = layout(2, 0, &[]);
+    settings.iter_mut().for_each(|it| publish(it, &[1]));
+    let mut rig = chain_of(settings, 0);
+    rig.kill(0, 0);
+    let strangers: Vec<_> = (0..10).map(|_| rig.show(1, [])).collect();
+    rig.run_s(0);
+    rig.start(0);
+    rig.first_answer(0, 3);
+    rig.delay = Duration::from_millis(100);
+    rig.mine(0, 1);
+    let chain = rig.node(0).chain();
+    let tip = super::tip(chain.tree()[chain.tip_id()].header());
+    strangers.into_iter().for_each(|link| _ = rig.say_on(1, link, tip.clone()));
+    assert!(rig.happens(3, |rig| {
+        rig.serve(|_| None);
+        rig.height(1) == 1
+    }));
+}
+
+#[test]
+fn a_lost_branch_does_not_make_a_pruned_relay_start_over_again() {
+    let mut settings = layout(1, 1, &[(1, 0)]);
+    settings[1].chain.keep_bytes = Some(1);
+    let mut rig = chain_of(settings, 0);
+    let lost = rig.branch(0, rig.node(0).chain().tip(), 5, &[]);
+    rig.mine(0, 30);
+    rig.delay = Duration::from_millis(150);
+    rig.restart_emptied(1);
+    // The first time, it has pruned the lost branch before it hears of a higher one.
+    for is_first in [true, false] {
+        rig.show(1, lost.iter().map(|it| it.header().clone()));
+        let starts_over = rig.happens(20, |rig| {
+            rig.serve(|request| {
+                let block = lost.iter().find(|it| request == BlockRequest::Outline(it.hash()))?;
+                Some(BlockResponse::Outline(block.outline().clone()))
+            });
+            rig.hosts[1].wants_restart
+        });
+        assert_eq!(starts_over, is_first);
+        starts_over.then(|| rig.restart(1));
+    }
+    assert_eq!(rig.height(1), 30);
+}
+
+#[test]
+fn a_block_keeps_the_signature_that_was_checked() {
+    let mut rig = chain_of(layout(1, 0, &[]), 0);
+    let block = &rig.branch(0, rig.node(0).chain().tip(), 1, &[])[0];
+    let mut bytes = block.outline().encode();
+    bytes[80..146].fill(0xff);
+    let forged = Arc::new(Outline::decode(&bytes).unwrap());
+    rig.show(0, [block.header().clone()]);
+    assert!(rig.happens(5, |rig| {
+        rig.serve(|_| Some(BlockResponse::Outline(forged.clone())));
+        rig.height(0) == 1
+    }));
+    let chain = rig.node(0).chain();
+    assert_eq!(chain.reader(chain.tip_id()).unwrap().outline().unwrap().header(), block.header());
+}

@@ -1,0 +1,74 @@
+//! A node that has started, and then misses blocks.
+
+use std::time::Duration;
+
+use ferro_chain::ChainView;
+use ferro_node::{Call, Input};
+
+use super::{chain_of, generate, layout};
+
+#[test]
+fn a_woken_node_neither_answers_nor_builds_before_it_has_caught_up() {
+    for (host, pause_s) in [(1, 2), (1, 20), (2, 2), (2, 20)] {
+        let mut rig = chain_of(layout(2, 1, &[(2, 0)]), 1);
+        rig.delay = Duration::from_millis(100);
+        rig.hosts[host].is_paused = true;
+        rig.mine(0, 30);
+        rig.run_s(pause_s);
+        rig.hosts[host].is_paused = false;
+        let order = rig.call(host, if host == 1 { generate(Some(Vec::new())) } else { active() });
+        assert_eq!(rig.first_answer(host, 10), Some(31), "{host} {pause_s}");
+        if host == 1 {
+            let block = rig.block_for(order, 10).unwrap();
+            assert_eq!(rig.node(0).chain().hash_at(31), Some(block.header().parent()));
+        }
+    }
+}
+
+fn active() -> Call {
+    Call::SetNetworkActive(true)
+}
+
+#[test]
+fn a_suspension_that_only_the_wall_clock_shows_is_a_pause() {
+    let mut rig = chain_of(layout(2, 0, &[]), 1);
+    let mut clock = rig.clock();
+    clock.unix_ms += 10_000;
+    rig.node_mut(1).handle(clock, Input::Timer);
+    assert!(!rig.node(1).is_ready());
+}
+
+#[test]
+fn a_woken_node_that_reaches_nobody_counts_as_cut_off() {
+    for (is_dead, seconds) in [(true, 3), (false, 11)] {
+        let mut rig = chain_of(layout(1, 2, &[(1, 0)]), 1);
+        rig.hosts[1].is_paused = true;
+        rig.hosts[0].is_paused = !is_dead;
+        is_dead.then(|| rig.kill(0, 0));
+        rig.run_s(3);
+        rig.hosts[1].is_paused = false;
+        rig.ask(1, active());
+        assert_eq!(rig.first_answer(1, seconds), Some(1));
+    }
+}
+
+#[test]
+fn a_node_does_not_answer_while_it_fetches_a_long_chain() {
+    let mut rig = chain_of(layout(1, 1, &[(1, 0)]), 1);
+    rig.ask(1, Call::SetNetworkActive(false));
+    rig.mine(0, 600);
+    rig.delay = Duration::from_millis(150);
+    rig.ask(1, active());
+    assert!(rig.happens(30, |rig| rig.height(1) > 200));
+    assert_eq!(rig.first_answer(1, 30), Some(601));
+}
+
+#[test]
+#[should_panic(expected = "known bug cut-off-node-answers-from-its-old-tip")]
+fn a_node_that_is_cut_off_gives_no_stale_answer() {
+    let mut rig = chain_of(layout(1, 1, &[(1, 0)]), 1);
+    rig.ask(1, Call::SetNetworkActive(false));
+    rig.mine(0, 5);
+    rig.run_s(60);
+    assert!(!rig.node(1).is_ready(), "known bug cut-off-node-answers-from-its-old-tip");
+}

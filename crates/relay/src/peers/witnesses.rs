@@ -1,0 +1,129 @@
+//! Whose word about the chain counts, and reaching them when it is lacking.
+
+use rand::seq::IndexedRandom;
+
+use super::backoff::Retry;
+use super::link::{Role, Stage};
+use super::{GoodbyeReason, MAX_GOSSIP_LINKS, Peers};
+use crate::{Contact, Direction, LinkId, Moment, NodeId, Outbox, Peer, Purpose};
+
+/// Who picked a peer. It goes by identity: two nodes share one link, and which of them dialled is a race.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Trust {
+    /// It picked us.
+    Stranger,
+    /// We did, in this run or the last, from a book that anybody can get into.
+    Chosen,
+    /// The operator did: it is a builder, an `addnode` or a `bootstrap` node.
+    Named,
+}
+
+impl Peers {
+    /// How far this peer's word about the chain goes.
+    pub fn trust(&self, peer: &Peer) -> Trust {
+        let is_anchor = || self.dialer.anchors.iter().any(|it| it.id == peer.id);
+        if peer.is_builder || self.named().any(|it| it.id == peer.id) {
+            Trust::Named
+        } else if peer.direction == Direction::Outbound || is_anchor() {
+            Trust::Chosen
+        } else {
+            Trust::Stranger
+        }
+    }
+
+    /// Those whose tips a builder must see before it starts a network in which nobody is ready: the
+    /// fellow builders that it can dial or be dialled by, and the named nodes. Failing both, the peers
+    /// of its last run. A node whose roll is empty has nobody to ask.
+    pub fn roll(&self) -> Vec<NodeId> {
+        let (me, network) = (&self.me, &self.me.network);
+        let is_published = |id| network.published.iter().any(|it| it.id == id);
+        let in_reach = |id: &NodeId| is_published(*id) || is_published(me.id);
+        let fellows = network.builders.iter().copied().filter(|id| me.is_fellow_builder(*id));
+        let mut roll: Vec<_> = fellows.filter(in_reach).collect();
+        roll.extend(self.named().map(|it| it.id));
+        if roll.is_empty() {
+            roll.extend(self.dialer.anchors.iter().map(|it| it.id));
+        }
+        roll.sort_unstable();
+        roll.dedup();
+        roll
+    }
+
+    /// Whether a dial of ours for this purpose has yet to be answered.
+    pub fn is_dialling(&self, purpose: Purpose) -> bool {
+        match purpose {
+            Purpose::Gossip => self.links.gossip().any(|it| it.stage != Stage::Up),
+            Purpose::Courier => self.links.with_role(Role::Courier).any(|it| it.stage != Stage::Up),
+        }
+    }
+
+    /// Pings every gossip peer. A tip that it sent before its answer arrives before that.
+    pub fn ping_all(&mut self, out: &mut Outbox, now: Moment) {
+        let up = self.links.gossip().filter(|link| link.stage == Stage::Up);
+        for id in up.map(|link| link.info.peer.link).collect::<Vec<_>>() {
+            if let Some(link) = self.links.link_mut(id) {
+                out.send(id, link.ping(now, &mut self.rng));
+            }
+        }
+    }
+
+    /// Whether a peer has answered a ping that was sent at `since` or later.
+    pub fn has_answered_since(&self, link: LinkId, since: Moment) -> bool {
+        self.links.link(link).and_then(|link| link.answered_ping).is_some_and(|at| at >= since)
+    }
+
+    /// Offers an outbound slot to a builder or a bootstrap node that is not linked, and to another
+    /// each time. Builders keep every block, and either kind leads out of an island.
+    pub fn seek_a_source(&mut self) {
+        self.stop_seeking();
+        let is_free = |it: &&Contact| {
+            it.id != self.me.id
+                && !self.is_persistent(it.id)
+                && !self.dialer.has_lost(it.id)
+                && self.links.gossip_with(it.id).is_none()
+        };
+        let known = self.me.network.published.iter().chain(&self.settings.bootstrap);
+        let free: Vec<Contact> = known.filter(is_free).copied().collect();
+        let source = free.choose(&mut self.rng).copied();
+        if let Some(source) = source.filter(|_| self.settings.outbound > 0) {
+            self.dialer.seek(source);
+        }
+    }
+
+    /// Stops redialling the last of those. If it has a slot, it keeps it.
+    pub fn stop_seeking(&mut self) {
+        if let Some(source) = self.dialer.sought.take() {
+            self.dialer.give_up(source);
+        }
+    }
+
+    /// Keeps links, beyond the slots, to those on the [roll](Self::roll) that have none.
+    pub fn call_the_roll(&mut self) {
+        let roll = self.roll();
+        for contact in self.named().chain(self.dialer.anchors.clone()).collect::<Vec<_>>() {
+            if roll.contains(&contact.id)
+                && !self.is_persistent(contact.id)
+                && self.links.gossip_with(contact.id).is_none()
+                && self.reserved_links() < MAX_GOSSIP_LINKS
+            {
+                self.dialer.give_up(contact.id);
+                self.dialer.roll_call.push(Retry::new(contact));
+                self.dialer.next_look = Moment::START;
+            }
+        }
+    }
+
+    /// Closes those links.
+    pub fn end_roll_call(&mut self, out: &mut Outbox) {
+        for Retry { contact, .. } in std::mem::take(&mut self.dialer.roll_call) {
+            let link = self.links.gossip_with(contact.id).filter(|it| it.role == Role::Persistent);
+            if let Some(link) = link.filter(|_| !self.is_persistent(contact.id)) {
+                self.dismiss(out, link.info.peer.link, GoodbyeReason::Busy);
+            }
+        }
+    }
+
+    fn named(&self) -> impl Iterator<Item = Contact> {
+        self.added().chain(self.settings.bootstrap.iter().copied()).filter(|it| it.id != self.me.id)
+    }
+}

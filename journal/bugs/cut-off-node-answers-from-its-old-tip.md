@@ -1,0 +1,19 @@
+# cut-off-node-answers-from-its-old-tip
+
+- **State:** open
+- **Rank:** 3
+- **Kind:** wrong answer
+- **Cases:** none
+- **Tests:** `a_node_that_is_cut_off_gives_no_stale_answer`
+
+## Known issue
+
+A running node that is cut off, or that wakes and reaches nobody for 10 s, goes on answering from the tip that it has, and may save a package whose coin has since been spent. `/health` says that it has no peers, or that its tip is stale. Choose nodes by their health, or use a gateway.
+
+## Cause
+
+It cannot tell that from a network in which no block has been made. The specification requires each side of a partition to go on saving packages and making blocks.
+
+## Tried
+
+Staying unready after a pause until a ready peer answered. A cut-off relay then refused every rescue after a stall of 3 s, and a paused network with one dead builder never came back.
