@@ -5,12 +5,16 @@ use ferro_relay::courier::{ArrivalFeed, Courier, CourierMessage, Endpoint, Endpo
 use ferro_relay::{Direction, Moment, Peer};
 
 use crate::Node;
-use crate::fallback::CourierFallback;
 
 impl Node {
     /// The courier, for its totals.
     pub fn courier(&self) -> &Courier {
         &self.courier
+    }
+
+    /// How many of the courier's best `count` parcels are held by fewer than half of the builders.
+    pub fn poorly_held(&self, count: usize) -> usize {
+        self.courier.poorly_held(count, self.clock.now)
     }
 
     /// The endpoint, for its totals. Only a builder's is ever used.
@@ -20,9 +24,13 @@ impl Node {
 
     pub(crate) fn handle_courier_up(&mut self, peer: &Peer) {
         self.courier.handle_peer_up(peer.link, &mut self.outbox, self.clock.now);
-        if peer.direction == Direction::Outbound && !self.is_builder() {
+        if peer.direction == Direction::Inbound {
+            self.endpoint.handle_peer_up(peer, &mut self.outbox);
+        } else {
             self.outbox.send(peer.link, CourierMessage::WantPrices);
-            self.readiness.builders_tips.insert(peer.link, None);
+            if !self.is_builder() {
+                self.readiness.builders_tips.insert(peer.link, None);
+            }
         }
     }
 
@@ -39,7 +47,7 @@ impl Node {
                 // Sending a byte takes about as long as one of the intake's operations.
                 let mut ops = 0;
                 if *is_wanted {
-                    ops = arrival_feed.subscribe(link, &mut self.outbox) as u64;
+                    ops = arrival_feed.subscribe(peer, &mut self.outbox) as u64;
                 } else {
                     arrival_feed.unsubscribe(link);
                 }
@@ -49,7 +57,7 @@ impl Node {
                 return self
                     .drive_endpoint(|endpoint, cx| endpoint.handle_message(link, message, cx));
             }
-            (Direction::Outbound, CourierMessage::Prices(report)) => {
+            (Direction::Outbound, CourierMessage::Prices(report)) if !self.is_builder() => {
                 self.going.handle_report(peer.id, link, *report);
                 // A tip comes before the first report, unless the builder is too old to name it.
                 if self.readiness.builders_tips.get(&link) == Some(&None) {
@@ -60,16 +68,18 @@ impl Node {
                 self.readiness.builders_tips.entry(link).and_modify(|it| *it = Some(*tip));
                 self.follow();
             }
-            (Direction::Outbound, CourierMessage::Arrivals(arrivals)) => {
-                return self.fallback.handle_arrivals(link, arrivals, self.clock.now);
+            (Direction::Outbound, CourierMessage::Summary(summary)) => {
+                return self.monitor.handle_summary(link, summary.clone(), self.clock.now);
+            }
+            (Direction::Outbound, CourierMessage::Arrivals(_)) => {
+                return self.monitor.handle_end(link, self.clock.now);
             }
             (Direction::Outbound, _) => {}
         }
-        let news = self.courier.handle_message(link, message, &mut self.outbox, self.clock.now);
-        if let Some(news) = news.filter(|news| !CourierFallback::owns(news.id))
-            && (news.refusal.is_some() || !self.held_news.contains_key(&news.id))
-        {
-            self.held_news.insert(news.id, news);
+        for news in self.courier.handle_message(link, message, &mut self.outbox, self.clock.now) {
+            if news.refusal.is_some() || !self.held_news.contains_key(&news.id) {
+                self.held_news.insert(news.id, news);
+            }
         }
     }
 
@@ -78,7 +88,7 @@ impl Node {
         while self.tends_records()
             && let Some((_, news)) = self.held_news.pop_first()
         {
-            let receipts = self.courier.receipts(news.id);
+            let receipts = self.courier.receipts(news.id, self.clock.now);
             let builder_count = self.peers.membership().network.builders.len();
             self.drive_saved(|saved, cx| saved.handle_news(news, &receipts, builder_count, cx));
         }
@@ -89,7 +99,7 @@ impl Node {
             if self.is_ready() { self.reporter.poll_timeout(&self.pool) } else { Moment::NEVER };
         let arrivals_at =
             self.arrival_feed.as_ref().map_or(Moment::NEVER, ArrivalFeed::poll_timeout);
-        let sending_at = self.courier.poll_timeout().min(self.fallback.poll_timeout());
+        let sending_at = self.courier.poll_timeout().min(self.monitor.poll_timeout());
         sending_at.min(self.endpoint.poll_timeout()).min(reports_at).min(arrivals_at)
     }
 

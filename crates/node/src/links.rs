@@ -114,6 +114,7 @@ impl Node {
         } else {
             self.courier.handle_peer_down(peer.link, self.clock.now);
             self.readiness.builders_tips.remove(&peer.link);
+            self.monitor.handle_end(peer.link, self.clock.now);
             self.endpoint.handle_peer_down(peer.link);
             self.reporter.handle_peer_down(peer.link);
             self.going.handle_link_down(peer.id, peer.link);

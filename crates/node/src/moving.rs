@@ -87,6 +87,9 @@ impl Node {
         self.drive_saved(|saved, cx| {
             saved.handle_tip_change(undone(change), joined, cx);
         });
+        if is_reorganization {
+            self.endpoint.handle_reorganization();
+        }
         self.intake.handle_tip_change();
         self.forks.handle_tip_change(is_reorganization);
         self.drive_gossip(|gossip, context| gossip.handle_tip_change(is_reorganization, context));

@@ -19,7 +19,6 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::building::Orders;
-use crate::fallback::CourierFallback;
 use crate::following::Following;
 use crate::fronting::Fronting;
 use crate::prices::GoingPrice;
@@ -59,7 +58,8 @@ pub struct Node {
     pub(crate) reporter: Reporter,
     /// Only a builder has one.
     pub(crate) arrival_feed: Option<ArrivalFeed>,
-    pub(crate) fallback: CourierFallback,
+    pub(crate) monitor: DeliveryMonitor,
+    pub(crate) fallback_payments: u64,
     pub(crate) going: GoingPrice,
     pub(crate) fronting: Fronting,
 }
@@ -122,7 +122,7 @@ impl Node {
             (if courier.enabled { builders.len() } else { 0 }, me.network.builders.len());
         let going =
             GoingPrice::new(pool.limits().min_relay_feerate(), reporters, chain.recent_prices());
-        let keeps_watch = courier.enabled && courier.when_gossip_fails && !orders.can_sign();
+        let keeps_watch = courier.enabled && courier.when_gossip_fails;
         let monitor = DeliveryMonitor::new(
             if keeps_watch { builders.len() } else { 0 },
             seeds.random(),
@@ -151,7 +151,8 @@ impl Node {
             intake: Intake::new(seeds.random(), clock.now),
             reporter: Reporter::default(),
             arrival_feed,
-            fallback: CourierFallback::new(monitor),
+            monitor,
+            fallback_payments: 0,
             going,
             readiness: Readiness::new(seeds.random(), clock.now),
             held_news: BTreeMap::new(),

@@ -73,10 +73,8 @@ impl Node {
             for change in batch {
                 self.gossip.handle_pool_change(change, self.clock.now);
                 self.intake.handle_pool_change(change);
-                if let (Some(arrival_feed), Change::Added { tx, .. }) =
-                    (&mut self.arrival_feed, change)
-                {
-                    arrival_feed.note(&tx.txid());
+                if let Some(arrival_feed) = &mut self.arrival_feed {
+                    arrival_feed.handle_pool_change(change);
                 }
                 self.endpoint.handle_pool_change(change);
                 self.saved.handle_pool_change(change, &self.pool, self.clock.now);

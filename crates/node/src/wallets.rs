@@ -86,7 +86,6 @@ impl Node {
     pub(crate) fn handle_request(&mut self, id: CallId, request: Request, sequence: Sequence) {
         self.courier.keep_warm(self.clock.now);
         if let Request::Submit(submission) = &request {
-            self.watch_payment(submission);
             self.gossip.note_own(&submission.txs, self.clock.now);
         }
         self.drive_saved(|saved, cx| saved.handle_request(id, request, sequence, cx));
@@ -120,23 +119,33 @@ impl Node {
         self.saved.drain_outputs(&mut self.outputs);
         while let Some(effect) = self.saved.poll_effect() {
             match effect {
-                Effect::Send(id, txs) => {
+                Effect::Send(id, contents) => {
                     if self.lacks_courier() {
-                        self.drive_gossip(|gossip, context| gossip.express(&txs, context));
+                        self.drive_gossip(|gossip, cx| gossip.express(&contents.txs, cx));
                     }
-                    self.courier.send(id, txs, &mut self.outbox, self.clock.now);
+                    self.courier.send(id, contents, &mut self.outbox, self.clock.now);
                 }
+                Effect::Watch { id, contents, is_new } => self.watch_payment(id, contents, is_new),
                 Effect::Push(txs) => {
                     self.drive_gossip(|gossip, context| gossip.express(&txs, context));
                 }
-                Effect::Resume(id, txs) => self.courier.resume(id, txs),
+                Effect::Resume(id, contents) => self.courier.resume(id, contents),
                 Effect::Retry(id) => self.courier.retry(id),
-                Effect::Forget(id) => self.courier.forget(id),
-                Effect::Confirmed(id) => self.courier.handle_confirmed(id, self.clock.now),
+                Effect::Forget(id) => {
+                    self.monitor.forget(id);
+                    self.courier.forget(id);
+                }
+                Effect::Confirmed(id) => {
+                    self.monitor.forget(id);
+                    self.courier.handle_confirmed(id, self.clock.now);
+                }
                 Effect::Remind(txs) => {
                     self.gossip.remind(txs.iter().filter_map(|tx| self.pool.key_of(&tx.txid())));
                 }
-                Effect::Audit => self.courier.handle_block(),
+                Effect::Audit => {
+                    self.monitor.handle_block(self.recent_block_price().into(), self.clock.now);
+                    self.courier.handle_block();
+                }
                 Effect::Reoffer(txs) => {
                     for key in txs.iter().filter_map(|tx| self.pool.key_of(&tx.txid())) {
                         self.gossip.reoffer(key, &self.pool, self.clock.now);
@@ -184,7 +193,7 @@ impl Node {
         let can_ask = self.courier.builder_count() > 0 || total == usize::from(self.is_builder());
         let asked = status.builders.asked && can_ask;
         let Receipts { mut holding, refusing } =
-            parcel.map(|id| self.courier.receipts(id)).unwrap_or_default();
+            parcel.map(|id| self.courier.receipts(id, self.clock.now)).unwrap_or_default();
         // A confirmed package is not asked after. Whoever is up has the block, or soon will.
         if asked && status.state == PackageState::Confirmed {
             holding = self.courier.links();

@@ -37,6 +37,8 @@ pub enum AddCause {
     Returned,
     /// It had been displaced, and its conflicts went.
     Restored,
+    /// It is a lighter witness that nothing paid for. See [`Options::swaps_unpaid`](crate::Options::swaps_unpaid).
+    Unpaid,
 }
 
 /// Why a transaction left the pool.

@@ -170,7 +170,7 @@ fn courier(page: &mut Page, node: &Node) {
         node.courier().builder_count() as f64);
     page.add("ferro_courier_poorly_held_packages",
         "Of the 1,024 best open packages, those that under half of those builders hold.",
-        node.courier().poorly_held(WATCHED_PACKAGES) as f64);
+        node.poorly_held(WATCHED_PACKAGES) as f64);
     page.add("ferro_courier_island_payments_total",
         "Payments sent by courier because gossip did not deliver them.", node.fallback_payments() as f64);
     page.add("ferro_courier_notices_total", "Receipts that a builder took back.",

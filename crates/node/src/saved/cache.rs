@@ -1,17 +1,20 @@
-//! The records whose transactions stay in memory, which are also those that the courier carries.
+//! The records whose transactions stay in memory, which are also those that are kept at the builders.
 //!
 //! A pooled record shares its transactions with the pool, so it is always here. Of the waiting ones
-//! only the best are. All others are read from the disk when their turn comes.
+//! only the best are, and a few others in turn. All others are read from the disk when their turn comes.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use ferro_chain::Tx;
 use ferro_chain::table::ShardedMap;
-use ferro_relay::courier::ParcelId;
+use ferro_relay::Moment;
+use ferro_relay::courier::{Contents, ParcelId, connected_parts};
 
 use super::catalog::{Catalog, Rank, RecordSlot, State};
+use super::context::Context;
 use super::record::Record;
+use super::visits::Visits;
 
 /// The memory for waiting records: about 15,000 commitments with their children. In tests it is so
 /// little that nearly all are read from the disk.
@@ -29,9 +32,11 @@ pub(crate) enum Effect {
     /// Push toward the builders this package, which beats the going price but is not pooled here.
     Push(Arc<[Tx]>),
     /// Send this package to the builders now, and keep it there.
-    Send(ParcelId, Arc<[Tx]>),
+    Send(ParcelId, Contents),
     /// Keep this package at the builders, who may have it already.
-    Resume(ParcelId, Arc<[Tx]>),
+    Resume(ParcelId, Contents),
+    /// The same for a payment, which is left to gossip for as long as that is seen to do.
+    Watch { id: ParcelId, contents: Contents, is_new: bool },
     /// Our pool has taken this package back, so the builders that refuse it may too.
     Retry(ParcelId),
     /// Stop looking after this package.
@@ -49,6 +54,8 @@ pub(super) struct Cache {
     pooled: BTreeSet<Rank>,
     waiting: BTreeSet<Rank>,
     waiting_bytes: usize,
+    /// While one of these waits, it is in neither order.
+    visits: Visits,
     departed: Vec<RecordSlot>,
     parcels_made: u64,
     effects: VecDeque<Effect>,
@@ -58,7 +65,7 @@ pub(super) struct Cache {
 struct Held {
     shown: Shown,
     parcel: Option<ParcelId>,
-    /// Its share of `waiting_bytes`, which is 0 while it is pooled.
+    /// Its share of `waiting_bytes`, which is 0 while it is pooled or visiting.
     bytes: u32,
 }
 
@@ -70,6 +77,27 @@ pub(super) struct Shown {
     /// The unconfirmed transactions of that rung, with their ancestors, as far as they are
     /// [sendable](ferro_pool::Pool::sendable).
     pub(super) txs: Arc<[Tx]>,
+    /// See [`Contents::joints`].
+    pub(super) joints: Box<[Tx]>,
+}
+
+impl Shown {
+    /// What may be sent of a rung of which these transactions are unconfirmed.
+    pub(super) fn new(record: Arc<Record>, rung: usize, txs: &[Tx], cx: &Context<'_>) -> Self {
+        let mut joints = Vec::new();
+        if txs.len() > 1 && connected_parts(txs).len() > 1 {
+            // What the chain has is valid, even if the record's own copy was never verified.
+            let proven = |tx: &Tx| match record.is_verified {
+                true => Some(tx.clone()),
+                false => cx.chain.confirmed_tx(&tx.txid(), 0),
+            };
+            let confirmed = record.package(rung).filter(|member| !txs.contains(member));
+            joints =
+                cx.pool.sendable(&Vec::from_iter(confirmed.filter_map(proven)), true, cx.chain);
+        }
+        let txs = cx.pool.sendable(txs, record.is_verified, cx.chain).into();
+        Self { record, rung, txs, joints: joints.into() }
+    }
 }
 
 impl Cache {
@@ -79,6 +107,7 @@ impl Cache {
             pooled: BTreeSet::new(),
             waiting: BTreeSet::new(),
             waiting_bytes: 0,
+            visits: Visits::default(),
             departed: Vec::new(),
             parcels_made: 0,
             effects: VecDeque::new(),
@@ -93,19 +122,20 @@ impl Cache {
         self.waiting.len()
     }
 
-    /// Its name in the courier's hands, if it is there.
+    /// Its name in the hands of the courier or the delivery monitor, if it is there.
     pub(super) fn parcel(&self, slot: RecordSlot) -> Option<ParcelId> {
         self.held.get(&slot)?.parcel
     }
 
-    /// Keeps an open record if it is pooled or among the best, and brings the courier up to date.
+    /// Keeps an open record if it is pooled, visiting or among the best, and brings the courier up to date.
     /// If it `is_news`, the builders are sent it without being asked first.
     pub(super) fn hold(&mut self, rank: Rank, shown: Shown, is_pooled: bool, is_news: bool) {
         let old = self.take(rank);
-        let bytes = if is_pooled { 0 } else { size_bytes(&shown.record) };
+        let is_unranked = is_pooled || self.visits.contains(rank.1);
+        let bytes = if is_unranked { 0 } else { size_bytes(&shown.record) };
         let is_outranked = self.waiting_bytes + bytes > WAITING_BYTES
             && self.waiting.last().is_some_and(|worst| *worst < rank);
-        if !is_pooled && !is_news && is_outranked {
+        if !is_unranked && !is_news && is_outranked {
             self.effects.extend(old.and_then(|held| held.parcel).map(Effect::Forget));
             return;
         }
@@ -113,6 +143,8 @@ impl Cache {
         self.held.insert(rank.1, Held { shown, parcel, bytes: bytes as u32 });
         if is_pooled {
             self.pooled.insert(rank);
+        }
+        if is_unranked {
             return;
         }
         self.waiting.insert(rank);
@@ -125,12 +157,27 @@ impl Cache {
         }
     }
 
+    /// When another record may [`visit`](Self::visit).
+    pub(super) fn visit_at(&self) -> Moment {
+        self.visits.room_at()
+    }
+
+    /// Has the next look keep a record for a while, unless it is here already.
+    pub(super) fn visit(&mut self, slot: RecordSlot, catalog: &Catalog, now: Moment) {
+        while let Some(over) = self.visits.end_one(now) {
+            self.departed.push(over);
+        }
+        if self.get(slot).is_none() {
+            self.visits.begin(slot, catalog[slot].disk_bytes, now);
+        }
+    }
+
     /// Some of a record has left the pool.
     pub(super) fn note_departure(&mut self, slot: RecordSlot) {
         self.departed.push(slot);
     }
 
-    /// Moves records that have left the pool into the memory limit for waiting ones, without
+    /// Moves records that have left the pool, or whose visits are over, into the memory limit for waiting ones, without
     /// waiting for their next look. Calls can evict records faster than looks are done, and each
     /// would keep its transactions in memory meanwhile.
     pub(super) fn demote_departed(&mut self, catalog: &Catalog) {
@@ -158,6 +205,10 @@ impl Cache {
     /// Takes the new contents of a record, if it is here. Its next look counts their size.
     pub(super) fn replace(&mut self, slot: RecordSlot, record: &Arc<Record>) {
         if let Some(held) = self.held.get_mut(&slot) {
+            // A payment that has become a package must be handed over as one.
+            if held.shown.record.kind() != record.kind() {
+                self.effects.extend(held.parcel.take().map(Effect::Forget));
+            }
             held.shown.record = record.clone();
         }
     }
@@ -166,8 +217,8 @@ impl Cache {
         self.pooled.iter().filter_map(|(_, slot)| self.get(*slot))
     }
 
-    pub(super) fn best_waiting(&self) -> impl Iterator<Item = (RecordSlot, &Shown)> {
-        self.waiting.iter().filter_map(|(_, slot)| Some((*slot, self.get(*slot)?)))
+    pub(super) fn best_waiting(&self) -> impl Iterator<Item = RecordSlot> {
+        self.waiting.iter().map(|(_, slot)| *slot)
     }
 
     /// Adds to the effects, which must reach the node in order.
@@ -189,25 +240,28 @@ impl Cache {
 
     fn hand_over(&mut self, old: Option<Held>, new: &Shown, is_news: bool) -> Option<ParcelId> {
         let mut carried = old.and_then(|held| Some((held.parcel?, held.shown)));
-        let is_wanted = new.record.kind().is_by_courier() && !new.txs.is_empty();
-        if let Some((id, _)) = carried.take_if(|(_, old)| old.rung != new.rung || !is_wanted) {
+        let is_over = |old: &Shown| old.rung != new.rung || new.txs.is_empty();
+        if let Some((id, _)) = carried.take_if(|(_, old)| is_over(old)) {
             self.effects.push_back(Effect::Forget(id));
         }
-        if !is_wanted {
+        if new.txs.is_empty() {
             return None;
         }
         let (id, is_up_to_date) = match carried {
-            Some((id, old)) => (id, new.txs.iter().all(|tx| old.txs.contains(tx))),
+            Some((id, old)) => (id, old.txs == new.txs && old.joints == new.joints),
             None => {
                 self.parcels_made += 1;
                 let priority = new.record.priority_of(new.rung);
                 (ParcelId { priority, serial: self.parcels_made }, false)
             }
         };
-        if is_news {
-            self.effects.push_back(Effect::Send(id, new.txs.clone()));
-        } else if !is_up_to_date {
-            self.effects.push_back(Effect::Resume(id, new.txs.clone()));
+        if is_news || !is_up_to_date {
+            let contents = Contents { txs: new.txs.clone(), joints: new.joints.clone() };
+            self.effects.push_back(match (new.record.kind().is_by_courier(), is_news) {
+                (true, true) => Effect::Send(id, contents),
+                (true, false) => Effect::Resume(id, contents),
+                (false, is_new) => Effect::Watch { id, contents, is_new },
+            });
         }
         Some(id)
     }

@@ -11,10 +11,10 @@
 //! |---|---|
 //! | [`order`], [`record`], [`limits`], [`fate`], [`supersede`], [`ancestors`], [`offer`] | What a record is, and the rules. No state. |
 //! | [`disk`] | The format, and the writes that nobody waits for. |
-//! | [`index`], [`catalog`], [`cache`] | A small entry for every record, and a way to find it; the transactions of the pooled and the best. |
+//! | [`index`], [`catalog`], [`visits`], [`cache`] | A small entry for every record, and a way to find it; the transactions of the pooled and the best. |
 //! | [`shared`] | The large undone ancestors, once for all records. |
 //! | [`records`] | Those, in step. |
-//! | [`work_queue`], [`scanner`], [`rechecker`] | Who is due for a look: by blockers, by blocks, and in turn. |
+//! | [`work_queue`], [`scanner`], [`rechecker`], [`pushes`] | Who is due for a look: by blockers, by blocks, and in turn. |
 //! | [`ladder`] | Where each ladder stands, and which rung it should show. |
 //! | [`census`] | Who can wait, after a start. |
 //! | [`checks`] | Who waits for signatures to be verified. |
@@ -43,6 +43,7 @@ mod listing;
 mod loader;
 mod offer;
 mod order;
+mod pushes;
 mod rechecker;
 mod reconciler;
 mod record;
@@ -57,6 +58,7 @@ mod supersede;
 #[cfg(test)]
 mod tests;
 mod transfer;
+mod visits;
 mod wakeups;
 mod work_queue;
 
@@ -117,6 +119,7 @@ impl Saved {
             ladders: Default::default(),
             work_queue: WorkQueue::new(seed),
             scanner: Default::default(),
+            pushes: Default::default(),
             events: Default::default(),
             checks: Checks::new(Owner::Reconciler),
             restores: settings.restore,
@@ -299,17 +302,7 @@ impl Saved {
         pool: &Pool,
         chain: &dyn ChainView,
     ) -> Result<Vec<Tx>, StorageError> {
-        status::kept_out(&self.reconciler, (txid, false), pool, chain)
-    }
-
-    /// The same, whatever keeps it out.
-    pub(crate) fn waiting(
-        &self,
-        txid: Txid,
-        pool: &Pool,
-        chain: &dyn ChainView,
-    ) -> Result<Vec<Tx>, StorageError> {
-        status::kept_out(&self.reconciler, (txid, true), pool, chain)
+        status::kept_out(&self.reconciler, txid, pool, chain)
     }
 
     pub(crate) fn list(

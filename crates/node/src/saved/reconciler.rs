@@ -24,6 +24,7 @@ use super::ladder::choice::choose;
 use super::ladder::climb::{self, Climb};
 use super::ladder::{Alarm, Ladders};
 use super::offer::offer;
+use super::pushes::Pushes;
 use super::record::{Record, RecordKind, Terms};
 use super::records::Records;
 use super::scanner::BlockScanner;
@@ -40,6 +41,7 @@ pub(super) struct Reconciler {
     pub(super) ladders: Ladders,
     pub(super) work_queue: WorkQueue,
     pub(super) scanner: BlockScanner,
+    pub(super) pushes: Pushes,
     pub(super) events: Events,
     pub(super) checks: Checks<Checked>,
     /// See [`SavedSettings::restore`](crate::SavedSettings::restore).
@@ -208,8 +210,7 @@ impl Reconciler {
         // then wakes it again.
         let (is_pooled, is_news) = (was_pooled || cx.is_pooled(&txs), is_new || has_climbed);
         let was_readmitted = is_pooled && !was_pooled && !is_news;
-        let txs = cx.pool.sendable(&txs, record.is_verified, cx.chain).into();
-        let shown = Shown { record, rung, txs };
+        let shown = Shown::new(record, rung, &txs, cx);
         self.publish(slot, Placement { shown, is_pooled, refusal, is_news, was_readmitted });
     }
 
@@ -537,8 +538,8 @@ impl Reconciler {
         cache.ask_for(cache.parcel(slot).filter(|_| is_back).map(Effect::Retry));
         // Our peers have heard of it before. They may have dropped it, even while we were down.
         cache.ask_for(was_readmitted.then(|| Effect::Reoffer(shown.txs.clone())));
-        let is_stranded = is_news && is_under_floor && old.kind == RecordKind::Payment;
-        cache.ask_for(is_stranded.then(|| Effect::Push(shown.txs.clone())));
+        let is_owed = self.pushes.take(slot) || is_news && old.kind == RecordKind::Payment;
+        cache.ask_for((is_owed && is_under_floor).then(|| Effect::Push(shown.txs.clone())));
         if is_back || was_readmitted {
             self.emit(slot, &shown.record, EventKind::Restored);
         }

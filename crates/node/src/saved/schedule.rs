@@ -91,9 +91,7 @@ impl Schedule {
             let (Ok(record), rung) = (records.get(slot), ladders.shown(slot)) else { continue };
             let outlook = RungOutlook::of(record.txids(rung), &record, cx.pool, cx.chain);
             if outlook.is_open() {
-                let txs =
-                    cx.pool.sendable(&outlook.unconfirmed, record.is_verified, cx.chain).into();
-                let shown = Shown { record, rung, txs };
+                let shown = Shown::new(record, rung, &outlook.unconfirmed, cx);
                 records.cache.hold(records.catalog.rank(slot), shown, false, false);
             }
         }
@@ -105,8 +103,13 @@ impl Schedule {
         is_ready: bool,
         tip_height: u32,
     ) -> Moment {
-        let Reconciler { records: Records { catalog, .. }, ladders, work_queue, scanner, .. } =
-            reconciler;
+        let Reconciler {
+            records: Records { catalog, cache, .. },
+            ladders,
+            work_queue,
+            scanner,
+            ..
+        } = reconciler;
         if scanner.is_reading() {
             Moment::START
         } else if !is_ready {
@@ -117,7 +120,8 @@ impl Schedule {
             let may_miss = catalog.stats().waiting > 0 || ladders.nearest_deadline().is_some();
             let looks_at =
                 work_queue.poll_timeout(reconciler.can_check()).min(ladders.poll_timeout());
-            looks_at.min(ladders.hold.poll_timeout()).min(self.rechecker.poll_timeout(may_miss))
+            let rechecks_at = self.rechecker.poll_timeout(may_miss).max(cache.visit_at());
+            looks_at.min(ladders.hold.poll_timeout()).min(rechecks_at)
         }
     }
 
@@ -151,10 +155,12 @@ impl Schedule {
         read_work + rungs * (1 + if was_offered { OFFER_WORK } else { 0 })
     }
 
-    /// Looks at records that nothing has woken, until one of them changes the pool.
+    /// Looks at records that nothing has woken, until one of them changes the pool. One that is not in
+    /// memory stays for a while, so that the builders are asked about it.
     fn recheck(&mut self, reconciler: &mut Reconciler, cx: &mut Context<'_>) {
         let mut work = 0;
         while work < WORK_PER_SLICE
+            && reconciler.records.cache.visit_at() <= cx.clock.now
             && let Some(slot) = self.rechecker.next(
                 &reconciler.records.catalog,
                 cx.pool.floor().into(),
@@ -164,6 +170,7 @@ impl Schedule {
             let Some(entry) = reconciler.records.catalog.get(slot) else { continue };
             let is_forgotten =
                 entry.state == State::Waiting && !reconciler.work_queue.may_come_to(slot);
+            reconciler.records.cache.visit(slot, &reconciler.records.catalog, cx.clock.now);
             let changes = cx.pool.totals().stats.changes;
             work += self.look(slot, reconciler, cx);
             if reconciler.records.catalog.get(slot).is_some() {

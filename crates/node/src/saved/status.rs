@@ -124,7 +124,8 @@ pub(super) fn status(
         refusal,
         builders: Builders { asked: record.kind().is_by_courier(), ..Builders::default() },
     };
-    Ok(Some((status, reconciler.records.cache.parcel(slot))))
+    let parcel = reconciler.records.cache.parcel(slot).filter(|_| status.builders.asked);
+    Ok(Some((status, parcel)))
 }
 
 /// The latest record that has `txid` as a member, and has neither ended nor been abandoned.
@@ -146,13 +147,13 @@ pub(super) fn latest(
 /// unconfirmed ancestors. Empty if there is none with this txid.
 pub(super) fn kept_out(
     reconciler: &Reconciler,
-    (txid, for_any_reason): (Txid, bool),
+    txid: Txid,
     pool: &Pool,
     chain: &dyn ChainView,
 ) -> Result<Vec<Tx>, StorageError> {
     for (slot, entry) in reconciler.records.catalog.find(Subject::Tx(txid)) {
         // One that has yet to have its look may be such a one too.
-        let may_be = for_any_reason || entry.is_under_floor || entry.state == State::Unjudged;
+        let may_be = entry.is_under_floor || entry.state == State::Unjudged;
         if entry.is_open() && may_be && !pool.contains(&txid) {
             let record = reconciler.records.get(slot)?;
             let mut shown = record.txids(reconciler.ladders.shown(slot));
@@ -160,12 +161,7 @@ pub(super) fn kept_out(
                 shown.any(|it| it == txid) || record.ancestors.iter().any(|it| it.txid() == txid);
             let outlook = RungOutlook::of([txid], &record, pool, chain);
             if is_shown && outlook.is_open() {
-                // What is for any reason goes to the builders unjudged.
-                let txs = outlook.unconfirmed;
-                return Ok(match for_any_reason {
-                    true => pool.sendable(&txs, record.is_verified, chain),
-                    false => txs,
-                });
+                return Ok(outlook.unconfirmed);
             }
         }
     }

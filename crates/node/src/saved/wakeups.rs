@@ -6,7 +6,7 @@ use ferro_chain::{OutPoint, Tx, UndoneTxs};
 use ferro_pool::blockers::Subject;
 use ferro_pool::{Change, Pool, RemoveCause};
 use ferro_relay::Moment;
-use ferro_relay::courier::{News, Priority, Receipts};
+use ferro_relay::courier::{News, Receipts};
 use smallvec::SmallVec;
 
 use super::ancestors::parents;
@@ -82,15 +82,12 @@ pub(super) fn tip_changed(
 /// The records have caught up with a new tip. If the block left out our best packages, they may
 /// never have reached the builders, so they are offered again.
 pub(super) fn tip_followed(reconciler: &mut Reconciler, cx: &Context<'_>) {
-    let (catalog, cache) = (&reconciler.records.catalog, &reconciler.records.cache);
-    let pooled = cache.best_pooled().take(REOFFERS_PER_BLOCK);
-    let mut effects: Vec<Effect> = pooled.map(|it| Effect::Remind(it.txs.clone())).collect();
-    for (slot, shown) in cache.best_waiting().take(REOFFERS_PER_BLOCK) {
-        let beats_price = shown.record.priority_of(shown.rung) >= Priority::from(cx.saving_price);
-        if catalog[slot].is_under_floor && beats_price {
-            effects.push(Effect::Push(shown.txs.clone()));
-        }
+    if reconciler.restores {
+        let picked = reconciler.pushes.pick(&reconciler.records, cx.saving_price.into());
+        picked.into_iter().for_each(|slot| reconciler.make_due(slot));
     }
+    let pooled = reconciler.records.cache.best_pooled().take(REOFFERS_PER_BLOCK);
+    let effects: Vec<Effect> = pooled.map(|it| Effect::Remind(it.txs.clone())).collect();
     reconciler.records.cache.ask_for(effects.into_iter().chain([Effect::Audit]));
 }
 
@@ -103,7 +100,9 @@ pub(super) fn builders_answered(
     cx: &Context<'_>,
 ) {
     let (catalog, cache) = (&reconciler.records.catalog, &reconciler.records.cache);
-    let mut holders = catalog.find(Subject::Tx(news.txid)).map(|(slot, _)| slot);
+    // A payment has no receipts to show, even if it has gone by courier.
+    let holders = catalog.find(Subject::Tx(news.txid)).filter(|(_, it)| it.kind.is_by_courier());
+    let mut holders = holders.map(|(slot, _)| slot);
     let Some(slot) = holders.find(|slot| cache.parcel(*slot) == Some(news.id)) else { return };
     let Some(record) = cache.get(slot).map(|shown| shown.record.clone()) else { return };
     drop(holders);

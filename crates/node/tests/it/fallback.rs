@@ -15,26 +15,30 @@ use ferro_relay::{LinkId, Purpose};
 
 use crate::rig::{Rig, contact, network};
 
-const BUILDERS: usize = 3;
-const RELAY: usize = BUILDERS;
+pub const BUILDERS: usize = 3;
+pub const RELAY: usize = BUILDERS;
 const SALT: Salt = Salt(0);
 
-fn run_ms(rig: &mut Rig, millis: u64) {
+pub fn run_ms(rig: &mut Rig, millis: u64) {
     let end = rig.now + Duration::from_millis(millis);
     while rig.turn(end).is_some() {}
 }
 
-fn payment(coin: u32, fee_sat: u64) -> Tx {
+pub fn payment(coin: u32, fee_sat: u64) -> Tx {
     TxBuilder::new([Utxo::genesis(coin)]).fee_sat(fee_sat).build()
 }
 
-fn send_raw(rig: &mut Rig, host: usize, tx: &Tx) {
+pub fn send_raw(rig: &mut Rig, host: usize, tx: &Tx) {
     let txs = vec![tx.clone()];
     rig.call(host, Call::Submit(Submission { txs, max_feerate: None, by_courier: false }));
 }
 
 /// Runs `attack` every 10 ms, until the first `builders` hosts have `tx`.
-fn assert_arrives(rig: &mut Rig, (builders, tx): (usize, &Tx), mut attack: impl FnMut(&mut Rig)) {
+pub fn assert_arrives(
+    rig: &mut Rig,
+    (builders, tx): (usize, &Tx),
+    mut attack: impl FnMut(&mut Rig),
+) {
     let holds = |pool: &Pool| pool.key_of(&tx.txid()).and_then(|key| pool.tx(key)) == Some(tx);
     let has_arrived = |rig: &Rig| (0..builders).all(|it| holds(rig.node(it).pool()));
     let millis = (10..=30_000).step_by(10).find(|_| {
@@ -47,7 +51,7 @@ fn assert_arrives(rig: &mut Rig, (builders, tx): (usize, &Tx), mut attack: impl 
 }
 
 /// A relay whose gossip leads to no builder.
-fn island() -> Rig {
+pub fn island() -> Rig {
     let mut settings = network(BUILDERS, 1, 1_000_000, true);
     settings[RELAY].peers.outbound = 1;
     settings[RELAY].membership.listen_port = 0;
@@ -153,7 +157,6 @@ fn a_payment_leaves_by_courier_although_it_was_pinned_for_long() {
 
 /// A stranger gives each builder 16,400 transactions in one second.
 #[test]
-#[ignore = "a summary that is too long to list counts as holding everything"]
 fn a_payment_leaves_by_courier_although_one_summary_overflows() {
     let mut rig = island();
     run_ms(&mut rig, 20_000);
@@ -169,7 +172,6 @@ fn a_payment_leaves_by_courier_although_one_summary_overflows() {
 
 /// A neighbour gives the builders the payment with a witness that leaves it a sixth of its feerate.
 #[test]
-#[ignore = "summaries name txids"]
 fn a_payment_leaves_by_courier_although_the_builders_have_a_heavier_twin() {
     let mut rig = island();
     run_ms(&mut rig, 20_000);
@@ -180,7 +182,7 @@ fn a_payment_leaves_by_courier_although_the_builders_have_a_heavier_twin() {
     assert_arrives(&mut rig, (BUILDERS, &tx), |_| {});
 }
 
-fn offer(txs: &[Tx]) -> Message {
+pub fn offer(txs: &[Tx]) -> Message {
     CourierMessage::Offer(ParcelId { priority: Priority(0), serial: 0 }, txs.into()).into()
 }
 

@@ -2,6 +2,7 @@
 
 mod blame;
 mod deep_reorganizations;
+mod delivery;
 mod failing_disk;
 mod fallback;
 mod islands;

@@ -17,7 +17,7 @@ pub struct Accepted {
     pub members: SmallVec<[Member; 1]>,
     /// The transactions that it displaced, parents first.
     pub replaced: Vec<Tx>,
-    /// Present if it displaced anything or swapped a witness.
+    /// Present if it displaced anything or paid to swap a witness.
     pub replacement: Option<Replacement>,
 }
 
@@ -142,9 +142,10 @@ impl Accepted {
             }
         }
         self.replaced = stage.removed().map(|slot| pool.tx_at(slot).clone()).collect();
-        self.replacement = proposal.is_replacement().then(|| Replacement {
-            fee_gain_sat: new_fee_sat(proposal) - proposal.conflict_fee_sat,
-            bytes: proposal.bytes,
-        });
+        self.replacement =
+            (proposal.is_replacement() && !resolved.newcomers.is_empty()).then(|| Replacement {
+                fee_gain_sat: new_fee_sat(proposal) - proposal.conflict_fee_sat,
+                bytes: proposal.bytes,
+            });
     }
 }

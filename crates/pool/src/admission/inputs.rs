@@ -58,7 +58,12 @@ pub struct Resolver<'a> {
 }
 
 impl Resolver<'_> {
-    pub fn resolve<'a>(&self, package: &Package<'a>) -> Result<Resolved<'a>, Refusal> {
+    /// See [`Options::swaps_unpaid`](crate::Options::swaps_unpaid).
+    pub fn resolve<'a>(
+        &self,
+        package: &Package<'a>,
+        swaps_unpaid: bool,
+    ) -> Result<Resolved<'a>, Refusal> {
         let mut resolved = Resolved::default();
         for &position in &package.order {
             let tx = &package.txs[position];
@@ -80,7 +85,9 @@ impl Resolver<'_> {
                 Err(refusal) => return Err(refusal),
             }
         }
-        if self.pool.limits.defences.witness_swap && !resolved.newcomers.is_empty() {
+        if self.pool.limits.defences.witness_swap
+            && (swaps_unpaid || !resolved.newcomers.is_empty())
+        {
             let may_swap = |twin: &&Twin| self.may_swap(twin) != Some(false);
             resolved.lighter.extend(resolved.pooled.iter().filter(may_swap));
             resolved.lighter.sort_by_key(|twin| twin.tx.size());

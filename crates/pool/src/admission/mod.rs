@@ -49,6 +49,9 @@ pub struct Options {
     /// This node has verified every one of these transactions with this very witness, or else the
     /// verdict is only a forecast. One verdict never sets it for another.
     pub skip_signatures: bool,
+    /// If no member is new, its lighter witnesses take their twins' places all the same. Nothing pays
+    /// for that, so it is no replacement, and must not be relayed.
+    pub swaps_unpaid: bool,
     /// Who wants the verdict, which decides how much work it may take.
     pub sender: Sender,
 }
@@ -56,7 +59,7 @@ pub struct Options {
 /// A package that has passed.
 struct Plan<'a> {
     resolved: Resolved<'a>,
-    /// `None` if no member is new.
+    /// `None` if it changes nothing.
     proposal: Option<Proposal>,
     /// Whether it was judged against the pool as it will be once its headroom is drained.
     needs_drain: bool,
@@ -89,7 +92,7 @@ impl Pool {
     /// the pool would refuse for its signatures, its place in a cluster, or its fees.
     pub fn fees_sat(&self, txs: &[Tx], chain: &dyn ChainView) -> Result<Vec<u64>, Refusal> {
         let package = Package::new(txs, &self.limits)?;
-        let resolved = self.resolve(&package, chain, self.present())?;
+        let resolved = self.resolver(chain, self.present()).resolve(&package, false)?;
         let mut fees_sat = vec![0; txs.len()];
         resolved.newcomers.iter().for_each(|new| fees_sat[new.position] = new.fee_sat);
         resolved.pooled.iter().for_each(|twin| fees_sat[twin.position] = self.fee_at(twin.slot));
@@ -98,7 +101,7 @@ impl Pool {
 
     /// Whether `tx` is pooled with a heavier witness, and its own is known to be valid.
     pub fn has_heavier_twin(&self, tx: &Tx, chain: &dyn ChainView) -> bool {
-        let resolver = Resolver { pool: self, outlook: self.present(), chain, tip: chain.tip() };
+        let resolver = self.resolver(chain, self.present());
         let twin = self.slot_of(&tx.txid()).map(|slot| Twin { tx, position: 0, slot });
         twin.is_some_and(|twin| resolver.may_swap(&twin) == Some(true))
     }
@@ -134,6 +137,7 @@ impl Pool {
             self.drain();
             self.restage(&mut resolved, &mut proposal, options.sender);
         }
+        let cause = if resolved.newcomers.is_empty() { AddCause::Unpaid } else { cause };
         self.commit(&resolved, proposal, options.unix_s, chain.tip().height, cause);
         match accepted.replacement {
             Some(Replacement { fee_gain_sat, bytes }) => {
@@ -167,10 +171,11 @@ impl Pool {
         options: Options,
         outlook: Outlook,
     ) -> Result<Plan<'a>, Refusal> {
-        let mut resolved = self.resolve(package, chain, outlook)?;
+        let mut resolved = self.resolver(chain, outlook).resolve(package, options.swaps_unpaid)?;
         let needs_drain = outlook.horizon.is_some();
         if resolved.newcomers.is_empty() {
-            return Ok(Plan { resolved, proposal: None, needs_drain });
+            let proposal = self.propose_unpaid(&mut resolved, options)?;
+            return Ok(Plan { resolved, proposal, needs_drain });
         }
         if options.sender != Sender::Local {
             self.limit_reach(&mut resolved)?;
@@ -211,13 +216,27 @@ impl Pool {
         Ok(Plan { resolved, proposal: Some(proposals.swap_remove(chosen)), needs_drain })
     }
 
-    fn resolve<'a>(
-        &self,
-        package: &Package<'a>,
-        chain: &dyn ChainView,
-        outlook: Outlook,
-    ) -> Result<Resolved<'a>, Refusal> {
-        Resolver { pool: self, outlook, chain, tip: chain.tip() }.resolve(package)
+    /// What a package with no new member does: nothing, unless it has lighter witnesses to swap.
+    fn propose_unpaid(
+        &mut self,
+        resolved: &mut Resolved,
+        options: Options,
+    ) -> Result<Option<Proposal>, Refusal> {
+        self.limit_reach(resolved)?;
+        let swaps = resolved.lighter.len();
+        if swaps == 0 {
+            return Ok(None);
+        }
+        self.check_witnesses(resolved, swaps)?;
+        let stage = stage_package(self, self.present(), resolved, swaps);
+        self.meter(STAGED_TX_OPS * stage.nodes().len() as u64);
+        let mut proposal = Proposal::new(self, self.present(), resolved, swaps, stage)?;
+        proposal.stage.solve_within(&mut self.solver, &mut options.sender.remains_ops());
+        Ok(Some(proposal))
+    }
+
+    fn resolver<'a>(&'a self, chain: &'a dyn ChainView, outlook: Outlook) -> Resolver<'a> {
+        Resolver { pool: self, outlook, chain, tip: chain.tip() }
     }
 
     /// Finishes whatever linearizing the verdict could depend on. There is no budget here: one that

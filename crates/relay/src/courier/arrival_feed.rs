@@ -1,20 +1,23 @@
-//! A builder tells its subscribers, once a second, which transactions have reached its pool.
+//! A builder tells its subscribers, once a second, which transactions have entered and left its pool.
 //!
 //! That lets a node check that its payments arrive by gossip without naming them: every subscriber
 //! gets the same summary, of everyone's transactions. See [`DeliveryMonitor`](super::DeliveryMonitor).
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ferro_chain::Txid;
+use ferro_pool::{Change, RemoveCause};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::CourierMessage;
-use super::arrivals::{Arrivals, MAX_TXS, name_of};
-use crate::{LinkId, Moment, Outbox};
+use super::arrivals::{Arrivals, MAX_TXS, Summary};
+use super::check::start_of;
+use crate::fingerprint::{Fingerprint, prefix_of};
+use crate::wire::Message;
+use crate::{LinkId, Moment, Outbox, Peer};
 
 /// The time that one summary covers.
 pub(super) const PERIOD: Duration = Duration::from_secs(1);
@@ -29,12 +32,15 @@ const SENT_AT_ONCE: (usize, Duration) = (32, Duration::from_millis(10));
 /// Makes a builder's summaries, and sends them.
 #[derive(Debug)]
 pub struct ArrivalFeed {
-    /// What has arrived since the last summary.
-    names: Vec<u64>,
-    /// The latest summaries, oldest first.
-    history: VecDeque<Arc<Arrivals>>,
+    /// What has arrived since the last summary: the starts of each txid and wtxid.
+    arrived: Vec<(u64, u64)>,
+    /// The prefixes of what has left, each with how many had arrived by then.
+    left: BTreeMap<u32, usize>,
+    /// The latest summaries, oldest first, for revision 0 and for any later.
+    history: VecDeque<[Message; 2]>,
     next_summary: Moment,
-    subscribers: BTreeSet<LinkId>,
+    /// Each with the form that it reads.
+    subscribers: BTreeMap<LinkId, usize>,
     /// Those that have yet to get the latest summary, and when to go on with them.
     rest: Option<(Bound<LinkId>, Moment)>,
     rng: ChaCha8Rng,
@@ -44,35 +50,47 @@ impl ArrivalFeed {
     /// `seed` must be secret.
     pub fn new(seed: [u8; 32], now: Moment) -> Self {
         Self {
-            names: Vec::new(),
+            arrived: Vec::new(),
+            left: BTreeMap::new(),
             history: VecDeque::new(),
             next_summary: now + PERIOD,
-            subscribers: BTreeSet::new(),
+            subscribers: BTreeMap::new(),
             rest: None,
             rng: ChaCha8Rng::from_seed(seed),
         }
     }
 
-    /// A transaction has entered the pool.
-    pub fn note(&mut self, txid: &Txid) {
-        if self.names.len() <= MAX_TXS {
-            self.names.push(name_of(txid));
+    /// Notes a change for the next summary. One more than fits a list marks it as too long.
+    pub fn handle_pool_change(&mut self, change: &Change) {
+        match change {
+            Change::Added { tx, .. } if self.arrived.len() <= MAX_TXS => {
+                self.arrived.push((start_of(&tx.txid()), Fingerprint::of(tx).digest));
+            }
+            // Its new witness is lighter, which does nobody harm.
+            Change::Removed {
+                cause: RemoveCause::Confirmed | RemoveCause::WitnessSwapped, ..
+            } => {}
+            Change::Removed { tx, .. } if self.left.len() <= MAX_TXS => {
+                self.left.insert(prefix_of(tx.txid()), self.arrived.len());
+            }
+            _ => {}
         }
     }
 
     /// A courier asks for summaries. Returns the bytes that it was sent at once.
-    pub fn subscribe(&mut self, link: LinkId, outbox: &mut Outbox) -> usize {
-        if self.subscribers.contains(&link) {
+    pub fn subscribe(&mut self, peer: &Peer, outbox: &mut Outbox) -> usize {
+        let (link, form) = (peer.link, usize::from(peer.revision > 0));
+        if self.subscribers.contains_key(&link) {
             return 0;
         }
         if self.subscribers.len() == SUBSCRIBERS {
             outbox.send(link, CourierMessage::Arrivals(Arc::new(Arrivals::NO_ROOM)));
             return 0;
         }
-        self.subscribers.insert(link);
-        let send = |summary: &Arc<Arrivals>| {
-            outbox.send(link, CourierMessage::Arrivals(summary.clone()));
-            2 * summary.hashes.as_ref().map_or(0, Vec::len)
+        self.subscribers.insert(link, form);
+        let send = |forms: &[Message; 2]| {
+            outbox.send(link, forms[form].clone());
+            forms[form].encoded_len()
         };
         self.history.iter().map(send).sum()
     }
@@ -95,15 +113,31 @@ impl ArrivalFeed {
         let start = self.rest.take().map_or(Bound::Unbounded, |(start, _)| start);
         if start == Bound::Unbounded {
             self.next_summary = now + PERIOD;
-            self.history.push_back(Arc::new(Arrivals::new(&self.names, self.rng.random())));
+            let forms = self.summarize();
+            self.history.push_back(forms);
             self.history.drain(..self.history.len().saturating_sub(HISTORY));
-            self.names.clear();
         }
         let latest = self.history.back().expect("a round starts by making a summary");
-        let mut links = self.subscribers.range((start, Bound::Unbounded)).copied();
-        for link in links.by_ref().take(SENT_AT_ONCE.0) {
-            outbox.send(link, CourierMessage::Arrivals(latest.clone()));
+        let mut links = self.subscribers.range((start, Bound::Unbounded));
+        for (link, form) in links.by_ref().take(SENT_AT_ONCE.0) {
+            outbox.send(*link, latest[*form].clone());
         }
-        self.rest = links.next().map(|link| (Bound::Included(link), now + SENT_AT_ONCE.1));
+        self.rest = links.next().map(|(link, _)| (Bound::Included(*link), now + SENT_AT_ONCE.1));
+    }
+
+    fn summarize(&mut self) -> [Message; 2] {
+        let (arrived, left) = (std::mem::take(&mut self.arrived), std::mem::take(&mut self.left));
+        let has_stayed = |(at, (start, _)): &(usize, &(u64, u64))| {
+            left.len() <= MAX_TXS && left.get(&(*start as u32)).is_none_or(|before| before <= at)
+        };
+        let digests: Vec<u64> =
+            arrived.iter().enumerate().filter(has_stayed).map(|it| it.1.1).collect();
+        let starts: Vec<u64> = arrived.iter().map(|it| it.0).collect();
+        let salt = self.rng.random();
+        let summary = Summary::new(&digests, left.into_keys().collect(), salt);
+        [
+            CourierMessage::Arrivals(Arc::new(Arrivals::new(&starts, salt))).into(),
+            CourierMessage::Summary(Arc::new(summary)).into(),
+        ]
     }
 }

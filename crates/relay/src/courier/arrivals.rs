@@ -1,80 +1,132 @@
-//! A builder's summary of the transactions that entered its pool in one second.
-
-use bitcoin::hashes::Hash;
-use ferro_chain::Txid;
+//! A builder's summary of what entered and left its pool in one second.
 
 use crate::wire::{Reader, WireError, Writer};
 
-/// The most transactions in one summary. With the cap on subscribers, it bounds what a flood makes us send.
+/// The most transactions in each list. With the cap on subscribers, it bounds what a flood makes us send.
 pub(super) const MAX_TXS: usize = 16_384;
 
-/// A summary of `n` transactions hashes them to `n` times 2 to this power values. So it seems to hold
-/// one in 4,096 of those that it does not, and each takes about two bytes.
-const SPARSENESS_BITS: u32 = 12;
+/// A list of `n` arrivals hashes them to `n` times 2 to this power values. So it seems to hold one in
+/// 262,144 of those that it does not, and each takes about three bytes.
+const SPARSENESS_BITS: u32 = 18;
+/// The same for a subscriber of revision 0.
+const OLD_SPARSENESS_BITS: u32 = 12;
 
-/// The transactions that entered a builder's pool in one second.
+/// One second of a builder's pool.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Summary {
+    /// By wtxid, so that a heavier twin does not stand in. None of them has left since.
+    arrivals: Arrivals,
+    /// The prefixes of the txids that left without confirming.
+    departures: Numbers,
+}
+
+/// Some transactions that entered a pool. A subscriber of revision 0 gets these alone, by txid.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Arrivals {
     /// It is drawn once the second is over, so nobody can make one transaction stand in for another.
     salt: u64,
+    hashes: Numbers,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Numbers {
     /// In rising order, unless there were too many to list.
-    pub(super) hashes: Option<Vec<u32>>,
+    sorted: Option<Vec<u32>>,
     /// The gaps between them, as they travel. Hundreds of subscribers get the same bytes.
     gaps: Vec<u8>,
 }
 
-impl Arrivals {
-    /// What a builder sends in place of summaries when it has too many subscribers. An earlier version
-    /// takes it for one idle second.
-    pub(super) const NO_ROOM: Self = Self { salt: 0, hashes: Some(Vec::new()), gaps: Vec::new() };
-
-    pub(super) fn new(names: &[u64], salt: u64) -> Self {
-        let hash = |name: &u64| hash(*name, salt, names.len());
-        let mut hashes: Vec<u32> = names.iter().map(hash).collect();
-        hashes.sort_unstable();
-        Self::of_hashes(salt, (names.len() <= MAX_TXS).then_some(hashes))
+impl Summary {
+    /// Lists as many of the `digests` as fit.
+    pub(super) fn new(digests: &[u64], departures: Vec<u32>, salt: u64) -> Self {
+        let listed = &digests[..digests.len().min(MAX_TXS)];
+        let arrivals = Arrivals::hashing(listed, salt, SPARSENESS_BITS);
+        Self { arrivals, departures: Numbers::new(departures) }
     }
 
-    fn of_hashes(salt: u64, hashes: Option<Vec<u32>>) -> Self {
-        let (mut gaps, mut last) = (Vec::new(), 0);
-        for hash in hashes.iter().flatten() {
-            gaps.varint((hash - std::mem::replace(&mut last, *hash)).into());
-        }
-        Self { salt, hashes, gaps }
+    /// Whether it lists the transaction whose wtxid starts so.
+    pub(super) fn has_arrived(&self, digest: u64) -> bool {
+        let Arrivals { salt, hashes } = &self.arrivals;
+        let hashes = hashes.sorted.as_deref().unwrap_or_default();
+        hashes.binary_search(&hash(digest, *salt, hashes.len(), SPARSENESS_BITS)).is_ok()
     }
 
-    /// Whether this may be among them.
-    pub(super) fn may_hold(&self, txid: &Txid) -> bool {
-        self.hashes.as_ref().is_none_or(|hashes| {
-            hashes.binary_search(&hash(name_of(txid), self.salt, hashes.len())).is_ok()
-        })
+    /// Absent if there were too many to list.
+    pub(super) fn departures(&self) -> Option<&[u32]> {
+        self.departures.sorted.as_deref()
+    }
+
+    pub(super) fn may_have_left(&self, prefix: u32) -> bool {
+        self.departures().is_none_or(|prefixes| prefixes.binary_search(&prefix).is_ok())
     }
 
     pub(super) fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
-        let (salt, is_listed, mut last) = (reader.u64()?, reader.flag()?, 0u32);
-        let hashes = reader.list(MAX_TXS, |reader| {
+        Ok(Self { arrivals: Arrivals::read(reader)?, departures: Numbers::read(reader)? })
+    }
+
+    pub(super) fn write<'w, W: Writer>(&self, writer: &'w mut W) -> &'w mut W {
+        self.departures.write(self.arrivals.write(writer))
+    }
+}
+
+impl Arrivals {
+    /// What a builder sends in place of summaries when it has too many subscribers.
+    pub(super) const NO_ROOM: Self =
+        Self { salt: 0, hashes: Numbers { sorted: Some(Vec::new()), gaps: Vec::new() } };
+
+    /// Of the transactions whose txids start so.
+    pub(super) fn new(starts: &[u64], salt: u64) -> Self {
+        Self::hashing(starts, salt, OLD_SPARSENESS_BITS)
+    }
+
+    fn hashing(names: &[u64], salt: u64, bits: u32) -> Self {
+        let hashes = names.iter().map(|name| hash(*name, salt, names.len(), bits));
+        Self { salt, hashes: Numbers::new(hashes.collect()) }
+    }
+
+    pub(super) fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
+        Ok(Self { salt: reader.u64()?, hashes: Numbers::read(reader)? })
+    }
+
+    pub(super) fn write<'w, W: Writer>(&self, writer: &'w mut W) -> &'w mut W {
+        self.hashes.write(writer.u64(self.salt))
+    }
+}
+
+impl Numbers {
+    fn new(mut numbers: Vec<u32>) -> Self {
+        numbers.sort_unstable();
+        Self::of_sorted((numbers.len() <= MAX_TXS).then_some(numbers))
+    }
+
+    fn of_sorted(sorted: Option<Vec<u32>>) -> Self {
+        let (mut gaps, mut last) = (Vec::new(), 0);
+        for number in sorted.iter().flatten() {
+            gaps.varint((number - std::mem::replace(&mut last, *number)).into());
+        }
+        Self { sorted, gaps }
+    }
+
+    fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
+        let (is_listed, mut last) = (reader.flag()?, 0u32);
+        let sorted = reader.list(MAX_TXS, |reader| {
             let next = u32::try_from(reader.varint()?).ok().and_then(|gap| last.checked_add(gap));
             last = next.ok_or(WireError::Invalid("hash"))?;
             Ok(last)
         })?;
-        match (is_listed, hashes.is_empty()) {
+        match (is_listed, sorted.is_empty()) {
             (false, false) => Err(WireError::Invalid("summary")),
-            _ => Ok(Self::of_hashes(salt, is_listed.then_some(hashes))),
+            _ => Ok(Self::of_sorted(is_listed.then_some(sorted))),
         }
     }
 
-    pub(super) fn write<'w, W: Writer>(&self, writer: &'w mut W) -> &'w mut W {
-        let count = self.hashes.as_ref().map_or(0, Vec::len);
-        writer.u64(self.salt).flag(self.hashes.is_some()).varint(count as u64).bytes(&self.gaps)
+    fn write<'w, W: Writer>(&self, writer: &'w mut W) -> &'w mut W {
+        let count = self.sorted.as_ref().map_or(0, Vec::len);
+        writer.flag(self.sorted.is_some()).varint(count as u64).bytes(&self.gaps)
     }
 }
 
-pub(super) fn name_of(txid: &Txid) -> u64 {
-    let [a, b, c, d, e, f, g, h, ..] = txid.to_byte_array();
-    u64::from_le_bytes([a, b, c, d, e, f, g, h])
-}
-
-fn hash(name: u64, salt: u64, count: usize) -> u32 {
-    let range = (count as u64) << SPARSENESS_BITS;
+fn hash(name: u64, salt: u64, count: usize, bits: u32) -> u32 {
+    let range = (count as u64) << bits;
     (((name.wrapping_mul(salt | 1) >> 32) * range) >> 32) as u32
 }

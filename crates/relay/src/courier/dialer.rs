@@ -12,9 +12,10 @@ const FIRST_WAIT: Duration = Duration::from_millis(100);
 /// The longest wait between dials while there is a parcel to deliver, and while there is none.
 const LONGEST_WAIT_IN_USE: Duration = Duration::from_secs(2);
 const LONGEST_WAIT_IDLE: Duration = Duration::from_secs(30);
-/// The wait after a full builder sent us away. With more senders than places, a shorter one would
-/// have them evict each other in a loop.
-const WAIT_AFTER_DISMISSAL: Duration = Duration::from_secs(60);
+/// The wait after a full builder sent us away, while there are parcels and for a standing link. With
+/// more senders than places, they evict each other that often.
+const DISMISSED_WAIT_IN_USE: Duration = Duration::from_secs(5);
+const DISMISSED_WAIT_STANDING: Duration = Duration::from_secs(60);
 /// A link that lasted this long worked. One that is accepted and dropped at once is a failure.
 const PROVEN: Duration = Duration::from_secs(10);
 
@@ -24,6 +25,8 @@ pub(super) enum Need {
     None,
     /// A parcel may come.
     Warm,
+    /// The delivery monitor needs a few links, whatever the wallets do.
+    Standing,
     /// There are parcels.
     InUse,
 }
@@ -91,11 +94,6 @@ impl Dialer {
         self.is_dismissed = true;
     }
 
-    /// A parcel may come within seconds, so no wait is longer than if it had.
-    pub(super) fn expect_parcel(&mut self) {
-        (self.is_dismissed, self.wait) = (false, self.wait.min(LONGEST_WAIT_IN_USE));
-    }
-
     /// Waits about twice as long as last time. Chance keeps those who lost a builder together from
     /// coming back together. The time spent on a dial that failed counts as waiting.
     /// Returns false if it was only the dial for a replacement.
@@ -125,8 +123,9 @@ impl Dialer {
             (Some(_), Need::None) => Moment::START,
             (Some(_), _) | (None, Need::None) => Moment::NEVER,
             (None, Need::Warm) if self.is_dismissed => Moment::NEVER,
-            (None, Need::InUse) if self.is_dismissed => self.since + WAIT_AFTER_DISMISSAL,
-            (None, Need::Warm) => self.since + self.wait,
+            (None, Need::InUse) if self.is_dismissed => self.since + DISMISSED_WAIT_IN_USE,
+            (None, Need::Standing) if self.is_dismissed => self.since + DISMISSED_WAIT_STANDING,
+            (None, Need::Warm | Need::Standing) => self.since + self.wait,
             (None, Need::InUse) => self.since + self.wait.min(LONGEST_WAIT_IN_USE),
         }
     }

@@ -6,15 +6,17 @@ use ferro_chain::{ChainView, Tx, Txid};
 use ferro_pool::{Change, Pool, Reason, Refusal};
 
 use super::watches::{MAX_TXIDS, Watches};
-use super::{Answer, CourierMessage, ParcelId};
+use super::{Answer, Checked, CourierMessage, ParcelId, Question};
 use crate::intake::{Arrival, Intake, Origin, Outcome, Verdict, receiving_ops};
 use crate::parts::{childless, connected_parts};
-use crate::{CloseReason, LinkId, Moment, Outbox};
+use crate::{CloseReason, LinkId, Moment, Outbox, Peer};
 
 /// Reading a request and writing its receipt, in the intake's operations.
 const REQUEST_OPS: u64 = 600;
 /// Looking for one transaction in the pool and the chain, or setting and ending a watch on one.
 const TXID_OPS: u64 = 100;
+/// Looking for one in the pool alone.
+const NAME_OPS: u64 = 20;
 
 /// The rest of the node, as the endpoint sees it for the length of one call.
 pub struct EndpointContext<'a> {
@@ -73,6 +75,19 @@ impl Endpoint {
         Self { offers, tokens: 0, watches: Watches::new(seed), stats }
     }
 
+    /// Tells a sender that has dialled us that it may send checks, if it knows of them.
+    pub fn handle_peer_up(&self, peer: &Peer, outbox: &mut Outbox) {
+        if peer.revision > 0 {
+            let answer = Checked { held: 0, lapses: self.watches.lapses };
+            outbox.send(peer.link, CourierMessage::Checked(answer));
+        }
+    }
+
+    /// Blocks have been undone. What was held in them has no watch.
+    pub fn handle_reorganization(&mut self) {
+        self.watches.lapses += 1;
+    }
+
     /// Takes a message from a sender that dialled us.
     pub fn handle_message(
         &mut self,
@@ -83,6 +98,7 @@ impl Endpoint {
         match message {
             CourierMessage::Offer(id, txs) if cx.is_ready => self.submit(link, id, &txs, cx),
             CourierMessage::Ask(id, txids) if cx.is_ready => self.answer_ask(link, id, txids, cx),
+            CourierMessage::Check(questions) => self.answer_check(link, &questions, cx),
             // A pool that is behind the chain would refuse good packages and hold spent ones.
             CourierMessage::Offer(id, txs) => self.postpone(link, id, receiving_ops(&txs), cx),
             CourierMessage::Ask(id, txids) => self.postpone(link, id, txids.len() as u64, cx),
@@ -98,12 +114,23 @@ impl Endpoint {
             Outcome::Accepted(accepted) => {
                 offer.has_added |= accepted.has_added();
                 cx.outbox.credit(link, accepted.fee_gain_sat());
+                if let Some(txid) = heavier_twin(&verdict.txs, cx.pool) {
+                    let detail = format!("it has {txid} with a heavier witness");
+                    let refusal = Refusal::new(Reason::InsufficientFee, detail);
+                    offer.failure.get_or_insert((Answer::refused(&refusal), vec![txid]));
+                }
             }
             Outcome::Refused { refusal, .. } | Outcome::Invalid(refusal) => {
                 let missing = refusal.missing.iter().map(|outpoint| outpoint.txid);
                 let blockers = refusal.conflicts.iter().copied().chain(missing);
                 let blockers = || blockers.take(MAX_TXIDS).collect();
                 offer.failure.get_or_insert_with(|| (Answer::refused(&refusal), blockers()));
+                // What is joined only by confirmed members need not wait for the rest.
+                let parts = unconfirmed_parts(&verdict.txs, cx.view);
+                if parts.len() > 1 && cx.intake.is_open(verdict.origin) {
+                    offer.parts_left += parts.len();
+                    submit_parts((link, token), offer.id, parts, cx);
+                }
             }
             Outcome::Dropped => {
                 cx.intake.charge(verdict.origin, verdict.cost_ops, cx.now, cx.outbox);
@@ -169,12 +196,7 @@ impl Endpoint {
         let offer =
             OpenOffer { id, childless, parts_left: parts.len(), has_added: false, failure: None };
         self.offers.insert(token, offer);
-        for part in parts {
-            let (origin, target) = (Origin::Courier(link), part[0].txid());
-            let arrival =
-                Arrival { origin, token, txs: part.into(), target, priority: id.priority.0 };
-            cx.intake.submit(arrival, cx.pool);
-        }
+        submit_parts((link, token), id, parts, cx);
     }
 
     fn answer_offer(&mut self, link: LinkId, offer: OpenOffer, cx: &mut EndpointContext<'_>) {
@@ -232,6 +254,22 @@ impl Endpoint {
         Self::charge(link, ops, cx);
     }
 
+    fn answer_check(&mut self, link: LinkId, questions: &[Question], cx: &mut EndpointContext<'_>) {
+        let (mut held, mut ops) = (0, 0);
+        for (bit, question) in questions.iter().enumerate() {
+            ops += NAME_OPS * question.names.len() as u64;
+            let Some(txs) = question.find_in(cx.pool) else { continue };
+            held |= 1 << bit;
+            if !self.watches.is_watching_held(link, question.id) {
+                ops +=
+                    TXID_OPS * self.watches.set(link, question.id, &childless(&txs), true) as u64;
+            }
+        }
+        cx.outbox
+            .send(link, CourierMessage::Checked(Checked { held, lapses: self.watches.lapses }));
+        Self::charge(link, ops, cx);
+    }
+
     /// A pool never drops a parent and keeps its child, so the childless are all that need watching.
     fn answer_holding(
         &mut self,
@@ -254,4 +292,33 @@ impl Endpoint {
 
 fn is_held(txids: &[Txid], cx: &EndpointContext<'_>) -> bool {
     txids.iter().all(|txid| cx.pool.contains(txid) || cx.view.confirmed_height(txid).is_some())
+}
+
+fn submit_parts(
+    (link, token): (LinkId, u64),
+    id: ParcelId,
+    parts: Vec<Vec<Tx>>,
+    cx: &mut EndpointContext<'_>,
+) {
+    for part in parts {
+        let (origin, target) = (Origin::Courier(link), part[0].txid());
+        let arrival = Arrival { origin, token, txs: part.into(), target, priority: id.priority.0 };
+        cx.intake.submit(arrival, cx.pool);
+    }
+}
+
+/// The parts that a package falls into without its confirmed members. The chain is asked only about
+/// one that has the shape for it, and that a pool could take.
+fn unconfirmed_parts(txs: &[Tx], view: &dyn ChainView) -> Vec<Vec<Tx>> {
+    if txs.len() > MAX_TXIDS || childless(txs).len() < 2 {
+        return Vec::new();
+    }
+    let is_unconfirmed = |tx: &&Tx| view.confirmed_height(&tx.txid()).is_none();
+    connected_parts(&txs.iter().filter(is_unconfirmed).cloned().collect::<Vec<_>>())
+}
+
+/// One of `txs` that the pool has at a lower feerate than its sender meant.
+fn heavier_twin(txs: &[Tx], pool: &Pool) -> Option<Txid> {
+    let pooled = |tx: &Tx| pool.tx(pool.key_of(&tx.txid())?);
+    txs.iter().find(|tx| pooled(tx).is_some_and(|twin| twin.vsize() > tx.vsize())).map(Tx::txid)
 }

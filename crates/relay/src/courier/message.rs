@@ -8,7 +8,8 @@ use ferro_chain::{BlockHash, Tx, Txid};
 use ferro_linearize::{Band, FeeRate};
 use ferro_pool::{Reason, Refusal};
 
-use super::{Arrivals, BuildersTip, ParcelId, Priority, Report};
+use super::check::MAX_QUESTIONS;
+use super::{Arrivals, BuildersTip, Checked, ParcelId, Priority, Question, Report, Summary};
 use crate::wire::{Reader, WireError, Writer};
 
 /// The most transactions in a parcel. A package has 64, but saved ancestors come on top.
@@ -30,7 +31,7 @@ const PAUSED: u64 = u64::MAX - 1;
 pub enum CourierMessage {
     /// Please take this package.
     Offer(ParcelId, Arc<[Tx]>),
-    /// Do you hold the package whose childless transactions these are?
+    /// Do you hold the package whose childless transactions these are? Only a sender of revision 0 asks so.
     Ask(ParcelId, Vec<Txid>),
     /// The builder's answer.
     Receipt(ParcelId, Answer),
@@ -50,11 +51,18 @@ pub enum CourierMessage {
     Prices(Report),
     /// The builder is ready, and this is its tip. It comes before the first `Prices` and after each block.
     Tip(BuildersTip),
-    /// Please start, or stop, sending [`Arrivals`](Self::Arrivals). This too is written as an `Ask`, for
+    /// Please start, or stop, sending a [`Summary`](Self::Summary) each second. This too is written as an `Ask`, for
     /// the txid whose bytes are all 1, or all 2.
     WantArrivals(bool),
-    /// What has entered the builder's pool in the last second.
+    /// What has entered the builder's pool in the last second, for revision 0. Any later one gets this
+    /// only to say that there is no room for it.
     Arrivals(Arc<Arrivals>),
+    /// What has entered and left the builder's pool in the last second.
+    Summary(Arc<Summary>),
+    /// Which of these parcels are in your pool?
+    Check(Vec<Question>),
+    /// The answer to the oldest `Check`. The first on each link answers none, and says that they may come.
+    Checked(Checked),
 }
 
 /// What a builder says about a package.
@@ -123,18 +131,23 @@ impl Answer {
 
 impl CourierMessage {
     pub(crate) fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
-        let kind = reader.u8()?;
-        if kind == 4 {
-            return Ok(Self::Prices(read_report(reader)?));
-        }
-        if kind == 5 {
-            return Ok(Self::Arrivals(Arc::new(Arrivals::read(reader)?)));
-        }
-        if kind == 6 {
-            let hash = BlockHash::from_byte_array(reader.array()?);
-            return Ok(Self::Tip(BuildersTip { hash, height: reader.u32()? }));
-        }
-        let id = ParcelId { priority: Priority(reader.u32()?), serial: reader.varint()? };
+        Ok(match reader.u8()? {
+            4 => Self::Prices(read_report(reader)?),
+            5 => Self::Arrivals(Arc::new(Arrivals::read(reader)?)),
+            6 => {
+                let hash = BlockHash::from_byte_array(reader.array()?);
+                Self::Tip(BuildersTip { hash, height: reader.u32()? })
+            }
+            8 => Self::Summary(Arc::new(Summary::read(reader)?)),
+            9 => Self::Check(reader.list(MAX_QUESTIONS, Question::read)?),
+            10 => Self::Checked(Checked { held: reader.u16()?, lapses: reader.varint()? }),
+            kind => Self::read_of_parcel(kind, reader)?,
+        })
+    }
+
+    /// Reads a kind that starts with a parcel's name.
+    fn read_of_parcel(kind: u8, reader: &mut Reader<'_>) -> Result<Self, WireError> {
+        let id = ParcelId::read(reader)?;
         match kind {
             0 => Ok(Self::Offer(id, some(reader.list(MAX_PARCEL_TXS, Reader::tx)?)?.into())),
             1 => {
@@ -161,28 +174,27 @@ impl CourierMessage {
 
     pub(crate) fn write(&self, writer: &mut impl Writer) {
         match self {
-            Self::Offer(id, txs) => write_id(writer.u8(0), *id).list(txs, Writer::tx),
-            Self::Ask(id, txids) => write_id(writer.u8(1), *id).list(txids, Writer::txid),
+            Self::Offer(id, txs) => id.write(writer.u8(0)).list(txs, Writer::tx),
+            Self::Ask(id, txids) => id.write(writer.u8(1)).list(txids, Writer::txid),
             Self::WantPrices => {
-                write_id(writer.u8(1), NO_PARCEL).list(&[Txid::all_zeros()], Writer::txid)
+                NO_PARCEL.write(writer.u8(1)).list(&[Txid::all_zeros()], Writer::txid)
             }
             Self::WantArrivals(is_wanted) => {
                 let txid = Txid::from_byte_array([if *is_wanted { 1 } else { 2 }; 32]);
-                write_id(writer.u8(1), NO_PARCEL).list(&[txid], Writer::txid)
+                NO_PARCEL.write(writer.u8(1)).list(&[txid], Writer::txid)
             }
             Self::Arrivals(arrivals) => arrivals.write(writer.u8(5)),
-            Self::Receipt(id, answer) => answer.write(write_id(writer.u8(2), *id)),
-            Self::Notice(id) => write_id(writer.u8(3), *id),
+            Self::Summary(summary) => summary.write(writer.u8(8)),
+            Self::Check(questions) => writer.u8(9).list(questions, Question::write),
+            Self::Checked(Checked { held, lapses }) => writer.u8(10).u16(*held).varint(*lapses),
+            Self::Receipt(id, answer) => answer.write(id.write(writer.u8(2))),
+            Self::Notice(id) => id.write(writer.u8(3)),
             Self::SlowDown(span) => write_span(writer.u8(3), *span).varint(SLOW_DOWN),
             Self::Paused(span) => write_span(writer.u8(3), *span).varint(PAUSED),
             Self::Tip(tip) => writer.u8(6).bytes(tip.hash.as_ref()).u32(tip.height),
             Self::Prices(report) => write_report(writer.u8(4), report),
         };
     }
-}
-
-fn write_id<W: Writer>(writer: &mut W, id: ParcelId) -> &mut W {
-    writer.u32(id.priority.0).varint(id.serial)
 }
 
 fn write_span<W: Writer>(writer: &mut W, span: Duration) -> &mut W {

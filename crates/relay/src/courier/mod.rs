@@ -5,14 +5,19 @@
 //! hands it to the [`intake`](crate::intake) and says what happened. That answer is the receipt: the link proves who
 //! gave it, so it needs no signature.
 //!
-//! Three things keep a receipt true. The endpoint *watches* what it has answered, and sends a notice
-//! when the pool changes its mind. A lost link voids every receipt that came over it. And after each
-//! block the courier asks again by id, which covers whatever the endpoint had no room to watch.
+//! No answer is believed for long. Every few seconds a *round* has each builder *check* the parcels,
+//! whatever it last said, and what it lacks is offered again. A receipt that is not renewed expires.
+//! Events only make that quicker: the endpoint *watches* what it has answered and sends a notice when
+//! the pool changes its mind, and a block or a new link brings a round forward.
+//!
+//! A payment becomes a parcel only when the [`DeliveryMonitor`] has no evidence that gossip has done.
 //!
 //! Routes share nothing but the parcels, so a slow, dead or lying builder spoils only its own.
 
+mod answers;
 mod arrival_feed;
 mod arrivals;
+mod check;
 mod dialer;
 mod endpoint;
 mod message;
@@ -21,19 +26,22 @@ mod parcel;
 mod repeats;
 mod report;
 mod reporter;
+mod rounds;
 mod route;
 mod sender;
 #[cfg(test)]
 mod tests;
+mod turns;
 mod watches;
 
 pub use crate::parts::connected_parts;
 pub use arrival_feed::ArrivalFeed;
-pub use arrivals::Arrivals;
+pub use arrivals::{Arrivals, Summary};
+pub use check::{Checked, Question};
 pub use endpoint::{Endpoint, EndpointContext, EndpointStats};
 pub use message::{Answer, CourierMessage};
-pub use monitor::DeliveryMonitor;
-pub use parcel::{ParcelId, Priority};
+pub use monitor::{DeliveryMonitor, Lost};
+pub use parcel::{Contents, ParcelId, Priority};
 pub use report::{BuildersTip, Report};
 pub use reporter::Reporter;
 pub use route::CourierStats;
@@ -47,8 +55,8 @@ pub struct Settings {
     pub enabled: bool,
     /// Whether `sendrawtransaction` uses it too, which shows the builders where a payment came from.
     pub every_transaction: bool,
-    /// Whether a `sendrawtransaction` uses it once gossip has failed to reach the builders in eight
-    /// seconds, which shows them where that payment came from.
+    /// Whether a `sendrawtransaction` uses it once nothing has shown for eight seconds that the builders
+    /// hold it, which shows them where that payment came from. It keeps three links open for good.
     pub when_gossip_fails: bool,
     /// Whether links to the builders are opened at the start, so that the first rescue does not wait
     /// for a handshake. A node with no wallet behind it can spare the builders that.

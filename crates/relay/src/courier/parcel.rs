@@ -3,11 +3,15 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use ferro_chain::{Tx, Txid};
+use ferro_chain::Tx;
 use ferro_linearize::FeeRate;
+
+use crate::wire::{Reader, WireError, Writer};
 
 /// What a request and its answer cost beyond their contents.
 const REQUEST_COST_BYTES: u64 = 64;
+/// What each transaction adds to a check.
+const NAME_COST_BYTES: u64 = 16;
 
 /// A feerate in sat per 1,000 vbytes, rounded down. It decides whose turn it is, and never whether
 /// a package is acceptable.
@@ -31,6 +35,19 @@ pub struct ParcelId {
     pub serial: u64,
 }
 
+impl ParcelId {
+    /// No parcel sorts before this.
+    pub(super) const BEST: Self = Self { priority: Priority(u32::MAX), serial: 0 };
+
+    pub(super) fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
+        Ok(Self { priority: Priority(reader.u32()?), serial: reader.varint()? })
+    }
+
+    pub(super) fn write<W: Writer>(self, writer: &mut W) -> &mut W {
+        writer.u32(self.priority.0).varint(self.serial)
+    }
+}
+
 impl Ord for ParcelId {
     fn cmp(&self, other: &Self) -> Ordering {
         other.priority.cmp(&self.priority).then(self.serial.cmp(&other.serial))
@@ -43,20 +60,46 @@ impl PartialOrd for ParcelId {
     }
 }
 
-/// What an offer weighs in its sender's budget.
-pub(super) fn offer_cost_bytes(txs: &[Tx]) -> u64 {
-    REQUEST_COST_BYTES + txs.iter().map(|tx| u64::from(tx.size())).sum::<u64>()
+/// The transactions of a parcel.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Contents {
+    /// Those that the builders are to hold.
+    pub txs: Arc<[Tx]>,
+    /// Confirmed members without which those would be several packages, and could not pay for each other.
+    pub joints: Box<[Tx]>,
 }
 
-/// What a question weighs in it.
-pub(super) fn ask_cost_bytes(txids: &[Txid]) -> u64 {
-    REQUEST_COST_BYTES + size_of_val(txids) as u64
+impl<T: Into<Arc<[Tx]>>> From<T> for Contents {
+    fn from(txs: T) -> Self {
+        Self { txs: txs.into(), joints: Box::default() }
+    }
+}
+
+impl Contents {
+    /// All that an offer has.
+    pub(super) fn whole(&self) -> Arc<[Tx]> {
+        if self.joints.is_empty() { self.txs.clone() } else { self.iter().cloned().collect() }
+    }
+
+    /// What an offer weighs in its sender's budget.
+    pub(super) fn cost_bytes(&self) -> u64 {
+        REQUEST_COST_BYTES + self.iter().map(|tx| u64::from(tx.size())).sum::<u64>()
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = &Tx> {
+        self.joints.iter().chain(&*self.txs)
+    }
+}
+
+/// What a check of this many transactions weighs in its sender's budget.
+pub(super) fn check_cost_bytes(names: usize) -> u64 {
+    REQUEST_COST_BYTES + NAME_COST_BYTES * names as u64
 }
 
 #[derive(Debug)]
 pub(super) struct Parcel {
-    pub(super) txs: Arc<[Tx]>,
-    /// A small number that no other parcel has: its bit in each route's receipts.
+    pub(super) contents: Contents,
+    /// A small number that no other parcel has: its place in each route's receipts.
     pub(super) place: usize,
     /// It is kept only for the builders that have not answered.
     pub(super) is_confirmed: bool,

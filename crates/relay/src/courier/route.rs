@@ -1,17 +1,17 @@
-//! What one builder has been sent, what it has said, and what it is to be sent next.
+//! What one builder has been sent, and what it is to be sent next.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use ferro_pool::{Reason, Refusal};
-
+use super::answers::Answers;
+use super::check::{Checked, MAX_QUESTIONS, Question};
 use super::dialer::Dialer;
-use super::parcel::{Parcel, ask_cost_bytes, offer_cost_bytes};
+use super::parcel::{Parcel, check_cost_bytes};
 use super::repeats::Repeats;
+use super::rounds::Rounds;
+use super::turns::Turns;
 use super::{Answer, CourierMessage, ParcelId, Priority};
 use crate::budget::Budget;
-use crate::parts::childless;
 use crate::{CloseReason, Contact, LinkId, Moment, Outbox};
 
 /// Unanswered requests allowed for new parcels: 2,000 a second on the longest path fit. The bounds
@@ -19,20 +19,22 @@ use crate::{CloseReason, Contact, LinkId, Moment, Outbox};
 const WINDOW: Window = Window { requests: 1024, bytes: 2 << 20 };
 /// Repeats stop far earlier, so that a new parcel never queues behind many of them.
 const WINDOW_FOR_REPEATS: Window = Window { requests: 128, bytes: 64 << 10 };
-/// The length of each queue, and the number of refusals kept. The best stay. What falls off a
-/// queue is found again by a scan, so a dead builder costs no memory for each parcel.
+/// The length of each queue. What does not fit is found by the rounds, so a dead builder costs no
+/// memory for each parcel.
 const MAX_QUEUED: usize = 4096;
-/// A parcel is offered again at most once in this time. Otherwise a rival's bump loop would make us
-/// send it once every round trip.
-const ROUND: Duration = Duration::from_millis(400);
-/// Repeats stop while questions and refused offers exceed this. It bounds what a rival's bump loop
+/// A notice has a parcel offered again at most once in this time. Otherwise a rival's bump loop would
+/// make us send it once every round trip.
+const REST: Duration = Duration::from_millis(400);
+/// Repeats stop while checks and refused offers exceed this. It bounds what a rival's bump loop
 /// can make us send to a builder that is idle enough to read it all.
 const WASTE_BYTES_PER_S: u64 = 96 << 10;
 const WASTE_BYTES_BURST: u64 = 1 << 20;
-/// How many parcels are asked after when a block arrives. With more, each block takes the next lot.
-const ASKS_PER_BLOCK: usize = 512;
-/// How many parcels a scan looks at before other inputs get a turn.
-const STEPS_PER_SLICE: usize = 512;
+/// A check takes no more parcels once it names this many transactions. Four such checks fit the least
+/// waste that any builder tolerates.
+const NAMES_PER_CHECK: usize = 16;
+/// The parcels under the builder's floor that are offered all the same in each round, since what a
+/// parcel pays changes with its relatives.
+const LONG_SHOTS_PER_ROUND: usize = 16;
 /// A link that has been silent about a new parcel for this long, which is well over any round trip, may
 /// have been cut. When its path is back, a new dial gets through sooner than TCP sends lost bytes again.
 const SILENCE: Duration = Duration::from_secs(1);
@@ -43,15 +45,24 @@ const PATIENCE: Duration = Duration::from_secs(15);
 #[derive(Debug)]
 pub(super) struct Route {
     pub(super) dialer: Dialer,
+    pub(super) answers: Answers,
+    pub(super) rounds: Rounds,
+    pub(super) repeats: Repeats,
+    /// The floor that it last reported, on any link.
+    pub(super) floor: Option<Priority>,
     /// Parcels that have not been offered yet.
     fresh: BTreeSet<ParcelId>,
-    /// Parcels to offer again, now and in the next round.
-    again: BTreeSet<ParcelId>,
+    /// Parcels to offer again, now and after a rest.
+    again: Turns,
     resting: BTreeSet<ParcelId>,
-    next_round_at: Moment,
+    rest_ends_at: Moment,
+    long_shots_left: usize,
+    /// Checks and second offers take turns.
+    is_checks_turn: bool,
     waste: Budget,
-    pub(super) repeats: Repeats,
-    in_flight: BTreeMap<ParcelId, Request>,
+    offers: BTreeMap<ParcelId, Offer>,
+    /// The checks that have no answer yet, oldest first, with their costs in bytes.
+    checks: VecDeque<(Vec<ParcelId>, u64)>,
     in_flight_bytes: u64,
     owes_since: Moment,
     /// Whether a new parcel would be read sooner on a new link.
@@ -59,10 +70,6 @@ pub(super) struct Route {
     /// Whether this link took the place of a stuck one, and has had new parcels waiting ever since.
     /// Then the builder is slow, and yet another link would only lose our place.
     is_second_try: bool,
-    /// One bit for each parcel, by its place.
-    holding: Vec<u64>,
-    refusals: BTreeMap<ParcelId, Box<Refusal>>,
-    scan: Scan,
 }
 
 /// What a route works with for the length of one call.
@@ -73,23 +80,11 @@ pub(super) struct RouteContext<'a> {
     pub(super) now: Moment,
 }
 
-/// A walk down the parcels, best first, that asks the builder about them by id.
-#[derive(Debug, Default)]
-struct Scan {
-    last: Option<ParcelId>,
-    /// How many more to ask about, whatever we have heard of them.
-    asks_left: usize,
-    /// Whether this walk goes to the end, asking about all that have no receipt.
-    is_thorough: bool,
-    /// Whether such a walk is to begin.
-    is_wanted: bool,
-}
-
-/// An offer or a question that has no answer yet.
+/// An offer that has no answer yet.
 #[derive(Clone, Copy, Debug)]
-struct Request {
+struct Offer {
     bytes: u64,
-    /// Anything but a parcel's first offer.
+    /// Any but a parcel's first.
     is_repeat: bool,
 }
 
@@ -100,145 +95,141 @@ struct Window {
 }
 
 impl Route {
-    pub(super) fn new(contact: Contact, now: Moment) -> Self {
+    pub(super) fn new(contact: Contact, period: Duration, now: Moment) -> Self {
         Self {
             dialer: Dialer::new(contact),
-            fresh: BTreeSet::new(),
-            again: BTreeSet::new(),
-            resting: BTreeSet::new(),
-            next_round_at: now,
-            waste: Budget::new(WASTE_BYTES_PER_S, WASTE_BYTES_BURST, now),
+            answers: Answers::default(),
+            rounds: Rounds::new(period),
             repeats: Repeats::default(),
-            in_flight: BTreeMap::new(),
+            floor: None,
+            fresh: BTreeSet::new(),
+            again: Turns::default(),
+            resting: BTreeSet::new(),
+            rest_ends_at: now,
+            long_shots_left: 0,
+            is_checks_turn: false,
+            waste: Budget::new(WASTE_BYTES_PER_S, WASTE_BYTES_BURST, now),
+            offers: BTreeMap::new(),
+            checks: VecDeque::new(),
             in_flight_bytes: 0,
             owes_since: now,
             is_stuck: false,
             is_second_try: false,
-            holding: Vec::new(),
-            refusals: BTreeMap::new(),
-            scan: Scan { is_wanted: true, ..Scan::default() },
         }
     }
 
-    pub(super) fn holds(&self, parcel: &Parcel) -> bool {
-        self.holding.get(parcel.place / 64).is_some_and(|word| word >> (parcel.place % 64) & 1 == 1)
-    }
-
-    pub(super) fn refusal(&self, id: ParcelId) -> Option<&Refusal> {
-        self.refusals.get(&id).map(Box::as_ref)
-    }
-
-    pub(super) fn offer_at_once(&mut self, id: ParcelId) {
+    pub(super) fn offer_at_once(&mut self, id: ParcelId, parcel_count: usize) {
         self.dialer.hurry();
-        self.scan.is_wanted |= enqueue(&mut self.fresh, id);
-    }
-
-    pub(super) fn offer_next_round(&mut self, id: ParcelId) {
-        if self.dialer.link().is_some() {
-            self.scan.is_wanted |= enqueue(&mut self.resting, id);
+        self.fresh.insert(id);
+        if self.fresh.len() > MAX_QUEUED {
+            self.fresh.pop_last();
+            self.rounds.hurry(parcel_count);
         }
     }
 
-    pub(super) fn seek_missing_receipts(&mut self) {
-        self.scan.is_wanted = true;
+    /// Leaves room in the queue for what the rounds find, however many notices come.
+    pub(super) fn offer_after_rest(&mut self, id: ParcelId) {
+        if self.dialer.link().is_some() && self.resting.len() + self.again.len() < MAX_QUEUED / 2 {
+            self.resting.insert(id);
+        }
     }
 
     pub(super) fn forget(&mut self, id: ParcelId, parcel: &Parcel) {
-        self.set_holding(parcel, false);
-        self.refusals.remove(&id);
+        self.answers.forget(id, parcel);
         self.fresh.remove(&id);
+        self.again.remove(id);
     }
 
-    pub(super) fn handle_block(&mut self, parcel_count: usize) {
-        self.scan.asks_left = parcel_count.min(ASKS_PER_BLOCK);
-    }
-
-    /// Offers again what was refused under a floor that it now beats. Among many parcels, its turn to be
-    /// asked after could be several blocks away.
     pub(super) fn handle_floor(&mut self, floor: Priority) {
-        let beating = self.refusals.iter().take_while(|(id, _)| id.priority > floor);
-        for (id, _) in beating.filter(|(_, refusal)| refusal.reason == Reason::MempoolMinFee) {
-            self.scan.is_wanted |= enqueue(&mut self.resting, *id);
-        }
+        self.floor = Some(floor);
+        self.answers.note_floor(floor).into_iter().for_each(|id| self.offer_after_rest(id));
     }
 
     /// Voids every receipt: the builder may have restarted, and it no longer watches for us. A parcel
     /// whose first offer was lost is new again, so that evicting a link does not hold a rescue back.
-    pub(super) fn handle_link_down(&mut self) {
+    pub(super) fn handle_link_down(&mut self, parcel_count: usize) {
         self.is_second_try = self.is_stuck;
-        self.holding = Vec::new();
-        self.refusals.clear();
-        self.again.clear();
-        self.resting.clear();
-        for (id, request) in std::mem::take(&mut self.in_flight) {
-            if !request.is_repeat {
-                self.offer_at_once(id);
+        (self.answers, self.again, self.resting, self.checks) = Default::default();
+        for (id, offer) in std::mem::take(&mut self.offers) {
+            if !offer.is_repeat {
+                self.offer_at_once(id, parcel_count);
             }
         }
         self.in_flight_bytes = 0;
         self.repeats.handle_link_down();
-        self.scan = Scan { is_wanted: true, ..Scan::default() };
     }
 
-    /// Notes an answer, and returns whether it says something new. One to no request is ignored.
+    /// Notes the answer to an offer, and returns whether it says something new. One to no offer is
+    /// ignored.
     pub(super) fn handle_receipt(
         &mut self,
         id: ParcelId,
         answer: Answer,
         at: &RouteContext<'_>,
     ) -> bool {
-        let Some(Request { bytes, is_repeat }) = self.in_flight.remove(&id) else { return false };
-        if is_repeat {
-            self.repeats.note_answer(at.now);
-        } else {
-            self.repeats.note_new_parcel_answered();
-        }
-        self.in_flight_bytes -= bytes;
-        self.owes_since = at.now;
-        self.is_second_try &= self.has_new_parcel();
+        let Some(Offer { bytes, is_repeat }) = self.offers.remove(&id) else { return false };
+        self.end_request(bytes, is_repeat, at.now);
         let Some(parcel) = at.parcels.get(&id) else { return false };
-        let was_holding = self.holds(parcel);
-        if answer != Answer::Later {
-            self.set_holding(parcel, answer == Answer::Holding);
-        }
         // New parcels are sent even when the budget is spent. They must not run up so much debt
         // that repeats stop for long.
-        if matches!(answer, Answer::Refused(_) | Answer::Later)
-            && self.waste.solvent_at() <= at.now + ROUND
-        {
+        let is_in_vain = answer != Answer::Holding || is_repeat && !self.answers.knows_checks();
+        if is_in_vain && self.waste.solvent_at() <= at.now + REST {
             self.waste.spend(bytes, at.now);
         }
         match answer {
-            Answer::Holding => {
-                self.refusals.remove(&id);
-                return !was_holding;
+            Answer::Holding => self.note_held(id, parcel, at.now),
+            Answer::Lacking | Answer::Later => {
+                self.handle_notice(id, parcel);
+                false
             }
-            Answer::Lacking => self.scan.is_wanted |= enqueue(&mut self.again, id),
-            Answer::Later => self.offer_next_round(id),
             Answer::Refused(refusal) => {
-                let is_news = self.refusal(id) != Some(&refusal);
-                self.refusals.insert(id, refusal);
-                if self.refusals.len() > MAX_QUEUED {
-                    self.refusals.pop_last();
-                }
-                return is_news;
+                let is_news = self.answers.last_refusal(id) != Some(&refusal);
+                self.answers.note_lacking(parcel);
+                self.answers.note_refusal(id, refusal, at.now);
+                is_news
             }
         }
-        false
+    }
+
+    /// Notes the answer to the oldest check, and returns the parcels that are newly held. A builder
+    /// greets us with an answer to none.
+    pub(super) fn handle_checked(
+        &mut self,
+        answer: Checked,
+        at: &RouteContext<'_>,
+    ) -> Vec<ParcelId> {
+        self.answers.note_lapses(answer.lapses, at.now);
+        let Some((ids, bytes)) = self.checks.pop_front() else { return Vec::new() };
+        self.end_request(bytes, true, at.now);
+        let mut news = Vec::new();
+        for (bit, id) in ids.into_iter().enumerate() {
+            let Some(parcel) = at.parcels.get(&id) else { continue };
+            if answer.held >> bit & 1 == 1 {
+                news.extend(self.note_held(id, parcel, at.now).then_some(id));
+                continue;
+            }
+            self.answers.note_lacking(parcel);
+            let is_long_shot = self.answers.is_long_shot(id, at.now);
+            if !is_long_shot || self.long_shots_left > 0 {
+                self.long_shots_left -= usize::from(is_long_shot);
+                self.again.insert(id);
+            }
+        }
+        news
     }
 
     pub(super) fn handle_notice(&mut self, id: ParcelId, parcel: &Parcel) {
-        self.set_holding(parcel, false);
+        self.answers.note_lacking(parcel);
         // The link keeps order, so an answer that is still owed will be newer than this notice.
-        if !self.in_flight.contains_key(&id) {
-            self.offer_next_round(id);
+        if !self.offers.contains_key(&id) {
+            self.offer_after_rest(id);
         }
     }
 
     /// Sends all that the windows and the budget allow.
     pub(super) fn send(&mut self, at: &mut RouteContext<'_>) {
         let Some(link) = self.dialer.link() else { return };
-        if !self.in_flight.is_empty() && at.now - self.owes_since >= PATIENCE {
+        if self.in_flight() > 0 && at.now - self.owes_since >= PATIENCE {
             return at.outbox.close(link, CloseReason::Unwanted("the builder does not answer"));
         }
         // A builder that refuses much of what we send reads our link slowly. So less is kept in
@@ -249,30 +240,30 @@ impl Route {
         {
             self.offer(link, id, false, at);
         }
-        if !self.resting.is_empty() && at.now >= self.next_round_at {
-            self.next_round_at = at.now + ROUND;
-            for id in std::mem::take(&mut self.resting) {
-                self.scan.is_wanted |= enqueue(&mut self.again, id);
-            }
+        if !self.resting.is_empty() && at.now >= self.rest_ends_at {
+            self.rest_ends_at = at.now + REST;
+            std::mem::take(&mut self.resting).into_iter().for_each(|id| self.again.insert(id));
+        }
+        if self.rounds.advance(at.parcels, self.may_walk(), at.now) {
+            self.long_shots_left = LONG_SHOTS_PER_ROUND;
         }
         let is_stuck = self.repeats.is_link_stuck(at.now) || self.silent_at() <= at.now;
         self.is_stuck = is_stuck && self.has_new_parcel();
         self.dialer.seek_replacement(self.is_stuck, at.now, at.outbox);
-        if at.now < self.repeats_resume_at() {
-            return;
-        }
-        while self.has_room_for_repeat()
-            && let Some(id) = self.again.pop_first()
-        {
-            self.offer(link, id, true, at);
-        }
-        for _ in 0..STEPS_PER_SLICE {
-            if !self.scan.is_on() || !self.has_room_for_repeat() {
+        while at.now >= self.repeats_resume_at() && self.has_room_for_repeat() {
+            self.is_checks_turn = !self.is_checks_turn && self.rounds.has_due(false);
+            let cost = |id| at.parcels.get(&id).map_or(0, |it| it.contents.cost_bytes());
+            if !self.is_checks_turn
+                && let Some(id) = self.again.pop(cost)
+            {
+                self.offer(link, id, true, at);
+            } else if self.rounds.has_due(false) {
+                self.check(link, at);
+            } else {
                 break;
             }
-            self.step_scan(link, at);
         }
-        if !self.has_repeats() {
+        if !self.has_repeats() && self.checks.is_empty() {
             self.repeats.end_run();
         }
     }
@@ -282,73 +273,100 @@ impl Route {
             return Moment::NEVER;
         }
         let timers = [
-            (!self.in_flight.is_empty(), self.owes_since + PATIENCE),
+            (self.in_flight() > 0, self.owes_since + PATIENCE),
             (
                 self.has_new_parcel() && !self.is_stuck,
                 self.repeats.stuck_at().min(self.silent_at()),
             ),
             (self.is_stuck, self.dialer.may_replace_at()),
-            (!self.resting.is_empty(), self.next_round_at),
+            (!self.resting.is_empty(), self.rest_ends_at),
             (self.has_repeats() && self.has_room_for_repeat(), self.repeats_resume_at()),
         ];
-        timers.iter().filter(|(is_set, _)| *is_set).fold(Moment::NEVER, |min, it| min.min(it.1))
+        let set = timers.iter().filter(|(is_set, _)| *is_set);
+        set.fold(self.rounds.next_at(), |min, it| min.min(it.1))
     }
 
     fn offer(&mut self, link: LinkId, id: ParcelId, is_repeat: bool, at: &mut RouteContext<'_>) {
-        let Some(parcel) = at.parcels.get(&id) else { return };
-        let request = Request { bytes: offer_cost_bytes(&parcel.txs), is_repeat };
-        if !self.holds(parcel) && self.begin_request(id, request, at.now) {
-            at.stats.offers += 1;
-            at.outbox.send(link, CourierMessage::Offer(id, parcel.txs.clone()));
-        }
-    }
-
-    fn step_scan(&mut self, link: LinkId, at: &mut RouteContext<'_>) {
-        let scan = &mut self.scan;
-        if scan.is_wanted && !scan.is_thorough {
-            (scan.last, scan.is_thorough, scan.is_wanted) = (None, true, false);
-        }
-        let start = scan.last.map_or(Bound::Unbounded, Bound::Excluded);
-        let Some((&id, parcel)) = at.parcels.range((start, Bound::Unbounded)).next() else {
-            (scan.last, scan.is_thorough) = (None, false);
-            scan.asks_left = scan.asks_left.min(at.parcels.len());
+        let Some(parcel) = at.parcels.get(&id).filter(|_| !self.offers.contains_key(&id)) else {
             return;
         };
-        scan.last = Some(id);
-        let is_audited = scan.asks_left > 0 && !parcel.is_confirmed;
-        scan.asks_left = scan.asks_left.saturating_sub(1);
-        if !is_audited && (self.holds(parcel) || self.refusals.contains_key(&id)) {
-            return;
+        let bytes = parcel.contents.cost_bytes();
+        self.begin_request(bytes, is_repeat, at.now);
+        self.offers.insert(id, Offer { bytes, is_repeat });
+        at.stats.offers += 1;
+        at.outbox.send(link, CourierMessage::Offer(id, parcel.contents.whole()));
+    }
+
+    /// Asks after the next few parcels that are due. One that cannot be asked after is offered instead.
+    fn check(&mut self, link: LinkId, at: &mut RouteContext<'_>) {
+        let (mut questions, mut names) = (Vec::new(), 0);
+        while questions.len() < MAX_QUESTIONS
+            && names < NAMES_PER_CHECK
+            && let Some(id) = self.rounds.pop()
+        {
+            let is_wanted = |it: &&Parcel| !self.offers.contains_key(&id) && !self.is_done(id, it);
+            let Some(parcel) = at.parcels.get(&id).filter(is_wanted) else { continue };
+            let question = Question::new(id, &parcel.contents.txs);
+            let Some(question) = question.filter(|_| self.answers.knows_checks()) else {
+                self.offer(link, id, true, at);
+                break;
+            };
+            names += question.names.len();
+            questions.push(question);
         }
-        let txids = childless(&parcel.txs);
-        let request = Request { bytes: ask_cost_bytes(&txids), is_repeat: true };
-        if self.begin_request(id, request, at.now) {
-            self.waste.spend(request.bytes, at.now);
-            at.stats.asks += 1;
-            at.outbox.send(link, CourierMessage::Ask(id, txids));
+        if !questions.is_empty() {
+            let bytes = check_cost_bytes(names);
+            self.begin_request(bytes, true, at.now);
+            self.checks.push_back((questions.iter().map(|it| it.id).collect(), bytes));
+            self.waste.spend(bytes, at.now);
+            at.stats.asks += questions.len() as u64;
+            at.outbox.send(link, CourierMessage::Check(questions));
         }
     }
 
-    /// Returns false if the builder already owes an answer about this parcel.
-    fn begin_request(&mut self, id: ParcelId, request: Request, now: Moment) -> bool {
-        if self.in_flight.contains_key(&id) {
-            return false;
-        }
-        if self.in_flight.is_empty() {
+    /// Whether a parcel has confirmed on our chain, and has had the one answer that it is kept for.
+    pub(super) fn is_done(&self, id: ParcelId, parcel: &Parcel) -> bool {
+        parcel.is_confirmed
+            && (self.answers.was_held(parcel) || self.answers.last_refusal(id).is_some())
+    }
+
+    /// Returns whether that is news.
+    fn note_held(&mut self, id: ParcelId, parcel: &Parcel, now: Moment) -> bool {
+        let is_news = !self.answers.was_held(parcel);
+        self.answers.note_held(id, parcel, now);
+        self.again.remove(id);
+        is_news
+    }
+
+    fn begin_request(&mut self, bytes: u64, is_repeat: bool, now: Moment) {
+        if self.in_flight() == 0 {
             self.owes_since = now;
         }
-        if request.is_repeat {
-            self.repeats.note_request();
+        if is_repeat {
+            self.repeats.note_request()
         } else {
-            self.repeats.note_new_parcel(now);
+            self.repeats.note_new_parcel(now)
         }
-        self.in_flight.insert(id, request);
-        self.in_flight_bytes += request.bytes;
-        true
+        self.in_flight_bytes += bytes;
+    }
+
+    fn end_request(&mut self, bytes: u64, is_repeat: bool, now: Moment) {
+        if is_repeat {
+            self.repeats.note_answer(now)
+        } else {
+            self.repeats.note_new_parcel_answered()
+        }
+        self.in_flight_bytes -= bytes;
+        self.owes_since = now;
+        self.is_second_try &= self.has_new_parcel();
+    }
+
+    fn in_flight(&self) -> usize {
+        self.offers.len() + self.checks.len()
     }
 
     fn silent_at(&self) -> Moment {
-        if self.is_second_try || self.in_flight.is_empty() {
+        if self.is_second_try || self.in_flight() == 0 {
             Moment::NEVER
         } else {
             self.owes_since + SILENCE
@@ -356,11 +374,15 @@ impl Route {
     }
 
     fn has_new_parcel(&self) -> bool {
-        !self.fresh.is_empty() || self.in_flight.len() > self.repeats.unanswered()
+        !self.fresh.is_empty() || self.in_flight() > self.repeats.unanswered()
+    }
+
+    fn may_walk(&self) -> bool {
+        self.again.len() < MAX_QUEUED
     }
 
     fn has_repeats(&self) -> bool {
-        !self.again.is_empty() || self.scan.is_on()
+        !self.again.is_empty() || self.rounds.has_due(self.may_walk())
     }
 
     fn has_room_for_repeat(&self) -> bool {
@@ -372,27 +394,8 @@ impl Route {
     }
 
     fn has_room(&self, window: Window) -> bool {
-        self.in_flight.len() < window.requests && self.in_flight_bytes < window.bytes
+        self.in_flight() < window.requests && self.in_flight_bytes < window.bytes
     }
-
-    fn set_holding(&mut self, parcel: &Parcel, is_holding: bool) {
-        if self.holds(parcel) != is_holding {
-            self.holding.resize(self.holding.len().max(parcel.place / 64 + 1), 0);
-            self.holding[parcel.place / 64] ^= 1 << (parcel.place % 64);
-        }
-    }
-}
-
-impl Scan {
-    fn is_on(&self) -> bool {
-        self.is_wanted || self.is_thorough || self.asks_left > 0
-    }
-}
-
-/// Returns whether the queue was full, and so lost its worst parcel.
-fn enqueue(queue: &mut BTreeSet<ParcelId>, id: ParcelId) -> bool {
-    queue.insert(id);
-    queue.len() > MAX_QUEUED && queue.pop_last().is_some()
 }
 
 /// Totals since the start.
@@ -400,7 +403,7 @@ fn enqueue(queue: &mut BTreeSet<ParcelId>, id: ParcelId) -> bool {
 pub struct CourierStats {
     /// Packages sent, once for each builder.
     pub offers: u64,
-    /// Questions by id.
+    /// Packages asked after, once for each builder.
     pub asks: u64,
     /// Times that a builder said its answer was out of date.
     pub notices: u64,

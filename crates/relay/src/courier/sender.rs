@@ -1,21 +1,21 @@
 //! The sending end: the node's parcels, and its routes to the builders.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::time::Duration;
 
-use ferro_chain::{Tx, Txid};
+use ferro_chain::Txid;
 use ferro_pool::Refusal;
-use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use rand::seq::{IteratorRandom, index};
+use rand::{Rng, SeedableRng};
 
 use super::dialer::Need;
 use super::message::MAX_PARCEL_TXS;
+use super::monitor::SOURCES;
 use super::parcel::Parcel;
-use super::parcel::offer_cost_bytes;
-use super::route::CourierStats;
-use super::route::{Route, RouteContext};
-use super::{CourierMessage, ParcelId, Settings};
+use super::rounds::PERIODS;
+use super::route::{CourierStats, Route, RouteContext};
+use super::{Contents, CourierMessage, ParcelId, Priority, Settings};
 use crate::parts::childless;
 use crate::wire::MAX_MESSAGE_BYTES;
 use crate::{CloseReason, Contact, LinkId, Moment, NodeId, Outbox};
@@ -31,6 +31,8 @@ pub struct Courier {
     builders: Vec<Contact>,
     /// One for each builder, from the first time that links are needed.
     routes: Vec<Route>,
+    /// The routes whose links are kept for good, so that no dial shows when a payment was made.
+    standing: Vec<usize>,
     parcels: BTreeMap<ParcelId, Parcel>,
     free_places: Vec<usize>,
     /// The parcels that have confirmed and are still kept, oldest first, with when each goes.
@@ -70,8 +72,12 @@ impl Courier {
     /// A courier to `builders`, among which the node itself must not be.
     pub fn new(settings: &Settings, builders: Vec<Contact>, seed: u64, now: Moment) -> Self {
         let warm_for = Duration::from_secs(settings.warm_s);
+        let builders = if settings.enabled { builders } else { Vec::new() };
+        let standing = if settings.when_gossip_fails { SOURCES.min(builders.len()) } else { 0 };
+        let mut rng = SmallRng::seed_from_u64(seed);
         Self {
-            builders: if settings.enabled { builders } else { Vec::new() },
+            standing: index::sample(&mut rng, builders.len(), standing).into_vec(),
+            builders,
             routes: Vec::new(),
             parcels: BTreeMap::new(),
             free_places: Vec::new(),
@@ -82,33 +88,40 @@ impl Courier {
             is_active: true,
             next_timeout: now,
             stats: CourierStats::default(),
-            rng: SmallRng::seed_from_u64(seed),
+            rng,
         }
     }
 
     /// Sends a package to every builder that does not hold it, now, and keeps it there.
-    pub fn send(&mut self, id: ParcelId, txs: Arc<[Tx]>, outbox: &mut Outbox, now: Moment) {
+    pub fn send(&mut self, id: ParcelId, contents: Contents, outbox: &mut Outbox, now: Moment) {
         self.warm_until = Some(now + self.warm_for);
-        self.insert(id, txs);
+        self.insert(id, contents);
         self.open_routes(now);
         for index in 0..self.routes.len() {
-            self.routes[index].offer_at_once(id);
+            let route = &mut self.routes[index];
+            match self.parcels.get(&id).map(|parcel| route.answers.holds(parcel, now)) {
+                Some(true) => route.rounds.add(id, self.parcels.len()),
+                Some(false) => route.offer_at_once(id, self.parcels.len()),
+                None => {}
+            }
             self.drive(index, outbox, now);
         }
     }
 
     /// Takes charge of a package that the builders may well have: they are asked first.
-    pub fn resume(&mut self, id: ParcelId, txs: Arc<[Tx]>) {
-        self.insert(id, txs);
-        self.routes.iter_mut().for_each(Route::seek_missing_receipts);
+    pub fn resume(&mut self, id: ParcelId, contents: Contents) {
+        self.insert(id, contents);
+        for route in self.routes.iter_mut().filter(|route| route.dialer.link().is_some()) {
+            route.rounds.add(id, self.parcels.len());
+        }
         self.next_timeout = Moment::START;
     }
 
     /// Offers a parcel again to the builders that refused it, because it may be acceptable now.
     pub fn retry(&mut self, id: ParcelId) {
         let Some(parcel) = self.parcels.get(&id) else { return };
-        for route in self.routes.iter_mut().filter(|route| !route.holds(parcel)) {
-            route.offer_next_round(id);
+        for route in self.routes.iter_mut().filter(|route| !route.answers.was_held(parcel)) {
+            route.offer_after_rest(id);
             self.next_timeout = self.next_timeout.min(route.poll_timeout());
         }
     }
@@ -128,10 +141,10 @@ impl Courier {
     pub fn handle_confirmed(&mut self, id: ParcelId, now: Moment) {
         let Some(parcel) = self.parcels.get_mut(&id) else { return };
         parcel.is_confirmed = true;
-        if self.routes.iter().all(|route| route.holds(parcel) || route.refusal(id).is_some()) {
+        if self.routes.iter().all(|route| route.is_done(id, parcel)) {
             return self.forget(id);
         }
-        self.confirmed_bytes += offer_cost_bytes(&parcel.txs);
+        self.confirmed_bytes += parcel.contents.cost_bytes();
         self.confirmed.push_back((id, now + CONFIRMED_KEPT_FOR));
         self.drop_confirmed(now);
     }
@@ -139,16 +152,9 @@ impl Courier {
     /// A wallet is using the node, so open links stay open. Closed ones are not dialled: that would
     /// tell the builders when, and so where, a payment without the courier began.
     pub fn keep_warm(&mut self, now: Moment) {
-        if self.need() != Need::None {
+        if self.warm_until.is_some() || !self.parcels.is_empty() {
             self.warm_until = Some(now + self.warm_for);
         }
-    }
-
-    /// Opens the links if they are closed, even those that a full builder closed, and keeps them open.
-    pub fn warm_up(&mut self, now: Moment) {
-        self.warm_until = Some(now + self.warm_for);
-        self.routes.iter_mut().for_each(|route| route.dialer.expect_parcel());
-        self.next_timeout = Moment::START;
     }
 
     /// Turns dialling off, or on again.
@@ -158,9 +164,9 @@ impl Courier {
         self.next_timeout = Moment::START;
     }
 
-    /// A block has arrived, so the builders' pools have changed in ways that they may not report.
+    /// A block has arrived, so the builders' pools have changed, and a round need not wait.
     pub fn handle_block(&mut self) {
-        self.routes.iter_mut().for_each(|route| route.handle_block(self.parcels.len()));
+        self.routes.iter_mut().for_each(|route| route.rounds.start());
         self.next_timeout = Moment::START;
     }
 
@@ -169,8 +175,9 @@ impl Courier {
         let Some(index) = self.route_of(link) else { return };
         if let Some(old) = self.routes[index].dialer.handle_up(link) {
             outbox.close(old, CloseReason::Unwanted("a new parcel is stuck on the link"));
-            self.routes[index].handle_link_down();
+            self.routes[index].handle_link_down(self.parcels.len());
         }
+        self.routes[index].rounds.hurry(self.parcels.len());
         self.drive(index, outbox, now);
     }
 
@@ -185,7 +192,14 @@ impl Courier {
     pub fn handle_peer_down(&mut self, link: LinkId, now: Moment) {
         let Some(index) = self.route_of(link) else { return };
         if self.routes[index].dialer.handle_down(link, now, &mut self.rng) {
-            self.routes[index].handle_link_down();
+            self.routes[index].handle_link_down(self.parcels.len());
+            // Another builder may be easier to reach.
+            let others = (0..self.routes.len()).filter(|it| !self.standing.contains(it));
+            if let Some(at) = self.standing.iter().position(|it| *it == index)
+                && let Some(other) = others.choose(&mut self.rng)
+            {
+                self.standing[at] = other;
+            }
         }
         self.next_timeout = Moment::START;
     }
@@ -197,35 +211,38 @@ impl Courier {
         message: CourierMessage,
         outbox: &mut Outbox,
         now: Moment,
-    ) -> Option<News> {
-        let index = self.route_of(link)?;
-        let mut news = None;
+    ) -> Vec<News> {
+        let Some(index) = self.route_of(link) else { return Vec::new() };
+        let at = RouteContext { parcels: &self.parcels, stats: &mut self.stats, outbox, now };
+        let mut changed = Vec::new();
         match message {
             CourierMessage::Receipt(id, answer) => {
-                let at =
-                    RouteContext { parcels: &self.parcels, stats: &mut self.stats, outbox, now };
-                if self.routes[index].handle_receipt(id, answer, &at) {
-                    news = self.news(id, &self.routes[index]);
-                }
+                changed.extend(self.routes[index].handle_receipt(id, answer, &at).then_some(id));
+            }
+            CourierMessage::Checked(answer) => {
+                changed = self.routes[index].handle_checked(answer, &at)
             }
             CourierMessage::Notice(id) => {
                 self.stats.notices += 1;
-                self.routes[index].handle_notice(id, self.parcels.get(&id)?);
+                if let Some(parcel) = self.parcels.get(&id) {
+                    self.routes[index].handle_notice(id, parcel);
+                }
             }
             CourierMessage::SlowDown(span) => self.routes[index].repeats.slow_down(span, now),
             CourierMessage::Paused(span) => self.routes[index].repeats.note_pause(span, now),
             CourierMessage::Prices(report) => self.routes[index].handle_floor(report.floor.into()),
             // Other parts of the node read these.
-            CourierMessage::Arrivals(_) | CourierMessage::Tip(_) => {}
+            CourierMessage::Arrivals(_) | CourierMessage::Summary(_) | CourierMessage::Tip(_) => {}
             CourierMessage::Offer(..)
             | CourierMessage::Ask(..)
+            | CourierMessage::Check(_)
             | CourierMessage::WantPrices
             | CourierMessage::WantArrivals(_) => {
                 outbox.close(link, CloseReason::Misbehaved("a builder sent a parcel"));
             }
         }
         self.drive(index, outbox, now);
-        news
+        changed.into_iter().filter_map(|id| self.news(id, &self.routes[index])).collect()
     }
 
     /// When [`handle_timeout`](Self::handle_timeout) is next wanted.
@@ -247,19 +264,26 @@ impl Courier {
         }
     }
 
-    /// What the builders have said about a parcel.
-    pub fn receipts(&self, id: ParcelId) -> Receipts {
-        let refusal = |route: &Route| Some((route.dialer.contact.id, route.refusal(id)?.clone()));
+    /// What the builders have said about a parcel, as far as that still counts.
+    pub fn receipts(&self, id: ParcelId, now: Moment) -> Receipts {
+        let refusal = |route: &Route| {
+            Some((route.dialer.contact.id, route.answers.refusal(id, now)?.clone()))
+        };
         Receipts {
-            holding: self.holding(id),
+            holding: self.holding(id, now),
             refusing: self.routes.iter().filter_map(refusal).collect(),
         }
     }
 
     /// How many of the best `count` parcels are held by fewer than half of the builders.
-    pub fn poorly_held(&self, count: usize) -> usize {
-        let is_poor = |id: &&ParcelId| 2 * self.holding(**id) < self.builders.len();
+    pub fn poorly_held(&self, count: usize, now: Moment) -> usize {
+        let is_poor = |id: &&ParcelId| 2 * self.holding(**id, now) < self.builders.len();
         self.parcels.keys().take(count).filter(is_poor).count()
+    }
+
+    /// The lowest floor that any builder last reported.
+    pub fn lowest_floor(&self) -> Priority {
+        self.routes.iter().filter_map(|route| route.floor).min().unwrap_or_default()
     }
 
     /// The number of builders that it may dial.
@@ -277,6 +301,17 @@ impl Courier {
         self.routes.iter().filter_map(|route| route.dialer.link()).collect()
     }
 
+    /// Those whose builders can send summaries.
+    pub fn links_with_summaries(&self) -> Vec<LinkId> {
+        let routes = self.routes.iter().filter(|route| route.answers.knows_checks());
+        routes.filter_map(|route| route.dialer.link()).collect()
+    }
+
+    /// Whether it has this parcel.
+    pub fn carries(&self, id: ParcelId) -> bool {
+        self.parcels.contains_key(&id)
+    }
+
     /// Whether it has any parcel, delivered or not.
     pub fn is_carrying(&self) -> bool {
         !self.parcels.is_empty()
@@ -287,43 +322,56 @@ impl Courier {
         self.stats
     }
 
-    fn insert(&mut self, id: ParcelId, txs: Arc<[Tx]>) {
+    fn insert(&mut self, id: ParcelId, contents: Contents) {
         // Only a deep reorganization makes a package this large, and no pool would take it whole.
-        let fits =
-            txs.len() <= MAX_PARCEL_TXS && offer_cost_bytes(&txs) <= MAX_MESSAGE_BYTES as u64;
+        let fits = contents.iter().count() <= MAX_PARCEL_TXS
+            && contents.cost_bytes() <= MAX_MESSAGE_BYTES as u64;
         if self.builders.is_empty() || !fits {
-            return;
+            return self.forget(id);
         }
         let unused = self.parcels.len();
         let place = match self.parcels.get(&id) {
-            Some(parcel) => parcel.place,
+            Some(old) if old.contents == contents => return,
+            Some(old) => {
+                // Whoever held more still holds this. Any other answer was about something else.
+                let is_part = contents.txs.iter().all(|tx| old.contents.txs.contains(tx));
+                let routes = self.routes.iter_mut().map(|route| &mut route.answers);
+                routes
+                    .filter(|it| !(is_part && it.was_held(old)))
+                    .for_each(|it| it.forget(id, old));
+                old.place
+            }
             None => self.free_places.pop().unwrap_or(unused),
         };
-        self.parcels.insert(id, Parcel { txs, place, is_confirmed: false });
+        self.parcels.insert(id, Parcel { contents, place, is_confirmed: false });
     }
 
     /// Forgets the oldest confirmed parcels, for as long as they are delivered, too old or too many.
     fn drop_confirmed(&mut self, now: Moment) {
         while let Some(&(id, until)) = self.confirmed.front() {
-            let is_owed = self.holding(id) < self.routes.len();
+            let is_owed = self.ever_holding(&self.parcels[&id]) < self.routes.len();
             if is_owed && now < until && self.confirmed_bytes <= CONFIRMED_BYTES {
                 self.next_timeout = self.next_timeout.min(until);
                 return;
             }
-            self.confirmed_bytes -= offer_cost_bytes(&self.parcels[&id].txs);
+            self.confirmed_bytes -= self.parcels[&id].contents.cost_bytes();
             self.confirmed.pop_front();
             self.forget(id);
         }
     }
 
     fn open_routes(&mut self, now: Moment) {
-        if self.routes.is_empty() && (self.warm_until.is_some() || !self.parcels.is_empty()) {
-            self.routes = self.builders.iter().map(|builder| Route::new(*builder, now)).collect();
+        let is_needed =
+            self.warm_until.is_some() || !self.standing.is_empty() || self.is_carrying();
+        if self.routes.is_empty() && is_needed {
+            let route =
+                |it: &Contact| Route::new(*it, self.rng.random_range(PERIODS[0]..PERIODS[1]), now);
+            self.routes = self.builders.iter().map(route).collect();
         }
     }
 
     fn drive(&mut self, index: usize, outbox: &mut Outbox, now: Moment) {
-        let need = self.need();
+        let need = self.need(index);
         let route = &mut self.routes[index];
         route.dialer.act(need, now, outbox);
         route.send(&mut RouteContext {
@@ -339,22 +387,31 @@ impl Courier {
     /// The news, if any, in the changed answer of one builder.
     fn news(&self, id: ParcelId, route: &Route) -> Option<News> {
         let parcel = self.parcels.get(&id)?;
-        let refusal = route.refusal(id).map(|it| (route.dialer.contact.id, it.clone()));
+        let refusal =
+            route.answers.last_refusal(id).map(|it| (route.dialer.contact.id, it.clone()));
         let enough = (self.routes.len() * 95).div_ceil(100);
-        let is_news = refusal.is_some() || route.holds(parcel) && self.holding(id) == enough;
-        is_news.then(|| News { id, txid: childless(&parcel.txs)[0], refusal })
+        let is_delivered = route.answers.was_held(parcel) && self.ever_holding(parcel) == enough;
+        let news = |refusal| News { id, txid: childless(&parcel.contents.txs)[0], refusal };
+        (refusal.is_some() || is_delivered).then(|| news(refusal))
     }
 
-    fn holding(&self, id: ParcelId) -> usize {
-        let count = |parcel| self.routes.iter().filter(|route| route.holds(parcel)).count();
+    fn holding(&self, id: ParcelId, now: Moment) -> usize {
+        let count = |parcel| self.routes.iter().filter(|it| it.answers.holds(parcel, now)).count();
         self.parcels.get(&id).map_or(0, count)
     }
 
-    fn need(&self) -> Need {
-        match (self.is_active, self.parcels.is_empty(), self.warm_until) {
-            (false, ..) | (true, true, None) => Need::None,
-            (true, true, Some(_)) => Need::Warm,
-            (true, false, _) => Need::InUse,
+    /// The same, with the receipts that have expired.
+    fn ever_holding(&self, parcel: &Parcel) -> usize {
+        self.routes.iter().filter(|route| route.answers.was_held(parcel)).count()
+    }
+
+    fn need(&self, index: usize) -> Need {
+        match self.warm_until {
+            _ if !self.is_active => Need::None,
+            _ if self.is_carrying() => Need::InUse,
+            _ if self.standing.contains(&index) => Need::Standing,
+            Some(_) => Need::Warm,
+            None => Need::None,
         }
     }
 

@@ -21,7 +21,7 @@ const WATCHES_PER_SLICE: usize = 256;
 
 /// The transactions that each receipt depends on. A watch fires once. If there is no room to watch
 /// a refusal, it fires at once, so that the sender keeps trying. If there is no room to watch a
-/// held parcel, its sender learns of a loss when it asks after the next block.
+/// held parcel, that counts as a lapse, and its sender learns of a loss by checking.
 #[derive(Debug)]
 pub(super) struct Watches {
     hasher: KeyedHasher,
@@ -33,6 +33,8 @@ pub(super) struct Watches {
     closed: Vec<LinkId>,
     /// Refused parcels that lost their watch since the last slice.
     unwatched: Vec<(LinkId, ParcelId)>,
+    /// See [`Checked::lapses`](super::Checked::lapses).
+    pub(super) lapses: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,7 +55,7 @@ struct Sender {
 impl Watches {
     pub(super) fn new(seed: u64) -> Self {
         let (waiters, by_sender, closed, unwatched) = Default::default();
-        Self { hasher: KeyedHasher::new(seed), waiters, by_sender, closed, unwatched }
+        Self { hasher: KeyedHasher::new(seed), waiters, by_sender, closed, unwatched, lapses: 0 }
     }
 
     /// Replaces the watch for a parcel: on its own transactions if it `is_held`, and otherwise on
@@ -81,9 +83,14 @@ impl Watches {
             && let Some((&worst, &(_, is_held))) = sender.parcels.last_key_value()
         {
             self.unwatched.extend((!is_held).then_some((link, worst)));
+            self.lapses += u64::from(is_held);
             self.remove(link, worst);
         }
         txids.len()
+    }
+
+    pub(super) fn is_watching_held(&self, link: LinkId, id: ParcelId) -> bool {
+        self.by_sender.get(&link).and_then(|sender| sender.parcels.get(&id)).is_some_and(|it| it.1)
     }
 
     pub(super) fn handle_change(&mut self, change: &Change) {

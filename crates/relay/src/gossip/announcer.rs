@@ -111,8 +111,8 @@ impl Announcer {
 
     pub(super) fn handle_pool_change(&mut self, change: &Change, inventory: &mut Inventory) {
         match *change {
-            // Whoever saw the old branch has its transactions already.
-            Change::Added { cause: AddCause::Returned, .. }
+            // Whoever saw the old branch has its transactions already, and nobody paid to relay a swap.
+            Change::Added { cause: AddCause::Returned | AddCause::Unpaid, .. }
             | Change::Removed { cause: RemoveCause::Confirmed, .. } => {}
             Change::Added { ref tx, .. } if inventory.quiet.contains(&Fingerprint::of(tx)) => {}
             Change::Added { key, ref tx, cause } => {

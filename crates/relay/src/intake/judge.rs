@@ -20,7 +20,9 @@ pub(super) fn judge(
     cx: &mut Context<'_>,
 ) -> Result<Accepted, Refusal> {
     let (unix_s, sender) = (cx.clock.unix_s().into(), Sender::Peer { quote_ops });
-    let options = Options { unix_s, sender, ..Options::default() };
+    // Otherwise whoever is first with a heavier twin would set a wallet's feerate at this builder.
+    let swaps_unpaid = matches!(candidate.origin, Origin::Courier(_));
+    let options = Options { unix_s, sender, swaps_unpaid, ..Options::default() };
     let (start_ops, mut may_grow) = (cx.pool.metered_ops(), true);
     loop {
         let refusal = match cx.pool.submit(&candidate.txs, cx.view, options) {

@@ -182,7 +182,7 @@ pub(super) fn ancestors_kept_out(
     let is_among = |txs: &[Tx], txid: Txid| txs.iter().any(|tx| tx.txid() == txid);
     let mut asked = BTreeSet::new();
     for parent in txs.iter().flat_map(parents).filter(|parent| asked.insert(*parent)) {
-        let family = kept_out(reconciler, (parent, false), cx.pool, cx.chain)?;
+        let family = kept_out(reconciler, parent, cx.pool, cx.chain)?;
         for tx in family {
             if !is_among(txs, tx.txid()) && !is_among(&found, tx.txid()) {
                 found.push(tx);

@@ -14,6 +14,7 @@ use super::rules::{Verdict, txids_of};
 use super::traffic::Scene;
 
 const QUOTED: Options = Options {
+    swaps_unpaid: false,
     unix_s: 0,
     max_feerate: None,
     quote: true,

@@ -1,6 +1,7 @@
 //! One courier and some builders' endpoints, joined by links that take time and carry real bytes.
 
 mod hostile;
+mod rounds;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -23,6 +24,8 @@ struct Builder {
     intake: Intake,
     pool: Pool,
     link: Option<LinkId>,
+    /// The lower of its own and its senders'.
+    revision: u8,
     is_ready: bool,
     is_frozen: bool,
     /// Whether dials go unanswered.
@@ -56,6 +59,7 @@ impl Builder {
             intake,
             pool,
             link: None,
+            revision: crate::wire::REVISION,
             is_ready: true,
             is_frozen: false,
             is_crowded: false,
@@ -63,21 +67,16 @@ impl Builder {
         }
     }
 
-    fn open(&mut self, link: LinkId, now: Moment) {
+    /// Returns its greeting.
+    fn open(&mut self, link: LinkId, now: Moment) -> Option<LinkAction> {
         let (id, address) = (NodeId([0; 32]), ([127, 0, 0, 1], 1).into());
         let (direction, purpose) = (Direction::Inbound, Purpose::Courier);
-        self.intake.handle_peer_up(
-            &Peer {
-                link,
-                id,
-                address,
-                direction,
-                purpose,
-                is_builder: false,
-                revision: crate::wire::REVISION,
-            },
-            now,
-        );
+        let revision = self.revision;
+        let peer = Peer { link, id, address, direction, purpose, is_builder: false, revision };
+        let mut outbox = Outbox::default();
+        self.intake.handle_peer_up(&peer, now);
+        self.endpoint.handle_peer_up(&peer, &mut outbox);
+        outbox.poll()
     }
 
     /// Takes a message, if there is one, and then has its timer fire once.
@@ -172,7 +171,10 @@ impl Network {
                         continue;
                     }
                     builder.link = Some(link);
-                    builder.open(link, self.now);
+                    if let Some(LinkAction::Send { message, .. }) = builder.open(link, self.now) {
+                        let packet = Packet::ToCourier(link, over_the_wire(&message));
+                        self.post(self.now + 3 * ONE_WAY, packet);
+                    }
                     Packet::Up(link)
                 }
                 LinkAction::Send { link, message } => {
@@ -243,7 +245,7 @@ impl Network {
     }
 
     fn holding(&self, id: ParcelId) -> usize {
-        self.courier.receipts(id).holding
+        self.courier.receipts(id, self.now).holding
     }
 }
 
@@ -274,7 +276,8 @@ fn a_parcel_takes_one_way_and_its_receipts_a_round_trip() {
     network.run_ms(50);
     assert_eq!(network.holding(id), 3);
     network.run_ms(60_000);
-    assert_eq!(network.courier.stats(), CourierStats { offers: 3, asks: 0, notices: 0 });
+    let CourierStats { offers: 3, asks, notices: 0 } = network.courier.stats() else { panic!() };
+    assert!(asks <= 3 * 24, "one question for each round");
 }
 
 #[test]
@@ -309,7 +312,9 @@ fn a_pin_that_only_one_builder_sees_is_reported_and_outlasted() {
     network.run_ms(100);
     network.plant(1, &pin);
     network.run_ms(150);
-    let Receipts { holding: 2, refusing } = network.courier.receipts(id) else { panic!() };
+    let Receipts { holding: 2, refusing } = network.courier.receipts(id, network.now) else {
+        panic!()
+    };
     let [(NodeId([1, ..]), refusal)] = &refusing[..] else { panic!("{refusing:?}") };
     assert_eq!(
         (refusal.reason, &refusal.conflicts[..]),
@@ -325,7 +330,10 @@ fn a_pin_that_only_one_builder_sees_is_reported_and_outlasted() {
     assert!(network.courier.stats().offers - offers <= 6, "a bump loop is not our bandwidth");
     network.plant(1, &payment(2, 900_000));
     network.run_ms(600);
-    assert_eq!(network.courier.receipts(id), Receipts { holding: 3, refusing: Vec::new() });
+    assert_eq!(
+        network.courier.receipts(id, network.now),
+        Receipts { holding: 3, refusing: Vec::new() }
+    );
 }
 
 #[test]
@@ -337,7 +345,10 @@ fn a_restarted_builder_loses_its_receipt_and_gives_none_until_it_has_caught_up()
     network.builders[0].is_ready = false;
     assert_eq!(network.holding(id), 1);
     network.run_ms(5_000);
-    assert_eq!(network.courier.receipts(id), Receipts { holding: 1, refusing: Vec::new() });
+    assert_eq!(
+        network.courier.receipts(id, network.now),
+        Receipts { holding: 1, refusing: Vec::new() }
+    );
     network.builders[0].is_ready = true;
     network.run_ms(600);
     assert_eq!(network.holding(id), 2);
@@ -387,14 +398,14 @@ fn a_frozen_builder_delays_nobody_and_gets_everything_when_it_thaws() {
 
     let asks = network.courier.stats().asks;
     network.courier.handle_block();
-    network.run_ms(60_000);
-    assert_eq!(network.courier.stats().asks - asks, 2 * 512, "a block does not cost them all");
+    network.run_ms(2_400);
+    assert!(network.courier.stats().asks - asks <= 2 * 2_048, "a round does not cost them all");
 }
 
 #[test]
 fn a_door_pauses_waste_and_throws_out_forgery() {
     let (mut builder, view) = (Builder::new(), MemoryView::new());
-    (1..=2).for_each(|link| builder.open(LinkId(link), Moment::START));
+    (1..=2).for_each(|link| _ = builder.open(LinkId(link), Moment::START));
     let mut offer = |link, tx: Tx| {
         let offer = CourierMessage::Offer(FIRST, [tx].into());
         builder.step(Some((LinkId(link), offer)), &view, Moment::START)
@@ -423,7 +434,12 @@ fn notices_to_a_crowd_leave_in_slices() {
 
 #[test]
 fn links_open_when_needed_and_an_evicted_sender_stays_away_until_then() {
-    let cold = Settings { warm_from_start: false, warm_s: 600, ..Settings::default() };
+    let cold = Settings {
+        warm_from_start: false,
+        warm_s: 600,
+        when_gossip_fails: false,
+        ..Settings::default()
+    };
     let mut network = Network::new(1, &cold);
     network.courier.keep_warm(network.now);
     network.run_ms(1_000);

@@ -1,0 +1,312 @@
+//! Whatever has happened, the builders get each open record that they would take, and receipts are true.
+
+use std::time::Duration;
+
+use ferro_chain::wallet::{TxBuilder, Utxo};
+use ferro_chain::{ChainView, Script, Tx};
+use ferro_node::{BlockCall, Call, Reply, Submission};
+use ferro_relay::Purpose;
+
+use crate::fallback::{BUILDERS, RELAY, assert_arrives, island, offer, payment, run_ms, send_raw};
+use crate::rig::{Rig, contact, network};
+
+fn settled(mut rig: Rig) -> Rig {
+    run_ms(&mut rig, 20_000);
+    rig
+}
+
+fn connected() -> Rig {
+    settled(Rig::new(network(BUILDERS, 1, 1_000_000, true), 1))
+}
+
+/// An island that gets its blocks from the first builder. A package overtakes a block that must be fetched.
+fn distant_island() -> Rig {
+    let mut rig = island();
+    (rig.hosts[RELAY].settings.peers.addnode, rig.delay) =
+        (vec![contact(0)], Duration::from_millis(20));
+    restart(&mut rig, RELAY..RELAY + 1);
+    settled(rig)
+}
+
+fn submit(rig: &mut Rig, txs: &[&Tx]) {
+    let txs = txs.iter().copied().cloned().collect();
+    rig.call(RELAY, Call::Submit(Submission { txs, max_feerate: None, by_courier: true }));
+    run_ms(rig, 500);
+}
+
+/// A stranger's courier gives each of these builders a package.
+fn hand(rig: &mut Rig, builders: std::ops::Range<usize>, txs: &[&Tx]) {
+    let txs: Vec<Tx> = txs.iter().copied().cloned().collect();
+    builders.for_each(|builder| _ = rig.say_as_stranger(builder, Purpose::Courier, [offer(&txs)]));
+    run_ms(rig, 10);
+}
+
+fn make_block(rig: &mut Rig, txs: &[&Tx]) {
+    let txs = Some(txs.iter().copied().cloned().collect());
+    rig.call(0, Call::Block(BlockCall::Generate { payout: Script::faucet(), txs, submit: true }));
+    run_ms(rig, 500);
+}
+
+/// Replaces the whole chain, of one block, by two empty ones.
+fn reorganize(rig: &mut Rig) {
+    let first = rig.node(0).chain().hash_at(1).unwrap();
+    rig.call(0, Call::Block(BlockCall::Invalidate(first)));
+    run_ms(rig, 100);
+    (0..2).for_each(|_| make_block(rig, &[]));
+}
+
+fn restart(rig: &mut Rig, hosts: std::ops::Range<usize>) {
+    hosts.clone().for_each(|host| rig.kill(host, 0));
+    hosts.for_each(|host| rig.start(host));
+}
+
+/// How many builders the relay says to hold a package, and to refuse it.
+fn receipts(rig: &mut Rig, tx: &Tx) -> (usize, usize) {
+    let Reply::PackageStatus(Some(status)) = rig.ask(RELAY, Call::PackageStatus(tx.txid())) else {
+        panic!("it is saved")
+    };
+    (status.builders.holding, status.builders.refusing.len())
+}
+
+#[test]
+fn a_payment_leaves_an_island_after_its_node_restarts() {
+    let (mut rig, tx) = (settled(island()), payment(0, 5_000));
+    send_raw(&mut rig, RELAY, &tx);
+    run_ms(&mut rig, 1_000);
+    restart(&mut rig, RELAY..RELAY + 1);
+    assert_arrives(&mut rig, (BUILDERS, &tx), |_| {});
+}
+
+#[test]
+fn a_payment_leaves_an_island_after_its_node_was_cut_off() {
+    let (mut rig, tx) = (settled(island()), payment(0, 5_000));
+    send_raw(&mut rig, RELAY, &tx);
+    rig.call(RELAY, Call::SetNetworkActive(false));
+    run_ms(&mut rig, 20_000);
+    rig.call(RELAY, Call::SetNetworkActive(true));
+    assert_arrives(&mut rig, (BUILDERS, &tx), |_| {});
+}
+
+#[test]
+fn a_payment_leaves_an_island_for_the_only_builder_left() {
+    let (mut rig, tx) = (settled(island()), payment(0, 5_000));
+    (1..BUILDERS).for_each(|builder| rig.kill(builder, 0));
+    send_raw(&mut rig, RELAY, &tx);
+    assert_arrives(&mut rig, (1, &tx), |_| {});
+}
+
+#[test]
+fn a_payment_returns_to_builders_that_had_it_and_restart() {
+    let (mut rig, tx) = (settled(island()), payment(0, 5_000));
+    send_raw(&mut rig, RELAY, &tx);
+    hand(&mut rig, 0..BUILDERS, &[&tx]);
+    run_ms(&mut rig, 60_000);
+    assert_eq!(rig.node(RELAY).fallback_payments(), 0);
+    restart(&mut rig, 0..BUILDERS);
+    assert_arrives(&mut rig, (BUILDERS, &tx), |_| {});
+}
+
+#[test]
+fn a_payment_that_a_package_displaces_at_some_builders_returns() {
+    for builders in [BUILDERS, 1] {
+        let mut rig = connected();
+        let parent = TxBuilder::new([Utxo::genesis(0)]).fee_sat(2_000).outputs(2).build();
+        let spend =
+            |vout, fee_sat| TxBuilder::new([Utxo::of(&parent, vout)]).fee_sat(fee_sat).build();
+        let (tx, rival, payer) = (spend(0, 10_000), spend(0, 500), spend(1, 11_000));
+        [&parent, &tx].into_iter().for_each(|it| send_raw(&mut rig, RELAY, it));
+        run_ms(&mut rig, 30_000);
+        // The slow sync of gossip would find it in a pool this small.
+        rig.carries_gossip = false;
+        hand(&mut rig, 0..builders, &[&parent, &rival, &payer]);
+        assert!(!rig.node(0).pool().contains(&tx.txid()));
+        assert_arrives(&mut rig, (BUILDERS, &tx), |_| {});
+    }
+}
+
+#[test]
+fn a_payment_that_gossip_delivers_stays_hidden_through_a_pause_a_builders_restart_and_a_reorganization()
+ {
+    let (mut rig, tx) = (connected(), payment(0, 5_000));
+    send_raw(&mut rig, RELAY, &tx);
+    run_ms(&mut rig, 100);
+    rig.hosts[RELAY].is_paused = true;
+    run_ms(&mut rig, 4_000);
+    rig.hosts[RELAY].is_paused = false;
+    run_ms(&mut rig, 30_000);
+    restart(&mut rig, 1..2);
+    run_ms(&mut rig, 30_000);
+    make_block(&mut rig, &[&tx]);
+    reorganize(&mut rig);
+    run_ms(&mut rig, 30_000);
+    assert!(rig.node(0).pool().contains(&tx.txid()));
+    assert_eq!(rig.node(RELAY).courier().stats(), Default::default());
+}
+
+#[test]
+fn a_payment_that_blocks_keep_leaving_out_goes_by_courier() {
+    let (mut rig, tx) = (connected(), payment(0, 5_000));
+    send_raw(&mut rig, RELAY, &tx);
+    for _ in 0..4 {
+        run_ms(&mut rig, 10_000);
+        make_block(&mut rig, &[]);
+    }
+    assert_eq!(rig.node(RELAY).fallback_payments(), 1);
+}
+
+#[test]
+fn a_payment_after_an_idle_day_opens_no_link() {
+    let mut settings = network(5, 1, 1_000_000, true);
+    settings[5].courier.warm_s = 3;
+    let mut rig = settled(Rig::new(settings, 1));
+    let greeted = rig.node(5).peers().stats().greeted;
+    send_raw(&mut rig, 5, &payment(0, 5_000));
+    run_ms(&mut rig, 20_000);
+    assert_eq!((rig.node(5).peers().stats().greeted, rig.node(5).courier().links()), (greeted, 3));
+}
+
+#[test]
+fn a_package_that_a_builder_refused_while_it_was_behind_is_offered_again() {
+    let mut rig = distant_island();
+    rig.hosts[1].is_paused = true;
+    make_block(&mut rig, &[]);
+    let tx = TxBuilder::new([Utxo::genesis(0)]).fee_sat(5_000).lock_time(1).build();
+    submit(&mut rig, &[&tx]);
+    rig.hosts[1].is_paused = false;
+    run_ms(&mut rig, 30);
+    assert_eq!(receipts(&mut rig, &tx), (2, 1));
+    run_ms(&mut rig, 5_000);
+    assert_eq!(receipts(&mut rig, &tx), (BUILDERS, 0));
+}
+
+#[test]
+fn a_package_is_offered_again_when_its_cluster_has_room() {
+    let mut rig = settled(island());
+    let parent = TxBuilder::new([Utxo::genesis(0)]).fee_sat(5_000).outputs(64).build();
+    let child = |vout| TxBuilder::new([Utxo::of(&parent, vout), Utxo::genesis(100 + vout)]);
+    let mut cluster = vec![parent.clone(), child(1).fee_sat(100_000).pad(40_000).build()];
+    cluster.extend((2..64).map(|vout| child(vout).fee_sat(5_000).build()));
+    hand(&mut rig, 0..BUILDERS, &Vec::from_iter(&cluster));
+    let rescue = child(0).fee_sat(20_000).build();
+    submit(&mut rig, &[&parent, &rescue]);
+    assert_eq!(receipts(&mut rig, &rescue), (0, BUILDERS));
+    hand(&mut rig, 0..BUILDERS, &[&payment(102, 120_000)]);
+    assert_arrives(&mut rig, (BUILDERS, &rescue), |_| {});
+}
+
+#[test]
+fn a_receipt_that_rested_on_an_undone_block_is_withdrawn() {
+    let (mut rig, tx) = (distant_island(), payment(0, 5_000));
+    submit(&mut rig, &[&tx]);
+    make_block(&mut rig, &[&tx]);
+    (1..BUILDERS).for_each(|builder| rig.hosts[builder].is_paused = true);
+    reorganize(&mut rig);
+    (1..BUILDERS).for_each(|builder| rig.hosts[builder].is_paused = false);
+    run_ms(&mut rig, 500);
+    assert_eq!(receipts(&mut rig, &tx), (BUILDERS, 0));
+    let rival = TxBuilder::new([0, 1].map(Utxo::genesis)).fee_sat(50_000).build();
+    hand(&mut rig, 0..BUILDERS, &[&rival]);
+    run_ms(&mut rig, 5_000);
+    assert_eq!(receipts(&mut rig, &tx), (0, BUILDERS));
+}
+
+#[test]
+fn a_receipt_is_never_for_a_heavier_twin() {
+    let mut rig = settled(island());
+    let parent = TxBuilder::new([Utxo::genesis(0)]).fee_sat(0);
+    let (own, twin) = (parent.build(), parent.witness_pad(50_000).build());
+    let child = TxBuilder::new([Utxo::of(&own, 0)]).fee_sat(15_000).build();
+    hand(&mut rig, 0..BUILDERS, &[&twin, &child]);
+    submit(&mut rig, &[&own, &child]);
+    for _ in 0..10 {
+        let has_own = |builder: &usize| {
+            let pool = rig.node(*builder).pool();
+            pool.key_of(&own.txid()).and_then(|key| pool.tx(key)) == Some(&own)
+        };
+        let holding = (0..BUILDERS).filter(has_own).count();
+        assert_eq!(receipts(&mut rig, &child), (holding, BUILDERS - holding));
+        run_ms(&mut rig, 1_000);
+    }
+}
+
+#[test]
+fn a_parcel_sheds_an_ancestor_that_has_confirmed_again() {
+    let mut rig = settled(island());
+    let parent = TxBuilder::new([Utxo::genesis(0)]).fee_sat(200_000).pad(60_000).build();
+    let child =
+        TxBuilder::new([Utxo::of(&parent, 0)]).fee_sat(900_000).pad(50_000).sequence(1).build();
+    make_block(&mut rig, &[&parent]);
+    submit(&mut rig, &[&child]);
+    reorganize(&mut rig);
+    run_ms(&mut rig, 5_000);
+    assert_eq!(receipts(&mut rig, &child), (0, BUILDERS));
+    make_block(&mut rig, &[&parent]);
+    assert_arrives(&mut rig, (BUILDERS, &child), |_| {});
+}
+
+#[test]
+fn children_of_a_confirmed_member_pay_for_each_other_but_do_not_wait_for_each_other() {
+    for (rival_fee_sat, is_outbid) in [(10_000, true), (500_000, false)] {
+        let mut rig = settled(island());
+        let parent = TxBuilder::new([Utxo::genesis(0)]).fee_sat(2_000).outputs(2).build();
+        let spend =
+            |vout, fee_sat| TxBuilder::new([Utxo::of(&parent, vout)]).fee_sat(fee_sat).build();
+        let (claim, payer) = (spend(0, 9_000), spend(1, 80_000));
+        make_block(&mut rig, &[&parent]);
+        hand(&mut rig, 0..BUILDERS, &[&spend(0, rival_fee_sat)]);
+        submit(&mut rig, &[&parent, &claim, &payer]);
+        assert!(rig.node(0).pool().contains(&payer.txid()));
+        assert_eq!(rig.node(0).pool().contains(&claim.txid()), is_outbid);
+    }
+}
+
+/// A builder, and a relay whose pool is too full for anything that a wallet pays.
+fn full_relay(when_gossip_fails: bool) -> Rig {
+    let mut settings = network(1, 1, 30_000_000, true);
+    settings[1].pool.max_vbytes = 10_000;
+    settings[1].courier.when_gossip_fails = when_gossip_fails;
+    let mut rig = settled(Rig::new(settings, 1));
+    let junk =
+        |coin| vec![TxBuilder::new([Utxo::genesis(coin)]).fee_sat(900_000).pad(2_900).build()];
+    rig.push_as_stranger(1, &Vec::from_iter((9_000..9_005).map(junk)));
+    run_ms(&mut rig, 1_000);
+    rig
+}
+
+#[test]
+fn every_waiting_payment_returns_to_a_builder_that_restarts() {
+    for when_gossip_fails in [true, false] {
+        let mut rig = full_relay(when_gossip_fails);
+        let txs: Vec<Tx> = (0..200).map(|coin| payment(coin, 1_000)).collect();
+        txs.iter().for_each(|tx| send_raw(&mut rig, 1, tx));
+        run_ms(&mut rig, 60_000);
+        restart(&mut rig, 0..1);
+        run_ms(&mut rig, 10_000);
+        // Without the courier, each block has some pushed on.
+        for _ in (0..4).filter(|_| !when_gossip_fails) {
+            make_block(&mut rig, &[]);
+            run_ms(&mut rig, 5_000);
+        }
+        assert!(
+            txs.iter().all(|tx| rig.node(0).pool().contains(&tx.txid())),
+            "{when_gossip_fails}"
+        );
+    }
+}
+
+#[test]
+fn a_waiting_package_that_memory_has_no_room_for_returns_to_a_builder_that_restarts() {
+    let mut rig = full_relay(false);
+    let heavy =
+        |coin| TxBuilder::new([Utxo::genesis(coin)]).fee_sat(5_000_000).witness_pad(398_000);
+    (100..143).for_each(|coin| send_raw(&mut rig, 1, &heavy(coin).build()));
+    (200..600).for_each(|coin| send_raw(&mut rig, 1, &payment(coin, 5_000)));
+    let tx = payment(0, 1_000);
+    rig.call(
+        1,
+        Call::Submit(Submission { txs: vec![tx.clone()], max_feerate: None, by_courier: true }),
+    );
+    run_ms(&mut rig, 5_000);
+    restart(&mut rig, 0..1);
+    assert_arrives(&mut rig, (1, &tx), |_| {});
+}

@@ -1,0 +1,122 @@
+//! What one builder has said of each parcel, and for how long that is believed.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ferro_pool::{Reason, Refusal};
+
+use super::parcel::Parcel;
+use super::{ParcelId, Priority};
+use crate::Moment;
+
+/// An answer expires unless it is renewed in this time. That is over the longest that a builder can
+/// make us hold back our checks.
+const LIFE: Duration = Duration::from_secs(12);
+/// The refusals that are kept. The best stay.
+const MAX_REFUSALS: usize = 4096;
+/// A refusal that the builder's floor bears out is put to the test after this time at the latest.
+const LONG_SHOT_WAIT: Duration = Duration::from_secs(60);
+
+/// The answers that came over one link.
+#[derive(Debug, Default)]
+pub(super) struct Answers {
+    /// For each parcel, by its place: the [`second`] in which it was last said to be held, or 0.
+    held: Vec<u32>,
+    refusals: BTreeMap<ParcelId, (Box<Refusal>, Moment)>,
+    /// Absent until the builder has shown that it knows checks.
+    vouching: Option<Vouching>,
+    floor: Priority,
+}
+
+/// The builder's word that it has sent a notice for each parcel that it lost between two seconds.
+#[derive(Clone, Copy, Debug)]
+struct Vouching {
+    lapses: u64,
+    after: u32,
+    until: u32,
+}
+
+impl Answers {
+    /// Whether the builder's last word was that it holds the parcel, however long ago.
+    pub(super) fn was_held(&self, parcel: &Parcel) -> bool {
+        self.held_in(parcel) > 0
+    }
+
+    /// Whether that still counts.
+    pub(super) fn holds(&self, parcel: &Parcel, now: Moment) -> bool {
+        let said = self.held_in(parcel);
+        let vouched = self.vouching.filter(|it| said > it.after).map_or(0, |it| it.until);
+        said > 0 && u64::from(second(now)) <= u64::from(said.max(vouched)) + LIFE.as_secs()
+    }
+
+    /// The builder's last refusal, however old.
+    pub(super) fn last_refusal(&self, id: ParcelId) -> Option<&Refusal> {
+        self.refusals.get(&id).map(|(refusal, _)| &**refusal)
+    }
+
+    /// The same, if it still counts.
+    pub(super) fn refusal(&self, id: ParcelId, now: Moment) -> Option<&Refusal> {
+        let (refusal, at) = self.refusals.get(&id)?;
+        (now - *at <= LIFE || self.is_long_shot(id, now)).then_some(refusal)
+    }
+
+    /// Whether the builder's floor says that another offer would only be refused again.
+    pub(super) fn is_long_shot(&self, id: ParcelId, now: Moment) -> bool {
+        let is_recent = |(refusal, at): &(Box<Refusal>, Moment)| {
+            refusal.reason == Reason::MempoolMinFee && now - *at < LONG_SHOT_WAIT
+        };
+        let is_full = self.refusals.len() == MAX_REFUSALS;
+        id.priority < self.floor && self.refusals.get(&id).map_or(is_full, is_recent)
+    }
+
+    pub(super) fn knows_checks(&self) -> bool {
+        self.vouching.is_some()
+    }
+
+    pub(super) fn note_held(&mut self, id: ParcelId, parcel: &Parcel, now: Moment) {
+        self.held.resize(self.held.len().max(parcel.place + 1), 0);
+        self.held[parcel.place] = second(now);
+        self.refusals.remove(&id);
+    }
+
+    pub(super) fn note_lacking(&mut self, parcel: &Parcel) {
+        self.held.get_mut(parcel.place).into_iter().for_each(|said| *said = 0);
+    }
+
+    pub(super) fn note_refusal(&mut self, id: ParcelId, refusal: Box<Refusal>, now: Moment) {
+        self.refusals.insert(id, (refusal, now));
+        if self.refusals.len() > MAX_REFUSALS {
+            self.refusals.pop_last();
+        }
+    }
+
+    /// Takes the count that comes with the answer to each check.
+    pub(super) fn note_lapses(&mut self, lapses: u64, now: Moment) {
+        let until = second(now);
+        let after =
+            self.vouching.map_or(0, |it| if it.lapses == lapses { it.after } else { until });
+        self.vouching = Some(Vouching { lapses, after, until });
+    }
+
+    /// Takes the builder's floor. Returns the parcels that it refused under an earlier one, and that
+    /// beat this.
+    pub(super) fn note_floor(&mut self, floor: Priority) -> Vec<ParcelId> {
+        let old = std::mem::replace(&mut self.floor, floor);
+        let beating = self.refusals.iter().take_while(|(id, _)| floor < old && id.priority > floor);
+        beating.filter(|(_, it)| it.0.reason == Reason::MempoolMinFee).map(|(id, _)| *id).collect()
+    }
+
+    pub(super) fn forget(&mut self, id: ParcelId, parcel: &Parcel) {
+        self.note_lacking(parcel);
+        self.refusals.remove(&id);
+    }
+
+    fn held_in(&self, parcel: &Parcel) -> u32 {
+        self.held.get(parcel.place).copied().unwrap_or(0)
+    }
+}
+
+/// Counts from 1. A whole moment for each parcel at each builder would take twice the memory.
+fn second(now: Moment) -> u32 {
+    (now.as_micros() / 1_000_000) as u32 + 1
+}

@@ -1,0 +1,97 @@
+//! What the rounds mend when no notice tells of it, and what they cost.
+
+use super::*;
+
+impl Network {
+    /// Hands the courier payments that pay less and less.
+    fn resume_many(&mut self, count: u32) -> Vec<ParcelId> {
+        let resume = |coin: u32| {
+            let id = ParcelId { priority: Priority(count - coin), serial: coin.into() };
+            self.courier.resume(id, payment(coin, 1_000).into());
+            id
+        };
+        (0..count).map(resume).collect()
+    }
+}
+
+#[test]
+fn a_silent_loss_is_mended_whatever_the_builders_revision() {
+    for revision in [0, 1] {
+        let mut network = Network::new(1, &Settings::default());
+        network.restart(0);
+        network.builders[0].revision = revision;
+        let id = network.send(0, &rescue(10_000, 1));
+        network.run_ms(60_000);
+        assert_eq!(network.holding(id), 1);
+        network.builders[0].pool = Builder::new().pool;
+        network.run_ms(4_000);
+        assert_eq!((network.builders[0].pool.len(), network.holding(id)), (2, 1));
+    }
+}
+
+#[test]
+fn the_receipt_of_a_builder_that_has_vanished_expires() {
+    let mut network = Network::new(1, &Settings::default());
+    let id = network.send(0, &rescue(10_000, 1));
+    network.run_ms(100);
+    network.builders[0].is_frozen = true;
+    network.run_ms(13_000);
+    assert_eq!((network.courier.links(), network.holding(id)), (1, 0));
+}
+
+#[test]
+fn the_best_of_many_parcels_are_mended_at_once_and_the_rest_in_turn() {
+    let mut network = Network::new(1, &Settings::default());
+    let ids = network.resume_many(10_000);
+    network.run_ms(30_000);
+    assert!(ids.iter().all(|id| network.holding(*id) == 1));
+    network.builders[0].pool = Builder::new().pool;
+    network.run_ms(6_000);
+    assert!(network.builders[0].pool.contains(&payment(1_000, 1_000)[0].txid()));
+    network.run_ms(34_000);
+    assert_eq!(network.builders[0].pool.len(), ids.len());
+}
+
+#[test]
+fn after_a_lapse_only_the_receipts_that_are_renewed_stand() {
+    let mut network = Network::new(1, &Settings::default());
+    let ids = network.resume_many(20_000);
+    network.run_ms(60_000);
+    let held = |network: &Network| ids.iter().filter(|id| network.holding(**id) == 1).count();
+    assert_eq!(held(&network), ids.len());
+    network.builders[0].endpoint.handle_reorganization();
+    network.run_ms(16_000);
+    assert!(held(&network) < ids.len() / 2 && network.holding(ids[0]) == 1);
+    network.run_ms(70_000);
+    assert_eq!(held(&network), ids.len());
+}
+
+#[test]
+fn a_pin_that_keeps_changing_does_not_starve_another_parcel() {
+    let mut network = Network::new(1, &Settings::default());
+    let large = TxBuilder::new([Utxo::genesis(0)]).fee_sat(7_000_000).pad(66_000).build();
+    let pin = TxBuilder::new([1, 2].map(Utxo::genesis)).fee_sat(50_000).build();
+    network.plant(0, &payment(0, 8_000_000));
+    network.plant(0, &[pin]);
+    network.send(0, &[large]);
+    let id = network.send(1, &payment(1, 10_000));
+    for bump in 1..=300 {
+        network.plant(0, &payment(0, 8_000_000 + 200 * bump));
+        if bump == 250 {
+            network.plant(0, &payment(2, 60_000));
+        }
+        network.run_ms(100);
+    }
+    assert_eq!(network.holding(id), 1);
+}
+
+#[test]
+fn an_evicted_courier_with_a_parcel_is_back_within_seconds() {
+    let mut network = Network::new(1, &Settings::default());
+    let id = network.send(0, &rescue(10_000, 1));
+    network.run_ms(100);
+    network.courier.handle_dismissal(network.builders[0].link.unwrap());
+    network.restart(0);
+    network.run_ms(6_000);
+    assert_eq!(network.holding(id), 1);
+}
