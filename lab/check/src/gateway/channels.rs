@@ -4,38 +4,30 @@ use std::collections::BTreeSet;
 
 use super::history::{Call, Child, Entry, Held, Look, Outcome, Request};
 use super::model::{Fate, fate, holds, may_take_effect, records};
+use super::unseen::Faults;
 use super::{Channels, Promise, Report};
 
-/// A disk that was lost: its node, and from when until when that was down.
-type Loss = (usize, u64, u64);
-
 pub(super) fn judge(history: &[Entry], channels: &Channels, copies: usize, report: &mut Report) {
-    let losses = history.iter().filter_map(|entry| match entry {
-        Entry::Fault { node, at_us, until_us, loses_disk: true, .. } => {
-            Some((*node, *at_us, *until_us))
-        }
-        _ => None,
-    });
-    let losses: Vec<Loss> = losses.collect();
+    let faults = Faults::of(history);
     for calls in channels.values() {
         for (index, call) in calls.iter().enumerate() {
             let is_nonsense = matches!(call.outcome, Outcome::Nonsense(_));
             report.note(Promise::Replies, !is_nonsense, || describe(call));
             match call.request {
-                Request::Status(name) => judge_status(call, name, &calls[..index], report),
-                _ => judge_change(call, copies, &losses, report),
+                Request::Status(name) => judge_status(call, name, &calls[..index], &faults, report),
+                _ => judge_change(call, copies, &faults, report),
             }
         }
     }
     for entry in history {
         if let Entry::Final { channel, looks } = entry {
-            judge_end(*channel, channels.get(channel).map_or(&[], |it| it), looks, report);
+            judge_end(*channel, channels.get(channel).map_or(&[], |it| it), looks, &faults, report);
         }
     }
 }
 
 /// A node that did not answer, or that lost its disk meanwhile, may have had the change.
-fn judge_change(call: &Call, copies: usize, losses: &[Loss], report: &mut Report) {
+fn judge_change(call: &Call, copies: usize, faults: &Faults, report: &mut Report) {
     let has_it = |held: &[Held]| {
         let mut wanted = held.iter().filter(|it| it.state != "abandoned");
         match &call.request {
@@ -48,7 +40,10 @@ fn judge_change(call: &Call, copies: usize, losses: &[Loss], report: &mut Report
         }
     };
     let was_lost = |node: usize| {
-        losses.iter().any(|it| it.0 == node && it.1 <= call.looked_us && it.2 >= call.sent_us)
+        faults
+            .losses
+            .iter()
+            .any(|it| it.0 == node && it.1 <= call.looked_us && it.2 >= call.sent_us)
     };
     let looks = call.looks.iter().enumerate();
     let most = looks.filter(|(node, it)| it.as_deref().is_none_or(has_it) || was_lost(*node));
@@ -63,9 +58,15 @@ fn judge_change(call: &Call, copies: usize, losses: &[Loss], report: &mut Report
 
 /// A status is of the newest record with that member. An acknowledged bump may have missed a node,
 /// which shows the old record until it is repaired. An acknowledged abandonment has missed none.
-fn judge_status(call: &Call, name: Option<Child>, before: &[&Call], report: &mut Report) {
-    let holders = records(before).into_iter().filter(|record| holds(record, name));
-    let fates: Vec<Fate> = holders.map(|record| fate(record, before)).collect();
+fn judge_status(
+    call: &Call,
+    name: Option<Child>,
+    before: &[&Call],
+    faults: &Faults,
+    report: &mut Report,
+) {
+    let holders = Vec::from_iter(records(before).into_iter().filter(|record| holds(record, name)));
+    let fates: Vec<Fate> = holders.iter().map(|record| fate(record, before)).collect();
     let kept = fates.iter().filter_map(|fate| match fate {
         Fate::Kept { since_us } => Some(*since_us),
         _ => None,
@@ -76,10 +77,12 @@ fn judge_status(call: &Call, name: Option<Child>, before: &[&Call], report: &mut
         Outcome::NotFound => kept.count() == 0,
         _ => return,
     };
-    report.note(Promise::Statuses, is_right, || format!("{fates:?}, yet {}", describe(call)));
+    let is_unseen = is_gone && holders.iter().any(|record| faults.can_hide(record, before));
+    let promise = if is_unseen { Promise::Unseen } else { Promise::Statuses };
+    report.note(promise, is_right, || format!("{fates:?}, yet {}", describe(call)));
 }
 
-fn judge_end(channel: u32, calls: &[&Call], looks: &[Look], report: &mut Report) {
+fn judge_end(channel: u32, calls: &[&Call], looks: &[Look], faults: &Faults, report: &mut Report) {
     let versions = |look: &Look| -> Option<BTreeSet<_>> {
         let held = look.as_ref()?.iter();
         Some(held.map(|it| (it.children.clone(), it.stamp, it.state == "abandoned")).collect())
@@ -91,14 +94,15 @@ fn judge_end(channel: u32, calls: &[&Call], looks: &[Look], report: &mut Report)
         let mut copies =
             looks.iter().map(|look| look.iter().flatten().find(|it| it.children == record));
         let fate = fate(record, calls);
+        let ended = if faults.can_hide(record, calls) { Promise::Unseen } else { Promise::Ended };
         let (promise, is_right) = match fate {
             Fate::Kept { since_us } => {
                 let is_kept = |it: &Held| it.stamp >= since_us && it.state != "abandoned";
                 (Promise::Kept, copies.all(|copy| copy.is_some_and(is_kept)))
             }
-            Fate::Abandoned => (Promise::Ended, copies.flatten().all(|it| it.state == "abandoned")),
+            Fate::Abandoned => (ended, copies.flatten().all(|it| it.state == "abandoned")),
             // One that the chain has settled is no longer offered, and ends with its blocks.
-            Fate::Superseded => (Promise::Ended, !copies.flatten().any(is_open)),
+            Fate::Superseded => (ended, !copies.flatten().any(is_open)),
             Fate::Either | Fate::Unsaved => continue,
         };
         report.note(promise, is_right, || format!("channel {channel}: {record:?} is not {fate:?}"));

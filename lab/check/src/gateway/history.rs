@@ -12,7 +12,7 @@ pub enum Entry {
     /// A gateway gave the height of the tip. Each gateway is asked one call at a time.
     Tip { gateway: usize, height: u32 },
     /// A gateway was killed, and is about to be started again.
-    Restart { gateway: usize },
+    Restart { gateway: usize, at_us: u64 },
     /// A gateway's stream told an event of a channel, or told `missed`.
     Event { gateway: usize, at_us: u64, channel: Option<u32>, name: String },
     /// A fault began. If it `loses_disk`, the node came back with an old or empty one.

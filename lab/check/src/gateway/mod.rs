@@ -8,6 +8,7 @@ pub mod history;
 mod model;
 mod report;
 mod streams;
+mod unseen;
 
 use std::collections::BTreeMap;
 

@@ -69,7 +69,7 @@ pub(super) fn holds(record: &[Child], name: Option<Child>) -> bool {
 }
 
 /// The rule of `docs/spec.md` §4. All of a channel's children double-spend each other.
-fn supersedes(later: &[Child], earlier: &[Child]) -> bool {
+pub(super) fn supersedes(later: &[Child], earlier: &[Child]) -> bool {
     let (dearest, cheapest) = (later[later.len() - 1], earlier[0]);
     !earlier.contains(&dearest)
         && dearest.coin == cheapest.coin

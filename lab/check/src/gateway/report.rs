@@ -17,6 +17,7 @@ pub enum Promise {
     Abandonments,
     Kept,
     Ended,
+    Unseen,
     Alike,
     Rest,
     Statuses,
@@ -26,7 +27,7 @@ pub enum Promise {
 
 impl Promise {
     /// Every promise, in words.
-    pub const ALL: [(Self, &str); 12] = [
+    pub const ALL: [(Self, &str); 13] = [
         (Self::Replies, "a reply is one of those documented"),
         (Self::Copies, "an acknowledgement has its copies on disk"),
         (Self::Doubts, "error -20 counts only disks that have the change"),
@@ -34,6 +35,10 @@ impl Promise {
         (Self::Abandonments, "an abandonment succeeds only on every node"),
         (Self::Kept, "what was acknowledged is never lost"),
         (Self::Ended, "what was abandoned or superseded does not come back for good"),
+        (
+            Self::Unseen,
+            "nor if what ends it cannot have seen it (known bug unseen-package-stays-open)",
+        ),
         (Self::Alike, "the nodes end with the same records"),
         (Self::Rest, "refills finish, and copying stops"),
         (Self::Statuses, "a status never goes by a node's ignorance"),

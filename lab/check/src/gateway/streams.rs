@@ -13,7 +13,7 @@ pub(super) fn judge_tips(history: &[Entry], report: &mut Report) {
     let mut shown = BTreeMap::new();
     for entry in history {
         match *entry {
-            Entry::Restart { gateway } => _ = shown.remove(&gateway),
+            Entry::Restart { gateway, .. } => _ = shown.remove(&gateway),
             Entry::Tip { gateway, height } => {
                 let before = shown.insert(gateway, height).unwrap_or(0);
                 let tell = || format!("gateway {gateway} showed {height} after {before}");

@@ -73,7 +73,7 @@ impl Saboteur<'_> {
             block_in_place(|| gateway.kill());
             // Its last answers must be in the history before its end is.
             sleep(Duration::from_millis(200)).await;
-            self.stage.record(Entry::Restart { gateway: number });
+            self.stage.record(Entry::Restart { gateway: number, at_us: unix_us() });
             block_in_place(|| gateway.restart())?;
         }
         Ok(())
