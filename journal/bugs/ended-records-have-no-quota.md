@@ -1,11 +1,24 @@
 # ended-records-have-no-quota
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** crash or hang, security
 - **Cases:** none
-- **Tests:** none
+- **Tests:** `ended_records_have_a_quota_and_bumps_and_abandonments_still_fit`
 
-## Known issue
+## How it showed
 
-A wallet can fill the disk with abandonments.
+A wallet could fill the disk by abandoning unknown txids, or by submitting and abandoning in a loop.
+
+## Cause
+
+Only open records counted toward a quota, and an abandoned one stays until a block settles it.
+
+## Fix
+
+Ended records have [a quota of their own](../../crates/node/src/saved/calls/quota.rs), twice that of open ones. Payments and abandonments of unknown txids stop at three quarters of it, and packages when it is full.
+Bumps, and abandonments of what is saved, always fit. Dropping the oldest was considered instead, but a repair would then bring back as open what only those had ended.
+
+## Cost
+
+A node with 16 GiB of ended records, by default, refuses new packages until blocks end some or `saved.quota_bytes` is raised.

@@ -1,11 +1,23 @@
 # listing-ends-early
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Cases:** `a_listing_does_not_end_early`
-- **Tests:** none
+- **Tests:** `a_listing_goes_on_although_its_whole_page_has_changed`
 
-## Known issue
+## How it showed
 
-An empty page has no `next`.
+A page whose records had all changed during the walk was empty and had no `next`, with 40,000 records to come.
+
+## Cause
+
+`next` was the cursor of the last record that was still there.
+
+## Fix
+
+It is the cursor of the last record that the walk found.
+
+## Cost
+
+None. A page can still be empty.

@@ -29,5 +29,6 @@ mod rescue;
 mod restarts;
 mod tap;
 mod tools;
+mod transfers;
 mod wallets;
 mod watching;

@@ -16,10 +16,10 @@ use super::supersede::outside_coins;
 
 /// A confirmed payment is kept for no more blocks than this: nobody's deadline hangs on it.
 const PAYMENT_KEEP_BLOCKS: u32 = 24;
-/// The idle records that are kept of those with the same outside coins. An older one that comes back
+/// The superseded records that are kept of those with the same outside coins. An older one that comes back
 /// is superseded by these, which spend the same coins for more. Fewer would not do, since all but one
 /// of them and the live one may be rungs of an old ladder.
-const MAX_IDLE: usize = MAX_RUNGS;
+const MAX_SUPERSEDED: usize = MAX_RUNGS;
 /// Stands for the marks of a record that several calls have saved.
 const SEVERAL: Mark = Mark { writer: u64::MAX, tick: u64::MAX };
 const PAGE_SLOTS: usize = if cfg!(test) { 4 } else { 4_096 };
@@ -116,6 +116,8 @@ pub struct SavedStats {
     pub abandoned: u64,
     /// The size on disk of the pooled and waiting records, which is what the quota limits.
     pub open_bytes: u64,
+    /// The same for abandoned and superseded records and abandonments, which have a quota of their own.
+    pub ended_bytes: u64,
     /// The size on disk of all records, whatever their state.
     pub bytes: u64,
     /// How often the background pass has moved a record that nothing had woken.
@@ -306,14 +308,14 @@ impl Catalog {
         self.term(kind, state).is_some_and(|term| end_height(term) <= tip_height)
     }
 
-    /// If a record is idle, the earliest of its like that are more than are kept. Nodes that have the
+    /// If a record is superseded, the earliest of its like that are more than are kept. Nodes that have the
     /// same records pick the same.
     pub(super) fn surplus_beside(&self, slot: RecordSlot, record: &Record) -> Vec<RecordSlot> {
-        let coin = outside_coins(record).next().filter(|_| self[slot].is_idle());
+        let coin = outside_coins(record).next().filter(|_| self[slot].is_superseded);
         let filed = coin.into_iter().flat_map(|coin| self.find(Subject::Coin(coin)));
-        let like = filed.filter(|(_, it)| it.is_idle() && it.coins == self[slot].coins);
+        let like = filed.filter(|(_, it)| it.is_superseded && it.coins == self[slot].coins);
         let like: BTreeSet<_> = like.map(|(slot, it)| (it.stamp, it.id, slot)).collect();
-        like.into_iter().rev().skip(MAX_IDLE).map(|(.., slot)| slot).collect()
+        like.into_iter().rev().skip(MAX_SUPERSEDED).map(|(.., slot)| slot).collect()
     }
 
     /// Whether [`next_buried`](Self::next_buried) has anything to look at.
@@ -405,6 +407,9 @@ impl Catalog {
         *count = count.strict_add_signed(sign);
         let bytes = sign * i64::from(entry.disk_bytes);
         stats.bytes = stats.bytes.strict_add_signed(bytes);
+        if !entry.is_wanted() {
+            stats.ended_bytes = stats.ended_bytes.strict_add_signed(bytes);
+        }
         // Most unjudged records turn out to be settled, and must not use up the quota meanwhile.
         if entry.is_open() && entry.state != State::Unjudged {
             stats.open_bytes = stats.open_bytes.strict_add_signed(bytes);

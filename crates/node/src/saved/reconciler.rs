@@ -353,7 +353,7 @@ impl Reconciler {
         }
     }
 
-    /// Stops a loop of bumps from filling the disk with idle records.
+    /// Stops a loop of bumps from filling the disk with superseded records.
     fn forget_surplus(&mut self, Judged { slot, record, .. }: &Judged) {
         for slot in self.records.catalog.surplus_beside(*slot, record) {
             self.end(slot, self.records.get(slot).ok().as_deref(), Ending::Superseded);

@@ -9,6 +9,7 @@ mod draft;
 mod import;
 mod line;
 mod pairing;
+mod quota;
 mod relations;
 pub(super) mod request;
 mod sizes;
@@ -25,14 +26,13 @@ use super::checks::{Checks, Owner};
 use super::context::{ClientPackage, Context};
 use super::disk::format::{Note, Serial};
 use super::reconciler::Reconciler;
-use super::record::RecordKind;
 use super::settings::SavedSettings;
 use crate::{CallId, Reply, StorageError, WriteId};
 use commit::{commit, revise_note};
 use draft::{Draft, Stop, Then, ancestors_kept_out};
 use line::{CallQueue, Ticket};
 use pairing::{Paired, Pairing};
-use relations::{Caller, Handle, Relations};
+use relations::{Caller, Relations};
 use request::{AbandonError, LadderVerdict, Request, Sequence};
 use stamping::{Stamper, Stamping};
 
@@ -377,36 +377,13 @@ impl Calls {
         let has_note = draft.note != Note::default();
         let entry = Entry { has_note, ..Entry::new(serial, &draft.body.record, bytes.len()) };
 
-        let catalog = &reconciler.records.catalog;
-        let entry_of = |old: &Handle| old.slot(catalog).map(|slot| catalog[slot]);
-        let makes_room =
-            relations.ends.iter().any(|old| entry_of(old).is_some_and(|it| it.is_wanted()))
-                || relations.repeats.and_then(|old| entry_of(&old)).is_some_and(|it| it.is_open());
-        if entry.is_wanted() && !draft.note.is_idle() && !makes_room {
-            self.check_quota(&entry, &draft.then, reconciler.records.stats().open_bytes)?;
-        }
+        let writing_bytes = self.writing_bytes + u64::from(entry.disk_bytes);
+        quota::check((&entry, &draft), writing_bytes, self.quota_bytes, &reconciler.records)?;
         self.next_serial.0 += 1;
-        self.writing_bytes += u64::from(entry.disk_bytes);
+        self.writing_bytes = writing_bytes;
         let mut changes = vec![(serial.body_key(), Some(bytes))];
         changes.extend(has_note.then(|| (serial.note_key(), Some(draft.note.encode()))));
         Ok((reconciler.records.store.write(changes), entry, draft))
-    }
-
-    fn check_quota(&self, entry: &Entry, then: &Then, open_bytes: u64) -> Result<(), StorageError> {
-        let (quota_bytes, whose) = match (then, entry.kind) {
-            (Then::Import { is_settled: true }, _) => return Ok(()),
-            // Some node has accepted it already, and bumps and reorganizations may have taken that
-            // one over the same quota.
-            (Then::Import { .. }, _) => {
-                (self.quota_bytes.saturating_add(self.quota_bytes / 4), "imports may use")
-            }
-            (_, RecordKind::Payment) => (self.quota_bytes / 4 * 3, "payments may use"),
-            _ => (self.quota_bytes, "saved.quota_bytes allows"),
-        };
-        if open_bytes + self.writing_bytes + u64::from(entry.disk_bytes) <= quota_bytes {
-            return Ok(());
-        }
-        Err(StorageError::Failed(format!("open records fill the {quota_bytes} bytes that {whose}")))
     }
 
     fn undo(

@@ -9,13 +9,17 @@ use crate::saved::PackageState::{Conflicted, Pooled, Waiting};
 use crate::{Digests, Import, ImportOutcome, LadderSubmission, Listed, Listing, Query, RecordKind};
 
 impl Rig {
-    fn stamped(&mut self, stamp: u64, request: Request) -> Reply {
-        let call = self.call_stamped(request, Some(Stamp(stamp).into()));
+    pub(super) fn stamped(&mut self, stamp: u64, request: Request) -> Reply {
+        self.answer(request, Some(Stamp(stamp).into()))
+    }
+
+    pub(super) fn answer(&mut self, request: Request, stamp: Option<GivenStamp>) -> Reply {
+        let call = self.call_stamped(request, stamp);
         self.settle();
         self.replies.remove(&call).unwrap()
     }
 
-    fn list(&self, query: Query, count: usize) -> Vec<Listed> {
+    pub(super) fn list(&self, query: Query, count: usize) -> Vec<Listed> {
         let mut listing = Listing::new(query, count);
         while !self.saved.list(&mut listing, &self.chain).unwrap() {}
         listing.into_page()
@@ -38,18 +42,18 @@ impl Rig {
         outcome
     }
 
-    fn digests(&self) -> Vec<u64> {
+    pub(super) fn digests(&self) -> Vec<u64> {
         let mut digests = Digests::new(4, None);
         while !self.saved.digest(&mut digests) {}
         digests.digests
     }
 }
 
-fn rig() -> Rig {
+pub(super) fn rig() -> Rig {
     Rig::new(Limits::default())
 }
 
-fn package(fee_sat: u64) -> Request {
+pub(super) fn package(fee_sat: u64) -> Request {
     let txs = <[Tx; 2]>::from(rescue(fee_sat, 1)).into();
     Request::Submit(Submission { txs, max_feerate: None, by_courier: true })
 }

@@ -8,7 +8,9 @@ mod copies;
 mod ladder_guards;
 mod ladders;
 mod old_format;
+mod order;
 mod scenarios;
+mod writers;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

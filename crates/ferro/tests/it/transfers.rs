@@ -1,0 +1,163 @@
+//! Backups, restores and refills account for every record, whatever its size and whatever happens to it.
+
+use std::path::Path;
+use std::process::{Command, Output};
+use std::time::Duration;
+use std::{fs, thread};
+
+use ferro_chain::Tx;
+use ferro_chain::wallet::{TxBuilder, Utxo};
+use ferro_launcher::NodeEntry;
+use ferro_rpc::unix_us;
+use serde_json::json;
+
+use crate::gateway::{health, knows, until_healthy};
+use crate::harness::*;
+use crate::tap::Tap;
+
+fn packages(verb: &str, node: &NodeEntry, file: &Path) -> Output {
+    let mut command = Command::new(program());
+    command.args(["packages", verb, "--url", &node.rpc, "--auth", &node.auth]).arg(file);
+    command.output().unwrap()
+}
+
+#[track_caller]
+fn succeed(verb: &str, node: &NodeEntry, file: &Path) {
+    let output = packages(verb, node, file);
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+fn count(node: &Node) -> u64 {
+    node.call("getpackagedigests", json!([1]))["count"].as_u64().unwrap()
+}
+
+fn empty(node: &Node) {
+    node.kill();
+    node.wipe();
+    node.start();
+}
+
+/// More than a page of a listing holds, and than a request does in hex.
+fn save_large_records(node: &Node) -> u64 {
+    for coin in 0..200 {
+        node.accept([&TxBuilder::new([Utxo::genesis(coin)]).pad(90_000).fee_sat(200_000).build()]);
+    }
+    200
+}
+
+fn save_stamped(node: &Node, stamp: u64, method: &str, params: serde_json::Value) {
+    let stamp = stamp.into();
+    let call = node.client.stamped_batch(Some(&stamp), [(method, params)]);
+    RUNTIME.block_on(call).unwrap().replies.remove(0).parse::<serde_json::Value>().unwrap();
+}
+
+#[test]
+fn a_backup_of_large_records_has_them_all_and_restores_them() {
+    let network = Network::solo();
+    let (node, file) = (&network[0], network.dir().join("backup"));
+    let saved = save_large_records(node);
+    succeed("backup", &node.entry, &file);
+    empty(node);
+    succeed("restore", &node.entry, &file);
+    assert_eq!(count(node), saved);
+}
+
+#[test]
+fn a_backup_has_a_package_for_each_channel_that_is_bumped_meanwhile() {
+    let network = Network::solo();
+    let (node, file) = (&network[0], network.dir().join("backup"));
+    [0, 2].iter().for_each(|coin| _ = node.accept(&rescue(*coin, coin + 1, 5_000)));
+    // Between the listing and the reading, one is bumped once, and one until the node has forgotten it.
+    let tap = Tap::new(node, "\"ids\"", Duration::from_secs(3));
+    thread::scope(|scope| {
+        scope.spawn(|| succeed("backup", &tap.entry, &file));
+        until("the listing", || tap.count() > 0);
+        node.accept(&rescue(0, 1, 9_000));
+        (6..80).for_each(|fee| _ = node.accept(&rescue(2, 3, fee * 1_000)));
+    });
+    empty(node);
+    succeed("restore", &node.entry, &file);
+    assert!(knows(node, &commitment(0)) && knows(node, &commitment(2)));
+}
+
+#[test]
+fn a_restore_names_a_damaged_record_and_saves_the_others() {
+    let network = Network::solo();
+    let (node, file) = (&network[0], network.dir().join("backup"));
+    let (damaged, sound) = (payment(0, 900), payment(1, 500));
+    [&damaged, &sound].iter().for_each(|tx| _ = node.accept([*tx]));
+    succeed("backup", &node.entry, &file);
+    let mut text = fs::read(&file).unwrap();
+    let end = String::from_utf8_lossy(&text).find(&hex(&damaged)).unwrap() + hex(&damaged).len();
+    // The digit is in its witness.
+    text[end - 100] = if text[end - 100] == b'0' { b'1' } else { b'0' };
+    fs::write(&file, text).unwrap();
+    empty(node);
+    let output = packages("restore", &node.entry, &file);
+    assert!(
+        !output.status.success() && String::from_utf8_lossy(&output.stderr).contains("checksum")
+    );
+    assert_eq!([&damaged, &sound].map(|tx| knows(node, tx)), [false, true]);
+}
+
+#[test]
+fn a_refill_of_large_records_finishes() {
+    let network = Network::start("--nodes 3 --builders 1");
+    let saved = save_large_records(&network[1]);
+    let gateway = network.gateway(1.., 2);
+    until("the refill", || count(&network[2]) == saved);
+    until_healthy(&gateway);
+}
+
+#[test]
+fn a_refill_goes_on_behind_a_record_that_does_not_fit_and_health_says_why() {
+    let network = Network::start("--nodes 3 --builders 1 --set saved.quota_bytes=20000");
+    let (source, target) = (&network[1], &network[2]);
+    let padded = |coin, vbytes, fee_sat| {
+        TxBuilder::new([Utxo::genesis(coin)]).pad(vbytes).fee_sat(fee_sat).build()
+    };
+    // A payment that is over its share of the quota only once the dearer package is there.
+    let (payment, package): (Tx, Tx) = (padded(0, 14_000, 20_000), padded(1, 4_000, 90_000));
+    source.call("sendrawtransaction", json!([hex(&payment)]));
+    source.accept([&package]);
+    let gateway = network.gateway(1.., 2);
+    until("the refill", || count(target) == 2);
+
+    // A bump is exempt from the quota where it is made.
+    target.kill();
+    let large = padded(1, 40_000, 2_000_000);
+    source.accept([&large]);
+    target.wipe();
+    target.start();
+    let is_told = || health(&gateway).1["warnings"].to_string().contains("imports may use");
+    until("the warning", is_told);
+    until("the rest", || knows(target, &payment));
+}
+
+#[test]
+fn a_stamp_from_the_future_is_copied_and_holds_up_no_other_call() {
+    let network = Network::start("--nodes 3 --builders 1");
+    let (nodes, gateway) = (&network[1..], network.gateway(1.., 2));
+    until_healthy(&gateway);
+    let [ahead, abandoned, other] = [0, 1, 2].map(|coin| payment(coin, 500));
+    save_stamped(&nodes[0], unix_us() + 3_600_000_000, "submitpackage", json!([[hex(&ahead)]]));
+    until("the copy", || knows(&nodes[1], &ahead));
+    save_stamped(&nodes[0], i64::MAX as u64, "abandonpackage", json!([id(&abandoned)]));
+    [&abandoned, &other].iter().for_each(|tx| _ = gateway.accept([*tx]));
+    assert!(nodes[0].status(&other)["stamp"].as_u64() < Some(unix_us()));
+}
+
+#[test]
+fn a_copy_for_a_node_whose_pool_refuses_ends_what_only_that_node_had() {
+    let network = Network::start("--nodes 3 --builders 1");
+    let (nodes, [old, bumped]) = (&network[1..], [5_000, 9_000].map(|fee| rescue(0, 1, fee)));
+    nodes[1].call("setnetworkactive", json!([false]));
+    nodes[1].accept(&old);
+    // A rival that ends no record, since it spends another coin too.
+    nodes[1].accept(&rescue(0, 2, 50_000));
+    // No repair shows them to the first node in time.
+    let tap = Tap::new(&nodes[1], "getpackagedigests", Duration::from_secs(60));
+    let gateway = network.gateway_to(&[nodes[0].entry.clone(), tap.entry.clone()], 2);
+    gateway.accept(&bumped);
+    assert_eq!([&old, &bumped].map(|it| knows(&nodes[1], &it[1])), [false, true]);
+}

@@ -1,0 +1,201 @@
+//! Which call ends which, whatever the clocks say, and what stays ended.
+
+use super::copies::{package, rig};
+use super::*;
+use crate::saved::PackageState::Pooled;
+use crate::saved::record::MAX_RUNGS;
+use crate::{Import, ImportOutcome, LadderSubmission, Listing, Mark, Query, RecordKind};
+
+impl Rig {
+    /// Makes a call as the gateway `writer`, whose clock says `tick`, and again until it has seen all.
+    fn through(&mut self, writer: u64, tick: u64, request: Request) {
+        let mark = Some(Mark { writer, tick });
+        let mut given = GivenStamp { mark, ..Stamp(tick).into() };
+        for _ in 0..2 {
+            let Reply::LaterStamp(Stamp(stamp), seen) = self.answer(request.clone(), Some(given))
+            else {
+                return;
+            };
+            given = GivenStamp { stamp: Stamp(tick.max(stamp + 1)), mark, seen: seen.into() };
+        }
+        panic!("it was shown all that this node has");
+    }
+
+    fn import_all(&mut self, exports: &[Vec<u8>]) {
+        exports.iter().for_each(|bytes| _ = self.import(bytes));
+    }
+}
+
+/// A payment, a package that replaces it, and a lone child that replaces only that package's.
+fn replaced_twice(lone_fee_sat: u64) -> (Tx, [Tx; 2], Tx) {
+    let parent = spend(&[coin(0)], 200).outputs(2).build();
+    let child = |fee_sat| spend(&[Utxo::of(&parent, 0)], fee_sat).build();
+    (spend(&[coin(0)], 1_000).build(), [parent.clone(), child(3_000)], child(lone_fee_sat))
+}
+
+fn abandon_the_parent() -> Request {
+    Request::Abandon(rescue(0, 1).0.txid())
+}
+
+#[test]
+fn an_abandonment_with_a_fast_clock_does_not_end_a_package_that_it_never_saw() {
+    let (mut early, mut late) = (rig(), rig());
+    early.through(1, 1 << 60, abandon_the_parent());
+    late.through(3, 100, package(10_000));
+    let (abandonment, package) = (early.exports(), late.exports());
+    early.import_all(&package);
+    late.import_all(&abandonment);
+    assert_eq!([&mut early, &mut late].map(|it| it.state(&rescue(10_000, 1).1)), [Some(Pooled); 2]);
+    assert_eq!(early.digests(), late.digests());
+}
+
+#[test]
+fn a_call_with_a_slow_clock_ends_what_it_is_shown_and_a_late_one_is_shown_nothing() {
+    let (mut rig, parent) = (rig(), rescue(0, 1).0);
+    rig.through(1, 100, package(10_000));
+    let late =
+        GivenStamp { mark: Some(Mark { writer: 3, tick: 1 << 60 }), ..Stamp(1 << 60).into() };
+    assert!(matches!(rig.answer(abandon_the_parent(), Some(late)), Reply::LaterStamp(..)));
+    assert_eq!(rig.state(&parent), Some(Pooled));
+    rig.through(5, 7, abandon_the_parent());
+    assert_eq!(rig.state(&parent), None);
+}
+
+#[test]
+fn a_record_with_the_highest_stamp_can_be_abandoned_even_if_it_claims_to_be_ours() {
+    let (mut home, parent) = (rig(), rescue(0, 1).0);
+    home.answer(package(10_000), None);
+    let ours = Import::decode(&home.exports()[0]).unwrap().body.record.order.only_mark().unwrap();
+    for writer in [0, ours.writer] {
+        let (mut rig, mark) = (rig(), Some(Mark { writer, tick: u64::MAX }));
+        rig.answer(package(10_000), Some(GivenStamp { mark, ..Stamp(u64::MAX).into() }));
+        assert!(matches!(rig.answer(abandon_the_parent(), None), Reply::Abandoned(Ok(()))));
+        assert_eq!(rig.state(&parent), None);
+    }
+}
+
+#[test]
+fn a_status_is_of_the_newest_package_after_the_clock_was_set_back() {
+    let (parent, other_child) = rescue(30_000, 2);
+    let txs = vec![parent.clone(), other_child.clone()];
+    let other = Request::Submit(Submission { txs, max_feerate: None, by_courier: true });
+    for is_through_a_gateway in [false, true] {
+        let mut rig = rig();
+        rig.through(1, 1 << 60, package(10_000));
+        match is_through_a_gateway {
+            true => rig.through(3, 100, other.clone()),
+            false => drop(rig.answer(other.clone(), None)),
+        }
+        assert_eq!(rig.status(parent.txid()).unwrap().txids[1], other_child.txid());
+    }
+}
+
+#[test]
+fn a_payment_stays_replaced_however_often_its_replacement_is_bumped() {
+    let (mut rig, (payment, package, _)) = (rig(), replaced_twice(0));
+    rig.submit(&[&payment]).unwrap();
+    let backup = rig.exports();
+    rig.submit(&package.each_ref()).unwrap();
+    for bumps in 1..=2 * MAX_RUNGS as u64 {
+        rig.submit(&[&replaced_twice(3_000 + 500 * bumps).2]).unwrap();
+    }
+    assert_eq!(rig.saved.stats().abandoned, 2 + MAX_RUNGS as u64);
+    let mut refilled = Rig::new(Limits::default());
+    refilled.import_all(&backup);
+    refilled.import_all(&rig.exports());
+    rig.restart();
+    assert_eq!(rig.import(&backup[0]), ImportOutcome::Superseded);
+    assert_eq!((rig.state(&payment), refilled.state(&payment)), (None, None));
+}
+
+#[test]
+fn a_package_is_not_lost_with_a_bump_that_was_on_one_disk() {
+    let (mut lost, mut other) = (rig(), rig());
+    lost.through(1, 1, package(10_000));
+    lost.through(1, 2, package(20_000));
+    other.import(&lost.exports()[1]);
+    assert_eq!(other.state(&rescue(10_000, 1).1), Some(Pooled));
+}
+
+#[test]
+fn a_package_stays_one_when_a_later_payment_of_it_is_imported() {
+    let submission = |by_courier| {
+        let txs = vec![spend(&[coin(0)], 1_000).build()];
+        Request::Submit(Submission { txs, max_feerate: None, by_courier })
+    };
+    let (mut first, mut second) = (rig(), rig());
+    first.through(1, 1, submission(true));
+    second.through(1, 2, submission(false));
+    let (package, payment) = (first.exports(), second.exports());
+    first.import_all(&payment);
+    second.import_all(&package);
+    for rig in [&first, &second] {
+        assert_eq!(rig.list(Query::default(), 1)[0].kind, RecordKind::Package);
+    }
+    assert_eq!(first.digests(), second.digests());
+}
+
+#[test]
+fn a_listing_goes_on_although_its_whole_page_has_changed() {
+    let (mut rig, txs) = (rig(), [900, 800].map(|fee| spend(&[coin(fee)], fee.into()).build()));
+    txs.iter().for_each(|tx| _ = rig.submit(&[tx]).unwrap());
+    let query = Query { states: Some(vec![Some(Pooled)]), ..Query::default() };
+    let mut listing = Listing::new(query, 1);
+    assert!(!rig.saved.list(&mut listing, &rig.chain).unwrap());
+    rig.answer(Request::Abandon(txs[0].txid()), None);
+    while !rig.saved.list(&mut listing, &rig.chain).unwrap() {}
+    assert!(listing.next().is_some());
+    assert!(listing.into_page().is_empty());
+}
+
+#[test]
+fn ended_records_have_a_quota_and_bumps_and_abandonments_still_fit() {
+    let mut rig = rig();
+    rig.settings.quota_bytes = 4_000;
+    rig.restart();
+    rig.answer(package(10_000), None);
+    for index in 10..500 {
+        let tx = spend(&[coin(index)], 1_000).build();
+        rig.stamped(1, Request::Abandon(spend(&[coin(index)], 1).build().txid()));
+        if rig.submit(&[&tx]).is_ok() {
+            let abandoned = rig.answer(Request::Abandon(tx.txid()), None);
+            assert!(matches!(abandoned, Reply::Abandoned(Ok(()))));
+        }
+    }
+    assert!(rig.saved.stats().bytes < 8_000, "{:?}", rig.saved.stats());
+    assert!(matches!(rig.answer(package(20_000), None), Reply::Judged(Ok(_))));
+    assert!(matches!(rig.answer(abandon_the_parent(), None), Reply::Abandoned(Ok(()))));
+}
+
+/// The nodes hold the same if the bump was the first call, and the package an acknowledged later one.
+#[test]
+#[should_panic(expected = "known bug unseen-package-stays-open")]
+fn a_bump_ends_a_package_that_another_writer_left_on_another_disk() {
+    let (mut away, mut home) = (rig(), rig());
+    away.through(1, 1, package(10_000));
+    home.through(3, 2, package(20_000));
+    home.import_all(&away.exports());
+    assert_eq!(home.state(&rescue(10_000, 1).1), None, "known bug unseen-package-stays-open");
+}
+
+/// A ladder ends others at its dearest rung, and is ended at its cheapest. So what ends it may pay less.
+#[test]
+#[should_panic(expected = "known bug forgotten-package-comes-back")]
+fn a_package_stays_ended_when_only_forgotten_records_had_ended_it() {
+    let saved = |tick, request| {
+        let mut rig = rig();
+        rig.through(1, tick, request);
+        rig.exports()
+    };
+    let ladder = |top_sat| {
+        let children = [2_000, top_sat].map(|fee_sat| rescue(fee_sat, 1).1).into();
+        let parents = vec![rescue(0, 1).0];
+        Request::Ladder(LadderSubmission { parents, children, deadline_height: 99 })
+    };
+    let (mut rig, backup) = (rig(), saved(1, package(50_000)));
+    rig.import_all(&backup);
+    rig.import_all(&saved(2, ladder(90_000)));
+    (3..MAX_RUNGS as u64 + 4).for_each(|it| rig.import_all(&saved(it, ladder(3_000 + it))));
+    rig.import_all(&backup);
+    assert_eq!(rig.state(&rescue(50_000, 1).1), None, "known bug forgotten-package-comes-back");
+}
