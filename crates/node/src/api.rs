@@ -3,9 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use ferro_chain::{
-    Block, BlockError, ChainJob, ChainOutcome, InvalidateError, StoreError, Tx, Txid,
-};
+use ferro_chain::{Block, ChainJob, ChainOutcome, InvalidateError, StoreError, Tx, Txid};
 use ferro_linearize::FeeRate;
 use ferro_pool::{Accepted, Refusal, Returning};
 use ferro_relay::blocks::{BlockJob, BlockOutcome};
@@ -217,7 +215,7 @@ pub enum JobOutcome {
     /// Of a [`Job::Blocks`].
     Blocks(BlockOutcome),
     /// Of a [`Job::Assemble`].
-    Assembled(Result<Arc<Block>, BlockError>),
+    Assembled(Result<Arc<Block>, BlockRefusal>),
     /// Of a [`Job::Verify`].
     Verified(intake::SignatureOutcome),
     /// Of a [`Job::Fork`].

@@ -9,6 +9,7 @@ mod next_tip;
 mod pruning;
 mod saving;
 mod tree;
+mod trial;
 mod validate;
 mod witnesses;
 
@@ -29,6 +30,7 @@ use pruning::Pruning;
 pub use pruning::{MIN_KEEP_BLOCKS, Retention};
 use saving::Saving;
 pub use tree::{HeaderEntry, HeaderId, HeaderTree};
+pub use trial::Trial;
 
 use crate::block::LAST_CLOCK_TIME;
 use crate::store::{BlockReader, Source, UndoneBlock, stop};

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ferro_chain::{Block, BlockError, BlockHash, BuilderKey, Draft, Script, Tx};
+use ferro_chain::{Block, BlockError, BlockHash, BuilderKey, Draft, Script, Trial, Tx};
 
 /// A change to the chain. The reply comes when the tip, the pool and the disk have all followed.
 #[derive(Debug)]
@@ -50,6 +50,8 @@ pub enum BlockRefusal {
 pub struct Assembly {
     pub(super) source: Source,
     pub(super) key: BuilderKey,
+    /// Present if the chain will never see the block, and so not validate it.
+    pub(super) trial: Option<Trial>,
 }
 
 #[derive(Debug)]
@@ -64,11 +66,15 @@ impl Assembly {
         if let Source::Draft(draft) = &self.source { draft.txs.len() as u64 } else { 0 }
     }
 
-    pub(crate) fn run(self) -> Result<Arc<Block>, BlockError> {
+    pub(crate) fn run(self) -> Result<Arc<Block>, BlockRefusal> {
         let block = match self.source {
             Source::Draft(draft) => draft.assemble(&self.key),
             Source::Bytes(bytes) => Block::decode_and_sign(&bytes, &self.key),
-        };
-        block.map(Arc::new)
+        }?;
+        match self.trial.map_or(Ok(None), |trial| trial.fault_of(&block)) {
+            Ok(None) => Ok(Arc::new(block)),
+            Ok(Some(fault)) => Err(fault.into()),
+            Err(_) => Err(BlockRefusal::StorageFailed),
+        }
     }
 }

@@ -77,6 +77,8 @@ struct Order {
 enum Stage {
     Waiting,
     Assembling,
+    /// A block that is only to be returned is being assembled, and validated on this tip.
+    Trying(HeaderId),
     /// Nobody sees a block before it is on the disk, or a restart could lose what others build on.
     Writing {
         block: Arc<Block>,
@@ -165,9 +167,13 @@ impl Node {
         if self.orders.draft.is_some() { Moment::START } else { refill_at.min(turn_at) }
     }
 
-    pub(crate) fn handle_assembled(&mut self, block: Result<Arc<Block>, BlockError>) {
-        self.orders.stage = Stage::Waiting;
-        match block.map_err(BlockRefusal::from).and_then(|block| self.add_own_block(block)) {
+    pub(crate) fn handle_assembled(&mut self, block: Result<Arc<Block>, BlockRefusal>) {
+        let stage = std::mem::replace(&mut self.orders.stage, Stage::Waiting);
+        if matches!(stage, Stage::Trying(tip) if tip != self.chain.tip_id()) {
+            // The order starts again, from the new tip.
+            return self.follow();
+        }
+        match block.and_then(|block| self.add_own_block(block)) {
             Ok(None) => {}
             Ok(Some(block)) => self.finish_order(Reply::Block(Ok(block))),
             Err(refusal) => self.finish_order(Reply::Block(Err(refusal))),
@@ -248,7 +254,9 @@ impl Node {
         let is_over = chain.is_settled() && (chain.is_saved() || chain.is_store_failing());
         match &self.orders.stage {
             Stage::Waiting => self.start_first_order(is_behind),
-            Stage::Assembling | Stage::Writing { .. } | Stage::WritingRuling => None,
+            Stage::Assembling | Stage::Trying(_) | Stage::Writing { .. } | Stage::WritingRuling => {
+                None
+            }
             Stage::Connecting { .. } | Stage::Invalidating if !is_over && !chain.is_stuck() => None,
             Stage::Connecting { id, block, error, .. } => Some(Reply::Block(match error {
                 Some(error) => Err(error.clone().into()),
@@ -296,8 +304,12 @@ impl Node {
             }
         };
         let key = self.orders.key.clone()?;
-        self.outputs.push_back(Output::Job(Job::Assemble(Box::new(Assembly { source, key }))));
-        self.orders.stage = Stage::Assembling;
+        let is_tried =
+            matches!(self.orders.queue[0].call, BlockCall::Generate { submit: false, .. });
+        let assembly = Assembly { source, key, trial: is_tried.then(|| self.chain.trial()) };
+        self.outputs.push_back(Output::Job(Job::Assemble(Box::new(assembly))));
+        self.orders.stage =
+            if is_tried { Stage::Trying(self.chain.tip_id()) } else { Stage::Assembling };
         None
     }
 

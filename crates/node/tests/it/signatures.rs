@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-use ferro_chain::Tx;
 use ferro_chain::wallet::{TxBuilder, Utxo};
-use ferro_node::{Call, Import, LadderSubmission, Listing, Query, Reply, Submission};
+use ferro_chain::{ChainView, Script, Tx};
+use ferro_node::{
+    BlockCall, BlockRefusal, Call, Import, LadderSubmission, Listing, Query, Reply, Submission,
+};
 use ferro_pool::Reason;
 
 use crate::rig::{Rig, network};
@@ -103,4 +105,24 @@ fn a_child_that_does_not_wait_for_its_parents_refusal_is_paired_with_it() {
     }
     run(&mut rig);
     assert!(holds(&rig, &child));
+}
+
+#[test]
+fn a_block_that_is_only_to_be_returned_is_validated_too() {
+    let mut rig = started();
+    let payment = |fee_sat| signed([Utxo::genesis(0)], fee_sat);
+    let (sound, rival) = (payment(900).build(), payment(901).build());
+    let blocks = [vec![sound.clone()], vec![sound, rival], vec![forged(payment(900))]];
+    let are_returned = blocks.map(|txs| {
+        let order = BlockCall::Generate { payout: Script::faucet(), txs: Some(txs), submit: false };
+        rig.call(0, Call::Block(order));
+        run(&mut rig);
+        match rig.replies.pop_back() {
+            Some((_, Reply::Block(Ok(_)))) => true,
+            Some((_, Reply::Block(Err(BlockRefusal::Invalid(_))))) => false,
+            other => panic!("{other:?}"),
+        }
+    });
+    assert_eq!(are_returned, [true, false, false]);
+    assert_eq!(rig.node(0).chain().tip().height, 0);
 }
