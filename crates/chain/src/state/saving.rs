@@ -87,7 +87,7 @@ impl Chain {
         let has_steps = !self.coins.unsaved.is_empty();
         let is_worthwhile = has_steps
             || self.has_own_block()
-            || (self.tree.has_news() && (self.mover != Worker::Busy || !self.has_room()));
+            || (self.tree.has_news() && (self.mover != Worker::Busy || !self.has_room_to_save()));
         if self.saving.worker != Worker::Idle || !is_worthwhile {
             return None;
         }
