@@ -4,7 +4,7 @@
 - **Rank:** 1
 - **Kind:** lost data
 - **Cases:** `blocks_acknowledged_after_damage_are_lost`
-- **Tests:** `a_damaged_or_missing_block_costs_only_that_block`, `no_commit_succeeds_once_the_coins_are_known_to_be_damaged`, `a_block_that_the_disk_has_lost_is_fetched_again`
+- **Tests:** `a_damaged_or_missing_block_costs_only_that_block`, `no_commit_succeeds_once_the_coins_are_known_to_be_damaged`, `a_block_that_the_disk_has_lost_is_fetched_again`, `a_lost_block_that_the_peers_have_pruned_comes_from_a_builder`
 
 ## How it showed
 

@@ -16,7 +16,7 @@ Blocks that wait for the disk are bounded, so the tip must stop. Ladders went by
 
 ## Fix
 
-While a failing or hung disk holds the tip back, deadlines go by the best signed header, which needs no disk. Records get their looks then even if the node is not ready.
+While a failing or hung disk holds the tip back, deadlines go by the best signed header, which needs no disk. Records get their looks then even if the node is not ready. From three blocks behind it answers -28, but for `getblockchaininfo`, which shows both heights and says `initialblockdownload`.
 
 ## Cost
 

@@ -95,7 +95,8 @@ impl Node {
             Moment::NEVER
         } else if is_lacking {
             self.blocks.needs_another_source_at()
-        } else if is_starting {
+        } else if is_starting || !self.chain.lost_bodies(1).is_empty() {
+            // The peers may have pruned a block that our disk has lost.
             state.moved_at + FIRST_GAP
         } else {
             state.outrun_since.min(overdue_at) + SPREADING

@@ -5,7 +5,7 @@ use ferro_node::{BlockCall, BlockRefusal, Call, Reply};
 
 use crate::ladders::world::World;
 use crate::reorganizations::{BUILDER, RELAY, call, run};
-use crate::rig::{Rig, network};
+use crate::rig::{Rig, contact, network};
 
 fn try_block(rig: &mut Rig) -> Result<BlockHash, BlockRefusal> {
     let order = BlockCall::Generate { payout: Script::faucet(), txs: None, submit: true };
@@ -85,6 +85,22 @@ fn a_block_that_the_disk_has_lost_is_fetched_again() {
     assert!(!rig.node(BUILDER).chain().is_damaged());
     restart(&mut rig, BUILDER);
     assert!(read_block(&rig, BUILDER, &blocks[0]));
+}
+
+#[test]
+fn a_lost_block_that_the_peers_have_pruned_comes_from_a_builder() {
+    let (pruned, whole) = (1, 2);
+    let mut settings = network(1, 2, 100_000, true);
+    settings[BUILDER].peers.outbound = 0;
+    settings[pruned].chain.keep_bytes = Some(1);
+    (settings[whole].peers.bootstrap, settings[whole].peers.outbound) = (vec![contact(pruned)], 1);
+    let mut rig = Rig::new(settings, 1);
+    run(&mut rig);
+    let blocks = [(); 6].map(|()| try_block(&mut rig).unwrap());
+    rig.hosts[whole].chain.lose_body(&blocks[0]);
+    assert!(!read_block(&rig, whole, &blocks[0]));
+    (0..12).for_each(|_| run(&mut rig));
+    assert!(read_block(&rig, whole, &blocks[0]));
 }
 
 #[test]

@@ -35,7 +35,7 @@ pub(super) const METHODS: &[Method] = &[
         result: "`{chain, blocks, headers, bestblockhash, bits, target, difficulty, time, \
                  mediantime, verificationprogress, initialblockdownload, chainwork, size_on_disk, \
                  pruned, pruneheight?, warnings}`.",
-        plan: |_| Ok(Plan::read(getblockchaininfo)),
+        plan: |_| Ok(Plan::Read(Box::new(getblockchaininfo))),
     },
     Method {
         name: "getbestblockhash",
@@ -136,6 +136,12 @@ fn getblockchaininfo(node: &Node) -> Outcome {
         warnings: Vec<&'static str>,
     }
     let chain = node.chain();
+    // A node whose disk holds it back will not catch up by itself, and this is how to see by how much.
+    if let Some(why) =
+        node.why_not_ready().filter(|_| !node.has_started() || chain.held_back_from().is_none())
+    {
+        return Err(RpcError::not_ready(why));
+    }
     let (tip, pruned_height) = (&chain.tree()[chain.tip_id()], chain.pruned_height());
     let first_kept = if pruned_height == 0 { 0 } else { pruned_height + 1 };
     Answer::of(Info {
@@ -147,7 +153,7 @@ fn getblockchaininfo(node: &Node) -> Outcome {
         time: tip.header().header().time,
         mediantime: tip.median_time(),
         verificationprogress: 1.0,
-        initialblockdownload: false,
+        initialblockdownload: !node.is_ready(),
         chainwork: chainwork(tip.chainwork()),
         size_on_disk: chain.size_on_disk(),
         pruned: chain.is_pruning(),
