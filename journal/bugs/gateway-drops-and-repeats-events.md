@@ -1,11 +1,28 @@
 # gateway-drops-and-repeats-events
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Cases:** `the_last_event_is_not_taken_for_an_echo`, `copying_stops_while_a_node_is_on_an_old_tip`
-- **Tests:** none
+- **Tests:** `what_follows_a_nodes_own_news_is_no_echo`, `a_record_that_blocks_have_ended_is_not_told_again_for_a_node_on_an_old_tip`
 
-## Known issue
+## How it showed
 
-The last is taken for an echo, and ended records are told again without end.
+A package was displaced and restored at one node and then at another. The gateway told `displaced, restored, displaced`, and no more.
+And with one node on an old tip, a payment that had ended was told as `saved` twice a second, without end.
+
+## Cause
+
+An event was taken for an echo if any node had told the same text in the last ten seconds, whatever had been told of that package since.
+And repair kept copying a record that its target saved, told of and then buried at once.
+
+## Fix
+
+The gateway keeps each package's recent events in order, with each node's place among them. Only what lies ahead of that place is an echo, so
+what a node tells after its own news is news too.
+
+An import of a record that blocks have ended now answers `buried` and saves nothing, and repair remembers that for ten minutes.
+
+## Cost
+
+Where nodes have different stories, an event such as `confirmed` can be told again after the slower node's own news.

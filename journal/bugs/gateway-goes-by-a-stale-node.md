@@ -4,7 +4,7 @@
 - **Rank:** 1
 - **Kind:** wrong answer
 - **Cases:** `reads_come_from_the_best_tip_when_the_nearest_node_is_cut_off`, `not_found_on_the_best_tip_is_not_overruled_by_a_node_on_a_lost_branch`, `a_tie_does_not_make_the_tip_go_back_and_forth`, `a_stale_node_does_not_get_a_double_spend_acknowledged`
-- **Tests:** `a_node_that_is_behind_is_not_read_however_near_it_is`, `a_lost_branch_neither_moves_the_tip_on_a_tie_nor_confirms_a_payment`, `a_node_that_is_behind_holds_copies_but_judges_nothing`, `a_lost_branch_tells_of_no_confirmation`, `the_tip_is_the_first_with_most_work_and_falls_back_only_if_it_was_never_shown`
+- **Tests:** `a_node_that_is_behind_is_not_read_however_near_it_is`, `a_lost_branch_neither_moves_the_tip_on_a_tie_nor_confirms_a_payment`, `a_node_that_is_behind_holds_copies_but_judges_nothing`, `a_lost_branch_tells_of_no_confirmation`, `a_parent_is_paired_with_its_child_by_a_node_that_was_behind_when_it_came`, `a_child_is_not_refused_for_an_acknowledged_parent_that_the_node_on_the_tip_lacks`, `the_tip_is_the_first_with_most_work_and_falls_back_only_if_it_was_never_shown`
 
 ## How it showed
 
@@ -25,8 +25,12 @@ A submission goes only to nodes on that tip. Discounting a stale node's verdict 
 and end the right one. Such a node still gets a copy of what another has accepted. Only if no node on the tip can judge is it asked,
 so that a rescue is sent, and the answer is then -20.
 
+Leaving nodes out first broke two things, when the tip moved from one node to another between a parent and its child. The outside check found
+that the new judge did not remember a parent which had been refused for its fee, so the nodes that are left out now get `rememberparent`. And it
+could lack a parent that had been acknowledged, so until it is repaired its "missing inputs" becomes -28.
+
 ## Cost
 
 Just after a block, an acknowledgement can wait half of `patience_ms` for a second node to get it, and then for a copy. A read waits for a
 slow node on the best tip, where a stale one used to answer. If a tip has been shown and its only node is lost, submissions get -20 until
-another catches up.
+another catches up. One new method.

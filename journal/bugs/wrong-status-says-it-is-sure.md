@@ -19,7 +19,8 @@ as complete after a refill from others that had lost their own copies.
 ## Fix
 
 A status is sure only if enough complete nodes *agree* on it. A node is complete once it has been refilled from that many complete nodes, or
-from all the others.
+from all the others. So that this stricter rule is met soon on a bad link, those refills add up while the node stays up, and a repair
+repeats a call whose connection broke.
 
 ## Cost
 

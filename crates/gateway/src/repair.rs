@@ -30,6 +30,8 @@ const RECORDS_PER_PERIOD: u64 = 200_000;
 const RECORDS_PER_BUCKET: u64 = 4;
 const MAX_BUCKETS: u64 = 1 << 16;
 const FETCHES_AT_ONCE: usize = 3;
+/// A repair takes many calls, each safe to repeat. One broken connection must not start it all again.
+const TRIES: usize = 3;
 /// A stamp that is further ahead than this is not that of a change on its way, but of a wrong clock.
 const LEEWAY_US: u64 = 2_000_000;
 /// How long a node is taken at its word that blocks have ended a record. They may yet be undone.
@@ -45,7 +47,14 @@ impl Port for Node {
         params: &[impl Serialize + Sync],
     ) -> Result<Vec<Reply>, CallError> {
         let call = |it| Call { method: method.to_owned(), params: to_raw_value(it).ok() };
-        self.send(None, &params.iter().map(call).collect::<Vec<_>>()).await
+        let calls: Vec<_> = params.iter().map(call).collect();
+        for _ in 1..TRIES {
+            match self.send(None, &calls).await {
+                Err(CallError::Unreachable(_)) => {}
+                outcome => return outcome,
+            }
+        }
+        self.send(None, &calls).await
     }
 }
 
@@ -71,8 +80,8 @@ pub async fn run(nodes: Nodes) {
                 continue;
             }
             let others = all.iter().enumerate().filter(|(at, it)| it.is_up && *at != node.index);
-            let can_complete =
-                !standing.is_complete && nodes.are_enough_sources(others.map(|(_, it)| it));
+            let can_complete = !standing.is_complete
+                && nodes.are_enough_sources(others.map(|(_, it)| it.is_complete));
             // Nodes end records when a block reaches them, so a difference seen once may be nothing.
             if !standing.is_current || can_complete || (differs && differed) {
                 let window = window.filter(|_| standing.is_complete);
@@ -108,15 +117,20 @@ async fn survey(nodes: &Nodes, all: &[Standing], window: Window) -> (u64, bool, 
 /// current.
 async fn repair_node(node: Node, window: Window, since: Instant, buried: Buried) {
     let (outages, mut sources, mut is_current) =
-        (node.standing().outages, Vec::new(), node.nodes.count() == 1);
+        (node.standing().outages, 0, node.nodes.count() == 1);
     let mut last_error = None;
     // One that is not trusted may still have the only other copy of a package.
     for source in node.nodes.all().filter(|it| it.index != node.index && it.standing().is_up) {
-        let (is_trusted, standing) = (source.is_trusted(), source.standing());
+        let (is_trusted, is_complete) = (source.is_trusted(), source.standing().is_complete);
         match copy_missing(&source, &node, window, &buried).await {
             Ok(()) => {
-                sources.push(standing);
-                is_current |= is_trusted;
+                (sources, is_current) = (sources + 1, is_current || is_trusted);
+                // It stays done, so one lost call to another source does not undo it.
+                node.update(|it| {
+                    if it.is_up && it.outages == outages {
+                        *it.sources.entry(source.index).or_default() |= is_complete;
+                    }
+                });
             }
             Err(error) => {
                 tracing::warn!(from = source.url(), to = node.url(), %error, "a repair has failed");
@@ -124,21 +138,17 @@ async fn repair_node(node: Node, window: Window, since: Instant, buried: Buried)
             }
         }
     }
-    if sources.len() + 1 >= node.nodes.quorum() {
+    if sources + 1 >= node.nodes.quorum() {
         node.update_debts(|it| it.note_repair(since));
     }
     node.update(|it| {
         it.repair_error = last_error;
         if is_current && it.is_up && it.outages == outages {
             if !it.is_current {
-                tracing::info!(
-                    node = node.url(),
-                    sources = sources.len(),
-                    "a node has been refilled"
-                );
+                tracing::info!(node = node.url(), sources, "a node has been refilled");
             }
             (it.is_current, it.missing) = (true, 0);
-            it.is_complete |= node.nodes.are_enough_sources(&sources);
+            it.is_complete |= node.nodes.are_enough_sources(it.sources.values().copied());
         }
     });
 }

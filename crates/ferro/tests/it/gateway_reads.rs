@@ -112,6 +112,24 @@ fn a_node_that_is_behind_holds_copies_but_judges_nothing() {
 }
 
 #[test]
+fn a_record_that_blocks_have_ended_is_not_told_again_for_a_node_on_an_old_tip() {
+    let network = Network::start("--nodes 2 --builders 1");
+    let imports = Tap::new(&network[0], "importpackage", Duration::ZERO);
+    let gateway = network.gateway_to(&[imports.entry.clone(), network[1].entry.clone()], 2);
+    let [ended, marker] = [0, 1].map(|coin| payment(coin, 500));
+    until_healthy(&gateway);
+    gateway.call("sendrawtransaction", json!([hex(&ended)]));
+    cut_off(&network[1]);
+    let (mut events, before) = (Events::open(&network[0], "", None), imports.count());
+    network[0].mine(30);
+    events.next("ended");
+    until("the old copy to be offered", || imports.count() > before);
+    thread::sleep(FAR);
+    network[0].accept([&marker]);
+    assert_eq!(events.next("saved")["txids"], ids([&marker]));
+}
+
+#[test]
 fn a_parent_is_paired_with_its_child_by_a_node_that_was_behind_when_it_came() {
     let network = Network::start("--nodes 2 --builders 2");
     let (gateway, [parent, child]) = (network.gateway(0.., 2), rescue(0, 1, 5_000));

@@ -138,10 +138,10 @@ impl Nodes {
         self.count() - self.copies() + 1
     }
 
-    /// Whether a node that is refilled from these others gets back every package that it may have
+    /// Whether a node that is refilled from some others, each complete or not, gets back every package that it may have
     /// lost. One that has lost its own copies too vouches for nothing, unless all are asked.
-    pub fn are_enough_sources<'a>(&self, sources: impl IntoIterator<Item = &'a Standing>) -> bool {
-        let are_complete: Vec<bool> = sources.into_iter().map(|it| it.is_complete).collect();
+    pub fn are_enough_sources(&self, are_complete: impl Iterator<Item = bool>) -> bool {
+        let are_complete: Vec<bool> = are_complete.collect();
         are_complete.len() + 1 == self.count()
             || are_complete.iter().filter(|it| **it).count() >= self.quorum()
     }

@@ -2,6 +2,7 @@
 //! which tip is the gateway's.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use bitcoin::hashes::Hash;
 use ferro_chain::BlockHash;
@@ -33,6 +34,8 @@ pub struct Standing {
     /// Whether it was refilled from enough nodes to get back every package that it may have lost.
     /// Only then is a missing record there evidence of anything.
     pub is_complete: bool,
+    /// The nodes from which it has been refilled since it came up, and whether each was complete then.
+    pub sources: BTreeMap<usize, bool>,
     /// Whether its events are being read.
     pub is_streaming: bool,
     /// Who last answered at its address. That outlasts an outage, so that a second address of the
@@ -77,6 +80,7 @@ impl Standing {
     pub fn go_down(&mut self) {
         if self.is_up {
             (self.is_up, self.is_current, self.is_complete) = (false, false, false);
+            self.sources.clear();
             self.outages += 1;
         }
     }
