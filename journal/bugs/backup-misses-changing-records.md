@@ -17,7 +17,7 @@ The backup listed ids and then read them. A bump deleted the listed record, and 
 ## Fix
 
 A superseded record [now stays](replaced-package-comes-back.md), and is written as it was. A record that the node counted and did not give is asked for again.
-If one is really gone, after 64 bumps or with its blocks, the backup lists again and takes what is new.
+If one is really gone, after many bumps or with its blocks, the backup lists again and takes what is new.
 
 ## Cost
 

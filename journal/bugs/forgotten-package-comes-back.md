@@ -8,11 +8,12 @@
 
 ## Known issue
 
-An old backup, or a node that was long away, can bring back a package that was replaced more than 64 replacements ago. None of the 65 latest may pay more than it did, as when a dear ladder was followed by cheaper ones. Abandon such a package, which holds for good.
+An old backup, or a node that was long away, can bring back a package or ladder whose replacement the nodes have since forgotten. They remember the last 64 replacements, fewer of packages over 4 KB and only two at 90 KB, and none of those may supersede it: they all pay less, or are all rungs of that ladder. Abandon a ladder before you replace it, which holds for good.
 
 ## Cause
 
-A node keeps [64 superseded records](replaced-package-comes-back.md) with the same outside coins. Where fees only rise, those end all that the earlier ones did. A ladder ends others at its dearest rung and is ended at its cheapest, so fees can fall.
+A node keeps [only so many superseded records](replaced-package-comes-back.md) with the same outside coins. Where fees only rise, those end all that the earlier ones did.
+But a ladder ends others at its dearest rung and is ended at its cheapest, so fees can fall. And a ladder's own rung does not end it.
 
 ## Tried
 

@@ -17,7 +17,8 @@ Superseding is not transitive. A superseded record was deleted, although it coul
 ## Fix
 
 A superseded record stays, idle, and goes on ending others. So does one that is imported. No export says that it is superseded, or a package could be ended everywhere by a bump that is on one disk and then lost.
-Refills and backups put idle records last. A node keeps the latest 64 superseded records that have the same outside coins. A cap for each coin would not do: a loop of lone children would push out the record that has their parent.
+Refills and backups put idle records last. A node keeps the latest 64 superseded records that have the same outside coins, or 256 KiB of large ones and at least two.
+At first it kept 64 of any size, and a loop of large bumps then freed no disk. A cap for each coin would not do: a loop of lone children would push out the record that has their parent.
 
 ## Cost
 

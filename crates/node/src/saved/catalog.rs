@@ -11,15 +11,11 @@ use ferro_relay::courier::Priority;
 use super::disk::format::Serial;
 use super::index::SubjectIndex;
 use super::order::{Mark, Order, Stamp, mix};
-use super::record::{MAX_RUNGS, PackageId, Record, RecordKind};
-use super::supersede::outside_coins;
+use super::record::{PackageId, Record, RecordKind};
+use super::supersede::{outside_coins, successors_kept};
 
 /// A confirmed payment is kept for no more blocks than this: nobody's deadline hangs on it.
 const PAYMENT_KEEP_BLOCKS: u32 = 24;
-/// The superseded records that are kept of those with the same outside coins. An older one that comes back
-/// is superseded by these, which spend the same coins for more. Fewer would not do, since all but one
-/// of them and the live one may be rungs of an old ladder.
-const MAX_SUPERSEDED: usize = MAX_RUNGS;
 /// Stands for the marks of a record that several calls have saved.
 const SEVERAL: Mark = Mark { writer: u64::MAX, tick: u64::MAX };
 const PAGE_SLOTS: usize = if cfg!(test) { 4 } else { 4_096 };
@@ -60,6 +56,8 @@ pub(super) struct Entry {
     pub(super) seen: u32,
     /// A hash of the coins that it spends and does not create.
     pub(super) coins: u32,
+    /// See [`successors_kept`].
+    pub(super) successors_kept: u8,
     pub(super) priority: Priority,
     pub(super) disk_bytes: u32,
     pub(super) kind: RecordKind,
@@ -134,6 +132,7 @@ impl Entry {
             seen: record.order.marks().fold(0, |sum, it| mix(mix(sum ^ it.writer) ^ it.tick))
                 as u32,
             coins: outside_coins(record).map(hash_of).fold(0, u64::wrapping_add) as u32,
+            successors_kept: successors_kept(record),
             priority: record.priority,
             disk_bytes: u32::try_from(disk_bytes).unwrap_or(u32::MAX),
             kind: record.kind(),
@@ -315,7 +314,10 @@ impl Catalog {
         let filed = coin.into_iter().flat_map(|coin| self.find(Subject::Coin(coin)));
         let like = filed.filter(|(_, it)| it.is_superseded && it.coins == self[slot].coins);
         let like: BTreeSet<_> = like.map(|(slot, it)| (it.stamp, it.id, slot)).collect();
-        like.into_iter().rev().skip(MAX_SUPERSEDED).map(|(.., slot)| slot).collect()
+        let latest_first = like.into_iter().rev().map(|(.., slot)| slot).zip(0..);
+        let surplus =
+            latest_first.filter(|(slot, later)| *later >= usize::from(self[*slot].successors_kept));
+        surplus.map(|(slot, _)| slot).collect()
     }
 
     /// Whether [`next_buried`](Self::next_buried) has anything to look at.

@@ -11,7 +11,11 @@ use std::collections::BTreeSet;
 use ferro_chain::{OutPoint, Tx, Txid};
 
 use super::ancestors::parents;
-use super::record::Record;
+use super::record::{MAX_RUNGS, Record};
+
+/// About what the superseded records with the same outside coins may take, without their witnesses.
+/// Stops a loop of bumps, which no quota refuses, from filling the disk.
+const KEPT_BYTES: u64 = 256 << 10;
 
 /// Whether `later` ends `earlier`, if it has seen it. A later ladder counts at its dearest
 /// rung, and an earlier one at its cheapest.
@@ -70,6 +74,15 @@ pub(super) fn telling_coins(later: &Record, crowd: impl Fn(OutPoint) -> usize) -
 /// The coins that the dearest rung of a record spends and does not create.
 pub(super) fn outside_coins(record: &Record) -> impl Iterator<Item = OutPoint> {
     dearest(record).flat_map(Tx::outpoints).filter(|coin| is_outside(coin, record))
+}
+
+/// A superseded record is forgotten once this many later ones with the same outside coins are
+/// superseded too. What it ended is then ended by those, which spend the same coins for more, unless
+/// all are rungs of an old ladder. So there are as many as a ladder can have, if they are small.
+pub(super) fn successors_kept(record: &Record) -> u8 {
+    // Nodes may hold different witnesses, and must forget the same records.
+    let bytes: u64 = dearest(record).map(|tx| u64::from((tx.weight() - tx.size()) / 3)).sum();
+    (KEPT_BYTES / bytes.max(1)).clamp(2, MAX_RUNGS as u64) as u8
 }
 
 /// The members of `later` that `earlier` neither has nor descends from.

@@ -109,6 +109,15 @@ fn a_payment_stays_replaced_however_often_its_replacement_is_bumped() {
 }
 
 #[test]
+fn a_loop_of_large_bumps_keeps_few() {
+    let mut rig = rig();
+    for bumps in 1..10 {
+        rig.submit(&[&spend(&[coin(0)], 200_000 * bumps).pad(90_000).build()]).unwrap();
+    }
+    assert_eq!(rig.saved.stats().abandoned, 2);
+}
+
+#[test]
 fn a_package_is_not_lost_with_a_bump_that_was_on_one_disk() {
     let (mut lost, mut other) = (rig(), rig());
     lost.through(1, 1, package(10_000));
