@@ -4,7 +4,7 @@
 - **Rank:** 1
 - **Kind:** crash or hang, broken promise
 - **Cases:** `a_reorganization_ends_while_replacements_arrive`, `reorganization_of_ordinary_payments_ends_while_others_arrive`, `replacements_do_not_hold_back_the_block_after_a_reorganization`
-- **Tests:** `a_reorganization_ends_whatever_is_admitted_between_its_slices`, `replacements_in_hard_clusters_do_not_keep_a_surplus_in_the_pool`
+- **Tests:** `a_reorganization_ends_whatever_is_admitted_between_its_slices`, `replacements_in_hard_clusters_do_not_keep_a_surplus_in_the_pool`, `a_block_does_not_wait_for_a_reorganization_s_surplus_to_be_evicted`
 
 ## How it showed
 
@@ -24,6 +24,7 @@ as long as the last, and the eighth goes on until it is done. A slice does not s
 Making the first plan's trimming final was considered, and is not needed. The outcome is exactly that of a pool which took the same packages first.
 
 Eviction waits for the clusters that the switch left, and after those only for its victim's. What replacements add meanwhile goes to the headroom.
+That alone still let them slow the next block on a busy machine, so a block no longer waits for the eviction at all.
 The `reorg` scenario now has pooled payments that spend two undone outputs, and bumps of them.
 
 ## Cost

@@ -53,7 +53,7 @@ impl Node {
 
     /// Does one slice of finishing the last move, or else of preparing the next.
     pub(crate) fn advance_move(&mut self) {
-        if self.pool.wants_tidying() {
+        if self.pool.wants_tidying() && !self.pool.may_prepare() {
             return self.pool.tidy(TIDY_TXS);
         }
         let steps = PREPARE_STEPS * (1 + self.gossip.grace().as_millis() / GRACE_STEP_MS) as usize;

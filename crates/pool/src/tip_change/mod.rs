@@ -62,12 +62,21 @@ impl Pool {
         self.plan.is_some()
     }
 
+    /// Whether the change that has begun need not wait for the last to be tidied up. A block does not wait for
+    /// a surplus to be evicted. A reorganization does, or each would add its own.
+    pub fn may_prepare(&self) -> bool {
+        self.plan.as_ref().is_some_and(|plan| match plan.is_reorganization {
+            true => !self.wants_tidying(),
+            false => !self.leftovers.has_news(),
+        })
+    }
+
     /// Prepares for the tip of `next`, by about `steps` quarters of a microsecond. Nothing that a
-    /// reader can see changes. The last change of tip must have been tidied up.
+    /// reader can see changes. It must be that it [`may_prepare`](Self::may_prepare).
     ///
     /// Returns whether the pool is ready, which it stays until it next changes.
     pub fn prepare_tip_change(&mut self, next: &dyn ChainView, steps: usize) -> bool {
-        assert!(!self.wants_tidying(), "hidden transactions are all of this change");
+        assert!(self.may_prepare(), "hidden transactions are all of this change");
         let mut plan = self.plan.take().expect("a change of tip has begun");
         let is_ready = plan.advance(self, next, steps);
         self.plan = Some(plan);

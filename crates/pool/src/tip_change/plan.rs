@@ -34,7 +34,7 @@ const OPS_SHARE: u64 = 5_000;
 const LATE_SLICES: u32 = 8;
 
 pub(crate) struct Plan {
-    is_reorganization: bool,
+    pub(super) is_reorganization: bool,
     /// Whether every pooled transaction must be checked, because the new blocks will not be read.
     lacks_blocks: bool,
     unix_s: u64,

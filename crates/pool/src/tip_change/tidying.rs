@@ -92,6 +92,13 @@ impl Leftovers {
         Self { fates, returned, unlogged, is_reorganization, ..Self::default() }
     }
 
+    /// Whether anything that left or returned has yet to be logged.
+    pub(super) fn has_news(&self) -> bool {
+        self.fates.has_unconfirmed()
+            || !self.fates.confirmed.is_empty()
+            || !self.unlogged.is_empty()
+    }
+
     /// All that leaves.
     pub(super) fn gone(&self) -> TxSlotSet {
         let Fates { confirmed, conflicted, invalidated } = &self.fates;
@@ -106,6 +113,8 @@ impl Leftovers {
 
     /// Looks at the pool just after its switch.
     pub(super) fn measure(&mut self, pool: &Pool) {
+        self.is_reorganization |=
+            pool.leftovers.is_reorganization && pool.leftovers.surplus_vbytes > 0;
         self.surplus_vbytes = pool.graph.index().vbytes().saturating_sub(pool.limits.max_vbytes);
         if self.surplus_vbytes > 0 {
             self.unfinished = pool.graph.unfinished().map(|slot| pool.graph.key(slot)).collect();
@@ -119,11 +128,7 @@ impl Leftovers {
 impl Pool {
     /// Whether [`tidy`](Self::tidy) has anything to do.
     pub fn wants_tidying(&self) -> bool {
-        let Leftovers { fates, unlogged, surplus_vbytes, .. } = &self.leftovers;
-        fates.has_unconfirmed()
-            || !fates.confirmed.is_empty()
-            || !unlogged.is_empty()
-            || *surplus_vbytes > 0
+        self.leftovers.has_news() || self.leftovers.surplus_vbytes > 0
     }
 
     /// Finishes the last change of tip, for about the cost of `max_txs` confirmed transactions: frees

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{MemoryView, StandInVerifier, Tx};
-use ferro_pool::{Limits, Options, Pool, Sender};
+use ferro_pool::{FeeRate, Limits, Options, Pool, Sender};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -155,4 +155,30 @@ fn replacements_in_hard_clusters_do_not_keep_a_surplus_in_the_pool() {
     }
     assert!(!pool.wants_tidying());
     pool.assert_invariants(&chain);
+}
+
+#[test]
+fn a_block_does_not_wait_for_a_reorganization_s_surplus_to_be_evicted() {
+    let limits = Limits { max_vbytes: 11_000, block_vbytes: 1_100, ..Limits::default() };
+    let (mut pool, mut chain) = (new_pool(limits), MemoryView::new());
+    let payment = |at| TxBuilder::new([Utxo::genesis(at)]).fee_sat(1_000 + u64::from(at)).build();
+    let undone: Vec<_> = (0..1_000).map(payment).collect();
+    let returning = pool.reorganization(vec![Arc::new(undone.clone())], Vec::new()).run(&chain);
+    pool.begin_tip_change(Vec::new(), Some(returning), 0);
+    assert!(pool.prepare_tip_change(&chain, usize::MAX));
+    pool.commit_tip_change();
+
+    let block = undone[990..].to_vec();
+    pool.begin_tip_change(vec![Arc::new(block.clone())], None, 0);
+    while !pool.may_prepare() {
+        pool.tidy(1);
+    }
+    assert_eq!(pool.len(), 1_000);
+    chain.connect(&block);
+    assert!(pool.prepare_tip_change(&chain, usize::MAX));
+    pool.commit_tip_change();
+    pool.tidy(usize::MAX);
+    pool.assert_invariants(&chain);
+    assert!(pool.len() == 100 && undone[890..990].iter().all(|tx| pool.contains(&tx.txid())));
+    assert_eq!(pool.floor(), FeeRate::new(1_979, 110), "it stops at the next block");
 }
