@@ -1,6 +1,6 @@
 //! What local wallets ask of the node: to judge, save and look after their packages.
 
-use ferro_chain::{Tx, Txid};
+use ferro_chain::{ChainView, Tx, Txid};
 use ferro_linearize::FeeRate;
 use ferro_relay::LinkId;
 use ferro_relay::courier::{ParcelId, Receipts};
@@ -194,9 +194,14 @@ impl Node {
         let asked = status.builders.asked && can_ask;
         let Receipts { mut holding, refusing } =
             parcel.map(|id| self.courier.receipts(id, self.clock.now)).unwrap_or_default();
-        // A confirmed package is not asked after. Whoever is up has the block, or soon will.
+        // A confirmed package is not asked after. Whoever's tip leads back to its block has it.
         if asked && status.state == PackageState::Confirmed {
-            holding = self.courier.links();
+            let (tree, height) =
+                (self.chain.tree(), self.chain.tip().height + 1 - status.confirmations);
+            let block = self.chain.hash_at(height).and_then(|hash| tree.find(&hash));
+            let tips = self.courier.tips().filter_map(|tip| tree.find(&tip.hash));
+            holding =
+                tips.filter(|tip| block.is_some_and(|block| tree.leads_to(block, *tip))).count();
         }
         let mut builders = Builders { asked, total, holding, refusing };
         if me.network.is_builder(me.id) {

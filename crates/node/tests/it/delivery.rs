@@ -310,3 +310,15 @@ fn a_waiting_package_that_memory_has_no_room_for_returns_to_a_builder_that_resta
     restart(&mut rig, 0..1);
     assert_arrives(&mut rig, (1, &tx), |_| {});
 }
+
+#[test]
+fn a_confirmed_package_is_not_held_by_a_builder_on_another_branch() {
+    let (mut rig, tx) = (distant_island(), payment(0, 5_000));
+    submit(&mut rig, &[&tx]);
+    make_block(&mut rig, &[&tx]);
+    assert_eq!(receipts(&mut rig, &tx), (BUILDERS, 0));
+    let block = rig.node(1).chain().tip().hash;
+    rig.call(1, Call::Block(BlockCall::Invalidate(block)));
+    run_ms(&mut rig, 500);
+    assert_eq!(receipts(&mut rig, &tx), (BUILDERS - 1, 0));
+}

@@ -16,6 +16,10 @@ const LONGEST_WAIT_IDLE: Duration = Duration::from_secs(30);
 /// more senders than places, they evict each other that often.
 const DISMISSED_WAIT_IN_USE: Duration = Duration::from_secs(5);
 const DISMISSED_WAIT_STANDING: Duration = Duration::from_secs(60);
+/// Every node dials every builder, so a network's start or a builder's restart brings it all their
+/// handshakes together. Dials that no parcel waits for are spread over this long for each builder beyond the
+/// first few, since a network with more builders has more nodes: 16 s for 40.
+const SPREAD: (Duration, usize) = (Duration::from_millis(500), 8);
 /// A link that lasted this long worked. One that is accepted and dropped at once is a failure.
 const PROVEN: Duration = Duration::from_secs(10);
 
@@ -40,6 +44,9 @@ pub(super) struct Dialer {
     since: Moment,
     /// How long to stay down, before the cap that depends on the need.
     wait: Duration,
+    /// How much longer, if the link is only to be warm, and the most that chance adds to that.
+    idle_wait: Duration,
+    spread: Duration,
     is_dismissed: bool,
     /// A dial for a link to take the place of the one that is up, and when the next may begin.
     replacement: Option<LinkId>,
@@ -47,14 +54,17 @@ pub(super) struct Dialer {
 }
 
 impl Dialer {
-    pub(super) fn new(contact: Contact) -> Self {
-        let (since, wait) = (Moment::START, Duration::ZERO);
+    pub(super) fn new(contact: Contact, builders: usize, now: Moment, rng: &mut impl Rng) -> Self {
+        let (since, wait) = (now, Duration::ZERO);
+        let spread = SPREAD.0 * builders.saturating_sub(SPREAD.1) as u32;
         Self {
             contact,
             link: None,
             is_up: false,
             since,
             wait,
+            idle_wait: spread.mul_f32(rng.random()),
+            spread,
             is_dismissed: false,
             replacement: None,
             next_replacement_at: since,
@@ -95,7 +105,8 @@ impl Dialer {
     }
 
     /// Waits about twice as long as last time. Chance keeps those who lost a builder together from
-    /// coming back together. The time spent on a dial that failed counts as waiting.
+    /// coming back together. The time spent on a dial that failed counts as waiting, unless the link
+    /// is only to be warm: such a dial may have failed because too many were made.
     /// Returns false if it was only the dial for a replacement.
     pub(super) fn handle_down(&mut self, link: LinkId, now: Moment, rng: &mut impl Rng) -> bool {
         if self.replacement.take_if(|it| *it == link).is_some() {
@@ -106,6 +117,7 @@ impl Dialer {
         let longer = (last * 2).clamp(FIRST_WAIT, LONGEST_WAIT_IDLE);
         self.wait = longer.mul_f32(rng.random_range(0.75..=1.0));
         let since = if self.is_up { now } else { self.since };
+        self.idle_wait = 3 * (now - since) + self.spread.mul_f32(rng.random());
         (self.link, self.is_up, self.since) = (self.replacement.take(), false, since);
         true
     }
@@ -113,7 +125,7 @@ impl Dialer {
     /// A new parcel is worth a dial, whatever happened before.
     pub(super) fn hurry(&mut self) {
         if self.link.is_none() {
-            self.is_dismissed = false;
+            (self.is_dismissed, self.idle_wait) = (false, Duration::ZERO);
             self.wait = self.wait.min(2 * FIRST_WAIT);
         }
     }
@@ -125,7 +137,8 @@ impl Dialer {
             (None, Need::Warm) if self.is_dismissed => Moment::NEVER,
             (None, Need::InUse) if self.is_dismissed => self.since + DISMISSED_WAIT_IN_USE,
             (None, Need::Standing) if self.is_dismissed => self.since + DISMISSED_WAIT_STANDING,
-            (None, Need::Warm | Need::Standing) => self.since + self.wait,
+            (None, Need::Warm) => self.since + self.wait + self.idle_wait,
+            (None, Need::Standing) => self.since + self.wait,
             (None, Need::InUse) => self.since + self.wait.min(LONGEST_WAIT_IN_USE),
         }
     }

@@ -10,9 +10,9 @@ use super::parcel::{Parcel, check_cost_bytes};
 use super::repeats::Repeats;
 use super::rounds::Rounds;
 use super::turns::Turns;
-use super::{Answer, CourierMessage, ParcelId, Priority};
+use super::{Answer, BuildersTip, CourierMessage, ParcelId, Priority};
 use crate::budget::Budget;
-use crate::{CloseReason, Contact, LinkId, Moment, Outbox};
+use crate::{CloseReason, LinkId, Moment, Outbox};
 
 /// Unanswered requests allowed for new parcels: 2,000 a second on the longest path fit. The bounds
 /// keep a builder that does not read from filling our send buffer.
@@ -50,6 +50,8 @@ pub(super) struct Route {
     pub(super) repeats: Repeats,
     /// The floor that it last reported, on any link.
     pub(super) floor: Option<Priority>,
+    /// The tip that it last named on this link.
+    pub(super) tip: Option<BuildersTip>,
     /// Parcels that have not been offered yet.
     fresh: BTreeSet<ParcelId>,
     /// Parcels to offer again, now and after a rest.
@@ -95,13 +97,14 @@ struct Window {
 }
 
 impl Route {
-    pub(super) fn new(contact: Contact, period: Duration, now: Moment) -> Self {
+    pub(super) fn new(dialer: Dialer, period: Duration, now: Moment) -> Self {
         Self {
-            dialer: Dialer::new(contact),
+            dialer,
             answers: Answers::default(),
             rounds: Rounds::new(period),
             repeats: Repeats::default(),
             floor: None,
+            tip: None,
             fresh: BTreeSet::new(),
             again: Turns::default(),
             resting: BTreeSet::new(),
@@ -149,7 +152,7 @@ impl Route {
     /// whose first offer was lost is new again, so that evicting a link does not hold a rescue back.
     pub(super) fn handle_link_down(&mut self, parcel_count: usize) {
         self.is_second_try = self.is_stuck;
-        (self.answers, self.again, self.resting, self.checks) = Default::default();
+        (self.answers, self.tip, self.again, self.resting, self.checks) = Default::default();
         for (id, offer) in std::mem::take(&mut self.offers) {
             if !offer.is_repeat {
                 self.offer_at_once(id, parcel_count);

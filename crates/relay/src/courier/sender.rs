@@ -9,13 +9,13 @@ use rand::rngs::SmallRng;
 use rand::seq::{IteratorRandom, index};
 use rand::{Rng, SeedableRng};
 
-use super::dialer::Need;
+use super::dialer::{Dialer, Need};
 use super::message::MAX_PARCEL_TXS;
 use super::monitor::SOURCES;
 use super::parcel::Parcel;
 use super::rounds::PERIODS;
 use super::route::{CourierStats, Route, RouteContext};
-use super::{Contents, CourierMessage, ParcelId, Priority, Settings};
+use super::{BuildersTip, Contents, CourierMessage, ParcelId, Priority, Settings};
 use crate::parts::childless;
 use crate::wire::MAX_MESSAGE_BYTES;
 use crate::{CloseReason, Contact, LinkId, Moment, NodeId, Outbox};
@@ -231,8 +231,9 @@ impl Courier {
             CourierMessage::SlowDown(span) => self.routes[index].repeats.slow_down(span, now),
             CourierMessage::Paused(span) => self.routes[index].repeats.note_pause(span, now),
             CourierMessage::Prices(report) => self.routes[index].handle_floor(report.floor.into()),
-            // Other parts of the node read these.
-            CourierMessage::Arrivals(_) | CourierMessage::Summary(_) | CourierMessage::Tip(_) => {}
+            CourierMessage::Tip(tip) => self.routes[index].tip = Some(tip),
+            // The delivery monitor reads these.
+            CourierMessage::Arrivals(_) | CourierMessage::Summary(_) => {}
             CourierMessage::Offer(..)
             | CourierMessage::Ask(..)
             | CourierMessage::Check(_)
@@ -279,6 +280,11 @@ impl Courier {
     pub fn poorly_held(&self, count: usize, now: Moment) -> usize {
         let is_poor = |id: &&ParcelId| 2 * self.holding(**id, now) < self.builders.len();
         self.parcels.keys().take(count).filter(is_poor).count()
+    }
+
+    /// The tips that the builders have named on the links that are open.
+    pub fn tips(&self) -> impl Iterator<Item = BuildersTip> {
+        self.routes.iter().filter_map(|route| route.tip)
     }
 
     /// The lowest floor that any builder last reported.
@@ -364,8 +370,10 @@ impl Courier {
         let is_needed =
             self.warm_until.is_some() || !self.standing.is_empty() || self.is_carrying();
         if self.routes.is_empty() && is_needed {
-            let route =
-                |it: &Contact| Route::new(*it, self.rng.random_range(PERIODS[0]..PERIODS[1]), now);
+            let route = |it: &Contact| {
+                let dialer = Dialer::new(*it, self.builders.len(), now, &mut self.rng);
+                Route::new(dialer, self.rng.random_range(PERIODS[0]..PERIODS[1]), now)
+            };
             self.routes = self.builders.iter().map(route).collect();
         }
     }

@@ -95,3 +95,17 @@ fn an_evicted_courier_with_a_parcel_is_back_within_seconds() {
     network.run_ms(6_000);
     assert_eq!(network.holding(id), 1);
 }
+
+#[test]
+fn dials_are_spread_out_unless_a_parcel_waits_for_them() {
+    let mut network = Network::new(40, &Settings::default());
+    assert!(network.dials < 10, "{} in the first second", network.dials);
+    network.run_ms(30_000);
+    assert_eq!(network.courier.links(), 40);
+    (0..40).for_each(|builder| network.restart(builder));
+    network.run_ms(1_000);
+    assert!(network.courier.links() < 10);
+    let id = network.send(0, &rescue(10_000, 1));
+    network.run_ms(200);
+    assert_eq!(network.holding(id), 40);
+}
