@@ -8,8 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clap::Parser;
+use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_daemon::config::NetworkFile;
-use ferro_relay::courier::CourierMessage;
+use ferro_relay::courier::{CourierMessage, ParcelId, Priority, Question};
 use ferro_relay::peers::{Membership, PeerMessage, Peers, Settings};
 use ferro_relay::wire::Message;
 use ferro_relay::{LinkId, Moment, Outbox};
@@ -19,6 +20,7 @@ use tokio::time::timeout_at;
 /// The links take turns, so that they dial and tick at different times.
 const STEP: Duration = Duration::from_millis(1);
 const STEPS_PER_TICK: usize = 1_000;
+const STEPS_PER_ROUND: usize = 3_000;
 
 #[derive(Parser)]
 struct Args {
@@ -27,6 +29,9 @@ struct Args {
     /// The builder's place in that file
     builder: usize,
     links: usize,
+    /// Have each check one package every three seconds, as if it carried that
+    #[arg(long)]
+    carrying: bool,
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -41,6 +46,8 @@ async fn main() {
     let mut transport = Transport::new(&identity, Config::default());
     let (mut relays, mut outbox) = (Vec::new(), Outbox::default());
     let mut heard = BTreeMap::<_, usize>::new();
+    let package = [0, 1].map(|coin| TxBuilder::new([Utxo::genesis(coin)]).build());
+    let question = Question::new(ParcelId { priority: Priority(0), serial: 0 }, &package);
 
     for step in 0.. {
         let now = Moment::START + STEP * step as u32;
@@ -53,6 +60,11 @@ async fn main() {
         }
         for relay in relays.iter_mut().skip(step % STEPS_PER_TICK).step_by(STEPS_PER_TICK) {
             relay.handle_timeout(&mut outbox, now, |_| 0);
+        }
+        let due = (step % STEPS_PER_ROUND..relays.len()).step_by(STEPS_PER_ROUND);
+        for link in due.filter(|link| args.carrying && *link < step) {
+            outbox
+                .send(LinkId(link as u64), CourierMessage::Check(Vec::from_iter(question.clone())));
         }
         loop {
             std::iter::from_fn(|| outbox.poll()).for_each(|action| transport.apply(action));
@@ -86,7 +98,8 @@ fn handle(event: Event, relays: &mut [Peers], outbox: &mut Outbox, now: Moment) 
             relays[link.0 as usize].handle_traffic(link);
             match message {
                 Message::Courier(CourierMessage::Prices(_)) => "reports",
-                Message::Courier(CourierMessage::Arrivals(_)) => "summaries",
+                Message::Courier(CourierMessage::Summary(_)) => "summaries",
+                Message::Courier(CourierMessage::Checked(_)) => "checks",
                 _ => "others",
             }
         }

@@ -67,11 +67,6 @@ impl Node {
     }
 
     pub(crate) fn handle_peers_timeout(&mut self) {
-        if self.peers.poll_timeout() <= self.clock.now {
-            for link in self.courier.open_links() {
-                self.peers.set_in_use(link, self.courier.is_carrying());
-            }
-        }
         let usefulness = |link| self.gossip.peer_stats(link).map_or(0, |stats| stats.accepted);
         self.peers.handle_timeout(&mut self.outbox, self.clock.now, usefulness);
         self.outputs.extend(self.peers.poll_contacts(self.clock.now).map(Output::RememberContacts));

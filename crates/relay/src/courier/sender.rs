@@ -302,12 +302,7 @@ impl Courier {
         self.routes.iter().filter(|route| route.dialer.link().is_some()).count()
     }
 
-    /// Those links.
-    pub fn open_links(&self) -> Vec<LinkId> {
-        self.routes.iter().filter_map(|route| route.dialer.link()).collect()
-    }
-
-    /// Those whose builders can send summaries.
+    /// Those of the links whose builders can send summaries.
     pub fn links_with_summaries(&self) -> Vec<LinkId> {
         let routes = self.routes.iter().filter(|route| route.answers.knows_checks());
         routes.filter_map(|route| route.dialer.link()).collect()
@@ -316,11 +311,6 @@ impl Courier {
     /// Whether it has this parcel.
     pub fn carries(&self, id: ParcelId) -> bool {
         self.parcels.contains_key(&id)
-    }
-
-    /// Whether it has any parcel, delivered or not.
-    pub fn is_carrying(&self) -> bool {
-        !self.parcels.is_empty()
     }
 
     /// Totals since the start.
@@ -368,7 +358,7 @@ impl Courier {
 
     fn open_routes(&mut self, now: Moment) {
         let is_needed =
-            self.warm_until.is_some() || !self.standing.is_empty() || self.is_carrying();
+            self.warm_until.is_some() || !self.standing.is_empty() || !self.parcels.is_empty();
         if self.routes.is_empty() && is_needed {
             let route = |it: &Contact| {
                 let dialer = Dialer::new(*it, self.builders.len(), now, &mut self.rng);
@@ -416,7 +406,7 @@ impl Courier {
     fn need(&self, index: usize) -> Need {
         match self.warm_until {
             _ if !self.is_active => Need::None,
-            _ if self.is_carrying() => Need::InUse,
+            _ if !self.parcels.is_empty() => Need::InUse,
             _ if self.standing.contains(&index) => Need::Standing,
             Some(_) => Need::Warm,
             None => Need::None,

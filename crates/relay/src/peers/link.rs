@@ -17,9 +17,7 @@ use crate::{Direction, Moment, Peer, Purpose};
 const GOSSIP_QUIET_TICKS: u8 = 2;
 const COURIER_QUIET_TICKS: u8 = 75;
 const BUILDER_QUIET_TICKS: u8 = 240;
-/// The same at a courier that has parcels, whose receipts are void if the builder has lost power.
-const CARRYING_QUIET_TICKS: u8 = 15;
-/// And at a builder whose courier takes summaries, which pile up if it has been cut off.
+/// The same at a builder whose courier takes summaries, which pile up if it has been cut off.
 const FEEDING_QUIET_TICKS: u8 = 30;
 /// Ticks between pings of a courier that is not being read. It gives up after 15 s of silence.
 const PAUSED_COURIER_TICKS: u64 = 5;
@@ -89,7 +87,7 @@ pub(super) struct Link {
     pub(super) owes_contacts: bool,
     /// One end is closing it on purpose.
     pub(super) is_dismissed: bool,
-    /// Parcels or summaries depend on this courier link.
+    /// This courier takes our summaries.
     is_in_use: bool,
     pub(super) upkeep: Budget,
     silent_ticks: u8,
@@ -137,7 +135,7 @@ impl Link {
     pub(super) fn set_in_use(&mut self, is_in_use: bool) {
         if is_in_use && !self.is_in_use {
             // The silence that was allowed until now must not kill it before it has been pinged.
-            self.silent_ticks = self.silent_ticks.min(CARRYING_QUIET_TICKS);
+            self.silent_ticks = self.silent_ticks.min(FEEDING_QUIET_TICKS);
         }
         self.is_in_use = is_in_use;
     }
@@ -174,9 +172,6 @@ impl Link {
         self.silent_ticks = self.silent_ticks.saturating_add(1);
         let (quiet, is_unmeasured) = match (self.info.peer.purpose, self.info.peer.direction) {
             (Purpose::Gossip, _) => (GOSSIP_QUIET_TICKS, self.next_measurement <= now),
-            (Purpose::Courier, Direction::Outbound) if self.is_in_use => {
-                (CARRYING_QUIET_TICKS, false)
-            }
             (Purpose::Courier, Direction::Outbound) => (COURIER_QUIET_TICKS, false),
             (Purpose::Courier, Direction::Inbound) if self.is_in_use => {
                 (FEEDING_QUIET_TICKS, false)

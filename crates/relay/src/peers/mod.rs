@@ -164,7 +164,7 @@ impl Peers {
         self.links.renew_courier(link);
     }
 
-    /// Notes whether parcels or summaries depend on a courier link. If so, its silence is noticed sooner.
+    /// Notes whether a courier takes our summaries. If so, its silence is noticed sooner.
     pub fn set_in_use(&mut self, link: LinkId, is_in_use: bool) {
         if let Some(link) = self.links.link_mut(link) {
             link.set_in_use(is_in_use);

@@ -84,7 +84,7 @@ fn a_dial_is_given_up_if_the_old_link_answers_first() {
     network.send_known(1_000);
     network.courier.handle_block();
     network.run_ms(320);
-    let (links, id) = (network.courier.open_links(), network.send(0, &rescue(10_000, 1)));
+    let (links, id) = (network.courier.links_with_summaries(), network.send(0, &rescue(10_000, 1)));
     network.builders[0].is_crowded = true;
     network.run_ms(0);
     network.packets.iter_mut().for_each(|(at, _)| *at += Duration::from_millis(400));
@@ -92,7 +92,10 @@ fn a_dial_is_given_up_if_the_old_link_answers_first() {
     assert_eq!(network.dials, 2);
     network.run_ms(2_000);
     network.deliver(Packet::Up(LinkId(links[0].0 + 1)));
-    assert_eq!((network.holding(id), network.dials, network.courier.open_links()), (1, 2, links));
+    assert_eq!(
+        (network.holding(id), network.dials, network.courier.links_with_summaries()),
+        (1, 2, links)
+    );
 }
 
 #[test]
@@ -106,7 +109,7 @@ fn a_slow_link_is_kept_while_no_dial_gets_through() {
     network.assert_rescue_arrives_within(50);
     network.run_ms(10_000);
     assert_eq!((network.holding(earlier), network.dials), (1, 2));
-    assert_eq!(network.courier.open_links(), [link]);
+    assert_eq!(network.courier.links_with_summaries(), [link]);
 }
 
 #[test]
@@ -182,4 +185,22 @@ fn a_rescue_that_waits_for_the_intake_does_not_lose_its_place_over_and_over() {
         network.holding(id) == 1
     });
     assert!(seconds.is_some_and(|seconds| seconds <= 3) && network.dials <= 2);
+}
+
+/// A flooded builder reads two messages a second from a courier that has no credit. Gossip brings it
+/// the five packages a second first, so that they earn none.
+#[test]
+#[should_panic(expected = "known bug courier-without-credit-falls-behind")]
+fn a_busy_courier_that_is_read_slowly_gets_a_rescue_through() {
+    let mut network = Network::new(1, &Settings::default());
+    network.builders[0].reads_every = Duration::from_millis(500);
+    for coin in 100..200 {
+        network.plant(0, &payment(coin, 1_000));
+        network.send(coin.into(), &payment(coin, 1_000));
+        network.run_ms(200);
+    }
+    let id = ParcelId { priority: Priority(50_000), serial: 0 };
+    network.courier.send(id, rescue(10_000, 1).into(), &mut network.outbox, network.now);
+    network.run_ms(10_000);
+    assert!(network.holding(id) == 1, "known bug courier-without-credit-falls-behind");
 }

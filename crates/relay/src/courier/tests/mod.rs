@@ -32,6 +32,9 @@ struct Builder {
     is_crowded: bool,
     /// How long an offer waits for the intake. Questions do not.
     backlog: Duration,
+    /// The least time between the messages that it reads, and when it reads the last that was sent.
+    reads_every: Duration,
+    reads_last_at: Moment,
 }
 
 enum Packet {
@@ -64,6 +67,8 @@ impl Builder {
             is_frozen: false,
             is_crowded: false,
             backlog: Duration::ZERO,
+            reads_every: Duration::ZERO,
+            reads_last_at: Moment::START,
         }
     }
 
@@ -179,9 +184,12 @@ impl Network {
                 }
                 LinkAction::Send { link, message } => {
                     let (message, mut at) = (over_the_wire(&message), self.now + ONE_WAY);
-                    if let CourierMessage::Offer(..) = message {
-                        let builder = self.builders.iter().find(|it| it.link == Some(link));
-                        at += builder.map_or(Duration::ZERO, |it| it.backlog);
+                    if let Some(builder) = self.builders.iter_mut().find(|it| it.link == Some(link))
+                    {
+                        at = at.max(builder.reads_last_at + builder.reads_every);
+                        builder.reads_last_at = at;
+                        at += builder.backlog
+                            * u32::from(matches!(message, CourierMessage::Offer(..)));
                     }
                     self.post(at, Packet::ToEndpoint(link, message));
                     continue;

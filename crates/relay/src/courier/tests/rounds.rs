@@ -37,6 +37,8 @@ fn the_receipt_of_a_builder_that_has_vanished_expires() {
     network.builders[0].is_frozen = true;
     network.run_ms(13_000);
     assert_eq!((network.courier.links(), network.holding(id)), (1, 0));
+    network.run_ms(6_000);
+    assert_eq!(network.dials, 2, "its link is given up too");
 }
 
 #[test]

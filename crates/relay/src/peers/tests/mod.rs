@@ -296,29 +296,3 @@ fn a_silent_courier_is_dropped_sooner_if_summaries_would_pile_up_for_it() {
     }
     assert_eq!(closed, [(fed, 36), (idle, 246)]);
 }
-
-#[test]
-fn a_courier_with_parcels_notices_a_silent_builder_sooner_but_pings_it_first() {
-    let Endpoint { mut peers, mut out } = Endpoint::new(Settings::default());
-    let [idle, early, late] = [0, 1, 2].map(|number| {
-        let link = out.new_link();
-        let builder = Contact { id: net::id(number), address: ([20, 0, 0, 1], 9).into() };
-        peers.handle_dial(&mut out, Moment::START, link, builder);
-        peers.handle_link_up(&mut out, Moment::START, link, builder).unwrap();
-        link
-    });
-    let mut closed = Vec::new();
-    for second in 1..100 {
-        let now = Moment::START + second * SECOND;
-        peers.set_in_use(early, true);
-        peers.set_in_use(late, second >= 50);
-        peers.handle_timeout(&mut out, now, |_| 0);
-        while let Some(action) = out.poll() {
-            if let crate::LinkAction::Close { link, reason } = action {
-                peers.handle_link_down(now, link, Some(reason));
-                closed.push((link, second));
-            }
-        }
-    }
-    assert_eq!(closed, [(early, 21), (late, 55), (idle, 81)]);
-}
