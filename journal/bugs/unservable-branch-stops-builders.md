@@ -1,11 +1,26 @@
 # unservable-branch-stops-builders
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** crash or hang, broken promise
 - **Cases:** `pruned_relay_cannot_carry_blocks_between_builders`
-- **Tests:** none
+- **Tests:** `a_pruned_relay_carries_blocks_between_builders`, `headers_of_withheld_blocks_do_not_stop_a_builder`
 
-## Known issue
+## How it showed
 
-Pruned relays cannot carry it, and builders wait 60 s after each header.
+Two builders met only at relays that keep two blocks. One missed five, could get them nowhere, and so refused what spent from them. It also made no block until 60 s after each new header, which a builder that withholds its blocks could renew for ever.
+
+## Cause
+
+A relay served only what it had kept. Any new header renewed a builder's wait.
+
+## Fix
+
+A pruning relay that sees a builder stuck below its pruned blocks fetches those again from a peer that has them, 64 at a time, and serves them from memory.
+It checks them first. Merely passing requests on would have let one builder's junk get the relay banned by another.
+
+A builder waits 6 s for a block that it has been shown, and headers earn that only once a minute unless a whole block comes.
+
+## Cost
+
+Up to 256 MiB at a pruning relay that is linked to a builder which is behind. A builder may make a rival to a block that it cannot get within 6 s. What remains is [two-pruned-relays-carry-no-branch](two-pruned-relays-carry-no-branch.md).

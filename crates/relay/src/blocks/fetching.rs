@@ -8,6 +8,7 @@ use std::time::Duration;
 use ferro_chain::{BlockReader, Chain, ChainView, HeaderId, Outline, Tx};
 
 use super::download::{Body, Download, IdList, Lie};
+use super::errand::Errand;
 use super::matching::{Matches, Matching};
 use super::message::{BlockMessage, BlockRequest, BlockResponse, FULL_RESPONSE_BYTES};
 use super::neighbour::{Neighbour, SentRequest};
@@ -82,7 +83,8 @@ impl Blocks {
         let tree = chain.tree();
         let wanted = |peer: &Neighbour| peer.better_block(chain).or(peer.rival_block(chain, now));
         let tips: BTreeSet<_> = self.neighbours.values().filter_map(wanted).collect();
-        let lost = chain.lost_bodies(MAX_LOST_BLOCKS);
+        let mut lost = chain.lost_bodies(MAX_LOST_BLOCKS);
+        lost.extend(self.errand.iter().flat_map(Errand::lacking));
         self.fetches.retain(|id, fetch| {
             let is_lacking = tree[*id].tx_count() == 0;
             let is_wanted = is_lacking && tips.iter().any(|tip| tree.leads_to(*id, *tip));
@@ -289,6 +291,10 @@ impl Blocks {
             let (block, verified) = body.into_block();
             self.stats.blocks_fetched += 1;
             self.setbacks.remove(&id);
+            if let Some(place) = self.errand.as_mut().and_then(|errand| errand.place_of(id)) {
+                *place = Some(Arc::new(block));
+                return;
+            }
             self.note_whole_block(id, context.chain, context.now);
             // The header is in the tree, so only an ancestor's fault can have it refused.
             if let Err(error) = context.chain.add_block(Arc::new(block), verified) {

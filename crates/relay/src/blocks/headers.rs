@@ -5,7 +5,7 @@ use std::time::Duration;
 use ferro_chain::{BlockError, BlockHash, Chain, HeaderId, SignedHeader};
 
 use super::message::{BlockMessage, BlockRequest, MAX_LOCATOR_HASHES};
-use super::neighbour::HeaderSearch;
+use super::neighbour::{HeaderSearch, PATIENCE};
 use super::{Blocks, Context, Misbehaviour};
 use crate::{Direction, LinkId, Moment};
 
@@ -41,9 +41,11 @@ impl Blocks {
     }
 
     pub(super) fn send_tip(&self, link: LinkId, context: &mut Context<'_>) {
-        let header = Box::new(context.chain.tree()[self.announced].header().clone());
-        let pruned_height = context.chain.pruned_height();
-        let is_caught_up = self.is_caught_up;
+        let offer = self.errand.as_ref().and_then(|errand| errand.offer_to(link));
+        let (block, pruned_height) =
+            offer.unwrap_or((self.announced, context.chain.pruned_height()));
+        let header = Box::new(context.chain.tree()[block].header().clone());
+        let is_caught_up = self.is_caught_up && block == self.announced;
         context.outbox.send(link, BlockMessage::Tip { header, pruned_height, is_caught_up });
     }
 
@@ -79,7 +81,9 @@ impl Blocks {
         let is_new = context.chain.tree().find(&header.hash()).is_none();
         match context.chain.add_header(&header) {
             Ok(id) => {
-                neighbour.claim = Some(id);
+                if neighbour.claim.replace(id) != Some(id) {
+                    neighbour.is_stuck_from = context.now + PATIENCE;
+                }
                 if neighbour.repeats_itself(context.chain.tree()[id].height(), context.now) {
                     context.outbox.pause(link, context.now + Duration::from_secs(1));
                 }

@@ -17,11 +17,12 @@
 //! A branch that only ties with ours is fetched too, for its transactions. It is not followed, not
 //! announced, and not waited for.
 //!
-//! `serving` is the other side of all this, and `readiness` says what peers have shown that the node
+//! `serving` is the other side of all this, for which a pruned node may run an `errand`. `readiness` says what peers have shown that the node
 //! lacks, and for how long that is worth a `wait`.
 
 mod client;
 mod download;
+mod errand;
 mod fetching;
 mod headers;
 mod matching;
@@ -42,6 +43,7 @@ use ferro_chain::hashing::KeyedHasher;
 use ferro_chain::{Chain, HeaderId, Tx};
 
 use client::Pace;
+use errand::Errand;
 use fetching::Fetch;
 use matching::{Matches, Matching};
 pub use message::{BlockMessage, BlockRequest, BlockResponse};
@@ -64,6 +66,7 @@ pub struct Blocks {
     /// The blocks whose download has had to start over, and the most pages that any try checked.
     /// Only a builder's signature can add one.
     setbacks: BTreeMap<HeaderId, usize>,
+    errand: Option<Errand>,
     is_matching: bool,
     hasher: KeyedHasher,
     announced: HeaderId,
@@ -117,6 +120,7 @@ impl Blocks {
             neighbours: BTreeMap::new(),
             fetches: BTreeMap::new(),
             setbacks: BTreeMap::new(),
+            errand: None,
             is_matching: false,
             hasher: KeyedHasher::new(seed),
             announced: chain.tip_id(),
@@ -214,6 +218,7 @@ impl Blocks {
             self.wait.start_over(now);
         }
         self.expire_requests(context);
+        self.run_errand(context);
         self.choose_downloads(context.chain, now);
         self.end_far_blocks(context.chain);
         self.send_requests(context);
@@ -228,8 +233,9 @@ impl Blocks {
                 dead_at.unwrap_or(Moment::NEVER),
             ]
         });
-        let timers =
-            timers.chain([self.announce_at, self.heartbeat_at(now)]).filter(|at| *at > now);
+        let timers = timers
+            .chain([self.announce_at, self.heartbeat_at(now), self.errand_at(context.chain, now)])
+            .filter(|at| *at > now);
         let next_answer = self.next_client().map(|(at, _)| at.max(now));
         self.wake_at = timers.chain(next_answer).min().unwrap_or(Moment::NEVER);
     }

@@ -42,6 +42,8 @@ pub(super) struct Neighbour {
     pub(super) is_caught_up: bool,
     /// The last tip that it announced, among those that we could place in the tree.
     pub(super) claim: Option<HeaderId>,
+    /// When it counts as stuck, if it is behind and that tip stays as it is.
+    pub(super) is_stuck_from: Moment,
     highest_claim: u32,
     old_tips: Budget,
     pub(super) pruned_height: u32,
@@ -83,6 +85,7 @@ impl Neighbour {
             opened_at: now,
             is_caught_up: false,
             claim: None,
+            is_stuck_from: now + PATIENCE,
             highest_claim: 0,
             old_tips: Budget::new(OLD_TIPS.0, OLD_TIPS.1, now),
             pruned_height: 0,

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use ferro_chain::{BlockHash, BlockReader, Chain, HeaderId, SignedHeader, StoreError, prefetch};
 
+use super::errand::Errand;
 use super::message::{
     BlockMessage, BlockRequest, BlockResponse, FULL_RESPONSE_BYTES, MAX_HEADERS, batch_range,
 };
@@ -83,8 +84,9 @@ impl Blocks {
         {
             let Some(neighbour) = self.neighbours.get_mut(&link) else { return };
             let requests = &mut neighbour.client.requests;
+            let (chain, errand) = (&*context.chain, self.errand.as_ref());
             let mut tasks =
-                std::iter::from_fn(|| Some(Task::new(requests.pop_front()?, context.chain)));
+                std::iter::from_fn(|| Some(Task::new(requests.pop_front()?, chain, errand)));
             let Some(first) = tasks.next() else { return };
             if first.is_quick() {
                 let answer = first.run();
@@ -125,8 +127,11 @@ impl Blocks {
 }
 
 impl Task {
-    fn new(request: BlockRequest, chain: &Chain) -> Self {
-        let reader = |hash| chain.reader(chain.tree().find(&hash)?);
+    fn new(request: BlockRequest, chain: &Chain, errand: Option<&Errand>) -> Self {
+        let reader = |hash| {
+            let id = chain.tree().find(&hash)?;
+            chain.reader(id).or_else(|| errand?.body(id).map(BlockReader::of))
+        };
         let task = match request {
             BlockRequest::Headers { locator, target } => {
                 let headers = chain.tree().find(&target).map(|id| headers(chain, &locator, id));

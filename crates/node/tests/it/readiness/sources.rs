@@ -140,3 +140,33 @@ fn a_block_keeps_the_signature_that_was_checked() {
     let chain = rig.node(0).chain();
     assert_eq!(chain.reader(chain.tip_id()).unwrap().outline().unwrap().header(), block.header());
 }
+
+/// Two builders that meet only through a row of relays, which keep two blocks. The second builder is away while
+/// it makes `own` blocks, and the first 100. Returns whether it has those soon after it is back.
+fn crosses(relays: usize, own: u32) -> bool {
+    let row: Vec<usize> = [0].into_iter().chain(2..2 + relays).chain([1]).collect();
+    let links: Vec<_> = row.windows(2).map(|pair| (pair[1], pair[0])).collect();
+    let mut settings = layout(2, relays, &links);
+    settings.iter_mut().for_each(|it| publish(it, &[]));
+    settings[2..].iter_mut().for_each(|it| it.chain.keep_bytes = Some(1));
+    let mut rig = chain_of(settings, 1);
+    rig.ask(1, Call::SetNetworkActive(false));
+    rig.mine(1, own);
+    for _ in 0..100 {
+        rig.mine(0, 1);
+        rig.run_s(1);
+    }
+    rig.ask(1, Call::SetNetworkActive(true));
+    rig.happens(30, |rig| rig.node(1).chain().tip() == rig.node(0).chain().tip())
+}
+
+#[test]
+fn a_pruned_relay_carries_blocks_between_builders() {
+    assert!([0, 5, 99].into_iter().all(|own| crosses(1, own)));
+}
+
+#[test]
+#[should_panic(expected = "known bug two-pruned-relays-carry-no-branch")]
+fn a_row_of_pruned_relays_carries_blocks_between_builders() {
+    assert!(crosses(2, 0), "known bug two-pruned-relays-carry-no-branch");
+}
