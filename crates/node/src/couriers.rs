@@ -1,6 +1,7 @@
 //! Both ends of the courier: this node's packages going out, and a builder's endpoint.
 
 use ferro_chain::ChainView;
+use ferro_relay::blocks::Blocks;
 use ferro_relay::courier::{ArrivalFeed, Courier, CourierMessage, Endpoint, EndpointContext};
 use ferro_relay::{Direction, Moment, Peer};
 
@@ -66,7 +67,7 @@ impl Node {
             }
             (Direction::Outbound, CourierMessage::Tip(tip)) => {
                 self.readiness.builders_tips.entry(link).and_modify(|it| *it = Some(*tip));
-                self.follow();
+                self.drive_blocks(Blocks::advance);
             }
             (Direction::Outbound, CourierMessage::Summary(summary)) => {
                 return self.monitor.handle_summary(link, summary.clone(), self.clock.now);

@@ -82,7 +82,9 @@ impl Blocks {
     pub(super) fn choose_downloads(&mut self, chain: &Chain, now: Moment) {
         let tree = chain.tree();
         let wanted = |peer: &Neighbour| peer.better_block(chain).or(peer.rival_block(chain, now));
-        let tips: BTreeSet<_> = self.neighbours.values().filter_map(wanted).collect();
+        let tips = self.neighbours.values().filter_map(wanted);
+        let tips: BTreeSet<_> =
+            tips.filter(|id| self.may_start_over || chain.can_reach(*id)).collect();
         let mut lost = chain.lost_bodies(MAX_LOST_BLOCKS);
         lost.extend(self.errand.iter().flat_map(Errand::lacking));
         self.fetches.retain(|id, fetch| {

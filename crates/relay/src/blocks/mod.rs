@@ -67,6 +67,8 @@ pub struct Blocks {
     /// Only a builder's signature can add one.
     setbacks: BTreeMap<HeaderId, usize>,
     errand: Option<Errand>,
+    /// Whether a branch that forks below the pruned blocks is fetched.
+    may_start_over: bool,
     is_matching: bool,
     hasher: KeyedHasher,
     announced: HeaderId,
@@ -121,6 +123,7 @@ impl Blocks {
             fetches: BTreeMap::new(),
             setbacks: BTreeMap::new(),
             errand: None,
+            may_start_over: true,
             is_matching: false,
             hasher: KeyedHasher::new(seed),
             announced: chain.tip_id(),
@@ -141,6 +144,12 @@ impl Blocks {
     /// Takes gossip's [measure](crate::gossip::Gossip::grace) of how short of CPU this node is.
     pub fn set_grace(&mut self, grace: Duration) {
         self.grace = grace;
+    }
+
+    /// Says whether to fetch a better branch that forks below the pruned blocks. Once that is whole the node
+    /// starts over, and only then can it tell whether the branch is valid.
+    pub fn set_may_start_over(&mut self, may_start_over: bool) {
+        self.may_start_over = may_start_over;
     }
 
     /// Takes a gossip link that has been greeted.

@@ -132,6 +132,14 @@ impl Rig {
         self.say_as_stranger(host, Purpose::Gossip, headers.into_iter().map(|it| tip(&it)))
     }
 
+    /// Strangers serve these blocks, which hold nothing but their coinbases.
+    fn serve_outlines(&mut self, blocks: &[Block]) {
+        self.serve(|request| {
+            let block = blocks.iter().find(|it| request == BlockRequest::Outline(it.hash()))?;
+            Some(BlockResponse::Outline(block.outline().clone()))
+        });
+    }
+
     /// Strangers answer the requests for blocks that they have been sent, or leave them unanswered.
     fn serve(&mut self, mut answer: impl FnMut(BlockRequest) -> Option<BlockResponse>) {
         for ((host, link), message) in self.to_strangers.replace(Vec::new()).unwrap_or_default() {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ferro_chain::{ChainView, Outline};
 use ferro_node::{Call, Settings};
-use ferro_relay::blocks::{BlockRequest, BlockResponse};
+use ferro_relay::blocks::BlockResponse;
 
 use super::{chain_of, layout, publish};
 use crate::rig::{Rig, contact};
@@ -113,10 +113,7 @@ fn a_lost_branch_does_not_make_a_pruned_relay_start_over_again() {
     for is_first in [true, false] {
         rig.show(1, lost.iter().map(|it| it.header().clone()));
         let starts_over = rig.happens(20, |rig| {
-            rig.serve(|request| {
-                let block = lost.iter().find(|it| request == BlockRequest::Outline(it.hash()))?;
-                Some(BlockResponse::Outline(block.outline().clone()))
-            });
+            rig.serve_outlines(&lost);
             rig.hosts[1].wants_restart
         });
         assert_eq!(starts_over, is_first);
@@ -169,4 +166,35 @@ fn a_pruned_relay_carries_blocks_between_builders() {
 #[should_panic(expected = "known bug two-pruned-relays-carry-no-branch")]
 fn a_row_of_pruned_relays_carries_blocks_between_builders() {
     assert!(crosses(2, 0), "known bug two-pruned-relays-carry-no-branch");
+}
+
+/// Whether a relay that keeps two blocks starts over for a longer branch that the last builder has signed, and
+/// that no builder follows.
+fn starts_over_for_one_builder(has_courier: bool) -> bool {
+    let mut settings = layout(3, 1, &[(3, 0)]);
+    (settings[3].chain.keep_bytes, settings[3].courier.enabled) = (Some(1), has_courier);
+    let mut rig = chain_of(settings, 0);
+    let branch = rig.branch(2, rig.node(0).chain().tip(), 12, &[]);
+    rig.mine(0, 10);
+    rig.run_s(5);
+    rig.show(3, branch.iter().map(|it| it.header().clone()));
+    rig.mine(0, 1);
+    rig.happens(20, |rig| {
+        rig.serve_outlines(&branch);
+        rig.hosts[3].wants_restart
+    })
+}
+
+#[test]
+fn one_builders_branch_does_not_make_a_pruned_relay_start_over() {
+    assert!(!starts_over_for_one_builder(true));
+}
+
+#[test]
+#[should_panic(expected = "known bug unchecked-branch-empties-a-pruned-relay")]
+fn one_builders_branch_does_not_make_a_relay_without_a_courier_start_over() {
+    assert!(
+        !starts_over_for_one_builder(false),
+        "known bug unchecked-branch-empties-a-pruned-relay"
+    );
 }
