@@ -61,11 +61,9 @@ tests:
     interval: 1m
     input_series:
       - { series: 'ferro_links{instance="used", kind="courier_out"}', values: 40 19x9 }
-      - { series: 'ferro_courier_builders{instance="used"}', values: 40x10 }
-      - { series: 'ferro_courier_requests_total{instance="used", kind="offer"}', values: 0 40x9 }
+      - { series: 'ferro_courier_wanted_links{instance="used"}', values: 40x10 }
       - { series: 'ferro_links{instance="cold", kind="courier_out"}', values: 0x10 }
-      - { series: 'ferro_courier_builders{instance="cold"}', values: 40x10 }
-      - { series: 'ferro_courier_requests_total{instance="cold", kind="offer"}', values: 0x10 }
+      - { series: 'ferro_courier_wanted_links{instance="cold"}', values: 0x10 }
     alert_rule_test:
       - { alertname: FerroBuildersUnreachable, eval_time: 4m }
       - alertname: FerroBuildersUnreachable
@@ -120,10 +118,10 @@ tests:
   - name: blocks stop, which matters only where they are due
     interval: 1m
     input_series:
-      - { series: 'ferro_chain_tip_timestamp_seconds{instance="timed"}', values: 0 60 120x20 }
+      - { series: 'ferro_chain_tip_age_seconds{instance="timed"}', values: 0 0 0+60x20 }
       - { series: 'ferro_chain_block_interval_seconds{instance="timed"}', values: 60x22 }
       - { series: 'ferro_chain_height{instance="timed"}', values: 3x22 }
-      - { series: 'ferro_chain_tip_timestamp_seconds{instance="on-request"}', values: 0x22 }
+      - { series: 'ferro_chain_tip_age_seconds{instance="on-request"}', values: 0+60x22 }
       - { series: 'ferro_chain_block_interval_seconds{instance="on-request"}', values: 0x22 }
       - { series: 'ferro_chain_height{instance="on-request"}', values: 3x22 }
     alert_rule_test:

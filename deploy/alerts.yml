@@ -25,11 +25,8 @@ groups:
           summary: Under half of the builders hold some saved packages. At least {{ $value }}.
 
       - alert: FerroBuildersUnreachable
-        # A courier with nothing to carry may have closed its links on purpose, and then it sends
-        # no requests either. So this asks that it has been in use.
-        expr: |
-          2 * sum without (kind) (ferro_links{kind="courier_out"}) < ferro_courier_builders
-            and sum without (kind) (increase(ferro_courier_requests_total[1h])) > 0
+        # A courier with nothing to carry may have closed its links on purpose.
+        expr: 2 * sum without (kind) (ferro_links{kind="courier_out"}) < ferro_courier_wanted_links
         for: 5m
         labels: { severity: warn }
         annotations:
@@ -43,7 +40,9 @@ groups:
           summary: Saved packages have been out of the pool for 15 minutes. Now, {{ $value }}.
 
       - alert: FerroCannotSave
-        expr: increase(ferro_submissions_total{result="storage-failed"}[5m]) > 0
+        expr: |
+          increase(ferro_submissions_total{result="storage-failed"}[5m]) > 0
+            or ignoring (result) ferro_saved_failing == 1
         labels: { severity: page }
         annotations:
           summary: The disk fails, so wallets' packages are being refused.
@@ -57,7 +56,7 @@ groups:
 
       - alert: FerroStaleTip
         expr: |
-          time() - ferro_chain_tip_timestamp_seconds > 10 * (ferro_chain_block_interval_seconds > 0)
+          ferro_chain_tip_age_seconds > 10 * (ferro_chain_block_interval_seconds > 0)
             and ferro_chain_height > 0
         for: 1m
         labels: { severity: page }

@@ -8,6 +8,7 @@
 //! [between tips](ferro_chain::Chain::is_between_tips) nothing is judged, restored or looked at.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use ferro_chain::{Block, ChainView, NextTip, TipChange, UndoneTxs};
 use ferro_pool::{BlockTxs, Returning};
@@ -27,6 +28,13 @@ const GRACE_STEP_MS: u128 = 600;
 const TIDY_TXS: usize = 1_024;
 
 impl Node {
+    /// The tip's age by its header, or how long we have had it if that is longer. Either clock may be wrong.
+    pub fn tip_age(&self) -> Duration {
+        let made_unix_s = self.chain.tree()[self.chain.shown_tip()].header().header().time;
+        let by_header_s = self.clock.unix_s().saturating_sub(made_unix_s);
+        Duration::from_secs(by_header_s.into()).max(self.clock.now - self.tip_moved)
+    }
+
     pub(crate) fn handle_next_tip(&mut self, next: Arc<NextTip>) {
         self.next_tip = Some(next.clone());
         let change = next.change();
@@ -70,6 +78,7 @@ impl Node {
         let change = next.change();
         let usual_price = self.usual_price();
         self.chain.move_tip(next);
+        self.tip_moved = self.clock.now;
         self.follow_prices(change);
         let vbytes_before = self.pool.totals().vbytes;
         self.pool.commit_tip_change();

@@ -40,6 +40,8 @@ pub struct Node {
     pub(crate) pool: Pool,
     /// The tip that the chain and the pool are about to move to.
     pub(crate) next_tip: Option<Arc<NextTip>>,
+    /// When the tip last moved, or else when the node started.
+    pub(crate) tip_moved: Moment,
     /// Writes and signature checks that ended while the chain was between tips. No new ones start meanwhile.
     postponed: VecDeque<Input>,
     pub(crate) intake: Intake,
@@ -137,6 +139,7 @@ impl Node {
             peers,
             pool,
             next_tip: None,
+            tip_moved: clock.now,
             fronting: Fronting::default(),
             postponed: VecDeque::new(),
             gossip: Gossip::new(settings.gossip, orders.can_sign(), seeds.random(), clock.now),

@@ -20,6 +20,11 @@ impl Node {
         self.saved.stats()
     }
 
+    /// Whether the quota has no room for another rescue.
+    pub fn is_quota_full(&self) -> bool {
+        self.saved.is_quota_full()
+    }
+
     /// When the last write of saved packages failed, if it did.
     pub fn save_failed_unix_s(&self) -> Option<u32> {
         self.saved.failed_unix_s()

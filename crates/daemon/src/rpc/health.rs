@@ -6,6 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use ferro_node::Node;
+use ferro_relay::Purpose;
 use serde::Serialize;
 
 use super::Backend;
@@ -43,18 +44,29 @@ pub(super) async fn report(State(backend): State<Backend>) -> (StatusCode, Json<
 pub(super) fn warnings(node: &Node) -> Vec<&'static str> {
     let (chain, peers) = (node.chain(), node.peers());
     let tip = &chain.tree()[chain.shown_tip()];
-    let now_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-    let age_s = |unix_s: u32| now_s.saturating_sub(unix_s.into());
-    let tip_age_s = age_s(tip.header().header().time);
-    let cannot_save = node.save_failed_unix_s().is_some_and(|at| age_s(at) < FAILED_SAVE_S);
     let stale_s = STALE_INTERVALS * u64::from(chain.params().block_interval_s);
+    // A courier's link brings no blocks.
+    let has_peers = peers.iter().any(|info| info.peer.purpose == Purpose::Gossip);
     let checks = [
-        (cannot_save, "packages cannot be saved to the disk"),
-        (node.is_saved_damaged(), "the saved packages are damaged"),
         (chain.is_store_failing(), "blocks cannot be written to the disk"),
         (chain.is_damaged(), "the chain on the disk is damaged"),
-        (peers.has_configured_peers() && peers.iter().next().is_none(), "there are no peers"),
-        (tip.height() > 0 && stale_s > 0 && tip_age_s > stale_s, "the tip is stale"),
+        (peers.has_configured_peers() && !has_peers, "there are no peers"),
+        (tip.height() > 0 && stale_s > 0 && node.tip_age().as_secs() > stale_s, "the tip is stale"),
     ];
-    checks.into_iter().filter_map(|(is_wrong, warning)| is_wrong.then_some(warning)).collect()
+    saving_troubles(node).chain(those_that_hold(checks)).collect()
+}
+
+/// Why a wallet's next package might not be saved.
+pub(super) fn saving_troubles(node: &Node) -> impl Iterator<Item = &'static str> {
+    let now_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    let is_recent = |unix_s: u32| now_s.saturating_sub(unix_s.into()) < FAILED_SAVE_S;
+    those_that_hold([
+        (node.save_failed_unix_s().is_some_and(is_recent), "packages cannot be saved to the disk"),
+        (node.is_saved_damaged(), "the saved packages are damaged"),
+        (node.is_quota_full(), "saved packages fill their quota"),
+    ])
+}
+
+fn those_that_hold<const N: usize>(checks: [(bool, &str); N]) -> impl Iterator<Item = &str> {
+    checks.into_iter().filter_map(|(is_wrong, warning)| is_wrong.then_some(warning))
 }

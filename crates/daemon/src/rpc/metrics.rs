@@ -22,6 +22,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 use super::Backend;
 use super::amount::sat_per_vbyte;
+use super::health::saving_troubles;
 use crate::Gauges;
 
 const LATENCY_BUCKETS_S: [f64; 11] = [0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1., 5.];
@@ -126,6 +127,8 @@ fn chain_and_saved(page: &mut Page, node: &Node) {
     page.add("ferro_ready", "Whether the node has caught up, and answers.", node.is_ready());
     page.add("ferro_chain_height", "The tip's height.", tip.height());
     page.add("ferro_chain_tip_timestamp_seconds", "The tip's time.", tip.header().header().time);
+    page.add("ferro_chain_tip_age_seconds", "Its age, or the time since it moved if that is more.",
+        node.tip_age().as_secs() as f64);
     page.add("ferro_chain_disk_bytes", "The chain's size on disk.", chain.size_on_disk() as f64);
     page.add("ferro_chain_store_failing", "Whether the last write of blocks failed.",
         chain.is_store_failing());
@@ -146,6 +149,8 @@ fn chain_and_saved(page: &mut Page, node: &Node) {
         ("conflicted", saved.conflicted),
         ("abandoned", saved.abandoned),
     ]);
+    page.add("ferro_saved_failing", "Whether the disk, damage or the quota keeps packages from being saved.",
+        saving_troubles(node).next().is_some());
     page.add("ferro_saved_bytes", "The size of all records, which the disk must keep.",
         saved.bytes as f64);
     page.add("ferro_saved_open_bytes", "The disk that open records take, of saved.quota_bytes.",
@@ -168,6 +173,8 @@ fn courier(page: &mut Page, node: &Node) {
     ]);
     page.add("ferro_courier_builders", "Builders that the courier may dial.",
         node.courier().builder_count() as f64);
+    page.add("ferro_courier_wanted_links", "Of those, the ones that it wants a link to now.",
+        node.courier().wanted_links() as f64);
     page.add("ferro_courier_poorly_held_packages",
         "Of the 1,024 best open packages, those that under half of those builders hold.",
         node.poorly_held(WATCHED_PACKAGES) as f64);

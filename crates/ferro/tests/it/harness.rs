@@ -94,7 +94,7 @@ pub fn program() -> String {
     std::env::var("FERRO_PROGRAM").unwrap_or(FERRO.into())
 }
 
-/// A running network, builders first. Blocks come only on request.
+/// A running network, builders first. Blocks come only on request, unless the flags give an interval.
 pub struct Network {
     nodes: Vec<Node>,
     launcher: Child,
@@ -111,8 +111,9 @@ impl Network {
     pub fn start(flags: &str) -> Self {
         let dir = TempDir::new().unwrap();
         let launcher = Command::new(program())
-            .args(["net", "up", "--block-interval", "0", "--dir"])
+            .args(["net", "up", "--dir"])
             .arg(dir.path())
+            .args((!flags.contains("--block-interval")).then_some("--block-interval=0"))
             .args(flags.split_whitespace())
             .stdout(Stdio::null())
             .spawn()
@@ -357,8 +358,13 @@ impl Node {
 
     /// Runs the node's command again, without waiting for it.
     pub fn spawn(&self) {
+        self.spawn_with("");
+    }
+
+    pub fn spawn_with(&self, flags: &str) {
         let mut command = Command::new(&self.entry.command[0]);
-        command.args(&self.entry.command[1..]).stdout(Stdio::null()).stderr(Stdio::null());
+        command.args(&self.entry.command[1..]).args(flags.split_whitespace());
+        command.stdout(Stdio::null()).stderr(Stdio::null());
         *self.restarted.lock().unwrap() = Some(command.spawn().unwrap());
     }
 

@@ -14,6 +14,7 @@ mod gateway_faults;
 mod gateway_reads;
 mod gateway_returns;
 mod harness;
+mod health;
 mod hosts;
 mod http;
 mod lab;

@@ -328,6 +328,10 @@ impl Saved {
         self.reconciler.records.store.reader().is_damaged()
     }
 
+    pub(crate) fn is_quota_full(&self) -> bool {
+        self.calls.is_quota_full(&self.reconciler)
+    }
+
     pub(crate) fn failed_unix_s(&self) -> Option<u32> {
         self.reconciler.records.store.failed_unix_s()
     }

@@ -297,6 +297,11 @@ impl Courier {
         self.builders.len()
     }
 
+    /// How many of them it wants a link to now.
+    pub fn wanted_links(&self) -> usize {
+        (0..self.routes.len()).filter(|index| self.need(*index) != Need::None).count()
+    }
+
     /// The number of builders that a link is open to.
     pub fn links(&self) -> usize {
         self.routes.iter().filter(|route| route.dialer.link().is_some()).count()

@@ -125,6 +125,10 @@ impl Calls {
         }
     }
 
+    pub fn is_quota_full(&self, reconciler: &Reconciler) -> bool {
+        quota::is_full(self.quota_bytes, &reconciler.records)
+    }
+
     pub(super) fn handle_request(
         &mut self,
         id: CallId,

@@ -9,6 +9,15 @@ use crate::saved::records::Records;
 
 /// However small the quota, ended records may take this much. Nothing but blocks frees it.
 const LEAST_ENDED_BYTES: u64 = if cfg!(test) { 8 << 10 } else { 64 << 20 };
+/// A node that has no room for a record of this size counts as full. Most rescues are smaller.
+const USUAL_RECORD_BYTES: u64 = 4 << 10;
+
+/// Whether a new rescue would be refused.
+pub(super) fn is_full(quota_bytes: u64, records: &Records) -> bool {
+    let stats = records.stats();
+    stats.open_bytes + USUAL_RECORD_BYTES > quota_bytes
+        || stats.ended_bytes + USUAL_RECORD_BYTES > ended_quota_bytes(quota_bytes)
+}
 
 /// Refuses a draft that does not fit. `bytes` is its size with that of the others being written.
 pub(super) fn check(
@@ -46,8 +55,11 @@ pub(super) fn check(
     // Whatever is saved can be abandoned. Ended records are not dropped to make room instead, since
     // what they ended could then come back.
     if repeated.is_none() {
-        let quota_bytes = quota_bytes.saturating_mul(2).max(LEAST_ENDED_BYTES);
-        fits("ended", stats.ended_bytes, quota_bytes, ended_share)?;
+        fits("ended", stats.ended_bytes, ended_quota_bytes(quota_bytes), ended_share)?;
     }
     Ok(())
+}
+
+fn ended_quota_bytes(quota_bytes: u64) -> u64 {
+    quota_bytes.saturating_mul(2).max(LEAST_ENDED_BYTES)
 }
