@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use crate::gateway::{health, knows, until_down, until_healthy};
 use crate::harness::*;
-use crate::tap::Tap;
+use crate::tap::{Tap, with_wrong_clock};
 use crate::watching::Events;
 
 /// Longer than a read is left to one node.
@@ -49,6 +49,16 @@ fn a_node_of_another_network_is_neither_read_nor_given_packages() {
     until_warned(&gateway, "network file");
     gateway.accept([&payment(0, 500)]);
     assert!(!knows(&other[0], &payment(0, 500)));
+}
+
+#[test]
+fn a_node_whose_clock_is_wrong_is_named_and_still_used() {
+    let network = Network::solo();
+    let entry = with_wrong_clock(&network[0]);
+    let warning = format!("the clock of {}", entry.rpc);
+    let gateway = network.gateway_to(&[entry], 1);
+    until_warned(&gateway, &warning);
+    gateway.accept([&payment(0, 500)]);
 }
 
 #[test]

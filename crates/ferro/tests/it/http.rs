@@ -4,6 +4,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
+use base64::prelude::*;
 use ferro_chain::Tx;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use serde_json::{Value, json};
@@ -120,6 +121,38 @@ fn a_connection_without_the_password_is_not_kept() {
         let end = stream.read_to_end(&mut Vec::new()).map_err(|error| error.kind());
         assert_ne!(end, Err(std::io::ErrorKind::WouldBlock), "case {case} is still open");
     }
+}
+
+#[test]
+fn a_request_that_gets_408_was_not_run() {
+    let network = Network::solo();
+    let (address, token) = (network[0].address(), &BASE64_STANDARD.encode(&network[0].entry.auth));
+    // Whether a payment that is sent after `delay`, or never, is told 408.
+    let is_too_late = |tx: &Tx, delay: Option<Duration>| {
+        let body =
+            json!({"method": "sendrawtransaction", "params": [hex(tx)], "id": 1}).to_string();
+        let head = format!("Authorization: Basic {token}\r\nContent-Length: {}", body.len());
+        let request = format!("POST / HTTP/1.1\r\n{head}\r\n\r\n{body}");
+        let mut stream = TcpStream::connect(address).unwrap();
+        stream.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+        if let Some(delay) = delay {
+            std::thread::sleep(delay);
+            stream.write_all(request.as_bytes()).ok();
+        }
+        let mut status = [0; 12];
+        stream.read_exact(&mut status).is_ok() && status.ends_with(b"408")
+    };
+    std::thread::scope(|scope| {
+        // On both sides of the two seconds that a connection has.
+        let calls = Vec::from_iter((0..40).map(|coin| {
+            let (tx, delay) = (payment(coin, 500), Duration::from_millis(1_980 + u64::from(coin)));
+            scope.spawn(move || is_too_late(&tx, Some(delay)).then_some(tx.txid()))
+        }));
+        assert!(is_too_late(&payment(40, 500), None));
+        let late = Vec::from_iter(calls.into_iter().filter_map(|call| call.join().unwrap()));
+        network[0].accept([&payment(40, 500)]);
+        assert!(network[0].pool().iter().all(|txid| !late.contains(txid)));
+    });
 }
 
 #[test]

@@ -1,4 +1,5 @@
-//! A second address of a node, at which a test can count calls and make some of them late.
+//! A second address of a node, at which a test can count calls, make some of them late, or put
+//! the node's clock wrong.
 
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
@@ -19,26 +20,15 @@ pub struct Tap {
 impl Tap {
     /// Each request that names `method` is counted, and reaches `node` after `delay`.
     pub fn new(node: &Node, method: &'static str, delay: Duration) -> Self {
-        let (listener, address) = (TcpListener::bind("127.0.0.1:0").unwrap(), node.address());
-        let rpc = format!("http://{}", listener.local_addr().unwrap());
-        let tap = Self { entry: NodeEntry { rpc, ..node.entry.clone() }, count: Arc::default() };
-        let count = tap.count.clone();
-        let hold = move |bytes: &[u8]| {
+        let count = Arc::<AtomicUsize>::default();
+        let counter = count.clone();
+        let hold = move |bytes: &mut [u8]| {
             if String::from_utf8_lossy(bytes).contains(method) {
-                count.fetch_add(1, Relaxed);
+                counter.fetch_add(1, Relaxed);
                 thread::sleep(delay);
             }
         };
-        thread::spawn(move || {
-            for near in listener.incoming().flatten() {
-                let Ok(far) = TcpStream::connect(address) else { continue };
-                let ([near, far], hold) = ([near, far].map(Arc::new), hold.clone());
-                let (source, sink) = (far.clone(), near.clone());
-                thread::spawn(move || pass(&source, &sink, |_| {}));
-                thread::spawn(move || pass(&near, &far, hold));
-            }
-        });
-        tap
+        Self { entry: forward(node, hold, |_| {}), count }
     }
 
     pub fn count(&self) -> usize {
@@ -46,11 +36,41 @@ impl Tap {
     }
 }
 
-fn pass(mut source: &TcpStream, mut sink: &TcpStream, hold: impl Fn(&[u8])) -> io::Result<()> {
+/// An address at which the clock of `node` is centuries ahead.
+pub fn with_wrong_clock(node: &Node) -> NodeEntry {
+    const HEADER: &[u8] = b"Ferro-Clock: ";
+    let raise_first_digit = |reply: &mut [u8]| {
+        if let Some(at) = reply.windows(HEADER.len() + 1).position(|it| it.starts_with(HEADER)) {
+            reply[at + HEADER.len()] = b'9';
+        }
+    };
+    forward(node, |_| {}, raise_first_digit)
+}
+
+fn forward(
+    node: &Node,
+    on_request: impl Fn(&mut [u8]) + Clone + Send + 'static,
+    on_reply: fn(&mut [u8]),
+) -> NodeEntry {
+    let (listener, address) = (TcpListener::bind("127.0.0.1:0").unwrap(), node.address());
+    let rpc = format!("http://{}", listener.local_addr().unwrap());
+    thread::spawn(move || {
+        for near in listener.incoming().flatten() {
+            let Ok(far) = TcpStream::connect(address) else { continue };
+            let ([near, far], on_request) = ([near, far].map(Arc::new), on_request.clone());
+            let (source, sink) = (far.clone(), near.clone());
+            thread::spawn(move || pass(&source, &sink, on_reply));
+            thread::spawn(move || pass(&near, &far, on_request));
+        }
+    });
+    NodeEntry { rpc, ..node.entry.clone() }
+}
+
+fn pass(mut source: &TcpStream, mut sink: &TcpStream, see: impl Fn(&mut [u8])) -> io::Result<()> {
     let mut bytes = vec![0; 1 << 16];
     sink.set_nodelay(true)?;
     while let Ok(count @ 1..) = source.read(&mut bytes) {
-        hold(&bytes[..count]);
+        see(&mut bytes[..count]);
         sink.write_all(&bytes[..count])?;
     }
     sink.shutdown(Shutdown::Both)
