@@ -88,6 +88,23 @@ fn a_builder_calls_its_roll_and_hangs_up_afterwards() {
 }
 
 #[test]
+#[should_panic(expected = "known bug lost-blocks-stop-the-builders")]
+fn builders_that_lose_the_only_whole_chains_come_back_unaided() {
+    let mut settings = layout(2, 1, &[(2, 0)]);
+    settings[..2].iter_mut().for_each(|it| it.peers.bootstrap = vec![contact(2)]);
+    settings[2].chain.keep_bytes = Some(1);
+    let mut rig = chain_of(settings, 10);
+    [0, 1].into_iter().for_each(|host| rig.restart_emptied(host));
+    let unaided = rig.first_answer(0, 600);
+    // The way out that operators are given.
+    rig.ask(0, Call::AssumeReady);
+    rig.mine(0, 12);
+    rig.run_s(5);
+    assert_eq!(rig.first_answer(1, 1), Some(12));
+    assert_eq!(unaided, Some(10), "known bug lost-blocks-stop-the-builders");
+}
+
+#[test]
 fn a_network_that_has_lost_a_builder_starts_on_the_operators_order() {
     let mut rig = chain_of(layout(2, 1, &[(2, 0)]), 5);
     (0..3).for_each(|host| rig.kill(host, 0));
