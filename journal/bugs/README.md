@@ -8,117 +8,131 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 
 <!-- Written by tests/outside/bugs/list. -->
 
-1 of 108 are fixed.
+88 of 122 are fixed.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
-| [backup-has-no-checksum](backup-has-no-checksum.md) | 1 | lost data | **open** |
-| [backup-misses-changing-records](backup-misses-changing-records.md) | 1 | lost data | **open** |
-| [backup-omits-large-records](backup-omits-large-records.md) | 1 | lost data | **open** |
-| [clock-ends-an-acknowledged-package](clock-ends-an-acknowledged-package.md) | 1 | lost data | **open** |
-| [damaged-chain-acknowledges](damaged-chain-acknowledges.md) | 1 | lost data | **open** |
-| [damaged-saved-store-acknowledges](damaged-saved-store-acknowledges.md) | 1 | lost data | **open** |
-| [one-damaged-record-costs-all](one-damaged-record-costs-all.md) | 1 | lost data | **open** |
-| [one-disk-counts-as-two](one-disk-counts-as-two.md) | 1 | lost data, wrong answer | **open** |
-| [records-grow-in-a-reorganization](records-grow-in-a-reorganization.md) | 1 | lost data, crash or hang, security | **open** |
-| [refill-never-finishes](refill-never-finishes.md) | 1 | lost data, broken promise | **open** |
-| [undone-ancestor-lost-at-a-kill](undone-ancestor-lost-at-a-kill.md) | 1 | lost data | **open** |
-| [unwritten-block-is-acknowledged](unwritten-block-is-acknowledged.md) | 1 | lost data | **open** |
-| [builder-names-a-rung](builder-names-a-rung.md) | 1 | security | **open** |
+| [backup-has-no-checksum](backup-has-no-checksum.md) | 1 | lost data | fixed |
+| [backup-misses-changing-records](backup-misses-changing-records.md) | 1 | lost data | fixed |
+| [backup-omits-large-records](backup-omits-large-records.md) | 1 | lost data | fixed |
+| [clock-ends-an-acknowledged-package](clock-ends-an-acknowledged-package.md) | 1 | lost data | fixed |
+| [damaged-chain-acknowledges](damaged-chain-acknowledges.md) | 1 | lost data | fixed |
+| [damaged-saved-store-acknowledges](damaged-saved-store-acknowledges.md) | 1 | lost data | fixed |
+| [one-damaged-record-costs-all](one-damaged-record-costs-all.md) | 1 | lost data | fixed |
+| [one-disk-counts-as-two](one-disk-counts-as-two.md) | 1 | lost data, wrong answer | fixed |
+| [records-grow-in-a-reorganization](records-grow-in-a-reorganization.md) | 1 | lost data, crash or hang, security | fixed |
+| [refill-never-finishes](refill-never-finishes.md) | 1 | lost data, broken promise | fixed |
+| [undone-ancestor-lost-at-a-kill](undone-ancestor-lost-at-a-kill.md) | 1 | lost data | fixed |
+| [unwritten-block-is-acknowledged](unwritten-block-is-acknowledged.md) | 1 | lost data | fixed |
+| [builder-names-a-rung](builder-names-a-rung.md) | 1 | security | fixed |
 | [displaced-payment-is-not-offered-again](displaced-payment-is-not-offered-again.md) | 1 | broken promise, security | **open** |
-| [events-take-gigabytes](events-take-gigabytes.md) | 1 | crash or hang, security | **open** |
-| [forged-witness-enters-after-a-drain](forged-witness-enters-after-a-drain.md) | 1 | security, broken promise | **open** |
+| [events-take-gigabytes](events-take-gigabytes.md) | 1 | crash or hang, security | fixed |
+| [forged-witness-enters-after-a-drain](forged-witness-enters-after-a-drain.md) | 1 | security, broken promise | fixed |
 | [one-host-takes-every-outbound-slot](one-host-takes-every-outbound-slot.md) | 1 | security | fixed |
-| [one-report-sets-the-price](one-report-sets-the-price.md) | 1 | wrong answer, security | **open** |
-| [ready-on-a-strangers-word](ready-on-a-strangers-word.md) | 1 | wrong answer, security | **open** |
-| [repeat-resets-a-lone-builders-limit](repeat-resets-a-lone-builders-limit.md) | 1 | security | **open** |
-| [rungs-readable-by-all](rungs-readable-by-all.md) | 1 | security | **open** |
-| [stranger-holds-a-node-back](stranger-holds-a-node-back.md) | 1 | crash or hang, security | **open** |
-| [unverified-bytes-get-a-node-banned](unverified-bytes-get-a-node-banned.md) | 1 | security, broken promise | **open** |
-| [checksums-accept-foreign-pages](checksums-accept-foreign-pages.md) | 1 | wrong answer | **open** |
-| [error-27-saves-a-record](error-27-saves-a-record.md) | 1 | wrong answer | **open** |
-| [event-stream-loses-a-ladder](event-stream-loses-a-ladder.md) | 1 | wrong answer | **open** |
-| [full-disk-keeps-a-ladder-from-its-deadline](full-disk-keeps-a-ladder-from-its-deadline.md) | 1 | broken promise, wrong answer | **open** |
-| [gateway-goes-by-a-stale-node](gateway-goes-by-a-stale-node.md) | 1 | wrong answer | **open** |
-| [gateway-misses-its-own-writes](gateway-misses-its-own-writes.md) | 1 | wrong answer | **open** |
+| [one-report-sets-the-price](one-report-sets-the-price.md) | 1 | wrong answer, security | fixed |
+| [ready-on-a-strangers-word](ready-on-a-strangers-word.md) | 1 | wrong answer, security | fixed |
+| [repeat-resets-a-lone-builders-limit](repeat-resets-a-lone-builders-limit.md) | 1 | security | fixed |
+| [rungs-readable-by-all](rungs-readable-by-all.md) | 1 | security | fixed |
+| [stranger-holds-a-node-back](stranger-holds-a-node-back.md) | 1 | crash or hang, security | fixed |
+| [unverified-bytes-get-a-node-banned](unverified-bytes-get-a-node-banned.md) | 1 | security, broken promise | fixed |
+| [checksums-accept-foreign-pages](checksums-accept-foreign-pages.md) | 1 | wrong answer | fixed |
+| [cut-off-node-climbs-ended-ladders](cut-off-node-climbs-ended-ladders.md) | 1 | wrong answer | **open** |
+| [error-27-saves-a-record](error-27-saves-a-record.md) | 1 | wrong answer | fixed |
+| [event-stream-loses-a-ladder](event-stream-loses-a-ladder.md) | 1 | wrong answer | fixed |
+| [full-disk-keeps-a-ladder-from-its-deadline](full-disk-keeps-a-ladder-from-its-deadline.md) | 1 | broken promise, wrong answer | fixed |
+| [gateway-goes-by-a-stale-node](gateway-goes-by-a-stale-node.md) | 1 | wrong answer | fixed |
+| [gateway-misses-its-own-writes](gateway-misses-its-own-writes.md) | 1 | wrong answer | fixed |
 | [holding-is-untrue](holding-is-untrue.md) | 1 | wrong answer | **open** |
-| [ladder-counts-old-blocks](ladder-counts-old-blocks.md) | 1 | wrong answer | **open** |
-| [lock-released-before-the-last-write](lock-released-before-the-last-write.md) | 1 | wrong answer | **open** |
-| [ready-without-evidence](ready-without-evidence.md) | 1 | wrong answer | **open** |
+| [ladder-counts-old-blocks](ladder-counts-old-blocks.md) | 1 | wrong answer | fixed |
+| [lock-released-before-the-last-write](lock-released-before-the-last-write.md) | 1 | wrong answer | fixed |
+| [ready-without-evidence](ready-without-evidence.md) | 1 | wrong answer | fixed |
 | [refusal-is-believed-for-ever](refusal-is-believed-for-ever.md) | 1 | broken promise, wrong answer | **open** |
-| [replaced-package-comes-back](replaced-package-comes-back.md) | 1 | wrong answer, broken promise | **open** |
-| [returning-node-climbs-ended-ladders](returning-node-climbs-ended-ladders.md) | 1 | wrong answer | **open** |
-| [tip-dips-in-a-large-reorganization](tip-dips-in-a-large-reorganization.md) | 1 | wrong answer | **open** |
-| [waiting-quote-follows-junk](waiting-quote-follows-junk.md) | 1 | wrong answer | **open** |
-| [woken-node-answers-from-its-old-tip](woken-node-answers-from-its-old-tip.md) | 1 | wrong answer | **open** |
-| [wrong-status-says-it-is-sure](wrong-status-says-it-is-sure.md) | 1 | wrong answer | **open** |
-| [long-polls-stop-rescues](long-polls-stop-rescues.md) | 1 | crash or hang, broken promise | **open** |
-| [one-call-hangs-the-node](one-call-hangs-the-node.md) | 1 | crash or hang | **open** |
-| [reorganization-never-ends](reorganization-never-ends.md) | 1 | crash or hang, broken promise | **open** |
-| [imports-keep-a-ladder-from-its-deadline](imports-keep-a-ladder-from-its-deadline.md) | 1 | broken promise | **open** |
-| [ldk-example-loses-packages](ldk-example-loses-packages.md) | 1 | broken promise | **open** |
+| [replaced-package-comes-back](replaced-package-comes-back.md) | 1 | wrong answer, broken promise | fixed |
+| [returning-node-climbs-ended-ladders](returning-node-climbs-ended-ladders.md) | 1 | wrong answer | fixed |
+| [tip-dips-in-a-large-reorganization](tip-dips-in-a-large-reorganization.md) | 1 | wrong answer | fixed |
+| [waiting-quote-follows-junk](waiting-quote-follows-junk.md) | 1 | wrong answer | fixed |
+| [woken-node-answers-from-its-old-tip](woken-node-answers-from-its-old-tip.md) | 1 | wrong answer | fixed |
+| [wrong-status-says-it-is-sure](wrong-status-says-it-is-sure.md) | 1 | wrong answer | fixed |
+| [long-polls-stop-rescues](long-polls-stop-rescues.md) | 1 | crash or hang, broken promise | fixed |
+| [one-call-hangs-the-node](one-call-hangs-the-node.md) | 1 | crash or hang | fixed |
+| [reorganization-never-ends](reorganization-never-ends.md) | 1 | crash or hang, broken promise | fixed |
+| [imports-keep-a-ladder-from-its-deadline](imports-keep-a-ladder-from-its-deadline.md) | 1 | broken promise | fixed |
+| [ldk-example-loses-packages](ldk-example-loses-packages.md) | 1 | broken promise | fixed |
 | [payment-is-watched-once](payment-is-watched-once.md) | 1 | broken promise | **open** |
 | [waiting-records-are-not-sent-again](waiting-records-are-not-sent-again.md) | 1 | broken promise | **open** |
-| [invalidation-is-forgotten](invalidation-is-forgotten.md) | 2 | lost data | **open** |
-| [small-files-are-not-durable](small-files-are-not-durable.md) | 2 | lost data, crash or hang | **open** |
-| [builder-floods-a-builder](builder-floods-a-builder.md) | 2 | security | **open** |
-| [gateway-health-shows-a-password](gateway-health-shows-a-password.md) | 2 | security | **open** |
+| [invalidation-is-forgotten](invalidation-is-forgotten.md) | 2 | lost data | fixed |
+| [small-files-are-not-durable](small-files-are-not-durable.md) | 2 | lost data, crash or hang | fixed |
+| [builder-floods-a-builder](builder-floods-a-builder.md) | 2 | security | fixed |
+| [gateway-health-shows-a-password](gateway-health-shows-a-password.md) | 2 | security | fixed |
 | [one-pin-starves-all-repeats](one-pin-starves-all-repeats.md) | 2 | broken promise, security | **open** |
-| [pruned-relay-is-made-to-start-over](pruned-relay-is-made-to-start-over.md) | 2 | crash or hang, security | **open** |
-| [silent-sockets-freeze-the-tip](silent-sockets-freeze-the-tip.md) | 2 | security, wrong answer | **open** |
-| [stranger-rewrites-a-blocks-signer](stranger-rewrites-a-blocks-signer.md) | 2 | security | **open** |
-| [batch-is-not-in-order](batch-is-not-in-order.md) | 2 | wrong answer | **open** |
-| [conflicted-record-reads-as-waiting](conflicted-record-reads-as-waiting.md) | 2 | wrong answer | **open** |
-| [directory-of-another-network](directory-of-another-network.md) | 2 | wrong answer | **open** |
-| [displaced-names-its-own-members](displaced-names-its-own-members.md) | 2 | wrong answer | **open** |
-| [doubtful-write-is-misreported](doubtful-write-is-misreported.md) | 2 | wrong answer, crash or hang | **open** |
-| [gateway-drops-and-repeats-events](gateway-drops-and-repeats-events.md) | 2 | wrong answer | **open** |
-| [generateblock-returns-an-invalid-block](generateblock-returns-an-invalid-block.md) | 2 | wrong answer | **open** |
-| [health-and-alerts-stay-silent](health-and-alerts-stay-silent.md) | 2 | wrong answer | **open** |
-| [ladder-is-called-unconnected](ladder-is-called-unconnected.md) | 2 | wrong answer | **open** |
-| [listing-ends-early](listing-ends-early.md) | 2 | wrong answer | **open** |
-| [own-stamp-goes-back](own-stamp-goes-back.md) | 2 | wrong answer | **open** |
-| [blocked-log-hangs-the-node](blocked-log-hangs-the-node.md) | 2 | crash or hang | **open** |
-| [builders-turns-go-wrong](builders-turns-go-wrong.md) | 2 | crash or hang, broken promise | **open** |
+| [pruned-relay-is-made-to-start-over](pruned-relay-is-made-to-start-over.md) | 2 | crash or hang, security | fixed |
+| [silent-sockets-freeze-the-tip](silent-sockets-freeze-the-tip.md) | 2 | security, wrong answer | fixed |
+| [stranger-rewrites-a-blocks-signer](stranger-rewrites-a-blocks-signer.md) | 2 | security | fixed |
+| [batch-is-not-in-order](batch-is-not-in-order.md) | 2 | wrong answer | fixed |
+| [conflicted-record-reads-as-waiting](conflicted-record-reads-as-waiting.md) | 2 | wrong answer | fixed |
+| [directory-of-another-network](directory-of-another-network.md) | 2 | wrong answer | fixed |
+| [displaced-names-its-own-members](displaced-names-its-own-members.md) | 2 | wrong answer | fixed |
+| [doubtful-write-is-misreported](doubtful-write-is-misreported.md) | 2 | wrong answer, crash or hang | fixed |
+| [gateway-drops-and-repeats-events](gateway-drops-and-repeats-events.md) | 2 | wrong answer | fixed |
+| [generateblock-returns-an-invalid-block](generateblock-returns-an-invalid-block.md) | 2 | wrong answer | fixed |
+| [health-and-alerts-stay-silent](health-and-alerts-stay-silent.md) | 2 | wrong answer | fixed |
+| [ladder-is-called-unconnected](ladder-is-called-unconnected.md) | 2 | wrong answer | fixed |
+| [listing-ends-early](listing-ends-early.md) | 2 | wrong answer | fixed |
+| [own-stamp-goes-back](own-stamp-goes-back.md) | 2 | wrong answer | fixed |
+| [unseen-package-stays-open](unseen-package-stays-open.md) | 2 | wrong answer | **open** |
+| [blocked-log-hangs-the-node](blocked-log-hangs-the-node.md) | 2 | crash or hang | fixed |
+| [builders-turns-go-wrong](builders-turns-go-wrong.md) | 2 | crash or hang, broken promise | fixed |
 | [first-dials-jam-a-builder](first-dials-jam-a-builder.md) | 2 | crash or hang, broken promise | **open** |
-| [island-stays-apart](island-stays-apart.md) | 2 | crash or hang | **open** |
-| [never-turns-to-a-good-source](never-turns-to-a-good-source.md) | 2 | crash or hang | **open** |
-| [no-start-without-writing](no-start-without-writing.md) | 2 | crash or hang, broken promise | **open** |
-| [one-wrong-clock-stops-blocks](one-wrong-clock-stops-blocks.md) | 2 | crash or hang, broken promise | **open** |
-| [read-error-aborts-the-node](read-error-aborts-the-node.md) | 2 | crash or hang | **open** |
-| [replies-take-gigabytes](replies-take-gigabytes.md) | 2 | crash or hang | **open** |
-| [self-restart-goes-wrong](self-restart-goes-wrong.md) | 2 | crash or hang | **open** |
-| [template-is-invalid-at-extremes](template-is-invalid-at-extremes.md) | 2 | crash or hang, broken promise | **open** |
-| [unservable-branch-stops-builders](unservable-branch-stops-builders.md) | 2 | crash or hang, broken promise | **open** |
+| [island-stays-apart](island-stays-apart.md) | 2 | crash or hang | fixed |
+| [lost-blocks-stop-the-builders](lost-blocks-stop-the-builders.md) | 2 | crash or hang, broken promise | **open** |
+| [never-turns-to-a-good-source](never-turns-to-a-good-source.md) | 2 | crash or hang | fixed |
+| [no-start-without-writing](no-start-without-writing.md) | 2 | crash or hang, broken promise | fixed |
+| [one-wrong-clock-stops-blocks](one-wrong-clock-stops-blocks.md) | 2 | crash or hang, broken promise | fixed |
+| [read-error-aborts-the-node](read-error-aborts-the-node.md) | 2 | crash or hang | fixed |
+| [replies-take-gigabytes](replies-take-gigabytes.md) | 2 | crash or hang | fixed |
+| [self-restart-goes-wrong](self-restart-goes-wrong.md) | 2 | crash or hang | fixed |
+| [template-is-invalid-at-extremes](template-is-invalid-at-extremes.md) | 2 | crash or hang, broken promise | fixed |
+| [unservable-branch-stops-builders](unservable-branch-stops-builders.md) | 2 | crash or hang, broken promise | fixed |
 | [courier-without-credit-falls-behind](courier-without-credit-falls-behind.md) | 2 | broken promise | **open** |
-| [documents-say-what-is-untrue](documents-say-what-is-untrue.md) | 2 | broken promise | **open** |
+| [documents-say-what-is-untrue](documents-say-what-is-untrue.md) | 2 | broken promise | fixed |
 | [evicted-courier-stays-away](evicted-courier-stays-away.md) | 2 | broken promise | **open** |
 | [fallen-floor-is-not-refilled](fallen-floor-is-not-refilled.md) | 2 | broken promise | **open** |
-| [first-block-passes-over-rescues](first-block-passes-over-rescues.md) | 2 | broken promise | **open** |
-| [full-disk-cannot-free-itself](full-disk-cannot-free-itself.md) | 2 | broken promise | **open** |
+| [first-block-passes-over-rescues](first-block-passes-over-rescues.md) | 2 | broken promise | fixed |
+| [full-disk-cannot-free-itself](full-disk-cannot-free-itself.md) | 2 | broken promise | fixed |
 | [gossip-misses-events](gossip-misses-events.md) | 2 | broken promise | **open** |
-| [import-weakens-a-package](import-weakens-a-package.md) | 2 | broken promise | **open** |
+| [import-weakens-a-package](import-weakens-a-package.md) | 2 | broken promise | fixed |
 | [junk-starves-a-gossip-link](junk-starves-a-gossip-link.md) | 2 | broken promise | **open** |
-| [ladder-shows-no-rung](ladder-shows-no-rung.md) | 2 | broken promise | **open** |
-| [open-record-waits-after-a-start](open-record-waits-after-a-start.md) | 2 | broken promise | **open** |
+| [ladder-shows-no-rung](ladder-shows-no-rung.md) | 2 | broken promise | fixed |
+| [ldk-node-stops-at-a-large-block](ldk-node-stops-at-a-large-block.md) | 2 | broken promise | **open** |
+| [open-record-waits-after-a-start](open-record-waits-after-a-start.md) | 2 | broken promise | fixed |
 | [parcel-differs-from-its-record](parcel-differs-from-its-record.md) | 2 | broken promise | **open** |
-| [rescue-is-dropped-as-junk](rescue-is-dropped-as-junk.md) | 2 | broken promise | **open** |
+| [rescue-is-dropped-as-junk](rescue-is-dropped-as-junk.md) | 2 | broken promise | fixed |
 | [starved-relay-makes-payments-late](starved-relay-makes-payments-late.md) | 2 | broken promise | **open** |
-| [copied-segments-are-not-synced](copied-segments-are-not-synced.md) | 3 | lost data | **open** |
+| [wallet-examples-give-up](wallet-examples-give-up.md) | 2 | broken promise | fixed |
+| [copied-segments-are-not-synced](copied-segments-are-not-synced.md) | 3 | lost data | fixed |
 | [zeroed-sectors-go-unseen](zeroed-sectors-go-unseen.md) | 3 | lost data | **open** |
-| [ended-records-have-no-quota](ended-records-have-no-quota.md) | 3 | crash or hang, security | **open** |
-| [failed-upgrade-looks-damaged](failed-upgrade-looks-damaged.md) | 3 | crash or hang | **open** |
-| [ranking-a-branch-overflows](ranking-a-branch-overflows.md) | 3 | crash or hang | **open** |
+| [ended-records-have-no-quota](ended-records-have-no-quota.md) | 3 | crash or hang, security | fixed |
+| [unchecked-branch-empties-a-pruned-relay](unchecked-branch-empties-a-pruned-relay.md) | 3 | crash or hang, security | **open** |
+| [conflict-of-a-distant-ancestor-goes-unseen](conflict-of-a-distant-ancestor-goes-unseen.md) | 3 | wrong answer | **open** |
+| [cut-off-node-answers-from-its-old-tip](cut-off-node-answers-from-its-old-tip.md) | 3 | wrong answer | **open** |
+| [emptied-builders-that-name-nobody](emptied-builders-that-name-nobody.md) | 3 | wrong answer | **open** |
+| [forgotten-package-comes-back](forgotten-package-comes-back.md) | 3 | wrong answer | **open** |
+| [start-beside-silent-peers](start-beside-silent-peers.md) | 3 | wrong answer | **open** |
+| [failed-upgrade-looks-damaged](failed-upgrade-looks-damaged.md) | 3 | crash or hang | fixed |
+| [ranking-a-branch-overflows](ranking-a-branch-overflows.md) | 3 | crash or hang | fixed |
 | [blocks-outrun-a-rescue](blocks-outrun-a-rescue.md) | 3 | broken promise | **open** |
 | [builders-refuse-what-a-wallets-node-takes](builders-refuse-what-a-wallets-node-takes.md) | 3 | broken promise | **open** |
-| [dropped-junk-returns-too-cheaply](dropped-junk-returns-too-cheaply.md) | 3 | broken promise | **open** |
+| [dropped-junk-returns-too-cheaply](dropped-junk-returns-too-cheaply.md) | 3 | broken promise | fixed |
 | [idle-node-shows-a-payments-source](idle-node-shows-a-payments-source.md) | 3 | broken promise | **open** |
 | [imitation-holds-a-rescue-in-gossip](imitation-holds-a-rescue-in-gossip.md) | 3 | broken promise | **open** |
-| [ladder-forgets-its-rung](ladder-forgets-its-rung.md) | 3 | broken promise | **open** |
-| [ladder-misses-a-climb](ladder-misses-a-climb.md) | 3 | broken promise | **open** |
+| [ladder-forgets-its-rung](ladder-forgets-its-rung.md) | 3 | broken promise | fixed |
+| [ladder-misses-a-climb](ladder-misses-a-climb.md) | 3 | broken promise | fixed |
+| [large-pin-does-not-come-back](large-pin-does-not-come-back.md) | 3 | broken promise | **open** |
+| [last-builder-needs-a-named-peer](last-builder-needs-a-named-peer.md) | 3 | broken promise | **open** |
 | [one-honest-link-is-too-slow-at-full-size](one-honest-link-is-too-slow-at-full-size.md) | 3 | broken promise | **open** |
-| [settings-break-the-ten-seconds](settings-break-the-ten-seconds.md) | 3 | broken promise | **open** |
+| [settings-break-the-ten-seconds](settings-break-the-ten-seconds.md) | 3 | broken promise | fixed |
 | [slow-disk-or-stacked-faults-are-late](slow-disk-or-stacked-faults-are-late.md) | 3 | broken promise | **open** |
-| [unsaved-package-is-not-restored](unsaved-package-is-not-restored.md) | 3 | broken promise | **open** |
+| [two-pruned-relays-carry-no-branch](two-pruned-relays-carry-no-branch.md) | 3 | broken promise | **open** |
+| [unsaved-package-is-not-restored](unsaved-package-is-not-restored.md) | 3 | broken promise | fixed |
 
 <!-- End of the list. -->
