@@ -17,6 +17,8 @@ use crate::report::Timing;
 use crate::{Check, History, Report};
 
 const PROMISED_US: u64 = 10_000_000;
+/// A block can outrun a package only until its way has been clear for this long.
+const RACE_US: u64 = 2_000_000;
 /// The specification says "as soon as". This allows a second.
 const MAX_IDLE_POLLS: u32 = 4;
 
@@ -123,9 +125,13 @@ impl Trip<'_> {
         let (mut obstacles, mut rushed, mut unfilled) = (Vec::new(), 0, 0);
         for &Origin { at_us, node, is_ordered } in blocks {
             let restarted_us = outages.last_down_us(node, at_us);
+            let is_racing = || {
+                package.arrived_us > Some(at_us)
+                    && outages.clock(holders, package.scheduled_us..at_us).running_us <= RACE_US
+            };
             match outages.cut_off(holders, &[node], 1, at_us) {
                 Some(fault) => obstacles.push(fault),
-                None if is_ordered && package.arrived_us > Some(at_us) => rushed += 1,
+                None if is_ordered && is_racing() => rushed += 1,
                 None if restarted_us > package.sent_us && at_us - restarted_us < PROMISED_US => {
                     unfilled += 1;
                 }

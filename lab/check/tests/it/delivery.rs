@@ -218,8 +218,12 @@ fn a_missed_deadline_is_explained_only_by_blocks_that_the_package_could_not_reac
 #[test]
 fn blocks_that_a_fault_ordered_are_no_excuse_but_have_a_name_of_their_own() {
     let ordered = json!({"mined": {"at_us": 3 * SECOND, "node": 0, "hash": hash(3)}});
-    for (arrival_s, name) in [(4, "rescues/outrun"), (2, "rescues/passed-over")] {
-        arriving_at(arrival_s).confirm_in_block(4, 0).add(ordered.clone()).fails(&[name]);
+    // The package was sent at the start, so a split decides how long its way had been clear.
+    for (arrival_s, cut_off_s, name) in
+        [(4, 1, "rescues/outrun"), (2, 1, "rescues/passed-over"), (4, 0, "rescues/passed-over")]
+    {
+        let mut run = arriving_at(arrival_s);
+        run.confirm_in_block(4, 0).split(&[0], [0, cut_off_s]).add(ordered.clone()).fails(&[name]);
     }
 }
 
