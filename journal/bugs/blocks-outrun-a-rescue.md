@@ -4,8 +4,14 @@
 - **Rank:** 3
 - **Kind:** broken promise
 - **Cases:** none
-- **Tests:** none
+- **Tests:** `a_rescue_is_in_one_of_three_blocks_that_follow_a_heal_at_once`
 
 ## Known issue
 
-Three blocks within a second of a heal use up its deadline. No node may be able to win that.
+If three blocks are made within a second or so of a rescue being sent, or of its node's links coming back, they use up a deadline of three blocks before it reaches their builder. It then confirms in the next block. That takes blocks that are ordered by hand, so leave more than three blocks before a timelock ends.
+
+## Cause
+
+A dial and a delivery take a few round trips, and blocks that are ordered can follow each other faster than that. No node can win against blocks that are closer together than its link's delay.
+
+`ferro faults` names such a miss `rescues/outrun`, which is expected to fail. That name had no bound, and so could have hidden a slow path. A block now counts toward it only if the package's way had been clear for 2 s at most. Any other miss fails the run.

@@ -4,8 +4,16 @@
 - **Rank:** 3
 - **Kind:** broken promise
 - **Cases:** none
-- **Tests:** none
+- **Tests:** `a_payment_crosses_the_deepest_tree_of_honest_links_in_ten_seconds`
 
 ## Known issue
 
-Expected, if the attacker also cuts every courier. Never run.
+If an attacker holds all but one of every node's outbound links, and also cuts every courier, a rescue in a network of 12,000 nodes is expected to take over ten seconds. That figure is scaled up from 3 to 4 s at 1,000 simulated nodes. Keep the courier on, or give the node an `addnode` that is near a builder.
+
+## Cause
+
+The honest links then form a tree, and its depth grows with the square root of its size. The delay of the links alone passes ten seconds, so no way of relaying over them can keep the promise. The test plays one path of that length.
+
+## Tried
+
+[Eager relay](../eager-relay.md) removed nearly everything but the links' delay. Replacing silent peers does not help, since each new link is hostile too.

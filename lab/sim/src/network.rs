@@ -13,7 +13,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::engine::{CROWD_PORT, Costs, Host, Process, Siege, World};
+use crate::engine::{CROWD_PORT, Host, Process, Siege, World};
 use crate::{Plan, Planted, Scenario};
 
 const BOOTSTRAP_NODES: usize = 3;
@@ -76,7 +76,7 @@ impl Network {
                 block_interval_s: plan.block_interval_s(),
             },
             shared: Arc::new(peers::Network { id: plan.seed, builders: ids, published }),
-            world: World::new(contacts, Costs::default()),
+            world: World::new(contacts, plan.costs.clone()),
             attackers,
             plan: plan.clone(),
             library,

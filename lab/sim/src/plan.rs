@@ -10,6 +10,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 
+use crate::engine::Costs;
 use crate::{Planted, Scenario};
 
 /// Ferrocoin's peak.
@@ -67,6 +68,10 @@ pub struct Plan {
     /// Every node's gossip settings.
     #[arg(skip)]
     pub gossip: gossip::Settings,
+    /// How fast the hosts are.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub costs: Costs,
 }
 
 impl Plan {

@@ -322,3 +322,25 @@ fn a_confirmed_package_is_not_held_by_a_builder_on_another_branch() {
     run_ms(&mut rig, 500);
     assert_eq!(receipts(&mut rig, &tx), (BUILDERS - 1, 0));
 }
+
+/// A deadline is three blocks, and the courier needs a few round trips to dial and to deliver.
+#[test]
+#[should_panic(expected = "known bug blocks-outrun-a-rescue")]
+fn a_rescue_is_in_one_of_three_blocks_that_follow_a_heal_at_once() {
+    let (mut rig, tx) = (connected(), payment(0, 5_000));
+    rig.delay = Duration::from_millis(150);
+    rig.call(RELAY, Call::SetNetworkActive(false));
+    submit(&mut rig, &[&tx]);
+    rig.call(RELAY, Call::SetNetworkActive(true));
+    for _ in 0..3 {
+        run_ms(&mut rig, 40);
+        let block = BlockCall::Generate { payout: Script::faucet(), txs: None, submit: true };
+        rig.call(0, Call::Block(block));
+    }
+    run_ms(&mut rig, 1_700);
+    let builder = rig.node(0);
+    assert_eq!(builder.chain().tip().height, 3);
+    let is_confirmed = builder.chain().confirmed_height(&tx.txid()).is_some();
+    assert!(is_confirmed || builder.pool().contains(&tx.txid()), "it takes over two seconds");
+    assert!(is_confirmed, "known bug blocks-outrun-a-rescue");
+}

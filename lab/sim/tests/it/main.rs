@@ -1,6 +1,7 @@
 //! Every scenario, small; that a seed replays; and that the checks catch planted faults.
 
 mod planted;
+mod scarcity;
 
 use clap::{Parser, ValueEnum};
 use ferro_attack::{Aim, Kind};
@@ -13,10 +14,13 @@ struct Command {
     plan: Plan,
 }
 
+fn plan(arguments: &str) -> Plan {
+    Command::parse_from(["sim"].into_iter().chain(arguments.split(' '))).plan
+}
+
 /// Runs what `ferro sim` would, given these arguments.
 fn sim(arguments: &str) -> Summary {
-    let Command { plan } = Command::parse_from(["sim"].into_iter().chain(arguments.split(' ')));
-    ferro_sim::run(&plan, |_| ())
+    ferro_sim::run(&plan(arguments), |_| ())
 }
 
 fn name_of(value: &impl ValueEnum) -> String {

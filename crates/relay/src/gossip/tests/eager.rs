@@ -3,6 +3,7 @@
 use smallvec::smallvec;
 
 use super::hostile::{SALT, announce, with_puppets};
+use super::jamming::time_ms;
 use super::mesh::Mesh;
 use super::*;
 use crate::CloseReason;
@@ -93,4 +94,29 @@ fn double_spends_do_not_end_the_invitations_on_a_path_that_carries_everything() 
     let rescue = payment(0, 2_000);
     mesh.submit(0, &[&rescue]);
     super::jamming::assert_arrives(&mut mesh, (7, &[&rescue]), 7 * 33, |_| {});
+}
+
+/// With one honest link for each node, the honest links form a tree whose depth grows with the square
+/// root of its size. `ferro sim one-honest-peer` has paths of 3.3 s at 1,000 nodes, so 12,000 have some of
+/// over 11 s. This is one such path, with enough traffic for every hop to be eager.
+#[test]
+#[should_panic(expected = "known bug one-honest-link-is-too-slow-at-full-size")]
+fn a_payment_crosses_the_deepest_tree_of_honest_links_in_ten_seconds() {
+    let (mut mesh, mut steps) = (Mesh::line(140), 0);
+    mesh.delay = std::time::Duration::from_millis(80);
+    let mut traffic = |mesh: &mut Mesh| {
+        steps += 1;
+        if steps % 4 == 0 {
+            mesh.submit(0, &[&payment(steps, 5_000)]);
+        }
+    };
+    for _ in 0..3_000 {
+        traffic(&mut mesh);
+        mesh.run_ms(10);
+    }
+    let rescue = payment(0, 5_000);
+    mesh.submit(0, &[&rescue]);
+    let took_ms = time_ms(&mut mesh, (139, &[&rescue]), traffic);
+    assert!(took_ms <= 15_000, "it takes much longer than the links' delay");
+    assert!(took_ms <= PROMISED_MS, "known bug one-honest-link-is-too-slow-at-full-size");
 }

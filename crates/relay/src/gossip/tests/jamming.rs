@@ -18,17 +18,27 @@ use crate::gossip::{GossipMessage, MAX_ITEMS, Magnitude, Offer, Package, ShortId
 /// `most_ms`, and then says how long it did take.
 pub(super) fn assert_arrives(
     mesh: &mut Mesh,
-    (member, txs): (usize, &[&Tx]),
+    goal: (usize, &[&Tx]),
     most_ms: u64,
-    mut attack: impl FnMut(&mut Mesh),
+    attack: impl FnMut(&mut Mesh),
 ) {
+    let took_ms = time_ms(mesh, goal, attack);
+    assert!(took_ms <= most_ms, "it took {took_ms} ms");
+}
+
+/// As [`assert_arrives`], but returns the time. After 30 s it gives up, and that counts as for ever.
+pub(super) fn time_ms(
+    mesh: &mut Mesh,
+    (member, txs): (usize, &[&Tx]),
+    mut attack: impl FnMut(&mut Mesh),
+) -> u64 {
     let took_ms = (10..=30_000).step_by(10).find(|_| {
         attack(mesh);
         mesh.run_ms(10);
         mesh.holds(member, txs)
     });
     println!("it took {took_ms:?} ms");
-    assert!(took_ms.is_some_and(|took_ms| took_ms <= most_ms), "it took {took_ms:?} ms");
+    took_ms.unwrap_or(u64::MAX)
 }
 
 /// Puppet 2 has member 1 refuse `victim`, and is then cut off, which takes its orphan away.
@@ -354,18 +364,21 @@ fn express_carries_no_more_junk_than_the_pacer_and_its_own_allowance() {
 
 #[test]
 fn strangers_that_claim_every_rank_hold_a_rescue_at_one_relay_for_a_second() {
-    cross_relays_whose_strangers_claim_ranks(&[1], 1_200);
+    assert!(cross_relays_whose_strangers_claim_ranks(&[1]) <= 1_200);
 }
 
 /// No order can tell this rescue from its imitations (`journal/crowds.md`). It waits for the backlog that it finds.
 #[test]
-fn strangers_at_two_relays_in_a_row_cannot_hold_it_for_ever() {
-    cross_relays_whose_strangers_claim_ranks(&[1, 2], 30_000);
+#[should_panic(expected = "known bug imitation-holds-a-rescue-in-gossip")]
+fn strangers_at_two_relays_in_a_row_cannot_hold_it_for_ten_seconds() {
+    let took_ms = cross_relays_whose_strangers_claim_ranks(&[1, 2]);
+    assert!(took_ms <= 30_000, "it is held for ever");
+    assert!(took_ms <= PROMISED_MS, "known bug imitation-holds-a-rescue-in-gossip");
 }
 
 /// Each of `members` has 100 strangers. Eighty offer it 4.8 MB/s. Just before the rescue, each stranger
 /// offers one more piece under each of the best ranks. The junk is as heavy as the rescue, and outbids it.
-fn cross_relays_whose_strangers_claim_ranks(members: &[usize], most_ms: u64) {
+fn cross_relays_whose_strangers_claim_ranks(members: &[usize]) -> u64 {
     let mut mesh = Mesh::line(4);
     let puppet = |member, at: u32| 10 + 100 * member + at as usize;
     for (member, at) in members.iter().flat_map(|member| (0..100).map(|at| (*member, at))) {
@@ -396,10 +409,11 @@ fn cross_relays_whose_strangers_claim_ranks(members: &[usize], most_ms: u64) {
     let rescue = [&parent, &child(&parent, 0, 500_000)];
     mesh.submit(0, &rescue);
     let mut turns = (0..80).cycle();
-    assert_arrives(&mut mesh, (3, &rescue), most_ms, |mesh| {
+    let took_ms = time_ms(&mut mesh, (3, &rescue), |mesh| {
         turns.by_ref().take(2).for_each(|at| feed(mesh, at, 100));
     });
     assert!(mesh.closed.is_empty());
+    took_ms
 }
 
 #[test]

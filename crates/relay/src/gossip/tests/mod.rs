@@ -17,6 +17,9 @@ mod vacancies;
 use ferro_chain::Tx;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 
+/// Promise 3.
+const PROMISED_MS: u64 = 10_000;
+
 fn payment(coin: u32, fee_sat: u64) -> Tx {
     TxBuilder::new([Utxo::genesis(coin)]).fee_sat(fee_sat).outputs(3).build()
 }

@@ -6,7 +6,7 @@ use ferro_pool::Limits;
 use smallvec::smallvec;
 
 use super::hostile::SALT;
-use super::jamming::assert_arrives;
+use super::jamming::{assert_arrives, time_ms};
 use super::mesh::Mesh;
 use super::throttling::{among_greedy_strangers, junk};
 use super::*;
@@ -99,19 +99,19 @@ fn orphans_that_claim_the_best_rank_do_not_keep_back_a_rescue_s_parent() {
 
 #[test]
 fn strangers_whose_checks_are_long_leave_an_inbound_link_its_share_of_the_work() {
-    cross_while_checks_are_busy(1);
+    assert!(cross_while_checks_are_busy(1) <= 1_000);
 }
 
 /// Its share is about 50 payments a second, and three hundred outbid the rescue.
 #[test]
-#[ignore = "the sender sees no flood, and ranks could be imitated if it did"]
+#[should_panic(expected = "known bug junk-starves-a-gossip-link")]
 fn strangers_whose_checks_are_long_do_not_throttle_an_inbound_link() {
-    cross_while_checks_are_busy(6);
+    assert!(cross_while_checks_are_busy(6) <= 1_000, "known bug junk-starves-a-gossip-link");
 }
 
 /// Member 1 checks 16,000 signatures a second, and a hundred strangers keep it busy.
 /// Every 20 ms, member 0 is given `per_step` payments that outbid the rescue.
-fn cross_while_checks_are_busy(per_step: usize) {
+fn cross_while_checks_are_busy(per_step: usize) -> u64 {
     let mut mesh = Mesh::new(2);
     mesh.make_signatures_costly(1, Limits::default());
     mesh.members[1].job_ms = 4;
@@ -137,7 +137,7 @@ fn cross_while_checks_are_busy(per_step: usize) {
     run(&mut mesh, 5_000, &mut attack);
     let rescue = payment(0, 2_000);
     mesh.submit(0, &[&rescue]);
-    assert_arrives(&mut mesh, (1, &[&rescue]), 1_000, attack);
+    time_ms(&mut mesh, (1, &[&rescue]), attack)
 }
 
 /// A stranger claims a floor that nothing reaches, so for six seconds after a block every offer is kept for it.

@@ -1,0 +1,38 @@
+//! Hosts that are short of processor time or of bandwidth.
+//!
+//! These runs have a twentieth of the peak's traffic, rescues included, on hosts that have a twentieth of what is scarce.
+
+use ferro_sim::engine::Costs;
+use ferro_sim::{Plan, Summary};
+
+use crate::plan;
+
+const THINNING: u32 = 20;
+
+fn run(arguments: &str, costs: Costs) -> Summary {
+    let plan = plan(&format!("{arguments} --tx-per-s 100"));
+    let summary = ferro_sim::run(&Plan { costs, ..plan }, |_| ());
+    println!("{summary}");
+    summary
+}
+
+/// Each main loop has a hundredth of a core for its transactions, and gets through half of them.
+#[test]
+#[should_panic(expected = "known bug starved-relay-makes-payments-late")]
+fn nodes_that_cannot_keep_up_with_the_traffic_deliver_payments_in_time() {
+    let transaction = Costs::default().transaction * THINNING * 100;
+    let costs = Costs { transaction, ..Costs::default() };
+    let summary = run("peak --nodes 8 --builders 2 --seconds 40", costs);
+    assert!(summary.late == 0, "known bug starved-relay-makes-payments-late");
+}
+
+/// Two minutes of traffic must cross every link at once, in blocks that tie.
+#[test]
+#[should_panic(expected = "known bug slow-disk-or-stacked-faults-are-late")]
+fn what_faults_have_piled_up_is_delivered_in_time() {
+    let bits_per_s = Costs::default().bits_per_s / u64::from(THINNING);
+    let costs = Costs { bits_per_s, ..Costs::default() };
+    let summary = run("splits --nodes 7 --builders 3 --seconds 160 --seed 19", costs);
+    assert!(summary.max_s.is_finite(), "something never arrived");
+    assert!(summary.late == 0, "known bug slow-disk-or-stacked-faults-are-late");
+}
