@@ -38,7 +38,4 @@ seeds 1 to 3 no payment was late, and the slowest took 8.6 s. With `--courier of
 
 - Six bytes for each transaction, or 1.6% of a relay's traffic, at a node that keeps courier links open.
 - A payment that the builders lack for another reason is shown too: one that is pinned elsewhere, or slower than 7.5 s.
-- A node whose courier links are closed opens them at its first payment, which shows roughly when that was made.
-- A node that can hear no two builders, or whose builders take over 16,384 transactions a second, notices nothing.
-  We preferred that to showing every payment made during a partition.
-- Only payments made since the node started are watched.
+- The watch described here ended too easily. [It now lasts until the payment is settled](bugs/payment-is-watched-once.md), and doubt leads to the courier.

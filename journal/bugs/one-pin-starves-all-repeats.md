@@ -1,11 +1,23 @@
 # one-pin-starves-all-repeats
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise, security
 - **Cases:** `pinned_package_starves_the_repeats_of_all_others`
-- **Tests:** none
+- **Tests:** `a_pin_that_keeps_changing_does_not_starve_another_parcel`
 
-## Known issue
+## How it showed
 
-It takes the courier's whole budget.
+While a counterparty kept bumping its pin on one large package, no cheaper package of that node was offered again.
+
+## Cause
+
+The budget for repeats was spent strictly best first, and the pinned parcel was back at the front whenever there was any.
+
+## Fix
+
+Half of the bytes go to the best parcel, and half to each in turn. Checks and second offers take turns too.
+
+## Cost
+
+When the budget is short, the best parcel gets half of what it got.

@@ -33,9 +33,10 @@ impl Rounds {
         Self { due: Turns::default(), period, next_at: Moment::NEVER, last: None, hurried: 0 }
     }
 
-    /// Has a parcel checked without waiting for a round.
+    /// Has a parcel checked without waiting for a round. A round makes three lots due at most, and
+    /// what does not fit beside those is found by the walk.
     pub(super) fn add(&mut self, id: ParcelId, parcel_count: usize) {
-        if self.due.len() < 3 * LOT { self.due.insert(id) } else { self.hurry(parcel_count) }
+        if self.due.len() < 4 * LOT { self.due.insert(id) } else { self.hurry(parcel_count) }
     }
 
     /// Has every parcel checked, as fast as the builder allows.
