@@ -18,6 +18,7 @@ use super::event::Ending;
 use super::order::{Stamp, mix};
 use super::reconciler::Reconciler;
 use super::record::{PackageId, RecordKind};
+use super::shared::SharedView;
 use super::status::PackageState;
 use super::transfer::Export;
 use crate::StorageError;
@@ -86,6 +87,8 @@ pub struct Listed {
     key: u64,
     note: Note,
     source: Source,
+    /// Absent if it has no more use for its ancestors.
+    shared: Option<SharedView>,
 }
 
 #[derive(Clone, Debug)]
@@ -239,6 +242,8 @@ impl Listed {
             (_, is_superseded) => is_superseded.then_some(Ending::Superseded),
         };
         let (state, note) = (state_of(entry), reconciler.note(slot, chain));
+        let may_borrow = state.is_some_and(|it| it != PackageState::Confirmed);
+        let shared = may_borrow.then(|| reconciler.records.shared.view());
         Self {
             cursor,
             id,
@@ -252,6 +257,7 @@ impl Listed {
             key,
             note,
             source,
+            shared,
         }
     }
 
@@ -264,7 +270,9 @@ impl Listed {
         let body = bytes.map(|bytes| Body::decode(&bytes)).transpose();
         let body =
             body.map_err(|why| StorageError::Failed(format!("a record is damaged: {why}")))?;
-        Ok(body.map(|body| Export::new(body, self.note)))
+        let Some(mut body) = body else { return Ok(None) };
+        self.shared.iter().for_each(|shared| shared.complete(&mut body.record));
+        Ok(Some(Export::new(body, self.note)))
     }
 }
 

@@ -21,6 +21,8 @@ use crate::StorageError;
 const MAX_OWN_ANCESTOR_BYTES: usize = 128 << 10;
 /// Nor while this much waits for the disk, since all of it is in memory.
 const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
+/// An import keeps as many as a submission can have. More than this it borrows.
+const MAX_IMPORTED_ANCESTOR_BYTES: usize = 512 << 10;
 /// Shared ancestors are in memory too. A stranger has to get this much into blocks that are undone.
 const MAX_SHARED_BYTES: u64 = 256 << 20;
 /// Ancestors have this much room however small the quota is.
@@ -135,20 +137,31 @@ impl Records {
                 (own_bytes, size) = (bytes, grown);
                 own.push(tx);
             } else {
-                self.shared.keep(&tx, &mut self.store);
-                self.shared.lend(slot, &tx.txid());
+                self.shared.lend(slot, &tx, &mut self.store);
             }
         }
         if !own.is_empty() {
             body.record.ancestors = body.record.ancestors.into_iter().chain(own).collect();
-            let bytes = body.encode();
-            self.catalog.update(slot, |entry| entry.disk_bytes = bytes.len() as u32);
-            self.store.put_later(self.catalog[slot].serial.body_key(), bytes);
+            self.rewrite(slot, &body);
         }
         let record = Arc::new(self.with_loans(slot, body.record));
         self.catalog.reindex(slot, Some(&old), &record);
         self.cache.replace(slot, &record);
         Ok(record)
+    }
+
+    /// Makes an imported record borrow its ancestors if they are large, as it did where it came from.
+    pub(super) fn share_ancestors(&mut self, slot: RecordSlot, record: &Record) {
+        let bytes: usize = record.ancestors.iter().map(|tx| tx.bytes().len()).sum();
+        if bytes > MAX_IMPORTED_ANCESTOR_BYTES
+            && self.catalog[slot].is_wanted()
+            && let Ok(mut body) = self.read(slot)
+        {
+            let ancestors = body.record.ancestors.into_iter();
+            body.record.ancestors =
+                ancestors.filter(|tx| !self.shared.lend(slot, tx, &mut self.store)).collect();
+            self.rewrite(slot, &body);
+        }
     }
 
     /// The lowest undone block that the next start would need, if it came now.
@@ -188,10 +201,18 @@ impl Records {
         self.catalog.remove(slot, record).keys().for_each(|key| self.store.delete_later(key));
     }
 
+    fn rewrite(&mut self, slot: RecordSlot, body: &Body) {
+        let bytes = body.encode();
+        self.catalog.update(slot, |entry| entry.disk_bytes = bytes.len() as u32);
+        self.store.put_later(self.catalog[slot].serial.body_key(), bytes);
+    }
+
     fn with_loans(&self, slot: RecordSlot, mut record: Record) -> Record {
         let loans = self.shared.loans(slot);
         if !loans.is_empty() {
             record.ancestors = [&record.ancestors, loans].concat().into();
+            // They may have come with an import.
+            record.is_verified = false;
         }
         record
     }

@@ -6,18 +6,22 @@
 //! start its first look finds them again, by the parents that it lacks.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use ferro_chain::{Tx, Txid};
 use ferro_relay::wire::{Reader, WireError, Writer};
 
+use super::ancestors::missing_from;
 use super::catalog::RecordSlot;
 use super::disk::Store;
 use super::disk::format::FIRST_SHARED_KEY;
+use super::limits::Size;
+use super::record::Record;
 
 /// The shared ancestors. All are on the disk and in memory.
 #[derive(Debug)]
 pub(super) struct SharedAncestors {
-    kept: BTreeMap<Txid, Kept>,
+    kept: Arc<BTreeMap<Txid, Kept>>,
     loans: BTreeMap<RecordSlot, Vec<Tx>>,
     unborrowed: BTreeSet<Txid>,
     next_key: u64,
@@ -25,7 +29,11 @@ pub(super) struct SharedAncestors {
     max_bytes: u64,
 }
 
-#[derive(Debug)]
+/// The shared ancestors as they were at one moment, for use on any thread.
+#[derive(Clone, Debug)]
+pub(super) struct SharedView(Arc<BTreeMap<Txid, Kept>>);
+
+#[derive(Clone, Debug)]
 struct Kept {
     tx: Tx,
     key: u64,
@@ -57,6 +65,10 @@ impl SharedAncestors {
         self.kept.get(txid).map(|kept| &kept.tx)
     }
 
+    pub(super) fn view(&self) -> SharedView {
+        SharedView(self.kept.clone())
+    }
+
     pub(super) fn loans(&self, slot: RecordSlot) -> &[Tx] {
         self.loans.get(&slot).map_or(&[], Vec::as_slice)
     }
@@ -77,17 +89,19 @@ impl SharedAncestors {
         }
     }
 
-    /// Lends a record the ancestor with this txid, if it is here.
-    pub(super) fn lend(&mut self, slot: RecordSlot, txid: &Txid) {
-        let Some(kept) = self.kept.get_mut(txid) else { return };
+    /// Keeps `tx` and lends it to a record. Returns whether there was room.
+    pub(super) fn lend(&mut self, slot: RecordSlot, tx: &Tx, store: &mut Store) -> bool {
+        self.keep(tx, store);
+        let Some(kept) = Arc::make_mut(&mut self.kept).get_mut(&tx.txid()) else { return false };
         kept.borrowers += 1;
-        self.unborrowed.remove(txid);
+        self.unborrowed.remove(&tx.txid());
         self.loans.entry(slot).or_default().push(kept.tx.clone());
+        true
     }
 
     pub(super) fn end_loans(&mut self, slot: RecordSlot) {
         for txid in self.loans.remove(&slot).iter().flatten().map(Tx::txid) {
-            let kept = self.kept.get_mut(&txid).expect("what is lent is kept");
+            let kept = Arc::make_mut(&mut self.kept).get_mut(&txid).expect("what is lent is kept");
             kept.borrowers -= 1;
             if kept.borrowers == 0 {
                 self.unborrowed.insert(txid);
@@ -106,13 +120,27 @@ impl SharedAncestors {
         self.next_key = self.next_key.max(key + 2);
         self.bytes += u64::from(tx.size());
         self.unborrowed.insert(tx.txid());
-        self.kept.insert(tx.txid(), Kept { tx, key, borrowers: 0 });
+        Arc::make_mut(&mut self.kept).insert(tx.txid(), Kept { tx, key, borrowers: 0 });
     }
 
     /// Returns its key.
     fn remove(&mut self, txid: &Txid) -> Option<u64> {
-        let Kept { tx, key, .. } = self.kept.remove(txid)?;
+        let Kept { tx, key, .. } = Arc::make_mut(&mut self.kept).remove(txid)?;
         self.bytes -= u64::from(tx.size());
         Some(key)
+    }
+}
+
+impl SharedView {
+    /// Gives a record that is to leave this node the ancestors that it borrows, if they all fit.
+    pub(super) fn complete(&self, record: &mut Record) {
+        if self.0.is_empty() {
+            return;
+        }
+        let borrowed = missing_from(record, |txid| Some(self.0.get(txid)?.tx.clone()));
+        let add = |size: Size, tx| size.with(tx, record.rung_count());
+        if borrowed.iter().fold(Size::of(record), add).check().is_ok() {
+            record.ancestors = [&*record.ancestors, &borrowed].concat().into();
+        }
     }
 }

@@ -95,6 +95,8 @@ pub(super) fn commit(
     // An import waits for its turn, so that the best of many go first.
     if is_submission {
         reconciler.look(slot, record, true, cx);
+    } else {
+        reconciler.records.share_ancestors(slot, &record);
     }
     Ok(reply)
 }

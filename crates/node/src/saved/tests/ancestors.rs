@@ -117,3 +117,45 @@ fn a_newer_copy_of_a_record_does_not_take_away_its_undone_ancestors() {
     here.settle();
     assert!(here.pool.contains(&child.txid()));
 }
+
+/// A node that has seen none of the undone blocks, with the records of `rig`.
+fn restored_from(rig: &Rig) -> Rig {
+    let mut restored = Rig::new(Limits::default());
+    for export in rig.exports() {
+        assert_eq!(restored.import(&export), ImportOutcome::Saved);
+    }
+    restored.restart();
+    restored.settle();
+    restored
+}
+
+#[test]
+fn shared_ancestors_move_with_their_records_and_are_kept_once_there_too() {
+    let (mut rig, family) = (Rig::new(Limits::default()), payout(20, 10));
+    undo(&mut rig, &family);
+    // No record has had its look, and so none has borrowed yet.
+    rig.restart();
+    let restored = restored_from(&restored_from(&rig));
+    assert!(family[..20].iter().all(|tx| restored.pool.contains(&tx.txid())));
+    assert!(disk_bytes(&restored) < 2_000_000, "{} bytes", disk_bytes(&restored));
+}
+
+#[test]
+fn a_borrowed_ancestor_is_not_taken_for_verified() {
+    let mut rig = Rig::new(Limits::default());
+    undo(&mut rig, &payout(2, 1));
+    let records = &rig.saved.reconciler.records;
+    let (slot, _) = records.catalog.range(0..1).next().unwrap();
+    assert!(records.read(slot).unwrap().record.is_verified);
+    assert!(!records.get(slot).unwrap().is_verified);
+}
+
+#[test]
+#[should_panic(expected = "known bug huge-undone-family-is-not-exported")]
+fn ancestors_that_fit_in_no_record_move_with_it() {
+    let (mut rig, family) = (Rig::new(Limits::default()), payout(100, 1));
+    undo(&mut rig, &family);
+    let restored = restored_from(&rig);
+    let has_all = family[..100].iter().all(|tx| restored.pool.contains(&tx.txid()));
+    assert!(has_all, "known bug huge-undone-family-is-not-exported");
+}
