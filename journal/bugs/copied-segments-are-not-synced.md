@@ -4,7 +4,7 @@
 - **Rank:** 3
 - **Kind:** lost data
 - **Cases:** none
-- **Tests:** `a_store_that_was_just_copied_into_place_outlasts_a_power_cut_once_it_is_open`
+- **Tests:** `a_store_that_was_just_copied_into_place_outlasts_a_power_cut_once_it_is_open`, `power_cuts_at_any_point_lose_nothing`
 
 ## How it showed
 
@@ -21,3 +21,5 @@ It syncs them all.
 ## Cost
 
 A few dozen syncs at a start, which have nothing to write as a rule.
+
+CI also runs 200 simulated power cuts of a real node. On the present formats, 5,500 more from twelve new seeds lost nothing.

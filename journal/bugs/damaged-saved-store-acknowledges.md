@@ -4,7 +4,7 @@
 - **Rank:** 1
 - **Kind:** lost data
 - **Cases:** `store_that_is_known_to_be_damaged_acknowledges_nothing_in_vain`
-- **Tests:** `nothing_is_acknowledged_in_vain_once_cleaning_has_met_damage`, `damage_while_the_store_is_open_is_neither_read_nor_copied`, `a_node_that_meets_a_damaged_record_says_so_and_the_others_are_salvaged`
+- **Tests:** `nothing_is_acknowledged_in_vain_once_cleaning_has_met_damage`, `nothing_is_acknowledged_while_a_record_cannot_be_read`, `damage_while_the_store_is_open_is_neither_read_nor_copied`, `a_node_that_meets_a_damaged_record_says_so_and_the_others_are_salvaged`
 
 ## How it showed
 
@@ -17,6 +17,8 @@ The writer treated damage like a full disk, and a read that met damage told only
 ## Fix
 
 When cleaning cannot read an entry, it copies that file's live records by the index, each under its own checksum, and removes the file. Nothing is committed until that is done. If a live record is damaged, whoever finds it marks the store: every write then fails, `/health` says why, and the other records are still offered until the operator [salvages](one-damaged-record-costs-all.md) them.
+
+At first that held only for a bad checksum. After a bad sector the node stayed healthy, and saved into a store that its next start could not read. Now each commit first reads that record again, and fails while it cannot. The error names `--salvage`.
 
 ## Cost
 

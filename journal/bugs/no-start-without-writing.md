@@ -4,7 +4,7 @@
 - **Rank:** 2
 - **Kind:** crash or hang, broken promise
 - **Cases:** `full_disk_at_a_restart_does_not_stop_rebroadcasts`, `a_node_that_cannot_write_still_offers_what_it_saved`
-- **Tests:** `a_store_that_cannot_be_written_opens_and_goes_on_once_it_can`, `a_read_only_disk_gives_its_records_and_takes_none`, `the_last_cookie_serves_if_no_new_one_can_be_written`
+- **Tests:** `a_store_that_cannot_be_written_opens_and_goes_on_once_it_can`, `a_damaged_store_that_cannot_be_written_opens_empty`, `a_read_only_disk_gives_its_records_and_takes_none`, `the_last_cookie_serves_if_no_new_one_can_be_written`
 
 ## How it showed
 
@@ -18,6 +18,8 @@ The cookie needed a new file. Both stores opened their files for writing, and sy
 
 If no cookie can be written, the last one serves. The chain's store opens for reading, and each commit opens what it writes. On a read-only disk the saved packages open for reading, and their writes fail with `storage-failed`.
 
+At first a start that found the chain damaged still had to delete its log, although damage is what makes a disk read-only. It now reads the log as empty, and the first commit that succeeds clears the rest away.
+
 ## Cost
 
-After a read-only disk is mounted for writing again, packages are saved only after a restart. A start that must upgrade the packages of e160449, or give up a damaged chain, still needs to write.
+After a read-only disk is mounted for writing again, packages are saved only after a restart. Upgrading the packages of e160449, and giving up coins that prove damaged later, [still need a write](damaged-read-only-chain-stops-the-node.md).

@@ -97,7 +97,7 @@ impl SavedReader for Records {
     }
 
     fn is_damaged(&self) -> bool {
-        self.0.damage().is_some()
+        self.0.is_damaged()
     }
 }
 

@@ -115,10 +115,11 @@ fn a_reorganization_gets_a_lost_block_from_a_peer_that_has_left_it() {
 
 #[test]
 fn a_ladder_meets_its_deadline_while_the_disk_holds_the_tip_back() {
-    for restarts in [false, true] {
+    for (hangs, restarts) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut world = World::new(1, 12, 1);
         let wallet = world.wallet;
-        world.rig.hosts[wallet].chain.set_full(true);
+        world.rig.hosts[wallet].chain.set_full(!hangs);
+        world.rig.hosts[wallet].is_chain_hung = hangs;
         // The tip moves with each block, until too many wait for the disk.
         while world.rig.node(wallet).chain().tip().height == world.height() {
             world.pass_over(false);
@@ -131,10 +132,10 @@ fn a_ladder_meets_its_deadline_while_the_disk_holds_the_tip_back() {
         if restarts {
             world.rig.kill(wallet, 0);
             world.rig.start(wallet);
-            world.run_s(20);
+            world.run_s(if hangs { 60 } else { 20 });
         }
         world.pass_over(false);
         world.run_s(5);
-        assert_eq!(world.rung_at(0), Some(11), "restarts: {restarts}");
+        assert_eq!(world.rung_at(0), Some(11), "hangs: {hangs}, restarts: {restarts}");
     }
 }

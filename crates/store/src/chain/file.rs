@@ -155,6 +155,11 @@ pub fn create(path: &Path) -> io::Result<File> {
     Ok(file)
 }
 
+pub fn remove(path: &Path) -> io::Result<()> {
+    may_fail()?;
+    fs::remove_file(path)
+}
+
 /// Cuts off whatever follows the first `len` bytes, which must be there.
 pub fn truncate(file: &File, len: u64) -> io::Result<()> {
     may_fail()?;

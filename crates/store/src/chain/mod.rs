@@ -40,6 +40,7 @@ mod writer;
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -122,7 +123,7 @@ impl DiskChainStore {
         // If neither can be done, the damage will be met again.
         match fault {
             Fault::Io(_) => return StoreError::Io(format!("{path}: {fault}")),
-            Fault::Damaged(_) => _ = fs::remove_file(self.path.join(log::FILE)),
+            Fault::Damaged(_) => _ = file::remove(&self.path.join(log::FILE)),
             Fault::Unreadable(_) => _ = file::open_or_create(&self.path.join(SUSPECT_FILE)),
         }
         let damage = format!("{fault}, in {path}. Restart to fetch the chain again");
@@ -139,18 +140,21 @@ fn open_writer(path: &Path) -> Result<Writer, Fault> {
         is_suspect.then(|| writer.read_through()).transpose()?;
         Ok(writer)
     });
+    let start_over = |fault: Fault| {
+        tracing::warn!(?path, "the chain is damaged ({fault}), and will be fetched again");
+        Writer::start_over(path)
+    };
     let writer = match opened {
         Ok(writer) => writer,
         Err(fault @ Fault::Io(_)) => return Err(fault),
         Err(fault @ Fault::Unreadable(_)) if !is_suspect => {
-            file::open_or_create(&suspect_file)?;
-            return Err(fault);
+            match file::open_or_create(&suspect_file) {
+                // The next start would know no more than this one.
+                Err(error) if error.kind() == ErrorKind::ReadOnlyFilesystem => start_over(fault)?,
+                _ => return Err(fault),
+            }
         }
-        Err(fault) => {
-            tracing::warn!(?path, "the chain is damaged ({fault}), and will be fetched again");
-            fs::remove_file(path.join(log::FILE))?;
-            Writer::open(path)?
-        }
+        Err(fault) => start_over(fault)?,
     };
     if is_suspect {
         _ = fs::remove_file(suspect_file);

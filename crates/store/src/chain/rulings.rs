@@ -12,8 +12,14 @@ use crate::dir::sync_dir;
 const SUFFIX: &str = ".invalid";
 
 pub fn add(dir: &Path, hash: &BlockHash) -> io::Result<()> {
-    file::sync(&file::open_or_create(&dir.join(format!("{hash}{SUFFIX}")))?)?;
-    sync_dir(dir)
+    let path = dir.join(format!("{hash}{SUFFIX}"));
+    let is_new = !path.exists();
+    let synced = file::sync(&file::open_or_create(&path)?).and_then(|()| sync_dir(dir));
+    // The operator is told that it failed, so the next start must not apply it.
+    if synced.is_err() && is_new {
+        _ = file::remove(&path);
+    }
+    synced
 }
 
 pub fn list(dir: &Path) -> io::Result<Vec<BlockHash>> {

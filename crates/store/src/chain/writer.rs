@@ -50,9 +50,18 @@ pub struct Writer {
 impl Writer {
     /// Returns to the last intact commit in `dir`, and clears away whatever came after it.
     pub fn open(dir: &Path) -> Result<Self, Fault> {
+        Self::open_up_to(dir, u64::MAX)
+    }
+
+    /// The same, for the time before any commit. It works on a disk that cannot be written.
+    pub fn start_over(dir: &Path) -> Result<Self, Fault> {
+        Self::open_up_to(dir, 0)
+    }
+
+    fn open_up_to(dir: &Path, log_bytes: u64) -> Result<Self, Fault> {
         let log = file::open_to_read(&dir.join(log::FILE))?;
         let (mut bodies, mut salts, mut last) = (BTreeMap::new(), Salts::default(), None);
-        let log_end = LogRecord::replay(&log, log.metadata()?.len(), |record| {
+        let log_end = LogRecord::replay(&log, log.metadata()?.len().min(log_bytes), |record| {
             update_bodies(&mut bodies, &record);
             salts.extend(last.as_ref().map_or(0, |it: &LogRecord| it.ledger_bytes), record.salt);
             last = Some(record);

@@ -157,6 +157,13 @@ pub fn changes(entry: &[u8]) -> impl Iterator<Item = Stored<'_>> {
     std::iter::successors(change(HEAD_BYTES), move |last| change(last.end()))
 }
 
+/// The entry at the start of `bytes`, if its head is intact and its labels lead exactly to its end.
+pub fn with_right_lengths(bytes: &[u8], address: Address) -> Option<&[u8]> {
+    let head = Head::read(bytes, address)?;
+    let entry = bytes.get(..head.entry_bytes())?;
+    (changes(entry).last()?.end() == HEAD_BYTES + head.changes_bytes as usize).then_some(entry)
+}
+
 /// The change whose label is at `at`, if there is room for it. Nothing is checked.
 pub fn change_at(bytes: &[u8], at: usize) -> Option<Stored<'_>> {
     let mut rest = bytes.get(at..)?;

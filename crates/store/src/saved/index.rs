@@ -16,7 +16,7 @@ pub struct Index {
 }
 
 /// A record that can be read without holding the index, even once its segment is removed.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Located {
     pub key: u64,
     location: Location,

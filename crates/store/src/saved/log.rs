@@ -169,7 +169,7 @@ impl Log {
     /// Goes through about `max_bytes` of the oldest segment and commits its live records again.
     /// Removes the segment once it has none. Deletions need no copy: nothing older is left.
     pub fn clean(&mut self, max_bytes: u64) -> Result<(), Failure> {
-        if self.needs_mending || self.reader.damage().is_some() {
+        if self.needs_mending || self.reader.is_damaged() {
             return self.mend();
         }
         if self.reader.index().segments.len() == 1 {
@@ -202,9 +202,7 @@ impl Log {
     /// Fails unless the next start would accept the log, as far as is known. The index knows each
     /// live record, and each has its own checksum, so damage to anything else costs nothing.
     fn mend(&mut self) -> Result<(), Failure> {
-        if let Some(detail) = self.reader.damage() {
-            return Err(Failure::Damaged(detail.into()));
-        }
+        self.reader.check_sound()?;
         if self.needs_mending {
             let next_start = self.reader.index().segments[1].start;
             self.copy_records_before(next_start)?;

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 use std::path::Path;
-use std::sync::{Arc, OnceLock, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use super::SavedError;
 use super::error::Failure;
@@ -16,11 +16,14 @@ pub struct SavedReader {
     /// Never held across a use of the disk.
     index: Arc<RwLock<Index>>,
     damage: Arc<OnceLock<String>>,
+    /// The first record that the disk would not give back, until it does.
+    unreadable: Arc<Mutex<Option<Located>>>,
 }
 
 impl SavedReader {
     pub(super) fn new(path: &Path, index: Index) -> Self {
-        Self { path: path.into(), index: Arc::new(RwLock::new(index)), damage: Arc::default() }
+        let (damage, unreadable) = Default::default();
+        Self { path: path.into(), index: Arc::new(RwLock::new(index)), damage, unreadable }
     }
 
     /// The record with this key.
@@ -55,10 +58,19 @@ impl SavedReader {
         Ok(records)
     }
 
-    /// What is wrong, if a record has been found damaged. The next start would refuse the store, so
-    /// every write fails from then on. The other records can still be read.
-    pub fn damage(&self) -> Option<&str> {
-        self.damage.get().map(String::as_str)
+    /// Whether a record has been found damaged, or cannot be read. The next start would refuse the
+    /// store, so every write fails meanwhile. The other records can still be read.
+    pub fn is_damaged(&self) -> bool {
+        self.damage.get().is_some() || self.unreadable().is_some()
+    }
+
+    /// Fails if that is still so. A read that failed is tried again, since the disk may have been away.
+    pub(super) fn check_sound(&self) -> Result<(), Failure> {
+        if let Some(detail) = self.damage.get() {
+            return Err(Failure::Damaged(detail.clone()));
+        }
+        let unreadable = self.unreadable().clone();
+        unreadable.map_or(Ok(()), |located| self.read(&located).map(drop))
     }
 
     /// The records from `key` on. The index is held only while each is found.
@@ -73,13 +85,21 @@ impl SavedReader {
 
     pub(super) fn read(&self, located: &Located) -> Result<Vec<u8>, Failure> {
         let result = located.read();
-        if let Err(Failure::Damaged(detail)) = &result
-            && self.damage.set(detail.clone()).is_ok()
-        {
-            let error = Failure::Damaged(detail.clone()).at(&self.path);
-            tracing::error!(%error, "no more packages can be saved");
+        match &result {
+            Ok(_) => _ = self.unreadable().take_if(|it| it.position() == located.position()),
+            Err(Failure::Damaged(detail)) => {
+                if self.damage.set(detail.clone()).is_ok() {
+                    let error = Failure::Damaged(detail.clone()).at(&self.path);
+                    tracing::error!(%error, "no more packages can be saved");
+                }
+            }
+            Err(_) => _ = self.unreadable().get_or_insert_with(|| located.clone()),
         }
         result
+    }
+
+    fn unreadable(&self) -> MutexGuard<'_, Option<Located>> {
+        self.unreadable.lock().expect("nothing panics while it holds this")
     }
 
     pub(super) fn path(&self) -> &Path {

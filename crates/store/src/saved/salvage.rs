@@ -83,9 +83,10 @@ fn read_segment(
         }
         let is_head =
             |at: &usize| Head::read(&bytes[*at..], segment.address(position(*at))).is_some();
-        let next =
-            (at..bytes.len()).step_by(HEAD_BYTES).skip(1).find(is_head).unwrap_or(bytes.len());
-        let (kept, lost) = pick_records(&bytes[at..next], position(at), index);
+        let next_head = || (at..bytes.len()).step_by(HEAD_BYTES).skip(1).find(is_head);
+        let entry = entry::with_right_lengths(rest, segment.address(position(at)));
+        let next = entry.map(|it| at + it.len()).or_else(next_head).unwrap_or(bytes.len());
+        let (kept, lost) = pick_records(&bytes[at..next], entry.is_some(), position(at), index);
         let what = segment.damage(position(at)).detail();
         damage.push(format!(
             "{what}: kept {kept} of its records, and lost the keys {lost:?} at least"
@@ -97,7 +98,12 @@ fn read_segment(
 
 /// Takes the intact records out of damaged entries. Returns their number, and the keys that are seen
 /// to be lost. A deletion has no checksum, so none is believed: a record that comes back does less harm.
-fn pick_records(bytes: &[u8], position: u64, index: &mut Index) -> (usize, Vec<u64>) {
+fn pick_records(
+    bytes: &[u8],
+    has_right_lengths: bool,
+    position: u64,
+    index: &mut Index,
+) -> (usize, Vec<u64>) {
     let (mut kept, mut lost) = (0, Vec::new());
     // Where a label should be, if the one before it is right.
     let mut expected = HEAD_BYTES;
@@ -112,8 +118,9 @@ fn pick_records(bytes: &[u8], position: u64, index: &mut Index) -> (usize, Vec<u
                 if at == expected && change.checksummed.is_none_or(|it| !it.is_empty()) =>
             {
                 lost.extend(change.checksummed.map(|_| change.key));
-                // The length may be what is damaged, so the next record is sought from here.
-                (expected, at) = (change.end(), at + 1);
+                // Strangers choose much of a record, so it is searched only if its length may be wrong.
+                (expected, at) =
+                    (change.end(), if has_right_lengths { change.end() } else { at + 1 });
             }
             _ => at += 1,
         }

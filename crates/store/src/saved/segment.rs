@@ -99,7 +99,13 @@ impl Segment {
     }
 
     pub fn read(&self, position: u64, len: usize) -> io::Result<Vec<u8>> {
-        self.file.read(position - self.start, len)
+        self.file.read(position - self.start, len).map_err(|error| match error.kind() {
+            io::ErrorKind::UnexpectedEof => error,
+            kind => {
+                let advice = "If that lasts, `ferro node --salvage` keeps the rest";
+                io::Error::new(kind, format!("{} cannot be read: {error}. {advice}", self.name()))
+            }
+        })
     }
 
     /// Reads an entry that was committed.

@@ -64,6 +64,8 @@ pub struct Host {
     pub events: Vec<Event>,
     /// A paused node takes no inputs. They wait for it, and its links stay open.
     pub is_paused: bool,
+    /// While this is set, a commit of the chain never ends.
+    pub is_chain_hung: bool,
     pub wants_restart: bool,
     /// How long its jobs take for each signature, one after another.
     pub signature_time: Duration,
@@ -83,6 +85,7 @@ impl Rig {
             remembers: false,
             events: Vec::new(),
             is_paused: false,
+            is_chain_hung: false,
             wants_restart: false,
             signature_time: Duration::ZERO,
             verifies_until: Moment::START,
@@ -209,6 +212,9 @@ impl Rig {
 
     fn run_job(&mut self, index: usize, job: Job) {
         let (host, mut done_at) = (&mut self.hosts[index], self.now);
+        if host.is_chain_hung && format!("{job:?}").contains("ChainJob::Save") {
+            return;
+        }
         if let Job::Verify(job) = &job {
             done_at =
                 done_at.max(host.verifies_until) + host.signature_time * job.signatures() as u32;

@@ -104,3 +104,40 @@ fn a_store_that_cannot_be_written_opens_and_goes_on_once_it_can() {
     fixture.advance();
     fixture.reopen().check();
 }
+
+#[test]
+fn a_damaged_store_that_cannot_be_written_opens_empty() {
+    let fixture = Fixture::new(24, 3);
+    fs::write(fixture.dir.path().join(ledger::FILE), []).unwrap();
+    FAULT_PLAN.set((0, u32::MAX));
+    let mut fixture = fixture.reopen();
+    assert_eq!(fixture.store.load().unwrap().tip, None);
+    FAULT_PLAN.set((0, 0));
+    (fixture.model, fixture.history) = (MemoryStore::default(), History::new(25));
+    fixture.advance();
+    fixture.reopen().check();
+}
+
+#[test]
+#[should_panic(expected = "known bug damaged-read-only-chain-stops-the-node")]
+fn damaged_coins_are_given_up_although_the_disk_cannot_be_written() {
+    let fixture = Fixture::new(26, 3);
+    let path = fixture.dir.path().join(ledger::FILE);
+    fs::write(&path, vec![0; path.metadata().unwrap().len() as usize]).unwrap();
+    FAULT_PLAN.set((0, u32::MAX));
+    let fixture = fixture.reopen();
+    assert!(matches!(compare_coins(&fixture), Err(StoreError::Damaged(_))));
+    let tip = fixture.reopen().store.load().unwrap().tip;
+    assert_eq!(tip, None, "known bug damaged-read-only-chain-stops-the-node");
+}
+
+#[test]
+fn a_ruling_that_failed_is_not_found_by_the_next_start() {
+    let fixture = Fixture::new(27, 2);
+    let (tip, ruled_out) = (tip(&fixture), || fixture.store.load().unwrap().ruled_out);
+    for (failures, expected) in [(1, 0), (0, 1), (1, 1)] {
+        FAULT_PLAN.set((1, failures));
+        assert_eq!(fixture.store.rule_out(&tip).is_ok(), failures == 0);
+        assert_eq!(ruled_out().len(), expected);
+    }
+}

@@ -102,7 +102,7 @@ fn damage_while_the_store_is_open_is_neither_read_nor_copied() {
     fixture.commit(&[put(20, 100_000), (20, None)]).unwrap();
     assert!(matches!(fixture.clean(), Err(Failure::Damaged(_))));
     assert!(matches!(fixture.commit(&[put(21, 100)]), Err(Failure::Damaged(_))));
-    assert!(fixture.log.reader().damage().is_some());
+    assert!(fixture.log.reader().is_damaged());
 }
 
 #[test]
@@ -112,17 +112,32 @@ fn nothing_is_acknowledged_in_vain_once_cleaning_has_met_damage() {
         let name = fixture.disk.after_kill().into_keys().next().unwrap();
         fixture.commit(&[put(20, 100_000), (20, None), (0, None)]).unwrap();
         fixture.log.clean(0).unwrap();
-        fixture.disk.open(&name).unwrap().write(200, b"spoiled").unwrap();
+        let file = fixture.disk.open(&name).unwrap();
+        file.write(200, b"spoiled").and_then(|()| file.sync()).unwrap();
         fixture.disk.fail(failing_step, 1);
         let is_mended_at_once = fixture.clean().is_ok();
         let has_failed = fixture.disk.failures_left() == 0;
         fixture.disk.fail(0, 0);
         fixture.commit(&[put(21, 100)]).unwrap();
-        assert!(!fixture.is_refused(fixture.disk.after_kill(), "mending"), "{failing_step}");
+        let cuts = (0..8).map(|seed| fixture.disk.after_power_cut(seed));
+        for files in cuts.chain([fixture.disk.after_kill()]) {
+            assert!(!fixture.is_refused(files, "mending"), "{failing_step}");
+        }
         if !has_failed {
             return assert!(is_mended_at_once);
         }
     }
+}
+
+#[test]
+fn nothing_is_acknowledged_while_a_record_cannot_be_read() {
+    let mut fixture = Fixture::new();
+    fixture.disk.set_unreadable(true);
+    assert!(matches!(fixture.log.reader().get(0), Err(SavedError::Io { .. })));
+    assert!(fixture.commit(&[put(20, 100)]).is_err() && fixture.log.reader().is_damaged());
+    fixture.disk.set_unreadable(false);
+    fixture.commit(&[put(20, 100)]).unwrap();
+    assert!(!fixture.log.reader().is_damaged());
 }
 
 #[test]

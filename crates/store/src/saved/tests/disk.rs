@@ -30,6 +30,7 @@ struct State {
     capacity: Option<usize>,
     reserved: usize,
     is_read_only: bool,
+    is_unreadable: bool,
 }
 
 impl State {
@@ -83,6 +84,10 @@ impl Disk {
 
     pub fn set_read_only(&self) {
         self.0.lock().unwrap().is_read_only = true;
+    }
+
+    pub fn set_unreadable(&self, is_unreadable: bool) {
+        self.0.lock().unwrap().is_unreadable = is_unreadable;
     }
 
     pub fn failures_left(&self) -> u32 {
@@ -178,6 +183,9 @@ impl DiskFile for OpenFile {
     }
 
     fn read(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+        if self.0.0.lock().unwrap().is_unreadable {
+            return Err(io::Error::other("a bad sector"));
+        }
         let state = self.0.0.lock().unwrap();
         let bytes = state.contents[self.1].cached.get(offset as usize..offset as usize + len);
         Ok(bytes.ok_or(ErrorKind::UnexpectedEof)?.to_vec())

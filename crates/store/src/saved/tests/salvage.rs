@@ -1,6 +1,7 @@
 //! Keeping what is intact of a damaged store.
 
 use super::*;
+use crate::checksum::append_checksum;
 use crate::saved::log::NOTE_FILE;
 
 fn salvage(disk: &Disk) -> Result<Salvaged, Failure> {
@@ -94,4 +95,32 @@ fn a_salvage_that_is_cut_short_can_be_done_again() {
             break;
         }
     }
+}
+
+/// What a salvage makes of record 0, after `damaged_at` has spoiled a later record which holds the
+/// likeness of another record 0. A stranger's transaction can.
+fn after_a_forgery(damaged_at: impl Fn(usize) -> usize) -> Option<Record> {
+    let mut forged = [0u64.to_le_bytes().as_slice(), &14u32.to_le_bytes(), b"forged"].concat();
+    append_checksum(&mut forged, 12, 0);
+    let mut fixture = Fixture::new();
+    fixture.commit(&[(20, Some([b"start", &forged[..]].concat())), put(21, 100)]).unwrap();
+    let mut files = fixture.disk.after_kill();
+    let file = files.values_mut().next().unwrap();
+    let start = file.windows(5).position(|it| it == b"start").unwrap();
+    file[damaged_at(start)] ^= 1;
+    let disk = Disk::holding(files);
+    salvage(&disk).unwrap();
+    restart(disk.after_kill()).unwrap().into_iter().next()
+}
+
+#[test]
+fn a_salvage_looks_for_no_record_inside_one_whose_length_is_right() {
+    assert_eq!(after_a_forgery(|start| start), put(0, 700).1.map(|bytes| (0, bytes)));
+}
+
+#[test]
+#[should_panic(expected = "known bug salvage-believes-a-forged-record")]
+fn a_salvage_takes_no_record_from_inside_one_whose_length_is_damaged() {
+    let is_right = after_a_forgery(|start| start - 4) == put(0, 700).1.map(|bytes| (0, bytes));
+    assert!(is_right, "known bug salvage-believes-a-forged-record");
 }
