@@ -27,11 +27,15 @@ const STALE_INTERVALS: u32 = 10;
 pub(super) struct Word {
     id: NodeId,
     pub(super) trust: Trust,
-    pub(super) standing: Standing,
+    standing: Standing,
     is_ready: bool,
 }
 
 impl Word {
+    pub(super) fn is_ahead(&self) -> bool {
+        self.standing == Standing::Ahead
+    }
+
     pub(super) fn says(&self, standing: Standing) -> bool {
         self.is_ready && self.standing == standing && self.trust > Trust::Stranger
     }

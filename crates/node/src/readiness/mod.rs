@@ -14,6 +14,7 @@ use std::time::Duration;
 use ferro_chain::ChainView;
 use ferro_relay::blocks::FAR_BEHIND;
 use ferro_relay::courier::BuildersTip;
+use ferro_relay::peers::Trust;
 use ferro_relay::{Clock, LinkId, Moment, NodeId};
 
 use crate::Node;
@@ -165,12 +166,14 @@ impl Node {
             }
             self.readiness.doubt = None;
         }
+        // Strangers do not count: one builder could send them to every node, with a chain that has no end.
+        let is_fetching = self.blocks.is_fetching_far_chain(LAG, now)
+            && self.peers_words(None).any(|it| it.is_ahead() && it.trust > Trust::Stranger);
         let state = &mut self.readiness;
         let lags = self.chain.held_back_from().unwrap_or(best) >= tip + FAR_BEHIND;
         state.lags_since = if lags { state.lags_since.min(now) } else { Moment::NEVER };
-        state.is_behind = now >= state.lags_since + LAG
-            || self.blocks.is_fetching_far_chain(LAG, now)
-            || state.is_behind && best > tip;
+        state.is_behind =
+            now >= state.lags_since + LAG || is_fetching || state.is_behind && best > tip;
         let seeks_at = self.seek();
         if self.is_ready() && !lags { seeks_at } else { now + LOOK }
     }

@@ -8,7 +8,6 @@ use ferro_relay::peers::Trust;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::evidence::Word;
 use crate::Node;
 
 /// How long a start takes before others are dialled, and the pause between one and the next. That doubles
@@ -52,12 +51,15 @@ impl Node {
     /// Dials one more source if that is due, and says when to look again.
     pub(super) fn seek(&mut self) -> Moment {
         let (now, is_starting) = (self.clock.now, !self.has_started());
-        let needed_at = self.source_needed_at();
+        let (needed_at, why) = (self.source_needed_at(), self.why_not_ready());
         let state = &mut self.readiness.seeking;
         if now < needed_at {
             (state.gap, state.next_at) = (FIRST_GAP, now);
             self.peers.stop_seeking();
         } else if now >= state.next_at {
+            if let Some(why) = why.filter(|_| state.gap == LONGEST_GAP) {
+                tracing::warn!("the node is not ready: {why}");
+            }
             state.next_at = now + state.gap.mul_f32(state.rng.random_range(1.0..2.0));
             state.gap = LONGEST_GAP.min(2 * state.gap);
             match is_starting && self.orders.can_sign() {
@@ -106,11 +108,10 @@ impl Node {
     /// Whether a peer has shown blocks that we lack. Any stranger can repeat the header of a lost block,
     /// so that counts only while no other peer vouches for our tip.
     fn lacks_blocks(&self) -> bool {
-        let is_ahead = |it: &Word| it.standing == Standing::Ahead;
         let words = || self.peers_words(None);
         self.chain.tree()[self.chain.best_header()].height() > self.best_height()
-            && words().any(|it| is_ahead(&it))
-            && (words().any(|it| is_ahead(&it) && it.trust > Trust::Stranger)
+            && words().any(|it| it.is_ahead())
+            && (words().any(|it| it.is_ahead() && it.trust > Trust::Stranger)
                 || !words().any(|it| it.says(Standing::Had)))
     }
 }

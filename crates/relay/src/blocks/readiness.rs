@@ -79,8 +79,7 @@ impl Blocks {
     pub(super) fn note_whole_block(&mut self, id: HeaderId, chain: &Chain, now: Moment) {
         self.wait.start_over(now);
         let (tree, best) = (chain.tree(), chain.tree()[chain.best_block()].height());
-        let chosen = self.neighbours.values().filter(|it| !it.is_stranger());
-        let mut tips = chosen.filter_map(|it| it.better_block(chain));
+        let mut tips = self.neighbours.values().filter_map(|it| it.better_block(chain));
         if tips.any(|tip| tree[tip].height() >= best + FAR_BEHIND && tree.leads_to(id, tip)) {
             let run = self.far_blocks.filter(|(_, last)| now < *last + SILENCE);
             self.far_blocks = Some((run.map_or(now, |(first, _)| first), now));
@@ -90,8 +89,7 @@ impl Blocks {
     /// Ends such a run once nothing is lacking, so that two rushes of blocks do not count as one.
     pub(super) fn end_far_blocks(&mut self, chain: &Chain) {
         let mut neighbours = self.neighbours.values();
-        self.far_blocks
-            .take_if(|_| neighbours.all(|it| it.is_stranger() || it.better_block(chain).is_none()));
+        self.far_blocks.take_if(|_| neighbours.all(|it| it.better_block(chain).is_none()));
     }
 
     /// Starts every wait over if this node has been paused or starved. The answers may be lying

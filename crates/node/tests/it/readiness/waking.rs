@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use ferro_chain::ChainView;
 use ferro_node::{Call, Input};
+use ferro_relay::{Direction, Purpose};
 
 use super::{chain_of, generate, layout};
 
@@ -71,4 +72,23 @@ fn a_node_that_is_cut_off_gives_no_stale_answer() {
     rig.mine(0, 5);
     rig.run_s(60);
     assert!(!rig.node(1).is_ready(), "known bug cut-off-node-answers-from-its-old-tip");
+}
+
+#[test]
+fn a_long_chain_from_a_named_peer_counts_whichever_end_dialled() {
+    let mut rig = chain_of(layout(1, 2, &[(1, 0), (1, 2), (2, 1)]), 1);
+    rig.ask(2, Call::SetNetworkActive(false));
+    rig.mine(0, 600);
+    rig.run_s(5);
+    // Host 1 redials at once, before the other's timer has run.
+    rig.ask(2, active());
+    rig.ask(1, Call::SetNetworkActive(false));
+    rig.ask(1, active());
+    rig.hosts[2].is_paused = true;
+    rig.run_s(0);
+    (rig.hosts[2].is_paused, rig.delay) = (false, Duration::from_millis(150));
+    assert!(rig.happens(30, |rig| rig.height(2) > 200));
+    let links = rig.node(2).peers().iter().map(|it| (it.peer.purpose, it.peer.direction));
+    assert!(!links.collect::<Vec<_>>().contains(&(Purpose::Gossip, Direction::Outbound)));
+    assert_eq!(rig.first_answer(2, 30), Some(601));
 }
