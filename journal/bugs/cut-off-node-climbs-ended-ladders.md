@@ -8,7 +8,7 @@
 
 ## Known issue
 
-A node that keeps running and still reaches the network, but that its gateway cannot reach, goes on climbing a ladder that you replace or abandon meanwhile, and that can confirm. The same goes for a node that returns near the ladder's deadline and is not refilled within five seconds. If that would cost you money, stop a node that the gateway's `/health` names as down.
+A node that keeps running and still reaches the network, but that its gateway cannot reach, goes on climbing a ladder that you replace or abandon meanwhile, and that can confirm. The same goes for a node that returns near or after the ladder's deadline. If that would cost you money, stop a node that the gateway's `/health` names as down, and empty its `saved` directory before you start it.
 
 ## Cause
 

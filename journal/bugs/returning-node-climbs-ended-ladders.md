@@ -21,10 +21,10 @@ A gateway calls `setrefilled` once it has compared a node with enough others, an
 After a start or a pause, such a node keeps its old ladders on their rungs until it has that call again. The call names the run and the pause
 that it is about, so a late one releases nothing. A setting would have done too, but only for operators who knew to set it.
 
-A ladder within two blocks of its deadline waits only five seconds. Without that grace, one whose deadline had passed while the node was away
-would go straight to its top rung. The node still offers the rung that it showed before, which is public already.
+A ladder within two blocks of its deadline does not wait. Holding even those for five seconds was tried, and undone: the outside check found them
+below their top rungs at a node that was answering. The node still offers the rung that it showed before, which is public already.
 
-A node that keeps running, and that its gateway cannot reach, is [another bug](cut-off-node-climbs-ended-ladders.md).
+A node that keeps running, and that its gateway cannot reach, or that returns near the deadline, is [another bug](cut-off-node-climbs-ended-ladders.md).
 
 ## Cost
 

@@ -37,8 +37,9 @@ const LEEWAY_US: u64 = 2_000_000;
 /// How long a node is taken at its word that blocks have ended a record. They may yet be undone.
 const BURIED_FOR: Duration = Duration::from_secs(600);
 
-/// The ids and versions that one node has called buried. A node on an old tip goes on listing them.
-type Buried = Arc<Mutex<HashSet<(u64, u64)>>>;
+/// The sources, ids and versions that one node has called buried. A node on an old tip goes on listing
+/// them. Another source's copy may name a later block for its conflict, and so not be buried.
+type Buried = Arc<Mutex<HashSet<(usize, u64, u64)>>>;
 
 impl Port for Node {
     async fn call_each(
@@ -182,7 +183,7 @@ async fn copy_missing(
     buried: &Buried,
 ) -> Result<(), String> {
     let mut missing = find_missing(from, to, window).await.map_err(|it| it.to_string())?;
-    missing.retain(|it| !lock(buried).contains(&(it.id, it.version)));
+    missing.retain(|it| !lock(buried).contains(&(from.index, it.id, it.version)));
     to.update(|it| it.missing = missing.len() as u64);
     let mut failures = Failures::default();
     // An idle record that came before its bump would be offered until then.
@@ -206,7 +207,7 @@ async fn copy(
         let records: Vec<&str> = page.iter().map(|it| it.record.as_str()).collect();
         let outcomes = import(to, &records, &mut fetch.failures).await?;
         let ended = page.iter().zip(&outcomes).filter(|(_, it)| it.as_deref() == Some("buried"));
-        lock(buried).extend(ended.map(|(it, _)| (it.id, it.version)));
+        lock(buried).extend(ended.map(|(it, _)| (from.index, it.id, it.version)));
         let count = outcomes.iter().flatten().count() as u64;
         to.update(|it| {
             (it.missing, it.repaired) = (it.missing.saturating_sub(count), it.repaired + count)
@@ -215,6 +216,6 @@ async fn copy(
     Ok(fetch.failures)
 }
 
-fn lock(buried: &Buried) -> MutexGuard<'_, HashSet<(u64, u64)>> {
+fn lock(buried: &Buried) -> MutexGuard<'_, HashSet<(usize, u64, u64)>> {
     buried.lock().expect("a panic ends the process")
 }

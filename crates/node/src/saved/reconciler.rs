@@ -498,13 +498,9 @@ impl Reconciler {
             climb.resume(cx.clock.now);
         }
         climb.catch_up(record, cx);
-        let is_pressing = self.ladders.urgency(slot) == Urgency::Pressing;
-        if self.ladders.hold.keeps(
-            slot,
-            self.records.catalog[slot].serial,
-            is_pressing,
-            cx.clock.now,
-        ) {
+        if self.ladders.urgency(slot) != Urgency::Pressing
+            && self.ladders.hold.keeps(slot, self.records.catalog[slot].serial)
+        {
             // It costs nothing to show a rung that another node has sent.
             let rung = climb::pooled_rung(record, cx).unwrap_or(0).max(climb.shown());
             climb.show(rung, cx);

@@ -53,9 +53,6 @@ impl Schedule {
         if reconciler.ladders.poll_timeout() <= now {
             reconciler.work_queue.make_all_due(reconciler.ladders.check_market(cx));
         }
-        if reconciler.ladders.hold.handle_timeout(now) {
-            reconciler.make_pressing_due();
-        }
         reconciler.work_queue.begin_slice(&reconciler.records.catalog, cx.pool, now);
         let mut work = 0;
         while work < WORK_PER_SLICE
@@ -121,7 +118,7 @@ impl Schedule {
             let looks_at =
                 work_queue.poll_timeout(reconciler.can_check()).min(ladders.poll_timeout());
             let rechecks_at = self.rechecker.poll_timeout(may_miss).max(cache.visit_at());
-            looks_at.min(ladders.hold.poll_timeout()).min(rechecks_at)
+            looks_at.min(rechecks_at)
         }
     }
 

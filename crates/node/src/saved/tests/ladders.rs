@@ -435,9 +435,7 @@ fn a_node_that_was_away_climbs_only_once_it_is_refilled_or_the_deadline_is_near(
     (0..9).for_each(|_| rig.chain.connect(&[]));
     rig.restart();
     rig.saved.hold_ladders();
-    assert_eq!(rig.rung(), (0, Pooled));
-    rig.settle();
-    assert!(rig.pool.contains(&rung(4).txid()));
+    assert_eq!(rig.status(rung(0).txid()).unwrap().txids[1], rung(4).txid());
 }
 
 #[test]
