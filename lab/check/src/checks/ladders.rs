@@ -174,7 +174,9 @@ impl<'a> Ladders<'a> {
                 return Some(then.rung);
             }
             let before = told().rfind(|(_, it)| it.at_us <= made_us);
-            before.or(told().next().filter(|(_, it)| !it.is_first)).map(|(rung, _)| rung)
+            // The first `saved` that was heard may be a repeat's, so it cannot outweigh the look.
+            let was_there = |it: &Shown| !it.is_first || then.lookup.answered_us <= made_us;
+            before.or(told().next().filter(|(_, it)| was_there(it))).map(|(rung, _)| rung)
         };
         let dated_us = |height| self.history.chain.block(branch.hash_at(height)?)?.dated_us;
         let seen_us = |height| Some(self.origins.get(branch.hash_at(height)?)?.at_us);

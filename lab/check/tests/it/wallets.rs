@@ -160,6 +160,13 @@ fn a_block_costs_a_rung_from_the_one_that_was_shown_before_it_was_made() {
             ["early", "due"].into_iter().for_each(|look| it.set(look, STATUS, on_rung(0)));
         });
     }
+    // A repeat's `saved` does not excuse a block that came after the ladder was seen.
+    expect(&[Check::Climbs], |it| {
+        climb(it, Some(7));
+        it.remove("second rung");
+        it.set("first rung", "", heard(8, "saved", &[low]));
+        ["early", "due"].into_iter().for_each(|look| it.set(look, STATUS, on_rung(0)));
+    });
 }
 
 #[test]
