@@ -21,7 +21,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::building::Orders;
 use crate::following::Following;
 use crate::fronting::Fronting;
-use crate::prices::GoingPrice;
+use crate::prices::{GoingPrice, priced_blocks};
 use crate::readiness::Readiness;
 use crate::saved::{Request, Saved, Sequence};
 use crate::{
@@ -123,7 +123,7 @@ impl Node {
         let reporters =
             (if courier.enabled { builders.len() } else { 0 }, me.network.builders.len());
         let going =
-            GoingPrice::new(pool.limits().min_relay_feerate(), reporters, chain.recent_prices());
+            GoingPrice::new(pool.limits().min_relay_feerate(), reporters, priced_blocks(&chain));
         let keeps_watch = courier.enabled && courier.when_gossip_fails;
         let monitor = DeliveryMonitor::new(
             if keeps_watch { builders.len() } else { 0 },

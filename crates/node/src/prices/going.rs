@@ -2,13 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use ferro_chain::BlockPrices;
 use ferro_linearize::FeeRate;
 use ferro_relay::courier::Report;
 use ferro_relay::{LinkId, NodeId};
 
 /// Without a quorum of reports, the going price is the median of this many blocks' prices.
 const RECENT_BLOCKS: usize = 3;
+/// A builder that has made all of this many blocks is taken to be the only one at work.
+const LONE_BLOCKS: usize = 144;
+
+/// A block's builder, and its price.
+pub(crate) type PricedBlock = (u16, FeeRate);
 
 /// The builders' latest reports, and the price that follows from them.
 #[derive(Debug)]
@@ -23,6 +27,8 @@ pub(crate) struct GoingPrice {
     /// What a quorum of `reports` asks at the least.
     reported: Option<Report>,
     recent_block_price: FeeRate,
+    /// The highest price that the recent blocks of two builders reach, if two have made any.
+    seconded_price: Option<FeeRate>,
     /// The price from before a reorganization that overfilled the pool, and the blocks that it is held for.
     held: Option<(FeeRate, usize)>,
 }
@@ -42,7 +48,7 @@ impl GoingPrice {
     pub fn new(
         minimum: FeeRate,
         (dialled, builders): (usize, usize),
-        blocks: impl Iterator<Item = BlockPrices>,
+        blocks: impl Iterator<Item = PricedBlock>,
     ) -> Self {
         // One builder speaks for no others, even if they publish no address.
         let quorum = (dialled / 2 + 1).max(builders.min(2));
@@ -53,6 +59,7 @@ impl GoingPrice {
             expects_reports: dialled >= quorum,
             reported: None,
             recent_block_price: minimum,
+            seconded_price: None,
             held: None,
         };
         going.handle_tip_change(0, blocks);
@@ -65,9 +72,14 @@ impl GoingPrice {
     }
 
     /// The price that a ladder climbs to meet. A climb is for good, so a node that can hear from the
-    /// builders does not go by old blocks while it waits for them.
+    /// builders does not go by old blocks while it waits for them. Nor does any node go by one builder's
+    /// blocks, which it can fill with payments to itself.
     pub fn ladder_price(&self) -> FeeRate {
-        if self.expects_reports && self.reported.is_none() { self.minimum } else { self.price() }
+        match (self.reported, self.seconded_price) {
+            (None, _) if self.expects_reports => self.minimum,
+            (None, Some(seconded)) => self.recent_block_price.lower(seconded),
+            _ => self.price(),
+        }
     }
 
     /// The least that a relay saves and sends on although its pool is too full. That is the going price,
@@ -115,12 +127,9 @@ impl GoingPrice {
     pub fn handle_tip_change(
         &mut self,
         connected: usize,
-        blocks: impl Iterator<Item = BlockPrices>,
+        blocks: impl Iterator<Item = PricedBlock>,
     ) {
-        // Blocks that a new chain does not have yet count as having had room.
-        let prices = blocks.map(|block| block.price).chain(std::iter::repeat(self.minimum));
-        let prices = prices.take(RECENT_BLOCKS);
-        self.recent_block_price = self.reached_by(RECENT_BLOCKS / 2 + 1, prices);
+        self.take_block_prices(blocks);
         let still_held = self.held.filter(|(_, blocks_left)| *blocks_left > connected);
         self.held = still_held.map(|(price, blocks_left)| (price, blocks_left - connected));
         self.reports.retain(|_, heard| {
@@ -128,6 +137,23 @@ impl GoingPrice {
             heard.unlinked_blocks < Some(2)
         });
         self.take_medians();
+    }
+
+    fn take_block_prices(&mut self, blocks: impl Iterator<Item = PricedBlock>) {
+        // Blocks that a new chain does not have yet count as having had room.
+        let mut recent = [self.minimum; RECENT_BLOCKS];
+        let mut dearest = BTreeMap::<u16, FeeRate>::new();
+        for (depth, (builder, price)) in blocks.take(LONE_BLOCKS).enumerate() {
+            match recent.get_mut(depth) {
+                Some(place) => *place = price,
+                None if dearest.len() > 1 => break,
+                None => {}
+            }
+            dearest.entry(builder).and_modify(|it| *it = it.higher(price)).or_insert(price);
+        }
+        self.recent_block_price = self.reached_by(RECENT_BLOCKS / 2 + 1, recent.into_iter());
+        self.seconded_price =
+            (dearest.len() > 1).then(|| self.reached_by(2, dearest.into_values()));
     }
 
     /// These are the lower medians if all have reported. A missing report counts as the lowest.
@@ -158,8 +184,8 @@ mod tests {
         FeeRate::new(sat_per_vbyte, 1)
     }
 
-    fn blocks(prices: &[i64]) -> impl Iterator<Item = BlockPrices> {
-        prices.iter().map(|&price| BlockPrices { price: rate(price), depths: Default::default() })
+    fn blocks(prices: &[i64]) -> impl Iterator<Item = PricedBlock> {
+        prices.iter().map(|&price| (0, rate(price)))
     }
 
     fn hear(going: &mut GoingPrice, builder: u8, price: i64) {

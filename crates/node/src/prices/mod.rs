@@ -5,13 +5,14 @@
 mod forecast;
 mod going;
 
-use ferro_chain::{ChainView, TipChange};
+use ferro_chain::{Chain, ChainView, TipChange};
 use ferro_linearize::FeeRate;
 use ferro_pool::BlockEvidence;
 use ferro_relay::courier::Report;
 
 pub use forecast::{Confidence, estimate_feerate};
 pub(crate) use going::GoingPrice;
+use going::PricedBlock;
 
 use crate::Node;
 
@@ -86,7 +87,14 @@ impl Node {
             }
             self.pool.note_block_price(prices.price);
         }
-        self.going.handle_tip_change(change.joined(), self.chain.recent_prices());
+        self.going.handle_tip_change(change.joined(), priced_blocks(&self.chain));
         self.reporter.handle_block();
     }
+}
+
+/// The blocks of the active chain, newest first.
+pub(crate) fn priced_blocks(chain: &Chain) -> impl Iterator<Item = PricedBlock> {
+    let ids = (0..=chain.tip().height).rev().map_while(|height| chain.active_at(height));
+    let builders = ids.map(|id| chain.tree()[id].header().builder());
+    builders.zip(chain.recent_prices().map(|prices| prices.price))
 }

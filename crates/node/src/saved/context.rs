@@ -2,7 +2,7 @@
 
 use ferro_chain::{BlockHash, ChainView, Tx};
 use ferro_linearize::FeeRate;
-use ferro_pool::{Accepted, Bid, BidAccepted, Options, Pool, Refusal, Standing};
+use ferro_pool::{Accepted, Bid, BidAccepted, Options, Pool, Reason, Refusal, Standing};
 use ferro_relay::Clock;
 
 /// The parts of the node that saved packages work on.
@@ -78,11 +78,22 @@ impl Context<'_> {
         self.pool.submit_bid(bid, self.chain, options)
     }
 
-    /// Whether the pool or the builders would take saved transactions. It changes nothing.
-    pub(super) fn dry_run(&mut self, txs: &[Tx], quote: bool) -> Result<BidAccepted, Refusal> {
+    /// Whether the pool or the builders would take saved transactions. It changes nothing. A
+    /// signature that has yet to be verified is given the benefit of the doubt.
+    pub(super) fn dry_run(
+        &mut self,
+        txs: &[Tx],
+        is_verified: bool,
+        quote: bool,
+    ) -> Result<BidAccepted, Refusal> {
         let bid = Bid { txs, ancestors: &[], going_price: self.second_way() };
-        let options = Options { quote, skip_signatures: true, ..Options::default() };
-        self.pool.test_bid(bid, self.chain, options)
+        let options = Options { quote, skip_signatures: is_verified, ..Options::default() };
+        match self.pool.test_bid(bid, self.chain, options) {
+            Err(it) if it.reason == Reason::Unverified && !is_verified => {
+                self.dry_run(txs, true, quote)
+            }
+            verdict => verdict,
+        }
     }
 
     /// Offers saved transactions to the pool.

@@ -161,6 +161,20 @@ impl Record {
         self.all_txs().find(|tx| tx.txid() == *txid)
     }
 
+    /// Puts each of `twins` in the place of the transaction that has its txid.
+    pub(super) fn take_witnesses(&mut self, twins: &[Tx]) {
+        let rungs = match &mut self.terms {
+            Terms::Ladder { rungs, .. } => &mut rungs[..],
+            _ => &mut [],
+        };
+        let children = rungs.iter_mut().map(|rung| &mut rung.child);
+        for tx in self.members.iter_mut().chain(children).chain(&mut self.ancestors) {
+            if let Some(twin) = twins.iter().find(|twin| twin.txid() == tx.txid()) {
+                *tx = twin.clone();
+            }
+        }
+    }
+
     /// What it is indexed under: every txid in it, and every coin that it spends.
     pub(super) fn subjects(&self) -> impl Iterator<Item = Subject> {
         let txids = self.all_txs().map(Tx::txid).chain(self.abandoned_txid());

@@ -105,7 +105,7 @@ pub(super) fn status(
         }
         let txs = &rungs[reconciler.ladders.shown(slot)];
         state = if cx.is_pooled(txs) { State::Pooled } else { State::Waiting };
-        refusal = (state == State::Waiting).then(|| why_out(txs, cx)).flatten();
+        refusal = (state == State::Waiting).then(|| why_out(txs, record.is_verified, cx)).flatten();
         // A block may overtake the record's turn, so listeners hear now what this client is shown.
         match &refusal {
             Some(refusal) => reconciler.tell_of_refusal(slot, &record, refusal.clone()),
@@ -169,10 +169,10 @@ pub(super) fn kept_out(
 }
 
 /// What beats the going price needs no more fee, whatever this pool would ask.
-fn why_out(txs: &[Tx], cx: &mut Context<'_>) -> Option<Refusal> {
+fn why_out(txs: &[Tx], is_verified: bool, cx: &mut Context<'_>) -> Option<Refusal> {
     let mut kept_out = None;
     for part in connected_parts(txs) {
-        match cx.dry_run(&part, true) {
+        match cx.dry_run(&part, is_verified, true) {
             Ok(verdict) => kept_out = kept_out.or(verdict.kept_out),
             Err(refusal) => return Some(refusal),
         }

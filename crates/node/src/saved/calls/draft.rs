@@ -17,7 +17,7 @@ use crate::saved::disk::progress::Progress;
 use crate::saved::fate::{Fate, Outlook, RungOutlook};
 use crate::saved::ladder::choice::choose;
 use crate::saved::ladder::climb::Climb;
-use crate::saved::ladder::vetting::{BadLadder, vet};
+use crate::saved::ladder::vetting::{BadLadder, vet, vet_confirmed};
 use crate::saved::limits;
 use crate::saved::reconciler::Reconciler;
 use crate::saved::record::{Record, RecordKind, Rung, Terms};
@@ -126,6 +126,7 @@ impl Draft {
             // have ancestors that the pool has lost, and with them the values of coins.
             Some((slot, _)) => {
                 let held = reconciler.records.read(*slot)?.record;
+                let held = mended(held, &record, cx);
                 record = Record { stamp: record.stamp, order: record.order, ..held };
                 if let Terms::Ladder { deadline_height, .. } = &mut record.terms {
                     *deadline_height = ladder.deadline_height;
@@ -208,7 +209,7 @@ pub(super) fn first_rung(
         Fate::Conflicted => {}
         Fate::Open => {
             climb.catch_up(record, cx);
-            let choice = choose(&outlook, &climb, cx);
+            let choice = choose(record, &outlook, &climb, cx);
             if choice.is_acceptable {
                 rung = choice.rung;
                 climb.show(rung, cx);
@@ -275,6 +276,18 @@ fn ladder_record(
     Record { is_verified, ..new_record(stamping, terms, members, kept_out, cx) }
 }
 
+/// `held`, with each witness that its repeat proves to be valid. An import's may be forged.
+fn mended(mut held: Record, repeat: &Record, cx: &Context<'_>) -> Record {
+    if !held.is_verified {
+        let offered = Vec::from_iter(repeat.all_txs().cloned());
+        let mut proven = cx.pool.sendable(&offered, false, cx.chain);
+        proven.extend(repeat.members.iter().filter_map(|tx| cx.chain.confirmed_tx(&tx.txid(), 0)));
+        held.take_witnesses(&proven);
+        limits::shed_excess(&mut held);
+    }
+    held
+}
+
 /// Checks that the pool would take each rung if it paid enough, and that they make a ladder.
 fn vet_rungs(
     record: &mut Record,
@@ -282,6 +295,12 @@ fn vet_rungs(
     ancestors: &[Tx],
     cx: &mut Context<'_>,
 ) -> Result<(), Stop> {
+    let outlook = Outlook::of(record, cx.pool, cx.chain);
+    if matches!(outlook.fate(), Fate::Confirmed { .. }) {
+        // The other rungs have lost their coins, so their signatures must wait for a reorganization.
+        record.is_verified = false;
+        return vet_confirmed(record).map_err(|bad| Reply::Ladder(Err(bad)).into());
+    }
     for rung in 0..ladder.children.len() {
         let answer = match cx.test_package(&rung_package(ladder, rung, ancestors)) {
             Err(refusal) if refusal.reason.is_fee() => continue,
@@ -291,7 +310,6 @@ fn vet_rungs(
         };
         return Err(Reply::Ladder(answer).into());
     }
-    let outlook = Outlook::of(record, cx.pool, cx.chain);
     let priorities = vet(record, &outlook, cx.pool.limits(), cx.chain);
     let priorities = priorities.map_err(|bad| Reply::Ladder(Err(bad)))?;
     if let Terms::Ladder { rungs, .. } = &mut record.terms {

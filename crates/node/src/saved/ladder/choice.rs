@@ -9,6 +9,7 @@ use super::Alarm;
 use super::climb::Climb;
 use crate::saved::context::{Context, worst_chunk};
 use crate::saved::fate::Outlook;
+use crate::saved::record::Record;
 
 /// The rung to show, and why.
 #[derive(Debug)]
@@ -24,13 +25,21 @@ pub(in crate::saved) struct Choice {
 /// Of an open ladder's rungs from its least up, the cheapest acceptable one that makes the next block.
 /// Failing that, the dearest acceptable one, even below that. Failing that too, the one that would
 /// be tried first: the builders' pools may take what this one does not.
-pub(in crate::saved) fn choose(outlook: &Outlook, climb: &Climb, cx: &mut Context<'_>) -> Choice {
+pub(in crate::saved) fn choose(
+    record: &Record,
+    outlook: &Outlook,
+    climb: &Climb,
+    cx: &mut Context<'_>,
+) -> Choice {
     let open = (0..outlook.rungs.len()).filter(|rung| outlook.rungs[*rung].is_open());
     let (below, above): (Vec<usize>, Vec<usize>) = open.partition(|rung| *rung < climb.least());
     let txs = |rung: usize| &outlook.rungs[rung].unconfirmed;
     let (mut blockers, mut acceptable) = (Blockers::default(), None);
     for &rung in &above {
-        let Some(feerate) = feerate_if_accepted(txs(rung), &mut blockers, cx) else { continue };
+        let Some(feerate) = feerate_if_accepted(txs(rung), record.is_verified, &mut blockers, cx)
+        else {
+            continue;
+        };
         let is_steady = cx.is_builder && climb.is_steady_on(rung, cx.clock.now);
         if is_steady || makes_next_block(txs(rung), feerate, cx) {
             // A top rung has nowhere to climb, but one that is not pooled is acceptable only at this price.
@@ -40,8 +49,9 @@ pub(in crate::saved) fn choose(outlook: &Outlook, climb: &Climb, cx: &mut Contex
         }
         acceptable = Some((rung, feerate));
     }
-    let mut try_rung =
-        |rung: &usize| Some((*rung, feerate_if_accepted(txs(*rung), &mut blockers, cx)?));
+    let mut try_rung = |rung: &usize| {
+        Some((*rung, feerate_if_accepted(txs(*rung), record.is_verified, &mut blockers, cx)?))
+    };
     let acceptable = acceptable.or_else(|| below.iter().rev().find_map(&mut try_rung));
     let first_tried = above.first().or(below.last()).copied();
     let rung = acceptable.map(|it| it.0).or(first_tried).expect("some rung is open");
@@ -77,12 +87,13 @@ fn makes_next_block(txs: &[Tx], feerate: FeeRate, cx: &mut Context<'_>) -> bool 
 /// The worst chunk that a rung would have, if this pool or the builders would take it.
 fn feerate_if_accepted(
     txs: &[Tx],
+    is_verified: bool,
     blockers: &mut Blockers,
     cx: &mut Context<'_>,
 ) -> Option<FeeRate> {
     let mut feerates = Vec::new();
     for part in connected_parts(txs) {
-        match cx.dry_run(&part, false) {
+        match cx.dry_run(&part, is_verified, false) {
             Ok(verdict) => feerates.extend(worst_chunk(&verdict.accepted)),
             Err(refusal) => {
                 blockers.add_refusal(&part, &refusal, cx.pool);

@@ -1,6 +1,8 @@
 //! Checks that each child of a new ladder can replace those before it.
 
-use ferro_chain::{ChainView, Tx};
+use std::collections::BTreeSet;
+
+use ferro_chain::{ChainView, OutPoint, Tx};
 use ferro_linearize::{FeeRate, compare_diagrams};
 use ferro_pool::{Limits, Refusal};
 use ferro_relay::courier::Priority;
@@ -64,13 +66,31 @@ pub(in crate::saved) fn vet(
     Ok(steps.iter().map(|step| Priority::from(step.child + step.ancestors)).collect())
 }
 
+/// What can be checked of a ladder once a rung has confirmed, and the values of its coins are gone.
+pub(in crate::saved) fn vet_confirmed(record: &Record) -> Result<(), BadLadder> {
+    for (later, rung) in record.rungs().iter().enumerate() {
+        for (earlier, lower) in record.rungs()[..later].iter().enumerate() {
+            check_double_spends(&rung.child, &lower.child)
+                .map_err(|why| BadLadder::NoReplacement { earlier, later, why })?;
+        }
+    }
+    Ok(())
+}
+
+/// Version 3 siblings evict each other only until their parent confirms. Then both could.
+fn check_double_spends(tx: &Tx, lower: &Tx) -> Result<(), &'static str> {
+    if tx.txid() == lower.txid() {
+        return Err("they are the same transaction");
+    }
+    let coins: BTreeSet<OutPoint> = lower.outpoints().collect();
+    let shares_a_coin = tx.outpoints().any(|coin| coins.contains(&coin));
+    if shares_a_coin { Ok(()) } else { Err("they spend no coin in common") }
+}
+
 impl Step<'_> {
     /// Applies rule 5 as a pool would that holds `lower` and nothing else.
     fn check_replaces(&self, lower: &Self, limits: &Limits) -> Result<(), &'static str> {
-        // Version 3 siblings evict each other only until their parent confirms. Then both could.
-        if !self.tx.outpoints().any(|ours| lower.tx.outpoints().any(|theirs| ours == theirs)) {
-            return Err("they spend no coin in common");
-        }
+        check_double_spends(self.tx, lower.tx)?;
         let relay_sat = i64::from(self.tx.size()) * i64::from(limits.incremental_sat_per_byte);
         if self.child.fee - lower.child.fee < relay_sat {
             return Err("it does not add enough fee to pay for its own bytes");

@@ -5,7 +5,8 @@ use ferro_relay::NodeId;
 
 use super::ladders::{rung, with_ladder};
 use super::*;
-use crate::saved::PackageState::Pooled;
+use crate::saved::PackageState::{Confirmed, Pooled};
+use crate::saved::record::Terms;
 
 fn ladder() -> Rig {
     with_ladder(Limits::default(), 50)
@@ -136,4 +137,55 @@ fn a_package_that_beats_the_going_price_is_quoted_nothing_while_it_waits() {
 
     rig.going_price = Some(FeeRate::new(20, 1));
     assert_eq!(refusal(&mut rig).shortfall_sat, Some(20 * u64::from(tx.vsize()) - 1_000));
+}
+
+#[test]
+fn a_wallets_repeat_mends_the_witnesses_of_an_imported_ladder() {
+    let parent = rescue(0, 1).0;
+    let forged = |fee_sat| {
+        spend(&[Utxo::anchor_of(&parent), coin(1)], fee_sat).version(3).bad_signature().build()
+    };
+    for (index, fee_sat) in [(1, 8_000), (0, 2_000)] {
+        let mut import = crate::Import::decode(&ladder().exports()[0]).unwrap();
+        let Terms::Ladder { rungs, .. } = &mut import.body.record.terms else { unreachable!() };
+        rungs[index].child = forged(fee_sat);
+        let mut rig = Rig::new(Limits::default());
+        rig.call(Request::Import(Box::new(import)));
+        rig.sync();
+
+        submit_again(&mut rig);
+        rig.restart();
+        assert_eq!(rig.rung(), (0, Pooled));
+        // Nor does a repeat put a forgery in the place of what is sound.
+        rig.try_ladder(&[rung(0), forged(8_000), rung(2), rung(3), rung(4)], 50).unwrap();
+        rig.mine(&[]);
+        assert_eq!(rig.rung(), (1, Pooled));
+    }
+}
+
+#[test]
+fn a_ladder_that_has_confirmed_is_taken_by_a_node_that_never_had_it() {
+    for confirmed in [0, 2, 4] {
+        let mut rig = Rig::new(Limits::default());
+        rig.mine(&[&rescue(0, 1).0, &rung(confirmed)]);
+        let stranger = spend(&[coin(7)], 900_000).build();
+        for other in [stranger, rung(confirmed)] {
+            assert!(rig.try_ladder(&[rung(confirmed), other], 50).is_err());
+        }
+        submit_again(&mut rig);
+        assert_eq!(rig.rung(), (confirmed, Confirmed));
+        rig.reorganize(1, &[vec![], vec![]]);
+        assert_eq!(rig.rung(), (confirmed, Pooled));
+    }
+}
+
+#[test]
+fn a_rung_that_nobody_could_verify_is_verified_after_a_reorganization() {
+    let (mut rig, parent) = (Rig::new(Limits::default()), rescue(0, 1).0);
+    let forged = spend(&[Utxo::anchor_of(&parent), coin(1)], 8_000).version(3).bad_signature();
+    rig.mine(&[&parent, &rung(0)]);
+    rig.try_ladder(&[rung(0), forged.build()], 3).unwrap().verdict.unwrap();
+    rig.reorganize(1, &[vec![], vec![]]);
+    rig.settle();
+    assert!(rig.pool.contains(&rung(0).txid()), "the forged top rung is not acceptable");
 }

@@ -9,7 +9,8 @@ use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_linearize::FeeRate;
 use ferro_node::{Call, Import, Listing, Query, Submission};
 
-use world::World;
+use crate::rig::network;
+use world::{BLOCK_VBYTES, World};
 
 const FAR_DEADLINE: u32 = 1_000;
 
@@ -48,6 +49,22 @@ fn a_restarted_ladder_waits_for_the_builders_price() {
     world.rig.start(world.wallet);
     world.run_s(20);
     assert_eq!(world.rung_at(world.wallet), Some(0));
+}
+
+#[test]
+fn one_builders_blocks_do_not_set_the_price_of_a_ladder_without_a_courier() {
+    for (dear_builders, rung) in [([0, 0], 0), ([0, 1], 11)] {
+        let mut world = World::on(network(3, 1, BLOCK_VBYTES, false), 12, 1);
+        world.pass_over_at(2, false);
+        for builder in dear_builders {
+            world.run_s(3);
+            world.pass_over_at(builder, true);
+        }
+        world.run_s(3);
+        world.submit(FAR_DEADLINE);
+        world.run_s(3);
+        assert_eq!(world.rung_at(0), Some(rung));
+    }
 }
 
 #[test]

@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{ChainView, Script, Tx};
-use ferro_node::{BlockCall, Call, LadderSubmission, Listed, Listing, Query};
+use ferro_node::{BlockCall, Call, LadderSubmission, Listed, Listing, Query, Settings};
 
 use crate::rig::{Liar, Rig, network};
 
 /// What each rung pays more than the one below it.
 const RUNG_SAT: u64 = 2_000;
-const BLOCK_VBYTES: u64 = 100_000;
+pub const BLOCK_VBYTES: u64 = 100_000;
 
 pub struct World {
     pub rig: Rig,
@@ -24,7 +24,13 @@ pub struct World {
 
 impl World {
     pub fn new(builders: usize, rungs: usize, seed: u64) -> Self {
-        let mut rig = Rig::new(network(builders, 1, BLOCK_VBYTES, true), seed);
+        Self::on(network(builders, 1, BLOCK_VBYTES, true), rungs, seed)
+    }
+
+    /// The last of `hosts` is the relay.
+    pub fn on(hosts: Vec<Settings>, rungs: usize, seed: u64) -> Self {
+        let builders = hosts.len() - 1;
+        let mut rig = Rig::new(hosts, seed);
         rig.liar = Some(Liar::new(builders - 1));
         let parent = TxBuilder::new([Utxo::genesis(0)]).version(3).anchor().build();
         let child = TxBuilder::new([Utxo::anchor_of(&parent), Utxo::genesis(1)]).version(3);
@@ -62,11 +68,15 @@ impl World {
     /// The first builder makes a block without the ladder. One that `is_dear` is full, at a feerate
     /// above every rung's.
     pub fn pass_over(&mut self, is_dear: bool) {
+        self.pass_over_at(0, is_dear);
+    }
+
+    pub fn pass_over_at(&mut self, builder: usize, is_dear: bool) {
         let filler = TxBuilder::new([Utxo::genesis(self.next_coin)]).fee_sat(99_000_000);
         let txs = Vec::from_iter(is_dear.then(|| filler.pad(97_000).build()));
         self.next_coin += 1;
         let call = BlockCall::Generate { payout: Script::faucet(), txs: Some(txs), submit: true };
-        self.rig.call(0, Call::Block(call));
+        self.rig.call(builder, Call::Block(call));
         self.run_ms(0);
     }
 
