@@ -7,6 +7,7 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
+use ferro_relay::peers::{MAX_CONTACTS, MAX_OUTBOUND};
 use rustix::process::{Pid, setpriority_process};
 
 use super::directory::{BOOTSTRAP_NODES, Lock};
@@ -60,8 +61,9 @@ impl LocalNetwork {
         network.spawn(first..names.len())?;
         network.wait(0..names.len(), |node| {
             let fellow_builders = if node.builder { (options.builders - 1).min(64) } else { 0 };
-            (options.outbound.min(ferro_relay::peers::MAX_OUTBOUND) + fellow_builders)
-                .min(options.nodes - 1)
+            // So many builders crowd the relays out of the contacts that they hear, and fill their slots slowly.
+            let outbound = if fellow_builders >= MAX_CONTACTS { 0 } else { options.outbound };
+            (outbound.min(MAX_OUTBOUND) + fellow_builders).min(options.nodes - 1)
         })?;
         network.directory.write_listing(&network.nodes)?;
         Ok(network)
