@@ -4,7 +4,7 @@
 - **Rank:** 1
 - **Kind:** lost data
 - **Cases:** `copy_of_saved_taken_under_load_can_be_restored`
-- **Tests:** `a_flipped_bit_or_a_blank_sector_costs_only_the_records_that_it_is_in`, `a_salvage_names_what_is_lost_and_leaves_a_sound_store_alone`, `a_copy_that_was_taken_while_the_store_was_written_is_salvaged`, `a_salvage_looks_for_no_record_inside_one_whose_length_is_right`, `a_missing_file_costs_only_its_own_records`, `a_salvage_that_is_cut_short_can_be_done_again`, `a_node_that_meets_a_damaged_record_says_so_and_the_others_are_salvaged`
+- **Tests:** `a_flipped_bit_or_a_blank_sector_costs_only_the_records_that_it_is_in`, `a_salvage_names_what_is_lost_and_leaves_a_sound_store_alone`, `a_copy_that_was_taken_while_the_store_was_written_is_salvaged`, `a_salvage_looks_for_no_record_inside_one_whose_length_is_right`, `a_note_that_a_salvage_brings_back_does_not_end_a_later_package`, `a_missing_file_costs_only_its_own_records`, `a_salvage_that_is_cut_short_can_be_done_again`, `a_node_that_meets_a_damaged_record_says_so_and_the_others_are_salvaged`
 
 ## How it showed
 
@@ -17,6 +17,8 @@ A start could only accept all of the log or none of it, and there was no other w
 ## Fix
 
 `ferro node --salvage`, which the refusal now names, goes through every file, past bad sectors, headers and gaps. It takes each whole entry, and from a damaged one each record that passes its own checksum. It writes them to a new log, sets the old files aside, and lists what was wrong. It can be cut short and run again. It searches inside a record only if a length is damaged, since [a stranger can forge one there](salvage-believes-a-forged-record.md).
+
+At first a salvage could end an intact package, or leave a store that no start accepted. A start gave out the keys of deleted records again, so where a deletion was lost, an old note applied to a new record. Keys now go on from the log's position, which never falls.
 
 A start does not do this by itself, since the node would then deny packages that it had acknowledged, and nobody would know to restore them. A copy taken under load is byte for byte a store that has lost its last writes, so it needs the command too.
 

@@ -96,6 +96,10 @@ impl SavedReader for Records {
         self.0.scan(0, visit_all).map_err(storage_error)
     }
 
+    fn position(&self) -> u64 {
+        self.0.position()
+    }
+
     fn is_damaged(&self) -> bool {
         self.0.is_damaged()
     }

@@ -36,7 +36,7 @@ impl Census {
         bytes.and_then(|bytes| Self::decode(&bytes).ok()).unwrap_or_default()
     }
 
-    /// Serials begin again once every record has gone, so the census must go with the last of them.
+    /// The census goes with the last record.
     pub(super) fn delete_if_void(records: &mut Records) {
         if records.catalog.is_empty() && records.store.get(CENSUS_KEY).is_ok_and(|it| it.is_some())
         {

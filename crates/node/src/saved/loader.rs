@@ -80,7 +80,8 @@ pub(super) fn load(
     })?;
     loader.finish_last();
     loader.finish_background_writes(chain);
-    result.map(|()| next_serial)
+    // A deleted record's serial is not used again: a salvage can bring back its note, or what it ended.
+    result.map(|()| next_serial.max(Serial(reader.position())))
 }
 
 impl Loader<'_> {

@@ -13,6 +13,8 @@ pub struct Index {
     /// Oldest first.
     pub segments: Vec<Segment>,
     live_bytes: u64,
+    /// The position after the last entry.
+    pub end: u64,
 }
 
 /// A record that can be read without holding the index, even once its segment is removed.
@@ -27,6 +29,7 @@ impl Index {
     /// Makes the changes of the entry at `position`.
     pub fn apply(&mut self, position: u64, entry: &[u8]) {
         entry::changes(entry).for_each(|change| self.apply_one(position, change));
+        self.end = position + entry.len() as u64;
     }
 
     /// Makes one change, whose offset counts from `position`.

@@ -58,6 +58,11 @@ impl SavedReader {
         Ok(records)
     }
 
+    /// How many bytes the store has ever written. Neither cleaning nor a restart lowers it.
+    pub fn position(&self) -> u64 {
+        self.index().end
+    }
+
     /// Whether a record has been found damaged, or cannot be read. The next start would refuse the
     /// store, so every write fails meanwhile. The other records can still be read.
     pub fn is_damaged(&self) -> bool {

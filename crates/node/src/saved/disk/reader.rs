@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Debug;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard};
 
 use crate::StorageError;
@@ -17,6 +18,9 @@ pub trait SavedReader: Debug + Send + Sync {
     /// Shows `visit` every key and value, in the order of the keys.
     fn scan(&self, visit: &mut dyn FnMut(u64, &[u8])) -> Result<(), StorageError>;
 
+    /// A number that every change has raised, in this run or an earlier one.
+    fn position(&self) -> u64;
+
     /// Whether a record has been found damaged, so that nothing more can be saved.
     fn is_damaged(&self) -> bool {
         false
@@ -25,13 +29,17 @@ pub trait SavedReader: Debug + Send + Sync {
 
 /// Saved records in memory, for tests and the simulator.
 #[derive(Debug, Default)]
-pub struct MemorySaved(Mutex<BTreeMap<u64, Vec<u8>>>);
+pub struct MemorySaved {
+    records: Mutex<BTreeMap<u64, Vec<u8>>>,
+    changes: AtomicU64,
+}
 
 impl MemorySaved {
     /// Makes the changes of a [`Write`](crate::Write).
     pub fn apply(&self, changes: impl IntoIterator<Item = (u64, Option<Vec<u8>>)>) {
         let mut records = self.lock();
         for (key, value) in changes {
+            self.changes.fetch_add(1, Ordering::Relaxed);
             match value {
                 Some(bytes) => records.insert(key, bytes),
                 None => records.remove(&key),
@@ -45,13 +53,13 @@ impl MemorySaved {
     }
 
     fn lock(&self) -> MutexGuard<'_, BTreeMap<u64, Vec<u8>>> {
-        self.0.lock().expect("nothing panics while it holds the lock")
+        self.records.lock().expect("nothing panics while it holds the lock")
     }
 }
 
 impl FromIterator<(u64, Vec<u8>)> for MemorySaved {
     fn from_iter<T: IntoIterator<Item = (u64, Vec<u8>)>>(records: T) -> Self {
-        Self(Mutex::new(records.into_iter().collect()))
+        Self { records: Mutex::new(records.into_iter().collect()), ..Self::default() }
     }
 }
 
@@ -63,5 +71,9 @@ impl SavedReader for MemorySaved {
     fn scan(&self, visit: &mut dyn FnMut(u64, &[u8])) -> Result<(), StorageError> {
         self.lock().iter().for_each(|(key, bytes)| visit(*key, bytes));
         Ok(())
+    }
+
+    fn position(&self) -> u64 {
+        self.changes.load(Ordering::Relaxed)
     }
 }

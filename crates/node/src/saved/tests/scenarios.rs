@@ -493,3 +493,24 @@ fn after_a_start_an_open_record_does_not_wait_behind_settled_ones_that_pay_more(
     (0..25).for_each(|_| rig.mine(&[]));
     assert!(rig.is_disk_empty());
 }
+
+#[test]
+fn a_note_that_a_salvage_brings_back_does_not_end_a_later_package() {
+    let mut rig = Rig::new(Limits::default());
+    let [old, new] = [0, 1].map(|at| spend(&[coin(at)], 1_000).build());
+    rig.submit(&[&old]).unwrap();
+    rig.answer(Request::Abandon(old.txid()), None);
+    let notes = rig.disk.records().into_iter().filter(|(key, _)| key % 2 == 1);
+    let notes = Vec::from_iter(notes.map(|(key, bytes)| (key, Some(bytes))));
+    rig.mine(&[&old]);
+    (0..150).for_each(|_| rig.mine(&[]));
+    assert!(rig.is_disk_empty() && !notes.is_empty());
+
+    rig.restart();
+    rig.submit(&[&new]).unwrap();
+    // Their deletions were in a damaged write.
+    rig.disk.apply(notes);
+    rig.restart();
+    rig.settle();
+    assert!(rig.pool.contains(&new.txid()));
+}

@@ -103,6 +103,7 @@ fn writes_finish_in_order_and_outlast_the_store() {
     assert!(finished.iter().eq((1..=500).map(|key| (key, Ok(())))));
     let reader = SavedStore::open(dir.path()).unwrap().reader();
     assert_eq!(reader.records().unwrap(), [(500, vec![244; 20_000])]);
+    assert!(reader.position() > 500 * 20_000);
 }
 
 #[test]
