@@ -60,6 +60,7 @@ impl History {
         let Some(backup) = self.backups.choose(&mut self.rng) else { return };
         let import = Import::decode(&backup.bytes).expect("the node listed it");
         let mut record = backup.record.as_imported();
+        self.records.disk.import(&record.sight);
         if let Some(climb) = &mut record.climb {
             climb.allowed = climb.allowed.saturating_add(self.blocks_connected - backup.blocks);
         }
@@ -94,7 +95,7 @@ impl History {
             record.stamp = self.rig.clock().unix_ms * 1_000 + skew_us - SKEW_US;
             call = Call::Stamped(Stamp(record.stamp).into(), Box::new(call));
         } else {
-            record.disks.insert(self.records.wipes);
+            record.sight = self.records.sight_of_call();
         }
         self.send(call, Request { record, payment });
     }

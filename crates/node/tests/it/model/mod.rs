@@ -21,6 +21,7 @@ mod record;
 mod records;
 mod search;
 mod setup;
+mod sight;
 mod supersession;
 
 use rand::SeedableRng;

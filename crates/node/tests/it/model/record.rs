@@ -8,6 +8,7 @@ use ferro_pool::Pool;
 
 use super::catalog::Catalog;
 use super::ledger::Ledger;
+use super::sight::Sight;
 
 /// How long a confirmed `sendrawtransaction` is kept.
 const PAYMENT_BLOCKS: u32 = 24;
@@ -17,9 +18,7 @@ pub struct Record {
     pub name: Name,
     /// Later submissions have higher stamps.
     pub stamp: u64,
-    /// How often the disk had been emptied before each call that saved it. A call without a stamp need
-    /// not have seen one from another disk.
-    pub disks: BTreeSet<u32>,
+    pub sight: Sight,
     pub presence: Presence,
     /// A plain package has one.
     pub rungs: Vec<Rung>,
@@ -165,7 +164,7 @@ impl Record {
             rungs: self.rungs.clone(),
             on_disk: self.on_disk.clone(),
             stamp: self.stamp,
-            disks: self.disks.clone(),
+            sight: self.sight.clone(),
             presence: self.presence,
             is_payment: self.is_payment,
             is_abandonment: self.is_abandonment,
@@ -173,11 +172,6 @@ impl Record {
             climb,
             ..Self::default()
         }
-    }
-
-    /// Whether the later of the two must have seen the other, when they meet by an import.
-    pub fn is_of_same_disk(&self, other: &Self) -> bool {
-        self.disks.union(&other.disks).count() <= 1
     }
 
     pub fn is_gone(&self) -> bool {

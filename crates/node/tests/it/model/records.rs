@@ -5,6 +5,7 @@ use ferro_chain::Tx;
 use super::catalog::Catalog;
 use super::ledger::{Ledger, Move};
 use super::record::{Cause, Fate, Noticed, Presence, Record};
+use super::sight::{Disk, Sight};
 use super::supersession;
 
 #[derive(Default)]
@@ -15,8 +16,7 @@ pub struct Records {
     pub abandonments: Vec<Record>,
     /// Whether the node deletes old blocks.
     pub is_pruned: bool,
-    /// How often the disk has been emptied.
-    pub wipes: u32,
+    pub disk: Disk,
 }
 
 impl Records {
@@ -33,6 +33,13 @@ impl Records {
         self.all.iter().chain(&self.abandonments).map(|record| record.stamp).max().unwrap_or(0)
     }
 
+    /// That of a call without a stamp that is made now.
+    pub fn sight_of_call(&mut self) -> Sight {
+        let all = self.all.iter().chain(&self.abandonments);
+        let held = all.filter(|it| it.is_certain() && !it.is_vague && !it.was_buried);
+        self.disk.call(held.map(|it| &it.sight))
+    }
+
     /// Adds a submission or an import, whose outcome is its `presence`.
     pub fn add(&mut self, mut new: Record, catalog: &Catalog) {
         let at = self.all.iter().position(|old| old.name == new.name);
@@ -40,14 +47,10 @@ impl Records {
             return self.all.extend(at.is_none().then_some(new));
         }
         for abandonment in &self.abandonments {
+            let has_seen = abandonment.sight.has_seen(&new.sight);
             // Blocks since the last check may have ended it before this call came.
-            match abandonment.was_buried && abandonment.is_certain() {
-                true => new.meet_abandonment(
-                    &Record { presence: Presence::Unknown, ..abandonment.clone() },
-                    true,
-                ),
-                false => new.meet_abandonment(abandonment, new.is_of_same_disk(abandonment)),
-            }
+            let may_be_gone = abandonment.was_buried && abandonment.is_certain();
+            new.meet_abandonment(abandonment, has_seen.filter(|it| !(*it && may_be_gone)));
         }
         let (at, mut arrived) = (at.unwrap_or(self.all.len()), new.clone());
         match self.all.get_mut(at) {
@@ -79,19 +82,23 @@ impl Records {
     fn supersede(&mut self, mut new: Record, at: usize, catalog: &Catalog) {
         let others = (0..self.all.len()).filter(|other| *other != at);
         for other in others.clone() {
-            if let Some(outcome) = outcome(&self.all[other], &new, catalog, self.is_pruned) {
+            let has_seen = self.all[other].sight.has_seen(&new.sight);
+            if let Some(outcome) =
+                outcome(&self.all[other], &new, has_seen, catalog, self.is_pruned)
+            {
                 // Blocks since the last check may have ended the later one before this call came.
-                let may_be_gone = self.all[other].was_buried;
-                let outcome =
-                    unless(may_be_gone || !new.is_of_same_disk(&self.all[other]), outcome);
+                let may_be_gone = self.all[other].was_buried && outcome != Presence::InDoubt;
+                let outcome = if may_be_gone { Presence::Unknown } else { outcome };
                 self.all[at].end(outcome);
                 new.end(outcome);
             }
         }
         for other in others {
-            if let Some(outcome) = outcome(&new, &self.all[other], catalog, self.is_pruned) {
-                let may_be_unseen = new.is_import && !new.is_of_same_disk(&self.all[other]);
-                self.all[other].end(unless(may_be_unseen, outcome));
+            let has_seen = new.sees(&self.all[other]);
+            if let Some(outcome) =
+                outcome(&new, &self.all[other], has_seen, catalog, self.is_pruned)
+            {
+                self.all[other].end(outcome);
             }
         }
     }
@@ -99,10 +106,8 @@ impl Records {
     /// Adds an abandonment, whose outcome is its `presence`.
     pub fn abandon(&mut self, abandonment: Record) {
         if !abandonment.is_gone() {
-            self.live_mut().for_each(|record| {
-                let has_seen = !abandonment.is_import || abandonment.is_of_same_disk(record);
-                record.meet_abandonment(&abandonment, has_seen)
-            });
+            self.live_mut()
+                .for_each(|record| record.meet_abandonment(&abandonment, abandonment.sees(record)));
             self.abandonments.push(abandonment);
         }
     }
@@ -177,7 +182,7 @@ impl Records {
     pub fn note_wipe(&mut self) {
         self.all.iter_mut().for_each(|record| record.presence = Presence::gone(Cause::Wiped));
         self.abandonments.clear();
-        self.wipes += 1;
+        self.disk.wipe();
     }
 
     /// These transactions are on their way to the pool, and not as the rungs of a ladder.
@@ -186,14 +191,11 @@ impl Records {
     }
 }
 
-fn unless(is_unsure: bool, outcome: Presence) -> Presence {
-    if is_unsure && outcome != Presence::InDoubt { Presence::Unknown } else { outcome }
-}
-
 /// What becomes of `earlier` because of `later`, if anything.
 fn outcome(
     later: &Record,
     earlier: &Record,
+    has_seen: Option<bool>,
     catalog: &Catalog,
     is_pruned: bool,
 ) -> Option<Presence> {
@@ -202,9 +204,10 @@ fn outcome(
         return None;
     }
     match supersession::ends(later, earlier, catalog, is_pruned) {
+        _ if has_seen == Some(false) => None,
         Some(false) => None,
         _ if !later.is_certain() => Some(later.presence),
-        Some(true) if is_order_known => {
+        Some(true) if is_order_known && has_seen == Some(true) => {
             // It stays, idle, if it was there.
             Some(if earlier.is_certain() { Presence::Abandoned } else { earlier.presence })
         }

@@ -49,10 +49,13 @@ impl History {
                 (Presence::Saved, _) if stamp < Some(least_stamp) => {
                     return Err(self.violation("an abandonment is lost", &abandonment, ""));
                 }
-                (_, Some(stamp)) => {
+                (presence, Some(stamp)) => {
+                    let was_sure = presence == Presence::Saved;
                     (abandonment.presence, abandonment.stamp) = (Presence::Saved, stamp);
                     let earlier = kept.iter().filter(|it| it.name == abandonment.name);
-                    abandonment.disks.extend(earlier.flat_map(|it| &it.disks));
+                    earlier.for_each(|it| {
+                        abandonment.sight.merge(&it.sight, it.is_certain() && was_sure)
+                    });
                     kept.retain(|it| {
                         it.name != abandonment.name || it.presence == Presence::InDoubt
                     });
@@ -73,11 +76,13 @@ impl History {
             let record = match entry.kind {
                 RecordKind::Abandonment => {
                     let all = self.records.abandonments.iter();
-                    let disks =
-                        all.filter(|it| it.holds(&export.txids[0])).flat_map(|it| &it.disks);
-                    let (tx, disks) =
-                        (self.catalog.get(&export.txids[0]), disks.copied().collect());
-                    tx.map(|tx| Record { disks, ..Record::abandonment(tx) })
+                    let sights = all.filter(|it| it.holds(&export.txids[0]));
+                    let sight = sights.map(|it| it.sight.clone()).reduce(|mut all, it| {
+                        all.merge(&it, false);
+                        all
+                    });
+                    let tx = self.catalog.get(&export.txids[0]);
+                    tx.zip(sight).map(|(tx, sight)| Record { sight, ..Record::abandonment(tx) })
                 }
                 _ => self.records.live().find(|it| it.name == name(&export)).cloned(),
             };
