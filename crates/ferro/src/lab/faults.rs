@@ -27,7 +27,7 @@ pub struct Args {
     /// Start and break nothing: load and record the network that DIR lists, while others break it
     #[arg(long)]
     watch: bool,
-    /// Test two gateways in front of the last three nodes instead. --rate 0 sends no other traffic
+    /// Test two gateways in front of the last nodes instead. --rate 0 sends no other traffic
     #[arg(long)]
     gateway: bool,
     /// How long the traffic and the faults last. Then blocks are made until all is confirmed
@@ -67,7 +67,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         if gateway {
             let faults = (!watch).then_some((&network, &plan));
             let recording = gateway::run(&program, &dir, faults, traffic, &gateways).await?;
-            return Ok(conclude(recording, judging.untimed));
+            return Ok(conclude(recording, gateways.copies, judging.untimed));
         }
         let recording = match watch {
             true => ferro_faults::watch(&dir, traffic).await?,
@@ -80,10 +80,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 fn conclude(
     gateway::Recording { history, measurements }: gateway::Recording,
+    copies: usize,
     is_untimed: bool,
 ) -> ExitCode {
     measurements.iter().for_each(|measurements| println!("{measurements}\n"));
-    let report = ferro_check::gateway::judge(&history, gateway::COPIES);
+    let report = ferro_check::gateway::judge(&history, copies);
     println!("{}\n{report}", gateway::summary(&history));
     let is_in_time = is_untimed || measurements.is_none_or(|it| it.passed());
     if is_in_time && report.broken().is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }

@@ -8,7 +8,7 @@ use super::unseen::Faults;
 use super::{Channels, Promise, Report};
 
 pub(super) fn judge(history: &[Entry], channels: &Channels, copies: usize, report: &mut Report) {
-    let faults = Faults::of(history);
+    let faults = Faults::of(history, copies);
     for calls in channels.values() {
         for (index, call) in calls.iter().enumerate() {
             let is_nonsense = matches!(call.outcome, Outcome::Nonsense(_));

@@ -1,4 +1,4 @@
-//! Two real gateways in front of three real nodes, for `ferro_check::gateway` to judge.
+//! Two real gateways in front of real nodes, for `ferro_check::gateway` to judge.
 //!
 //! - `wallets` submit, repeat, bump, abandon and read, each on one small `channel` at a time.
 //! - A `proxy` before each node makes the gateways' calls late, and loses them or their replies.
@@ -36,9 +36,6 @@ pub use self::summary::summary;
 use crate::witness::lock;
 use crate::{Error, Plan};
 
-/// The disks that an acknowledgement takes.
-pub const COPIES: usize = 2;
-const NODES: usize = 3;
 /// The channels of each seed have coins of their own, far above those of the traffic.
 const FIRST_COIN: u32 = 1 << 30;
 const COINS_PER_SEED: u32 = 1 << 22;
@@ -55,6 +52,13 @@ pub struct Options {
     /// With --gateway: how many wallets submit, bump, abandon and read at random
     #[arg(long, value_name = "N", default_value_t = 32, requires = "gateway")]
     pub wallets: u64,
+    /// With --gateway: how many nodes the gateways have
+    #[arg(long, value_name = "N", default_value_t = 3, requires = "gateway")]
+    #[arg(value_parser = clap::value_parser!(u8).range(2..))]
+    pub fronted: u8,
+    /// With --gateway: how many disks an acknowledgement takes
+    #[arg(long, value_name = "N", default_value_t = 2, requires = "gateway")]
+    pub copies: usize,
 }
 
 /// What a run leaves.
@@ -66,7 +70,7 @@ pub struct Recording {
     pub measurements: Option<ferro_measure::Report>,
 }
 
-/// Puts gateways in front of the last three nodes of the network in `dir`. If `faults` are given,
+/// Puts gateways in front of the last nodes of the network in `dir`. If `faults` are given,
 /// that network is started here and broken. Otherwise it is running, and others break it.
 pub async fn run(
     program: &Path,
@@ -81,9 +85,9 @@ pub async fn run(
     let start = |(shape, _)| block_in_place(|| LocalNetwork::start(program, dir, shape));
     let network = faults.map(start).transpose()?;
     let (entries, seed) = (NodeEntry::load_all(dir)?, traffic.seed);
-    let first_node = entries.len().saturating_sub(NODES);
+    let first_node = entries.len().saturating_sub(options.fronted.into());
     if entries[first_node].builder {
-        return Err(Error::Plan("the gateways need three relays"));
+        return Err(Error::Plan("the gateways need more relays"));
     }
     let (mut routes, mut proxies) = (entries[first_node..].to_vec(), Vec::new());
     for (route, index) in
@@ -93,7 +97,8 @@ pub async fn run(
         route.rpc = proxy.url.clone();
         proxies.push(proxy);
     }
-    let start = |name| block_in_place(|| Gateway::start(program, &dir.join(name), &routes, COPIES));
+    let start =
+        |name| block_in_place(|| Gateway::start(program, &dir.join(name), &routes, options.copies));
     let [first, mut second] = [start("gateway-0")?, start("gateway-1")?];
     let stage = Arc::new(Stage {
         builder: entries[0].client()?,
