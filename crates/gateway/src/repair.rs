@@ -83,14 +83,15 @@ pub async fn run(nodes: Nodes) {
             let others = all.iter().enumerate().filter(|(at, it)| it.is_up && *at != node.index);
             let can_complete = !standing.is_complete
                 && nodes.are_enough_sources(others.map(|(_, it)| it.is_complete));
+            let has_missed = node.debts(|it| it.has_missed());
             // Nodes end records when a block reaches them, so a difference seen once may be nothing.
-            if !standing.is_current || can_complete || (differs && differed) {
-                let window = window.filter(|_| standing.is_complete);
+            if !standing.is_current || has_missed || can_complete || (differs && differed) {
+                let window = window.filter(|_| standing.is_complete && !has_missed);
                 *repair = Some(tokio::spawn(repair_node(node, window, since, buried.clone())));
             } else if !differs {
                 node.update(|it| (it.missing, it.repair_error) = (0, None));
                 if surveyed.contains(&node.index) && surveyed.len() >= nodes.quorum() {
-                    node.update_debts(|it| it.note_repair(since));
+                    node.update_debts(|it| it.note_repair(since, window));
                 }
             }
         }
@@ -140,7 +141,7 @@ async fn repair_node(node: Node, window: Window, since: Instant, buried: Buried)
         }
     }
     if sources + 1 >= node.nodes.quorum() {
-        node.update_debts(|it| it.note_repair(since));
+        node.update_debts(|it| it.note_repair(since, window));
     }
     node.update(|it| {
         it.repair_error = last_error;

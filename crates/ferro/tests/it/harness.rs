@@ -141,9 +141,13 @@ impl Network {
 
     /// The same for any addresses.
     pub fn gateway_to(&self, nodes: &[NodeEntry], copies: usize) -> Node {
+        self.gateway_with_patience(nodes, copies, 1_000)
+    }
+
+    pub fn gateway_with_patience(&self, nodes: &[NodeEntry], copies: usize, ms: u64) -> Node {
         let listen = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
         let mut settings = format!(
-            "listen = '{listen}'\nauth = 'wallet:secret'\ncopies = {copies}\npatience_ms = 1000\n"
+            "listen = '{listen}'\nauth = 'wallet:secret'\ncopies = {copies}\npatience_ms = {ms}\n"
         );
         for NodeEntry { rpc, auth, .. } in nodes {
             settings += &format!("[[nodes]]\nrpc = '{rpc}'\nauth = '{auth}'\n");

@@ -161,3 +161,17 @@ fn a_copy_for_a_node_whose_pool_refuses_ends_what_only_that_node_had() {
     gateway.accept(&bumped);
     assert_eq!([&old, &bumped].map(|it| knows(&nodes[1], &it[1])), [false, true]);
 }
+
+#[test]
+fn a_bump_is_shown_to_a_slower_node_that_may_alone_have_its_package() {
+    let network = Network::start("--nodes 3 --builders 1");
+    let (nodes, [old, bumped]) = (&network[1..], [5_000, 9_000].map(|fee| rescue(0, 1, fee)));
+    nodes[1].accept(&old);
+    // That holds up the bump a little, and a repair several times as long.
+    let tap = Tap::new(&nodes[1], "package", Duration::from_millis(400));
+    let gateway = network.gateway_with_patience(&[nodes[0].entry.clone(), tap.entry], 1, 10_000);
+    until("both nodes", || (0..2).all(|at| health(&gateway).1["nodes"][at]["up"] == true));
+    gateway.accept(&bumped);
+    until_healthy(&gateway);
+    assert!(nodes.iter().all(|node| !knows(node, &old[1]) && knows(node, &bumped[1])));
+}

@@ -8,6 +8,8 @@ use std::ops::RangeInclusive;
 
 use tokio::time::Instant;
 
+use crate::transfer::Window;
+
 /// What one node is behind with.
 #[derive(Debug, Default)]
 pub struct Debts {
@@ -51,9 +53,13 @@ impl Debts {
         self.missed = Some(first.min(at)..=last.max(at));
     }
 
-    /// It has been given all that was acknowledged before `horizon`.
-    pub fn note_repair(&mut self, horizon: Instant) {
+    /// It has been given all that was acknowledged before `horizon`, but for the stamps in `window`.
+    /// A change that it has missed can have one of those, if it met a record from a fast clock.
+    pub fn note_repair(&mut self, horizon: Instant, window: Window) {
         self.repaired_to = self.repaired_to.max(Some(horizon));
+        if window.is_some() {
+            return;
+        }
         let rest = self.missed.take().map(|it| horizon.max(*it.start())..=*it.end());
         self.missed = rest.filter(|it| !it.is_empty());
     }
@@ -76,9 +82,11 @@ mod tests {
         assert!(!debts.owes_from(at(9)));
 
         [6, 2].into_iter().for_each(|seconds| debts.note_miss(at(seconds)));
-        debts.note_repair(at(4));
+        debts.note_repair(at(7), Some((0, 1)));
+        assert!(debts.owes_from(at(3)), "a repair that left stamps out has paid");
+        debts.note_repair(at(4), None);
         assert!(!debts.owes_from(at(3)) && debts.owes_from(at(7)));
-        debts.note_repair(at(7));
+        debts.note_repair(at(7), None);
         assert!(!debts.owes_from(at(9)));
     }
 }

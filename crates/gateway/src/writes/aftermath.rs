@@ -47,9 +47,30 @@ impl Aftermath {
                 debts.note_unpooled(self.at);
             }
             // A pool that has refused it would not hold it after a repair either.
-            if !answer.is_on_disk() && !answer.is_verdict() {
+            let is_refused = matches!(answer, Answer::Refused(_)) && answer.is_verdict();
+            if !answer.is_on_disk() && !is_refused {
                 debts.note_miss(self.at);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+    use crate::stamps::Seen;
+
+    #[tokio::test]
+    async fn a_node_that_objects_to_a_change_after_its_acknowledgement_has_missed_it() {
+        let node = json!({"rpc": "http://127.0.0.1:1", "auth": "a:b"});
+        let config =
+            json!({"listen": "127.0.0.1:0", "auth": "a:b", "copies": 1, "nodes": [node, node]});
+        let nodes = Nodes::new(&serde_json::from_value(config).unwrap()).unwrap();
+        let tally = Tally { answers: vec![Answer::Copied, Answer::Awaited], needed: 1 };
+        let mut aftermath = Aftermath::begin(&nodes, &[tally]).unwrap();
+        aftermath.note_answers(1, &[Answer::Later(Seen::default())]);
+        assert!(nodes.get(1).debts(|it| it.owes_from(Instant::now())));
     }
 }

@@ -43,6 +43,8 @@ pub struct Round<'a> {
     stamp: Stamp,
     tallies: Vec<Tally>,
     requests: FuturesUnordered<BoxFuture<'static, News>>,
+    /// Whether each node was complete when the round began.
+    are_complete: Vec<bool>,
     /// Each node and change for which a copy has been tried.
     copied: HashSet<(usize, usize)>,
 }
@@ -57,15 +59,16 @@ impl<'a> Round<'a> {
         };
         let tally =
             |call| Tally { answers: vec![Answer::Skipped; nodes.count()], needed: needed(call) };
+        let standings = nodes.standings();
         let mut round = Self {
             nodes,
             calls: calls.into(),
             stamp,
             tallies: calls.iter().map(tally).collect(),
             requests: FuturesUnordered::new(),
+            are_complete: standings.iter().map(|it| it.is_complete).collect(),
             copied: HashSet::new(),
         };
-        let standings = nodes.standings();
         let asks_all = standings.iter().all(|it| !it.is_up)
             || calls.iter().any(|call| call.method == "abandonpackage");
         for node in nodes.all().filter(|node| asks_all || standings[node.index].is_up) {
@@ -110,7 +113,7 @@ impl<'a> Round<'a> {
         self.requests.push(request.map(news).boxed());
     }
 
-    /// Waits until each change is acknowledged or is overruled, or no more is to be hoped.
+    /// Waits until each change is settled or is overruled, or no more is to be hoped.
     async fn wait(&mut self) {
         let (start, mut first_answer) = (Instant::now(), None);
         while self.tallies.iter().all(|tally| !tally.is_overruled()) {
@@ -139,11 +142,20 @@ impl<'a> Round<'a> {
         }
     }
 
-    /// How long the changes that are not yet acknowledged are worth waiting for, if there are any.
+    /// Whether a change is acknowledged, and has met every acknowledged one that it should end. The
+    /// nodes that acknowledge it may all lack such a one, if they are no majority or one has lost its disk.
+    fn is_settled(&self, tally: &Tally) -> bool {
+        let answers = tally.answers.iter().zip(&self.are_complete);
+        let witnesses =
+            answers.filter(|(answer, is_complete)| answer.is_on_disk() && **is_complete);
+        tally.is_acknowledged() && witnesses.count() >= self.nodes.quorum()
+    }
+
+    /// How long the changes that are not yet settled are worth waiting for, if there are any.
     fn patience(&self) -> Option<Duration> {
-        let open = self.tallies.iter().filter(|tally| !tally.is_acknowledged());
-        let times =
-            open.map(|tally| if tally.saver().is_some() { PATIENCES_FOR_COPIES } else { 1 });
+        let open = self.tallies.iter().filter(|tally| !self.is_settled(tally));
+        let lacks_copies = |tally: &Tally| tally.saver().is_some() && !tally.is_acknowledged();
+        let times = open.map(|tally| if lacks_copies(tally) { PATIENCES_FOR_COPIES } else { 1 });
         times.max().map(|times| self.nodes.patience() * times)
     }
 
@@ -151,7 +163,7 @@ impl<'a> Round<'a> {
     /// cannot be enough, with nodes that are behind or were taken to be down.
     fn start_copies(&mut self, change: usize) {
         let tally = &self.tallies[change];
-        let Some((saver, result)) = tally.saver().filter(|_| !tally.is_acknowledged()) else {
+        let Some((saver, result)) = tally.saver().filter(|_| !self.is_settled(tally)) else {
             return;
         };
         let Some(txid) = a_txid_in(result) else { return };
