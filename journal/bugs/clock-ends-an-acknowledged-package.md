@@ -4,7 +4,7 @@
 - **Rank:** 1
 - **Kind:** lost data
 - **Cases:** `an_acknowledged_package_outlives_an_earlier_abandonment`, `an_acknowledged_package_outlives_an_earlier_abandonment_with_a_later_stamp`, `a_restored_record_with_a_stamp_from_the_future_is_copied`, `one_stamp_does_not_stop_all_submissions`, `an_import_with_the_highest_stamp_cannot_be_abandoned`
-- **Tests:** `an_abandonment_with_a_fast_clock_does_not_end_a_package_that_it_never_saw`, `a_call_with_a_slow_clock_ends_what_it_is_shown_and_a_late_one_is_shown_nothing`, `a_record_with_the_highest_stamp_can_be_abandoned_even_if_it_claims_to_be_ours`, `a_stamp_from_the_future_is_copied_and_holds_up_no_other_call`, `a_copy_for_a_node_whose_pool_refuses_ends_what_only_that_node_had`, `whatever_the_clocks_say_nothing_acknowledged_is_lost_and_nothing_ended_comes_back`
+- **Tests:** `an_abandonment_with_a_fast_clock_does_not_end_a_package_that_it_never_saw`, `a_call_with_a_slow_clock_ends_what_it_is_shown_and_a_late_one_is_shown_nothing`, `a_record_with_the_highest_stamp_can_be_abandoned_even_if_it_claims_to_be_ours`, `a_stamp_from_the_future_is_copied_and_holds_up_no_other_call`, `a_copy_for_a_node_whose_pool_refuses_ends_what_only_that_node_had`, `a_bump_is_shown_to_a_slower_node_that_may_alone_have_its_package`, `whatever_the_clocks_say_nothing_acknowledged_is_lost_and_nothing_ended_comes_back`
 
 ## How it showed
 
@@ -20,10 +20,13 @@ An abandonment with a stamp 8 s ahead reached one node. A package that was ackno
 A node answers -40 with what a call has not seen, and the gateway adds that to those calls alone, while their client waits. A copy for a node whose pool refused gets the same check.
 Repeats that have not seen each other are merged into one record, which ends only once all of them have been seen. A repair leaves out only the stamps around the present.
 
+At first a gateway stopped listening once it had its copies. If those are no majority, or one node has lost its disk, they may all lack an acknowledged package, which then
+stayed open beside its bump although another node that was up had it. So it now waits, for `patience_ms`, until enough refilled nodes have the call that one must know every such package.
+
 A reviewer's model showed that three simpler cures still lose packages: refusing stamps from the future, an id that outlives a restart, and letting the node fill in what a late call has seen.
 
 ## Cost
 
 Format 6: nine bytes more in a record, and 17 for each writer once there are several, up to 256. Beyond that the lowest ticks are forgotten, which can only keep a package. Memory has 24 bytes more for each record.
-A call about a package that another writer has touched takes one more round trip. A bump that [cannot have seen](unseen-package-stays-open.md) a package no longer ends it, where right clocks did.
+A call about a package that another writer has touched takes one more round trip. While a node is being refilled, or if `copies` is no majority, an acknowledgement waits for more nodes than `copies`, by at most `patience_ms`. A bump that [cannot have seen](unseen-package-stays-open.md) a package no longer ends it, where right clocks did.
 Callers that send only `Ferro-Stamp`, such as older gateways, still trust their clocks among themselves.

@@ -8,7 +8,7 @@
 
 ## Known issue
 
-An old backup, or a node that was long away, can bring back a package or ladder whose replacement the nodes have since forgotten. They remember the last 64 replacements, fewer of packages over 4 KB and only two at 90 KB, and none of those may supersede it: they all pay less, or are all rungs of that ladder. Abandon a ladder before you replace it, which holds for good.
+An old backup, or a node that was long away, can bring back a package or ladder whose replacement the nodes have since forgotten. They remember the last 64 replacements, fewer of packages over 4 KB and only two at 90 KB, and none of those may supersede it: they all pay less, are all rungs of that ladder, or replace only its parent. Abandon a ladder before you replace it, which holds for good.
 
 ## Cause
 

@@ -4,7 +4,7 @@
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Cases:** `the_last_event_is_not_taken_for_an_echo`, `copying_stops_while_a_node_is_on_an_old_tip`
-- **Tests:** `what_follows_a_nodes_own_news_is_no_echo`, `a_record_that_blocks_have_ended_is_not_told_again_for_a_node_on_an_old_tip`
+- **Tests:** `what_follows_a_nodes_own_news_is_no_echo`, `a_record_that_blocks_have_ended_is_not_told_again_for_a_node_on_an_old_tip`, `a_copy_that_blocks_have_ended_does_not_keep_out_another_that_they_have_not`
 
 ## How it showed
 
@@ -22,6 +22,8 @@ The gateway keeps each package's recent events in order, with each node's place 
 what a node tells after its own news is news too.
 
 An import of a record that blocks have ended now answers `buried` and saves nothing, and repair remembers that for ten minutes.
+At first it did so whatever the source. But two copies of an abandonment can differ in whether they have the transaction, and only one that has can
+see its conflict. The first then kept the second out, and the nodes differed for those ten minutes. So it is remembered for each source.
 
 ## Cost
 

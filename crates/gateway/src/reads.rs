@@ -33,6 +33,8 @@ struct Start {
     tip: Tip,
     /// Otherwise it reads only the chain, which no saved package changes.
     reads_pool: bool,
+    /// Whether it lists saved records. A node whose pool refused a package lacks that until a repair.
+    reads_records: bool,
 }
 
 impl Reader {
@@ -49,7 +51,7 @@ impl Reader {
 
     /// All the answers come from one node, so they are in order as they would be there.
     pub async fn read(&self, calls: &[Call]) -> Vec<Outcome> {
-        let start = self.start(!calls.iter().all(|call| reads_only_the_chain(&call.method)));
+        let start = self.start(calls);
         let mut unasked = self.best_first(start).into_iter();
         let mut asked = FuturesUnordered::new();
         // A pool may lack what another has, so "not found" is believed of a quorum, or of the last.
@@ -86,7 +88,7 @@ impl Reader {
     /// Gives a call that makes a block to one node after another, until one is a builder. A builder
     /// on another tip would only make a fork.
     pub async fn build(&self, call: &Call) -> Outcome {
-        let (mut outcome, start) = (Err(no_node()), self.start(true));
+        let (mut outcome, start) = (Err(no_node()), self.start(std::slice::from_ref(call)));
         for node in self.best_first(start) {
             if !until_fit(&node, start).await {
                 continue;
@@ -107,8 +109,14 @@ impl Reader {
         outcome
     }
 
-    fn start(&self, reads_pool: bool) -> Start {
-        Start { at: Instant::now(), tip: self.nodes.view(|it| it.tip), reads_pool }
+    fn start(&self, calls: &[Call]) -> Start {
+        let methods = || calls.iter().map(|call| call.method.as_str());
+        Start {
+            at: Instant::now(),
+            tip: self.nodes.view(|it| it.tip),
+            reads_pool: !methods().all(reads_only_the_chain),
+            reads_records: methods().any(|it| ["listpackages", "getpackagedigests"].contains(&it)),
+        }
     }
 
     fn show(&self, reading: Reading) -> Vec<Outcome> {
@@ -165,6 +173,9 @@ async fn until_fit(node: &Node, start: Start) -> bool {
     let is_fit = async {
         if start.reads_pool {
             node.until_paid(start.at).await;
+        }
+        if let Some(at) = node.debts(|it| it.last_unpooled).filter(|_| start.reads_records) {
+            node.until_compared(at.min(start.at)).await;
         }
         let is_decided = |view: &View| start.admits(view, node.index) || !view.is_served();
         node.nodes.until_view(is_decided).await.is_served()

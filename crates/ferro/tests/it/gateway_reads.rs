@@ -14,7 +14,7 @@ use crate::watching::Events;
 /// Longer than a read is left to one node.
 const FAR: Duration = Duration::from_millis(500);
 
-fn cut_off(node: &Node) {
+pub fn cut_off(node: &Node) {
     node.call("setnetworkactive", json!([false]));
 }
 

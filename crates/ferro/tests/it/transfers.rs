@@ -12,6 +12,7 @@ use ferro_rpc::unix_us;
 use serde_json::json;
 
 use crate::gateway::{health, knows, until_healthy};
+use crate::gateway_reads::cut_off;
 use crate::harness::*;
 use crate::tap::Tap;
 
@@ -174,4 +175,39 @@ fn a_bump_is_shown_to_a_slower_node_that_may_alone_have_its_package() {
     gateway.accept(&bumped);
     until_healthy(&gateway);
     assert!(nodes.iter().all(|node| !knows(node, &old[1]) && knows(node, &bumped[1])));
+}
+
+#[test]
+fn a_copy_that_blocks_have_ended_does_not_keep_out_another_that_they_have_not() {
+    let network = Network::start("--nodes 3 --builders 1");
+    let (abandoned, stamp) = (payment(0, 500), unix_us() + 1_000_000);
+    // Only a node that has the transaction can see its conflict.
+    network[1].accept([&abandoned]);
+    for node in &network[1..] {
+        save_stamped(node, stamp, "abandonpackage", json!([id(&abandoned)]));
+    }
+    network[0].mine_only([&payment(0, 900)]);
+    until("the conflict", || network[1].tip() == network[0].tip());
+    cut_off(&network[1]);
+    network[0].mine(150);
+    until("the burial", || network[2].tip() == network[0].tip());
+    let _gateway = network.gateway(0.., 2);
+    until("the copy", || count(&network[0]) == 1);
+}
+
+#[test]
+fn a_listing_has_an_acknowledged_package_that_the_quickest_nodes_pool_refused() {
+    let network = Network::start("--nodes 3 --builders 1");
+    let package = rescue(0, 1, 5_000);
+    cut_off(&network[2]);
+    // The rival stays in that pool, and a repair puts it in no other.
+    let rival = rescue(0, 2, 50_000);
+    network[2].accept(&rival);
+    network[2].call("abandonpackage", json!([id(&rival[1])]));
+    let taps = [0, 1].map(|at| Tap::new(&network[at], "\"txid\"", Duration::from_secs(2)).entry);
+    let gateway = network.gateway_to(&[&taps[..], &[network[2].entry.clone()]].concat(), 2);
+    until_healthy(&gateway);
+    gateway.accept(&package);
+    let page = gateway.call("listpackages", json!([{"txid": id(&package[1])}]));
+    assert_eq!(page["total"], 1);
 }
