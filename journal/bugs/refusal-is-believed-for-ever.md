@@ -4,7 +4,7 @@
 - **Rank:** 1
 - **Kind:** broken promise, wrong answer
 - **Cases:** `refusal_by_a_builder_that_was_behind_is_never_withdrawn`, `package_refused_as_non_final_is_not_offered_again`, `package_whose_parent_comes_in_a_block_is_not_offered_again`, `package_is_not_offered_again_when_its_cluster_has_room`, `a_builder_that_was_a_block_behind_is_shown_as_refusing_what_it_holds`, `refusal_is_withdrawn_when_a_reorganization_undoes_its_cause`, `refusal_is_withdrawn_when_a_child_pays_for_the_package`
-- **Tests:** `a_package_that_a_builder_refused_while_it_was_behind_is_offered_again`, `a_package_is_offered_again_when_its_cluster_has_room`, `a_silent_loss_is_mended_whatever_the_builders_revision`
+- **Tests:** `a_package_that_a_builder_refused_while_it_was_behind_is_offered_again`, `a_package_is_offered_again_when_its_cluster_has_room`, `a_silent_loss_is_mended_whatever_the_builders_revision`, `confirmed_parcels_that_are_kept_for_a_dead_builder_take_no_turns_at_the_others`
 
 ## How it showed
 
@@ -18,6 +18,8 @@ The sender waited for a notice, and the builder watched only the conflicts and m
 
 The courier goes round. Every three seconds it asks each builder about its best 1,024 parcels, and about 1,024 others in turn, whatever they last said, and offers again what is lacking.
 A question takes about ten bytes for each transaction, and is answered from the pool by one bit. The scan after each block, and the pings of a courier with parcels, are gone.
+
+At first the confirmed parcels that are kept for a dead builder took turns at every builder. They pay best, so behind 10,000 of them an open package was checked twice a minute. A round now passes over them.
 
 We did not widen the watches. A verdict depends on too much, and mending it case by case had not held before.
 

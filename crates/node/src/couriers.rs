@@ -70,7 +70,8 @@ impl Node {
                 self.drive_blocks(Blocks::advance);
             }
             (Direction::Outbound, CourierMessage::Summary(summary)) => {
-                return self.monitor.handle_summary(link, summary.clone(), self.clock.now);
+                let (outbox, now) = (&mut self.outbox, self.clock.now);
+                return self.monitor.handle_summary(link, summary.clone(), outbox, now);
             }
             (Direction::Outbound, CourierMessage::Arrivals(_)) => {
                 return self.monitor.handle_end(link, self.clock.now);

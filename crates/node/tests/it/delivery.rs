@@ -344,3 +344,35 @@ fn a_rescue_is_in_one_of_three_blocks_that_follow_a_heal_at_once() {
     assert!(is_confirmed || builder.pool().contains(&tx.txid()), "it takes over two seconds");
     assert!(is_confirmed, "known bug blocks-outrun-a-rescue");
 }
+
+/// A stranger stands in for the gossip that reaches only some builders.
+fn payment_that_reaches(builders: usize, reached: &[usize]) -> (Rig, Tx) {
+    let mut rig = Rig::new(network(builders, 1, 1_000_000, true), 1);
+    let tx = payment(0, 5_000);
+    run_ms(&mut rig, 20_000);
+    rig.carries_gossip = false;
+    send_raw(&mut rig, builders, &tx);
+    reached.iter().for_each(|it| hand(&mut rig, *it..it + 1, &[&tx]));
+    (rig, tx)
+}
+
+#[test]
+fn a_payment_that_gossip_brings_to_two_builders_of_three_reaches_the_third() {
+    let (mut rig, tx) = payment_that_reaches(BUILDERS, &[0, 1]);
+    assert_arrives(&mut rig, (BUILDERS, &tx), |_| {});
+}
+
+/// The node listens to three builders, so it does not hear of one of the four.
+#[test]
+#[should_panic(expected = "known bug payment-misses-an-unheard-builder")]
+fn a_payment_that_gossip_brings_to_three_builders_of_four_reaches_the_fourth() {
+    let has_arrived = |cut_off: &usize| {
+        let reached = Vec::from_iter((0..4).filter(|it| it != cut_off));
+        let (mut rig, tx) = payment_that_reaches(4, &reached);
+        run_ms(&mut rig, 10_000);
+        rig.node(*cut_off).pool().contains(&tx.txid())
+    };
+    let mended = (0..4).filter(has_arrived).count();
+    assert!(mended >= 3, "a builder that it listens to is left out");
+    assert!(mended == 4, "known bug payment-misses-an-unheard-builder");
+}

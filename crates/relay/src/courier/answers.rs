@@ -49,6 +49,11 @@ impl Answers {
         said > 0 && u64::from(second(now)) <= u64::from(said.max(vouched)) + LIFE.as_secs()
     }
 
+    /// Whether a parcel has confirmed on our chain, and has had the one answer that it is kept for.
+    pub(super) fn is_done(&self, id: ParcelId, parcel: &Parcel) -> bool {
+        parcel.is_confirmed && (self.was_held(parcel) || self.last_refusal(id).is_some())
+    }
+
     /// The builder's last refusal, however old.
     pub(super) fn last_refusal(&self, id: ParcelId) -> Option<&Refusal> {
         self.refusals.get(&id).map(|(refusal, _)| &**refusal)

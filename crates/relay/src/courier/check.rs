@@ -31,8 +31,8 @@ pub(super) struct Name {
 pub struct Checked {
     /// Bit `n` says that the parcel of question `n` is held.
     pub held: u16,
-    /// How often the builder may have lost a parcel without a notice. While this stays the same, its
-    /// receipts also stand for the parcels that were not asked after.
+    /// How often the builder may have lost one of this sender's parcels without a notice. While this stays
+    /// the same, its receipts also stand for the parcels that were not asked after.
     pub lapses: u64,
 }
 

@@ -42,6 +42,7 @@ pub struct Endpoint {
     offers: BTreeMap<u64, OpenOffer>,
     tokens: u64,
     watches: Watches,
+    reorganizations: u64,
     stats: EndpointStats,
 }
 
@@ -72,20 +73,19 @@ impl Endpoint {
     /// An endpoint that nobody has come to yet. `seed` must be secret.
     pub fn new(seed: u64) -> Self {
         let (offers, stats) = Default::default();
-        Self { offers, tokens: 0, watches: Watches::new(seed), stats }
+        Self { offers, tokens: 0, watches: Watches::new(seed), reorganizations: 0, stats }
     }
 
     /// Tells a sender that has dialled us that it may send checks, if it knows of them.
     pub fn handle_peer_up(&self, peer: &Peer, outbox: &mut Outbox) {
         if peer.revision > 0 {
-            let answer = Checked { held: 0, lapses: self.watches.lapses };
-            outbox.send(peer.link, CourierMessage::Checked(answer));
+            self.send_checked(peer.link, 0, outbox);
         }
     }
 
     /// Blocks have been undone. What was held in them has no watch.
     pub fn handle_reorganization(&mut self) {
-        self.watches.lapses += 1;
+        self.reorganizations += 1;
     }
 
     /// Takes a message from a sender that dialled us.
@@ -265,9 +265,13 @@ impl Endpoint {
                     TXID_OPS * self.watches.set(link, question.id, &childless(&txs), true) as u64;
             }
         }
-        cx.outbox
-            .send(link, CourierMessage::Checked(Checked { held, lapses: self.watches.lapses }));
+        self.send_checked(link, held, cx.outbox);
         Self::charge(link, ops, cx);
+    }
+
+    fn send_checked(&self, link: LinkId, held: u16, outbox: &mut Outbox) {
+        let lapses = self.reorganizations + self.watches.lapses(link);
+        outbox.send(link, CourierMessage::Checked(Checked { held, lapses }));
     }
 
     /// A pool never drops a parent and keeps its child, so the childless are all that need watching.

@@ -7,8 +7,8 @@
 //!
 //! A payment is left to gossip only while most of them have shown it. Whatever else is the matter, be it
 //! a loss, a silence, a restart or a cut, there is no such evidence, and the payment goes by courier. So
-//! one liar among three cannot hide an island. A payment also goes if any of them says that it has
-//! dropped it, since gossip does not always mend that.
+//! one liar among three cannot hide an island. A payment also goes if any of them has dropped it, or
+//! never got it, since gossip does not always mend that.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -23,7 +23,7 @@ use super::{Contents, CourierMessage, ParcelId, Priority, Summary};
 use crate::budget::Budget;
 use crate::fingerprint::Fingerprint;
 use crate::parts::childless;
-use crate::{LinkId, Moment, Outbox};
+use crate::{CloseReason, LinkId, Moment, Outbox};
 
 /// The builders that are listened to.
 pub(super) const SOURCES: usize = 3;
@@ -39,6 +39,9 @@ const PASSES: u8 = 3;
 /// The payments that go on the word of one builder, each second and at once. Otherwise one with a small
 /// pool would have all that it evicts sent to every other.
 const ON_ONE_WORD: (u64, u64) = (4, 256);
+/// The summaries that a builder may send each second, and at once after a stall. Each can cost us a look
+/// at every payment.
+const SUMMARIES: (u64, u64) = (2, 64);
 /// The payments that are given up in one turn. Each goes to every builder.
 const LOST_PER_TURN: usize = 16;
 
@@ -73,6 +76,8 @@ pub struct Lost {
 #[derive(Debug)]
 struct Source {
     link: LinkId,
+    since: Moment,
+    allowance: Budget,
     silent_reviews: u8,
     /// Its latest summaries, oldest first. A payment can reach a builder before we watch it.
     history: VecDeque<Arc<Summary>>,
@@ -84,7 +89,7 @@ struct Payment {
     name: Fingerprint,
     /// A bit for each source that has shown it, and not its loss.
     shown: u8,
-    /// And for each that has shown its loss since.
+    /// And for each that has shown its loss since, or that it never arrived.
     dropped: u8,
     /// Its place among the doubts.
     decided_at: Option<Moment>,
@@ -118,10 +123,7 @@ impl DeliveryMonitor {
             return;
         }
         self.forget(id);
-        let bit = |(index, source): (usize, &Option<Source>)| {
-            u8::from(source.as_ref().is_some_and(|it| it.has_shown(name))) << index
-        };
-        let shown = self.sources.iter().enumerate().map(bit).sum();
+        let shown = bits_of(&self.sources, |it| it.has_shown(name));
         self.payments.insert(
             id,
             Payment { contents, name, shown, dropped: 0, decided_at: None, is_new, passes: 0 },
@@ -148,8 +150,18 @@ impl DeliveryMonitor {
     }
 
     /// Takes a builder's summary.
-    pub fn handle_summary(&mut self, link: LinkId, summary: Arc<Summary>, now: Moment) {
+    pub fn handle_summary(
+        &mut self,
+        link: LinkId,
+        summary: Arc<Summary>,
+        outbox: &mut Outbox,
+        now: Moment,
+    ) {
         let Some(index) = self.source_of(link) else { return };
+        if self.sources[index].as_mut().is_some_and(|it| !it.allowance.try_spend(1, now)) {
+            outbox.close(link, CloseReason::Unwanted("the builder sends too many summaries"));
+            return self.handle_end(link, now);
+        }
         let with_prefix = |prefix: &u32| {
             let ids = self.by_prefix.range((*prefix, ParcelId::BEST)..);
             let prefix = *prefix;
@@ -195,17 +207,19 @@ impl DeliveryMonitor {
 
     /// Returns some of the payments that have been without evidence for too long, and stops watching
     /// them. `links` are those that could bring summaries, and `floor` is the lowest of the builders'.
+    /// `would_take` says whether the builder on a link has room for what pays this.
     pub fn handle_timeout(
         &mut self,
         links: &[LinkId],
         floor: Priority,
+        would_take: impl Fn(LinkId, Priority) -> bool,
         outbox: &mut Outbox,
         now: Moment,
     ) -> Vec<Lost> {
         if self.next_review <= now {
             self.review(links, floor, outbox, now);
         }
-        self.take_lost(floor, now)
+        self.take_lost(floor, would_take, now)
     }
 
     /// Replaces the sources that are gone or silent, and gives the payments that now beat the floor
@@ -229,12 +243,14 @@ impl DeliveryMonitor {
             if let Some(&link) = links.iter().filter(|it| !taken.contains(it)).choose(&mut self.rng)
             {
                 outbox.send(link, CourierMessage::WantArrivals(true));
-                let history = VecDeque::new();
-                self.sources[index] = Some(Source { link, silent_reviews: 0, history });
+                self.sources[index] = Some(Source::new(link, now));
             }
         }
         while let Some(&id) = self.under_floor.first().filter(|id| id.priority >= floor) {
             self.under_floor.remove(&id);
+            // Gossip may have been quicker than the news of the floor.
+            let payment = self.payments.get_mut(&id).expect("only a payment is under the floor");
+            payment.shown |= bits_of(&self.sources, |it| it.has_shown(payment.name));
             self.doubt(id, now);
         }
     }
@@ -243,15 +259,25 @@ impl DeliveryMonitor {
         self.doubts.keys().next().map_or(Moment::NEVER, |(at, _)| self.decides_from.max(*at))
     }
 
-    fn take_lost(&mut self, floor: Priority, now: Moment) -> Vec<Lost> {
+    fn take_lost(
+        &mut self,
+        floor: Priority,
+        would_take: impl Fn(LinkId, Priority) -> bool,
+        now: Moment,
+    ) -> Vec<Lost> {
         let mut lost = Vec::new();
         while lost.len() < LOST_PER_TURN
             && self.decides_at() <= now
-            && let Some(((_, id), _)) = self.doubts.pop_first()
+            && let Some(((at, id), _)) = self.doubts.pop_first()
         {
             let payment = self.payments.get_mut(&id).expect("a doubt is of a payment");
             let is_new = std::mem::take(&mut payment.is_new);
             payment.decided_at = None;
+            // Such a source would have listed a new payment by now.
+            let is_owed = |it: &Source| {
+                is_new && it.since + PATIENCE <= at && would_take(it.link, id.priority)
+            };
+            payment.dropped |= bits_of(&self.sources, is_owed) & !payment.shown;
             let has_majority = 2 * payment.shown.count_ones() as usize > self.sources.len();
             if has_majority && payment.dropped & !payment.shown == 0 {
                 continue;
@@ -302,7 +328,19 @@ impl DeliveryMonitor {
     }
 }
 
+/// A bit for each source of which this is true.
+fn bits_of(sources: &[Option<Source>], is_so: impl Fn(&Source) -> bool) -> u8 {
+    let bit =
+        |(index, it): (usize, &Option<Source>)| u8::from(it.as_ref().is_some_and(&is_so)) << index;
+    sources.iter().enumerate().map(bit).sum()
+}
+
 impl Source {
+    fn new(link: LinkId, now: Moment) -> Self {
+        let allowance = Budget::new(SUMMARIES.0, SUMMARIES.1, now);
+        Self { link, since: now, allowance, silent_reviews: 0, history: VecDeque::new() }
+    }
+
     fn has_shown(&self, name: Fingerprint) -> bool {
         self.history.iter().fold(false, |was_held, summary| {
             summary.has_arrived(name.digest) || was_held && !summary.may_have_left(name.prefix)
@@ -321,8 +359,13 @@ mod tests {
     const ID: ParcelId = ParcelId { priority: Priority(5_000), serial: 0 };
 
     /// A payment is sent at 3 s, and builder `n` gets it after `delays_ms[n]`. Returns how long it was
-    /// until the node gave up on gossip. The builders in `silent` send nothing.
-    fn time_to_notice(delays_ms: &[Option<u64>], silent: &[usize], floor: Priority) -> Option<u64> {
+    /// until the node gave up on gossip. The builders in `silent` send nothing, and those that are `full`
+    /// at a millisecond have no room for it.
+    fn time_to_notice(
+        delays_ms: &[Option<u64>],
+        silent: &[usize],
+        is_full: impl Fn(LinkId, u64) -> bool,
+    ) -> Option<u64> {
         let links: Vec<LinkId> = (0..delays_ms.len() as u64).map(LinkId).collect();
         let mut monitor = DeliveryMonitor::new(links.len(), 1, Moment::START);
         let tx = TxBuilder::new([Utxo::genesis(0)]).build();
@@ -348,9 +391,11 @@ mod tests {
                 else {
                     panic!("{bytes:?}")
                 };
-                monitor.handle_summary(*link, summary, now);
+                monitor.handle_summary(*link, summary, &mut outbox, now);
             }
-            let lost = monitor.handle_timeout(&links, floor, &mut outbox, now);
+            let would_take = |link, _| !is_full(link, millis);
+            let floor = Priority(5_000 + u32::from(links.iter().all(|it| is_full(*it, millis))));
+            let lost = monitor.handle_timeout(&links, floor, would_take, &mut outbox, now);
             while let Some(LinkAction::Send { .. }) = outbox.poll() {}
             (!lost.is_empty()).then(|| millis - 3_000)
         })
@@ -358,19 +403,39 @@ mod tests {
 
     #[test]
     fn a_lost_payment_is_noticed_in_time_though_builders_lie_or_are_down() {
-        let notice = |delays_ms, silent| time_to_notice(delays_ms, silent, Priority(0));
+        let notice = |delays_ms, silent| time_to_notice(delays_ms, silent, |_, _| false);
         assert_eq!(notice(&[None], &[]), Some(8_000));
         assert_eq!(notice(&[None; 40], &[]), Some(8_000));
         assert_eq!(notice(&[Some(0), None, None], &[]), Some(8_000));
         assert_eq!(notice(&[Some(0), None], &[]), Some(8_000));
+        assert_eq!(notice(&[Some(0), Some(0), None], &[]), Some(8_000));
         assert_eq!(notice(&[None; 3], &[1]), Some(8_000));
         assert_eq!(notice(&[Some(300); 3], &[0, 1, 2]), Some(8_000));
     }
 
     #[test]
-    fn a_payment_is_not_shown_if_most_builders_have_it_or_none_would_take_it() {
-        assert_eq!(time_to_notice(&[Some(300), Some(6_900), None], &[], Priority(0)), None);
-        assert_eq!(time_to_notice(&[Some(300); 3], &[0], Priority(0)), None);
-        assert_eq!(time_to_notice(&[None; 3], &[], Priority(5_001)), None);
+    fn a_payment_is_not_shown_if_the_builders_that_would_take_it_have_it() {
+        assert_eq!(time_to_notice(&[Some(300), Some(6_900), None], &[], |it, _| it.0 == 2), None);
+        assert_eq!(time_to_notice(&[Some(300); 3], &[0], |_, _| false), None);
+        assert_eq!(time_to_notice(&[None; 3], &[], |_, _| true), None);
+    }
+
+    #[test]
+    fn a_payment_that_arrives_before_the_news_of_a_fallen_floor_is_not_shown() {
+        assert_eq!(time_to_notice(&[Some(10_000); 3], &[], |_, millis| millis < 16_000), None);
+    }
+
+    #[test]
+    fn a_builder_that_floods_us_with_summaries_is_left() {
+        let (mut monitor, mut outbox) =
+            (DeliveryMonitor::new(1, 1, Moment::START), Outbox::default());
+        let (link, now) = (LinkId(0), Moment::START + PERIOD);
+        monitor.handle_timeout(&[link], Priority(0), |_, _| true, &mut outbox, now);
+        let summary = Arc::new(Summary::new(&[], Vec::new(), 0));
+        let closed_at = (0..100).position(|_| {
+            monitor.handle_summary(link, summary.clone(), &mut outbox, now);
+            matches!(outbox.poll(), Some(LinkAction::Close { .. }))
+        });
+        assert_eq!(closed_at, Some(64));
     }
 }

@@ -54,27 +54,28 @@ impl Rounds {
     }
 
     /// Makes due what the time calls for, and returns whether a round has begun. The walk waits unless
-    /// it `may_walk`, or what it finds lacking would pile up.
+    /// it `may_walk`, or what it finds lacking would pile up. A parcel that `is_done` takes no turn.
     pub(super) fn advance(
         &mut self,
         parcels: &BTreeMap<ParcelId, Parcel>,
+        is_done: impl Fn(ParcelId, &Parcel) -> bool,
         may_walk: bool,
         now: Moment,
     ) -> bool {
         let is_round = self.next_at <= now;
+        let if_open = |(id, parcel): (&ParcelId, &Parcel)| (!is_done(*id, parcel)).then_some(*id);
         if may_walk
             && (is_round && self.due.len() <= LOT || self.hurried > 0 && self.due.is_empty())
         {
             let start = self.last.map_or(Bound::Unbounded, Bound::Excluded);
-            let rest = parcels.range((start, Bound::Unbounded)).map(|(id, _)| id);
-            for id in rest.chain(parcels.keys()).take(LOT.min(parcels.len())) {
-                self.due.insert(*id);
-                self.last = Some(*id);
-            }
-            self.hurried = self.hurried.saturating_sub(LOT);
+            let lap = parcels.range((start, Bound::Unbounded)).chain(parcels).take(parcels.len());
+            let lot: Vec<ParcelId> = lap.filter_map(if_open).take(LOT).collect();
+            lot.iter().for_each(|id| self.due.insert(*id));
+            self.last = lot.last().copied();
+            self.hurried = if lot.len() < LOT { 0 } else { self.hurried.saturating_sub(LOT) };
         }
         if is_round {
-            parcels.keys().take(LOT).for_each(|id| self.due.insert(*id));
+            parcels.iter().filter_map(if_open).take(LOT).for_each(|id| self.due.insert(id));
         }
         if parcels.is_empty() {
             (self.next_at, self.hurried) = (Moment::NEVER, 0);

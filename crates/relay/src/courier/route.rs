@@ -25,8 +25,9 @@ const MAX_QUEUED: usize = 4096;
 /// A notice has a parcel offered again at most once in this time. Otherwise a rival's bump loop would
 /// make us send it once every round trip.
 const REST: Duration = Duration::from_millis(400);
-/// Repeats stop while checks and refused offers exceed this. It bounds what a rival's bump loop
-/// can make us send to a builder that is idle enough to read it all.
+/// Second offers stop while refused offers exceed this. It bounds what a rival's bump loop can make us
+/// send to a builder that is idle enough to read it all. Checks have as much of their own, so that a few
+/// large parcels that stay pinned do not hold them up.
 const WASTE_BYTES_PER_S: u64 = 96 << 10;
 const WASTE_BYTES_BURST: u64 = 1 << 20;
 /// A check takes no more parcels once it names this many transactions. Four such checks fit the least
@@ -62,6 +63,7 @@ pub(super) struct Route {
     /// Checks and second offers take turns.
     is_checks_turn: bool,
     waste: Budget,
+    asking: Budget,
     offers: BTreeMap<ParcelId, Offer>,
     /// The checks that have no answer yet, oldest first, with their costs in bytes.
     checks: VecDeque<(Vec<ParcelId>, u64)>,
@@ -112,6 +114,7 @@ impl Route {
             long_shots_left: 0,
             is_checks_turn: false,
             waste: Budget::new(WASTE_BYTES_PER_S, WASTE_BYTES_BURST, now),
+            asking: Budget::new(WASTE_BYTES_PER_S, WASTE_BYTES_BURST, now),
             offers: BTreeMap::new(),
             checks: VecDeque::new(),
             in_flight_bytes: 0,
@@ -247,20 +250,23 @@ impl Route {
             self.rest_ends_at = at.now + REST;
             std::mem::take(&mut self.resting).into_iter().for_each(|id| self.again.insert(id));
         }
-        if self.rounds.advance(at.parcels, self.may_walk(), at.now) {
+        let (may_walk, answers) = (self.may_walk(), &self.answers);
+        if self.rounds.advance(at.parcels, |id, it| answers.is_done(id, it), may_walk, at.now) {
             self.long_shots_left = LONG_SHOTS_PER_ROUND;
         }
         let is_stuck = self.repeats.is_link_stuck(at.now) || self.silent_at() <= at.now;
         self.is_stuck = is_stuck && self.has_new_parcel();
         self.dialer.seek_replacement(self.is_stuck, at.now, at.outbox);
-        while at.now >= self.repeats_resume_at() && self.has_room_for_repeat() {
-            self.is_checks_turn = !self.is_checks_turn && self.rounds.has_due(false);
+        while self.has_room_for_repeat() {
+            let may_check = self.rounds.has_due(false) && at.now >= self.checks_resume_at();
+            self.is_checks_turn = !self.is_checks_turn && may_check;
             let cost = |id| at.parcels.get(&id).map_or(0, |it| it.contents.cost_bytes());
             if !self.is_checks_turn
+                && at.now >= self.offers_resume_at()
                 && let Some(id) = self.again.pop(cost)
             {
                 self.offer(link, id, true, at);
-            } else if self.rounds.has_due(false) {
+            } else if may_check {
                 self.check(link, at);
             } else {
                 break;
@@ -275,6 +281,7 @@ impl Route {
         if self.dialer.link().is_none() {
             return Moment::NEVER;
         }
+        let has_room = self.has_room_for_repeat();
         let timers = [
             (self.in_flight() > 0, self.owes_since + PATIENCE),
             (
@@ -283,7 +290,8 @@ impl Route {
             ),
             (self.is_stuck, self.dialer.may_replace_at()),
             (!self.resting.is_empty(), self.rest_ends_at),
-            (self.has_repeats() && self.has_room_for_repeat(), self.repeats_resume_at()),
+            (has_room && !self.again.is_empty(), self.offers_resume_at()),
+            (has_room && self.rounds.has_due(self.may_walk()), self.checks_resume_at()),
         ];
         let set = timers.iter().filter(|(is_set, _)| *is_set);
         set.fold(self.rounds.next_at(), |min, it| min.min(it.1))
@@ -307,12 +315,15 @@ impl Route {
             && names < NAMES_PER_CHECK
             && let Some(id) = self.rounds.pop()
         {
-            let is_wanted = |it: &&Parcel| !self.offers.contains_key(&id) && !self.is_done(id, it);
+            let is_wanted =
+                |it: &&Parcel| !self.offers.contains_key(&id) && !self.answers.is_done(id, it);
             let Some(parcel) = at.parcels.get(&id).filter(is_wanted) else { continue };
-            let question = Question::new(id, &parcel.contents.txs);
-            let Some(question) = question.filter(|_| self.answers.knows_checks()) else {
-                self.offer(link, id, true, at);
-                break;
+            if !self.answers.knows_checks() {
+                return self.offer(link, id, true, at);
+            }
+            let Some(question) = Question::new(id, &parcel.contents.txs) else {
+                self.again.insert(id);
+                continue;
             };
             names += question.names.len();
             questions.push(question);
@@ -321,16 +332,10 @@ impl Route {
             let bytes = check_cost_bytes(names);
             self.begin_request(bytes, true, at.now);
             self.checks.push_back((questions.iter().map(|it| it.id).collect(), bytes));
-            self.waste.spend(bytes, at.now);
+            self.asking.spend(bytes, at.now);
             at.stats.asks += questions.len() as u64;
             at.outbox.send(link, CourierMessage::Check(questions));
         }
-    }
-
-    /// Whether a parcel has confirmed on our chain, and has had the one answer that it is kept for.
-    pub(super) fn is_done(&self, id: ParcelId, parcel: &Parcel) -> bool {
-        parcel.is_confirmed
-            && (self.answers.was_held(parcel) || self.answers.last_refusal(id).is_some())
     }
 
     /// Returns whether that is news.
@@ -392,8 +397,13 @@ impl Route {
         self.has_room(WINDOW_FOR_REPEATS) && self.repeats.has_room()
     }
 
-    fn repeats_resume_at(&self) -> Moment {
+    fn offers_resume_at(&self) -> Moment {
         self.waste.solvent_at().max(self.repeats.resume_at())
+    }
+
+    fn checks_resume_at(&self) -> Moment {
+        let budget = if self.answers.knows_checks() { &self.asking } else { &self.waste };
+        budget.solvent_at().max(self.repeats.resume_at())
     }
 
     fn has_room(&self, window: Window) -> bool {

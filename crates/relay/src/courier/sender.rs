@@ -141,7 +141,7 @@ impl Courier {
     pub fn handle_confirmed(&mut self, id: ParcelId, now: Moment) {
         let Some(parcel) = self.parcels.get_mut(&id) else { return };
         parcel.is_confirmed = true;
-        if self.routes.iter().all(|route| route.is_done(id, parcel)) {
+        if self.routes.iter().all(|route| route.answers.is_done(id, parcel)) {
             return self.forget(id);
         }
         self.confirmed_bytes += parcel.contents.cost_bytes();
@@ -290,6 +290,12 @@ impl Courier {
     /// The lowest floor that any builder last reported.
     pub fn lowest_floor(&self) -> Priority {
         self.routes.iter().filter_map(|route| route.floor).min().unwrap_or_default()
+    }
+
+    /// Whether the builder on a link is ready, and has a floor that lets in what pays this.
+    pub fn would_take(&self, link: LinkId, priority: Priority) -> bool {
+        let route = self.route_of(link).map(|index| &self.routes[index]);
+        route.is_some_and(|it| it.tip.is_some() && it.floor.is_some_and(|floor| floor <= priority))
     }
 
     /// The number of builders that it may dial.

@@ -33,8 +33,8 @@ pub(super) struct Watches {
     closed: Vec<LinkId>,
     /// Refused parcels that lost their watch since the last slice.
     unwatched: Vec<(LinkId, ParcelId)>,
-    /// See [`Checked::lapses`](super::Checked::lapses).
-    pub(super) lapses: u64,
+    /// How many held parcels of each sender lost their watch.
+    lapses: BTreeMap<LinkId, u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,8 +54,8 @@ struct Sender {
 
 impl Watches {
     pub(super) fn new(seed: u64) -> Self {
-        let (waiters, by_sender, closed, unwatched) = Default::default();
-        Self { hasher: KeyedHasher::new(seed), waiters, by_sender, closed, unwatched, lapses: 0 }
+        let (waiters, by_sender, closed, unwatched, lapses) = Default::default();
+        Self { hasher: KeyedHasher::new(seed), waiters, by_sender, closed, unwatched, lapses }
     }
 
     /// Replaces the watch for a parcel: on its own transactions if it `is_held`, and otherwise on
@@ -83,10 +83,14 @@ impl Watches {
             && let Some((&worst, &(_, is_held))) = sender.parcels.last_key_value()
         {
             self.unwatched.extend((!is_held).then_some((link, worst)));
-            self.lapses += u64::from(is_held);
+            *self.lapses.entry(link).or_default() += u64::from(is_held);
             self.remove(link, worst);
         }
         txids.len()
+    }
+
+    pub(super) fn lapses(&self, link: LinkId) -> u64 {
+        self.lapses.get(&link).copied().unwrap_or(0)
     }
 
     pub(super) fn is_watching_held(&self, link: LinkId, id: ParcelId) -> bool {
@@ -111,6 +115,7 @@ impl Watches {
     }
 
     pub(super) fn remove_sender(&mut self, link: LinkId) {
+        self.lapses.remove(&link);
         self.closed.extend(self.by_sender.contains_key(&link).then_some(link));
     }
 

@@ -111,3 +111,57 @@ fn dials_are_spread_out_unless_a_parcel_waits_for_them() {
     network.run_ms(200);
     assert_eq!(network.holding(id), 40);
 }
+
+/// What confirms has mostly paid more than what is still open.
+#[test]
+fn confirmed_parcels_that_are_kept_for_a_dead_builder_take_no_turns_at_the_others() {
+    let mut network = Network::new(2, &Settings::default());
+    network.builders[1].is_frozen = true;
+    let ids = network.resume_many(10_000);
+    network.run_ms(30_000);
+    let (open, confirmed) = ids.split_last().unwrap();
+    confirmed.iter().for_each(|id| network.courier.handle_confirmed(*id, network.now));
+    for _ in 0..10 {
+        network.builders[0].pool = Builder::new().pool;
+        network.run_ms(4_000);
+        assert_eq!((network.builders[0].pool.len(), network.holding(*open)), (1, 1));
+    }
+}
+
+/// They are offered again in every round, which takes all the budget for that.
+#[test]
+fn large_parcels_that_stay_pinned_do_not_hold_up_the_checks_of_the_others() {
+    let mut network = Network::new(1, &Settings::default());
+    let ids = network.resume_many(1_000);
+    for coin in 2_000..2_010 {
+        network.plant(0, &payment(coin, 8_000_000));
+        let large = TxBuilder::new([Utxo::genesis(coin)]).fee_sat(7_000_000).pad(90_000).build();
+        network.send(coin.into(), &[large]);
+    }
+    network.run_ms(60_000);
+    assert!(ids.iter().all(|id| network.holding(*id) == 1));
+    let asks = network.courier.stats().asks;
+    network.run_ms(10_000);
+    let asks = network.courier.stats().asks - asks;
+    assert!(asks >= 2_000, "{asks}");
+}
+
+#[test]
+fn a_stranger_with_too_many_watches_does_not_void_the_receipts_of_others() {
+    let mut network = Network::new(1, &Settings::default());
+    let ids = network.resume_many(20_000);
+    network.run_ms(60_000);
+    let (stranger, txs) = (LinkId(u64::MAX), payment(0, 1_000));
+    network.builders[0].open(stranger, network.now);
+    let mut serials = 0..;
+    for checks in [12_000, 1, 1, 1, 1, 1] {
+        for _ in 0..checks {
+            let id = |serial| ParcelId { priority: Priority(0), serial };
+            let questions = serials.by_ref().take(16).filter_map(|it| Question::new(id(it), &txs));
+            let check = (stranger, CourierMessage::Check(questions.collect()));
+            network.builders[0].step(Some(check), &network.chain, network.now);
+        }
+        network.run_ms(3_000);
+    }
+    assert!(ids.iter().all(|id| network.holding(*id) == 1));
+}
