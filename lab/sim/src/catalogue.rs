@@ -31,8 +31,10 @@ pub enum Scenario {
     Bumps,
     /// Orphan floods, and relays that hand over children without their parents
     Orphans,
-    /// Six blocks are undone while bumps arrive
+    /// Six blocks are undone while bumps arrive, some of them for spenders of those blocks
     Reorg,
+    /// Six blocks are undone while bumps arrive, and before the last has spread
+    SuddenReorg,
     /// Closes that are pinned, outbid and then cycled
     Pins,
     /// A fifth of the relays withhold, in four ways
@@ -75,7 +77,7 @@ impl Scenario {
             | Self::Faults => Vec::new(),
             Self::Bumps => BUMPERS.to_vec(),
             Self::Orphans => [flooders, vec![Kind::Parentless; nodes.div_ceil(50)]].concat(),
-            Self::Reorg => vec![Kind::Bumps],
+            Self::Reorg | Self::SuddenReorg => vec![Kind::Bumps],
             Self::Withhold => withholders().collect(),
             Self::Everything => BUMPERS.into_iter().chain(flooders).chain(withholders()).collect(),
             Self::Hostile => [Self::Everything.attackers(nodes), CROWDS.to_vec()].concat(),

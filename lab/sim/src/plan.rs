@@ -110,7 +110,7 @@ impl Plan {
             | Scenario::SharedIsland
             | Scenario::Hostile
             | Scenario::Everything => self.block_interval.unwrap_or(60),
-            Scenario::Reorg => self.block_interval.unwrap_or(2),
+            Scenario::Reorg | Scenario::SuddenReorg => self.block_interval.unwrap_or(2),
             _ => self.block_interval.unwrap_or(10),
         }
     }

@@ -42,6 +42,7 @@ impl Scenario {
         let mut scripts: Vec<Box<dyn Script>> = vec![Box::new(Storms::default())];
         match self {
             Self::Reorg => scripts.push(Box::new(Reorg::default())),
+            Self::SuddenReorg => scripts.push(Box::new(Reorg::sudden())),
             Self::Everything => scripts.push(Box::new(Reorg::of_earlier_blocks())),
             Self::OneHonestPeer => scripts.push(Box::new(OneHonestPeer)),
             Self::OneHonestRelay => scripts.push(Box::new(OneHonestRelay)),
@@ -69,6 +70,6 @@ impl Scenario {
     /// The blocks that a deadline grows by. In `reorg`, rescues confirm in the blocks that are
     /// undone, and cannot be in those of the hostile branch.
     pub(crate) fn lost_blocks(self) -> u32 {
-        if self == Self::Reorg { reorg::NEW_BLOCKS } else { 0 }
+        if matches!(self, Self::Reorg | Self::SuddenReorg) { reorg::NEW_BLOCKS } else { 0 }
     }
 }

@@ -30,6 +30,7 @@ const SPREADING: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub(super) struct Reorg {
     is_of_earlier_blocks: bool,
+    is_sudden: bool,
     /// Each is spent once in the old branch, with a child, and once in the new.
     contested: Vec<Utxo>,
     first_height: u32,
@@ -72,7 +73,9 @@ impl Script for Reorg {
             for package in self.contest_coins(stage) {
                 stage.submit(stage.wallet_nodes[0], &package);
             }
-            self.web = Web::start(stage);
+            if !self.is_sudden {
+                self.web = Web::start(stage);
+            }
         } else if self.undone.is_none() && is_due {
             self.undone = self.web.join(stage).then(|| self.undo(stage)).flatten();
         } else if let Some(undone) = self.undone.as_mut().filter(|undone| !undone.has_spread) {
@@ -106,6 +109,11 @@ impl Reorg {
     /// run needs no quick blocks, which would carry packages and decide contests.
     pub(super) fn of_earlier_blocks() -> Self {
         Self { is_of_earlier_blocks: true, ..Self::default() }
+    }
+
+    /// Without a web to wait for, the blocks are undone as soon as they are made.
+    pub(super) fn sudden() -> Self {
+        Self { is_sudden: true, ..Self::default() }
     }
 
     /// Chooses the coins that both branches spend, and returns the old branch's spends.
