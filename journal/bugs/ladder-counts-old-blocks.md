@@ -4,7 +4,7 @@
 - **Rank:** 1
 - **Kind:** wrong answer
 - **Cases:** `blocks_from_before_a_ladder_existed_count_against_it`, `block_on_its_way_costs_a_new_ladder_nothing`, `ladder_pays_its_top_rung_after_a_false_start`
-- **Tests:** `only_the_blocks_that_were_made_after_a_ladder_count_against_it`, `blocks_that_are_fetched_again_after_a_false_start_cost_no_rung`, `a_block_on_its_way_costs_a_new_ladder_nothing_even_after_a_restart`, `a_tip_that_dips_on_its_way_up_costs_only_the_height_that_it_gains`
+- **Tests:** `old_blocks_cost_a_ladder_nothing_however_late_they_come`, `only_the_blocks_that_were_made_after_a_ladder_count_against_it`, `blocks_that_are_fetched_again_after_a_false_start_cost_no_rung`, `a_block_on_its_way_costs_a_new_ladder_nothing_even_after_a_restart`, `a_tip_that_dips_on_its_way_up_costs_only_the_height_that_it_gains`
 
 ## How it showed
 
@@ -20,8 +20,10 @@ The counted height falls only when a running node's blocks are invalidated. Belo
 
 A ladder also notes a [cutoff](../../crates/node/src/saved/ladder/cutoff.rs) when it is first shown, and when anything but a block raises it. A block is older than that if its header was already known, or if its timestamp says so. Timestamps alone were not enough: blocks that come quickly are dated ahead of the clock. Those count as old for ten seconds, if the node was out of touch or followed a copy. Starting the count at the best header would have let a builder stop it, with headers that have no blocks.
 
+Cutoffs at first lapsed 30 s after the next block, in case the clock was fast. A reviewer showed that a partition which healed later than that still cost a rung for each old block of the other side. They now hold for as long as the node's clock is proven: a block has come whose timestamp agreed with it, and it has not been set since.
+
 The checker of fault runs demanded a rung for a block that was older than the ladder. It now demands one only for newer blocks.
 
 ## Cost
 
-Ladders now depend on clocks a little. If a node's is a block interval fast, or a builder's that slow, a ladder skips the climbs of one half minute after it is saved or outbid. Its deadline goes by height alone. A node that is cut off without knowing it still counts the blocks of its last two seconds.
+Ladders now depend on clocks a little. If a node's is a block interval fast, or a builder's that slow, a ladder skips the climbs of one half minute after it is saved or outbid. A builder whose clock is set back later skips more: none of its blocks counts while they are dated before the ladder. What remains is [a bug of its own](late-old-blocks-count-at-an-unproven-clock.md). Its deadline goes by height alone. A node that is cut off without knowing it still counts the blocks of its last two seconds.

@@ -42,6 +42,8 @@ pub struct Node {
     pub(crate) next_tip: Option<Arc<NextTip>>,
     /// When the tip last moved, or else when the node started.
     pub(crate) tip_moved: Moment,
+    /// What our clocks read when a block last came whose timestamp agreed with them.
+    pub(crate) agreed_clock: Option<Clock>,
     /// Writes and signature checks that ended while the chain was between tips. No new ones start meanwhile.
     postponed: VecDeque<Input>,
     pub(crate) intake: Intake,
@@ -140,6 +142,7 @@ impl Node {
             pool,
             next_tip: None,
             tip_moved: clock.now,
+            agreed_clock: None,
             fronting: Fronting::default(),
             postponed: VecDeque::new(),
             gossip: Gossip::new(settings.gossip, orders.can_sign(), seeds.random(), clock.now),

@@ -18,6 +18,8 @@ pub(crate) struct Context<'a> {
     pub(crate) coming: Option<Coming>,
     /// Whether blocks may have been made that it cannot know of: it has just woken, or no peer has shown it a tip.
     pub(crate) is_out_of_touch: bool,
+    /// Whether a builder's clock has been seen to agree with ours.
+    pub(crate) is_clock_proven: bool,
     /// Whether this pool's template is a builder's. A relay's says nothing about the next block.
     pub(crate) is_builder: bool,
     /// The least feerate that the builders take for their next block, as far as that is proved.

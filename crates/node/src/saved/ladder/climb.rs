@@ -20,7 +20,7 @@ pub(super) const BLOCKS_ON_TOP: u32 = 2;
 /// A pool refills over about this long after a start. Meanwhile its template can lack room that the whole
 /// pool's has, because a large chunk fits for now. A climb cannot be taken back.
 const REFILL: Duration = Duration::from_secs(1);
-/// No more old blocks are expected this long after the first have been caught up with. Without
+/// While our clock is unproven, no more old blocks are expected this long after the first. Without
 /// a limit, a clock that is an hour fast would make an hour's blocks look old.
 const CATCHING_UP: Duration = Duration::from_secs(30);
 
@@ -213,7 +213,7 @@ impl Climb {
             return;
         }
         let Progress { shown: mut reached, begun, left, lone_reach, .. } = self.progress;
-        let holds = cx.clock.now < self.cutoffs_until;
+        let holds = cx.is_clock_proven || cx.clock.now < self.cutoffs_until;
         let (mut begun, mut left) = (begun.filter(|_| holds), left.filter(|_| holds));
         let mut has_counted = false;
         for height in heights {

@@ -90,6 +90,7 @@ impl Rig {
             is_ready: true,
             coming: self.coming,
             held_back_from: None,
+            is_clock_proven: false,
             is_out_of_touch: self.is_out_of_touch,
         };
         let result = act(&mut self.saved, &mut cx);

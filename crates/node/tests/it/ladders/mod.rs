@@ -4,8 +4,8 @@ pub mod world;
 
 use std::time::Duration;
 
-use ferro_chain::Tx;
 use ferro_chain::wallet::{TxBuilder, Utxo};
+use ferro_chain::{ChainView, Tx};
 use ferro_linearize::FeeRate;
 use ferro_node::{Call, Import, Listing, Query, Submission};
 
@@ -84,6 +84,48 @@ fn only_the_blocks_that_were_made_after_a_ladder_count_against_it() {
         world.run_s(20);
         assert_eq!(world.rung_at(0), Some(blocks_after));
     }
+}
+
+/// The first builder is cut off, and makes five blocks. The wallet's node stays with the second.
+fn partitioned() -> World {
+    let mut world = World::new(2, 12, 1);
+    world.rig.call(0, Call::SetNetworkActive(false));
+    for _ in 0..5 {
+        world.run_s(2);
+        world.pass_over(false);
+    }
+    world.run_s(3);
+    world
+}
+
+fn rung_after_a_late_healing(mut world: World) -> Option<usize> {
+    world.run_s(60);
+    world.rig.call(0, Call::SetNetworkActive(true));
+    world.run_s(30);
+    assert_eq!(world.rig.node(world.wallet).chain().tip().height, 5);
+    world.rung_at(0)
+}
+
+#[test]
+fn old_blocks_cost_a_ladder_nothing_however_late_they_come() {
+    let mut world = partitioned();
+    world.submit(FAR_DEADLINE);
+    world.run_s(3);
+    world.pass_over_at(1, false);
+    assert_eq!(rung_after_a_late_healing(world), Some(1));
+}
+
+#[test]
+#[should_panic(expected = "known bug late-old-blocks-count-at-an-unproven-clock")]
+fn old_blocks_cost_nothing_at_a_node_that_has_seen_no_fresh_one() {
+    let mut world = partitioned();
+    world.set_wallet_linked(false);
+    world.pass_over_at(1, false);
+    world.run_s(20);
+    world.submit(FAR_DEADLINE);
+    world.set_wallet_linked(true);
+    let rung = rung_after_a_late_healing(world);
+    assert_eq!(rung, Some(0), "known bug late-old-blocks-count-at-an-unproven-clock");
 }
 
 #[test]
