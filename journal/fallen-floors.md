@@ -23,5 +23,6 @@ A parcel can beat the floor and still be refused for it, if one of its chunks do
 With the fix no seed shows that any more. **But three of the seven fail another check**, and one of them had passed it before: a builder lacks 1, 2 and 60 packages that a neighbour has, and that it would take. In the two that we
 printed, the neighbour was a builder too, both pools were full, and the packages paid at most a sixth more than the floor. Gossip leaves what was under an earlier floor to its routine sweeps, and we think that 25 s of those do not
 reach the bottom of a pool of 3,000 transactions. We did not show that, or cure it. Nothing that was timed was late.
+A fallen floor is [now refilled](bugs/fallen-floor-is-not-refilled.md).
 
 `ferro sim everything --nodes 16 --tx-per-s 3000` cannot fill pools of the default size in the minute that it allows, and failed five times of five for that alone. With `--pool-vbytes 20000000`, seeds 340101 to 340104 passed.

@@ -12,4 +12,10 @@ An attacker who keeps a node's signature checks busy, and sends a few hundred pa
 
 ## Cause
 
-A link that is given less than it offers is asked for its best offers first, so a cheap one waits for as long as the junk lasts. The link is given little in two ways: strangers take most of the checks, or second copies among slow verdicts shrink its quota of requests.
+A link that is given less than it offers is asked for its best offers first, so a cheap one waits for as long as the junk lasts. A hundred strangers who keep the checks busy leave an inbound link about 50 payments a second.
+
+## Tried
+
+There was a second way to starve a link: twins among slow verdicts shrank its quota of requests. A second copy now shrinks the quota only if that offer had waited for another peer, since no other copy comes of the node's own slowness. That payment now takes 0.2 s, where it took over 30. An attacker who first makes each offer wait for its own could still shrink the quota, which has not been run.
+
+Two cures for the first way were weighed and not built. Giving every other request to the oldest offer does not bound the wait, since the backlog grows by 250 offers a second. Sharing the checks by the fees that links have brought would starve quiet honest links, and junk that only relays hold stakes any fee for nothing.

@@ -146,6 +146,9 @@ impl Node {
                     self.courier.handle_confirmed(id, self.clock.now);
                 }
                 Effect::Remind(txs) => {
+                    if self.lacks_courier() {
+                        self.drive_gossip(|gossip, context| gossip.repeat(&txs, context));
+                    }
                     self.gossip.remind(txs.iter().filter_map(|tx| self.pool.key_of(&tx.txid())));
                 }
                 Effect::Audit => {

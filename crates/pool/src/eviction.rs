@@ -41,9 +41,20 @@ impl Pool {
     /// Lowers the floor to the price of a block that has joined the chain, if that is lower. Call it
     /// for each such block, before [`commit_tip_change`](Self::commit_tip_change).
     pub fn note_block_price(&mut self, price: FeeRate) {
+        // A full pool refuses what it would evict at once, and that does not raise its floor.
+        let room_vbytes = self.limits.max_vbytes.saturating_sub(self.limits.cluster_vbytes.into());
+        let highest = self.price_within(room_vbytes).higher(self.drained().floor);
+        self.turned_away = self.turned_away.higher(highest);
         if self.limits.defences.falling_floor {
             self.floor = self.floor.at_most(price);
         }
+    }
+
+    /// After a change of tip: the floor that the pool has had in effect since the last call, if that was
+    /// higher than it is now. What pays between the two may have been turned away, and could now get in.
+    pub fn take_fallen_floor(&mut self) -> Option<FeeRate> {
+        let highest = std::mem::replace(&mut self.turned_away, self.floor.minimum);
+        highest.cmp_rate(self.floor()).is_gt().then_some(highest)
     }
 
     /// The least feerate that gets a small package into this pool. This is cheap.
@@ -95,6 +106,7 @@ impl Pool {
     /// Evicts the last chunk of a cluster, and lifts the floor above it, but not above `highest_floor`.
     pub(crate) fn evict(&mut self, chunk: ChunkKey, highest_floor: Option<FeeRate>) {
         let lifted = self.floor.above(chunk.feerate());
+        self.turned_away = self.turned_away.higher(lifted.feerate);
         self.floor = highest_floor.map_or(lifted, |it| lifted.at_most(it.higher(self.floor())));
         if self.graph.is_alone(chunk.slot) {
             return self.evict_alone(chunk);

@@ -35,6 +35,8 @@ pub struct Pool {
     /// The work of verdicts that is not the solver's. Steps that only read the pool count too.
     pub(crate) checking_ops: Cell<u64>,
     pub(crate) floor: Floor,
+    /// The highest floor that has been in effect, for [`take_fallen_floor`](Self::take_fallen_floor).
+    pub(crate) turned_away: FeeRate,
     pub(crate) passed_over: PassedOver,
     pub(crate) displaced: Displaced,
     pub(crate) vacated: Vacated,
@@ -100,6 +102,7 @@ impl Pool {
             solver: Box::new(Solver::new(seed)),
             checking_ops: Cell::new(0),
             floor: Floor::new(&limits),
+            turned_away: limits.min_relay_feerate(),
             passed_over: PassedOver::default(),
             displaced: Displaced::new(limits.displaced_bytes),
             vacated: Vacated::default(),

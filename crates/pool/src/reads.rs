@@ -34,6 +34,13 @@ pub struct Chunk<'a> {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ChunkCursor(Option<ChunkKey>);
 
+impl ChunkCursor {
+    /// The place behind all chunks that pay more than `feerate`.
+    pub fn at(feerate: FeeRate) -> Self {
+        Self(Some(ChunkKey::first_of(feerate)))
+    }
+}
+
 impl Pool {
     /// The number of pooled transactions.
     pub fn len(&self) -> usize {

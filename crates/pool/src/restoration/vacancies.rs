@@ -3,7 +3,8 @@
 //!
 //! The store of displaced packages is bounded, and never holds what was refused. But a transaction
 //! that has won a conflict is marked with one bit while it is pooled. When such a *winner* leaves,
-//! its coins and its ancestors' become cheaper to spend. We call those *vacancies*, and ask other
+//! its coins and its ancestors' become cheaper to spend. Any other member of its cluster counts too,
+//! since the loser may only have lacked room there. We call those *vacancies*, and ask other
 //! pools who spends them.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -102,10 +103,11 @@ impl Pool {
 
     /// Call this before `slot` leaves, for any reason but a block that confirms it.
     pub(crate) fn note_departure(&mut self, slot: TxSlot) {
-        if !self.graph.payload(slot).is_winner || !self.limits.defences.restoration {
+        let cluster = self.graph.cluster(slot);
+        let is_winner = |member| self.graph.payload(member).is_winner;
+        if !cluster.slots(cluster.all()).any(is_winner) || !self.limits.defences.restoration {
             return;
         }
-        let cluster = self.graph.cluster(slot);
         let family = cluster.members[cluster.position_of(slot)].ancestors;
         for holder in cluster.slots(family) {
             let tx = &self.graph.payload(holder).tx;

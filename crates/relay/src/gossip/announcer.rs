@@ -11,6 +11,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use ferro_chain::{Tx, Txid};
+use ferro_linearize::FeeRate;
 use ferro_pool::{AddCause, Change, Chunk, Pool, RemoveCause, TxKey};
 
 use super::context::{Common, Context};
@@ -131,6 +132,17 @@ impl Announcer {
 
     pub(super) fn handle_tip_change(&mut self) {
         self.reminders.clear();
+    }
+
+    /// Tells every neighbour how high our floor really was, and then what it is now. Its next pages
+    /// list what lies between.
+    pub(super) fn tell_of_fall(&mut self, highest: FeeRate, common: &Common, cx: &mut Context<'_>) {
+        for sat_per_kvb in [sat_per_kvb(highest) + 1, sat_per_kvb(cx.pool.floor())] {
+            for slot in self.told_floors.slots().iter() {
+                self.told_floors[slot] = sat_per_kvb;
+                common.send(slot, GossipMessage::Floor { sat_per_kvb }, cx.outbox);
+            }
+        }
     }
 
     /// Offers a pooled transaction's chunk to every neighbour once more.

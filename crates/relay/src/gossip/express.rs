@@ -5,7 +5,7 @@
 //! hundred thousand, so it can be done eagerly while everything else is batched.
 //!
 //! **It cannot be skipped.** A node passes each package on once, whatever its size, and even if it
-//! already had it by another way. **It cannot be clogged.** Pushes on a link stay within what the
+//! already had it by another way. Seconds later it does so again, so a repeat travels the whole route. **It cannot be clogged.** Pushes on a link stay within what the
 //! receiver reads without charge. Beyond that a package is offered at once instead, which costs one
 //! round trip and an eighth as much of the allowance. The more bytes are ahead of a package in the
 //! [`Ranker`], the more of the allowance it must leave, so junk never takes what a rescue needs.
@@ -187,8 +187,7 @@ impl Express {
         let key = key.or_else(|| Some(pool.with_prefix(id.prefix).next()?.0));
         let tx = key.and_then(|key| pool.tx(key)).filter(|_| self.goes_on(from, common));
         let Some(tx) = tx else { return };
-        // What is no longer recent has reached the builders by gossip.
-        let Some(recent) = common.inventory.recent.find(Fingerprint::of(tx)) else { return };
+        let recent = common.inventory.recent.touch(Fingerprint::of(tx));
         if std::mem::replace(&mut recent.is_expressed, true) {
             return;
         }

@@ -7,7 +7,7 @@ use ferro_chain::hashing::KeyedHasher;
 use ferro_pool::{Change, Pool, RemoveCause, TxKey};
 
 use super::id::{Fingerprint, Salt, ShortId};
-use super::recent::Recents;
+use super::recent::{Recent, Recents};
 use super::refusals::Refusals;
 use crate::Moment;
 
@@ -46,7 +46,7 @@ impl Inventory {
         let Change::Removed { tx, cause, .. } = change else { return };
         let fingerprint = Fingerprint::of(tx);
         if *cause != RemoveCause::Confirmed {
-            self.recent.find(fingerprint).into_iter().for_each(|it| it.is_displaced = true);
+            self.recent.find(fingerprint).into_iter().for_each(Recent::doubt);
         } else {
             self.confirmed.resize_with(CONFIRMED_HEAPS, Vec::new);
             let heap = &mut self.confirmed[fingerprint.prefix as usize % CONFIRMED_HEAPS];
@@ -57,7 +57,11 @@ impl Inventory {
         }
     }
 
-    pub(super) fn handle_tip_change(&mut self, now: Moment) {
+    pub(super) fn handle_tip_change(&mut self, is_reorganization: bool, now: Moment) {
+        // What confirmed is still taken to be everywhere, and an undone block need not return it.
+        if is_reorganization {
+            self.recent.doubt_all();
+        }
         self.tip_changed = now;
         self.confirmed = Vec::new();
         self.refusals.doubt_all();

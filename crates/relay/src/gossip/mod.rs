@@ -191,10 +191,15 @@ impl Gossip {
 
     /// The tip has moved, so what was refused may now be acceptable.
     pub fn handle_tip_change(&mut self, is_reorganization: bool, cx: &mut Context<'_>) {
-        self.common.inventory.handle_tip_change(cx.clock.now);
+        self.common.inventory.handle_tip_change(is_reorganization, cx.clock.now);
         self.announcer.handle_tip_change();
         self.express.handle_tip_change();
         self.sync.handle_tip_change(is_reorganization, &self.common, cx);
+        if let Some(highest) = cx.pool.take_fallen_floor() {
+            self.announcer.tell_of_fall(highest, &self.common, cx);
+            self.sync.ask_for_refills(cx.clock.now);
+            self.ticker.wake(cx.clock.now);
+        }
     }
 
     /// The pool has taken in a rival branch's transactions. What the neighbours on that branch built
@@ -223,6 +228,19 @@ impl Gossip {
     pub fn express(&mut self, package: &[Tx], cx: &mut Context<'_>) {
         self.express.start(package, &mut self.common, cx.pool);
         self.work(cx);
+    }
+
+    /// Sends a pooled local package by [`express`](Self::express) again, if blocks have left it out although it
+    /// outbids them and has had time to spread. Then some node on the way lacks it, which may be no neighbour.
+    pub fn repeat(&mut self, package: &[Tx], cx: &mut Context<'_>) {
+        let is_passed_over = |tx: &Tx| {
+            let feerate = cx.pool.key_of(&tx.txid()).and_then(|key| cx.pool.chunk_feerate(key));
+            feerate.is_some_and(|it| it.cmp_rate(cx.block_price).is_gt())
+                && self.common.inventory.recent.find(id::Fingerprint::of(tx)).is_none()
+        };
+        if package.iter().any(is_passed_over) {
+            self.express(package, cx);
+        }
     }
 
     /// Takes a transaction that this node sent by [`express`](Self::express), with what a neighbour
@@ -322,7 +340,7 @@ impl Gossip {
             }
             (None, _) | (Some(_), GossipMessage::Open(_)) => return Err("gossip must open once"),
             (_, GossipMessage::Floor { sat_per_kvb }) => {
-                common.neighbours[slot].floor_sat_per_kvb = sat_per_kvb;
+                self.serving.handle_floor(slot, sat_per_kvb, common);
             }
             (_, GossipMessage::Route { hops, millis }) => {
                 self.routes.handle_claim(slot, Route { millis, hops });

@@ -36,8 +36,15 @@ pub(super) struct Recent {
     pub(super) again: bool,
     /// We have passed it on along the express path.
     pub(super) is_expressed: bool,
-    /// It has been replaced or evicted.
+    /// It may have left the pool unconfirmed, so only the pool can say whether we have it.
     pub(super) is_displaced: bool,
+}
+
+impl Recent {
+    /// Forgets who has it. Whatever took it from our pool may have taken it from theirs.
+    pub(super) fn doubt(&mut self) {
+        (self.is_displaced, self.is_expressed, self.known) = (true, false, PeerSlotSet::default());
+    }
 }
 
 pub(super) struct Recents {
@@ -101,6 +108,12 @@ impl Recents {
         prefixes
             .filter(|it| !newer.prefetch_value(*it) && !older.prefetch_value(*it))
             .for_each(lacking);
+    }
+
+    pub(super) fn doubt_all(&mut self) {
+        for generation in &mut self.generations {
+            (0..generation.len()).for_each(|position| generation.at_mut(position).doubt());
+        }
     }
 
     /// Forgets the older generation, when it is time.

@@ -14,6 +14,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use ferro_chain::{OutPoint, prefetch};
+use ferro_linearize::FeeRate;
 use ferro_pool::{ChunkCursor, Pool, TxKey};
 use smallvec::SmallVec;
 
@@ -123,6 +124,8 @@ struct Client {
     relatives: Relatives,
     /// Where in our pool its next page starts.
     cursor: ChunkCursor,
+    /// Where it starts instead, until all has been listed that the peer's former floor kept out.
+    refill: Option<ChunkCursor>,
 }
 
 impl Serving {
@@ -151,6 +154,7 @@ impl Serving {
             allowance: Budget::new(ALLOWANCE_BYTES.0, ALLOWANCE_BYTES.1, now),
             relatives: Relatives::new(is_stranger, now),
             cursor: ChunkCursor::default(),
+            refill: None,
         };
         self.clients.insert(slot, client);
     }
@@ -168,6 +172,16 @@ impl Serving {
             client.credit_bytes = client.credit_bytes.min(KEPT_CREDIT_BYTES);
         }
         client.credit_bytes += bytes.cast_signed();
+    }
+
+    /// The peer has stated its floor. If that has fallen, its next pages start at the former one.
+    pub(super) fn handle_floor(&mut self, slot: PeerSlot, sat_per_kvb: u64, common: &mut Common) {
+        let former = std::mem::replace(&mut common.neighbours[slot].floor_sat_per_kvb, sat_per_kvb);
+        if sat_per_kvb < former {
+            let top = ChunkCursor::at(FeeRate::new(former.try_into().unwrap_or(i64::MAX), 1_000));
+            let refill = &mut self.clients[slot].refill;
+            *refill = Some(refill.map_or(top, |place| place.min(top)));
+        }
     }
 
     pub(super) fn request_packages(
@@ -515,11 +529,15 @@ impl Client {
                 PageEnd::More
             }
             ListRequest::Page { start, limit, .. } => {
-                let from =
-                    if start == PageStart::Next { self.cursor } else { ChunkCursor::default() };
+                let from = match start {
+                    PageStart::Next => self.refill.unwrap_or(self.cursor),
+                    PageStart::Top | PageStart::Peek => ChunkCursor::default(),
+                };
                 let next = list.add_page(from, usize::from(limit).min(MAX_ITEMS));
-                if start != PageStart::Peek {
-                    self.cursor = next.unwrap_or_default();
+                match start {
+                    PageStart::Peek => {}
+                    PageStart::Next if self.refill.is_some() => self.refill = next,
+                    _ => (self.cursor, self.refill) = (next.unwrap_or_default(), None),
                 }
                 if next.is_some() { PageEnd::More } else { PageEnd::Last }
             }

@@ -8,6 +8,9 @@
 //! After a partition the ten seconds depend on a full sync, so it asks for several pages at once,
 //! and does not wait for a peer that is still fetching our newest blocks.
 //!
+//! When our floor falls, each neighbour's pool is paged through from the old floor down to the new. That
+//! is a *refill*. The neighbour knows where to start from the floors that it was told.
+//!
 //! What lost to a conflict here may be anywhere in a neighbour's pool, and the neighbour has no
 //! reason to offer it again. So when coins become cheaper to spend, we ask who spends them.
 
@@ -80,10 +83,12 @@ struct Progress {
     best_due: Moment,
     /// When the last page of that came.
     listed_at: Moment,
-    /// A full sync is under way.
+    /// A full sync or a refill is under way.
     is_running: bool,
     /// A full sync must start, once any that is under way has ended.
     is_wanted: bool,
+    /// The same for a refill. A full sync that starts later does for it.
+    wants_refill: bool,
     /// The next page is the top of the pool, whatever else is under way.
     peeks_next: bool,
     /// The branches that the peer has pooled and we are still fetching, and when we give up on each.
@@ -93,7 +98,7 @@ struct Progress {
 impl Progress {
     /// Whether the next page is more than routine.
     fn is_pressing(&self) -> bool {
-        self.is_running || self.is_wanted || self.best_due == Moment::NEVER
+        self.is_running || self.is_wanted || self.wants_refill || self.best_due == Moment::NEVER
     }
 
     fn next_page(&self) -> (PageStart, u16) {
@@ -101,6 +106,7 @@ impl Progress {
             (true, _, true) => (PageStart::Peek, MAX_ITEMS as u16),
             (true, _, false) => (PageStart::Next, MAX_ITEMS as u16),
             (false, true, _) => (PageStart::Top, MAX_ITEMS as u16),
+            (false, false, _) if self.wants_refill => (PageStart::Next, MAX_ITEMS as u16),
             (false, false, true) => (PageStart::Peek, ROUTINE_OFFERS.0),
             (false, false, false) => (PageStart::Next, ROUTINE_OFFERS.1),
         }
@@ -129,6 +135,7 @@ impl PoolSync {
             listed_at: Moment::START,
             is_running: false,
             is_wanted: true,
+            wants_refill: false,
             peeks_next: false,
             awaited_branches: Vec::new(),
         };
@@ -158,6 +165,14 @@ impl PoolSync {
             let peer = &mut self.peers[slot];
             (peer.best_due, peer.due) = (Moment::NEVER, now);
             (peer.is_running, peer.is_wanted) = (false, true);
+        }
+    }
+
+    /// Our floor has fallen, and the neighbours have been told.
+    pub(super) fn ask_for_refills(&mut self, now: Moment) {
+        for slot in self.peers.slots().iter() {
+            let peer = &mut self.peers[slot];
+            (peer.wants_refill, peer.due) = (true, peer.due.min(now + FULL_PAGE_GAP));
         }
     }
 
@@ -232,8 +247,8 @@ impl PoolSync {
                 peer.owed.push_back(start);
             }
         }
-        if start == PageStart::Top {
-            (peer.is_running, peer.is_wanted) = (true, false);
+        if !peer.is_running && (peer.is_wanted || peer.wants_refill) {
+            (peer.is_running, peer.is_wanted, peer.wants_refill) = (true, false, false);
         }
         peer.peeks_next = !peer.is_running && start == PageStart::Next;
         peer.looks_back &= peer.is_running && may_look_back(common, now);

@@ -215,7 +215,8 @@ impl Window {
         if now - answered.asked > self.patience().min(MAX_WAIT) {
             self.quota.note_slowness();
         }
-        if outcome == Outcome::Duplicate {
+        // Our slowness makes a second copy only of an offer that has waited for the first in vain.
+        if outcome == Outcome::Duplicate && answered.want.deadline < Moment::NEVER {
             self.quota.note_duplicate(round_trip, is_wanted, now);
         } else {
             self.quota.note_outcome(round_trip, is_wanted, now);

@@ -150,10 +150,15 @@ impl Mesh {
     /// One member mines `txs`, and then goes over to a branch with an empty block in its place.
     pub(super) fn mine_and_undo(&mut self, index: usize, txs: &[Tx]) {
         self.mine(index, txs);
+        self.reorganize(index, (txs, &[]));
+    }
+
+    /// One member replaces its last block, of which `returning` is offered to its pool.
+    pub(super) fn reorganize(&mut self, index: usize, (returning, block): (&[Tx], &[Tx])) {
         self.members[index].view.disconnect();
-        self.members[index].view.connect(&[]);
+        self.members[index].view.connect(block);
         self.drive(index, |gossip, cx| {
-            cx.pool.apply_tip_change(&[txs], &[&[]], cx.view, 0);
+            cx.pool.apply_tip_change(&[returning], &[block], cx.view, 0);
             cx.intake.handle_tip_change();
             gossip.handle_tip_change(true, cx);
         });
@@ -168,6 +173,7 @@ impl Mesh {
     pub(super) fn mine(&mut self, index: usize, txs: &[Tx]) {
         self.members[index].view.connect(txs);
         self.drive(index, |gossip, cx| {
+            cx.pool.note_block_price(cx.block_price);
             cx.pool.apply_tip_change(&[], &[txs], cx.view, 0);
             cx.intake.handle_tip_change();
             gossip.handle_tip_change(false, cx);

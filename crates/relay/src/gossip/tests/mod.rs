@@ -3,12 +3,14 @@
 mod censorship;
 mod eager;
 mod express;
+mod floors;
 mod forks;
 mod honest;
 mod hostile;
 mod jamming;
 mod mesh;
 mod overload;
+mod returns;
 mod sharing;
 mod sync;
 mod throttling;

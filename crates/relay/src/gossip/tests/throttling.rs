@@ -6,27 +6,22 @@ use std::time::Duration;
 use smallvec::smallvec;
 
 use super::hostile::{SALT, with_puppets};
-use super::jamming::{assert_arrives, time_ms};
+use super::jamming::assert_arrives;
 use super::mesh::Mesh;
 use super::*;
 use crate::gossip::id::prefix_of;
 use crate::gossip::{GossipMessage, MAX_ITEMS, ShortId};
 
 /// Runs `attack` every 10 ms. After three seconds, a payment that all the junk outbids must cross in time.
-fn cross(mesh: &mut Mesh, most_ms: u64, attack: impl FnMut(&mut Mesh)) {
-    assert!(time_crossing_ms(mesh, attack) <= most_ms);
-}
-
-fn time_crossing_ms(mesh: &mut Mesh, mut attack: impl FnMut(&mut Mesh)) -> u64 {
+fn cross(mesh: &mut Mesh, most_ms: u64, mut attack: impl FnMut(&mut Mesh)) {
     for _ in 0..300 {
         attack(mesh);
         mesh.run_ms(10);
     }
     let rescue = payment(0, 2_000);
     mesh.submit(0, &[&rescue]);
-    let took_ms = time_ms(mesh, (1, &[&rescue]), attack);
+    assert_arrives(mesh, (1, &[&rescue]), most_ms, attack);
     assert!(mesh.closed.is_empty() && !mesh.paused.contains(&(1, 0)));
-    took_ms
 }
 
 pub(super) fn junk(coin: u32) -> TxBuilder {
@@ -298,7 +293,6 @@ fn orphans_in_large_clusters_do_not_use_up_what_the_link_is_served() {
 
 /// Member 1 checks 8,000 signatures a second. The junk has half as many, in bursts, and 500 twins a second.
 #[test]
-#[should_panic(expected = "known bug junk-starves-a-gossip-link")]
 fn second_copies_among_slow_verdicts_do_not_throttle_the_link() {
     let (mut mesh, mut coins, mut steps) = (Mesh::new(2), 1.., 0);
     mesh.make_signatures_costly(1, ferro_pool::Limits::default());
@@ -320,5 +314,5 @@ fn second_copies_among_slow_verdicts_do_not_throttle_the_link() {
         attack(&mut mesh);
         mesh.run_ms(10);
     }
-    assert!(time_crossing_ms(&mut mesh, attack) <= 1_000, "known bug junk-starves-a-gossip-link");
+    cross(&mut mesh, 1_000, attack);
 }

@@ -19,7 +19,7 @@ fn spend(coins: impl IntoIterator<Item = u32>) -> TxBuilder {
 
 /// A line whose pools hold more than a pool sync's pages show, all of it better than any victim here,
 /// and whose blocks are too small for a victim to be worth restoring.
-fn crowded_line(count: u8) -> Mesh {
+pub(super) fn crowded_line(count: u8) -> Mesh {
     let mut mesh = Mesh::new(count);
     let crowd: Vec<Tx> = (1_000..9_000).map(|coin| payment(coin, 200_000)).collect();
     for index in 0..usize::from(count) {
@@ -61,6 +61,23 @@ fn a_refused_package_gets_in_when_only_its_rival_s_child_goes() {
     let paying = TxBuilder::new([Utxo::of(&rival, 0), Utxo::genesis(1)]).fee_sat(20_100).build();
     let victim = [&parent, &child(&parent, 0, 20_000)];
     assert_gets_in(&[&[&rival, &paying]], &victim, LONG_MS, &payment(1, 21_000));
+}
+
+#[test]
+fn a_refused_package_gets_in_when_any_member_leaves_its_full_cluster() {
+    let parent = spend([0]).outputs(64).fee_sat(5_000).build();
+    let member = |vout| TxBuilder::new([Utxo::of(&parent, vout), Utxo::genesis(vout)]);
+    let mut cluster = vec![parent.clone(), member(1).fee_sat(100_000).pad(40_000).build()];
+    cluster.extend((2..64).map(|vout| member(vout).fee_sat(5_000).build()));
+    let victim = [&parent, &child(&parent, 0, 20_000)];
+    let mut mesh = crowded_line(2);
+    mesh.submit(1, &Vec::from_iter(&cluster));
+    mesh.submit(0, &victim);
+    mesh.run_ms(LONG_MS);
+    assert!(mesh.holds(0, &victim) && !mesh.holds(1, &victim));
+    mesh.submit(1, &[&payment(2, 120_000)]);
+    mesh.run_ms(ALLOWED_MS);
+    assert!(mesh.holds(1, &victim));
 }
 
 #[test]

@@ -1,0 +1,92 @@
+//! What a full pool has turned away comes back when a block makes room.
+
+use std::sync::Arc;
+
+use ferro_chain::StandInVerifier;
+use ferro_pool::{Limits, Pool};
+
+use super::jamming::assert_arrives;
+use super::mesh::Mesh;
+use super::*;
+
+/// More than the routine pages show in a minute.
+const RICH: usize = 10_000;
+
+fn rich() -> Vec<Tx> {
+    (100_000..)
+        .step_by(10)
+        .take(RICH)
+        .map(|coin| payment(coin, 100_000 + u64::from(coin)))
+        .collect()
+}
+
+fn vbytes(txs: &[Tx]) -> u64 {
+    txs.iter().map(|tx| u64::from(tx.vsize())).sum()
+}
+
+/// A line whose pools all hold the rich payments. The last has room for `spare_vbytes` more.
+fn ending_in_a_small_pool(count: u8, spare_vbytes: u64) -> Mesh {
+    let (mut mesh, rich) = (Mesh::new(count), rich());
+    let limits = Limits { max_vbytes: vbytes(&rich) + spare_vbytes, ..Limits::default() };
+    mesh.members.last_mut().unwrap().pool = Pool::new(limits, Arc::new(StandInVerifier::new(0)), 0);
+    for index in 0..usize::from(count) {
+        rich.iter().for_each(|tx| mesh.submit_verified(index, tx));
+    }
+    mesh.run_ms(300);
+    (1..usize::from(count)).for_each(|index| mesh.link(index - 1, index));
+    mesh.run_ms(2_000);
+    mesh
+}
+
+fn mine_everywhere(mesh: &mut Mesh, txs: &[Tx]) {
+    (0..mesh.members.len()).rev().for_each(|index| mesh.mine(index, txs));
+}
+
+#[test]
+fn all_that_was_evicted_comes_back_when_the_floor_falls() {
+    let cheap: Vec<Tx> = (0..9_000).map(|coin| payment(coin, 1_000 + u64::from(coin))).collect();
+    let dear: Vec<Tx> = (20_000..29_100).map(|coin| payment(coin, 50_000)).collect();
+    let mut mesh = ending_in_a_small_pool(3, vbytes(&dear));
+    for txs in [&cheap, &dear] {
+        txs.iter().for_each(|tx| mesh.submit_verified(0, tx));
+        mesh.run_ms(10_000);
+    }
+    assert!(!mesh.holds(2, &[&cheap[0]]) && !mesh.holds(2, &[&cheap[8_000]]));
+
+    mine_everywhere(&mut mesh, &dear);
+    assert_arrives(&mut mesh, (2, &Vec::from_iter(&cheap)), 3_000, |_| {});
+}
+
+/// The pool evicts nothing for what it refuses. So its floor never rises.
+#[test]
+fn what_a_full_pool_refused_comes_when_a_block_makes_room() {
+    let (dear, cheap) = ([0, 1].map(|coin| payment(coin, 50_000)), payment(2, 1_000));
+    let mut mesh = ending_in_a_small_pool(2, vbytes(&dear) - 1);
+    for tx in dear.iter().chain([&cheap]) {
+        mesh.submit(0, &[tx]);
+        mesh.run_ms(500);
+    }
+    mesh.run_ms(15_000);
+    assert!(!mesh.holds(1, &[&cheap]));
+    let offers = mesh.members[1].gossip.stats().offers;
+    mine_everywhere(&mut mesh, &dear);
+    assert_arrives(&mut mesh, (1, &[&cheap]), 1_000, |_| {});
+    assert!(mesh.members[1].gossip.stats().offers - offers < 2_000, "the whole pool was listed");
+}
+
+#[test]
+fn a_fallen_floor_is_refilled_from_a_neighbour_that_gets_the_block_late() {
+    let dear: Vec<Tx> = (1..10).map(|coin| payment(coin, 50_000)).collect();
+    let (mut mesh, cheap) = (ending_in_a_small_pool(2, vbytes(&dear[2..])), payment(0, 1_000));
+    for tx in [&cheap].into_iter().chain(&dear) {
+        mesh.submit(0, &[tx]);
+        mesh.run_ms(1_500);
+    }
+    assert!(!mesh.holds(1, &[&cheap]));
+    mesh.mine(1, &dear);
+    mesh.connect_block(1);
+    mesh.run_ms(7_000);
+    mesh.mine(0, &dear);
+    mesh.connect_block(0);
+    assert_arrives(&mut mesh, (1, &[&cheap]), 1_000, |_| {});
+}

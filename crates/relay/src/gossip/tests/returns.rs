@@ -1,0 +1,50 @@
+//! Packages that leave the pools and come back while relays believe that they have spread.
+
+use super::jamming::assert_arrives;
+use super::mesh::Mesh;
+use super::vacancies::crowded_line;
+use super::*;
+
+/// Has `tx` spread along a line, and then has `leave` take it out of every pool.
+fn assert_spreads_again(tx: &Tx, leave: impl Fn(&mut Mesh, usize)) {
+    let mut mesh = crowded_line(3);
+    mesh.submit(0, &[tx]);
+    assert_arrives(&mut mesh, (2, &[tx]), 1_000, |_| {});
+    (0..3).for_each(|index| leave(&mut mesh, index));
+    assert!((0..3).all(|index| !mesh.holds(index, &[tx])));
+    mesh.submit(0, &[tx]);
+    assert_arrives(&mut mesh, (2, &[tx]), 1_000, |_| {});
+}
+
+#[test]
+fn what_confirmed_and_was_undone_without_returning_spreads_again() {
+    let tx = payment(0, 2_000);
+    assert_spreads_again(&tx, |mesh, index| {
+        mesh.mine(index, std::slice::from_ref(&tx));
+        mesh.reorganize(index, (&[], &[]));
+    });
+}
+
+#[test]
+fn what_lost_to_a_rival_in_a_block_that_was_undone_spreads_again() {
+    let rival = [TxBuilder::new([0, 1].map(Utxo::genesis)).fee_sat(5_000).build()];
+    assert_spreads_again(&payment(0, 2_000), |mesh, index| {
+        mesh.mine(index, &rival);
+        mesh.reorganize(index, (&rival, &[payment(1, 5_000)]));
+    });
+}
+
+/// The builder's pool loses it in a way that nothing announces.
+#[test]
+fn a_repeat_travels_the_whole_route_past_relays_that_hold_it() {
+    let (mut mesh, tx) = (Mesh::with_builders(4, 1), [payment(0, 2_000)]);
+    (1..4).for_each(|index| mesh.link(index, index - 1));
+    mesh.run_ms(3_000);
+    mesh.submit(3, &[&tx[0]]);
+    mesh.drive(3, |gossip, cx| gossip.repeat(&tx, cx));
+    assert_eq!(mesh.members[3].gossip.stats().pushes, 0, "it is still spreading");
+    mesh.run_ms(10_000);
+    mesh.make_signatures_costly(0, Default::default());
+    mesh.drive(3, |gossip, cx| gossip.repeat(&tx, cx));
+    assert_arrives(&mut mesh, (0, &[&tx[0]]), 120, |_| {});
+}
