@@ -68,6 +68,12 @@ fn a_healed_network_agrees_and_has_lost_nothing() {
     }
 }
 
+/// Only then do the small pools that this seed draws turn thousands of payments away.
+#[test]
+fn a_healed_network_agrees_at_the_full_rate() {
+    assert_passes("faults --nodes 16 --tx-per-s 3000 --seed 340001");
+}
+
 #[test]
 fn pools_may_differ_behind_a_floor_that_is_still_raised() {
     assert_passes("faults --nodes 16 --seed 52338");
