@@ -4,7 +4,7 @@
 - **Rank:** 1
 - **Kind:** wrong answer
 - **Cases:** `ready_when_two_emptied_nodes_meet`, `emptied_builder_signs_on_an_empty_chain`, `ready_after_three_seconds_among_starting_peers`, `ready_at_once_as_the_only_published_builder`, `ready_when_its_source_stalls_for_six_seconds`, `ready_after_a_minute_without_a_source`, `pruned_relay_starts_over_and_answers_from_genesis`, `emptied_nodes_do_not_answer_from_an_empty_chain`, `emptied_nodes_do_not_answer_or_build_from_nothing`, `emptied_builders_do_not_answer_before_they_hear_their_healthy_peers`
-- **Tests:** `emptied_relays_do_not_vouch_for_each_other`, `two_builders_of_three_do_not_start_a_chain`, `the_only_published_builder_waits_to_be_dialled`, `a_node_that_loses_its_source_half_way_is_not_ready`, `a_whole_network_comes_back_unaided_although_its_builders_are_emptied`, `a_network_that_has_lost_a_builder_starts_on_the_operators_order`, `relays_on_an_island_have_a_builders_word_by_courier`, `a_starting_node_hands_its_packages_to_the_builders`, `a_peer_that_is_starting_too_excuses_no_low_answer`
+- **Tests:** `emptied_relays_do_not_vouch_for_each_other`, `two_builders_of_three_do_not_start_a_chain`, `the_only_published_builder_waits_to_be_dialled`, `a_builder_without_an_address_does_not_start_a_chain_with_an_emptied_fellow`, `a_node_that_loses_its_source_half_way_is_not_ready`, `a_whole_network_comes_back_unaided_although_its_builders_are_emptied`, `a_network_that_has_lost_a_builder_starts_on_the_operators_order`, `relays_on_an_island_have_a_builders_word_by_courier`, `a_starting_node_hands_its_packages_to_the_builders`, `a_peer_that_is_starting_too_excuses_no_low_answer`
 
 ## How it showed
 
@@ -22,6 +22,9 @@ A node that is slow to start hands its packages to the courier as they were save
 
 A majority of the builders was tried as a quorum, and failed: one builder can make a block alone, so two of three answered height 3 of 30.
 
+The first fix asked only for the fellows that a builder could reach. A reviewer emptied a published builder and one without an address, and the second was ready at height 0
+on the first's tip, while a third had the chain. Now such a builder waits for the word of one that has seen them all.
+
 A test demanded the wrong answer after 3 s, and now forbids it. The judge of fault runs skipped a restart whenever a peer was starting too, and now judges it.
 
 ## Cost
@@ -29,5 +32,5 @@ A test demanded the wrong answer after 3 s, and now forbids it. The judge of fau
 Availability. If no node is ready, one missing builder or named node stops the network until an operator calls `assumeready`. That includes a new network, and a
 builder with no published address. A relay with no ready node in reach saves nothing and climbs nothing. The wire has one more message.
 
-What remains is [start-beside-silent-peers](start-beside-silent-peers.md), [emptied-builders-that-name-nobody](emptied-builders-that-name-nobody.md) and
+What remains is [builders-that-meet-only-at-relays](builders-that-meet-only-at-relays.md), [start-beside-silent-peers](start-beside-silent-peers.md), [emptied-builders-that-name-nobody](emptied-builders-that-name-nobody.md) and
 [last-builder-needs-a-named-peer](last-builder-needs-a-named-peer.md).

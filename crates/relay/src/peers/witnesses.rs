@@ -31,15 +31,16 @@ impl Peers {
         }
     }
 
-    /// Those whose tips a builder must see before it starts a network in which nobody is ready: the
-    /// fellow builders that it can dial or be dialled by, and the named nodes. Failing both, the peers
-    /// of its last run. A node whose roll is empty has nobody to ask.
+    /// Those whose tips a builder must see before it starts a network in which nobody is ready: its
+    /// fellows, and the named nodes. Failing both, the peers of its last run. A node whose roll is empty
+    /// has nobody to ask.
+    ///
+    /// Builders without addresses cannot see each other, and so leave the start to one that they all dial.
+    /// Only where there is none do the fellows not count.
     pub fn roll(&self) -> Vec<NodeId> {
         let (me, network) = (&self.me, &self.me.network);
-        let is_published = |id| network.published.iter().any(|it| it.id == id);
-        let in_reach = |id: &NodeId| is_published(*id) || is_published(me.id);
         let fellows = network.builders.iter().copied().filter(|id| me.is_fellow_builder(*id));
-        let mut roll: Vec<_> = fellows.filter(in_reach).collect();
+        let mut roll: Vec<_> = fellows.filter(|_| !network.published.is_empty()).collect();
         roll.extend(self.named().map(|it| it.id));
         if roll.is_empty() {
             roll.extend(self.dialer.anchors.iter().map(|it| it.id));

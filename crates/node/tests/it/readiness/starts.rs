@@ -49,6 +49,26 @@ fn the_only_published_builder_waits_to_be_dialled() {
 }
 
 #[test]
+fn a_builder_without_an_address_does_not_start_a_chain_with_an_emptied_fellow() {
+    let mut settings = layout(3, 0, &[]);
+    settings.iter_mut().for_each(|it| publish(it, &[1]));
+    let mut rig = chain_of(settings, 5);
+    [1, 2].into_iter().for_each(|host| rig.restart_emptied(host));
+    waits_for_host_0(&mut rig, 2);
+}
+
+#[test]
+#[should_panic(expected = "known bug builders-that-meet-only-at-relays")]
+fn a_builder_does_not_start_a_chain_with_the_emptied_relay_that_leads_to_its_fellow() {
+    let mut settings = layout(2, 1, &[(0, 2), (1, 2)]);
+    settings.iter_mut().for_each(|it| publish(it, &[]));
+    let mut rig = chain_of(settings, 5);
+    rig.hosts[0].is_paused = true;
+    [1, 2].into_iter().for_each(|host| rig.restart_emptied(host));
+    assert_eq!(rig.first_answer(1, 60), None, "known bug builders-that-meet-only-at-relays");
+}
+
+#[test]
 fn a_node_that_loses_its_source_half_way_is_not_ready() {
     for height in [0, 100] {
         // Its other peer is stuck at the same block.
