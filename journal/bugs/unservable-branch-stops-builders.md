@@ -4,7 +4,7 @@
 - **Rank:** 2
 - **Kind:** crash or hang, broken promise
 - **Cases:** `pruned_relay_cannot_carry_blocks_between_builders`
-- **Tests:** `a_pruned_relay_carries_blocks_between_builders`, `headers_of_withheld_blocks_do_not_stop_a_builder`
+- **Tests:** `a_pruned_relay_carries_blocks_between_builders`, `headers_of_withheld_blocks_do_not_stop_a_builder`, `a_builder_that_creeps_along_does_not_keep_a_relay_from_helping_another`, `a_builder_that_goes_back_and_forth_does_not_keep_a_relay_fetching`, `an_errand_does_not_hold_up_a_new_block`
 
 ## How it showed
 
@@ -19,8 +19,11 @@ A relay served only what it had kept. Any new header renewed a builder's wait.
 A pruning relay that sees a builder stuck below its pruned blocks fetches those again from a peer that has them, 64 at a time, and serves them from memory.
 It checks them first. Merely passing requests on would have let one builder's junk get the relay banned by another.
 
+At first a builder that only claimed to be stuck could keep that help to itself, have the same blocks fetched without end, and hold up the relay's new blocks with them.
+Now stuck builders take turns of 30 s, one whose tip has gone down gets no help, and the relay's own blocks are asked for first.
+
 A builder waits 6 s for a block that it has been shown, and headers earn that only once a minute unless a whole block comes.
 
 ## Cost
 
-Up to 256 MiB at a pruning relay that is linked to a builder which is behind. A builder may make a rival to a block that it cannot get within 6 s. What remains is [two-pruned-relays-carry-no-branch](two-pruned-relays-carry-no-branch.md).
+Up to 256 MiB at a pruning relay that is linked to a builder which is behind. One that lies can have them fetched again by linking again, or by signing forks. A builder may make a rival to a block that it cannot get within 6 s. What remains is [two-pruned-relays-carry-no-branch](two-pruned-relays-carry-no-branch.md).

@@ -18,7 +18,8 @@ use crate::{LinkId, Moment};
 /// by claiming to be behind. There is room for one block in any case.
 const MAX_BLOCKS: u32 = 64;
 const MAX_BYTES: u64 = 256 << 20;
-/// A builder that takes nothing for this long is left alone for as long again.
+/// A builder that takes nothing for this long is left alone for as long again. So is one that has kept
+/// another waiting for this long.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(30);
 
 /// The blocks for one builder.
@@ -36,6 +37,10 @@ pub(super) struct Errand {
 impl Errand {
     pub(super) fn lacking(&self) -> impl Iterator<Item = HeaderId> {
         self.bodies.iter().filter(|(_, body)| body.is_none()).map(|(id, _)| *id)
+    }
+
+    pub(super) fn includes(&self, id: HeaderId) -> bool {
+        self.bodies.contains_key(&id)
     }
 
     /// Where this block goes, if it is one of the errand's.
@@ -68,8 +73,9 @@ impl Blocks {
         let Some(mut errand) = self.errand.take().or_else(|| self.new_errand(chain, now)) else {
             return;
         };
+        let is_alone = self.stuck_builders(chain, now).all(|(link, _)| link == errand.link);
         let Some(builder) = self.neighbours.get_mut(&errand.link) else { return };
-        if std::mem::replace(&mut errand.claim, builder.claim) != builder.claim {
+        if std::mem::replace(&mut errand.claim, builder.claim) != builder.claim && is_alone {
             errand.ends_at = now + GIVE_UP_AFTER;
         }
         let mut wanted = pruned_way(builder, self.announced, chain);
@@ -93,22 +99,35 @@ impl Blocks {
     }
 
     fn new_errand(&self, chain: &Chain, now: Moment) -> Option<Errand> {
+        let (link, builder) =
+            self.stuck_builders(chain, now).min_by_key(|(_, it)| it.is_stuck_from)?;
+        let (bodies, claim, ends_at) = (BTreeMap::new(), builder.claim, now + GIVE_UP_AFTER);
+        Some(Errand { link, bodies, claim, ends_at, offer: None })
+    }
+
+    /// The builders that are stuck below the pruned blocks, if some peer has what they lack.
+    fn stuck_builders(
+        &self,
+        chain: &Chain,
+        now: Moment,
+    ) -> impl Iterator<Item = (LinkId, &Neighbour)> {
         let can_be_helped = |builder: &Neighbour| {
             let way = pruned_way(builder, self.announced, chain);
             way.first().is_some_and(|id| self.neighbours.values().any(|it| it.has(*id, chain)))
         };
-        let is_stuck = |it: &Neighbour| it.is_builder && it.is_stuck_from <= now;
-        let mut neighbours = self.neighbours.iter().filter(|_| chain.is_pruning());
-        let (&link, builder) = neighbours.find(|(_, it)| is_stuck(it) && can_be_helped(it))?;
-        let (bodies, claim, ends_at) = (BTreeMap::new(), builder.claim, now + GIVE_UP_AFTER);
-        Some(Errand { link, bodies, claim, ends_at, offer: None })
+        let is_stuck = move |it: &Neighbour| it.is_builder && it.is_stuck_from <= now;
+        let neighbours = self.neighbours.iter().map(|(link, it)| (*link, it));
+        neighbours.filter(move |(_, it)| chain.is_pruning() && is_stuck(it) && can_be_helped(it))
     }
 }
 
-/// The first of the pruned blocks that lie between a builder's tip and ours.
+/// The first of the pruned blocks that lie between a builder's tip and ours. A builder gets none while it is
+/// below a tip that it has shown, or it could have the same blocks fetched again and again.
 fn pruned_way(builder: &Neighbour, announced: HeaderId, chain: &Chain) -> Vec<HeaderId> {
     let tree = chain.tree();
-    let is_lower = |id: &HeaderId| tree[*id].height() < tree[announced].height();
+    let is_lower = |id: &HeaderId| {
+        (builder.highest_claim..tree[announced].height()).contains(&tree[*id].height())
+    };
     let Some(claim) = builder.claim.filter(is_lower) else { return Vec::new() };
     let (fork, last) = (tree.fork(claim, announced), tree[claim].height() + MAX_BLOCKS);
     let last = last.min(chain.pruned_height());

@@ -107,14 +107,16 @@ impl Blocks {
         }
     }
 
-    /// Fills the windows of the peers that are asked, earliest blocks first.
+    /// Fills the windows of the peers that are asked, earliest blocks first, and an errand's last.
     pub(super) fn send_requests(&mut self, context: &mut Context<'_>) {
         let (chain, now) = (&*context.chain, context.now);
         if self.fetches.is_empty() || !chain.has_room() {
             return;
         }
         let (mut txs_ahead, mut bytes_ahead) = (0, 0);
-        for (&id, fetch) in &mut self.fetches {
+        let mut fetches: Vec<_> = self.fetches.iter_mut().collect();
+        fetches.sort_by_key(|(id, _)| self.errand.as_ref().is_some_and(|it| it.includes(**id)));
+        for (&id, fetch) in fetches {
             let is_next = chain.tree()[chain.tree()[id].parent()].is_complete();
             if !is_next && (txs_ahead >= MAX_TXS_AHEAD || bytes_ahead >= MAX_BYTES_AHEAD) {
                 continue;

@@ -44,7 +44,7 @@ pub(super) struct Neighbour {
     pub(super) claim: Option<HeaderId>,
     /// When it counts as stuck, if it is behind and that tip stays as it is.
     pub(super) is_stuck_from: Moment,
-    highest_claim: u32,
+    pub(super) highest_claim: u32,
     old_tips: Budget,
     pub(super) pruned_height: u32,
     pub(super) search: Option<HeaderSearch>,

@@ -40,7 +40,7 @@ fn only_close(net: &Net) -> CloseReason {
     reason
 }
 
-fn tip(header: &SignedHeader) -> BlockMessage {
+pub(super) fn tip(header: &SignedHeader) -> BlockMessage {
     BlockMessage::Tip { header: Box::new(header.clone()), pruned_height: 0, is_caught_up: true }
 }
 

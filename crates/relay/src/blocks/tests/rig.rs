@@ -28,6 +28,8 @@ pub struct Node {
     pub tamper: Tamper,
     /// How much later than usual its messages arrive.
     pub lag: Duration,
+    /// Whether its peers take it for a builder.
+    pub is_builder: bool,
     outbox: Outbox,
 }
 
@@ -62,7 +64,7 @@ impl Net {
                 address,
                 direction,
                 purpose: Purpose::Gossip,
-                is_builder: false,
+                is_builder: self.nodes[from + to - node].is_builder,
                 revision: crate::wire::REVISION,
             };
             self.drive(node, |blocks, context| blocks.handle_peer_up(&peer, context));
@@ -174,6 +176,7 @@ impl Node {
             received_bytes: 0,
             tamper: Box::new(Some),
             lag: Duration::ZERO,
+            is_builder: false,
             outbox: Outbox::default(),
         }
     }
