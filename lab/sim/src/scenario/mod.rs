@@ -1,5 +1,6 @@
 //! What happens to the network, beside its traffic.
 
+mod bait;
 mod faults;
 mod full_pools;
 mod healing;
@@ -10,6 +11,7 @@ mod splits;
 mod storms;
 mod web;
 
+use self::bait::Bait;
 use self::faults::Faults;
 use self::full_pools::FullPools;
 use self::healing::Healing;
@@ -44,6 +46,7 @@ impl Scenario {
             Self::Reorg => scripts.push(Box::new(Reorg::default())),
             Self::SuddenReorg => scripts.push(Box::new(Reorg::sudden())),
             Self::Everything => scripts.push(Box::new(Reorg::of_earlier_blocks())),
+            Self::Withhold => scripts.push(Box::new(Bait::default())),
             Self::OneHonestPeer => scripts.push(Box::new(OneHonestPeer)),
             Self::OneHonestRelay => scripts.push(Box::new(OneHonestRelay)),
             Self::SharedIsland => scripts.push(Box::new(SharedIsland::default())),

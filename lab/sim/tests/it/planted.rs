@@ -42,6 +42,15 @@ fn size_of(scenario: Scenario) -> &'static str {
     }
 }
 
+#[test]
+fn patience_loses_every_payment_that_a_silent_relay_offers_first() {
+    (1..=SEEDS).into_par_iter().for_each(|seed| {
+        let size = size_of(Scenario::Withhold);
+        let summary = sim(&format!("withhold {size} --seed {seed} --plant patience"));
+        assert!(summary.contested["offered first by a silent relay"].p50_s > 10.0, "{summary}");
+    });
+}
+
 /// Whether the run failed in the way that this fault should make it.
 fn shows(plant: Planted, summary: &Summary) -> bool {
     let reports = |fault| summary.examples.iter().any(|example| example.contains(fault));
