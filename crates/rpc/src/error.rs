@@ -21,6 +21,11 @@ pub struct RpcError {
 }
 
 impl RpcError {
+    /// The block that the call needs has been pruned.
+    pub fn pruned() -> Self {
+        Code::Misc.because("Block not available (pruned data)")
+    }
+
     /// Attaches something that a program can act on.
     pub fn with_data(self, data: &impl Serialize) -> Self {
         Self { data: serde_json::value::to_raw_value(data).ok(), ..self }
@@ -57,7 +62,10 @@ impl IntoResponse for RpcError {
 
 impl From<StoreError> for RpcError {
     fn from(error: StoreError) -> Self {
-        Code::Database.because(format!("Cannot read the block: {error}"))
+        match error {
+            StoreError::Pruned(_) => Self::pruned(),
+            _ => Code::Database.because(format!("Cannot read the block: {error}")),
+        }
     }
 }
 

@@ -360,7 +360,9 @@ impl Chain {
         let source = match self.held.get(&id) {
             Some(body) => Source::Memory(body.block.clone()),
             None if id == HeaderId::GENESIS => Source::Memory(Block::genesis()),
-            None => Source::Store(self.coins.store.clone(), self.mending.lost.clone()),
+            None => {
+                Source::Store(self.coins.store.clone(), self.mending.lost.clone(), self.lease(id))
+            }
         };
         let (tx_count, size) = (entry.tx_count(), entry.size().into());
         Some(BlockReader { hash: entry.hash(), tx_count, size, source })

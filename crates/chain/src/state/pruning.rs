@@ -1,6 +1,10 @@
 //! Deleting old bodies, and starting over when a better branch needs one of them undone.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+
 use super::{Chain, HeaderId, HeaderTree};
+use crate::store::Lease;
 use crate::{ChainStore, Commit, HeaderRecord, StoreError};
 
 /// The least that [`Retention::blocks`] counts as.
@@ -26,7 +30,8 @@ pub(super) struct Pruning {
     wanted_height: u32,
     /// The stale ones among those outlast everything.
     needed_height: u32,
-    pruned_height: u32,
+    /// Readers on other threads look at it too.
+    pruned_height: Arc<AtomicU32>,
     is_starting: bool,
     /// Stale bodies that the tip can no longer reach, until they are not needed.
     doomed: Vec<HeaderId>,
@@ -44,7 +49,7 @@ impl Pruning {
             wanted_height: u32::MAX,
             needed_height: u32::MAX,
             is_starting: false,
-            pruned_height,
+            pruned_height: Arc::new(pruned_height.into()),
             doomed,
         }
     }
@@ -74,7 +79,17 @@ impl Chain {
 
     /// The height of the last block whose body was deleted, or 0.
     pub fn pruned_height(&self) -> u32 {
-        self.pruning.pruned_height
+        self.pruning.pruned_height.load(Ordering::Relaxed)
+    }
+
+    /// What tells a reader of this block that pruning has overtaken it.
+    pub(super) fn lease(&self, id: HeaderId) -> Lease {
+        let parent = self.tree[id].parent();
+        let base = if self.is_active(id) { parent } else { self.tree.fork(id, self.tip_id()) };
+        Lease {
+            base_height: self.height_of(base),
+            pruned_height: self.pruning.pruned_height.clone(),
+        }
     }
 
     /// Whether a better branch has arrived in full, and following it would undo a pruned block. Once that
@@ -110,7 +125,7 @@ impl Chain {
                 excess_bytes = excess_bytes.saturating_sub(self.tree[id].size().into());
                 if id == oldest { pruned.push(id) } else { self.pruning.doomed.push(id) }
             }
-            self.pruning.pruned_height = height;
+            self.pruning.pruned_height.store(height, Ordering::Release);
         }
         let is_spare = |id: &mut HeaderId| self.tree[*id].height() < needed_height;
         pruned.extend(self.pruning.doomed.extract_if(.., is_spare));

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bitcoin::{BlockHash, OutPoint, Txid};
 
 pub use self::reader::BlockReader;
-pub(crate) use self::reader::{LostBodies, Source};
+pub(crate) use self::reader::{Lease, LostBodies, Source};
 pub use self::undone::{UndoneBlock, UndoneTxs};
 use crate::{Block, BlockPrices, Coin, Outline, SignedHeader, Tx};
 
@@ -220,9 +220,12 @@ impl HeaderRecord {
 /// Why a store could not do what was asked.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StoreError {
-    /// The block was never stored, or has been pruned.
+    /// The store does not have the block.
     #[error("block {0} is not stored")]
     MissingBlock(BlockHash),
+    /// The block was pruned after a [`BlockReader`] of it was taken.
+    #[error("block {0} has been pruned")]
+    Pruned(BlockHash),
     /// The block's body is damaged or unreadable. The rest of the store may be sound.
     #[error("block {0} is damaged: {1}")]
     BadBlock(BlockHash, String),

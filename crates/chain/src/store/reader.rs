@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::Range;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bitcoin::BlockHash;
@@ -24,7 +25,7 @@ pub struct BlockReader {
 #[derive(Clone)]
 pub(crate) enum Source {
     Memory(Arc<Block>),
-    Store(Arc<dyn ChainStore>, LostBodies),
+    Store(Arc<dyn ChainStore>, LostBodies, Lease),
     Open(Arc<dyn StoredBody>, LostBodies),
 }
 
@@ -35,6 +36,23 @@ pub(crate) struct LostBodies(Arc<Mutex<BTreeSet<BlockHash>>>);
 impl LostBodies {
     pub(crate) fn lock(&self) -> MutexGuard<'_, BTreeSet<BlockHash>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// How long a body stays in the store: until the chain is pruned beyond the height on which its branch stands.
+#[derive(Clone)]
+pub(crate) struct Lease {
+    pub(crate) base_height: u32,
+    pub(crate) pruned_height: Arc<AtomicU32>,
+}
+
+impl Lease {
+    fn explain(&self, error: StoreError) -> StoreError {
+        let is_over = self.pruned_height.load(Ordering::Acquire) > self.base_height;
+        match error {
+            StoreError::MissingBlock(hash) if is_over => StoreError::Pruned(hash),
+            _ => error,
+        }
     }
 }
 
@@ -70,7 +88,7 @@ impl BlockReader {
 
     /// A handle that needs no more files opened, and that pruning cannot take the block from.
     pub(crate) fn kept_open(self) -> Result<Self, StoreError> {
-        let Source::Store(_, lost) = &self.source else { return Ok(self) };
+        let Source::Store(_, lost, _) = &self.source else { return Ok(self) };
         if self.size <= MAX_LOADED_BYTES {
             return self.block().map(Self::of);
         }
@@ -106,7 +124,9 @@ impl BlockReader {
     ) -> Result<T, StoreError> {
         let (body, lost) = match &self.source {
             Source::Memory(block) => return read(block.clone()),
-            Source::Store(store, lost) => (store.open_body(&self.hash), lost),
+            Source::Store(store, lost, lease) => {
+                (store.open_body(&self.hash).map_err(|it| lease.explain(it)), lost)
+            }
             Source::Open(body, lost) => (Ok(body.clone()), lost),
         };
         body.and_then(read).inspect_err(|error| {

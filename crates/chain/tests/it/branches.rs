@@ -85,6 +85,21 @@ fn pruning_keeps_the_coins_and_refuses_what_it_could_not_undo() {
 }
 
 #[test]
+fn a_read_that_pruning_overtakes_is_no_fault_of_the_disk() {
+    let mut rig = Rig::keeping(Retention { blocks: Some(30), bytes: None });
+    let genesis = rig.tip();
+    let first = rig.mine_empty(3)[0].hash();
+    let hashes = [first, rig.branch(genesis, 2)];
+    rig.mine_empty(20);
+    rig.restart();
+    let reader = |hash| rig.chain.reader(rig.chain.tree().find(&hash).unwrap()).unwrap();
+    let readers = hashes.map(reader);
+    rig.mine_empty(8);
+    assert_eq!(rig.chain.pruned_height(), 1);
+    assert_eq!(readers.map(|it| it.block().err()), hashes.map(|it| Some(StoreError::Pruned(it))));
+}
+
+#[test]
 fn a_limit_in_bytes_counts_stale_blocks_and_spares_only_what_is_needed() {
     let mut rig = Rig::new();
     let size = rig.mine_empty(20)[19].size();

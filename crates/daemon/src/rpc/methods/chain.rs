@@ -327,6 +327,6 @@ pub(super) fn find_block(chain: &Chain, hash: &BlockHash) -> Result<HeaderId, Rp
 pub(super) fn body_of(chain: &Chain, id: HeaderId) -> Result<BlockReader, RpcError> {
     chain.reader(id).ok_or_else(|| match chain.tree()[id].tx_count() {
         0 => Code::Misc.because("Block not available (not fully downloaded)"),
-        _ => Code::Misc.because("Block not available (pruned data)"),
+        _ => RpcError::pruned(),
     })
 }
