@@ -12,7 +12,7 @@ A package or ladder can stay open beside its acknowledged bump, and so be offere
 
 ## Cause
 
-A call [ends only what it has seen](clock-ends-an-acknowledged-package.md), and none of the nodes that acknowledged the bump had the package. An abandonment succeeds only on every node, so it misses a package only if that got -20 *and* a disk was lost.
+A call [ends only what it has seen](clock-ends-an-acknowledged-package.md), and none of the nodes that acknowledged the bump had the package. An abandonment succeeds only on every node, so it misses a package only if that got -20 *and* a disk was lost. One that gets -20 itself can miss any package, even on a disk that it counts, so it must be sent again.
 
 ## Tried
 

@@ -15,7 +15,7 @@ pub(super) fn judge(history: &[Entry], channels: &Channels, copies: usize, repor
             report.note(Promise::Replies, !is_nonsense, || describe(call));
             match call.request {
                 Request::Status(name) => judge_status(call, name, &calls[..index], &faults, report),
-                _ => judge_change(call, copies, &faults, report),
+                _ => judge_change(call, copies, &calls[..index], &faults, report),
             }
         }
     }
@@ -27,7 +27,13 @@ pub(super) fn judge(history: &[Entry], channels: &Channels, copies: usize, repor
 }
 
 /// A node that did not answer, or that lost its disk meanwhile, may have had the change.
-fn judge_change(call: &Call, copies: usize, faults: &Faults, report: &mut Report) {
+fn judge_change(
+    call: &Call,
+    copies: usize,
+    before: &[&Call],
+    faults: &Faults,
+    report: &mut Report,
+) {
     let has_it = |held: &[Held]| {
         let mut wanted = held.iter().filter(|it| it.state != "abandoned");
         match &call.request {
@@ -39,21 +45,29 @@ fn judge_change(call: &Call, copies: usize, faults: &Faults, report: &mut Report
             }
         }
     };
-    let was_lost = |node: usize| {
-        faults
-            .losses
-            .iter()
-            .any(|it| it.0 == node && it.1 <= call.looked_us && it.2 >= call.sent_us)
-    };
+    let was_lost = |node| faults.lost_disk(node, call.sent_us, call.looked_us);
     let looks = call.looks.iter().enumerate();
     let most = looks.filter(|(node, it)| it.as_deref().is_none_or(has_it) || was_lost(*node));
+    let most = most.count();
     let (promise, claimed) = match (&call.outcome, &call.request) {
         (Outcome::Done, Request::Submit(_)) => (Promise::Copies, copies),
         (Outcome::Done, _) => (Promise::Abandonments, call.looks.len()),
         (Outcome::InDoubt(claimed), _) => (Promise::Doubts, *claimed),
         _ => return,
     };
-    report.note(promise, most.count() >= claimed, || describe(call));
+    // A disk can have an abandonment that is in doubt, and then be given a record that it never saw.
+    let is_unseen = |(node, look): &(usize, &Look)| {
+        let mut open =
+            look.iter().flatten().filter(|it| !has_it(std::slice::from_ref(it))).peekable();
+        open.peek().is_some()
+            && !was_lost(*node)
+            && open.all(|it| faults.can_come_unseen(it, *node, call, before))
+    };
+    let is_doubt = promise == Promise::Doubts && matches!(call.request, Request::Abandon(_));
+    let unseen = call.looks.iter().enumerate().filter(|it| is_doubt && is_unseen(it)).count();
+    let promise =
+        if most < claimed && most + unseen >= claimed { Promise::Unseen } else { promise };
+    report.note(promise, most >= claimed, || describe(call));
 }
 
 /// A status is of the newest record with that member. An acknowledged bump may have missed a node,

@@ -6,7 +6,7 @@ use super::model::{holds, may_take_effect, supersedes};
 /// The faults that can keep a call from seeing an earlier one.
 pub(super) struct Faults {
     /// Each disk that was lost: its node, and from when until when that was down.
-    pub losses: Vec<(usize, u64, u64)>,
+    losses: Vec<(usize, u64, u64)>,
     /// Each gateway that was restarted, and when.
     restarts: Vec<(usize, u64)>,
     /// How many disks an acknowledgement takes.
@@ -26,6 +26,30 @@ impl Faults {
             }
         }
         faults
+    }
+
+    pub fn lost_disk(&self, node: usize, from_us: u64, to_us: u64) -> bool {
+        self.losses.iter().any(|it| it.0 == node && it.1 <= to_us && it.2 >= from_us)
+    }
+
+    /// Whether `node` may have got `held` only after `later`, from a call that this had not seen.
+    pub fn can_come_unseen(
+        &self,
+        held: &Held,
+        node: usize,
+        later: &Call,
+        before: &[&Call],
+    ) -> bool {
+        let saves = |it: &&&Call| {
+            matches!(&it.request, Request::Submit(children) if *children == held.children)
+                && may_take_effect(it)
+        };
+        before.iter().filter(saves).any(|it| {
+            let is_copy = |copy: &Held| copy.children == held.children && copy.stamp >= it.sent_us;
+            let has_had = it.looks[node].iter().flatten().any(is_copy);
+            self.is_other_run(later, it)
+                && (!has_had || self.lost_disk(node, it.sent_us, later.answered_us))
+        })
     }
 
     /// Whether one of `calls` may have saved `record` unseen by every later one that should end it.
@@ -50,17 +74,20 @@ impl Faults {
     /// only a call in doubt whose disk was lost.
     fn can_miss(&self, later: &Call, earlier: &Call) -> bool {
         let (from_us, to_us) = (earlier.sent_us, later.answered_us);
-        let is_between =
-            |it: &(usize, u64)| it.0 == later.gateway && (from_us..=to_us).contains(&it.1);
-        let is_other_run = later.gateway != earlier.gateway || self.restarts.iter().any(is_between);
         let was_in_doubt = earlier.outcome != Outcome::Done;
         let was_lost = self.losses.iter().any(|it| it.1 <= to_us && it.2 >= from_us);
-        is_other_run
+        self.is_other_run(later, earlier)
             && match later.request {
                 Request::Abandon(_) => was_in_doubt && was_lost,
                 // Disks are lost one at a time, and each is refilled before the next.
                 _ => was_in_doubt || self.lacking(earlier) + usize::from(was_lost) >= self.copies,
             }
+    }
+
+    fn is_other_run(&self, later: &Call, earlier: &Call) -> bool {
+        let between = earlier.sent_us..=later.answered_us;
+        later.gateway != earlier.gateway
+            || self.restarts.iter().any(|it| it.0 == later.gateway && between.contains(&it.1))
     }
 
     /// The most nodes that can have lacked an acknowledged submission just afterwards.
@@ -75,5 +102,71 @@ impl Faults {
         let last = stamps.iter().max().filter(|_| call.looks.iter().all(Option::is_some));
         let holders = stamps.iter().filter(|it| it.is_some() && Some(*it) == last).count();
         call.looks.len() - holders.max(self.copies)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::gateway::history::Look;
+    use crate::gateway::{Promise, judge};
+
+    const OLD: Child = Child { coin: 0, fee_sat: 1 };
+    const BUMP: Child = Child { coin: 0, fee_sat: 2 };
+
+    /// Three nodes, of which the first `count` hold `child`.
+    fn looks(child: Child, count: usize) -> Vec<Look> {
+        let stamp = child.fee_sat * 10;
+        let held = Held { children: vec![child], stamp, state: "pooled".into() };
+        (0..3).map(|node| Some(Vec::from_iter((node < count).then(|| held.clone())))).collect()
+    }
+
+    fn call(
+        gateway: usize,
+        at_us: u64,
+        request: Request,
+        outcome: Outcome,
+        looks: Vec<Look>,
+    ) -> Entry {
+        let (sent_us, answered_us, looked_us) = (at_us, at_us, at_us);
+        let channel = 0;
+        Entry::Call(Call {
+            channel,
+            gateway,
+            sent_us,
+            answered_us,
+            request,
+            outcome,
+            looks,
+            looked_us,
+        })
+    }
+
+    /// The first promise that is broken if `holders` acknowledge a package, and `rest` follows.
+    fn broken(holders: usize, rest: &[Entry]) -> Promise {
+        let first = call(0, 10, Request::Submit(vec![OLD]), Outcome::Done, looks(OLD, holders));
+        judge(&[&[first], rest].concat(), 2).broken()[0]
+    }
+
+    #[test]
+    fn a_bump_is_excused_only_if_enough_nodes_can_have_lacked_the_package() {
+        let both = |(old, bump): (Look, Look)| Some([old?, bump?].concat());
+        let end = looks(OLD, 3).into_iter().zip(looks(BUMP, 3)).map(both).collect();
+        let rest = [
+            Entry::Fault { node: 0, at_us: 14, until_us: 15, kind: "".into(), loses_disk: true },
+            call(1, 20, Request::Submit(vec![BUMP]), Outcome::Done, looks(BUMP, 3)),
+            Entry::Final { channel: 0, looks: end },
+        ];
+        assert_eq!([broken(2, &rest), broken(3, &rest)], [Promise::Unseen, Promise::Ended]);
+        assert_eq!(broken(2, &rest[1..]), Promise::Ended);
+    }
+
+    #[test]
+    fn so_is_an_abandonment_in_doubt_only_on_a_node_that_can_have_lacked_it() {
+        let abandon = |gateway| {
+            [call(gateway, 20, Request::Abandon(None), Outcome::InDoubt(1), looks(OLD, 3))]
+        };
+        let found = [broken(2, &abandon(1)), broken(3, &abandon(1)), broken(2, &abandon(0))];
+        assert_eq!(found, [Promise::Unseen, Promise::Doubts, Promise::Doubts]);
     }
 }
