@@ -4,7 +4,7 @@
 - **Rank:** 1
 - **Kind:** wrong answer
 - **Cases:** `holding_that_was_said_of_a_confirmed_package_is_never_withdrawn`, `receipt_is_withdrawn_when_a_reorganization_drops_the_package`, `receipt_says_holding_for_a_heavier_twin`
-- **Tests:** `a_receipt_that_rested_on_an_undone_block_is_withdrawn`, `a_receipt_is_never_for_a_heavier_twin`, `a_confirmed_package_is_not_held_by_a_builder_on_another_branch`, `the_receipt_of_a_builder_that_has_vanished_expires`, `after_a_lapse_only_the_receipts_that_are_renewed_stand`, `a_stranger_with_too_many_watches_does_not_void_the_receipts_of_others`
+- **Tests:** `a_receipt_that_rested_on_an_undone_block_is_withdrawn`, `a_receipt_is_never_for_a_heavier_twin`, `a_builder_does_not_count_itself_for_a_heavier_twin`, `a_confirmed_package_is_not_held_by_a_builder_on_another_branch`, `the_receipt_of_a_builder_that_has_vanished_expires`, `after_a_lapse_only_the_receipts_that_are_renewed_stand`, `a_stranger_with_too_many_watches_does_not_void_the_receipts_of_others`
 
 ## How it showed
 
@@ -21,6 +21,7 @@ a builder counts the times that it undid a block or dropped a watch, and their r
 A confirmed package counts the builders whose tip has its block.
 
 At first all senders shared that count, so any stranger could void a large node's receipts with one check every few seconds. Dropped watches are now counted for each link.
+A builder's own node also still counted itself for a heavier twin, and now lists itself as refusing.
 
 ## Cost
 

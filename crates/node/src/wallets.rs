@@ -3,9 +3,9 @@
 use ferro_chain::{ChainView, Tx, Txid};
 use ferro_linearize::FeeRate;
 use ferro_relay::LinkId;
-use ferro_relay::courier::{ParcelId, Receipts};
+use ferro_relay::courier::Receipts;
 
-use crate::saved::{Coming, Context, Effect, Request, Saved, Sequence};
+use crate::saved::{Coming, Context, Effect, LocalStatus, Request, Saved, Sequence};
 use crate::{
     Builders, CallId, Digests, Listing, Node, PackageState, PackageStatus, Reply, SavedStats,
     StorageError,
@@ -105,8 +105,8 @@ impl Node {
     pub(crate) fn handle_status(&mut self, id: CallId, txid: Txid) {
         self.courier.keep_warm(self.clock.now);
         let reply = match self.drive_saved(|saved, cx| saved.status(txid, cx)) {
-            Ok(status) => Reply::PackageStatus(status.map(|(status, parcel)| {
-                Box::new(PackageStatus { builders: self.builders(&status, parcel), ..status })
+            Ok(status) => Reply::PackageStatus(status.map(|local| {
+                Box::new(PackageStatus { builders: self.builders(&local), ..local.status })
             })),
             Err(error) => Reply::StorageFailed(error),
         };
@@ -196,7 +196,7 @@ impl Node {
     }
 
     /// A builder's own node counts itself.
-    fn builders(&self, status: &PackageStatus, parcel: Option<ParcelId>) -> Builders {
+    fn builders(&self, LocalStatus { status, parcel, own_refusal }: &LocalStatus) -> Builders {
         let me = self.peers.membership();
         let total = me.network.builders.len();
         let can_ask = self.courier.builder_count() > 0 || total == usize::from(self.is_builder());
@@ -215,8 +215,8 @@ impl Node {
         let mut builders = Builders { asked, total, holding, refusing };
         if me.network.is_builder(me.id) {
             let is_held = matches!(status.state, PackageState::Pooled | PackageState::Confirmed);
-            builders.holding += usize::from(is_held);
-            builders.refusing.extend(status.refusal.clone().map(|refusal| (me.id, refusal)));
+            builders.holding += usize::from(is_held && own_refusal.is_none());
+            builders.refusing.extend(own_refusal.clone().map(|refusal| (me.id, refusal)));
         }
         builders
     }

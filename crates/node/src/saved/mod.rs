@@ -70,7 +70,7 @@ use ferro_linearize::FeeRate;
 use ferro_pool::blockers::Subject;
 use ferro_pool::{Change, Pool, SignatureCheck};
 use ferro_relay::Moment;
-use ferro_relay::courier::{News, ParcelId, Receipts};
+use ferro_relay::courier::{News, Receipts};
 use ferro_relay::gossip::Package;
 
 use crate::{CallId, Output, StorageError, WriteId};
@@ -95,6 +95,7 @@ use records::Records;
 pub(crate) use scanner::Joined;
 use schedule::Schedule;
 pub use settings::SavedSettings;
+pub(crate) use status::LocalStatus;
 pub use status::{Builders, PackageState, PackageStatus};
 pub use transfer::{Export, Import};
 use work_queue::WorkQueue;
@@ -280,7 +281,7 @@ impl Saved {
         &mut self,
         txid: Txid,
         cx: &mut Context<'_>,
-    ) -> Result<Option<(PackageStatus, Option<ParcelId>)>, StorageError> {
+    ) -> Result<Option<LocalStatus>, StorageError> {
         status::status(&mut self.reconciler, txid, cx)
     }
 

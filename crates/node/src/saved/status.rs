@@ -6,7 +6,7 @@ use ferro_chain::{ChainView, Tx, Txid};
 use ferro_pool::blockers::Subject;
 use ferro_pool::{Pool, Refusal};
 use ferro_relay::NodeId;
-use ferro_relay::courier::{ParcelId, connected_parts};
+use ferro_relay::courier::{ParcelId, connected_parts, heavier_twin};
 
 use super::catalog::{Entry, State};
 use super::context::Context;
@@ -84,16 +84,25 @@ impl PackageState {
     }
 }
 
-/// The status of the latest package that holds `txid`, without the builders' answers, and its name in
-/// the courier's hands. It does not depend on how far the background work has got.
+/// A package's status without the builders' answers, and what is needed to add those.
+pub(crate) struct LocalStatus {
+    pub(crate) status: PackageStatus,
+    /// Its name in the courier's hands.
+    pub(crate) parcel: Option<ParcelId>,
+    /// Why this node, if it is a builder, does not hold it. It may be pooled with a heavier witness.
+    pub(crate) own_refusal: Option<Refusal>,
+}
+
+/// The status of the latest package that holds `txid`. It does not depend on how far the background work
+/// has got.
 pub(super) fn status(
     reconciler: &mut Reconciler,
     txid: Txid,
     cx: &mut Context<'_>,
-) -> Result<Option<(PackageStatus, Option<ParcelId>)>, StorageError> {
+) -> Result<Option<LocalStatus>, StorageError> {
     let Some(judged) = latest(reconciler, txid, cx)? else { return Ok(None) };
     let (slot, record) = (judged.slot, judged.record.clone());
-    let mut refusal = None;
+    let (mut refusal, mut own_refusal) = (None, None);
     let mut state = reconciler.records.catalog[slot].state;
     if state.settled_height().is_none() {
         let rungs: Vec<_> = judged.outlook.rungs.iter().map(|it| it.unconfirmed.clone()).collect();
@@ -106,6 +115,7 @@ pub(super) fn status(
         let txs = &rungs[reconciler.ladders.shown(slot)];
         state = if cx.is_pooled(txs) { State::Pooled } else { State::Waiting };
         refusal = (state == State::Waiting).then(|| why_out(txs, record.is_verified, cx)).flatten();
+        own_refusal = refusal.clone().or_else(|| Some(heavier_twin(txs, cx.pool)?.1));
         // A block may overtake the record's turn, so listeners hear now what this client is shown.
         match &refusal {
             Some(refusal) => reconciler.tell_of_refusal(slot, &record, refusal.clone()),
@@ -125,7 +135,7 @@ pub(super) fn status(
         builders: Builders { asked: record.kind().is_by_courier(), ..Builders::default() },
     };
     let parcel = reconciler.records.cache.parcel(slot).filter(|_| status.builders.asked);
-    Ok(Some((status, parcel)))
+    Ok(Some(LocalStatus { status, parcel, own_refusal }))
 }
 
 /// The latest record that has `txid` as a member, and has neither ended nor been abandoned.

@@ -376,3 +376,17 @@ fn a_payment_that_gossip_brings_to_three_builders_of_four_reaches_the_fourth() {
     assert!(mended >= 3, "a builder that it listens to is left out");
     assert!(mended == 4, "known bug payment-misses-an-unheard-builder");
 }
+
+#[test]
+fn a_builder_does_not_count_itself_for_a_heavier_twin() {
+    let (mut rig, tx) = (settled(island()), TxBuilder::new([Utxo::genesis(0)]).fee_sat(50_000));
+    let (own, twin) = (tx.build(), tx.witness_pad(50_000).build());
+    hand(&mut rig, 0..1, &[&twin]);
+    let txs = vec![own.clone()];
+    rig.call(0, Call::Submit(Submission { txs, max_feerate: None, by_courier: true }));
+    run_ms(&mut rig, 500);
+    let Reply::PackageStatus(Some(status)) = rig.ask(0, Call::PackageStatus(own.txid())) else {
+        panic!("it is saved")
+    };
+    assert_eq!((status.builders.holding, status.builders.refusing.len()), (BUILDERS - 1, 1));
+}

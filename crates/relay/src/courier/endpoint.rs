@@ -114,9 +114,7 @@ impl Endpoint {
             Outcome::Accepted(accepted) => {
                 offer.has_added |= accepted.has_added();
                 cx.outbox.credit(link, accepted.fee_gain_sat());
-                if let Some(txid) = heavier_twin(&verdict.txs, cx.pool) {
-                    let detail = format!("it has {txid} with a heavier witness");
-                    let refusal = Refusal::new(Reason::InsufficientFee, detail);
+                if let Some((txid, refusal)) = heavier_twin(&verdict.txs, cx.pool) {
                     offer.failure.get_or_insert((Answer::refused(&refusal), vec![txid]));
                 }
             }
@@ -321,8 +319,10 @@ fn unconfirmed_parts(txs: &[Tx], view: &dyn ChainView) -> Vec<Vec<Tx>> {
     connected_parts(&txs.iter().filter(is_unconfirmed).cloned().collect::<Vec<_>>())
 }
 
-/// One of `txs` that the pool has at a lower feerate than its sender meant.
-fn heavier_twin(txs: &[Tx], pool: &Pool) -> Option<Txid> {
+/// One of `txs` that the pool has at a lower feerate than its sender meant, and what a builder says of that.
+pub fn heavier_twin(txs: &[Tx], pool: &Pool) -> Option<(Txid, Refusal)> {
     let pooled = |tx: &Tx| pool.tx(pool.key_of(&tx.txid())?);
-    txs.iter().find(|tx| pooled(tx).is_some_and(|twin| twin.vsize() > tx.vsize())).map(Tx::txid)
+    let tx = txs.iter().find(|tx| pooled(tx).is_some_and(|twin| twin.vsize() > tx.vsize()))?;
+    let detail = format!("it has {} with a heavier witness", tx.txid());
+    Some((tx.txid(), Refusal::new(Reason::InsufficientFee, detail)))
 }

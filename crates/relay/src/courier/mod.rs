@@ -38,7 +38,7 @@ pub use crate::parts::connected_parts;
 pub use arrival_feed::ArrivalFeed;
 pub use arrivals::{Arrivals, Summary};
 pub use check::{Checked, Question};
-pub use endpoint::{Endpoint, EndpointContext, EndpointStats};
+pub use endpoint::{Endpoint, EndpointContext, EndpointStats, heavier_twin};
 pub use message::{Answer, CourierMessage};
 pub use monitor::{DeliveryMonitor, Lost};
 pub use parcel::{Contents, ParcelId, Priority};

@@ -207,7 +207,7 @@ impl Rig {
     }
 
     fn status(&mut self, txid: Txid) -> Option<PackageStatus> {
-        self.with(|saved, cx| saved.status(txid, cx)).unwrap().map(|(status, _)| status)
+        self.with(|saved, cx| saved.status(txid, cx)).unwrap().map(|it| it.status)
     }
 
     fn state(&mut self, tx: &Tx) -> Option<PackageState> {

@@ -31,6 +31,22 @@ fn a_lighter_witness_takes_the_place_and_keeps_the_descendants() {
 }
 
 #[test]
+fn an_unpaid_swap_takes_only_a_valid_lighter_witness_and_is_no_replacement() {
+    let mut rig = Rig::new();
+    let (light, heavy) = twins(3_000, 8_000);
+    let other = pay([Utxo::of(&heavy, 0)], 500);
+    rig.accept(&[&heavy, &other]);
+    let forged = spend([coin(0)]).outputs(2).fee_sat(3_000).bad_signature().build();
+    for (twin, kept) in [(&forged, &heavy), (&light, &light), (&heavy, &light)] {
+        let options = Options { swaps_unpaid: true, ..QUOTED };
+        let accepted = rig.pool.submit(&owned(&[twin]), &rig.chain, options).unwrap();
+        assert!(!accepted.has_added() && accepted.replacement.is_none());
+        rig.settle();
+        rig.assert_holds_only(&[kept, &other]);
+    }
+}
+
+#[test]
 fn a_heavier_or_invalid_witness_never_does() {
     let mut rig = Rig::new();
     let (_, pooled) = twins(3_000, 100);
