@@ -90,3 +90,19 @@ fn a_fallen_floor_is_refilled_from_a_neighbour_that_gets_the_block_late() {
     mesh.connect_block(0);
     assert_arrives(&mut mesh, (1, &[&cheap]), 1_000, |_| {});
 }
+
+/// The full pool has room for the parent, and would have to evict better payments for its large child.
+#[test]
+#[should_panic(expected = "known bug large-child-keeps-its-parent-out")]
+fn a_parent_that_fits_a_full_pool_gets_in_although_its_child_does_not() {
+    let parent = payment(0, 3_000);
+    let child = TxBuilder::new([Utxo::of(&parent, 0)]).fee_sat(60_000).pad(1_000).build();
+    let arrives_with = |txs: &[&Tx]| {
+        let mut mesh = ending_in_a_small_pool(2, parent.vsize().into());
+        mesh.submit(0, txs);
+        mesh.run_ms(PROMISED_MS);
+        mesh.holds(1, &[&parent])
+    };
+    assert!(arrives_with(&[&parent]), "it does not fit alone");
+    assert!(arrives_with(&[&parent, &child]), "known bug large-child-keeps-its-parent-out");
+}
