@@ -8,7 +8,7 @@
 
 ## Known issue
 
-A node with too little CPU for the traffic falls behind and does not catch up, and its wallets' packages can take far over ten seconds or miss a deadline. At peak that took about a twentieth of a core, and made 192 packages late in a run of 12,000 nodes under attack. Give each node a core of its own, and have the wallet turn to another node when one is slow to answer.
+A node with too little CPU for the traffic falls behind and does not catch up, and its wallets' packages can take far over ten seconds, miss a deadline or be answered with -28. At peak that took about a twentieth of a core, and made 192 packages late in a run of 12,000 nodes under attack. Give each node a core of its own, and have the wallet turn to another node when one is slow to answer.
 
 ## Cause
 

@@ -328,6 +328,8 @@ impl Pool {
         let is_winner = self.are_winners(&stage, newcomers.clone());
         let (displaced, inherited_sat) = self.worth_keeping(&stage, newcomers);
         let credit_sat = fee_sat - conflict_fee_sat + inherited_sat;
+        // One transaction alone must outbid all that it replaces.
+        let held = if resolved.newcomers.len() > 1 { self.held_coins(&stage) } else { Vec::new() };
 
         self.begin_commit(&stage, RemoveCause::Replaced);
         for twin in &resolved.lighter[..swaps] {
@@ -341,6 +343,7 @@ impl Pool {
             self.store(&mut stage, node, Stored { is_winner, ..stored }, cause);
         }
         self.graph.attach(stage);
+        self.note_cheaper(held);
         self.keep_displaced(displaced);
     }
 }

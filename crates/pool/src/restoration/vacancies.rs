@@ -27,8 +27,8 @@ const HOLDER_BYTES: u32 = 1 << 20;
 #[derive(Default)]
 pub(crate) struct Vacated {
     holders: BTreeMap<Txid, (Tx, u64)>,
-    /// Barred coins that have become vacant nearer to the builders.
-    barred: BTreeSet<OutPoint>,
+    /// Coins that a package has left cheaper, and barred ones that have become vacant nearer to the builders.
+    coins: BTreeSet<OutPoint>,
     bytes: u32,
     has_overflowed: bool,
 }
@@ -56,22 +56,21 @@ impl Pool {
     /// has no answer and no winner of its own, so it passes the question on.
     pub fn note_vacant_ahead(&mut self, coins: &[OutPoint]) {
         for coin in coins {
-            if self.is_barred(coin) && self.vacated.barred.len() <= MAX_VACANCIES {
-                self.vacated.barred.insert(*coin);
+            if self.is_barred(coin) && self.vacated.coins.len() <= MAX_VACANCIES {
+                self.vacated.coins.insert(*coin);
             }
         }
     }
 
     /// Whether [`take_vacancies`](Self::take_vacancies) has anything to look at.
     pub fn has_vacancies(&self) -> bool {
-        !self.vacated.holders.is_empty() || !self.vacated.barred.is_empty()
+        !self.vacated.holders.is_empty() || !self.vacated.coins.is_empty()
     }
 
     /// The coins that winners have given up since the last call, except those whose new spender
     /// pays at least as much. So a loop of fee bumps yields none.
     pub fn take_vacancies(&mut self, chain: &dyn ChainView) -> Vacancies {
-        let Vacated { holders, barred: mut coins, has_overflowed, .. } =
-            std::mem::take(&mut self.vacated);
+        let Vacated { holders, mut coins, has_overflowed, .. } = std::mem::take(&mut self.vacated);
         for (tx, level) in holders.into_values() {
             let is_cheaper = |coin: &OutPoint| {
                 self.level(Obstacle::At(coin.txid, ObstacleKind::Spender(coin.vout))) < level
@@ -98,6 +97,30 @@ impl Pool {
         match self.plainly_bumped(stage, newcomers) {
             Some(victim) => self.graph.payload(victim).is_winner,
             None => stage.removed().next().is_some(),
+        }
+    }
+
+    /// The coins of what `stage` removes, each with the level at which it is held.
+    pub(crate) fn held_coins(&self, stage: &Stage) -> Vec<(OutPoint, u64)> {
+        let coins_of = |slot| {
+            let level = self.level_at(slot, ObstacleKind::Spender(0));
+            self.tx_at(slot).outpoints().map(move |coin| (coin, level))
+        };
+        stage.removed().flat_map(coins_of).collect()
+    }
+
+    /// Call this after a package has replaced the holders of these coins. If it won by the fees of other
+    /// members than those that took a coin, or a place in its cluster, the loser may outbid those at once.
+    pub(crate) fn note_cheaper(&mut self, held: Vec<(OutPoint, u64)>) {
+        for (coin, level) in held {
+            let is_contested = self.spender_of(&coin).is_some() || self.contains(&coin.txid);
+            if is_contested
+                && self.limits.defences.restoration
+                && self.vacated.coins.len() <= MAX_VACANCIES
+                && self.level(Obstacle::At(coin.txid, ObstacleKind::Spender(coin.vout))) < level
+            {
+                self.vacated.coins.insert(coin);
+            }
         }
     }
 

@@ -103,6 +103,20 @@ fn a_package_too_cheap_to_restore_comes_back_after_a_cycle_that_one_node_saw() {
     assert!(mesh.holds(1, &victim));
 }
 
+/// The rival wins only with its sibling's fee, so the neighbour takes the sibling alone.
+#[test]
+fn a_package_too_cheap_to_restore_comes_back_at_once_if_it_outbids_its_own_rival() {
+    let mut mesh = crowded_line(2);
+    let parent = payment(0, 0);
+    let victim = [&parent, &child(&parent, 0, 3_000)];
+    mesh.submit(0, &victim);
+    mesh.run_ms(LONG_MS);
+    mesh.submit(1, &[&parent, &child(&parent, 0, 400), &child(&parent, 2, 9_000)]);
+    assert!(!mesh.holds(1, &victim));
+    mesh.run_ms(ALLOWED_MS);
+    assert!(mesh.holds(1, &victim));
+}
+
 #[test]
 fn a_loop_of_bumps_over_a_loser_asks_for_nothing() {
     let mut mesh = Mesh::line(1);
