@@ -1,12 +1,12 @@
 # The promise check, on the fixes
 
 [The check](../../tests/outside/promises/README.md) was repeated, unchanged and with new seeds, by a reviewer who wrote none of the fixes. Every run is here, and none was
-repeated for a pass. Each had a release build and 60 s of faults. The light profiles had two cores each and the heavy ones six, on a busy machine.
+repeated for a pass. Each had a release build and 60 s of faults. The light profiles had two cores each, now and then shared, and the heavy ones six, on a busy machine.
 [Other tests](../../tests/outside/promises/ELSEWHERE.md) cover the promises that it does not judge.
 
     python3 tests/outside/promises/promise_check.py --profile PROFILE --seed SEED
 
-These 14 runs had 213 faults.
+These 41 runs had 692 faults.
 
 | Commit | Profile | Seed | Faults | Acknowledged | Verdict | Why |
 |---|---|--:|--:|--:|---|---|
@@ -24,14 +24,81 @@ These 14 runs had 213 faults.
 | eeda6a9 | `timer` | 7112 | 21 | 18,921 | **B2 broken** | The same as 7101 |
 | eeda6a9 | `quota` | 7113 | 27 | 15,609 | held |  |
 | eeda6a9 | `calm` | 7114 | 0 | 24,897 | held |  |
+| eeda6a9 | `builders` | 7115 | 5 | 135,265 | held |  |
+| 33c185c | `reorg` | 7116 | 8 | 166,506 | held |  |
+| 33c185c | `stacked` | 7117 | 9 | 204,414 | held |  |
+| ca84001 | `pruned` | 7118 | 11 | 26,334 | held |  |
+| 33d1d67 and 33c185c | `mixed` | 7119 | 29 | 22,313 | **B2, E2 broken** | [Two programs](../../tests/outside/promises/ELSEWHERE.md#two-programs-in-one-network). Only the older nodes failed: they refuse to import format 6, and name a package's own member as its rival |
+| 5bcf3a1 | `gateway` | 7120 | 26 | 27,481 | held |  |
+| 5bcf3a1 | `cold` | 7121 | 7 | 21,311 | held |  |
+| 5bcf3a1 | `mixed` | 7122 | 26 | 22,163 | held |  |
+| 5bcf3a1 | `gossip+floors` | 7201 | 8 | 14,204 | **B3, B4 broken** | The same as 7108 |
+| 5bcf3a1 | `timer` | 7202 | 25 | 22,069 | held |  |
+| 5bcf3a1 | `disks` | 7203 | 39 | 23,988 | held |  |
+| 5bcf3a1 | `gateway` | 7204 | 30 | 24,175 | held |  |
+| 5bcf3a1 | `island` | 7205 | 8 | 12,414 | held |  |
+| 5bcf3a1 | `pruned` | 7206 | 10 | 27,972 | held |  |
+| 5bcf3a1 | `scarce` | 7207 | 26 | 16,447 | held |  |
+| 5bcf3a1 | `floors` | 7208 | 13 | 14,768 | held |  |
+| 5bcf3a1 | `gossip` | 7209 | 20 | 22,522 | **B3 broken** | [A displaced package](#a-displaced-package-stays-out) |
+| 5bcf3a1 | `quota` | 7210 | 29 | 20,729 | held |  |
+| 5bcf3a1 | `gateway+disks` | 7211 | 27 | 21,605 | held |  |
+| 5bcf3a1 | `cold+pruned` | 7212 | 5 | 26,330 | **B3, R6 broken** | The same as 7104 |
+| 5bcf3a1 | `gateway+cold` | 7213 | 9 | 24,050 | **S23 broken** | [An abandonment](#an-abandonment-is-undone) |
+| 5bcf3a1 | `mixed` | 7214 | 19 | 24,922 | held |  |
+| 14a839f | `gossip+floors` | 7301 | 4 | 16,567 | held |  |
+| 14a839f | `gossip` | 7302 | 19 | 24,226 | held |  |
+| 14a839f | `gossip` | 7303 | 18 | 24,993 | **B3 broken** | The same as 7209 |
+| 14a839f | `gateway` | 7304 | 25 | 22,359 | held |  |
+| 14a839f | `mixed` | 7305 | 24 | 23,260 | held |  |
 
 ## A confirmed ladder is called invalid
 
 A wallet gave its ladder to a second node, which was paused. By the time that node woke, the first rung had confirmed, and it answered -8, "child 1 is invalid".
 It tries each rung against the chain, where the confirmed one has spent their coin. A node that has the record answers `success`, and so does `submitpackage`.
-33d1d67 does the same, with no fault at all.
+33d1d67 does the same, with no fault at all. It is now [fixed](../bugs/confirmed-ladder-is-called-invalid.md).
 
 ## A held ladder misses its deadline
 
 A node behind a gateway woke, caught up to height 108, and reported ladders for 109 and 110 on their first rungs. It climbed a second later, when the gateway had
 refilled it. This came with the fix that keeps a returning node from climbing a ladder which has ended: the node held its ladders, but answered for them meanwhile.
+It now holds no ladder whose deadline is near.
+
+## An abandonment is undone
+
+A wallet gave a ladder directly to two nodes behind a gateway, and abandoned it at the second. The gateway's repair brought it back there 0.9 s later, and it confirmed.
+With no faults, 10 of 10 packages came back at 14a839f, and none at 33d1d67. See [the bug](../bugs/abandonment-at-one-node-is-undone.md).
+
+## A displaced package stays out
+
+With no courier, a cheap rival and its rich parent replaced a saved package at both builders. They would have taken it back at once, but its own node had kept it, and
+offered nothing. With no faults and pools of 6,000, it was still missing after 28 s, at 33d1d67 too. See [the bug](../bugs/displaced-payment-needs-a-courier.md).
+
+## The project's own fault runs
+
+These had four or five cores. *Ample* and *scarce* are `tools/campaign`. *Mishaps* and *loaded* are `ferro faults --gateway`, with the flags in
+[reliability](../../docs/reliability.md) and in [the watchtower's guide](../../docs/watchtower.md).
+
+| Commit | Run | Seed | Faults | Verdict |
+|---|---|--:|--:|---|
+| ca84001 | ample | 7131 | 21 | passed |
+| ca84001 | scarce | 7132 | 17 | passed |
+| 5bcf3a1 | ample | 7137 | 22 | **failed**: `rescues/restarted-builder` |
+| 5bcf3a1 | scarce | 7138 | 22 | passed |
+| 5bcf3a1 | ample | 7139 | 20 | passed |
+| 5bcf3a1 | mishaps | 7141 | 40 | passed |
+| 5bcf3a1 | loaded | 7142 | 10 | **failed** |
+| 5bcf3a1 | mishaps | 7143 | 34 | passed |
+
+Two more, with seeds 7133 and 7135, were started by mistake in a network whose loopback was down, and never began.
+
+**7137.** Eight rescues missed their deadlines. In the one that was traced, the only node that had saved it could reach the builder for 0.3 s, between a heal and its own
+stop, and the block was ordered 0.35 s after that heal. That is [blocks-outrun-a-rescue](../bugs/blocks-outrun-a-rescue.md). The judge gave it another name, because that builder
+had restarted 7 s before, and the rescue had counted as arrived while it was down.
+
+**7142.** Every check of the gateway held, but 270 calls of the ordinary traffic got error -20, which its measurement counts against it. The gateway saw a restarted node a
+second late, and by then the next had been killed. The likely cause is that the test's proxy keeps a dead node's idle connections open, and each probe uses up only one.
+
+## The attacks
+
+`ferro scenarios` passed at 5bcf3a1, and 25 of its 26 prices were those in [attacks](../../docs/attacks.md). The other is that of `flood-and-loot`, which varies from run to run.

@@ -187,6 +187,18 @@ fn a_bump_ends_a_package_that_another_writer_left_on_another_disk() {
     assert_eq!(home.state(&rescue(10_000, 1).1), None, "known bug unseen-package-stays-open");
 }
 
+#[test]
+#[should_panic(expected = "known bug abandonment-at-one-node-is-undone")]
+fn a_package_that_is_abandoned_at_a_node_stays_so_beside_an_earlier_copy() {
+    let (mut away, mut home) = (rig(), rig());
+    away.through(1, 1, package(10_000));
+    home.answer(package(10_000), None);
+    assert!(matches!(home.answer(abandon_the_parent(), None), Reply::Abandoned(Ok(()))));
+    home.import_all(&away.exports());
+    let state = home.state(&rescue(10_000, 1).1);
+    assert_eq!(state, None, "known bug abandonment-at-one-node-is-undone");
+}
+
 /// A ladder ends others at its dearest rung, and is ended at its cheapest. So what ends it may pay less.
 #[test]
 #[should_panic(expected = "known bug forgotten-package-comes-back")]
