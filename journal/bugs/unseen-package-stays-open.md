@@ -8,7 +8,7 @@
 
 ## Known issue
 
-A package or ladder can stay open beside its acknowledged bump, and so be offered again or climb. The bump must come through another gateway or after a restart, and the package must have got error -20 or lost one of its disks, as when a backup is restored after the bump; if `copies` is no majority, it is enough that its nodes are down or slow. Abandon a ladder that got -20 before you replace it, and restore before you bump; afterwards, repeat the bump or abandon the package.
+A package or ladder can stay open beside its acknowledged bump, and so be offered again or climb. The bump must come through another gateway or after a restart, and the package must have got error -20 or lost one of its disks, as when a backup is restored after the bump; if `copies` is no majority, it is enough that its nodes are down or slow. Abandon a ladder that got -20 before you replace it, and restore before you bump; afterwards, repeat the bump or abandon the package. An abandonment that gets -20 can miss its package too, even on a disk that the error counts, so send it again until it succeeds.
 
 ## Cause
 
