@@ -4,7 +4,7 @@
 - **Rank:** 1
 - **Kind:** wrong answer
 - **Cases:** `blocks_from_before_a_ladder_existed_count_against_it`, `block_on_its_way_costs_a_new_ladder_nothing`, `ladder_pays_its_top_rung_after_a_false_start`
-- **Tests:** `old_blocks_cost_a_ladder_nothing_however_late_they_come`, `only_the_blocks_that_were_made_after_a_ladder_count_against_it`, `blocks_that_are_fetched_again_after_a_false_start_cost_no_rung`, `a_block_on_its_way_costs_a_new_ladder_nothing_even_after_a_restart`, `a_tip_that_dips_on_its_way_up_costs_only_the_height_that_it_gains`
+- **Tests:** `a_block_in_the_place_of_a_lost_one_costs_a_rung_only_if_it_comes_after_the_start`, `old_blocks_cost_a_ladder_nothing_however_late_they_come`, `only_the_blocks_that_were_made_after_a_ladder_count_against_it`, `blocks_that_are_fetched_again_after_a_false_start_cost_no_rung`, `a_block_on_its_way_costs_a_new_ladder_nothing_even_after_a_restart`, `a_tip_that_dips_on_its_way_up_costs_only_the_height_that_it_gains`
 
 ## How it showed
 
@@ -16,7 +16,9 @@ A ladder counted how far its own node's tip had risen, and began again from any 
 
 ## Fix
 
-The counted height falls only when a running node's blocks are invalidated. Below it, a block counts only if it is dated after those that were counted.
+The counted height falls only when a running node's blocks are invalidated. Below it, a block counts only if it is dated after those that were counted,
+and comes after the start. At first any such block counted. Then a node that lost its chain and fetched a rival of its tip paid a rung that it would not
+otherwise have paid. A short fault run once failed on `thrift` just after such a loss. Its record was not kept, and 60 more runs did not repeat it, so this is the likely cause and not a proved one.
 
 A ladder also notes a [cutoff](../../crates/node/src/saved/ladder/cutoff.rs) when it is first shown, and when anything but a block raises it. A block is older than that if its header was already known, or if its timestamp says so. Timestamps alone were not enough: blocks that come quickly are dated ahead of the clock. Those count as old for ten seconds, if the node was out of touch or followed a copy. Starting the count at the best header would have let a builder stop it, with headers that have no blocks.
 

@@ -7,6 +7,7 @@ mod failing_disk;
 mod fallback;
 mod islands;
 mod ladders;
+mod lost_blocks;
 mod model;
 mod readiness;
 mod reorganizations;

@@ -36,6 +36,8 @@ pub(in crate::saved) struct Climb {
     cutoffs_until: Moment,
     /// Whether this node's tip has been at the counted height since the node started.
     has_been_level: bool,
+    /// Whether it has looked at the chain since then.
+    has_looked: bool,
 }
 
 impl Climb {
@@ -49,6 +51,7 @@ impl Climb {
             steady_until: Moment::START,
             cutoffs_until: Moment::NEVER,
             has_been_level: false,
+            has_looked: false,
         })
     }
 
@@ -194,11 +197,13 @@ impl Climb {
             tip_height
         });
         let mut first = counted.min(tip_height) + 1;
-        // If the counted blocks are lost for good, those in their place are dated later.
+        // If the counted blocks are lost for good, those in their place are dated later. But one that
+        // a start finds there was only a rival, and would have cost nothing without the start.
         let is_later = |height| progress.counted_s.is_some_and(|it| cx.chain.time_at(height) > it);
-        while counted >= tip_height && first > 1 && is_later(first - 1) {
+        while self.has_looked && counted >= tip_height && first > 1 && is_later(first - 1) {
             first -= 1;
         }
+        self.has_looked = true;
         self.has_been_level |= counted <= tip_height;
         progress.counted_height = Some(counted.max(tip_height));
         if progress.counted_s.is_some() || counted <= tip_height {
