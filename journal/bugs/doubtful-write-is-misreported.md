@@ -18,6 +18,9 @@ The call waited for a deletion that was tried again for ever. The log took a wri
 
 The call gets error -20 at the first failure, and the deletion goes on in the background. The queue of stuck calls is gone. After a failed write the log reads the entry back, and if it cannot be taken back it is in doubt unless it is seen to be incomplete.
 
+The checker of fault runs took any error -20 for a malformed reply, and failed one run in 60 on this true one. It used to pass the silence that came
+instead. It now takes -20 only from a node whose disk is failing.
+
 ## Cost
 
 None.

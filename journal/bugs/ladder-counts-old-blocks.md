@@ -24,7 +24,8 @@ A ladder also notes a [cutoff](../../crates/node/src/saved/ladder/cutoff.rs) whe
 
 Cutoffs at first lapsed 30 s after the next block, in case the clock was fast. A reviewer showed that a partition which healed later than that still cost a rung for each old block of the other side. They now hold for as long as the node's clock is proven: a block has come whose timestamp agreed with it, and it has not been set since.
 
-The checker of fault runs demanded a rung for a block that was older than the ladder. It now demands one only for newer blocks.
+The checker of fault runs demanded a rung for a block that was older than the ladder. It now demands one only for newer blocks. Its `thrift` forbade a rung for a
+block that was made, after a restart, in the place of a lost one, while its `climbs` demanded that rung. `thrift` now counts such a block.
 
 ## Cost
 

@@ -9,6 +9,7 @@ use serde_json::Value;
 pub(crate) const STORAGE_FAILED: &str = "storage-failed";
 const ALREADY_CONFIRMED: i64 = -27;
 pub(crate) const CATCHING_UP: i64 = -28;
+const IN_DOUBT: i64 = -20;
 
 /// What a reply amounts to.
 #[derive(Debug)]
@@ -18,6 +19,8 @@ pub(crate) enum Verdict {
     Refused(Box<Refusal>),
     /// No answer, or one that promises nothing. The node may have taken the package all the same.
     Silent,
+    /// Error -20, which promises no more than silence, and is true only of a disk that fails.
+    InDoubt,
     /// Neither an acknowledgement of what was sent, nor a refusal with a reason.
     Malformed,
 }
@@ -76,6 +79,7 @@ impl Verdict {
             }
             Some(reply) => match reply["code"].as_i64() {
                 Some(ALREADY_CONFIRMED | CATCHING_UP) => Some(Self::Silent),
+                Some(IN_DOUBT) => Some(Self::InDoubt),
                 Some(_) => Deserialize::deserialize(&reply["data"]).ok().map(Self::Refused),
                 None => PackageResult::deserialize(reply).ok().and_then(|it| it.verdict(sent)),
             },

@@ -46,13 +46,14 @@ pub(super) fn judge(history: &History, outages: &Outages<'_>, rules: Rules, repo
     for package in &history.packages {
         for answer in &package.answers {
             let evidence = [&package.line, &answer.line];
+            let has_room =
+                || outages.full_disk(answer.node, package.sent_us, answer.at_us).is_none();
             let problem = match &answer.verdict {
                 Verdict::Silent => continue,
+                Verdict::InDoubt => has_room().then(|| "error -20 from a sound disk".to_owned()),
                 Verdict::Malformed => Some("neither an acknowledgement nor a refusal".to_owned()),
                 Verdict::Refused(refusal) => {
                     *report.totals.refusals.entry(refusal.reason.clone()).or_default() += 1;
-                    let has_room =
-                        || outages.full_disk(answer.node, package.sent_us, answer.at_us).is_none();
                     if refusal.reason == STORAGE_FAILED && has_room() {
                         match &quota {
                             Some(quota) => quota.objection(package, answer),

@@ -7,7 +7,7 @@ use bitcoin::{BlockHash, Txid};
 use super::lookup::Lookup;
 use super::origins::{Origin, origins};
 use crate::chain::Branch;
-use crate::event::{Event, Ladder, Notice};
+use crate::event::{Block, Event, Ladder, Notice};
 use crate::line::Line;
 use crate::{Check, History, Report};
 
@@ -20,6 +20,8 @@ pub(super) struct Ladders<'a> {
     shown: HashMap<(usize, Txid), Shown>,
     /// When each node was seen at which height.
     heights: HashMap<usize, Vec<(u64, u32)>>,
+    /// The last moment before each of a node's restarts.
+    restarts: Vec<(usize, u64)>,
 }
 
 #[derive(Clone, Copy)]
@@ -46,7 +48,11 @@ impl<'a> Ladders<'a> {
         let is_roomy = history.chain.blocks().iter().all(|(block, _)| is_spare(&block.txids))
             && !history.pools_filled();
         let (mut shown, mut heights) = (HashMap::new(), HashMap::<_, Vec<_>>::new());
+        let mut restarts = Vec::new();
         for (event, _) in &history.observations {
+            if let Event::Returned { sighting, absent_us } = event {
+                restarts.push((sighting.node, *absent_us));
+            }
             if let Event::Tip(it) | Event::Mined(it) | Event::Returned { sighting: it, .. } = event
             {
                 let height = history.chain.height(&it.hash);
@@ -59,7 +65,7 @@ impl<'a> Ladders<'a> {
                 txids.iter().for_each(|txid| _ = shown.entry((node, *txid)).or_insert(first));
             }
         }
-        Self { history, is_roomy, origins: origins(history), shown, heights }
+        Self { history, is_roomy, origins: origins(history), shown, heights, restarts }
     }
 
     pub fn judge(&self, ladder: &Ladder, lookups: &[Lookup<'_>], line: &Line, report: &mut Report) {
@@ -100,6 +106,7 @@ impl<'a> Ladders<'a> {
     /// With room in the blocks and nobody to outbid, it starts on its lowest rung, and only a block
     /// can move it. Stale blocks count too, since its node may have followed them. A ladder does not
     /// come down when its node loses blocks, so this goes by the highest tip that the node has shown.
+    /// If it has restarted, a block made since in the place of one that it lost counts, as `climbs` demands.
     fn judge_thrift(&self, ladder: &Ladder, now: &Look<'_>, line: &Line, report: &mut Report) {
         let (Ladder { parent, rungs, height, .. }, Look { lookup, rung, .. }) = (ladder, now);
         let History { ledger, chain, .. } = self.history;
@@ -114,8 +121,17 @@ impl<'a> Ladders<'a> {
             // It had to go to the top then, and `rungs` holds it there.
             return report.skip(Check::Thrift);
         }
-        let since = height + 1..=peak;
-        let blocks = chain.blocks().iter().filter(|(it, _)| since.contains(&it.height)).count();
+        let restarts =
+            self.restarts.iter().filter(|it| it.0 == ladder.node && it.1 > lookup.sent_us);
+        let restart_us = restarts.map(|(_, at_us)| *at_us).min().unwrap_or(u64::MAX);
+        let branch = chain.branch(lookup.tip);
+        let is_in_lost_place = |block: &Block| {
+            block.height <= *height
+                && branch.as_ref().is_some_and(|it| it.contains(&block.hash))
+                && self.origins.get(&block.hash).is_some_and(|it| it.at_us > restart_us)
+        };
+        let counts = |it: &Block| (height + 1..=peak).contains(&it.height) || is_in_lost_place(it);
+        let blocks = chain.blocks().iter().filter(|(it, _)| counts(it)).count();
         let problem = || format!("the ladder of {parent} is on rung {rung} after {blocks} blocks");
         report.judge(Check::Thrift, (*rung > blocks).then(problem), [line, lookup.line]);
     }

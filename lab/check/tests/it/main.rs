@@ -86,6 +86,18 @@ fn a_replacement_that_underpays_or_misstates_its_figures() {
 }
 
 #[test]
+fn a_call_may_be_in_doubt_only_while_its_own_node_s_disk_fails() {
+    for (node, broken) in [(1, &[][..]), (0, &[Check::Replies])] {
+        expect(broken, |it| {
+            it.set("cheap", "/answered/reply", json!({"code": -20, "message": "who knows"}));
+            let fault =
+                json!({"kind": "full-disk", "nodes": [node], "from_us": 0, "until_us": SECOND});
+            it.add("", json!({"fault": fault}));
+        });
+    }
+}
+
+#[test]
 fn a_refusal_without_a_true_reason() {
     let replies: [fn(&Story) -> Value; 5] = [
         |_| json!({"code": -26, "message": "no"}),

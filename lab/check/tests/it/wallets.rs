@@ -186,6 +186,26 @@ fn a_ladder_may_stay_where_a_tip_that_its_node_has_lost_put_it() {
 }
 
 #[test]
+fn a_block_in_the_place_of_a_lost_one_explains_a_rung_only_if_it_was_made_after_the_restart() {
+    let is_thrifty = |absent_s: u64, made_s: u64| {
+        let (mut story, mut history) = (story(), History::default());
+        story.set("ladder", "/ladder/height", json!(1));
+        story.set("ladder", "/ladder/deadline", json!(9));
+        story.set("early", STATUS, on_rung(1));
+        story.set("early", "/statuses/tip", json!(hash(111)));
+        story.set("early", "/statuses/asked_us", json!(6 * SECOND));
+        story.add("", block(111, 0, 1, &[]));
+        let back = json!({"at_us": 5 * SECOND, "node": 1, "absent_us": absent_s * SECOND, "hash": hash(111)});
+        story.add("", json!({"returned": back}));
+        story.add("", tip(made_s * SECOND, 0, 111));
+        story.remove("due");
+        history.read("story", story.text().as_bytes()).unwrap();
+        !judge(&history, Rules::default()).broken().contains(&Check::Thrift)
+    };
+    assert!(is_thrifty(3, 4) && !is_thrifty(4, 3));
+}
+
+#[test]
 fn a_ladder_that_climbs_with_no_block_or_rival_to_make_it() {
     let overpay = |it: &mut Story| it.set("early", STATUS, on_rung(1));
     expect(&[Check::Thrift], overpay);
