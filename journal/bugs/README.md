@@ -8,7 +8,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 
 <!-- Written by tests/outside/bugs/list. -->
 
-103 of 134 are fixed.
+104 of 134 are fixed.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -64,7 +64,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 | [invalidation-is-forgotten](invalidation-is-forgotten.md) | 2 | lost data | fixed |
 | [small-files-are-not-durable](small-files-are-not-durable.md) | 2 | lost data, crash or hang | fixed |
 | [builder-floods-a-builder](builder-floods-a-builder.md) | 2 | security | fixed |
-| [displaced-payment-needs-a-courier](displaced-payment-needs-a-courier.md) | 2 | broken promise, security | **open** |
+| [displaced-payment-needs-a-courier](displaced-payment-needs-a-courier.md) | 2 | broken promise, security | fixed |
 | [gateway-health-shows-a-password](gateway-health-shows-a-password.md) | 2 | security | fixed |
 | [one-pin-starves-all-repeats](one-pin-starves-all-repeats.md) | 2 | broken promise, security | fixed |
 | [pruned-relay-is-made-to-start-over](pruned-relay-is-made-to-start-over.md) | 2 | crash or hang, security | fixed |

@@ -1,6 +1,6 @@
 //! Packages that leave the pools and come back while relays believe that they have spread.
 
-use super::jamming::{assert_arrives, time_ms};
+use super::jamming::assert_arrives;
 use super::mesh::Mesh;
 use super::vacancies::crowded_line;
 use super::*;
@@ -50,7 +50,6 @@ fn a_repeat_travels_the_whole_route_past_relays_that_hold_it() {
 }
 
 #[test]
-#[should_panic(expected = "known bug displaced-payment-needs-a-courier")]
 fn a_payment_that_a_package_displaces_at_the_far_end_returns() {
     let mut mesh = crowded_line(3);
     let parent = TxBuilder::new([Utxo::genesis(0)]).fee_sat(2_000).outputs(2).build();
@@ -60,7 +59,5 @@ fn a_payment_that_a_package_displaces_at_the_far_end_returns() {
     assert_arrives(&mut mesh, (2, &[&tx]), 1_000, |_| {});
     mesh.submit(2, &[&parent, &rival, &payer]);
     assert!(!mesh.holds(2, &[&tx]));
-    let took_ms = time_ms(&mut mesh, (2, &[&tx]), |_| {});
-    assert!(mesh.holds(1, &[&tx]));
-    assert!(took_ms <= 10_000, "known bug displaced-payment-needs-a-courier");
+    assert_arrives(&mut mesh, (2, &[&tx]), 10_000, |_| {});
 }
