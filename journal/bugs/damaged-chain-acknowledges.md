@@ -4,7 +4,7 @@
 - **Rank:** 1
 - **Kind:** lost data
 - **Cases:** `blocks_acknowledged_after_damage_are_lost`
-- **Tests:** `a_damaged_or_missing_block_costs_only_that_block`, `no_commit_succeeds_once_the_coins_are_known_to_be_damaged`, `a_block_that_the_disk_has_lost_is_fetched_again`, `a_lost_block_that_the_peers_have_pruned_comes_from_a_builder`
+- **Tests:** `a_builder_gives_up_a_branch_that_nobody_can_follow_for_want_of_its_lost_block`, `a_lost_block_that_the_peers_have_built_on_costs_no_chain_although_none_can_send_it`, `a_damaged_or_missing_block_costs_only_that_block`, `no_commit_succeeds_once_the_coins_are_known_to_be_damaged`, `a_block_that_the_disk_has_lost_is_fetched_again`, `a_lost_block_that_the_peers_have_pruned_comes_from_a_builder`
 
 ## How it showed
 
@@ -20,8 +20,12 @@ Damage in a block now costs that block. Every reader notes it (`state/mending.rs
 
 Damage in the coins still costs the store, because nothing else on the disk has those outputs. But no commit succeeds after it, and the node stops at once, whichever thread met it. Each commit opens the log by its name.
 
+That fix first made a worse bug. A builder that had made blocks while it was cut off, and then lost one of them, stayed on that branch for ever, and
+nobody could follow it. Three of about 70 short fault runs ended with the network split. Now a node gives up its chain if, for three seconds, a ready
+peer lacks the lost block and no builder or peer whose word counts has built on it.
+
 The store's tests of damage, and its fuzz target, used to demand a start-over. They now give the store each block that it says is lost, and then demand every answer.
 
 ## Cost
 
-A node whose damaged block no peer has stays `degraded`. If a reorganization needs such a block, the node gives up its chain after ten seconds, as it did at once before.
+A node whose damaged block no peer has stays `degraded`. If a reorganization needs such a block, or no peer has ever had it, the node gives up its chain within ten seconds, as it did at once before.

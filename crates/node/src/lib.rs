@@ -17,6 +17,7 @@ mod fallback;
 mod following;
 mod fronting;
 mod links;
+mod marooning;
 mod moving;
 mod node;
 mod pooling;

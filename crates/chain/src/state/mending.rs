@@ -45,6 +45,11 @@ impl Chain {
         self.coins.store.damage()
     }
 
+    /// Takes the store for damaged, so that the next start fetches the chain again. Returns that error.
+    pub fn give_up(&self, why: &'static str) -> StoreError {
+        self.coins.store.give_up(why)
+    }
+
     /// Whether the store has met damage of either kind, which has not been mended.
     pub fn is_damaged(&self) -> bool {
         self.damage().is_some() || !self.lost_bodies(1).is_empty()

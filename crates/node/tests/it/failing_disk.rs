@@ -3,6 +3,7 @@
 use ferro_chain::{BlockHash, ChainStore, ChainView, InvalidateError, Script};
 use ferro_node::{BlockCall, BlockRefusal, Call, Reply};
 
+use crate::fallback::run_ms;
 use crate::ladders::world::World;
 use crate::reorganizations::{BUILDER, RELAY, call, run};
 use crate::rig::{Rig, contact, network};
@@ -101,6 +102,44 @@ fn a_lost_block_that_the_peers_have_pruned_comes_from_a_builder() {
     assert!(!read_block(&rig, whole, &blocks[0]));
     (0..12).for_each(|_| run(&mut rig));
     assert!(read_block(&rig, whole, &blocks[0]));
+}
+
+#[test]
+fn a_builder_gives_up_a_branch_that_nobody_can_follow_for_want_of_its_lost_block() {
+    let mut rig = Rig::new(network(2, 1, 100_000, true), 1);
+    rig.hosts[BUILDER].stops = Some(Vec::new());
+    run(&mut rig);
+    try_block(&mut rig).unwrap();
+    rig.call(BUILDER, Call::SetNetworkActive(false));
+    let alone = [(); 5].map(|()| try_block(&mut rig).unwrap());
+    rig.kill(BUILDER, 0);
+    rig.hosts[BUILDER].chain.lose_body(&alone[0]);
+    rig.start(BUILDER);
+    run_ms(&mut rig, 10_000);
+    assert!(rig.hosts[BUILDER].stops.replace(Vec::new()).is_some_and(|it| !it.is_empty()));
+
+    // That is what the next start does with a store that has been given up.
+    rig.kill(BUILDER, 0);
+    rig.hosts[BUILDER].chain.clear().unwrap();
+    rig.start(BUILDER);
+    run_ms(&mut rig, 70_000);
+    let block = try_block(&mut rig).unwrap();
+    assert!((0..3).all(|host| rig.node(host).chain().tip().hash == block));
+}
+
+#[test]
+fn a_lost_block_that_the_peers_have_built_on_costs_no_chain_although_none_can_send_it() {
+    let mut settings = network(1, 1, 100_000, true);
+    settings[RELAY].chain.keep_bytes = Some(1);
+    let mut rig = Rig::new(settings, 1);
+    run(&mut rig);
+    let blocks = [(); 6].map(|()| try_block(&mut rig).unwrap());
+    run_ms(&mut rig, 30_000);
+    rig.hosts[BUILDER].chain.lose_body(&blocks[0]);
+    assert!(!read_block(&rig, BUILDER, &blocks[0]));
+    run_ms(&mut rig, 60_000);
+    try_block(&mut rig).unwrap();
+    assert!(heights(&rig) == [7, 7] && rig.node(BUILDER).chain().is_damaged());
 }
 
 #[test]

@@ -18,6 +18,8 @@ const HEARTBEAT: Duration = Duration::from_secs(1);
 pub struct Shown {
     /// Its link.
     pub link: LinkId,
+    /// Its tip, once that has been placed in the tree.
+    pub tip: Option<HeaderId>,
     /// How its tip compares with our best block.
     pub standing: Standing,
     /// Whether it says that it is ready, and so vouches for that tip.
@@ -44,7 +46,8 @@ impl Blocks {
                 None if peer.claim.is_none() || peer.search.is_some() => Standing::Unknown,
                 None => Standing::Had,
             };
-            Shown { link: *link, standing, is_ready: peer.is_caught_up }
+            let tip = peer.claim.filter(|_| peer.search.is_none());
+            Shown { link: *link, tip, standing, is_ready: peer.is_caught_up }
         })
     }
 

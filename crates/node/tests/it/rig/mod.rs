@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ferro_chain::MemoryStore;
+use ferro_chain::{MemoryStore, StoreError};
 use ferro_node::{Call, CallId, Disk, Event, Input, Job, Node, Output, Reply, Settings};
 use ferro_relay::courier::CourierMessage;
 use ferro_relay::gossip::{GossipMessage, Package};
@@ -67,6 +67,8 @@ pub struct Host {
     /// While this is set, a commit of the chain never ends.
     pub is_chain_hung: bool,
     pub wants_restart: bool,
+    /// If this is set, it gathers the reasons that the node gives for stopping. Otherwise a stop fails the test.
+    pub stops: Option<Vec<StoreError>>,
     /// How long its jobs take for each signature, one after another.
     pub signature_time: Duration,
     verifies_until: Moment,
@@ -87,6 +89,7 @@ impl Rig {
             is_paused: false,
             is_chain_hung: false,
             wants_restart: false,
+            stops: None,
             signature_time: Duration::ZERO,
             verifies_until: Moment::START,
             node: None,
@@ -243,7 +246,10 @@ impl Rig {
                     assert!(pruned_height > 0, "a node that has every block asks to start over");
                     self.hosts[host].wants_restart = true;
                 }
-                Output::Stop(error) => panic!("the node stopped: {error}"),
+                Output::Stop(error) => match &mut self.hosts[host].stops {
+                    Some(stops) => stops.push(error),
+                    None => panic!("the node stopped: {error}"),
+                },
             }
         }
         self.hosts[host].timeout = self.node(host).poll_timeout();
