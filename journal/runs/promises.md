@@ -6,7 +6,7 @@ repeated for a pass. Each had a release build and 60 s of faults. The light prof
 
     python3 tests/outside/promises/promise_check.py --profile PROFILE --seed SEED
 
-These 41 runs had 692 faults.
+These 50 runs had 835 faults.
 
 | Commit | Profile | Seed | Faults | Acknowledged | Verdict | Why |
 |---|---|--:|--:|--:|---|---|
@@ -51,6 +51,15 @@ These 41 runs had 692 faults.
 | 14a839f | `gossip` | 7303 | 18 | 24,993 | **B3 broken** | The same as 7209 |
 | 14a839f | `gateway` | 7304 | 25 | 22,359 | held |  |
 | 14a839f | `mixed` | 7305 | 24 | 23,260 | held |  |
+| 14a839f | `island` | 7306 | 8 | 11,879 | held |  |
+| 14a839f | `gossip+floors` | 7307 | 8 | 14,166 | held |  |
+| 14a839f | `pruned` | 7308 | 6 | 24,688 | held |  |
+| 14a839f | `timer` | 7309 | 24 | 24,243 | held |  |
+| 14a839f | `disks` | 7311 | 35 | 24,016 | held |  |
+| 14a839f | `scarce` | 7312 | 26 | 16,676 | held |  |
+| 14a839f | `cold` | 7313 | 9 | 18,637 | held |  |
+| 14a839f | `gateway` | 7314 | 20 | 23,865 | held |  |
+| 14a839f | `floors` | 7315 | 7 | 16,848 | held |  |
 
 ## A confirmed ladder is called invalid
 
@@ -72,7 +81,7 @@ With no faults, 10 of 10 packages came back at 14a839f, and none at 33d1d67. See
 ## A displaced package stays out
 
 With no courier, a cheap rival and its rich parent replaced a saved package at both builders. They would have taken it back at once, but its own node had kept it, and
-offered nothing. With no faults and pools of 6,000, it was still missing after 28 s, at 33d1d67 too. See [the bug](../bugs/displaced-payment-needs-a-courier.md).
+offered nothing. With no faults and pools of 6,000, it was still missing after 28 s, at 33d1d67 too. At 4e9780e, with [the fix](../bugs/displaced-payment-needs-a-courier.md), it was back at the first look, after 3 s.
 
 ## The project's own fault runs
 
@@ -89,6 +98,13 @@ These had four or five cores. *Ample* and *scarce* are `tools/campaign`. *Mishap
 | 5bcf3a1 | mishaps | 7141 | 40 | passed |
 | 5bcf3a1 | loaded | 7142 | 10 | **failed** |
 | 5bcf3a1 | mishaps | 7143 | 34 | passed |
+| 14a839f | mishaps | 7144 | 39 | **failed** |
+| 14a839f | loaded | 7145 | 12 | **failed** |
+| 33d1d67 | loaded | 7145 | 12 | **failed** |
+| 14a839f | ample | 7151 | 17 | **failed as expected**: `rescues/outrun` |
+| 14a839f | scarce | 7152 | 24 | passed |
+| 14a839f | ample | 7153 | 23 | **failed as expected**: `rescues/outrun` |
+| 14a839f | scarce | 7154 | 23 | passed |
 
 Two more, with seeds 7133 and 7135, were started by mistake in a network whose loopback was down, and never began.
 
@@ -96,8 +112,10 @@ Two more, with seeds 7133 and 7135, were started by mistake in a network whose l
 stop, and the block was ordered 0.35 s after that heal. That is [blocks-outrun-a-rescue](../bugs/blocks-outrun-a-rescue.md). The judge gave it another name, because that builder
 had restarted 7 s before, and the rescue had counted as arrived while it was down.
 
-**7142.** Every check of the gateway held, but 270 calls of the ordinary traffic got error -20, which its measurement counts against it. The gateway saw a restarted node a
-second late, and by then the next had been killed. The likely cause is that the test's proxy keeps a dead node's idle connections open, and each probe uses up only one.
+**7144.** Three packages stayed open beside their bumps, which is [unseen-package-stays-open](../bugs/unseen-package-stays-open.md).
+
+**Loaded.** Every check of the gateway held, but a few hundred calls of the ordinary traffic got error -20, which its measurement counts against it. So they did at 33d1d67.
+The gateway saw a restarted node a second or more late, and by then the next had been killed. The likely cause is that the test's proxy keeps a dead node's idle connections open, and each probe uses up only one.
 
 ## The attacks
 
