@@ -2,7 +2,7 @@
 
 One entry for each decision that mattered: the problem, what was tried, what was measured and what
 we guessed wrong. An entry describes its own day, and [docs/](../docs) describes the system as it is.
-[Bugs](bugs.md) lists the wrong answers that were found after the code had passed its own tests, and [earlier runs](runs/README.md) keeps the old measurements.
+[Each known bug](bugs/README.md) has a page, open or fixed. [Earlier bugs](bugs.md) share one, and [earlier runs](runs/README.md) keeps the old measurements.
 
 ## The pool
 

@@ -13,5 +13,6 @@ Measurements of earlier commits, with their commands, as they were written down 
 | [Many machines](scale.md) | Up to 12,000 real nodes, and the exit of 900,000 channels |
 | [Faults](faults.md) | Kills, power cuts and partitions, and an hour at peak |
 | [Promises](promises.md) | The check from outside, repeated on the fixes |
+| [The fixes](cost-of-the-fixes.md) | What they cost under attack |
 | [Power](power.md) | 109 power cuts and 20 destroyed machines |
 | [Fuzzing](fuzzing.md) | What it found, and the dearest message of each kind |
