@@ -1,12 +1,12 @@
-//! What a node does while the disk of its chain fails.
+//! What a node does while the disk of its chain, or of its records, fails.
 
 use ferro_chain::{BlockHash, ChainStore, ChainView, InvalidateError, Script};
-use ferro_node::{BlockCall, BlockRefusal, Call, Reply};
+use ferro_node::{BlockCall, BlockRefusal, Call, LadderSubmission, Reply};
 
 use crate::fallback::run_ms;
 use crate::ladders::world::World;
 use crate::reorganizations::{BUILDER, RELAY, call, run};
-use crate::rig::{Rig, contact, network};
+use crate::rig::{Health, Rig, contact, network};
 
 fn try_block(rig: &mut Rig) -> Result<BlockHash, BlockRefusal> {
     let order = BlockCall::Generate { payout: Script::faucet(), txs: None, submit: true };
@@ -177,4 +177,30 @@ fn a_ladder_meets_its_deadline_while_the_disk_holds_the_tip_back() {
         world.run_s(5);
         assert_eq!(world.rung_at(0), Some(11), "hangs: {hangs}, restarts: {restarts}");
     }
+}
+
+/// The wallet's ladder follows a copy to its third rung, and then every node restarts without that copy.
+fn rung_after_a_restart(health: Health) -> Option<usize> {
+    let mut world = World::new(1, 4, 1);
+    let wallet = world.wallet;
+    world.submit(100);
+    world.run_s(5);
+    world.rig.hosts[wallet].saved.health = health;
+    let (parents, children) = (vec![world.parent.clone()], world.rungs[2..].to_vec());
+    world.rig.call(0, Call::Ladder(LadderSubmission { parents, children, deadline_height: 100 }));
+    world.run_s(5);
+    assert_eq!(world.rung_at(wallet), Some(2));
+    [0, wallet].into_iter().for_each(|host| world.rig.kill(host, 0));
+    world.rig.hosts[0].saved = Default::default();
+    [0, wallet].into_iter().for_each(|host| world.rig.start(host));
+    world.run_s(20);
+    world.rung_at(wallet)
+}
+
+#[test]
+#[should_panic(expected = "known bug rung-is-lost-with-a-full-disk")]
+fn a_ladder_that_climbed_on_a_full_disk_stays_up_after_a_restart() {
+    assert_eq!(rung_after_a_restart(Health::Sound), Some(2));
+    let rung = rung_after_a_restart(Health::Full);
+    assert_eq!(rung, Some(2), "known bug rung-is-lost-with-a-full-disk");
 }

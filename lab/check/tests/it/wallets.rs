@@ -98,6 +98,32 @@ fn a_ladder_that_comes_down_on_the_disk_that_it_climbed_on() {
 }
 
 #[test]
+fn a_rung_that_its_disk_had_no_time_to_take_fails_under_a_name_of_its_own() {
+    let failures = |node: usize, [from_s, until_s]: [u64; 2], restarts: bool| {
+        let mut story = story();
+        story.set("ladder", "/ladder/deadline", json!(9));
+        story.set("early", "/statuses/tip", json!(hash(101)));
+        story.set("early", STATUS, on_rung(1));
+        story.set("due", STATUS, on_rung(0));
+        let (from_us, until_us) = (from_s * SECOND, until_s * SECOND);
+        let full =
+            json!({"kind": "full-disk", "nodes": [node], "from_us": from_us, "until_us": until_us});
+        story.add("", json!({"fault": full}));
+        if !restarts {
+            ["down", "return"].into_iter().for_each(|line| story.remove(line));
+        }
+        let report = story.judge();
+        Vec::from_iter(report.failures().filter(|it| it.starts_with("rungs")).map(str::to_owned))
+    };
+    // The higher rung is seen at 2 s, and the node is killed at 20 s.
+    assert_eq!(failures(1, [1, 19], true), ["rungs/unwritten"]);
+    for (node, full_s) in [(0, [1, 19]), (1, [3, 19]), (1, [1, 17])] {
+        assert_eq!(failures(node, full_s, true), ["rungs"]);
+    }
+    assert_eq!(failures(1, [1, 30], false), ["rungs"]);
+}
+
+#[test]
 fn a_ladder_that_stays_put_when_a_block_passes_it_over() {
     let stay_put = |it: &mut Story| {
         it.set("ladder", "/ladder/deadline", json!(9));
