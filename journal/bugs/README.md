@@ -8,7 +8,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 
 <!-- Written by tests/outside/bugs/list. -->
 
-104 of 134 are fixed.
+104 of 135 are fixed.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -142,6 +142,7 @@ Each page names the bug's **Cases**, which are [black-box](../../tests/outside/R
 | [large-pin-does-not-come-back](large-pin-does-not-come-back.md) | 3 | broken promise | **open** |
 | [last-builder-needs-a-named-peer](last-builder-needs-a-named-peer.md) | 3 | broken promise | **open** |
 | [one-honest-link-is-too-slow-at-full-size](one-honest-link-is-too-slow-at-full-size.md) | 3 | broken promise | **open** |
+| [rung-is-lost-with-a-full-disk](rung-is-lost-with-a-full-disk.md) | 3 | broken promise | **open** |
 | [settings-break-the-ten-seconds](settings-break-the-ten-seconds.md) | 3 | broken promise | fixed |
 | [slow-disk-or-stacked-faults-are-late](slow-disk-or-stacked-faults-are-late.md) | 3 | broken promise | **open** |
 | [two-pruned-relays-carry-no-branch](two-pruned-relays-carry-no-branch.md) | 3 | broken promise | **open** |

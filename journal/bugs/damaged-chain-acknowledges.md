@@ -29,3 +29,6 @@ The store's tests of damage, and its fuzz target, used to demand a start-over. T
 ## Cost
 
 A node whose damaged block no peer has stays `degraded`. If a reorganization needs such a block, or no peer has ever had it, the node gives up its chain within ten seconds, as it did at once before.
+
+From reading: a sole builder with an old lost block, which is cut off from every up-to-date peer and hears only one that is far behind or lying, would give up
+the last nearly whole chain. The old code gave it up at the first bad read.
