@@ -34,7 +34,10 @@ impl Chain {
 
     pub fn add(&mut self, block: Block, line: Line) {
         let place = self.blocks.len();
-        if *self.by_hash.entry(block.hash).or_insert(place) == place {
+        let known = *self.by_hash.entry(block.hash).or_insert(place);
+        if let Some((first, _)) = self.blocks.get_mut(known) {
+            first.dated_us = first.dated_us.or(block.dated_us);
+        } else {
             block.txids.iter().for_each(|txid| self.by_txid.entry(*txid).or_default().push(place));
             self.blocks.push((block, line));
         }

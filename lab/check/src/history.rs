@@ -223,8 +223,8 @@ fn times(event: &mut Event) -> Vec<&mut u64> {
         }
         Event::Fault(fault) => vec![&mut fault.from_us, &mut fault.until_us],
         Event::DiskLost { from_us, until_us, .. } => vec![from_us, until_us],
-        Event::Block(_)
-        | Event::Pool { .. }
+        Event::Block(block) => block.dated_us.iter_mut().collect(),
+        Event::Pool { .. }
         | Event::Template { .. }
         | Event::Ladder(_)
         | Event::Quote { .. }

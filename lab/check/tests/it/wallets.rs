@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use crate::expect_of;
 use crate::story::{
-    COIN_SAT, SECOND, Story, accepted, block, disk_lost, genesis, hash, spend, tip,
+    COIN_SAT, SECOND, Story, accepted, block, disk_lost, genesis, hash, judge_files, spend, tip,
 };
 
 pub fn story() -> Story {
@@ -209,6 +209,29 @@ fn a_ladder_may_stay_where_a_tip_that_its_node_has_lost_put_it() {
     for (at_us, node) in [(SECOND, 2), (0, 1), (3 * SECOND, 1)] {
         assert!(!is_thrifty(tip(at_us, node, 1)));
     }
+}
+
+#[test]
+fn a_timestamp_dates_a_block_on_the_clock_of_its_own_file() {
+    // The ladder is saved at 5 s and seen at 6 s, and no block has raised it when it is next seen.
+    let failures = |origin_s: u64, dated_ms: u64| {
+        let mut story = story();
+        story.set("setup", "/unix_us", json!(100 * SECOND));
+        story.set("setup", "/terrain/block_vbytes", json!(500));
+        story.set("ladder", "/ladder/deadline", json!(9));
+        story.set("early", "/statuses/asked_us", json!(6 * SECOND));
+        ["early", "due"].into_iter().for_each(|look| story.set(look, STATUS, on_rung(0)));
+        story.add("", heard(5, "saved", &[ladder_txids()[1]]));
+        let mut dated = block(101, 0, 1, &[story.stranger]);
+        dated["block"]["dated_us"] = json!(dated_ms * 1_000);
+        let notes = format!("{}\n{dated}\n", json!({"unix_us": origin_s * SECOND}));
+        let report = judge_files(&[story.text(), notes]);
+        Vec::from_iter(report.failures().filter(|it| it.starts_with("climbs")).map(str::to_owned))
+    };
+    assert!(failures(100, 4_500).is_empty());
+    assert_eq!(failures(100, 5_500), ["climbs/same-second"]);
+    assert_eq!(failures(100, 6_500), ["climbs"]);
+    assert_eq!(failures(102, 4_500), ["climbs"]);
 }
 
 #[test]

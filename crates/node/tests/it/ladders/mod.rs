@@ -177,3 +177,24 @@ fn imports_that_wait_for_their_checks_do_not_keep_a_ladder_from_its_deadline() {
     world.run_s(10);
     assert_eq!(world.rung_at(0), Some(3));
 }
+
+#[test]
+#[should_panic(expected = "known bug ladder-skips-a-block-of-its-own-second")]
+fn a_ladder_that_is_saved_out_of_touch_climbs_for_a_block_of_the_same_second() {
+    let rung_after_a_block = |later_ms| {
+        let mut world = World::new(1, 4, 1);
+        world.set_wallet_linked(false);
+        world.submit(FAR_DEADLINE);
+        world.run_ms(later_ms);
+        world.pass_over(false);
+        world.set_wallet_linked(true);
+        world.run_s(5);
+        world.rung_at(world.wallet)
+    };
+    assert_eq!(rung_after_a_block(1_100), Some(1));
+    assert_eq!(
+        rung_after_a_block(100),
+        Some(1),
+        "known bug ladder-skips-a-block-of-its-own-second"
+    );
+}
