@@ -8,9 +8,10 @@
 
 ## Known issue
 
-While builders stay on different branches because one has been told `invalidateblock`, a payment that confirms on one branch before it has reached the other does not get there. It takes a wallet's node whose courier is off, and lasts until the branches join. Leave the courier on, and rule a block out at every builder together.
+While builders stay on different branches because one has been told `invalidateblock`, a payment does not cross to the other side if it was sent while they were cut off from each other, or confirmed before it got there. It takes a wallet's node whose courier is off, and lasts until the branches join. Leave the courier on, and rule a block out at every builder together.
 
 ## Cause
 
-Gossip offers only what is pooled, and a builder fetches no block of a branch that it has ruled out. A courier keeps a confirmed package for the builders that lack its block.
+Neighbours on different tips put off their pool sync, since one is expected to follow the other. Gossip offers only what is pooled, and a builder fetches no block of a branch that it has ruled out.
+A courier delivers in both cases. The test shows the confirmed one.
 The [promise check](../runs/promises.md) found it, and 33d1d67 does the same.
