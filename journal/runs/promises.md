@@ -1,12 +1,12 @@
 # The promise check, on the fixes
 
 [The check](../../tests/outside/promises/README.md) was repeated, unchanged and with new seeds, by a reviewer who wrote none of the fixes. Every run is here, and none was
-repeated for a pass. Each had a release build and 60 s of faults. The light profiles had two cores each, now and then shared, and the heavy ones six, on a busy machine.
+repeated for a pass. Each had a release build and 60 s of faults. The light profiles had two or three cores each, now and then shared, and the heavy ones five or six, on a busy machine.
 [Other tests](../../tests/outside/promises/ELSEWHERE.md) cover the promises that it does not judge.
 
     python3 tests/outside/promises/promise_check.py --profile PROFILE --seed SEED
 
-These 50 runs had 835 faults.
+These 70 runs had 1123 faults. The last seventeen are one pass over every profile, at 999a5e3.
 
 | Commit | Profile | Seed | Faults | Acknowledged | Verdict | Why |
 |---|---|--:|--:|--:|---|---|
@@ -60,6 +60,26 @@ These 50 runs had 835 faults.
 | 14a839f | `cold` | 7313 | 9 | 18,637 | held |  |
 | 14a839f | `gateway` | 7314 | 20 | 23,865 | held |  |
 | 14a839f | `floors` | 7315 | 7 | 16,848 | held |  |
+| 4e9780e | `gossip` | 7321 | 15 | 26,572 | held |  |
+| 4e9780e | `gossip` | 7322 | 17 | 26,577 | **B3 broken** | [ruled-out-branch-hides-its-payments](../bugs/ruled-out-branch-hides-its-payments.md): the builders stayed on two branches for 45 s, and about 1,400 deliveries were late |
+| 4e9780e | `gossip` | 7323 | 16 | 24,306 | held |  |
+| 999a5e3 | `lost-chain` | 7401 | 1 | 9,807 | **B3, R6 broken** | The same as 7104 |
+| 999a5e3 | `gossip+floors` | 7402 | 5 | 14,540 | held |  |
+| 999a5e3 | `gossip` | 7403 | 15 | 25,283 | **B3, B4 broken** | The same as 7322: two branches for 47 s, and about 4,000 late |
+| 999a5e3 | `gateway` | 7404 | 31 | 25,083 | held |  |
+| 999a5e3 | `mixed` | 7405 | 23 | 26,215 | held |  |
+| 999a5e3 | `island` | 7406 | 11 | 11,398 | held |  |
+| 999a5e3 | `pruned` | 7407 | 7 | 28,532 | held |  |
+| 999a5e3 | `cold` | 7408 | 6 | 21,525 | held |  |
+| 999a5e3 | `disks` | 7409 | 37 | 24,456 | held |  |
+| 999a5e3 | `scarce` | 7410 | 24 | 11,531 | held |  |
+| 999a5e3 | `floors` | 7411 | 5 | 16,042 | held |  |
+| 999a5e3 | `timer` | 7412 | 26 | 22,044 | held |  |
+| 999a5e3 | `quota` | 7413 | 26 | 20,559 | held |  |
+| 999a5e3 | `calm` | 7414 | 0 | 25,027 | held |  |
+| 999a5e3 | `stacked` | 7415 | 8 | 168,095 | held |  |
+| 999a5e3 | `reorg` | 7416 | 9 | 190,971 | held |  |
+| 999a5e3 | `builders` | 7417 | 6 | 152,655 | held |  |
 
 ## A confirmed ladder is called invalid
 
@@ -97,6 +117,7 @@ These had four or five cores. *Ample* and *scarce* are `tools/campaign`. *Mishap
 | 5bcf3a1 | ample | 7139 | 20 | passed |
 | 5bcf3a1 | mishaps | 7141 | 40 | passed |
 | 5bcf3a1 | loaded | 7142 | 10 | **failed** |
+| 33d1d67 | loaded | 7142 | 11 | **failed** |
 | 5bcf3a1 | mishaps | 7143 | 34 | passed |
 | 14a839f | mishaps | 7144 | 39 | **failed** |
 | 14a839f | loaded | 7145 | 12 | **failed** |
@@ -105,6 +126,17 @@ These had four or five cores. *Ample* and *scarce* are `tools/campaign`. *Mishap
 | 14a839f | scarce | 7152 | 24 | passed |
 | 14a839f | ample | 7153 | 23 | **failed as expected**: `rescues/outrun` |
 | 14a839f | scarce | 7154 | 23 | passed |
+| 4e9780e | ample | 7155 | 27 | passed |
+| 4e9780e | scarce | 7156 | 18 | **failed as expected**: `rescues/outrun` |
+| 4e9780e | ample | 7157 | 24 | passed |
+| 999a5e3 | ample | 7431 | 25 | **failed as expected**: `rescues/outrun` |
+| 999a5e3 | scarce | 7432 | 20 | passed |
+| 999a5e3 | ample | 7433 | 24 | passed |
+| 999a5e3 | ample | 7435 | 21 | passed |
+| 999a5e3 | scarce | 7436 | 21 | passed |
+| 999a5e3 | scarce | 7438 | 25 | passed |
+| 999a5e3 | ample | 7439 | 23 | passed |
+| 999a5e3 | mishaps | 7441 | 41 | passed |
 
 Two more, with seeds 7133 and 7135, were started by mistake in a network whose loopback was down, and never began.
 
