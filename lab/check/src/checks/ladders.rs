@@ -184,10 +184,9 @@ impl<'a> Ladders<'a> {
         if passed.peek().is_some() {
             let is_behind =
                 |it: &Look<'_>, doubt_us| is_short_of(self.rung_due(ladder, it, branch, doubt_us));
-            // The known bug `ladder-skips-a-block-of-its-own-second`, which only a relay has, fails by its own name.
-            let doubt_us = if *node < self.history.builders { 0 } else { TIMESTAMP_US };
-            let (sure, doubtful): (Vec<_>, Vec<_>) =
-                passed.filter(|it| is_behind(it, 0)).partition(|it| is_behind(it, doubt_us));
+            let (sure, doubtful): (Vec<_>, Vec<_>) = passed
+                .filter(|it| is_behind(it, 0))
+                .partition(|it| is_behind(it, self.doubt_us(ladder, it)));
             match doubtful.first().filter(|_| sure.is_empty()) {
                 None => judge(Check::Climbs, sure, "has got only to rung"),
                 Some(witness) => {
@@ -198,6 +197,15 @@ impl<'a> Ladders<'a> {
                 }
             }
         }
+    }
+
+    /// How much too old the node may take a block for. Only a relay that came to its rung while it was out of
+    /// touch has the known bug `ladder-skips-a-block-of-its-own-second`, which fails under a name of its own.
+    fn doubt_us(&self, Ladder { node, rungs, .. }: &Ladder, then: &Look<'_>) -> u64 {
+        let shown = self.shown.get(&(*node, rungs[then.rung]));
+        let was_out_of_touch =
+            shown.is_some_and(|it| self.outages.was_out_of_touch(*node, it.at_us));
+        if *node >= self.history.builders && was_out_of_touch { TIMESTAMP_US } else { 0 }
     }
 
     /// Whether the node showed `then` on a full disk, and went down before `now` with no time to write it.

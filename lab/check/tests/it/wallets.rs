@@ -214,8 +214,10 @@ fn a_ladder_may_stay_where_a_tip_that_its_node_has_lost_put_it() {
 #[test]
 fn a_timestamp_dates_a_block_on_the_clock_of_its_own_file() {
     // The ladder is saved at 5 s and seen at 6 s, and no block has raised it when it is next seen.
-    let failures = |origin_s: u64, dated_ms: u64| {
+    let failures = |origin_s: u64, dated_ms: u64, cut_until_s: u64| {
         let mut story = story();
+        let cut = json!({"kind": "isolation", "nodes": [], "side": [1], "from_us": 0, "until_us": cut_until_s * SECOND});
+        story.add("", json!({"fault": cut}));
         story.set("setup", "/unix_us", json!(100 * SECOND));
         story.set("setup", "/terrain/block_vbytes", json!(500));
         story.set("ladder", "/ladder/deadline", json!(9));
@@ -228,10 +230,11 @@ fn a_timestamp_dates_a_block_on_the_clock_of_its_own_file() {
         let report = judge_files(&[story.text(), notes]);
         Vec::from_iter(report.failures().filter(|it| it.starts_with("climbs")).map(str::to_owned))
     };
-    assert!(failures(100, 4_500).is_empty());
-    assert_eq!(failures(100, 5_500), ["climbs/same-second"]);
-    assert_eq!(failures(100, 6_500), ["climbs"]);
-    assert_eq!(failures(102, 4_500), ["climbs"]);
+    assert!(failures(100, 4_500, 0).is_empty());
+    assert_eq!(failures(100, 5_500, 6), ["climbs/same-second"]);
+    assert_eq!(failures(100, 5_500, 2), ["climbs"], "a relay that is in touch has no excuse");
+    assert_eq!(failures(100, 6_500, 6), ["climbs"]);
+    assert_eq!(failures(102, 4_500, 0), ["climbs"]);
 }
 
 #[test]
