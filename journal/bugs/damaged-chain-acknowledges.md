@@ -21,14 +21,11 @@ Damage in a block now costs that block. Every reader notes it (`state/mending.rs
 Damage in the coins still costs the store, because nothing else on the disk has those outputs. But no commit succeeds after it, and the node stops at once, whichever thread met it. Each commit opens the log by its name.
 
 That fix first made a worse bug. A builder that had made blocks while it was cut off, and then lost one of them, stayed on that branch for ever, and
-nobody could follow it. Three of about 70 short fault runs ended with the network split. Now a node gives up its chain if, for three seconds, a ready
-peer lacks the lost block and no builder or peer whose word counts has built on it.
+nobody could follow it. Three of about 70 short fault runs ended with the network split. Now such a node gives up its chain, but
+[only if others can give it another](lost-block-costs-the-only-chain.md).
 
 The store's tests of damage, and its fuzz target, used to demand a start-over. They now give the store each block that it says is lost, and then demand every answer.
 
 ## Cost
 
-A node whose damaged block no peer has stays `degraded`. If a reorganization needs such a block, or no peer has ever had it, the node gives up its chain within ten seconds, as it did at once before.
-
-From reading: a sole builder with an old lost block, which is cut off from every up-to-date peer and hears only one that is far behind or lying, would give up
-the last nearly whole chain. The old code gave it up at the first bad read.
+A node whose damaged block no peer has stays `degraded`.

@@ -45,7 +45,7 @@ pub use state::{
     InvalidateError, MIN_KEEP_BLOCKS, NextTip, Retention, TipChange, Trial,
 };
 pub use store::{
-    BlockReader, ChainStore, Commit, HeaderRecord, Step, StoreError, StoredBody, StoredChain,
+    BlockReader, ChainStore, Commit, HeaderRecord, Loss, Step, StoreError, StoredBody, StoredChain,
     StoredOutput, TxLocation, UndoneBlock, UndoneTxs,
 };
 pub use tx::{DecodeError, Input, Output, Tx, Witness};

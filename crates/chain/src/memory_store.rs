@@ -27,6 +27,7 @@ struct State {
     tip: Option<BlockHash>,
     ruled_out: Vec<BlockHash>,
     is_full: bool,
+    is_unreadable: bool,
 }
 
 /// One copy of each block, for all the stores that share the library.
@@ -48,6 +49,11 @@ impl MemoryStore {
     /// Makes commits fail as on a full disk, or work again.
     pub fn set_full(&self, is_full: bool) {
         lock(&self.state).is_full = is_full;
+    }
+
+    /// Makes every read of a body fail as on a disk that is away, or work again.
+    pub fn set_unreadable(&self, is_unreadable: bool) {
+        lock(&self.state).is_unreadable = is_unreadable;
     }
 
     /// Loses a block's body, as a bad disk might.
@@ -102,8 +108,11 @@ impl ChainStore for MemoryStore {
     }
 
     fn open_body(&self, hash: &BlockHash) -> Result<Arc<dyn StoredBody>, StoreError> {
-        let body = lock(&self.state).bodies.get(hash).cloned();
-        Ok(body.ok_or(StoreError::MissingBlock(*hash))?)
+        let state = lock(&self.state);
+        if state.is_unreadable {
+            return Err(StoreError::UnreadableBlock(*hash, "the disk is away".into()));
+        }
+        Ok(state.bodies.get(hash).cloned().ok_or(StoreError::MissingBlock(*hash))?)
     }
 
     fn commit(&self, commit: &Commit) -> Result<(), StoreError> {

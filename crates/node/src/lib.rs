@@ -17,7 +17,6 @@ mod fallback;
 mod following;
 mod fronting;
 mod links;
-mod marooning;
 mod moving;
 mod node;
 mod pooling;

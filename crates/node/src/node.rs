@@ -40,8 +40,6 @@ pub struct Node {
     pub(crate) pool: Pool,
     /// The tip that the chain and the pool are about to move to.
     pub(crate) next_tip: Option<Arc<NextTip>>,
-    /// Since when its chain has had a block that is lost, and that no peer has.
-    pub(crate) marooned_since: Moment,
     /// When the tip last moved, or else when the node started.
     pub(crate) tip_moved: Moment,
     /// What our clocks read when a block last came whose timestamp agreed with them.
@@ -143,7 +141,6 @@ impl Node {
             peers,
             pool,
             next_tip: None,
-            marooned_since: Moment::NEVER,
             tip_moved: clock.now,
             agreed_clock: None,
             fronting: Fronting::default(),

@@ -40,13 +40,7 @@ impl ChainJob {
     /// Does the work.
     pub fn run(self) -> ChainOutcome {
         ChainOutcome(match self.0 {
-            Work::Move(plan) => {
-                let (store, is_last_try) = (plan.coins.store.clone(), plan.is_last_try);
-                plan.run().unwrap_or_else(|error| match is_last_try && error.is_of_one_body() {
-                    true => Done::CouldNotRead(store.give_up("the tip needs a block that is lost")),
-                    false => Done::CouldNotRead(error),
-                })
-            }
+            Work::Move(plan) => plan.run().unwrap_or_else(Done::CouldNotRead),
             Work::Save(store, commit) => {
                 Done::Saved(store.commit(&commit).inspect_err(|_| store.make_room(&commit.pruned)))
             }
@@ -115,8 +109,6 @@ pub(super) struct Move {
     pub(super) destination: HeaderId,
     pub(super) block_vbytes: u64,
     pub(super) verifier: Arc<dyn Verifier>,
-    /// Whether to give up the store if a body is lost.
-    pub(super) is_last_try: bool,
 }
 
 /// What a move is to those who follow the chain.

@@ -3,24 +3,14 @@
 use std::sync::Arc;
 
 use super::{Chain, HeaderId, HeldBody};
-use crate::store::LostBodies;
+use crate::store::{Loss, LostBodies};
 use crate::{Block, StoreError};
-
-/// A move that needs a lost body is tried this often, a tick apart. If no peer has sent the body by
-/// then, the only way to the best branch is to fetch the whole chain again.
-const TRIES_FOR_A_BODY: u32 = 5;
 
 #[derive(Default)]
 pub(super) struct Mending {
     pub(super) lost: LostBodies,
-    /// How many moves in a row have failed for want of a body.
-    pub(super) failed_moves: u32,
-}
-
-impl Mending {
-    pub(super) fn is_last_try(&self) -> bool {
-        self.failed_moves + 1 >= TRIES_FOR_A_BODY
-    }
+    /// Whether the last move failed for want of one of those.
+    pub(super) has_failed_a_move: bool,
 }
 
 impl Chain {
@@ -28,16 +18,21 @@ impl Chain {
     /// best block. [`add_block`](Self::add_block) takes them again.
     pub fn lost_bodies(&self, limit: usize) -> Vec<HeaderId> {
         let lost = self.mending.lost.lock();
-        let ids = lost.iter().filter_map(|hash| self.tree.find(hash));
+        let ids = lost.keys().filter_map(|hash| self.tree.find(hash));
         let is_wanted = |id: &HeaderId| {
             self.tree[*id].has_body() && (self.is_active(*id) || self.tree.leads_to(*id, self.best))
         };
         ids.filter(is_wanted).take(limit).collect()
     }
 
+    /// How one of those was last found to be lost.
+    pub fn loss_of(&self, id: HeaderId) -> Option<Loss> {
+        self.mending.lost.lock().get(&self.tree[id].hash()).copied()
+    }
+
     /// Whether the tip waits for one of those.
     pub fn awaits_lost_body(&self) -> bool {
-        self.mending.failed_moves > 0 && !self.is_settled()
+        self.mending.has_failed_a_move && !self.is_settled()
     }
 
     /// The damage that the store has met, on any thread, if only a restart can mend it.
@@ -57,7 +52,7 @@ impl Chain {
 
     /// Keeps `block` if its body was lost.
     pub(super) fn mend(&mut self, id: HeaderId, block: &Arc<Block>) {
-        if self.mending.lost.lock().remove(&block.hash()) && self.tree[id].has_body() {
+        if self.mending.lost.lock().remove(&block.hash()).is_some() && self.tree[id].has_body() {
             let body = HeldBody {
                 block: block.clone(),
                 verified: Vec::new(),
@@ -66,7 +61,7 @@ impl Chain {
             };
             self.held.insert(id, body);
             self.tree.restore_changed(vec![id]);
-            self.mending.failed_moves = 0;
+            self.mending.has_failed_a_move = false;
         }
     }
 }

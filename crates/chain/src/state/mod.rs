@@ -33,7 +33,7 @@ pub use tree::{HeaderEntry, HeaderId, HeaderTree};
 pub use trial::Trial;
 
 use crate::block::LAST_CLOCK_TIME;
-use crate::store::{BlockReader, Source, UndoneBlock, stop};
+use crate::store::{BlockReader, Loss, Source, UndoneBlock, stop};
 use crate::{
     Block, BlockError, BlockPrices, ChainParams, ChainStore, ChainView, Coin, HeaderRecord,
     SignedHeader, StoreError, Tip, Tx, TxLocation, Verifier,
@@ -174,7 +174,7 @@ impl Chain {
             decision: None,
             unseen_ruled_out: BTreeSet::new(),
         };
-        chain.mending.lost.lock().extend(stored.lost);
+        chain.mending.lost.lock().extend(stored.lost.into_iter().map(|it| (it, Loss::Certain)));
         chain.recall_rulings(stored.ruled_out);
         chain.choose_best();
         if chain.is_stranded() {
@@ -235,7 +235,7 @@ impl Chain {
     pub fn finish(&mut self, outcome: ChainOutcome) -> Option<ChainEvent> {
         match outcome.0 {
             Done::FoundGood(next) => {
-                self.mending.failed_moves = 0;
+                self.mending.has_failed_a_move = false;
                 if next.is_stage {
                     self.move_tip(&next);
                 }
@@ -249,7 +249,7 @@ impl Chain {
             }
             Done::CouldNotRead(error) => {
                 self.mover = Worker::Resting;
-                self.mending.failed_moves += u32::from(error.is_of_one_body());
+                self.mending.has_failed_a_move |= error.loss().is_some();
                 Some(ChainEvent::StoreFailed(error))
             }
             Done::RuledOut(result) => Some(ChainEvent::Decided(self.finish_decision(result))),

@@ -103,7 +103,6 @@ impl Chain {
             destination: connect.last().copied().unwrap_or(base),
             block_vbytes: self.params.block_vbytes,
             verifier: self.verifier.clone(),
-            is_last_try: self.mending.is_last_try(),
         }
     }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bitcoin::{BlockHash, OutPoint, Txid};
 
-pub use self::reader::BlockReader;
+pub use self::reader::{BlockReader, Loss};
 pub(crate) use self::reader::{Lease, LostBodies, Source};
 pub use self::undone::{UndoneBlock, UndoneTxs};
 use crate::{Block, BlockPrices, Coin, Outline, SignedHeader, Tx};
@@ -226,9 +226,12 @@ pub enum StoreError {
     /// The block was pruned after a [`BlockReader`] of it was taken.
     #[error("block {0} has been pruned")]
     Pruned(BlockHash),
-    /// The block's body is damaged or unreadable. The rest of the store may be sound.
+    /// The block's body is damaged. The rest of the store may be sound.
     #[error("block {0} is damaged: {1}")]
     BadBlock(BlockHash, String),
+    /// The block's body lies on a bad sector, or on a disk that is away for now.
+    #[error("block {0} cannot be read: {1}")]
+    UnreadableBlock(BlockHash, String),
     /// The disk is full or failing. Trying again later may work.
     #[error("the chain's disk failed: {0}")]
     Io(String),
@@ -243,9 +246,13 @@ pub enum StoreError {
 }
 
 impl StoreError {
-    /// Whether another copy of one block would cure it.
-    pub(crate) fn is_of_one_body(&self) -> bool {
-        matches!(self, Self::MissingBlock(_) | Self::BadBlock(..))
+    /// Present if another copy of one block would cure it.
+    pub(crate) fn loss(&self) -> Option<Loss> {
+        match self {
+            Self::MissingBlock(_) | Self::BadBlock(..) => Some(Loss::Certain),
+            Self::UnreadableBlock(..) => Some(Loss::MayPass),
+            _ => None,
+        }
     }
 }
 

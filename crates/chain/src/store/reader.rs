@@ -1,6 +1,6 @@
 //! Reading a block away from the main loop.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -29,12 +29,21 @@ pub(crate) enum Source {
     Open(Arc<dyn StoredBody>, LostBodies),
 }
 
+/// How a body was found to be lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Loss {
+    /// It is missing, or is not what was written.
+    Certain,
+    /// The disk would not read it.
+    MayPass,
+}
+
 /// The blocks that a reader, on any thread, has found missing or damaged.
 #[derive(Clone, Default)]
-pub(crate) struct LostBodies(Arc<Mutex<BTreeSet<BlockHash>>>);
+pub(crate) struct LostBodies(Arc<Mutex<BTreeMap<BlockHash, Loss>>>);
 
 impl LostBodies {
-    pub(crate) fn lock(&self) -> MutexGuard<'_, BTreeSet<BlockHash>> {
+    pub(crate) fn lock(&self) -> MutexGuard<'_, BTreeMap<BlockHash, Loss>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
@@ -130,8 +139,8 @@ impl BlockReader {
             Source::Open(body, lost) => (Ok(body.clone()), lost),
         };
         body.and_then(read).inspect_err(|error| {
-            if error.is_of_one_body() {
-                lost.lock().insert(self.hash);
+            if let Some(loss) = error.loss() {
+                lost.lock().insert(self.hash, loss);
             }
         })
     }

@@ -181,22 +181,6 @@ fn a_full_disk_costs_bounded_memory_and_heals() {
 }
 
 #[test]
-fn a_lost_body_that_nobody_sends_does_not_hold_the_tip_for_ever() {
-    let mut rig = Rig::new();
-    let genesis = rig.tip();
-    let lost = rig.mine_empty(1)[0].hash();
-    rig.restart();
-    rig.store.lose_body(&lost);
-    rig.branch(genesis, 2);
-    let gives_up = (0..10).any(|_| {
-        rig.chain.tick();
-        let events = rig.settle();
-        events.iter().any(|it| matches!(it, ChainEvent::StoreFailed(StoreError::Damaged(_))))
-    });
-    assert!(gives_up);
-}
-
-#[test]
 fn an_undone_block_can_be_read_without_its_file() {
     let mut rig = Rig::new();
     let txs: Vec<_> = (0..2).map(|coin| spend(coin).witness_pad(20_000).build()).collect();

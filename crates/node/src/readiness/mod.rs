@@ -5,7 +5,9 @@
 //! off. While it lacks evidence or blocks, it is `seeking` them beyond the peers that it has.
 
 mod evidence;
+mod marooning;
 mod seeking;
+mod words;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -14,7 +16,6 @@ use std::time::Duration;
 use ferro_chain::ChainView;
 use ferro_relay::blocks::FAR_BEHIND;
 use ferro_relay::courier::BuildersTip;
-use ferro_relay::peers::Trust;
 use ferro_relay::{Clock, LinkId, Moment, NodeId};
 
 use crate::Node;
@@ -67,6 +68,8 @@ pub(crate) struct Readiness {
     /// The courier's links, with the tip that each builder last named. A builder names none until it is ready.
     pub(crate) builders_tips: BTreeMap<LinkId, Option<BuildersTip>>,
     seeking: Seeking,
+    /// Since when a lost block has kept the node apart from a chain that it could fetch.
+    marooned_since: Moment,
 }
 
 impl Readiness {
@@ -80,6 +83,7 @@ impl Readiness {
             lags_since: Moment::NEVER,
             builders_tips: BTreeMap::new(),
             seeking: Seeking::new(seed, now),
+            marooned_since: Moment::NEVER,
         }
     }
 }
@@ -135,8 +139,7 @@ impl Node {
         self.in_touch_from = now + 2 * PAUSE;
         self.orders.handle_pause();
         self.note_absence();
-        let others = self.chain.params().builders.len() - usize::from(self.is_builder());
-        if self.has_started() && others > 0 && !self.peers.roll().is_empty() {
+        if self.has_started() && self.other_builders() > 0 && !self.peers.roll().is_empty() {
             self.readiness.doubt = Some(Doubt::Woken(now));
             self.readiness.evidence_since = Moment::NEVER;
             self.peers.ping_all(&mut self.outbox, now);
@@ -168,7 +171,7 @@ impl Node {
         }
         // Strangers do not count: one builder could send them to every node, with a chain that has no end.
         let is_fetching = self.blocks.is_fetching_far_chain(LAG, now)
-            && self.peers_words(None).any(|it| it.is_ahead() && it.trust > Trust::Stranger);
+            && self.peers_words(None).any(|it| it.is_ahead() && it.counts());
         let state = &mut self.readiness;
         let lags = self.chain.held_back_from().unwrap_or(best) >= tip + FAR_BEHIND;
         state.lags_since = if lags { state.lags_since.min(now) } else { Moment::NEVER };
@@ -176,6 +179,10 @@ impl Node {
             now >= state.lags_since + LAG || is_fetching || state.is_behind && best > tip;
         let seeks_at = self.seek();
         if self.is_ready() && !lags { seeks_at } else { now + LOOK }
+    }
+
+    fn other_builders(&self) -> usize {
+        self.chain.params().builders.len() - usize::from(self.is_builder())
     }
 
     fn best_height(&self) -> u32 {

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use ferro_relay::Moment;
 use ferro_relay::blocks::Standing;
-use ferro_relay::peers::Trust;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -111,7 +110,7 @@ impl Node {
         let words = || self.peers_words(None);
         self.chain.tree()[self.chain.best_header()].height() > self.best_height()
             && words().any(|it| it.is_ahead())
-            && (words().any(|it| it.is_ahead() && it.trust > Trust::Stranger)
+            && (words().any(|it| it.is_ahead() && it.counts())
                 || !words().any(|it| it.says(Standing::Had)))
     }
 }

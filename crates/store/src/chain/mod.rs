@@ -183,7 +183,8 @@ impl StoredBody for OpenBody {
 fn blame_block(hash: BlockHash, fault: Fault) -> StoreError {
     match fault {
         Fault::Io(error) => StoreError::Io(format!("block {hash}: {error}")),
-        _ => StoreError::BadBlock(hash, fault.to_string()),
+        Fault::Unreadable(error) => StoreError::UnreadableBlock(hash, error.to_string()),
+        Fault::Damaged(damage) => StoreError::BadBlock(hash, damage.into()),
     }
 }
 

@@ -1,0 +1,88 @@
+//! A node that a lost block keeps apart from the others: they cannot follow its branch, or it cannot leave it.
+//!
+//! The only way out is to give up the chain and fetch theirs. That cannot be undone, and this chain may be the
+//! last nearly whole one. So the node does it only on the word of those who can give it another, and
+//! otherwise leaves it to the operator. A lost block that they have built on costs nothing.
+
+use std::time::Duration;
+
+use ferro_chain::{HeaderId, Loss};
+use ferro_relay::Moment;
+use ferro_relay::peers::Trust;
+
+use super::words::Word;
+use crate::{Node, Output};
+
+/// How long a peer that has the block gets to show it.
+const SHOWING: Duration = Duration::from_secs(3);
+/// If the tip waits for the block, peers that have left it are asked too, and get this long to send it.
+const SENDING: Duration = Duration::from_secs(10);
+/// A disk that is away for less than this is not taken for a bad one. The block is tried again meanwhile,
+/// by the tip or by the peers that want it.
+const OUTAGE: Duration = Duration::from_secs(300);
+const LOOK: Duration = Duration::from_millis(300);
+/// Lost blocks that are looked at. Peers ask for the lowest that they lack, so that one is found first.
+const MOST_LOST: usize = 64;
+
+impl Node {
+    /// Stops the node if it has been marooned for long enough, and says when to look again.
+    pub(crate) fn review_marooning(&mut self) -> Moment {
+        let (now, lost) = (self.clock.now, self.chain.lost_bodies(MOST_LOST));
+        let patience = lost.into_iter().filter_map(|block| self.patience_for(block)).min();
+        let since = &mut self.readiness.marooned_since;
+        let Some(patience) = patience else {
+            *since = Moment::NEVER;
+            return Moment::NEVER;
+        };
+        *since = now.min(*since);
+        if now >= *since + patience {
+            *since = Moment::NEVER;
+            let why = "a block is lost that no peer has, and the others have gone on without it";
+            self.outputs.push_back(Output::Stop(self.chain.give_up(why)));
+        }
+        now + LOOK
+    }
+
+    /// How long to wait for this block, if the chain is to be given up otherwise.
+    fn patience_for(&self, block: HeaderId) -> Option<Duration> {
+        let (words, is_stuck) = (self.words(), self.chain.awaits_lost_body());
+        let is_marooned =
+            is_stuck && self.has_a_way_round(block, &words) || self.is_only_ours(block, &words);
+        is_marooned.then(|| match self.chain.loss_of(block) {
+            Some(Loss::MayPass) => OUTAGE,
+            _ if is_stuck => SENDING,
+            _ => SHOWING,
+        })
+    }
+
+    /// Whether a named node can give us as much as the tip is heading for.
+    fn has_a_way_round(&self, block: HeaderId, words: &[Word]) -> bool {
+        words.iter().any(|it| self.keeps_chain_without(it, block, self.best_height()))
+    }
+
+    /// Whether no peer whose word counts may have this block, and builders go on without it, having had all that
+    /// comes before. It takes two where there are two, so that one cannot lie. A sole builder has no rival
+    /// to yield to.
+    fn is_only_ours(&self, block: HeaderId, words: &[Word]) -> bool {
+        let tree = self.chain.tree();
+        let may_have = |it: &Word| it.tip.is_none_or(|tip| tree.leads_to(block, tip));
+        let goes_on = |it: &&Word| {
+            it.is_builder && self.keeps_chain_without(it, block, tree[block].height() - 1)
+        };
+        words.iter().filter(goes_on).count() >= self.other_builders().clamp(1, 2)
+            && !words.iter().any(|it| it.counts() && may_have(it))
+    }
+
+    fn keeps_chain_without(&self, word: &Word, block: HeaderId, min_height: u32) -> bool {
+        let tree = self.chain.tree();
+        let will_do = |tip: HeaderId| {
+            tree[tip].height() >= min_height
+                && !tree[tip].is_invalid()
+                && !tree.leads_to(block, tip)
+        };
+        word.trust == Trust::Named
+            && word.is_ready
+            && word.is_whole
+            && word.tip.is_some_and(will_do)
+    }
+}
