@@ -1,19 +1,25 @@
 # damaged-read-only-chain-stops-the-node
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** crash or hang
-- **Cases:** none
-- **Tests:** `damaged_coins_are_given_up_although_the_disk_cannot_be_written`
+- **Cases:** `damaged_coins_on_a_read_only_disk_stop_no_rebroadcast`
+- **Tests:** `damaged_coins_are_set_aside_although_the_disk_cannot_be_written`
 
-## Known issue
+## How it showed
 
-A node can stop again after each start, and so not rebroadcast. It takes a disk that is read-only and also has damage among the coins that the node reads. Copy `saved` to a sound disk and start the node there. The same goes for a read-only directory of e160449, which cannot be upgraded.
+On a read-only disk with damage among its coins, a node stopped a moment after each start, and so rebroadcast nothing.
 
 ## Cause
 
 A node that meets damaged coins stops, and leaves word on the disk for its next start. A read-only disk takes none.
 
-## Tried
+## Fix
 
-Damage that a start can see, such as a missing file or an unreadable log, [no longer needs a write](no-start-without-writing.md). To find the rest, each start on a read-only disk would have to check all the coins, and hold up the rebroadcast of every sound node for that.
+If the disk takes no word, the node runs its own command again at once, with the word in its environment. If the disk then still takes none, the chain reads as empty and is never written, so a disk that was only away loses nothing.
+
+A first try made that decision when the main loop ended. The case showed that a read on the main loop aborts the process before that. Checking all the coins at each start on a read-only disk was rejected, since it would hold up every sound node's rebroadcast.
+
+## Cost
+
+Such a node answers -28 until the disk is mended and it is restarted. The upgrade of a directory of e160449 still needs a disk that can be written, as that program did to run at all. It fails with an error, and loses nothing.

@@ -22,4 +22,4 @@ At first a start that found the chain damaged still had to delete its log, altho
 
 ## Cost
 
-After a read-only disk is mounted for writing again, packages are saved only after a restart. Upgrading the packages of e160449, and giving up coins that prove damaged later, [still need a write](damaged-read-only-chain-stops-the-node.md).
+After a read-only disk is mounted for writing again, packages are saved only after a restart. Coins that prove damaged later were [a bug of their own](damaged-read-only-chain-stops-the-node.md).

@@ -1,19 +1,25 @@
 # salvage-believes-a-forged-record
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** lost data, security
 - **Cases:** none
-- **Tests:** `a_salvage_takes_no_record_from_inside_one_whose_length_is_damaged`
+- **Tests:** `a_salvage_takes_no_record_from_inside_one_whose_length_is_damaged`, `an_unsealed_store_is_sealed_by_cleaning_and_loses_nothing_at_any_step`, `a_store_of_one_write_outlasts_its_first_sector`
 
-## Known issue
+## How it showed
 
-After `--salvage`, an intact package can be missing or altered, or the node can still refuse to start. It takes a saved transaction that a stranger made to look like a record, and damage to the disk that hits a length or head in the same write. Restore a backup into an empty directory, or let the gateway refill it.
+A stranger's transaction held the likeness of a record. After damage to the length of the record around it, `--salvage` put the likeness in the place of an intact package.
 
 ## Cause
 
-Where a length is damaged, a salvage searches byte by byte for records that pass their own checksums. Those name only the record's key, so anyone can compute one.
+Where a length is damaged, a salvage searches byte by byte for records that pass their own checksums. Those named only the record's key, so anyone could compute one.
 
-## Tried
+## Fix
 
-A write whose head and lengths are intact is no longer searched, which covers damage inside a record. A checksum under the store's secret would change the format, and a store of one file would lose every record with the sector that holds the secret. Believing only records that lead unbroken to the write's end would lose the intact ones between two bad sectors, which is likelier than a forgery.
+Each record's checksum is masked with the store's secret. A mask, unlike a seed, can be worked out from any intact record, so the sector that holds the secret is no more precious than another: a salvage takes the mask that another file or the note of the log's end confirms, or else that of the last whole write. Cleaning rewrites the files of the older format after the first start.
+
+Believing only records that lead unbroken to a write's end was rejected. It would lose the intact ones between two bad sectors, which is likelier than a forgery.
+
+## Cost
+
+The log has a new format, of the same size, and there is no way back. The first start rewrites the log in the background, a file at a time. A log that an older program wrote, and that is damaged before then, is searched as it used to be.

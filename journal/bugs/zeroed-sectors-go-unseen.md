@@ -12,7 +12,11 @@ A node can lose its last acknowledged packages without a word. It takes a power 
 
 ## Cause
 
-What such a disk leaves is byte for byte the store as it was a moment earlier. No reader of that disk alone can tell the two apart.
+The node acknowledges a package when the disk says that it is synced, and has nothing but that disk to read at its next start.
+
+## Why no fix is possible
+
+In one history the power fails just before a package arrives. In another the package is acknowledged, the power fails, and the disk loses every sector that was written for it. The disks are then the same byte for byte, whatever the format and however many notes it keeps. The first start must go on without a word, or every power cut would be called damage, so the second does too. Only a copy elsewhere can tell, and a gateway refills such a node.
 
 ## Tried
 

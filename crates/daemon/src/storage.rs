@@ -4,13 +4,13 @@ use std::ops::ControlFlow;
 use std::path::Path;
 use std::sync::Arc;
 
-use ferro_chain::HeaderId;
+use ferro_chain::{HeaderId, StoreError};
 use ferro_node::{Disk, Input, Node, SavedReader, StorageError, Write};
 use ferro_relay::Contact;
 use ferro_store::{DataDir, DiskChainStore, Salvaged, SavedError, SavedStore};
 
 use crate::handle::Request;
-use crate::{NodeHandle, StartError};
+use crate::{NodeHandle, StartError, restart};
 
 const SAVED_DIR: &str = "saved";
 const CONTACTS_FILE: &str = "contacts";
@@ -21,6 +21,14 @@ pub(crate) struct Storage {
     dir: Arc<DataDir>,
 }
 
+/// A node stops when it meets damaged coins. If it met them at every start, it would rebroadcast nothing.
+fn open_chain(path: &Path) -> Result<DiskChainStore, StoreError> {
+    if restart::is_after_damage() {
+        return DiskChainStore::open_after_damage(path);
+    }
+    Ok(DiskChainStore::open(path)?.on_unrecorded_damage(restart::restart_after_damage))
+}
+
 impl Storage {
     /// Locks the directory until the process ends, and reads what a node starts from.
     pub(crate) fn open(path: &Path) -> Result<(Self, Disk), StartError> {
@@ -29,7 +37,7 @@ impl Storage {
         std::mem::forget(dir.clone());
         let saved = SavedStore::open(&path.join(SAVED_DIR))?;
         let records = Arc::new(Records(saved.reader()));
-        let chain = Arc::new(DiskChainStore::open(&path.join("chain"))?);
+        let chain = Arc::new(open_chain(&path.join("chain"))?);
         let contacts = dir.recall(CONTACTS_FILE).unwrap_or_default();
         let contacts = String::from_utf8_lossy(&contacts);
         let contacts = contacts.lines().filter_map(|line| line.parse().ok()).collect();

@@ -1,10 +1,9 @@
 //! `ferro node`: runs one node.
 
+use std::env;
 use std::net::SocketAddr;
-use std::os::unix::process::CommandExt;
 use std::path::{self, PathBuf};
-use std::process::{Command, ExitCode};
-use std::{env, io};
+use std::process::ExitCode;
 
 use ferro_daemon::Exit;
 use ferro_daemon::config::{Config, Override};
@@ -60,19 +59,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     } else {
         keep_freed_memory();
         if ferro_daemon::run(config)? == Exit::Restart {
-            return Err(restart().into());
+            return Err(ferro_daemon::restart().into());
         }
     }
     Ok(ExitCode::SUCCESS)
-}
-
-/// Runs the same command in this process, so that a supervisor notices nothing. It returns only if it fails.
-fn restart() -> io::Error {
-    // If an upgrade has replaced the program's file, Linux still has the one that is running.
-    let program = env::current_exe().ok().filter(|it| it.exists());
-    let mut args = env::args_os();
-    let name = args.next().unwrap_or_default();
-    Command::new(program.unwrap_or("/proc/self/exe".into())).arg0(name).args(args).exec()
 }
 
 /// Each block frees a hundred megabytes that the next minute needs again. By default the allocator

@@ -79,13 +79,37 @@ pub struct DiskChainStore {
     writer: Mutex<Writer>,
     size_bytes: AtomicU64,
     damage: OnceLock<StoreError>,
+    on_unrecorded_damage: fn(),
+    is_set_aside: bool,
 }
 
 impl DiskChainStore {
     /// Opens or creates the store in the directory `path`, which it must have to itself.
     pub fn open(path: &Path) -> Result<Self, StoreError> {
-        let writer =
-            open_writer(path).map_err(|it| StoreError::Io(format!("{}: {it}", path.display())))?;
+        let mut writer = open_writer(path);
+        // A disk that cannot be written can still be read. The first commit tries again.
+        _ = writer.as_mut().map(Writer::clear_unfinished);
+        Self::with_writer(path, writer)
+    }
+
+    /// The same, after [unrecorded damage](Self::on_unrecorded_damage). If the disk still takes no
+    /// word of it, the store reads as empty and takes no commit, so its files stay as they are.
+    pub fn open_after_damage(path: &Path) -> Result<Self, StoreError> {
+        let Err(error) = file::open_or_create(&path.join(SUSPECT_FILE)) else {
+            return Self::open(path);
+        };
+        tracing::error!(?path, %error, "the chain is damaged, and cannot be fetched again");
+        Ok(Self { is_set_aside: true, ..Self::with_writer(path, Writer::start_over(path))? })
+    }
+
+    /// Has `notify` called at damage that the next [`open`](Self::open) would not know of, as on a
+    /// read-only disk.
+    pub fn on_unrecorded_damage(self, notify: fn()) -> Self {
+        Self { on_unrecorded_damage: notify, ..self }
+    }
+
+    fn with_writer(path: &Path, writer: Result<Writer, Fault>) -> Result<Self, StoreError> {
+        let writer = writer.map_err(|it| StoreError::Io(format!("{}: {it}", path.display())))?;
         Ok(Self {
             path: path.to_owned(),
             index: RwLock::new(writer.index()),
@@ -93,11 +117,20 @@ impl DiskChainStore {
             size_bytes: AtomicU64::new(writer.size_bytes()),
             writer: Mutex::new(writer),
             damage: OnceLock::new(),
+            on_unrecorded_damage: || {},
+            is_set_aside: false,
         })
     }
 
     fn index(&self) -> Arc<Index> {
         self.index.read().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    fn writer(&self) -> Result<MutexGuard<'_, Writer>, StoreError> {
+        match self.is_set_aside {
+            true => Err(StoreError::Io("the chain is damaged. Mend the disk, and restart".into())),
+            false => Ok(lock(&self.writer)),
+        }
     }
 
     /// Lets readers see what `writer` has done.
@@ -120,11 +153,14 @@ impl DiskChainStore {
     #[cold]
     fn report(&self, fault: Fault) -> StoreError {
         let path = self.path.display();
-        // If neither can be done, the damage will be met again.
-        match fault {
+        let recorded = match fault {
             Fault::Io(_) => return StoreError::Io(format!("{path}: {fault}")),
-            Fault::Damaged(_) => _ = file::remove(&self.path.join(log::FILE)),
-            Fault::Unreadable(_) => _ = file::open_or_create(&self.path.join(SUSPECT_FILE)),
+            Fault::Damaged(_) => file::remove(&self.path.join(log::FILE)),
+            Fault::Unreadable(_) => file::open_or_create(&self.path.join(SUSPECT_FILE)).map(drop),
+        };
+        // A log that is not found was removed for earlier damage.
+        if recorded.is_err_and(|it| it.kind() != ErrorKind::NotFound) {
+            (self.on_unrecorded_damage)();
         }
         let damage = format!("{fault}, in {path}. Restart to fetch the chain again");
         self.damage.get_or_init(|| StoreError::Damaged(damage)).clone()
@@ -224,7 +260,7 @@ impl ChainStore for DiskChainStore {
     }
 
     fn commit(&self, commit: &Commit) -> Result<(), StoreError> {
-        let mut writer = lock(&self.writer);
+        let mut writer = self.writer()?;
         self.damage().map_or(Ok(()), Err)?;
         writer.commit(commit).map_err(|fault| self.report(fault))?;
         self.publish(&writer);
@@ -249,7 +285,7 @@ impl ChainStore for DiskChainStore {
     }
 
     fn clear(&self) -> Result<(), StoreError> {
-        let mut writer = lock(&self.writer);
+        let mut writer = self.writer()?;
         let removed = fs::remove_file(self.path.join(log::FILE)).map_err(Fault::Io);
         *writer = removed.and_then(|()| Writer::open(&self.path)).map_err(|it| self.report(it))?;
         self.publish(&writer);

@@ -48,7 +48,7 @@ pub struct Writer {
 }
 
 impl Writer {
-    /// Returns to the last intact commit in `dir`, and clears away whatever came after it.
+    /// Returns to the last intact commit in `dir`. What came after it is cleared away by the next.
     pub fn open(dir: &Path) -> Result<Self, Fault> {
         Self::open_up_to(dir, u64::MAX)
     }
@@ -84,7 +84,7 @@ impl Writer {
         }
         let runs = shapes.iter().map(|shape| Run::open(dir, *shape).map(Arc::new));
         let runs = runs.collect::<Result<Vec<_>, _>>()?;
-        let mut writer = Self {
+        Ok(Self {
             dir: dir.to_owned(),
             log,
             log_end,
@@ -100,10 +100,7 @@ impl Writer {
             merges: Vec::new(),
             superseded: Vec::new(),
             unfinished: Some(found.into_keys().collect()),
-        };
-        // A disk that cannot be written can still be read. The first commit tries again.
-        _ = writer.clear_unfinished();
-        Ok(writer)
+        })
     }
 
     /// Checks that the disk gives back all that the coins are in.
@@ -204,7 +201,7 @@ impl Writer {
 
     /// The log goes first: a record whose sync failed may be there all the same, and must not
     /// outlive what it names.
-    fn clear_unfinished(&mut self) -> Result<(), Fault> {
+    pub fn clear_unfinished(&mut self) -> Result<(), Fault> {
         if self.unfinished.is_some() {
             let log = file::open_to_write(&self.dir.join(log::FILE))?;
             file::truncate(&log, self.log_end.offset)?;

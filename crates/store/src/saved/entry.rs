@@ -27,6 +27,8 @@ pub struct Address {
     /// Differs for each position in each store. Strangers choose much of what a record holds, and
     /// must not be able to make it pass for a head.
     pub seed: u64,
+    /// Masks each record's own checksum, so that they cannot make it pass for another record either.
+    pub seal: u64,
 }
 
 /// What the start of an entry says.
@@ -91,6 +93,12 @@ impl Draft {
         let (size, Self(mut entry)) = (self.size(), self);
         let changes_bytes = u32::try_from(entry.len() - HEAD_BYTES).expect("calls are far smaller");
         entry.resize(size, 0);
+        entry[..4].copy_from_slice(&changes_bytes.to_le_bytes());
+        let records = changes(&entry).filter(|change| change.checksummed.is_some());
+        for end in Vec::from_iter(records.map(|record| record.end())) {
+            let checksum = entry[..end].last_chunk_mut().expect("a record ends with one");
+            *checksum = (u64::from_le_bytes(*checksum) ^ address.seal).to_le_bytes();
+        }
         let mut head = Vec::with_capacity(HEAD_BYTES);
         head.extend(changes_bytes.to_le_bytes());
         head.extend(count_blank_sectors(&entry, address).to_le_bytes());
@@ -108,9 +116,10 @@ impl Stored<'_> {
         self.offset + self.checksummed.map_or(0, <[u8]>::len)
     }
 
-    /// Whether it is a record that passes its own checksum.
-    pub fn is_intact(&self) -> bool {
-        self.checksummed.is_some_and(|bytes| strip_checksum(bytes, self.key).is_some())
+    /// The seal under which it is a record that passes its own checksum.
+    pub fn seal(&self) -> Option<u64> {
+        let (record, checksum) = self.checksummed?.split_last_chunk()?;
+        Some(xxh3_64_with_seed(record, self.key) ^ u64::from_le_bytes(*checksum))
     }
 }
 

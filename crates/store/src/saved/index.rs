@@ -4,7 +4,7 @@ use super::entry::{self, Stored};
 use super::error::Failure;
 use super::locations::{Location, Locations};
 use super::segment::Segment;
-use crate::checksum::{CHECKSUM_BYTES, strip_checksum};
+use crate::checksum::CHECKSUM_BYTES;
 
 /// The records that have been committed and not deleted, and the segments that hold them.
 #[derive(Debug, Default)]
@@ -71,7 +71,10 @@ impl Located {
     pub fn read(&self) -> Result<Vec<u8>, Failure> {
         let Location { position, len } = self.location;
         let mut bytes = self.segment.read(position, len as usize)?;
-        strip_checksum(&bytes, self.key).ok_or_else(|| self.segment.damage(position))?;
+        let stored = Stored { key: self.key, offset: 0, checksummed: Some(&bytes) };
+        if stored.seal() != Some(self.segment.seal()) {
+            return Err(self.segment.damage(position));
+        }
         bytes.truncate(bytes.len() - CHECKSUM_BYTES);
         Ok(bytes)
     }

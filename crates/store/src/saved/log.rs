@@ -74,7 +74,9 @@ impl Log {
             synced => synced?,
         }
         let note = dir.open(NOTE_FILE)?;
-        let replayed = replay(segments, read_note(&*note, newest.secret)?)?;
+        // A note that is missing or spoiled proves nothing.
+        let acknowledged = noted_end(&read_note(&*note)?, newest.secret).unwrap_or(0);
+        let replayed = replay(segments, acknowledged)?;
         let log = Self {
             dir,
             note,
@@ -160,10 +162,11 @@ impl Log {
         self.end - self.reader.index().segments[0].start
     }
 
-    /// Whether enough of the log is dead to be worth [cleaning](Self::clean).
+    /// Whether enough of the log is dead to be worth [cleaning](Self::clean), or some is unsealed.
     pub fn wants_cleaning(&self) -> bool {
         let live_bytes = self.reader.index().live_bytes();
         self.size_bytes() - live_bytes > live_bytes / LIVE_PER_DEAD + SLACK_BYTES
+            || !self.reader.index().segments[0].is_sealed
     }
 
     /// Goes through about `max_bytes` of the oldest segment and commits its live records again.
@@ -172,7 +175,7 @@ impl Log {
         if self.needs_mending || self.reader.is_damaged() {
             return self.mend();
         }
-        if self.reader.index().segments.len() == 1 {
+        if self.reader.index().segments.len() == 1 || !self.newest.is_sealed {
             self.make_room(0).and_then(|()| self.start_segment()).map_err(Failure::Io)?;
         }
         let [oldest, next] = [0, 1].map(|at| self.reader.index().segments[at].clone());
@@ -313,10 +316,11 @@ impl Drop for Log {
     }
 }
 
-/// A note that is missing or spoiled proves nothing.
-fn read_note(note: &dyn DiskFile, secret: u64) -> io::Result<u64> {
-    let checksummed = note.read(0, note.size()?.min(8 + CHECKSUM_BYTES as u64) as usize)?;
-    let position =
-        strip_checksum(&checksummed, secret).and_then(|(bytes, _)| bytes.try_into().ok());
-    Ok(position.map_or(0, u64::from_le_bytes))
+pub fn read_note(note: &dyn DiskFile) -> io::Result<Vec<u8>> {
+    note.read(0, note.size()?.min(8 + CHECKSUM_BYTES as u64) as usize)
+}
+
+/// The position in a note, if that is intact and of the store with this secret.
+pub fn noted_end(note: &[u8], secret: u64) -> Option<u64> {
+    strip_checksum(note, secret)?.0.try_into().ok().map(u64::from_le_bytes)
 }

@@ -3,13 +3,14 @@
 //! The records are copied to new segments, and then the old ones are set aside. The new ones have
 //! another secret, so until that is done the store is still refused, and can be salvaged again.
 
+use std::io;
 use std::path::Path;
 
 use super::disk::Directory;
 use super::entry::{self, Found, HEAD_BYTES, Head, SECTOR_BYTES};
 use super::error::Failure;
 use super::index::Index;
-use super::log::Log;
+use super::log::{Log, NOTE_FILE, noted_end, read_note};
 use super::segment::Segment;
 
 /// What a salvage has found.
@@ -45,14 +46,52 @@ pub fn salvage(dir: Box<dyn Directory>, path: &Path, cause: String) -> Result<Sa
     Ok(Salvaged { kept: log.reader().locate_from(0).count(), damage })
 }
 
-/// Opens them all. One with a bad header gets the secret of a sound one, if there is any.
+/// Opens them all. What a bad header would have said is taken from the other files, or the records.
 fn open_segments(dir: &dyn Directory) -> Result<Vec<Segment>, Failure> {
-    let opened = Segment::open_unchecked(dir)?.into_iter();
-    let mut opened = Vec::from_iter(opened.map(|(it, is_sound)| (it, is_sound.unwrap_or(false))));
-    if let Some(secret) = opened.iter().find(|it| it.1).map(|it| it.0.secret) {
-        opened.iter_mut().filter(|it| !it.1).for_each(|it| it.0.secret = secret);
+    let opened = Segment::open_unchecked(dir)?;
+    let is_sound = |it: &io::Result<bool>| matches!(it, Ok(true));
+    let mut secret = opened.iter().find(|it| is_sound(&it.1)).map(|it| it.0.secret);
+    let note = dir.open(NOTE_FILE).and_then(|it| read_note(&*it)).unwrap_or_default();
+    let mut segments = Vec::<Segment>::new();
+    for (mut segment, header) in opened {
+        if !is_sound(&header) {
+            let bytes = read_sectors(&segment, segment.limit()?);
+            let is_secret = |seal| secret == Some(seal) || noted_end(&note, seal).is_some();
+            let seal = find_seal(&bytes, is_secret).or_else(|| last_seal(&segment, &bytes));
+            secret = secret.or(seal);
+            segment.secret = secret.unwrap_or(segment.secret);
+            segment.is_sealed = seal == Some(segment.secret)
+                || segments.last().is_some_and(|before| before.is_sealed);
+        }
+        segments.push(segment);
     }
-    Ok(opened.into_iter().map(|(segment, _)| segment).collect())
+    Ok(segments)
+}
+
+/// The secret, if any record in `bytes` is sealed with it.
+fn find_seal(bytes: &[u8], is_secret: impl Fn(u64) -> bool) -> Option<u64> {
+    let mut at = 0;
+    while at < bytes.len() {
+        match entry::change_at(bytes, at).and_then(|it| Some((it.seal()?, it.end()))) {
+            Some((0, end)) => at = end,
+            Some((seal, _)) if is_secret(seal) => return Some(seal),
+            _ => at += 1,
+        }
+    }
+    None
+}
+
+/// The seal of the whole entry that ends last. A likeness of an entry ends before the one it is in.
+fn last_seal(segment: &Segment, bytes: &[u8]) -> Option<u64> {
+    let entry_at = |at: usize| {
+        let mut guess = segment.clone();
+        guess.secret = entry::change_at(bytes, at + HEAD_BYTES)?.seal()?;
+        match entry::find(&bytes[at..], guess.address(segment.start + at as u64)) {
+            Found::Entry(_, entry) => Some((at + entry.len(), guess.secret)),
+            Found::End | Found::Damage => None,
+        }
+    };
+    (0..bytes.len()).step_by(HEAD_BYTES).filter_map(entry_at).max().map(|(_, seal)| seal)
 }
 
 /// The file up to `limit`, with zeros for each sector that cannot be read.
@@ -86,7 +125,8 @@ fn read_segment(
         let next_head = || (at..bytes.len()).step_by(HEAD_BYTES).skip(1).find(is_head);
         let entry = entry::with_right_lengths(rest, segment.address(position(at)));
         let next = entry.map(|it| at + it.len()).or_else(next_head).unwrap_or(bytes.len());
-        let (kept, lost) = pick_records(&bytes[at..next], entry.is_some(), position(at), index);
+        let (kept, lost) =
+            pick_records(&bytes[at..next], entry.is_some(), segment.seal(), position(at), index);
         let what = segment.damage(position(at)).detail();
         damage.push(format!(
             "{what}: kept {kept} of its records, and lost the keys {lost:?} at least"
@@ -101,6 +141,7 @@ fn read_segment(
 fn pick_records(
     bytes: &[u8],
     has_right_lengths: bool,
+    seal: u64,
     position: u64,
     index: &mut Index,
 ) -> (usize, Vec<u64>) {
@@ -110,7 +151,7 @@ fn pick_records(
     let mut at = HEAD_BYTES;
     while at < bytes.len() {
         match entry::change_at(bytes, at) {
-            Some(change) if change.is_intact() => {
+            Some(change) if change.seal() == Some(seal) => {
                 index.apply_one(position, change);
                 (kept, expected, at) = (kept + 1, change.end(), change.end());
             }
@@ -118,7 +159,7 @@ fn pick_records(
                 if at == expected && change.checksummed.is_none_or(|it| !it.is_empty()) =>
             {
                 lost.extend(change.checksummed.map(|_| change.key));
-                // Strangers choose much of a record, so it is searched only if its length may be wrong.
+                // A stranger can imitate unsealed records, so one is searched only if it must be.
                 (expected, at) =
                     (change.end(), if has_right_lengths { change.end() } else { at + 1 });
             }

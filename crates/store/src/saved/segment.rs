@@ -17,7 +17,9 @@ const DRAFT_FILE: &str = "segment.new";
 /// A file grows by this much at a time, so that few syncs have a change of size to wait for.
 const GROWTH_BYTES: u64 = 256 << 10;
 /// Starts a file. It is followed by the store's secret and a checksum.
-const FORMAT: &[u8; 16] = b"ferro saved 2\n\0\0";
+const FORMAT: &[u8; 16] = b"ferro saved 3\n\0\0";
+/// The format before it, whose records have no seal. Such a file is read, and then cleaned away.
+const UNSEALED_FORMAT: &[u8; 16] = b"ferro saved 2\n\0\0";
 const _: () = assert!(FORMAT.len() + 8 + CHECKSUM_BYTES == HEAD_BYTES);
 
 /// An open segment. Clones share the file.
@@ -26,6 +28,7 @@ pub struct Segment {
     pub start: u64,
     /// The same in every segment of a store.
     pub secret: u64,
+    pub is_sealed: bool,
     file: Arc<dyn DiskFile>,
 }
 
@@ -33,7 +36,7 @@ impl Segment {
     /// Makes an empty segment. Its name is not synced.
     pub fn create(dir: &dyn Directory, start: u64, secret: u64) -> io::Result<Self> {
         dir.remove(DRAFT_FILE)?;
-        let segment = Self { start, secret, file: dir.open(DRAFT_FILE)? };
+        let segment = Self { start, secret, is_sealed: true, file: dir.open(DRAFT_FILE)? };
         let mut header = [FORMAT.as_slice(), &secret.to_le_bytes()].concat();
         append_checksum(&mut header, 0, start);
         segment.write(start, &header)?;
@@ -51,16 +54,19 @@ impl Segment {
         Self::open_unchecked(dir)?.into_iter().map(checked).collect()
     }
 
-    /// The same, each with whether its header is sound. If not, its secret may be wrong.
+    /// The same, each with whether its header is sound. If not, what that says may be wrong.
     pub fn open_unchecked(dir: &dyn Directory) -> io::Result<Vec<(Self, io::Result<bool>)>> {
         let open = |start| {
             let file = dir.open(&name_of(start))?;
             let header = file.read(0, HEAD_BYTES);
             let secret = header.as_ref().ok().and_then(|it| it[FORMAT.len()..].first_chunk());
             let secret = secret.copied().map_or(0, u64::from_le_bytes);
-            let is_sound =
-                header.map(|it| it.starts_with(FORMAT) && strip_checksum(&it, start).is_some());
-            Ok((Self { start, secret, file }, is_sound))
+            let is_sealed = header.as_ref().is_ok_and(|it| it.starts_with(FORMAT));
+            let is_sound = header.map(|it| {
+                (is_sealed || it.starts_with(UNSEALED_FORMAT))
+                    && strip_checksum(&it, start).is_some()
+            });
+            Ok((Self { start, secret, is_sealed, file }, is_sound))
         };
         Self::starts(dir)?.into_iter().map(open).collect()
     }
@@ -95,7 +101,12 @@ impl Segment {
     }
 
     pub fn address(&self, position: u64) -> Address {
-        Address { offset: position - self.start, seed: self.secret.wrapping_add(position) }
+        let (offset, seed) = (position - self.start, self.secret.wrapping_add(position));
+        Address { offset, seed, seal: self.seal() }
+    }
+
+    pub fn seal(&self) -> u64 {
+        if self.is_sealed { self.secret } else { 0 }
     }
 
     pub fn read(&self, position: u64, len: usize) -> io::Result<Vec<u8>> {

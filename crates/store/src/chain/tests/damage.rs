@@ -119,16 +119,24 @@ fn a_damaged_store_that_cannot_be_written_opens_empty() {
 }
 
 #[test]
-#[should_panic(expected = "known bug damaged-read-only-chain-stops-the-node")]
-fn damaged_coins_are_given_up_although_the_disk_cannot_be_written() {
+fn damaged_coins_are_set_aside_although_the_disk_cannot_be_written() {
     let fixture = Fixture::new(26, 3);
     let path = fixture.dir.path().join(ledger::FILE);
-    fs::write(&path, vec![0; path.metadata().unwrap().len() as usize]).unwrap();
+    let sound = fs::read(&path).unwrap();
+    fs::write(&path, vec![0; sound.len()]).unwrap();
     FAULT_PLAN.set((0, u32::MAX));
-    let fixture = fixture.reopen();
-    assert!(matches!(compare_coins(&fixture), Err(StoreError::Damaged(_))));
-    let tip = fixture.reopen().store.load().unwrap().tip;
-    assert_eq!(tip, None, "known bug damaged-read-only-chain-stops-the-node");
+    thread_local!(static IS_TOLD: Cell<bool> = const { Cell::new(false) });
+    let mut fixture = fixture.reopen();
+    fixture.store = fixture.store.on_unrecorded_damage(|| IS_TOLD.set(true));
+    assert!(matches!(compare_coins(&fixture), Err(StoreError::Damaged(_))) && IS_TOLD.get());
+    let empty = DiskChainStore::open_after_damage(fixture.dir.path()).unwrap();
+    assert_eq!(empty.load().unwrap().tip, None);
+    // The disk may only have been away, so nothing is given up when it is back sound.
+    FAULT_PLAN.set((0, 0));
+    assert!(empty.clear().is_err());
+    fs::write(&path, sound).unwrap();
+    fixture.store = DiskChainStore::open_after_damage(fixture.dir.path()).unwrap();
+    fixture.check();
 }
 
 #[test]

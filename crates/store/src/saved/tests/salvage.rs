@@ -97,30 +97,74 @@ fn a_salvage_that_is_cut_short_can_be_done_again() {
     }
 }
 
-/// What a salvage makes of record 0, after `damaged_at` has spoiled a later record which holds the
-/// likeness of another record 0. A stranger's transaction can.
-fn after_a_forgery(damaged_at: impl Fn(usize) -> usize) -> Option<Record> {
+/// A store whose last write holds the likeness of another record 0, as a stranger's transaction can.
+fn with_a_forgery(mut fixture: Fixture) -> Fixture {
     let mut forged = [0u64.to_le_bytes().as_slice(), &14u32.to_le_bytes(), b"forged"].concat();
     append_checksum(&mut forged, 12, 0);
-    let mut fixture = Fixture::new();
     fixture.commit(&[(20, Some([b"start", &forged[..]].concat())), put(21, 100)]).unwrap();
+    fixture
+}
+
+/// The fixture's files, with a bit flipped this far before the record that holds the forgery.
+fn spoiled_before_the_forgery(fixture: &Fixture, bytes_before: usize) -> Files {
     let mut files = fixture.disk.after_kill();
     let file = files.values_mut().next().unwrap();
     let start = file.windows(5).position(|it| it == b"start").unwrap();
-    file[damaged_at(start)] ^= 1;
-    let disk = Disk::holding(files);
-    salvage(&disk).unwrap();
-    restart(disk.after_kill()).unwrap().into_iter().next()
+    file[start - bytes_before] ^= 1;
+    files
 }
 
 #[test]
 fn a_salvage_looks_for_no_record_inside_one_whose_length_is_right() {
-    assert_eq!(after_a_forgery(|start| start), put(0, 700).1.map(|bytes| (0, bytes)));
+    let fixture = with_a_forgery(unsealed());
+    assert_eq!(lost_by(&fixture, spoiled_before_the_forgery(&fixture, 0)), [20]);
 }
 
 #[test]
-#[should_panic(expected = "known bug salvage-believes-a-forged-record")]
 fn a_salvage_takes_no_record_from_inside_one_whose_length_is_damaged() {
-    let is_right = after_a_forgery(|start| start - 4) == put(0, 700).1.map(|bytes| (0, bytes));
-    assert!(is_right, "known bug salvage-believes-a-forged-record");
+    let fixture = with_a_forgery(Fixture::new());
+    let mut files = spoiled_before_the_forgery(&fixture, 4);
+    assert_eq!(lost_by(&fixture, files.clone()), [20]);
+    files.values_mut().next().unwrap()[..32].fill(0);
+    assert_eq!(lost_by(&fixture, files.clone()), [20], "without the header");
+    files.remove(NOTE_FILE);
+    assert_eq!(lost_by(&fixture, files), [20], "without the note too");
+}
+
+#[test]
+fn a_store_of_one_write_outlasts_its_first_sector() {
+    let mut fixture = Fixture::start(Disk::default()).unwrap();
+    fixture.commit(&Vec::from_iter((0..20).map(|key| put(key, 700)))).unwrap();
+    let mut files = fixture.disk.after_kill();
+    files.values_mut().next().unwrap()[..512].fill(0);
+    assert_eq!(lost_by(&fixture, files), [0]);
+}
+
+/// [`Fixture::new`], as the format before this one wrote it.
+fn unsealed() -> Fixture {
+    let mut file = [b"ferro saved 2\n\0\0".as_slice(), &7u64.to_le_bytes()].concat();
+    append_checksum(&mut file, 0, 0);
+    file.resize(64, 0);
+    let files = Files::from_iter([("0000000000000000.segment".into(), file)]);
+    let mut fixture = Fixture::start(Disk::holding(files)).unwrap();
+    (0..12).for_each(|key| fixture.commit(&[put(key, 700)]).unwrap());
+    fixture
+}
+
+#[test]
+fn an_unsealed_store_is_sealed_by_cleaning_and_loses_nothing_at_any_step() {
+    let old = with_a_forgery(unsealed());
+    for step in 0.. {
+        let mut fixture = Fixture::start(Disk::holding(old.disk.after_kill())).unwrap();
+        fixture.disk.fail(step, u32::MAX);
+        let is_done = fixture.clean().is_ok();
+        let mut left = fixture.disk.after_power_cut(step.into());
+        assert!(restart(left.clone()).unwrap() == old.with(&[]), "step {step}");
+        if is_done {
+            assert!(lost_by(&fixture, spoiled_before_the_forgery(&fixture, 4)) == [20]);
+            break;
+        }
+        left.values_mut().next().unwrap()[..32].fill(0);
+        assert_eq!(lost_by(&old, left), [0; 0], "step {step}, without a header");
+    }
 }
