@@ -4,7 +4,7 @@
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Cases:** `healthy_with_no_link_that_brings_blocks`, `alert_fires_when_no_builder_can_be_reached`, `health_is_not_ok_while_every_package_is_refused_for_the_quota`, `stale_tip_is_noticed_after_a_block_from_the_future`
-- **Tests:** `a_full_quota_is_not_healthy_until_a_block_frees_it`, `an_alert_fires_when_no_builder_at_all_can_be_reached`, `a_couriers_link_is_no_peer_since_it_brings_no_blocks`, `a_tip_from_the_future_grows_stale_like_any_other`
+- **Tests:** `a_full_quota_is_not_healthy_until_a_block_frees_it`, `an_alert_fires_when_no_builder_at_all_can_be_reached`, `a_couriers_link_is_no_peer_since_it_brings_no_blocks`, `a_tip_from_the_future_grows_stale_like_any_other`, `alerts_fire_for_a_node_that_is_dead_or_cannot_catch_up`, `alerts_fire_for_packages_that_are_in_danger`, `alerts_fire_for_a_disk_that_takes_nothing`, `a_gateways_alerts_fire_as_its_nodes_go_wrong`
 
 ## How it showed
 
@@ -19,8 +19,8 @@ been sent. A tip's age was its header's alone.
 ## Fix
 
 Only gossip links count. The node says when a record of 4 KiB would not fit, how many links its courier wants, and how long it has had its tip.
-`FerroCannotSave` also follows the same state as `/health`, so it sees a failing disk that gives error -20. The tests cause each trouble on a real
-node, and give its metrics to `promtool`.
+`FerroCannotSave` also follows the same state as `/health`, so it sees a failing disk that gives error -20. The tests cause the trouble of every alert on a real
+node or gateway, and give its metrics to `promtool`.
 
 ## Cost
 

@@ -366,8 +366,26 @@ impl Node {
     }
 
     pub fn spawn_with(&self, flags: &str) {
+        self.spawn_as(self.command().args(flags.split_whitespace()));
+    }
+
+    /// The same under a wall clock that is fast. `faketime` would run it as a child, out of reach.
+    pub fn spawn_ahead_by(&self, seconds: u32) {
+        let mut faketime = crate::tools::command("faketime");
+        let library =
+            crate::tools::output(faketime.args(["-m", "-f", "+0", "printenv", "LD_PRELOAD"]));
+        let mut command = self.command();
+        command.env("LD_PRELOAD", library.trim()).env("FAKETIME", format!("+{seconds}"));
+        self.spawn_as(command.env("FAKETIME_DONT_FAKE_MONOTONIC", "1"));
+    }
+
+    fn command(&self) -> Command {
         let mut command = Command::new(&self.entry.command[0]);
-        command.args(&self.entry.command[1..]).args(flags.split_whitespace());
+        command.args(&self.entry.command[1..]);
+        command
+    }
+
+    fn spawn_as(&self, command: &mut Command) {
         command.stdout(Stdio::null()).stderr(Stdio::null());
         *self.restarted.lock().unwrap() = Some(command.spawn().unwrap());
     }

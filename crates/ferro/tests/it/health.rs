@@ -1,6 +1,7 @@
 //! `/health` and the alerts, with the trouble caused on real nodes.
 
 use std::fs;
+use std::net::TcpStream;
 
 use serde_json::json;
 
@@ -12,20 +13,23 @@ fn warns(node: &Node, of: &str) -> bool {
     response.status == 503 && response.text().contains(of)
 }
 
-/// Whether `alert` would fire if the node's metrics stayed as they are for ten minutes.
+/// Whether `alert` would fire if the node's metrics stayed as they are for twenty minutes.
 fn fires(alert: &str, node: &Node) -> bool {
-    let page = node.http("GET /metrics", "", "").text();
-    let samples = page.lines().filter(|line| line.starts_with("ferro_"));
+    let is_up = TcpStream::connect(node.address()).is_ok();
+    let page = if is_up { node.http("GET /metrics", "", "").text() } else { String::new() };
+    let job = if node.entry.name == "gateway" { "ferro-gateway" } else { "ferro" };
+    let up = format!(r#"up{{job="{job}"}} {}"#, u8::from(is_up));
+    let samples = page.lines().filter(|line| line.starts_with("ferro_")).chain([up.as_str()]);
     let samples = samples.filter_map(|line| line.rsplit_once(' '));
     let finite = samples.filter(|(_, value)| value.parse::<f64>().is_ok_and(f64::is_finite));
     let series =
-        finite.map(|(name, value)| json!({"series": name, "values": format!("{value}x10")}));
+        finite.map(|(name, value)| json!({"series": name, "values": format!("{value}x20")}));
     let silence = json!({
-        "rule_files": [tools::root().join("deploy/alerts.yml")],
+        "rule_files": (["alerts.yml", "gateway-alerts.yml"].map(|it| tools::root().join("deploy").join(it))),
         "tests": [{
             "interval": "1m",
             "input_series": Vec::from_iter(series),
-            "alert_rule_test": [{"alertname": alert, "eval_time": "10m"}],
+            "alert_rule_test": [{"alertname": alert, "eval_time": "20m"}],
         }],
     });
     let file = tempfile::NamedTempFile::new().unwrap();
@@ -89,4 +93,73 @@ fn a_tip_from_the_future_grows_stale_like_any_other() {
     builder.kill();
     until("the warning", || warns(relay, "stale"));
     assert!(!has_promtool() || fires("FerroStaleTip", relay));
+}
+
+/// Each of `alerts` is silent until `cause` has been done, and then fires.
+#[track_caller]
+fn fire_after(alerts: &[&str], node: &Node, cause: impl FnOnce()) {
+    alerts.iter().for_each(|it| until(&format!("{it} to be silent"), || !fires(it, node)));
+    cause();
+    alerts.iter().for_each(|it| until(&format!("{it} to fire"), || fires(it, node)));
+}
+
+#[test]
+fn alerts_fire_for_a_node_that_is_dead_or_cannot_catch_up() {
+    if has_promtool() {
+        let network = Network::start("--nodes 2 --builders 1");
+        let relay = &network[1];
+        fire_after(&["FerroDown"], relay, || network.iter().for_each(Node::kill));
+        relay.spawn();
+        until("the start", || TcpStream::connect(relay.address()).is_ok());
+        assert!(fires("FerroDown", relay));
+    }
+}
+
+#[test]
+fn alerts_fire_for_packages_that_are_in_danger() {
+    if has_promtool() {
+        let network = Network::start("--nodes 2 --builders 1");
+        let (builder, relay) = (&network[0], &network[1]);
+        let parent = commitment(0);
+        let rungs = [2_000, 8_000].map(|fee_sat| bump(&parent, 1, fee_sat).build());
+        relay.call("submitladder", json!([hexes([&parent]), hexes(&rungs), 4]));
+        fire_after(&["FerroDeadlineNear"], relay, || {
+            (0..2).for_each(|_| _ = builder.mine_only([]));
+        });
+        fire_after(&["FerroPackagesWaiting"], relay, || {
+            builder.accept([&bump(&parent, 2, 100_000).build()]);
+        });
+        relay.accept(&rescue(3, 4, 5_000));
+        relay.call("abandonpackage", json!([id(&rungs[0])]));
+        fire_after(&["FerroFewReceipts"], relay, || {
+            builder.kill();
+            relay.accept(&rescue(5, 6, 5_000));
+        });
+    }
+}
+
+#[test]
+fn alerts_fire_for_a_disk_that_takes_nothing() {
+    if has_promtool() {
+        let network = Network::start("--nodes 2 --builders 1");
+        let relay = &network[1];
+        fire_after(&["FerroCannotSave", "FerroCannotWriteBlocks"], relay, || {
+            relay.fill_disk();
+            _ = relay.try_call("submitpackage", json!([hexes(&rescue(0, 1, 5_000))]));
+            network[0].mine(1);
+        });
+        assert_eq!(relay.http("GET /health", "", "").status, 503);
+    }
+}
+
+#[test]
+fn a_gateways_alerts_fire_as_its_nodes_go_wrong() {
+    if has_promtool() && tools::has("faketime", &["faketime", "-f", "+0", "true"]) {
+        let network = Network::start("--nodes 4 --builders 1");
+        let gateway = network.gateway(1.., 2);
+        fire_after(&["FerroCopiesMissing"], &gateway, || network[1].kill());
+        fire_after(&["FerroClocksDiffer"], &gateway, || network[1].spawn_ahead_by(30));
+        fire_after(&["FerroTooFewNodes"], &gateway, || network[2..].iter().for_each(Node::kill));
+        fire_after(&["FerroGatewayDown"], &gateway, || gateway.kill());
+    }
 }
