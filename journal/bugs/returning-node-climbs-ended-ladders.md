@@ -24,7 +24,7 @@ that it is about, so a late one releases nothing. A setting would have done too,
 A ladder within two blocks of its deadline does not wait. Holding even those for five seconds was tried, and undone: the outside check found them
 below their top rungs at a node that was answering. The node still offers the rung that it showed before, which is public already.
 
-A node that keeps running, and that its gateway cannot reach, or that returns near the deadline, is [another bug](cut-off-node-climbs-ended-ladders.md).
+A node that keeps running, and that its gateway cannot reach, is [another bug](cut-off-node-outbids-its-wallet.md). So is one that [returns near the deadline](cut-off-node-climbs-ended-ladders.md).
 
 ## Cost
 

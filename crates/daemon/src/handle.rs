@@ -22,7 +22,7 @@ pub struct NodeHandle {
     main_thread: Thread,
     turn_gap_us: Arc<AtomicU64>,
     is_told_to_stop: Arc<AtomicBool>,
-    pauses: Arc<AtomicU64>,
+    doubts: Arc<AtomicU64>,
 }
 
 /// The main loop's ends of the queues.
@@ -60,7 +60,7 @@ impl NodeHandle {
                 patient,
                 main_thread,
                 turn_gap_us,
-                pauses: Arc::default(),
+                doubts: Arc::default(),
             },
             Requests { prompt, patient: later },
         )
@@ -131,13 +131,13 @@ impl NodeHandle {
         self.turn_gap_us.store(gap.as_micros() as u64, Relaxed);
     }
 
-    /// [`Node::pauses`], as of the last input.
-    pub(crate) fn pauses(&self) -> u64 {
-        self.pauses.load(Relaxed)
+    /// [`Node::doubts`], as of the last input.
+    pub(crate) fn doubts(&self) -> u64 {
+        self.doubts.load(Relaxed)
     }
 
-    pub(crate) fn set_pauses(&self, pauses: u64) {
-        self.pauses.store(pauses, Relaxed);
+    pub(crate) fn set_doubts(&self, doubts: u64) {
+        self.doubts.store(doubts, Relaxed);
     }
 
     /// If the main loop is gone the request is dropped, which is how its caller learns so.

@@ -427,7 +427,7 @@ impl MainLoop {
 
     fn feed(&mut self, input: Input) {
         self.node.handle(read_clock(&self.transport), input);
-        self.handle.set_pauses(self.node.pauses());
+        self.handle.set_doubts(self.node.doubts());
         self.carry_out();
     }
 

@@ -96,7 +96,7 @@ async fn serve(
     let (network, key) = (config.network.network().id, identity.id().0);
     let run = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
     let fronting = Fronting {
-        identity: ferro_rpc::Identity { network, key, run, pauses: 0 },
+        identity: ferro_rpc::Identity { network, key, run, doubts: 0 },
         dir: storage.dir(),
     };
     if fronting.has_gateway() {

@@ -1,4 +1,4 @@
-//! Tells a node when it has been refilled. After a start or a pause it climbs no old ladder until then.
+//! Tells a node when it has been refilled. Until then it climbs no ladder that it has cause to doubt.
 
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ pub async fn run(node: Node) {
     loop {
         let is_new = |all: &[Standing]| all[node.index].identity != released;
         let identity = node.nodes.until(is_new).await[node.index].identity;
-        // Only a comparison that begins now is sure to cover its absence.
+        // Only a comparison that begins now is sure to answer its doubts.
         node.until_compared(Instant::now()).await;
         node.nodes.until(|all| all[node.index].is_current).await;
         let params = json!([identity.map(|it| it.to_string())]);

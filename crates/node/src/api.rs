@@ -108,8 +108,8 @@ pub enum Call {
     RememberParent(Tx),
     /// A gateway has given the node all that it missed, so its ladders may climb again.
     Refilled {
-        /// What [`Node::pauses`](crate::Node::pauses) was before the gateway began.
-        pauses: u64,
+        /// What [`Node::doubts`](crate::Node::doubts) was before the gateway began.
+        doubts: u64,
     },
     /// Become ready without evidence, as when a builder or a named node is gone for good.
     AssumeReady,

@@ -20,7 +20,6 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::building::Orders;
 use crate::following::Following;
-use crate::fronting::Fronting;
 use crate::prices::{GoingPrice, priced_blocks};
 use crate::readiness::Readiness;
 use crate::saved::{Request, Saved, Sequence};
@@ -65,7 +64,6 @@ pub struct Node {
     pub(crate) monitor: DeliveryMonitor,
     pub(crate) fallback_payments: u64,
     pub(crate) going: GoingPrice,
-    pub(crate) fronting: Fronting,
 }
 
 /// Why a node cannot start from what is on its disk.
@@ -143,7 +141,6 @@ impl Node {
             next_tip: None,
             tip_moved: clock.now,
             agreed_clock: None,
-            fronting: Fronting::default(),
             postponed: VecDeque::new(),
             gossip: Gossip::new(settings.gossip, orders.can_sign(), seeds.random(), clock.now),
             blocks: Blocks::new(&chain, seeds.random()),
@@ -284,8 +281,8 @@ impl Node {
                 self.saved.remember_parent(tx, self.clock.now);
                 self.reply(id, Reply::Done);
             }
-            Call::Refilled { pauses } => {
-                self.handle_refilled(pauses);
+            Call::Refilled { doubts } => {
+                self.saved.release_ladders(doubts);
                 self.reply(id, Reply::Done);
             }
             Call::AssumeReady => {

@@ -11,28 +11,28 @@ pub struct Identity {
     pub key: [u8; 32],
     /// Different at every start.
     pub run: u64,
-    /// How often it has been paused in this run.
-    pub pauses: u64,
+    /// How often in this run it has had cause to think that it has missed a change.
+    pub doubts: u64,
 }
 
 impl Identity {
     /// Whether the two name one run of one node.
     pub fn is_same_run(self, other: Self) -> bool {
-        self == Self { pauses: self.pauses, ..other }
+        self == Self { doubts: self.doubts, ..other }
     }
 
     /// Reads what `Display` writes.
     pub fn parse(text: &str) -> Option<Self> {
-        let [network, key, run, pauses] = text.split(' ').collect::<Vec<_>>().try_into().ok()?;
+        let [network, key, run, doubts] = text.split(' ').collect::<Vec<_>>().try_into().ok()?;
         let number = |digits| u64::from_str_radix(digits, 16).ok();
         let key = hex::FromHex::from_hex(key).ok()?;
-        Some(Self { network: number(network)?, key, run: number(run)?, pauses: number(pauses)? })
+        Some(Self { network: number(network)?, key, run: number(run)?, doubts: number(doubts)? })
     }
 }
 
 impl fmt::Display for Identity {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { network, key, run, pauses } = self;
-        write!(out, "{network:016x} {} {run:016x} {pauses:x}", hex::encode(key))
+        let Self { network, key, run, doubts } = self;
+        write!(out, "{network:016x} {} {run:016x} {doubts:x}", hex::encode(key))
     }
 }

@@ -39,7 +39,7 @@ pub(super) async fn call(
     };
     let (status, reply) = batch::run(&backend, body, role, stamp, pattern.note_call()).await;
     pattern.note_reply();
-    let identity = Identity { pauses: backend.node.pauses(), ..backend.fronting.identity };
+    let identity = Identity { doubts: backend.node.doubts(), ..backend.fronting.identity };
     let identity = HeaderValue::try_from(identity.to_string()).expect("hex is valid in a header");
     let own = [(CLOCK_HEADER, unix_us().into()), (NODE_HEADER, identity)];
     (status, [(CONTENT_TYPE, "application/json")], own, reply).into_response()

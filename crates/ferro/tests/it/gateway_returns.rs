@@ -73,6 +73,29 @@ fn a_node_climbs_again_once_its_gateway_has_refilled_it() {
     });
 }
 
+#[test]
+fn a_node_that_is_cut_off_from_its_gateway_does_not_outbid_the_replacement_of_a_ladder() {
+    let network = Network::start("--nodes 3 --builders 1");
+    let (first, ended) = (network.gateway(1.., 2), ladder(0));
+    first.call("submitladder", json!([[], hexes(&ended), 50]));
+    until_first_refill(&network[1]);
+    first.kill();
+    let bump = payment(0, 9_000);
+    network.gateway(2.., 1).accept([&bump]);
+    until("the bump", || network[1].holds([&bump]) || network[1].holds([&ended[1]]));
+    assert!(stays_low(&network, &ended) && network[0].holds([&bump]));
+}
+
+#[test]
+fn a_ladder_outbids_its_own_wallet_once_the_gateway_has_found_that_it_has_not_ended() {
+    let network = Network::start("--nodes 2 --builders 1");
+    let (gateway, rungs) = (network.gateway(1.., 1), ladder(0));
+    gateway.call("submitladder", json!([[], hexes(&rungs), 50]));
+    until_first_refill(&network[1]);
+    network[0].accept([&payment(0, 9_000)]);
+    until("the climb", || network[0].holds([&rungs[1]]));
+}
+
 /// The node cannot tell this from a gateway that is switched off, and then it must climb.
 #[test]
 #[should_panic(expected = "known bug cut-off-node-climbs-ended-ladders")]

@@ -218,7 +218,7 @@ mod tests {
     #[test]
     fn a_stranger_that_answers_first_is_outvoted_and_its_chain_is_forgotten() {
         let (mut view, who) =
-            (View::new(4), |network, key| Identity { network, key, run: 0, pauses: 0 });
+            (View::new(4), |network, key| Identity { network, key, run: 0, doubts: 0 });
         view.identify(0, who(9, [0; 32]));
         set(&mut view, 0, Some(tip(9, 9)));
         view.show(tip(9, 9));

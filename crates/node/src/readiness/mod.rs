@@ -138,7 +138,7 @@ impl Node {
         let now = self.clock.now;
         self.in_touch_from = now + 2 * PAUSE;
         self.orders.handle_pause();
-        self.note_absence();
+        self.saved.note_absence();
         if self.has_started() && self.other_builders() > 0 && !self.peers.roll().is_empty() {
             self.readiness.doubt = Some(Doubt::Woken(now));
             self.readiness.evidence_since = Moment::NEVER;

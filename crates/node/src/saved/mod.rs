@@ -201,13 +201,25 @@ impl Saved {
         self.calls.pairing.remember(parent, now);
     }
 
-    /// Keeps the ladders that it has now from climbing, unless their deadlines are near.
+    /// Keeps the ladders that it has now from climbing, until a gateway releases them.
     pub(crate) fn hold_ladders(&mut self) {
-        self.reconciler.ladders.hold.begin(self.calls.next_serial);
+        self.reconciler.ladders.hold.note_gateway();
+        self.note_absence();
     }
 
-    pub(crate) fn release_ladders(&mut self) {
-        for slot in self.reconciler.ladders.hold.end() {
+    /// It has been paused, and may have missed changes as if it had been down.
+    pub(crate) fn note_absence(&mut self) {
+        self.reconciler.ladders.hold.note_absence(self.calls.next_serial);
+    }
+
+    pub(crate) fn doubts(&self) -> u64 {
+        self.reconciler.ladders.hold.doubts()
+    }
+
+    /// A gateway has given it all that it had missed when it had so many `doubts`.
+    pub(crate) fn release_ladders(&mut self, doubts: u64) {
+        self.reconciler.ladders.hold.note_gateway();
+        for slot in self.reconciler.ladders.hold.answer(doubts) {
             if self.reconciler.ladders.get(slot).is_some() {
                 self.reconciler.make_due(slot);
             }

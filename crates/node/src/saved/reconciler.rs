@@ -22,6 +22,7 @@ use super::event::{Ending, Event, EventKind, Events};
 use super::fate::{Fate, Outlook, RungOutlook};
 use super::ladder::choice::choose;
 use super::ladder::climb::{self, Climb};
+use super::ladder::hold::pooled_spenders;
 use super::ladder::{Alarm, Ladders};
 use super::offer::offer;
 use super::pushes::Pushes;
@@ -498,8 +499,10 @@ impl Reconciler {
             climb.resume(cx.clock.now);
         }
         climb.catch_up(record, cx);
+        let (catalog, child) = (&self.records.catalog, &record.rungs()[climb.shown()].child);
+        self.ladders.hold.note_rivals((slot, record), pooled_spenders(child, cx), catalog, cx);
         if self.ladders.urgency(slot) != Urgency::Pressing
-            && self.ladders.hold.keeps(slot, self.records.catalog[slot].serial)
+            && self.ladders.hold.keeps(slot, catalog[slot].serial, cx)
         {
             // It costs nothing to show a rung that another node has sent.
             let rung = climb::pooled_rung(record, cx).unwrap_or(0).max(climb.shown());

@@ -92,7 +92,8 @@ pub(super) const METHODS: &[Method] = &[
         name: "setrefilled",
         about: "For gateways: says that the node has been given what it missed while it was down or \
                 paused. A node that has ever had this call climbs no old ladder after a start or a \
-                pause until it has it again, or the ladder's deadline is near.",
+                pause, nor over a rival that the ladder's own wallet has signed, until it has it \
+                again or the ladder's deadline is near.",
         params: &[Param::required(
             "node",
             Kind::Text,
@@ -153,10 +154,10 @@ fn getpackagedigests(args: &Args) -> Result<Plan, RpcError> {
 fn setrefilled(args: &Args) -> Result<Plan, RpcError> {
     let named = Identity::parse(&args.required::<String>("node")?);
     Ok(Plan::task(move |backend| async move {
-        let Identity { pauses, .. } = named
+        let Identity { doubts, .. } = named
             .filter(|it| it.is_same_run(backend.fronting.identity))
             .ok_or_else(|| Code::InvalidParameter.because("That is not this run of this node"))?;
-        backend.node.call(Call::Refilled { pauses }).await?;
+        backend.node.call(Call::Refilled { doubts }).await?;
         Answer::from_disk(move || {
             let remembered = backend.fronting.remember_gateway();
             remembered.map_err(|why| Code::Database.because(format!("storage-failed: {why}")))

@@ -7,7 +7,7 @@
 pub(super) mod choice;
 pub(super) mod climb;
 mod cutoff;
-mod hold;
+pub(super) mod hold;
 pub(super) mod vetting;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -129,11 +129,14 @@ impl Ladders {
         while self.alarms.last().is_some_and(|(alarm, _)| *alarm >= falls) {
             slots.extend(self.alarms.pop_last().map(|(_, slot)| slot));
         }
+        let overdue = std::iter::from_fn(|| self.hold.next_overdue(cx.clock.now));
+        slots.extend(overdue.filter(|slot| self.by_slot.contains_key(slot)));
         slots
     }
 
     /// When [`check_market`](Self::check_market) is next wanted.
     pub(super) fn poll_timeout(&self) -> Moment {
-        if self.alarms.is_empty() { Moment::NEVER } else { self.next_check_at }
+        let is_idle = self.alarms.is_empty() && !self.hold.is_waiting();
+        if is_idle { Moment::NEVER } else { self.next_check_at }
     }
 }

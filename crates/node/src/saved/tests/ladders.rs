@@ -426,7 +426,7 @@ fn a_node_that_was_away_climbs_only_once_it_is_refilled_or_the_deadline_is_near(
     rig.hear_quotes(&[1], 1);
     rig.run_for(Duration::from_secs(60));
     assert_eq!(rig.rung(), (0, Pooled));
-    rig.saved.release_ladders();
+    rig.saved.release_ladders(rig.saved.doubts());
     rig.settle();
     assert!(rig.pool.contains(&rung(1).txid()));
 

@@ -5,6 +5,7 @@
 mod ancestors;
 mod calls;
 mod copies;
+mod holds;
 mod ladder_guards;
 mod ladders;
 mod old_format;

@@ -1,0 +1,82 @@
+//! What a ladder behind a gateway does about a rival that may be its own replacement.
+
+use ferro_pool::Reason;
+use ferro_relay::NodeId;
+
+use super::ladders::with_ladder;
+use super::*;
+use crate::saved::PackageState::{Pooled, Waiting};
+
+/// A ladder at a node that a gateway has refilled, and then says no more to.
+fn behind_a_gateway(deadline: u32) -> Rig {
+    let mut rig = with_ladder(Limits::default(), deadline);
+    rig.saved.release_ladders(0);
+    rig
+}
+
+fn replacement() -> Tx {
+    rescue(10_000, 1).1
+}
+
+impl Rig {
+    fn hear_of(&mut self, rival: &Tx, shortfall_sat: u64) {
+        let (conflicts, shortfall_sat) = (vec![rival.txid()], Some(shortfall_sat));
+        let refusal =
+            Refusal { conflicts, shortfall_sat, ..Refusal::new(Reason::InsufficientFee, "") };
+        self.hear(vec![(NodeId([0; 32]), refusal)], 1);
+        self.run_for(Duration::from_secs(1));
+    }
+
+    fn shows(&self, index: usize) -> bool {
+        self.pool.contains(&ladders::rung(index).txid())
+    }
+}
+
+#[test]
+fn a_ladder_outbids_its_own_wallet_only_on_its_gateways_word_or_near_its_deadline() {
+    let [mut answered, mut pressed] = [50, 4].map(behind_a_gateway);
+    for rig in [&mut answered, &mut pressed] {
+        let before = rig.saved.doubts();
+        assert!(rig.relay(&[&replacement()]));
+        rig.mine(&[]);
+        rig.saved.release_ladders(before);
+        assert_eq!(rig.rung(), (0, Waiting));
+    }
+    answered.saved.release_ladders(answered.saved.doubts());
+    assert_eq!(answered.rung(), (2, Pooled));
+    pressed.mine(&[]);
+    assert_eq!(pressed.rung(), (4, Pooled));
+}
+
+#[test]
+fn a_builder_may_name_the_replacement_before_gossip_brings_it() {
+    let mut rig = behind_a_gateway(50);
+    rig.hear_of(&replacement(), 9_000);
+    assert!(rig.relay(&[&replacement()]));
+    assert_eq!(rig.rung(), (0, Waiting));
+
+    let mut rig = behind_a_gateway(50);
+    let rival = [rescue(0, 1).0, replacement()].into_iter().collect();
+    rig.with(|saved, cx| saved.handle_rival(ladders::rung(0).txid(), rival, cx));
+    assert_eq!(rig.rung(), (0, Pooled));
+}
+
+#[test]
+fn neither_a_stranger_nor_a_builder_can_stop_a_ladder_whose_gateway_is_gone() {
+    let (other_child, other_parent) = (rescue(10_000, 2).1, spend(&[coin(0)], 10_000).build());
+    let with_own_coin = spend(&[coin(1), coin(2)], 10_000).build();
+    for rival in [other_child, other_parent, with_own_coin] {
+        let mut rig = behind_a_gateway(50);
+        rig.hear_of(&rival, 9_000);
+        assert!(rig.relay(&[&rival]));
+        rig.run_for(Duration::from_millis(100));
+        assert!(rig.shows(2));
+    }
+
+    let mut rig = behind_a_gateway(50);
+    rig.hear_of(&rescue(3_000, 2).1, 2_000);
+    rig.run_for(Duration::from_secs(2));
+    assert!(rig.shows(1));
+    rig.hear_of(&rescue(9_000, 2).1, 2_000);
+    assert!(rig.shows(2), "it waits only once in a block");
+}
