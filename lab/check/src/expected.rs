@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use crate::gateway::Promise;
 use crate::{Check, Report};
 
 /// A list with one failure to a line: its name, as a report gives it, and then why it fails.
@@ -18,15 +19,21 @@ impl Expected {
         let lines = text.lines().filter(|line| !line.trim().is_empty() && !line.starts_with('#'));
         let names = lines.map(|line| {
             let (name, _reason) = line.trim().split_once(' ').ok_or(line)?;
-            let is_known = Check::ALL.iter().any(|(check, ..)| belongs(name, *check));
+            let is_known = Check::ALL.iter().any(|(check, ..)| belongs(name, *check))
+                || Promise::ALL.iter().any(|(promise, _)| promise.name() == name);
             is_known.then(|| name.to_owned()).ok_or(line)
         });
         names.collect::<Result<_, _>>().map(Self)
     }
 
+    /// Whether the failure of that name is on the list.
+    pub fn contains(&self, name: &str) -> bool {
+        self.0.contains(name)
+    }
+
     /// The report's failures that are not on the list.
     pub fn unexpected<'a>(&self, report: &'a Report) -> Vec<&'a str> {
-        report.failures().filter(|name| !self.0.contains(*name)).collect()
+        report.failures().filter(|name| !self.contains(name)).collect()
     }
 
     /// Each name on the list whose check was run, and whether the report has that failure.

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, anyhow};
+use ferro_check::gateway::{self, Promise};
 use ferro_check::{Expected, History, Rules};
 
 #[derive(Debug, clap::Args)]
@@ -62,6 +63,24 @@ impl Judging {
         let unexpected = expected.unexpected(&report);
         unexpected.iter().for_each(|name| _ = writeln!(io::stderr(), "failed: {name}"));
         Ok(if unexpected.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+
+    /// Names a gateway's failures, and returns whether all of them are expected.
+    pub fn accepts(&self, report: &gateway::Report) -> bool {
+        let mut is_accepted = true;
+        for promise in
+            report.broken().into_iter().filter(|it| !self.untimed || *it != Promise::Fresh)
+        {
+            let name = promise.name();
+            let is_expected = self.expect.as_ref().is_some_and(|it| it.contains(&name));
+            _ = writeln!(
+                io::stderr(),
+                "failed{}: {name}",
+                if is_expected { " as expected" } else { "" }
+            );
+            is_accepted &= is_expected;
+        }
+        is_accepted
     }
 }
 

@@ -30,6 +30,9 @@ pub struct Args {
     /// Test two gateways in front of the last nodes instead. --rate 0 sends no other traffic
     #[arg(long)]
     gateway: bool,
+    /// Run the nodes and gateways with another `ferro`, such as an older one
+    #[arg(long, value_name = "FILE")]
+    program: Option<PathBuf>,
     /// How long the traffic and the faults last. Then blocks are made until all is confirmed
     #[arg(long, value_name = "S", default_value_t = 60, value_parser = value_parser!(u32).range(1..=3_600))]
     seconds: u32,
@@ -53,8 +56,20 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let Args { dir, watch, gateway, seconds, rate, ecdsa, seed, plan, gateways, judging, network } =
-        args;
+    let Args {
+        dir,
+        watch,
+        gateway,
+        program,
+        seconds,
+        rate,
+        ecdsa,
+        seed,
+        plan,
+        gateways,
+        judging,
+        network,
+    } = args;
     let profile = Profile::peak(rate.into(), Duration::from_secs(seconds.into()));
     let traffic = ferro_load::Options {
         seed,
@@ -62,12 +77,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         show_progress: true,
         ..ferro_load::Options::new(profile)
     };
-    let program = std::env::current_exe()?;
+    let program = program.map_or_else(std::env::current_exe, std::path::absolute)?;
     until_interrupted(async {
         if gateway {
             let faults = (!watch).then_some((&network, &plan));
             let recording = gateway::run(&program, &dir, faults, traffic, &gateways).await?;
-            return Ok(conclude(recording, gateways.copies, judging.untimed));
+            return Ok(conclude(recording, gateways.copies, &judging));
         }
         let recording = match watch {
             true => ferro_faults::watch(&dir, traffic).await?,
@@ -81,11 +96,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 fn conclude(
     gateway::Recording { history, measurements }: gateway::Recording,
     copies: usize,
-    is_untimed: bool,
+    judging: &Judging,
 ) -> ExitCode {
     measurements.iter().for_each(|measurements| println!("{measurements}\n"));
     let report = ferro_check::gateway::judge(&history, copies);
     println!("{}\n{report}", gateway::summary(&history));
-    let is_in_time = is_untimed || measurements.is_none_or(|it| it.passed());
-    if is_in_time && report.broken().is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    let is_in_time = judging.untimed || measurements.is_none_or(|it| it.passed());
+    if judging.accepts(&report) && is_in_time { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

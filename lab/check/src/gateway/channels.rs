@@ -38,7 +38,7 @@ fn judge_change(
         let mut wanted = held.iter().filter(|it| it.state != "abandoned");
         match &call.request {
             Request::Submit(children) => {
-                wanted.any(|it| it.children == *children && it.stamp >= call.sent_us)
+                wanted.any(|it| it.children == *children && it.stamp >= call.least_stamp())
             }
             Request::Abandon(name) | Request::Status(name) => {
                 wanted.all(|it| !holds(&it.children, *name))
@@ -70,8 +70,7 @@ fn judge_change(
     report.note(promise, most >= claimed, || describe(call));
 }
 
-/// A status is of the newest record with that member. An acknowledged bump may have missed a node,
-/// which shows the old record until it is repaired. An acknowledged abandonment has missed none.
+/// A status that claims to be sure is of the newest record with that member, and of none that has ended.
 fn judge_status(
     call: &Call,
     name: Option<Child>,
@@ -82,10 +81,10 @@ fn judge_status(
     let holders = Vec::from_iter(records(before).into_iter().filter(|record| holds(record, name)));
     let fates: Vec<Fate> = holders.iter().map(|record| fate(record, before)).collect();
     let kept = fates.iter().filter_map(|fate| match fate {
-        Fate::Kept { since_us } => Some(*since_us),
+        Fate::Kept { stamp } => Some(*stamp),
         _ => None,
     });
-    let is_gone = fates.iter().all(|fate| matches!(fate, Fate::Unsaved | Fate::Abandoned));
+    let is_gone = fates.iter().all(|fate| !matches!(fate, Fate::Kept { .. } | Fate::Either));
     let is_right = match call.outcome {
         Outcome::Found(stamp) => !is_gone && kept.max() <= Some(stamp),
         Outcome::NotFound => kept.count() == 0,
@@ -110,22 +109,24 @@ fn judge_end(channel: u32, calls: &[&Call], looks: &[Look], faults: &Faults, rep
         let fate = fate(record, calls);
         let ended = if faults.can_hide(record, calls) { Promise::Unseen } else { Promise::Ended };
         let (promise, is_right) = match fate {
-            Fate::Kept { since_us } => {
-                let is_kept = |it: &Held| it.stamp >= since_us && it.state != "abandoned";
+            Fate::Kept { stamp } => {
+                let is_kept = |it: &Held| it.stamp >= stamp && it.state != "abandoned";
                 (Promise::Kept, copies.all(|copy| copy.is_some_and(is_kept)))
             }
             Fate::Abandoned => (ended, copies.flatten().all(|it| it.state == "abandoned")),
             // One that the chain has settled is no longer offered, and ends with its blocks.
             Fate::Superseded => (ended, !copies.flatten().any(is_open)),
-            Fate::Either | Fate::Unsaved => continue,
+            Fate::Unsaved => (Promise::Refusals, copies.flatten().next().is_none()),
+            Fate::Either => continue,
         };
         report.note(promise, is_right, || format!("channel {channel}: {record:?} is not {fate:?}"));
     }
 
-    // A stamp shows which call saved a record.
+    // Where clocks are right, a stamp shows which call saved a record.
     let seen = calls.iter().flat_map(|call| &call.looks).chain(looks).flatten().flatten();
     let stamps: BTreeSet<u64> = seen.map(|held| held.stamp).collect();
-    for call in calls.iter().filter(|call| !may_take_effect(call) && !call.looks.is_empty()) {
+    let dated = calls.iter().filter(|call| call.clock_ahead_us.is_none());
+    for call in dated.filter(|call| !may_take_effect(call) && !call.looks.is_empty()) {
         let is_saved = stamps.range(call.sent_us..=call.answered_us).next().is_some();
         report.note(Promise::Refusals, !is_saved, || describe(call));
     }

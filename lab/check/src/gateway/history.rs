@@ -23,6 +23,16 @@ pub enum Entry {
     Final { channel: u32, looks: Vec<Look> },
     /// From this time on, blocks confirmed everything that was still open.
     Mined { at_us: u64 },
+    /// A node was asked directly for its height.
+    Height { node: usize, at_us: u64, height: Option<u32> },
+    /// One batch gave a gateway's height, and then the block that confirms some payment, if any.
+    Read { gateway: usize, sent_us: u64, answered_us: u64, height: u32, block: Option<String> },
+    /// A block is not in any chain that is higher than `last_height`.
+    Undone { block: String, last_height: u32 },
+    /// A gateway acknowledged a payment, and then answered whether its output exists.
+    Paid { gateway: usize, txid: String, is_seen: bool },
+    /// A backup or a restore ended, at a node that had no fault.
+    Transfer { node: usize, at_us: u64, command: String, error: Option<String> },
 }
 
 /// A call about one channel, which has one parent. Its wallet makes one call at a time.
@@ -44,6 +54,16 @@ pub struct Call {
     pub looks: Vec<Look>,
     /// When those looks were over.
     pub looked_us: u64,
+    /// If clocks are wrong: the least by which the gateway's was ahead, or behind if negative.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub clock_ahead_us: Option<i64>,
+}
+
+impl Call {
+    /// The lowest stamp that it can have been given.
+    pub fn least_stamp(&self) -> u64 {
+        self.sent_us.saturating_add_signed(self.clock_ahead_us.unwrap_or(0))
+    }
 }
 
 /// What a wallet can ask. A name is one of the channel's children, or else its parent.
@@ -58,13 +78,29 @@ pub enum Request {
     Status(Option<Child>),
 }
 
-/// A transaction that spends the parent's anchor and one of the wallet's coins.
+/// A transaction that spends one of the wallet's coins, and as a rule the parent's anchor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Child {
     /// Which of the wallet's coins.
     pub coin: u32,
     /// What it pays.
     pub fee_sat: u64,
+    /// How it stands to the parent.
+    #[serde(default)]
+    pub shape: Shape,
+}
+
+/// How a child stands to its channel's parent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Shape {
+    /// It is submitted with the parent.
+    #[default]
+    Paired,
+    /// It is submitted alone, so the parent is only an ancestor of its record.
+    Lone,
+    /// It is submitted alone, and spends the parent's own coin in place of the anchor.
+    Rival,
 }
 
 /// What a reply comes to.

@@ -1,11 +1,13 @@
 //! Judges what wallets saw of gateways against what `docs/spec.md` §6 promises.
 //!
 //! The [`history`] is of many small channels. `model` says what must have become of each record,
-//! `channels` holds the replies and the nodes' disks to that, and `streams` judges tips and events.
+//! `channels` holds the replies and the nodes' disks to that, `streams` judges tips and events, and
+//! `reads` what was read of the chain and the pool.
 
 mod channels;
 pub mod history;
 mod model;
+mod reads;
 mod report;
 mod streams;
 mod unseen;
@@ -28,10 +30,15 @@ pub fn judge(history: &[Entry], copies: usize) -> Report {
                 let tell = || format!("not {} s after {after}", took_us / 1_000_000);
                 report.note(Promise::Rest, *is_reached, tell);
             }
+            Entry::Transfer { node, command, error, .. } => {
+                let tell = || format!("a {command} at node {node}: {error:?}");
+                report.note(Promise::Backups, error.is_none(), tell);
+            }
             _ => {}
         }
     }
     channels::judge(history, &channels, copies, &mut report);
+    reads::judge(history, &mut report);
     streams::judge_tips(history, &mut report);
     streams::judge_events(history, &channels, &mut report);
     report

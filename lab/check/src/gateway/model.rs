@@ -3,13 +3,13 @@
 //! A call without a clear answer may or may not have reached it, so the model says of each record
 //! only what holds either way.
 
-use super::history::{Call, Child, Outcome, Request};
+use super::history::{Call, Child, Outcome, Request, Shape};
 
 /// What must be true of a record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Fate {
-    /// It was acknowledged, by a call sent at this time, and nothing since can have ended it.
-    Kept { since_us: u64 },
+    /// It was acknowledged, by a call with this stamp or a later, and nothing since can have ended it.
+    Kept { stamp: u64 },
     /// Calls in doubt decide.
     Either,
     /// No call can have saved it.
@@ -28,7 +28,7 @@ pub(super) fn fate(record: &[Child], calls: &[&Call]) -> Fate {
         let ending = match &call.request {
             Request::Submit(children) if children == record => {
                 if is_done {
-                    fate = Fate::Kept { since_us: call.sent_us };
+                    fate = Fate::Kept { stamp: call.least_stamp() };
                 } else if !matches!(fate, Fate::Kept { .. }) {
                     fate = Fate::Either;
                 }
@@ -65,13 +65,16 @@ pub(super) fn may_take_effect(call: &Call) -> bool {
 }
 
 pub(super) fn holds(record: &[Child], name: Option<Child>) -> bool {
-    name.is_none_or(|child| record.contains(&child))
+    name.map_or(record[0].shape == Shape::Paired, |child| record.contains(&child))
 }
 
 /// The rule of `docs/spec.md` §4. All of a channel's children double-spend each other.
 pub(super) fn supersedes(later: &[Child], earlier: &[Child]) -> bool {
     let (dearest, cheapest) = (later[later.len() - 1], earlier[0]);
+    // The anchor is an outside coin to a lone child, and a rival does not spend it.
+    let spends_more = (dearest.shape, cheapest.shape) == (Shape::Lone, Shape::Rival);
     !earlier.contains(&dearest)
+        && !spends_more
         && dearest.coin == cheapest.coin
         && dearest.fee_sat > cheapest.fee_sat
 }

@@ -23,11 +23,15 @@ pub enum Promise {
     Statuses,
     Tips,
     Events,
+    Fresh,
+    Branches,
+    OwnWrites,
+    Backups,
 }
 
 impl Promise {
-    /// Every promise, in words.
-    pub const ALL: [(Self, &str); 13] = [
+    /// Every promise, in words. Only a wide run judges the last four.
+    pub const ALL: [(Self, &str); 17] = [
         (Self::Replies, "a reply is one of those documented"),
         (Self::Copies, "an acknowledgement has its copies on disk"),
         (Self::Doubts, "error -20 counts only disks that have the change"),
@@ -44,7 +48,16 @@ impl Promise {
         (Self::Statuses, "a status never goes by a node's ignorance"),
         (Self::Tips, "reads never go back"),
         (Self::Events, "events go on, or say `missed`"),
+        (Self::Fresh, "reads come from the best tip"),
+        (Self::Branches, "a lost branch confirms nothing"),
+        (Self::OwnWrites, "a read sees what was acknowledged before it"),
+        (Self::Backups, "backups and restores succeed"),
     ];
+
+    /// What a list of [expected failures](crate::Expected) calls it, such as `gateway/unseen`.
+    pub fn name(self) -> String {
+        format!("gateway/{self:?}").to_lowercase()
+    }
 }
 
 /// What the judge found.

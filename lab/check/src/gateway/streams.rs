@@ -27,7 +27,7 @@ pub(super) fn judge_tips(history: &[Entry], report: &mut Report) {
 /// Every gateway must tell of each channel whose first package was acknowledged, and of the block
 /// that settles each channel that was open at the end.
 pub(super) fn judge_events(history: &[Entry], channels: &Channels, report: &mut Report) {
-    let (mut told, mut gaps) = (BTreeSet::new(), BTreeSet::new());
+    let (mut last_told, mut gaps) = (BTreeMap::new(), BTreeSet::new());
     let (mut gateways, mut open, mut mined_us) = (BTreeSet::new(), Vec::new(), None);
     for entry in history {
         match entry {
@@ -35,8 +35,8 @@ pub(super) fn judge_events(history: &[Entry], channels: &Channels, report: &mut 
             Entry::Event { gateway, at_us, channel: None, .. } => {
                 gaps.insert((*gateway, *at_us));
             }
-            Entry::Event { gateway, channel: Some(channel), name, .. } => {
-                told.insert((*gateway, *channel, name.as_str()));
+            Entry::Event { gateway, at_us, channel: Some(channel), name } => {
+                last_told.insert((*gateway, *channel, name.as_str()), *at_us);
             }
             Entry::Final { channel, looks } if looks.iter().flatten().flatten().any(is_open) => {
                 open.push(*channel);
@@ -55,7 +55,9 @@ pub(super) fn judge_events(history: &[Entry], channels: &Channels, report: &mut 
     });
     for (channel, names, from_us, until_us) in saved.chain(settled) {
         for &gateway in &gateways {
-            let is_told = names.iter().any(|name| told.contains(&(gateway, channel, *name)));
+            let is_told = names
+                .iter()
+                .any(|name| last_told.get(&(gateway, channel, *name)) >= Some(&from_us));
             let is_owned = gaps.range((gateway, from_us)..=(gateway, until_us)).next().is_some();
             let tell = || format!("gateway {gateway} told no {names:?} of channel {channel}");
             report.note(Promise::Events, is_told || is_owned, tell);

@@ -45,7 +45,8 @@ impl Faults {
                 && may_take_effect(it)
         };
         before.iter().filter(saves).any(|it| {
-            let is_copy = |copy: &Held| copy.children == held.children && copy.stamp >= it.sent_us;
+            let is_copy =
+                |copy: &Held| copy.children == held.children && copy.stamp >= it.least_stamp();
             let has_had = it.looks[node].iter().flatten().any(is_copy);
             self.is_other_run(later, it)
                 && (!has_had || self.lost_disk(node, it.sent_us, later.answered_us))
@@ -94,7 +95,7 @@ impl Faults {
     fn lacking(&self, call: &Call) -> usize {
         let is_saved = |it: &&Held| {
             matches!(&call.request, Request::Submit(children) if *children == it.children)
-                && it.stamp >= call.sent_us
+                && it.stamp >= call.least_stamp()
         };
         let stamps = call.looks.iter().map(|look| look.iter().flatten().find(is_saved));
         let stamps: Vec<_> = stamps.map(|held| held.map(|it| it.stamp)).collect();
@@ -108,11 +109,11 @@ impl Faults {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::gateway::history::Look;
+    use crate::gateway::history::{Look, Shape};
     use crate::gateway::{Promise, judge};
 
-    const OLD: Child = Child { coin: 0, fee_sat: 1 };
-    const BUMP: Child = Child { coin: 0, fee_sat: 2 };
+    const OLD: Child = Child { coin: 0, fee_sat: 1, shape: Shape::Paired };
+    const BUMP: Child = Child { coin: 0, fee_sat: 2, shape: Shape::Paired };
 
     /// Three nodes, of which the first `count` hold `child`.
     fn looks(child: Child, count: usize) -> Vec<Look> {
@@ -139,6 +140,7 @@ mod tests {
             outcome,
             looks,
             looked_us,
+            clock_ahead_us: None,
         })
     }
 

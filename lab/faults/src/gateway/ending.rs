@@ -1,5 +1,7 @@
 //! The end of a run: what every node holds, and then the blocks that end all of it.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use ferro_chain::wallet::FAUCET_ADDRESS;
 use ferro_check::gateway::history::Entry;
 use ferro_launcher::Signal;
@@ -12,18 +14,17 @@ use super::channel::Channel;
 use super::saboteur::Saboteur;
 use super::stage::Stage;
 use crate::Error;
-use crate::witness::lock;
 
 const LOOKS_AT_ONCE: usize = 16;
 /// Twice this many blocks end a settled record, and once does not.
 const HALF_A_BURIAL: u32 = 80;
 
 /// Records what each node holds of each channel, once they are at rest.
-pub(super) async fn audit(stage: &Stage, base_coin: u32) {
+pub(super) async fn audit(stage: &Stage) {
     stage.await_rest("the last fault").await;
-    let count = lock(&stage.channels).len() as u32;
+    let count = stage.channel_count.load(Relaxed);
     let look = async |number| {
-        let channel = Channel::new(base_coin, number);
+        let channel = Channel::new(stage, number);
         let looks = join_all(stage.nodes.iter().map(|node| channel.look(node))).await;
         stage.record(Entry::Final { channel: number, looks });
     };

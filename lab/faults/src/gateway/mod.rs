@@ -3,16 +3,21 @@
 //! - `wallets` submit, repeat, bump, abandon and read, each on one small `channel` at a time.
 //! - A `proxy` before each node makes the gateways' calls late, and loses them or their replies.
 //! - `saboteur` breaks the nodes and a gateway, unless something else is breaking them.
+//! - A wide run has more [`Part`]s: `troubles`, wrong `clocks`, `blocks` that are undone, and `readers`.
 //! - `stage` holds the clients and the history, and `ending` audits the nodes.
 //!
 //! The benchmark's traffic goes through the first gateway, and its rescues are timed.
 
+mod blocks;
 mod channel;
+mod clocks;
 mod ending;
 mod proxy;
+mod readers;
 mod saboteur;
 mod stage;
 mod summary;
+mod troubles;
 mod wallets;
 
 use std::fs::{self, File};
@@ -22,13 +27,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use ferro_chain::wallet::FAUCET_ADDRESS;
+use clap::ValueEnum;
 use ferro_check::gateway::history::Entry;
 use ferro_launcher::{Directory, Gateway, LocalNetwork, NodeEntry};
-use serde_json::Value;
 use tokio::task::{JoinSet, block_in_place};
-use tokio::time::sleep;
 
+use self::clocks::Clocks;
 use self::proxy::Proxy;
 use self::saboteur::{KINDS, Saboteur};
 use self::stage::Stage;
@@ -39,7 +43,8 @@ use crate::{Error, Plan};
 /// The channels of each seed have coins of their own, far above those of the traffic.
 const FIRST_COIN: u32 = 1 << 30;
 const COINS_PER_SEED: u32 = 1 << 22;
-const EMPTY_BLOCK_PERIOD: Duration = Duration::from_millis(700);
+/// Each way. A gateway leaves a read to one node for 25 ms.
+const FAR: Duration = Duration::from_millis(30);
 
 /// What is particular to a run with gateways.
 #[derive(Clone, Debug, clap::Args)]
@@ -59,6 +64,37 @@ pub struct Options {
     /// With --gateway: how many disks an acknowledgement takes
     #[arg(long, value_name = "N", default_value_t = 2, requires = "gateway")]
     pub copies: usize,
+    /// With --gateway and --rate 0: add these parts to the run, or all if none is named
+    #[arg(long, value_name = "PART", num_args = 0.., value_delimiter = ',', requires = "gateway")]
+    pub wide: Option<Vec<Part>>,
+}
+
+/// What a wide run adds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Part {
+    /// The clocks of the gateways and their nodes are up to an hour off, and jump. Needs libfaketime
+    Clocks,
+    /// The first channels' records take 380 KB each
+    LargeRecords,
+    /// Packages replace payments, and children are bumped without their parents
+    LoneChildren,
+    /// One node is 60 ms nearer than the others, and is mostly cut off from its peers
+    StaleNode,
+    /// Blocks confirm all that is pooled, and are undone
+    Reorgs,
+    /// Backups are taken from the nodes, and old ones are restored to them
+    Backups,
+    /// Clients read the chain, and their own payments
+    Reads,
+}
+
+impl Options {
+    fn parts(&self) -> Vec<Part> {
+        match self.wide.as_deref() {
+            Some([]) => Part::value_variants().to_vec(),
+            named => named.unwrap_or_default().to_vec(),
+        }
+    }
 }
 
 /// What a run leaves.
@@ -79,32 +115,41 @@ pub async fn run(
     traffic: ferro_load::Options,
     options: &Options,
 ) -> Result<Recording, Error> {
+    let (parts, seed) = (options.parts(), traffic.seed);
     if faults.is_some_and(|(_, plan)| plan.kinds.iter().any(|kind| !KINDS.contains(kind))) {
         return Err(Error::Plan("with --gateway: kill, pause, partition, empty-disk or old-disk"));
     }
-    let start = |(shape, _)| block_in_place(|| LocalNetwork::start(program, dir, shape));
+    if !parts.is_empty() && (faults.is_none() || traffic.profile.tx_per_s > 0.0) {
+        return Err(Error::Plan("--wide needs --rate 0, and a network of its own"));
+    }
+    let has_wrong_clocks = parts.contains(&Part::Clocks);
+    let server = if has_wrong_clocks { clocks::wrap(program, dir)? } else { program.to_owned() };
+    let start = |(shape, _)| block_in_place(|| LocalNetwork::start(&server, dir, shape));
     let network = faults.map(start).transpose()?;
-    let (entries, seed) = (NodeEntry::load_all(dir)?, traffic.seed);
+    let entries = NodeEntry::load_all(dir)?;
     let first_node = entries.len().saturating_sub(options.fronted.into());
-    if entries[first_node].builder {
+    let nodes = &entries[first_node..];
+    if nodes[0].builder {
         return Err(Error::Plan("the gateways need more relays"));
     }
-    let (mut routes, mut proxies) = (entries[first_node..].to_vec(), Vec::new());
-    for (route, index) in
-        routes.iter_mut().zip(0..).filter(|_| faults.is_some() || options.mishaps > 0)
-    {
-        let proxy = Proxy::start(&route.rpc, options.mishaps, seed << 8 | index).await?;
-        route.rpc = proxy.url.clone();
-        proxies.push(proxy);
-    }
+    let (routes, proxies) = match faults.is_some() || options.mishaps > 0 {
+        true => interpose(nodes, options, seed).await?,
+        false => (nodes.to_vec(), Vec::new()),
+    };
     let start =
-        |name| block_in_place(|| Gateway::start(program, &dir.join(name), &routes, options.copies));
+        |name| block_in_place(|| Gateway::start(&server, &dir.join(name), &routes, options.copies));
     let [first, mut second] = [start("gateway-0")?, start("gateway-1")?];
+    let processes = [first.entry(), second.entry()].into_iter().chain(nodes);
     let stage = Arc::new(Stage {
         builder: entries[0].client()?,
-        nodes: entries[first_node..].iter().map(NodeEntry::client).collect::<Result<_, _>>()?,
+        nodes: nodes.iter().map(NodeEntry::client).collect::<Result<_, _>>()?,
         gateways: vec![patient_client(&first)?, patient_client(&second)?],
+        parts,
+        clocks: has_wrong_clocks.then(|| Clocks::new(processes)),
+        base_coin: FIRST_COIN + seed as u32 % (FIRST_COIN / COINS_PER_SEED) * COINS_PER_SEED,
+        channel_count: 0.into(),
         channels: Default::default(),
+        lost_payment: Default::default(),
         history: Default::default(),
         end: Instant::now() + traffic.profile.duration,
     });
@@ -117,24 +162,32 @@ pub async fn run(
         busy: Default::default(),
     });
 
-    let (mut observers, mut wallets) = (JoinSet::new(), JoinSet::new());
-    for (gateway, client) in stage.gateways.iter().enumerate() {
-        observers.spawn(wallets::follow_events(stage.clone(), gateway, client.events(None).await?));
-        observers.spawn(wallets::follow_tip(stage.clone(), gateway));
-    }
-    let base_coin = FIRST_COIN + seed as u32 % (FIRST_COIN / COINS_PER_SEED) * COINS_PER_SEED;
-    for wallet in 0..options.wallets {
-        wallets.spawn(wallets::act(stage.clone(), base_coin, seed << 16 | wallet));
+    let mut observers = observe(&stage).await?;
+    let wallets =
+        (0..options.wallets).map(|wallet| wallets::act(stage.clone(), seed << 16 | wallet));
+    let mut wallets: JoinSet<_> = wallets.collect();
+    if stage.has(Part::Reads) {
+        wallets.extend((0..nodes.len()).map(|node| readers::follow_node(stage.clone(), node)));
+        for gateway in 0..stage.gateways.len() {
+            wallets.spawn(readers::follow_height(stage.clone(), gateway));
+            wallets.spawn(readers::follow_lost_payment(stage.clone(), gateway));
+            wallets.spawn(readers::pay(stage.clone(), gateway));
+        }
     }
     let sabotage = async {
-        let Some(saboteur) = &saboteur else { return Ok(()) };
-        tokio::try_join!(saboteur.run(seed), saboteur.harass(&mut second, 1, seed)).map(drop)
+        let Some(it) = &saboteur else { return Ok(()) };
+        tokio::try_join!(
+            it.run(seed),
+            it.harass(&mut second, 1, seed),
+            it.trouble(program, dir, seed)
+        )
+        .map(drop)
     };
     let (measurements, ()) =
         tokio::try_join!(send_traffic(&stage, dir, &entries, first.entry(), &traffic), sabotage)?;
     wallets.join_all().await;
     proxies.iter().for_each(|proxy| proxy.percent.store(0, Relaxed));
-    ending::audit(&stage, base_coin).await;
+    ending::audit(&stage).await;
     if let Some(saboteur) = &saboteur {
         ending::bury(saboteur).await?;
     }
@@ -144,13 +197,40 @@ pub async fn run(
     Ok(Recording { history, measurements })
 }
 
+/// Puts a proxy before each node, and returns how to call the nodes through those.
+async fn interpose(
+    nodes: &[NodeEntry],
+    options: &Options,
+    seed: u64,
+) -> io::Result<(Vec<NodeEntry>, Vec<Arc<Proxy>>)> {
+    let (mut routes, mut proxies) = (nodes.to_vec(), Vec::new());
+    for (index, route) in routes.iter_mut().enumerate() {
+        let is_far = options.parts().contains(&Part::StaleNode) && index != troubles::NEAREST;
+        let distance = FAR * is_far.into();
+        let proxy =
+            Proxy::start(&route.rpc, distance, options.mishaps, seed << 8 | index as u64).await?;
+        route.rpc = proxy.url.clone();
+        proxies.push(proxy);
+    }
+    Ok((routes, proxies))
+}
+
+/// Starts to follow each gateway's events and tip.
+async fn observe(stage: &Arc<Stage>) -> Result<JoinSet<()>, Error> {
+    let mut observers = JoinSet::new();
+    for (gateway, client) in stage.gateways.iter().enumerate() {
+        observers.spawn(wallets::follow_events(stage.clone(), gateway, client.events(None).await?));
+        observers.spawn(wallets::follow_tip(stage.clone(), gateway));
+    }
+    Ok(observers)
+}
+
 /// A gateway answers every call in the end, so a wallet that gave up would hide how long that took.
 fn patient_client(gateway: &Gateway) -> Result<ferro_rpc::client::Client, Error> {
     Ok(gateway.entry().client()?.with_timeout(Duration::from_secs(120)))
 }
 
-/// Loads a network that seems to be the builders and the gateway. With no traffic it makes empty
-/// blocks instead, which move the tip and the ladders, and leave the records open to be judged.
+/// Loads a network that seems to be the builders and the gateway. With no traffic it only makes blocks.
 async fn send_traffic(
     stage: &Stage,
     dir: &Path,
@@ -159,10 +239,7 @@ async fn send_traffic(
     traffic: &ferro_load::Options,
 ) -> Result<Option<ferro_measure::Report>, Error> {
     if traffic.profile.tx_per_s == 0.0 {
-        while stage.is_on() {
-            stage.builder.call::<Value>("generateblock", (FAUCET_ADDRESS, [(); 0])).await?;
-            sleep(EMPTY_BLOCK_PERIOD).await;
-        }
+        blocks::make(stage, traffic.seed).await?;
         return Ok(None);
     }
     let listing: Vec<_> = entries.iter().filter(|it| it.builder).chain([gateway]).collect();

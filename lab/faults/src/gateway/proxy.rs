@@ -24,6 +24,8 @@ pub(super) struct Proxy {
     /// Where gateways reach it.
     pub url: String,
     node: String,
+    /// How long each call and each reply is on its way.
+    distance: Duration,
     /// How many calls in a hundred go wrong.
     pub percent: AtomicU32,
     /// While this is set, nothing passes. What was sent meanwhile arrives afterwards.
@@ -44,11 +46,17 @@ enum Mishap {
 
 impl Proxy {
     /// Serves the node at `node_url` for as long as the runtime lasts.
-    pub async fn start(node_url: &str, percent: u32, seed: u64) -> io::Result<Arc<Self>> {
+    pub async fn start(
+        node_url: &str,
+        distance: Duration,
+        percent: u32,
+        seed: u64,
+    ) -> io::Result<Arc<Self>> {
         let listener = TcpListener::bind("127.0.0.1:0").await?;
         let proxy = Arc::new(Self {
             url: format!("http://{}", listener.local_addr()?),
             node: node_url.trim_start_matches("http://").trim_end_matches('/').to_owned(),
+            distance,
             percent: percent.into(),
             is_cut: watch::Sender::new(false),
             rng: ChaCha8Rng::seed_from_u64(seed).into(),
@@ -66,6 +74,7 @@ impl Proxy {
         let node = TcpStream::connect(&self.node).await?;
         [&gateway, &node].iter().try_for_each(|stream| stream.set_nodelay(true))?;
         let [mut gateway, mut node] = [gateway, node].map(BufReader::new);
+        let distance = Some(self.distance).filter(|it| !it.is_zero());
         loop {
             let call = read_message(&mut gateway).await?;
             if call.starts_with(b"GET /events") {
@@ -79,13 +88,13 @@ impl Proxy {
                 _ => {}
             }
             let is_late = matches!(mishap, Some(Mishap::LateCall | Mishap::Straggler));
-            self.hold(delay.filter(|_| is_late)).await;
+            self.hold(delay.filter(|_| is_late).or(distance)).await;
             node.write_all(&call).await?;
             let reply = read_message(&mut node).await?;
             if matches!(mishap, Some(Mishap::LostReply | Mishap::Straggler)) {
                 return Ok(());
             }
-            self.hold(delay.filter(|_| !is_late)).await;
+            self.hold(delay.filter(|_| !is_late).or(distance)).await;
             gateway.write_all(&reply).await?;
         }
     }

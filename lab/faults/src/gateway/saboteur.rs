@@ -145,6 +145,6 @@ fn loses_disk(kind: Kind) -> bool {
     matches!(kind, Kind::EmptyDisk | Kind::OldDisk)
 }
 
-fn about(mean_ms: u64, rng: &mut impl Rng) -> Duration {
+pub(super) fn about(mean_ms: u64, rng: &mut impl Rng) -> Duration {
     Duration::from_millis(rng.random_range(0..=2 * mean_ms))
 }

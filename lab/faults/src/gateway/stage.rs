@@ -1,7 +1,8 @@
 //! What the parts of a run share: the clients, the history, and the wait for the nodes to agree.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Mutex;
+use std::sync::atomic::AtomicU32;
 use std::time::{Duration, Instant};
 
 use ferro_chain::Txid;
@@ -9,9 +10,12 @@ use ferro_check::gateway::history::Entry;
 use ferro_rpc::client::{CallError, Client};
 use ferro_rpc::unix_us;
 use futures_util::future::try_join_all;
-use serde_json::Value;
+use serde::Deserialize;
+use serde_json::{Value, json};
 use tokio::time::sleep;
 
+use super::Part;
+use super::clocks::Clocks;
 use crate::witness::lock;
 
 /// The time that a refill of 900,000 records is allowed.
@@ -25,14 +29,35 @@ pub(super) struct Stage {
     /// The gateways' nodes, called directly.
     pub nodes: Vec<Client>,
     pub gateways: Vec<Client>,
-    /// The number of each channel, by its parent.
+    pub parts: Vec<Part>,
+    pub clocks: Option<Clocks>,
+    /// Channels take their coins from here up.
+    pub base_coin: u32,
+    pub channel_count: AtomicU32,
+    /// The number of each channel, by each of its names.
     pub channels: Mutex<HashMap<Txid, u32>>,
+    /// The payment that the latest reorganization undoes.
+    pub lost_payment: Mutex<Option<Txid>>,
     pub history: Mutex<Vec<Entry>>,
     /// When the wallets and the faults stop.
     pub end: Instant,
 }
 
+/// What tells two copies of a record apart. Older nodes give no `version`.
+#[derive(Deserialize)]
+struct Brief {
+    id: Value,
+    stamp: u64,
+    state: String,
+    #[serde(default)]
+    version: Value,
+}
+
 impl Stage {
+    pub fn has(&self, part: Part) -> bool {
+        self.parts.contains(&part)
+    }
+
     pub fn record(&self, entry: Entry) {
         lock(&self.history).push(entry);
     }
@@ -41,10 +66,42 @@ impl Stage {
         Instant::now() < self.end
     }
 
-    /// Waits until the nodes agree on every record that was stamped before now.
+    /// Waits until the nodes agree on every record that was saved before now.
     pub async fn await_refill(&self, after: &str) {
-        let now_us = unix_us();
-        self.await_that(after, async || self.agree(Some(now_us)).await).await;
+        if self.clocks.is_none() {
+            let now_us = unix_us();
+            return self.await_that(after, async || self.agree(Some(now_us)).await).await;
+        }
+        // No stamp says what is old, so each record that differs at first must once be seen alike.
+        let owed = Mutex::new(None::<HashSet<Value>>);
+        let is_paid = async || {
+            let differing = self.differing().await?;
+            let mut owed = lock(&owed);
+            let owed = owed.get_or_insert_with(|| differing.clone());
+            owed.retain(|id| differing.contains(id));
+            Ok(owed.is_empty())
+        };
+        self.await_that(after, is_paid).await;
+    }
+
+    /// The ids of the records that not all nodes have alike.
+    async fn differing(&self) -> Result<HashSet<Value>, CallError> {
+        #[derive(Deserialize)]
+        struct Page {
+            packages: Vec<Brief>,
+        }
+        let query = json!([{"brief": true, "limit": 100_000}]);
+        let pages: Vec<Page> =
+            try_join_all(self.nodes.iter().map(|it| it.call("listpackages", &query))).await?;
+        let mut copies = HashMap::<_, usize>::new();
+        for Brief { id, stamp, state, version } in pages.into_iter().flat_map(|it| it.packages) {
+            *copies.entry((id, stamp, version, state == "abandoned")).or_default() += 1;
+        }
+        Ok(copies
+            .into_iter()
+            .filter(|it| it.1 < self.nodes.len())
+            .map(|((id, ..), _)| id)
+            .collect())
     }
 
     /// Waits until the nodes agree on everything, and the gateways are healthy and copy nothing.

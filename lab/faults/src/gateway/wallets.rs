@@ -1,10 +1,11 @@
 //! Wallets that do anything at random, and clients that follow each gateway's tip and events.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use ferro_chain::Txid;
-use ferro_check::gateway::history::{Call, Child, Entry, Request};
+use ferro_check::gateway::history::{Call, Child, Entry, Request, Shape};
 use ferro_rpc::client::Events;
 use ferro_rpc::unix_us;
 use futures_util::future::join_all;
@@ -14,7 +15,8 @@ use rand_chacha::ChaCha8Rng;
 use serde::Deserialize;
 use tokio::time::{sleep, timeout};
 
-use super::channel::{COINS, Channel, FEES_SAT};
+use super::Part;
+use super::channel::{COINS, Channel, FEES_SAT, LONE, RIVAL};
 use super::stage::Stage;
 use crate::witness::lock;
 
@@ -27,14 +29,14 @@ const POLL_PERIOD: Duration = Duration::from_millis(10);
 
 /// Works on one channel after another, and gives each call to either gateway. It often goes back to
 /// an old one, whose records a node may have lost since.
-pub(super) async fn act(stage: Arc<Stage>, base_coin: u32, seed: u64) {
+pub(super) async fn act(stage: Arc<Stage>, seed: u64) {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let mut own: Vec<(Channel, Vec<Vec<Child>>)> = Vec::new();
     while stage.is_on() {
         let (index, calls) = if own.is_empty() || rng.random_bool(0.25) {
-            let mut channels = lock(&stage.channels);
-            let channel = Channel::new(base_coin, channels.len() as u32);
-            channels.insert(channel.parent.txid(), channel.number);
+            let channel = Channel::new(&stage, stage.channel_count.fetch_add(1, Relaxed));
+            lock(&stage.channels)
+                .extend(channel.names().into_iter().map(|it| (it, channel.number)));
             own.push((channel, Vec::new()));
             (own.len() - 1, rng.random_range(1..=MOST_CALLS_IN_A_ROW))
         } else {
@@ -42,7 +44,11 @@ pub(super) async fn act(stage: Arc<Stage>, base_coin: u32, seed: u64) {
         };
         let (channel, submitted) = &mut own[index];
         for _ in 0..calls {
-            let request = draw(submitted, &mut rng);
+            let request = match stage.has(Part::LoneChildren) && rng.random_bool(0.2) {
+                true if submitted.is_empty() && !channel.is_large => Request::Submit(vec![RIVAL]),
+                true => Request::Submit(LONE.choose(&mut rng).copied().into_iter().collect()),
+                false => draw(submitted, &mut rng),
+            };
             if let Request::Submit(children) = &request {
                 submitted.push(children.clone());
             }
@@ -66,7 +72,8 @@ fn draw(submitted: &[Vec<Child>], rng: &mut impl Rng) -> Request {
     let coin = if rng.random_bool(0.8) { 0 } else { rng.random_range(0..COINS) };
     let within_reach = &FEES_SAT[..FEES_SAT.len().min(4 + 2 * submitted.len())];
     let fees_sat = within_reach.choose_multiple(rng, rungs);
-    let mut children: Vec<_> = fees_sat.map(|&fee_sat| Child { coin, fee_sat }).collect();
+    let mut children: Vec<_> =
+        fees_sat.map(|&fee_sat| Child { coin, fee_sat, shape: Shape::Paired }).collect();
     children.sort_unstable();
     Request::Submit(children)
 }
@@ -79,7 +86,18 @@ async fn call(stage: &Stage, channel: &Channel, gateway: usize, request: Request
     let looks = join_all(asked.map(|node| timeout(LOOK_TIME, channel.look(node)))).await;
     let looks = looks.into_iter().map(Result::unwrap_or_default).collect();
     let (channel, looked_us) = (channel.number, unix_us());
-    let call = Call { channel, gateway, sent_us, answered_us, request, outcome, looks, looked_us };
+    let clock_ahead_us = stage.clocks.as_ref().map(|it| it.least_ahead_us(gateway, sent_us));
+    let call = Call {
+        channel,
+        gateway,
+        sent_us,
+        answered_us,
+        request,
+        outcome,
+        looks,
+        looked_us,
+        clock_ahead_us,
+    };
     stage.record(Entry::Call(call));
 }
 
