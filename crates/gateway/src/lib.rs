@@ -71,10 +71,12 @@ pub async fn run(config: Config, stopping: CancellationToken) -> io::Result<()> 
     tasks.spawn(events::report_gaps(nodes.clone(), events.clone()));
 
     tracing::info!(address = %config.listen, nodes = nodes.count(), copies = config.copies, "started");
+    let budget = nodes.budget().clone();
     let gateway = http::gateway(nodes, stamps, events, stopping.clone());
     let routes = http::routes(gateway.clone());
     let call = move |(), _, request| http::call(gateway.clone(), request);
-    server::serve(TcpListener::from_std(listener)?, authenticator, call, routes, stopping).await;
+    server::serve(TcpListener::from_std(listener)?, authenticator, call, routes, budget, stopping)
+        .await;
     tracing::info!("stopped");
     Ok(())
 }

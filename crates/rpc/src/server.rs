@@ -29,6 +29,7 @@ use crate::auth::{Authenticator, Role};
 use crate::files::room_for_strangers;
 use crate::stalls::Impatient;
 use crate::strangers::{Caller, Dismissal, Strangers};
+use crate::text::Budget;
 
 /// Stops clients from using up the file descriptors that peers and the disk need. Strangers come on
 /// top.
@@ -60,12 +61,13 @@ pub fn bind(address: SocketAddr) -> io::Result<std::net::TcpListener> {
 }
 
 /// Serves clients until `stopping` is cancelled. `POST /` goes straight to `call`, with a `C` that is
-/// the connection's own, and all else to `routes`.
+/// the connection's own, and all else to `routes`. `budget` is that of the replies.
 pub async fn serve<C, F>(
     listener: TcpListener,
     authenticator: Authenticator,
     call: impl Fn(C, Role, Request) -> F + Clone + Send + 'static,
     routes: Router,
+    budget: Budget,
     stopping: CancellationToken,
 ) where
     C: Clone + Default + Send + 'static,
@@ -120,8 +122,8 @@ pub async fn serve<C, F>(
             let caller = Arc::new(strangers.enter(address));
             let (respond, context, asker) = (respond.clone(), C::default(), caller.clone());
             let service = service_fn(move |request| respond(&asker, &context, request));
-            let mut connection =
-                http.serve_connection(TokioIo::new(Impatient::new(stream, IDLE_TIMEOUT)), service);
+            let stream = Impatient::new(stream, IDLE_TIMEOUT, budget.clone());
+            let mut connection = http.serve_connection(TokioIo::new(stream), service);
             let stopping = stopping.child_token();
             tokio::spawn(async move {
                 // The connection is polled first, so a request that has arrived always counts.

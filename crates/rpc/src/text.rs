@@ -1,8 +1,10 @@
 //! The text of replies, within bounds on memory: for one answer, for one reply, and for all together.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use tokio::time::Instant;
 
 use crate::error::{Code, RpcError};
 
@@ -21,6 +23,8 @@ pub struct Budget {
     reply_bytes: usize,
     all_bytes: usize,
     taken_bytes: Arc<AtomicUsize>,
+    /// When a reply last found no room.
+    last_shortage: Arc<Mutex<Option<Instant>>>,
 }
 
 /// Part of a [`Budget`], until it is dropped.
@@ -47,7 +51,15 @@ impl Default for Budget {
 
 impl Budget {
     pub(crate) fn new(reply_bytes: usize, all_bytes: usize) -> Self {
-        Self { reply_bytes, all_bytes, taken_bytes: Arc::default() }
+        Self { reply_bytes, all_bytes, taken_bytes: Arc::default(), last_shortage: Arc::default() }
+    }
+
+    pub(crate) fn was_short_since(&self, moment: Instant) -> bool {
+        *self.last_shortage() >= Some(moment)
+    }
+
+    fn last_shortage(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.last_shortage.lock().expect("nothing panics while it holds this")
     }
 
     /// Room for a reply of this length, if there is any.
@@ -68,8 +80,14 @@ impl Share {
         }
     }
 
+    /// If it is, the clients that are slow to take their replies make way.
     fn is_overdrawn(&self) -> bool {
-        self.bytes > 0 && self.budget.taken_bytes.load(Relaxed) > self.budget.all_bytes
+        let is_overdrawn =
+            self.bytes > 0 && self.budget.taken_bytes.load(Relaxed) > self.budget.all_bytes;
+        if is_overdrawn {
+            *self.budget.last_shortage() = Some(Instant::now());
+        }
+        is_overdrawn
     }
 }
 

@@ -126,9 +126,17 @@ impl Server {
         };
         let thread = thread::Builder::new().name("rpc".into()).spawn(move || {
             let (stopping, routes) = (backend.stopping.clone(), http::routes(backend.clone()));
+            let budget = backend.budget.clone();
             let call =
                 move |pattern, role, request| http::call(backend.clone(), pattern, role, request);
-            runtime.block_on(server::serve(listener, authenticator, call, routes, stopping));
+            runtime.block_on(server::serve(
+                listener,
+                authenticator,
+                call,
+                routes,
+                budget,
+                stopping,
+            ));
             runtime.shutdown_background();
         })?;
         Ok(Self { stopping, thread: Some(thread) })
