@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use crate::harness::FERRO;
 
-const EXPECTED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/expected-failures");
+pub const EXPECTED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/expected-failures");
 
 fn run(command: &str, dir: &Path, flags: &str) -> Output {
     let mut ferro = Command::new(FERRO);

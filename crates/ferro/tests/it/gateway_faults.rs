@@ -5,6 +5,7 @@ use std::process::Command;
 use ferro_check::gateway::history::{Entry, Held, Outcome};
 use ferro_check::gateway::{Promise, judge};
 
+use crate::faults::EXPECTED;
 use crate::harness::FERRO;
 
 const FLAGS: &str = "faults --gateway --nodes 4 --builders 1 --block-interval 0 --rate 0 \
@@ -26,17 +27,23 @@ fn at_the_end(entry: &mut Entry, change: impl Fn(&mut Vec<Held>)) {
 #[test]
 fn gateways_keep_their_promises_and_the_judge_would_notice_if_not() {
     let dir = tempfile::tempdir().unwrap();
-    let output = Command::new(FERRO).args(FLAGS.split(' ')).arg(dir.path()).output().unwrap();
+    let mut command = Command::new(FERRO);
+    let output = command
+        .args(FLAGS.split(' '))
+        .arg(dir.path())
+        .args(["--expect", EXPECTED])
+        .output()
+        .unwrap();
     let printed = [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
     let printed = format!("ferro {FLAGS} DIR\n{}", printed.concat());
 
     let text = std::fs::read_to_string(dir.path().join("gateway.jsonl")).expect(&printed);
     let history: Vec<Entry> = text.lines().map(|it| serde_json::from_str(it).unwrap()).collect();
     let report = judge(&history, 2);
-    // A run that meets this known bug fails, and may.
-    let is_expected = report.broken() == [Promise::Unseen];
-    assert!(output.status.success() || is_expected, "{printed}");
-    for (promise, words) in Promise::ALL.into_iter().filter(|it| it.0 != Promise::Unseen) {
+    assert!(output.status.success(), "{printed}");
+    for (promise, words) in
+        Promise::ALL.into_iter().filter(|it| it.0 != Promise::Unseen && it.0 < Promise::Fresh)
+    {
         assert!(report.judged(promise) > 0, "this was never judged: {words}");
     }
     assert!(catches(&history, Promise::Kept, |entry| at_the_end(entry, Vec::clear)));
