@@ -25,4 +25,4 @@ call, and be counted again.
 ## Cost
 
 Nodes must be upgraded before their gateway, which takes an older node to be down. A gateway must be restarted if a key moves to
-another address in its list. While a node of another network is the only one that has ever answered, nothing shows that it is one.
+another address in its list. A node of another network that [answers alone](gateway-believes-a-lone-stranger.md) is a bug of its own.

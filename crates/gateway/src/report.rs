@@ -6,7 +6,7 @@ use prometheus::{Gauge, GaugeVec, IntCounterVec, Opts, Registry, TextEncoder};
 use serde_json::{Value, json};
 
 use crate::monitor::CLOCK_TOLERANCE_S;
-use crate::nodes::{Nodes, Outcome, Standing};
+use crate::nodes::{Nodes, Outcome, Standing, View};
 
 /// A node that lacks a block for this many times the allowed silence is not merely slow to get it.
 const SILENCES_BEHIND: u32 = 5;
@@ -46,6 +46,11 @@ pub fn health(nodes: &Nodes) -> (StatusCode, Value) {
     let copies = nodes.copies();
     let (code, status) = if up < copies {
         warnings.push(format!("{up} nodes are up, and a package needs {copies} copies"));
+        (StatusCode::SERVICE_UNAVAILABLE, "failing")
+    } else if nodes.view(View::lacks_votes) {
+        warnings.push(
+            "too few nodes have answered since the start to tell which network is ours".into(),
+        );
         (StatusCode::SERVICE_UNAVAILABLE, "failing")
     } else {
         (StatusCode::OK, if warnings.is_empty() { "ok" } else { "degraded" })

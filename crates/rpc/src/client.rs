@@ -43,16 +43,15 @@ pub struct Client {
 impl Client {
     /// A client for `url` (`http://host:port`) that logs in as `auth` (`user:password`).
     pub fn new(url: &str, auth: &str) -> Result<Self, CallError> {
-        let mut connector = HttpConnector::new();
-        connector.set_nodelay(true);
-        let http = legacy::Client::builder(TokioExecutor::new())
-            .pool_idle_timeout(IDLE_TIMEOUT)
-            .pool_timer(TokioTimer::new())
-            .build(connector);
         let authorization = HeaderValue::try_from(format!("Basic {}", BASE64.encode(auth)))
             .expect("base64 is a valid header value");
         let url = url.parse().map_err(|_| CallError::BadUrl(url.to_owned()))?;
-        Ok(Self { http, url, authorization, timeout: DEFAULT_TIMEOUT, budget: None })
+        Ok(Self { http: empty_pool(), url, authorization, timeout: DEFAULT_TIMEOUT, budget: None })
+    }
+
+    /// Goes on with new connections. Clones that were made before keep the old ones.
+    pub fn forget_connections(&mut self) {
+        self.http = empty_pool();
     }
 
     /// The same client, giving up on each call after `timeout` instead of 30 seconds.
@@ -177,6 +176,15 @@ impl Client {
         };
         tokio::time::timeout(self.timeout, exchange).await.map_err(|_| CallError::TimedOut)?
     }
+}
+
+fn empty_pool() -> legacy::Client<HttpConnector, Full<Bytes>> {
+    let mut connector = HttpConnector::new();
+    connector.set_nodelay(true);
+    legacy::Client::builder(TokioExecutor::new())
+        .pool_idle_timeout(IDLE_TIMEOUT)
+        .pool_timer(TokioTimer::new())
+        .build(connector)
 }
 
 /// Whether a request met a connection that the node had closed for staying silent. The pool keeps

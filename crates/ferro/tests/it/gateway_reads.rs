@@ -1,5 +1,6 @@
 //! Which nodes a gateway believes: not a twin, a stranger, or one that lacks a block or a change.
 
+use std::net::TcpStream;
 use std::thread;
 use std::time::Duration;
 
@@ -49,6 +50,45 @@ fn a_node_of_another_network_is_neither_read_nor_given_packages() {
     until_warned(&gateway, "network file");
     gateway.accept([&payment(0, 500)]);
     assert!(!knows(&other[0], &payment(0, 500)));
+}
+
+#[test]
+fn a_node_of_another_network_is_not_believed_for_being_the_only_one_up() {
+    let (network, other) = (Network::start("--nodes 2 --builders 1"), Network::solo());
+    other.mine(9);
+    network.iter().for_each(Node::kill);
+    let entries = [&other[0], &network[0], &network[1]].map(|node| node.entry.clone());
+    let gateway = network.stopped_gateway(&entries, 1, 1_000);
+    gateway.spawn();
+    until("the gateway", || TcpStream::connect(gateway.address()).is_ok());
+    until("the stranger", || health(&gateway).1["nodes"][0]["up"] == true);
+    assert_eq!(gateway.error("getblockcount", json!([])).code, -28);
+    // It may as well be one of ours, so it still gets a rescue.
+    let doubt = gateway.error("submitpackage", json!([hexes([&payment(0, 500)])]));
+    assert!(doubt.code == -20 && other[0].holds([&payment(0, 500)]));
+    assert_eq!(health(&gateway).1["status"], "failing");
+
+    network.iter().for_each(Node::spawn);
+    until("our own chain", || gateway.try_call("getblockcount", json!([])) == Ok(json!(0)));
+}
+
+#[test]
+fn a_node_whose_machine_has_rebooted_is_not_tried_on_each_old_connection() {
+    const CONNECTIONS: usize = 64;
+    let network = Network::solo();
+    let tap = Tap::new(&network[0], "getblockcount", 2 * FAR);
+    let gateway = network.gateway_to(std::slice::from_ref(&tap.entry), 1);
+    until_healthy(&gateway);
+    thread::scope(|scope| {
+        (0..CONNECTIONS)
+            .for_each(|_| _ = scope.spawn(|| gateway.try_call("getblockcount", json!([]))));
+    });
+    tap.reboot();
+    let tip = network[0].mine_only([]);
+    until("the node to be heard", || {
+        gateway.try_call("waitfornewblock", json!([1])).unwrap_or_default()["hash"] == tip
+    });
+    assert!(tap.resets() < CONNECTIONS / 2, "{} calls were lost", tap.resets());
 }
 
 #[test]

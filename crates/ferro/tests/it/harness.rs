@@ -145,6 +145,12 @@ impl Network {
     }
 
     pub fn gateway_with_patience(&self, nodes: &[NodeEntry], copies: usize, ms: u64) -> Node {
+        let gateway = self.stopped_gateway(nodes, copies, ms);
+        gateway.start();
+        gateway
+    }
+
+    pub fn stopped_gateway(&self, nodes: &[NodeEntry], copies: usize, ms: u64) -> Node {
         let listen = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
         let mut settings = format!(
             "listen = '{listen}'\nauth = 'wallet:secret'\ncopies = {copies}\npatience_ms = {ms}\n"
@@ -154,7 +160,7 @@ impl Network {
         }
         let file = self.dir().join(format!("gateway-{}.toml", listen.port()));
         fs::write(&file, settings).unwrap();
-        let gateway = Node::new(NodeEntry {
+        Node::new(NodeEntry {
             name: "gateway".into(),
             rpc: format!("http://{listen}"),
             auth: "wallet:secret".into(),
@@ -162,9 +168,7 @@ impl Network {
                 .map(String::from)
                 .into(),
             ..self[0].entry.clone()
-        });
-        gateway.start();
-        gateway
+        })
     }
 
     /// Waits until `condition` holds of every node.

@@ -1,5 +1,5 @@
-//! A second address of a node, at which a test can count calls, make some of them late, or put
-//! the node's clock wrong.
+//! A second address of a node, at which a test can count calls, make some of them late, lose its
+//! connections, or put the node's clock wrong.
 
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
@@ -15,6 +15,14 @@ use crate::harness::Node;
 pub struct Tap {
     pub entry: NodeEntry,
     count: Arc<AtomicUsize>,
+    machine: Arc<Machine>,
+}
+
+/// A machine that reboots forgets its connections, and says so only when one is used.
+#[derive(Default)]
+struct Machine {
+    boots: AtomicUsize,
+    resets: AtomicUsize,
 }
 
 impl Tap {
@@ -28,7 +36,17 @@ impl Tap {
                 thread::sleep(delay);
             }
         };
-        Self { entry: forward(node, hold, |_| {}), count }
+        let machine = Arc::<Machine>::default();
+        Self { entry: forward(node, machine.clone(), hold, |_| {}), count, machine }
+    }
+
+    pub fn reboot(&self) {
+        self.machine.boots.fetch_add(1, Relaxed);
+    }
+
+    /// How many requests have been lost on connections from before a reboot.
+    pub fn resets(&self) -> usize {
+        self.machine.resets.load(Relaxed)
     }
 
     pub fn count(&self) -> usize {
@@ -44,11 +62,12 @@ pub fn with_wrong_clock(node: &Node) -> NodeEntry {
             reply[at + HEADER.len()] = b'9';
         }
     };
-    forward(node, |_| {}, raise_first_digit)
+    forward(node, Arc::default(), |_| {}, raise_first_digit)
 }
 
 fn forward(
     node: &Node,
+    machine: Arc<Machine>,
     on_request: impl Fn(&mut [u8]) + Clone + Send + 'static,
     on_reply: fn(&mut [u8]),
 ) -> NodeEntry {
@@ -59,6 +78,17 @@ fn forward(
             let Ok(far) = TcpStream::connect(address) else { continue };
             let ([near, far], on_request) = ([near, far].map(Arc::new), on_request.clone());
             let (source, sink) = (far.clone(), near.clone());
+            let (machine, boot) = (machine.clone(), machine.boots.load(Relaxed));
+            let on_request = move |bytes: &mut [u8]| {
+                let is_known = machine.boots.load(Relaxed) == boot;
+                machine.resets.fetch_add((!is_known).into(), Relaxed);
+                on_request(bytes);
+                is_known
+            };
+            let on_reply = move |bytes: &mut [u8]| {
+                on_reply(bytes);
+                true
+            };
             thread::spawn(move || pass(&source, &sink, on_reply));
             thread::spawn(move || pass(&near, &far, on_request));
         }
@@ -66,11 +96,17 @@ fn forward(
     NodeEntry { rpc, ..node.entry.clone() }
 }
 
-fn pass(mut source: &TcpStream, mut sink: &TcpStream, see: impl Fn(&mut [u8])) -> io::Result<()> {
+/// Ends with the source, or when `see` says no.
+fn pass(
+    mut source: &TcpStream,
+    mut sink: &TcpStream,
+    see: impl Fn(&mut [u8]) -> bool,
+) -> io::Result<()> {
     let mut bytes = vec![0; 1 << 16];
     sink.set_nodelay(true)?;
-    while let Ok(count @ 1..) = source.read(&mut bytes) {
-        see(&mut bytes[..count]);
+    while let Ok(count @ 1..) = source.read(&mut bytes)
+        && see(&mut bytes[..count])
+    {
         sink.write_all(&bytes[..count])?;
     }
     sink.shutdown(Shutdown::Both)

@@ -3,7 +3,7 @@
 mod debts;
 mod view;
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use ferro_rpc::client::{CallError, Client, Reply};
@@ -63,7 +63,8 @@ struct Shared {
 
 struct Port {
     url: String,
-    client: Client,
+    /// With how many outages the node had had when its connections were last forgotten.
+    client: Mutex<(Client, u64)>,
     lanes: [Semaphore; 4],
     /// Not in the view, since these change with every call, and many wait on that.
     debts: watch::Sender<Debts>,
@@ -95,11 +96,10 @@ impl Nodes {
     pub fn new(config: &Config) -> Result<Self, CallError> {
         let budget = Budget::default();
         let ports = config.nodes.iter().map(|node| {
+            let client = Client::new(&node.rpc, &node.auth)?.with_timeout(LONGEST_CALL);
             Ok(Port {
                 url: node.rpc.clone(),
-                client: Client::new(&node.rpc, &node.auth)?
-                    .with_timeout(LONGEST_CALL)
-                    .with_budget(budget.clone()),
+                client: Mutex::new((client.with_budget(budget.clone()), 0)),
                 lanes: REQUESTS_PER_LANE.map(Semaphore::new),
                 debts: watch::Sender::default(),
             })
@@ -204,8 +204,15 @@ impl Node {
     }
 
     /// For requests that must neither queue nor end when the node goes down.
-    pub fn client(&self) -> &Client {
-        &self.port().client
+    pub fn client(&self) -> Client {
+        let (client, known_outages) =
+            &mut *self.port().client.lock().expect("a panic ends the process");
+        let outages = self.nodes.view(|it| it.all[self.index].outages);
+        // A machine that has rebooted closes its old connections only as each is used.
+        if std::mem::replace(known_outages, outages) != outages {
+            client.forget_connections();
+        }
+        client.clone()
     }
 
     pub fn standing(&self) -> Standing {

@@ -160,7 +160,8 @@ impl View {
 
     /// Goes by the standings as they are now. On a tie it keeps to the tip that it has.
     pub fn choose_tip(&mut self, now: Instant) {
-        let tips = self.all.iter().filter(|it| it.is_up).map(|it| it.tip);
+        let is_believed = !self.lacks_votes();
+        let tips = self.all.iter().filter(|it| it.is_up && is_believed).map(|it| it.tip);
         let best = tips.min_by_key(|it| (Reverse(it.work), *it != self.shown, *it != self.tip));
         self.tip = best.filter(|it| it.work >= self.shown.work).unwrap_or(self.shown);
         for it in &mut self.all {
@@ -169,12 +170,27 @@ impl View {
         }
     }
 
+    /// Whether fewer than half of the nodes have named the gateway's network. Those may be the
+    /// strangers, so the gateway has no tip then.
+    pub fn lacks_votes(&self) -> bool {
+        let voters = self.all.iter().filter(|it| !it.is_twin).count();
+        self.network.is_some_and(|network| 2 * self.votes(network) < voters)
+    }
+
+    fn votes(&self, network: u64) -> usize {
+        self.named_networks().filter(|it| *it == network).count()
+    }
+
+    fn named_networks(&self) -> impl Iterator<Item = u64> {
+        self.all.iter().filter(|it| !it.is_twin).filter_map(|it| Some(it.identity?.network))
+    }
+
     /// The network that more nodes have named than any other. With a tie, nobody is believed.
     fn commonest_network(&self) -> Option<u64> {
-        let named = || self.all.iter().filter_map(|it| it.identity.filter(|_| !it.is_twin));
-        let votes = |network| named().filter(|it| it.network == network).count();
-        let best = named().map(|it| it.network).max_by_key(|it| votes(*it))?;
-        named().all(|it| it.network == best || votes(it.network) < votes(best)).then_some(best)
+        let best = self.named_networks().max_by_key(|it| self.votes(*it))?;
+        self.named_networks()
+            .all(|it| it == best || self.votes(it) < self.votes(best))
+            .then_some(best)
     }
 }
 
