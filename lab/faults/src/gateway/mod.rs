@@ -116,12 +116,7 @@ pub async fn run(
     options: &Options,
 ) -> Result<Recording, Error> {
     let (parts, seed) = (options.parts(), traffic.seed);
-    if faults.is_some_and(|(_, plan)| plan.kinds.iter().any(|kind| !KINDS.contains(kind))) {
-        return Err(Error::Plan("with --gateway: kill, pause, partition, empty-disk or old-disk"));
-    }
-    if !parts.is_empty() && (faults.is_none() || traffic.profile.tx_per_s > 0.0) {
-        return Err(Error::Plan("--wide needs --rate 0, and a network of its own"));
-    }
+    check(faults.map(|it| it.1), &parts, &traffic)?;
     let has_wrong_clocks = parts.contains(&Part::Clocks);
     let server = if has_wrong_clocks { clocks::wrap(program, dir)? } else { program.to_owned() };
     let start = |(shape, _)| block_in_place(|| LocalNetwork::start(&server, dir, shape));
@@ -163,17 +158,7 @@ pub async fn run(
     });
 
     let mut observers = observe(&stage).await?;
-    let wallets =
-        (0..options.wallets).map(|wallet| wallets::act(stage.clone(), seed << 16 | wallet));
-    let mut wallets: JoinSet<_> = wallets.collect();
-    if stage.has(Part::Reads) {
-        wallets.extend((0..nodes.len()).map(|node| readers::follow_node(stage.clone(), node)));
-        for gateway in 0..stage.gateways.len() {
-            wallets.spawn(readers::follow_height(stage.clone(), gateway));
-            wallets.spawn(readers::follow_lost_payment(stage.clone(), gateway));
-            wallets.spawn(readers::pay(stage.clone(), gateway));
-        }
-    }
+    let wallets = start_wallets(&stage, options.wallets, seed);
     let sabotage = async {
         let Some(it) = &saboteur else { return Ok(()) };
         tokio::try_join!(
@@ -195,6 +180,16 @@ pub async fn run(
     let history = std::mem::take(&mut *lock(&stage.history));
     write(&dir.join("gateway.jsonl"), &history)?;
     Ok(Recording { history, measurements })
+}
+
+fn check(plan: Option<&Plan>, parts: &[Part], traffic: &ferro_load::Options) -> Result<(), Error> {
+    if plan.is_some_and(|plan| plan.kinds.iter().any(|kind| !KINDS.contains(kind))) {
+        return Err(Error::Plan("with --gateway: kill, pause, partition, empty-disk or old-disk"));
+    }
+    if !parts.is_empty() && (plan.is_none() || traffic.profile.tx_per_s > 0.0) {
+        return Err(Error::Plan("--wide needs --rate 0, and a network of its own"));
+    }
+    Ok(())
 }
 
 /// Puts a proxy before each node, and returns how to call the nodes through those.
@@ -223,6 +218,22 @@ async fn observe(stage: &Arc<Stage>) -> Result<JoinSet<()>, Error> {
         observers.spawn(wallets::follow_tip(stage.clone(), gateway));
     }
     Ok(observers)
+}
+
+/// Starts the clients that end by themselves, when the time is up.
+fn start_wallets(stage: &Arc<Stage>, count: u64, seed: u64) -> JoinSet<()> {
+    let wallets = (0..count).map(|wallet| wallets::act(stage.clone(), seed << 16 | wallet));
+    let mut wallets: JoinSet<_> = wallets.collect();
+    if stage.has(Part::Reads) {
+        wallets
+            .extend((0..stage.nodes.len()).map(|node| readers::follow_node(stage.clone(), node)));
+        for gateway in 0..stage.gateways.len() {
+            wallets.spawn(readers::follow_height(stage.clone(), gateway));
+            wallets.spawn(readers::follow_lost_payment(stage.clone(), gateway));
+            wallets.spawn(readers::pay(stage.clone(), gateway));
+        }
+    }
+    wallets
 }
 
 /// A gateway answers every call in the end, so a wallet that gave up would hide how long that took.
