@@ -1,16 +1,27 @@
 # abandonment-at-one-node-is-undone
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer, broken promise
 - **Cases:** none
-- **Tests:** `a_package_that_is_abandoned_at_a_node_stays_so_beside_an_earlier_copy`
+- **Tests:** `a_package_that_is_abandoned_at_a_node_stays_so_beside_an_earlier_copy_and_not_a_later`, `an_abandonment_at_one_node_ends_the_copy_that_another_was_given_before`
 
-## Known issue
+## How it showed
 
-A package or ladder that you abandon directly at one node can come back there, and then confirm. It takes the same package submitted directly to a second node as well, and a gateway or an import that brings that copy over only after the abandonment. Abandon through the gateway, or at every node that you gave the package to.
+A wallet gave a package directly to two nodes behind a gateway, and abandoned it at the second. The gateway's repair brought it back there, and it confirmed.
+The [promise check](../runs/promises.md#an-abandonment-is-undone) found it. At 33d1d67 the later stamp won, so it came with the fix for clocks.
 
 ## Cause
 
-A call [ends only what it has seen](clock-ends-an-acknowledged-package.md), and the abandonment had not seen the second node's submission. When the two copies are merged, that call is still in force.
-At 33d1d67 the later stamp won, so this came with that fix. The [promise check](../runs/promises.md#an-abandonment-is-undone) found it.
+A call [ends only what it has seen](clock-ends-an-acknowledged-package.md), and the abandonment had not seen the first node's submission. When the two copies were merged, that call was still in force.
+
+## Fix
+
+Gateways now [pass on every writer's last tick](bump-misses-a-package-in-doubt.md), and a node's own calls have seen what it has heard of. An unstamped abandonment
+first waits 0.2 s, which is how long that takes. The calls of a batch share one wait.
+
+Letting an abandonment win over any copy that it has not seen was rejected: the wallet may have submitted that copy afterwards, and had it acknowledged.
+
+## Cost
+
+That wait, only at a node that a gateway has spoken to since its start. Between nodes that no gateway reaches, [no word passes](unseen-package-stays-open.md).

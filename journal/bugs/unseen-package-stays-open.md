@@ -4,18 +4,21 @@
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Cases:** none
-- **Tests:** `a_bump_ends_a_package_that_another_writer_left_on_another_disk`
+- **Tests:** `a_bump_ends_a_package_that_nobody_could_tell_it_of`
 
 ## Known issue
 
-A package or ladder can stay open beside its acknowledged bump, and so be offered again or climb. The bump must come through another gateway or after a restart, and the package must have got error -20 or lost one of its disks, as when a backup is restored after the bump; if `copies` is no majority, it is enough that its nodes are down or slow. Abandon a ladder that got -20 before you replace it, and restore before you bump; afterwards, repeat the bump or abandon the package. An abandonment that gets -20 can miss its package too, even on a disk that the error counts, so send it again until it succeeds.
+A package or ladder can stay open beside its bump or abandonment, and so be offered again or climb, if no word of its submission reached the node or gateway that took the later call in time. That takes a copy brought from a node or backup that no gateway had linked to it, two direct calls to different nodes within 0.2 s, or a submission whose gateway and nodes all died or were cut off before they had told another. Restore a backup before you bump; afterwards, repeat the bump or the abandonment.
 
 ## Cause
 
-A call [ends only what it has seen](clock-ends-an-acknowledged-package.md), and none of the nodes that acknowledged the bump had the package. An abandonment succeeds only on every node, so it misses a package only if that got -20 *and* a disk was lost. One that gets -20 itself can miss any package, even on a disk that it counts, so it must be sent again.
+A call [ends only what it has seen](clock-ends-an-acknowledged-package.md) or [heard of](bump-misses-a-package-in-doubt.md). News takes time, needs a path, and is kept only in memory.
 
-## Tried
+## Why no fix is possible
 
-No rule can tell this history from its mirror. P gets -20 and is on the first node alone, and then its bump Q is acknowledged by the other two: P should end. Or Q gets -20 and is on the third node alone, and then P is acknowledged by the first two: P must live.
-With a wrong clock, the two records are the same in both. They are the same too if both calls are acknowledged, in either order, and the node that they share is emptied in between.
-Going by stamps ended P in all four, which lost acknowledged packages. So P is kept. `ferro faults --gateway` reports this case on a line of its own.
+Let P be on node A, and its bump Q on the others, with no message from A's side to Q's before Q is answered. Either P came first, and should end. Or Q came first, and then the wallet
+sent P again and had it acknowledged by A, which had heard nothing of Q: P must live. That acknowledgement was a direct one, or its second copy was on a disk that has since been swapped.
+Every process has had the same messages in both histories, and with one clock set wrong it has read the same times. So any rule that ends P in the first loses it in the second.
+
+Q could wait for word from everybody. But a node that is dead looks like one that is slow, and a rescue must not wait for either. Any bound on the wait leaves the same two histories.
+Keeping P costs at most the fees that its wallet signed for, and losing it can cost the channel. So P is kept. `ferro faults --gateway` reports this case on a line of its own.

@@ -98,6 +98,7 @@ async fn serve(
     let fronting = Fronting {
         identity: ferro_rpc::Identity { network, key, run, doubts: 0 },
         dir: storage.dir(),
+        has_hearsay: false.into(),
     };
     if fronting.has_gateway() {
         info!(

@@ -8,7 +8,7 @@
 //! - `monitor` keeps asking each of the `nodes` for its tip, and so knows which are up. The
 //!   gateway has one tip of its own, and only a node on that tip answers or judges.
 //! - `writes` stamps a submission, gives it to every node that is up, and acknowledges it once
-//!   enough have it on disk.
+//!   enough have it on disk. `hearsay` tells it of the calls that others have made.
 //! - `reads` asks the best node, and the next if that one is slow. `polls` wait for the tip.
 //! - `status` and `events` merge what all the nodes say of saved packages.
 //! - `repair` compares the nodes' records, and gives each what it lacks. It moves them by
@@ -17,6 +17,7 @@
 
 mod config;
 mod events;
+mod hearsay;
 mod http;
 mod monitor;
 mod nodes;
@@ -35,6 +36,7 @@ use std::sync::Arc;
 
 use ferro_rpc::auth::{Auth, Authenticator};
 use ferro_rpc::server;
+use futures_util::future::join_all;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -57,6 +59,7 @@ pub async fn run(config: Config, stopping: CancellationToken) -> io::Result<()> 
     let mut tasks = JoinSet::new();
     for node in nodes.all() {
         tasks.spawn(monitor::run(node.clone()));
+        tasks.spawn(hearsay::run(node.clone(), stamps.clone()));
         tasks.spawn(release::run(node.clone()));
         tasks.spawn(events::follow(node, events.clone()));
     }
@@ -68,6 +71,9 @@ pub async fn run(config: Config, stopping: CancellationToken) -> io::Result<()> 
     // A node that is down, or has much to be given, holds up the first calls no longer than this.
     let are_known = nodes.until(|all| all.iter().all(|it| it.is_complete && it.is_streaming));
     _ = timeout(nodes.patience(), are_known).await;
+    // The first call may be the bump of one that the last run left in doubt.
+    let all = Vec::from_iter(nodes.all());
+    _ = timeout(nodes.patience(), join_all(all.iter().map(|it| hearsay::share(it, &stamps)))).await;
     tasks.spawn(events::report_gaps(nodes.clone(), events.clone()));
 
     tracing::info!(address = %config.listen, nodes = nodes.count(), copies = config.copies, "started");

@@ -4,12 +4,20 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
 
 use ferro_rpc::stamp::{MAX_STAMP, Marks, Stamp};
 use ferro_rpc::unix_us;
+use tokio::time::Instant;
 
 /// As many as a node keeps, and few enough for a request's head.
 const MAX_WRITERS: usize = 256;
+/// The writers that a call has heard of, at most. Each takes 17 bytes in its record.
+const MAX_HEARD: usize = 16;
+/// When nodes have been whole for this long after a writer's last call, each of them has all its records,
+/// and shows them to the calls that they bear on. So a lone gateway's records soon name only itself.
+const HEARD_FOR: Duration = Duration::from_secs(60);
 
 /// This run of the gateway as a writer. Its ticks are a clock in microseconds that never gives the
 /// same reading twice, and never goes back.
@@ -18,6 +26,16 @@ pub struct Stamps {
     writer: u64,
     /// The lowest tick that may yet be given.
     next: AtomicU64,
+    heard: Mutex<Heard>,
+}
+
+/// What the nodes have passed on of other writers.
+#[derive(Debug)]
+struct Heard {
+    /// Each with its last tick and when that was news, the latest first.
+    writers: Vec<(u64, u64, Instant)>,
+    /// When a node was last down, or may have lacked records.
+    gap_at: Instant,
 }
 
 /// What nodes have shown some calls, while their client waited. No other call is affected by it, so a
@@ -31,13 +49,42 @@ pub struct Seen {
 impl Stamps {
     pub fn new() -> Self {
         // Writer 0 is for callers that give no marks.
-        Self { writer: RandomState::new().hash_one(()) | 1, next: AtomicU64::new(0) }
+        let writer = RandomState::new().hash_one(()) | 1;
+        let heard = Mutex::new(Heard { writers: Vec::new(), gap_at: Instant::now() });
+        Self { writer, next: AtomicU64::new(0), heard }
+    }
+
+    /// Its own last tick, and those that it has heard of.
+    pub fn news(&self) -> Marks {
+        let own = self.next.load(Relaxed).checked_sub(1).map(|tick| (self.writer, tick));
+        Marks(own.into_iter().chain(self.hearsay().0).collect())
+    }
+
+    /// Takes ticks that their writers have given, the latest first.
+    pub fn hear(&self, Marks(marks): Marks) {
+        let writers = &mut self.heard().writers;
+        for (writer, tick) in marks.into_iter().rev().filter(|it| it.0 != self.writer) {
+            if !writers.iter().any(|it| it.0 == writer && it.1 >= tick) {
+                writers.retain(|it| it.0 != writer);
+                writers.insert(0, (writer, tick, Instant::now()));
+            }
+        }
+        writers.truncate(MAX_WRITERS);
+    }
+
+    /// Some node may lack records.
+    pub fn note_gap(&self) {
+        self.heard().gap_at = Instant::now();
     }
 
     /// That of the first of `count` calls in a row, which are later than all that they have `seen`.
     pub fn take(&self, count: usize, seen: &Seen) -> Stamp {
+        // A node knows by a stamp above its tick that it need not tell a call of higher stamps again.
+        let lead = u64::from(seen.stamp > 0);
+        let (mut seen, hearsay) = (seen.clone(), Seen::new(0, self.hearsay()));
+        seen.add(&hearsay);
         self.next.fetch_max(unix_us(), Relaxed);
-        let tick = self.next.fetch_add(count as u64, Relaxed);
+        let tick = self.next.fetch_add(count as u64 + lead, Relaxed);
         // An import may claim to be a later call of ours. Another writer can have seen that too.
         let mut writer = self.writer;
         while seen.ticks.get(&writer).is_some_and(|seen| *seen >= tick) {
@@ -49,9 +96,19 @@ impl Stamps {
         marks.insert(0, (writer, tick));
         marks.truncate(MAX_WRITERS);
         Stamp {
-            unix_us: tick.max(seen.stamp.saturating_add(1)).min(MAX_STAMP),
+            unix_us: (tick + lead).max(seen.stamp.saturating_add(1)).min(MAX_STAMP),
             marks: Marks(marks),
         }
+    }
+
+    fn hearsay(&self) -> Marks {
+        let Heard { writers, gap_at } = &*self.heard();
+        let fresh = writers.iter().take_while(|it| it.2.max(*gap_at).elapsed() < HEARD_FOR);
+        Marks(fresh.take(MAX_HEARD).map(|(writer, tick, _)| (*writer, *tick)).collect())
+    }
+
+    fn heard(&self) -> MutexGuard<'_, Heard> {
+        self.heard.lock().expect("a panic ends the process")
     }
 }
 
@@ -83,5 +140,18 @@ mod tests {
         let next = stamps.take(1, &nothing);
         assert_eq!(next.marks.0, [(writer, next.unix_us)]);
         assert!((first + 6..MAX_STAMP / 2).contains(&next.unix_us));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_call_has_seen_what_was_heard_while_a_node_may_lack_it() {
+        let stamps = Stamps::new();
+        let others = || stamps.take(1, &Seen::default()).marks.0.split_off(1);
+        [7, 5].into_iter().for_each(|tick| stamps.hear(Marks(vec![(3, tick), (stamps.writer, 1)])));
+        assert_eq!(others(), [(3, 7)]);
+        tokio::time::advance(HEARD_FOR).await;
+        stamps.hear(Marks(vec![(3, 7)]));
+        assert_eq!(others(), []);
+        stamps.note_gap();
+        assert_eq!(others(), [(3, 7)]);
     }
 }

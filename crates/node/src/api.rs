@@ -111,6 +111,8 @@ pub enum Call {
         /// What [`Node::doubts`](crate::Node::doubts) was before the gateway began.
         doubts: u64,
     },
+    /// A gateway has heard of these calls, the latest first. Later unstamped ones have seen them.
+    ShareMarks(Vec<Mark>),
     /// Become ready without evidence, as when a builder or a named node is gone for good.
     AssumeReady,
     /// Add or remove a peer, or close links.
@@ -130,6 +132,8 @@ pub enum Reply {
     /// A stamped call has met records that it has not seen, and had no effect. Here is their highest
     /// stamp, and if the call has a mark, what they have seen.
     LaterStamp(Stamp, Vec<Mark>),
+    /// The last call of each writer that the node has heard of, the latest first.
+    Marks(Vec<Mark>),
     /// A record could not be read, or an import could not be saved. The call had no effect.
     StorageFailed(StorageError),
     /// The verdict on a package. One that was submitted and accepted is on disk.

@@ -285,6 +285,10 @@ impl Node {
                 self.saved.release_ladders(doubts);
                 self.reply(id, Reply::Done);
             }
+            Call::ShareMarks(marks) => {
+                let heard = self.saved.share_marks(&marks);
+                self.reply(id, Reply::Marks(heard));
+            }
             Call::AssumeReady => {
                 self.assume_ready();
                 self.reply(id, Reply::Done);

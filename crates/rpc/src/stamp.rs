@@ -2,6 +2,7 @@
 
 use std::fmt::{self, Display};
 use std::str::FromStr;
+use std::time::Duration;
 
 /// A request's header that gives the stamp of its first call, in microseconds since 1970.
 pub const STAMP_HEADER: &str = "ferro-stamp";
@@ -9,6 +10,8 @@ pub const STAMP_HEADER: &str = "ferro-stamp";
 pub const SEEN_HEADER: &str = "ferro-seen";
 /// The highest stamp or tick of a first call, which leaves room to count on.
 pub const MAX_STAMP: u64 = i64::MAX as u64;
+/// About how long gateways take to tell each other and all their nodes that a call has been made.
+pub const SPREAD: Duration = Duration::from_millis(200);
 
 /// What is said of the first call of a batch. For each later one, the stamp and the caller's own
 /// tick are one higher.

@@ -6,7 +6,7 @@
 
 use std::ops::ControlFlow;
 
-use ferro_node::{Call, Node, Reply, Stamp, StorageError};
+use ferro_node::{Call, Mark, Node, Reply, Stamp, StorageError};
 use ferro_pool::{Entry, Pool, Survey};
 use ferro_rpc::stamp::Marks;
 use ferro_rpc::text::Text;
@@ -121,8 +121,7 @@ pub(super) fn if_ready(reply: Reply) -> Result<Reply, RpcError> {
         Reply::LaterStamp(Stamp(stamp), marks) => {
             let mut data = serde_json::json!({"later_stamp": stamp});
             if !marks.is_empty() {
-                let marks = Marks(marks.iter().map(|it| (it.writer, it.tick)).collect());
-                data["seen"] = marks.to_string().into();
+                data["seen"] = text_of(&marks).into();
             }
             let message =
                 "This node holds a change that the call has not seen, so it saved nothing";
@@ -130,6 +129,10 @@ pub(super) fn if_ready(reply: Reply) -> Result<Reply, RpcError> {
         }
         reply => Ok(reply),
     }
+}
+
+pub(super) fn text_of(marks: &[Mark]) -> String {
+    Marks(marks.iter().map(|it| (it.writer, it.tick)).collect()).to_string()
 }
 
 pub(super) fn storage_failed(error: &StorageError) -> RpcError {

@@ -11,6 +11,7 @@ mod free_relay;
 mod full_split;
 mod gateway;
 mod gateway_faults;
+mod gateway_hearsay;
 mod gateway_reads;
 mod gateway_returns;
 mod harness;

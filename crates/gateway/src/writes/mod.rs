@@ -7,7 +7,10 @@ mod tally;
 
 use std::sync::Arc;
 
+use ferro_rpc::error::Code;
+use ferro_rpc::stamp::SPREAD;
 use round::Round;
+use tokio::time::{Instant, sleep_until};
 
 use crate::nodes::{Call, Nodes, Outcome};
 use crate::stamps::{Seen, Stamps};
@@ -41,6 +44,7 @@ impl Writer {
         for round in 1..=MAX_ROUNDS {
             let first = outcomes.len();
             let stamp = self.stamps.take(calls.len() - first, &seen);
+            let known_at = Instant::now() + SPREAD;
             let tallies = Round::start(&self.nodes, &calls[first..], stamp).finish().await;
             tallies.iter().flat_map(|it| it.unseen()).for_each(|it| seen.add(it));
             // The round may have ended early. So it is repeated from the first call that is not
@@ -52,6 +56,13 @@ impl Writer {
             let standing = tallies.iter().take_while(stands).zip(&were_tried[first..]);
             outcomes.extend(standing.map(|(tally, was_tried)| tally.outcome(&urls, *was_tried)));
             if !is_repeated {
+                // Its client may turn to another gateway, whose nodes need not have a call in doubt.
+                let is_in_doubt =
+                    |it: &Outcome| it.as_ref().is_err_and(|it| it.code == Code::Database);
+                if calls.iter().zip(&outcomes).any(|(call, it)| call.is_judged() && is_in_doubt(it))
+                {
+                    sleep_until(known_at).await;
+                }
                 break;
             }
             were_tried[first..]

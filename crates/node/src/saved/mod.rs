@@ -201,6 +201,11 @@ impl Saved {
         self.calls.pairing.remember(parent, now);
     }
 
+    /// Takes the last ticks of the writers that a gateway has heard of, and returns those that it has.
+    pub(crate) fn share_marks(&mut self, marks: &[Mark]) -> Vec<Mark> {
+        self.calls.stamper.share(marks)
+    }
+
     /// Keeps the ladders that it has now from climbing, until a gateway releases them.
     pub(crate) fn hold_ladders(&mut self) {
         self.reconciler.ladders.hold.note_gateway();

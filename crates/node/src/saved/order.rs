@@ -1,9 +1,10 @@
 //! Which of two calls is the later: the one that has *seen* the other. No clock has a say.
 //!
 //! A *writer* is one run of a gateway, or of a node for the calls that come to it unstamped. It
-//! numbers its calls with rising *ticks*. A call has seen its own writer's earlier calls, and
-//! those that it was shown while its client waited. So it has never seen one that began after it
-//! was answered. Of two calls that have not seen each other, neither ends the other.
+//! numbers its calls with rising *ticks*. A call has seen its own writer's earlier calls, those
+//! up to the ticks that its writer had heard of, and those that it was shown while its client waited. So it
+//! has never seen one that began after it was answered.
+//! Of two calls that have not seen each other, neither ends the other.
 
 use std::cmp::Ordering;
 use std::sync::Arc;

@@ -5,9 +5,11 @@ use std::ops::{ControlFlow, RangeInclusive};
 
 use ferro_chain::Txid;
 use ferro_node::{
-    Call, Digests, Ending, Import, Listed, Listing, PackageId, PackageState, Query, Reply, Stamp,
+    Call, Digests, Ending, Import, Listed, Listing, Mark, PackageId, PackageState, Query, Reply,
+    Stamp,
 };
 use ferro_rpc::Identity;
+use ferro_rpc::stamp::Marks;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use serde_with::skip_serializing_none;
@@ -16,7 +18,7 @@ use crate::rpc::args::{Args, FromArg};
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::{Hex, Id};
 use crate::rpc::method::{Kind, Method, Param};
-use crate::rpc::plan::{Answer, Plan, storage_failed, unexpected};
+use crate::rpc::plan::{Answer, Plan, storage_failed, text_of, unexpected};
 
 const MAX_BUCKETS: u32 = 65_536;
 const MAX_PAGE: usize = 10_000;
@@ -102,6 +104,18 @@ pub(super) const METHODS: &[Method] = &[
         result: "null.",
         plan: setrefilled,
     },
+    Method {
+        name: "sharemarks",
+        about: "For gateways: tells the node how far each writer has got, and asks what it knows of \
+                that. Its own later calls have seen those.",
+        params: &[Param::required(
+            "marks",
+            Kind::Text,
+            "ticks that their writers have given, as in `Ferro-Seen`, the latest first",
+        )],
+        result: "Those that the node has heard of, in the same form.",
+        plan: sharemarks,
+    },
 ];
 
 fn listpackages(args: &Args) -> Result<Plan, RpcError> {
@@ -162,6 +176,19 @@ fn setrefilled(args: &Args) -> Result<Plan, RpcError> {
             let remembered = backend.fronting.remember_gateway();
             remembered.map_err(|why| Code::Database.because(format!("storage-failed: {why}")))
         })
+    }))
+}
+
+fn sharemarks(args: &Args) -> Result<Plan, RpcError> {
+    let marks = args.required::<String>("marks")?.parse();
+    let Marks(marks) = marks.map_err(|_| Code::InvalidParameter.because("Those are no marks"))?;
+    let marks = marks.into_iter().map(|(writer, tick)| Mark { writer, tick }).collect();
+    Ok(Plan::task(move |backend| async move {
+        backend.fronting.note_hearsay();
+        match backend.node.call(Call::ShareMarks(marks)).await? {
+            Reply::Marks(heard) => Answer::of(text_of(&heard)),
+            other => Err(unexpected(&other)),
+        }
     }))
 }
 

@@ -1,15 +1,17 @@
 //! Asking after saved packages, and giving one up.
 
 use ferro_node::{AbandonError, Call, PackageStatus, Reply};
+use ferro_rpc::stamp::SPREAD;
 use serde::Serialize;
 use serde_with::skip_serializing_none;
+use tokio::time::{Instant, sleep_until};
 
 use crate::rpc::args::Args;
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::Id;
 use crate::rpc::json::refusal::Refusal;
 use crate::rpc::method::{Kind, Method, Param};
-use crate::rpc::plan::{Answer, Plan, unexpected};
+use crate::rpc::plan::{Answer, Plan, if_ready, unexpected};
 
 const TXID: Param = Param::required("txid", Kind::Text, "any transaction of the package");
 
@@ -48,13 +50,22 @@ fn getpackagestatus(args: &Args) -> Result<Plan, RpcError> {
 }
 
 fn abandonpackage(args: &Args) -> Result<Plan, RpcError> {
-    Ok(Plan::call(args.stamped(Call::Abandon(args.required("txid")?)), |reply| match reply {
+    let call = args.stamped(Call::Abandon(args.required("txid")?));
+    // Its wallet may have just given the same package to another node, which only a gateway can tell.
+    let heard_at = args.stamp.is_none().then(|| Instant::now() + SPREAD);
+    let finish = |reply| match reply {
         Reply::Abandoned(Ok(())) => Answer::of(()),
         Reply::Abandoned(Err(error)) => Err(match error {
             AbandonError::Unknown => Code::NotFound.because(error.to_string()),
             AbandonError::Storage(_) => Code::Database.because(error.to_string()),
         }),
         other => Err(unexpected(&other)),
+    };
+    Ok(Plan::task(move |backend| async move {
+        if let Some(moment) = heard_at.filter(|_| backend.fronting.has_hearsay()) {
+            sleep_until(moment).await;
+        }
+        finish(if_ready(backend.node.call(call).await?)?)
     }))
 }
 

@@ -25,6 +25,7 @@ use super::catalog::Entry;
 use super::checks::{Checks, Owner};
 use super::context::{ClientPackage, Context};
 use super::disk::format::{Note, Serial};
+use super::order::Stamp;
 use super::reconciler::Reconciler;
 use super::settings::SavedSettings;
 use crate::{CallId, Reply, StorageError, WriteId};
@@ -50,7 +51,7 @@ pub(super) struct Calls {
     pending: VecDeque<(WriteId, Pending)>,
     replies: VecDeque<(CallId, Reply)>,
     pub(super) next_serial: Serial,
-    stamper: Stamper,
+    pub(super) stamper: Stamper,
     quota_bytes: u64,
     /// The size of the records that are being written.
     writing_bytes: u64,
@@ -149,6 +150,8 @@ impl Calls {
                 self.line.footprint(record.submitted_txs(), record.names().next())
             }
         };
+        // An import has its own place in the order, and is no call of this node.
+        let stamp = stamp.or(matches!(request, Request::Import(_)).then(|| Stamp(0).into()));
         let stamping = self.stamper.stamping(stamp, cx);
         let ready =
             self.line.enter(footprint, batch, Step::Start(Waiting { id, request, stamping }));

@@ -150,11 +150,10 @@ impl Search<'_> {
     }
 
     /// A status is that of the highest stamp, so a call must get above the earlier holders of its
-    /// members even if its clock is behind theirs. A gateway is told so only once, or a busy parent
-    /// could keep it trying.
+    /// members even if its clock is behind theirs.
     fn find_namesakes(&mut self) -> Result<(), StorageError> {
         let Self { record, records, caller, .. } = *self;
-        if caller.is_none_or(|it| it == Caller::Clock) || record.order.marks().count() > 1 {
+        if caller.is_none_or(|it| it == Caller::Clock) || self.has_risen() {
             return Ok(());
         }
         let is_ahead = |it: &Entry| it.is_wanted() && it.stamp >= record.stamp;
@@ -230,11 +229,19 @@ impl Search<'_> {
         let Some(own) = order.only_mark().filter(|_| self.caller.is_some()) else { return };
         let tick = other.order.tick_of(own.writer);
         let has_seen_it = tick > Some(own.tick) || wins_tie && tick == Some(own.tick);
-        if has_seen_it || order.clone().learn(other.order.marks()) {
+        // It may know of the record only by hearsay, which carries no stamp.
+        let is_below = other.stamp > self.record.stamp && !self.has_risen();
+        if has_seen_it || is_below || order.clone().learn(other.order.marks()) {
             let obstacles = self.found.obstacles.get_or_insert_default();
             obstacles.add(other.stamp, other.order.marks());
             obstacles.has_seen_it |= has_seen_it;
         }
+    }
+
+    /// Whether the call has been told of higher stamps. That is done only once, or a busy parent could
+    /// keep it trying.
+    fn has_risen(&self) -> bool {
+        self.record.order.only_mark().is_some_and(|own| self.record.stamp.0 > own.tick)
     }
 }
 

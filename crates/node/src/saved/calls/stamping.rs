@@ -7,6 +7,10 @@ use crate::saved::reconciler::Reconciler;
 use crate::saved::record::Record;
 use crate::{Reply, StorageError};
 
+/// The writers that a node remembers for its gateways, of which its own calls name the first few.
+const MAX_HEARD: usize = 64;
+const MAX_NAMED: usize = 16;
+
 /// What a call's record starts with.
 #[derive(Debug)]
 pub(super) struct Stamping {
@@ -17,7 +21,11 @@ pub(super) struct Stamping {
 
 /// Stamps the calls that come without one.
 #[derive(Debug)]
-pub(super) struct Stamper(Mark);
+pub(in crate::saved) struct Stamper {
+    last: Mark,
+    /// The last call of each writer that it has heard of, the latest first.
+    heard: Vec<Mark>,
+}
 
 impl Stamper {
     /// `seed` must differ at every start.
@@ -25,24 +33,44 @@ impl Stamper {
         // It keys hash tables too, and a writer is no secret.
         let hash = ferro_chain::hashing::sha256(&[b"writer", &seed.to_le_bytes()]);
         let writer = u64::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes"));
-        Self(Mark { writer: writer | 1, tick: 0 })
+        Self { last: Mark { writer: writer | 1, tick: 0 }, heard: Vec::new() }
     }
 
-    pub fn stamping(&mut self, given: Option<GivenStamp>, cx: &Context<'_>) -> Stamping {
+    /// Takes what a gateway has heard of, and returns all that this node has.
+    pub fn share(&mut self, marks: &[Mark]) -> Vec<Mark> {
+        marks.iter().rev().for_each(|mark| self.hear(*mark));
+        self.heard.clone()
+    }
+
+    pub(super) fn stamping(&mut self, given: Option<GivenStamp>, cx: &Context<'_>) -> Stamping {
         match given {
             None => {
-                self.0.tick = (self.0.tick + 1).max(cx.clock.unix_ms * 1_000);
-                let (stamp, order) = (Stamp(self.0.tick), Order::new(self.0));
+                self.last.tick = (self.last.tick + 1).max(cx.clock.unix_ms * 1_000);
+                let (stamp, mut order) = (Stamp(self.last.tick), Order::new(self.last));
+                self.hear(self.last);
+                order.learn(self.heard.iter().copied().take(MAX_NAMED));
                 Stamping { caller: Caller::Node, stamp, order }
             }
             Some(GivenStamp { stamp, mark: None, .. }) => {
                 Stamping { caller: Caller::Clock, stamp, order: Order::bare(stamp) }
             }
             Some(GivenStamp { stamp, mark: Some(mark), seen }) => {
+                // Its gateway may be killed before it has told anybody else.
+                self.hear(mark);
                 let mut order = Order::new(mark);
                 order.learn(seen.iter().copied());
                 Stamping { caller: Caller::Gateway, stamp, order }
             }
+        }
+    }
+
+    /// Callers that give only stamps are not one writer, so a tick of theirs says nothing of the others.
+    fn hear(&mut self, mark: Mark) {
+        let is_known = |it: &Mark| it.writer == mark.writer && it.tick >= mark.tick;
+        if mark.writer != 0 && !self.heard.iter().any(is_known) {
+            self.heard.retain(|it| it.writer != mark.writer);
+            self.heard.insert(0, mark);
+            self.heard.truncate(MAX_HEARD);
         }
     }
 }

@@ -176,10 +176,11 @@ fn ended_records_have_a_quota_and_bumps_and_abandonments_still_fit() {
     assert!(matches!(rig.answer(abandon_the_parent(), None), Reply::Abandoned(Ok(()))));
 }
 
-/// The nodes hold the same if the bump was the first call, and the package an acknowledged later one.
+/// No word has passed. The nodes hold the same if the bump was the first call, and the package an
+/// acknowledged later one.
 #[test]
 #[should_panic(expected = "known bug unseen-package-stays-open")]
-fn a_bump_ends_a_package_that_another_writer_left_on_another_disk() {
+fn a_bump_ends_a_package_that_nobody_could_tell_it_of() {
     let (mut away, mut home) = (rig(), rig());
     away.through(1, 1, package(10_000));
     home.through(3, 2, package(20_000));
@@ -188,15 +189,28 @@ fn a_bump_ends_a_package_that_another_writer_left_on_another_disk() {
 }
 
 #[test]
-#[should_panic(expected = "known bug abandonment-at-one-node-is-undone")]
-fn a_package_that_is_abandoned_at_a_node_stays_so_beside_an_earlier_copy() {
-    let (mut away, mut home) = (rig(), rig());
-    away.through(1, 1, package(10_000));
-    home.answer(package(10_000), None);
+fn a_package_that_is_abandoned_at_a_node_stays_so_beside_an_earlier_copy_and_not_a_later() {
+    let (mut away, mut home, child) = (rig(), rig(), rescue(10_000, 1).1);
+    away.restart();
+    [&mut away, &mut home].into_iter().for_each(|rig| _ = rig.answer(package(10_000), None));
+    home.saved.share_marks(&away.saved.share_marks(&[]));
     assert!(matches!(home.answer(abandon_the_parent(), None), Reply::Abandoned(Ok(()))));
     home.import_all(&away.exports());
-    let state = home.state(&rescue(10_000, 1).1);
-    assert_eq!(state, None, "known bug abandonment-at-one-node-is-undone");
+    assert_eq!(home.state(&child), None);
+    away.answer(package(10_000), None);
+    home.import_all(&away.exports());
+    assert_eq!(home.state(&child), Some(Pooled));
+}
+
+#[test]
+fn a_call_that_has_only_heard_of_a_package_is_told_to_get_above_its_stamp() {
+    let mut rig = rig();
+    rig.through(1, 1 << 60, package(10_000));
+    let (mark, seen) = (Some(Mark { writer: 3, tick: 100 }), rig.saved.share_marks(&[]).into());
+    let mut given = GivenStamp { stamp: Stamp(100), mark, seen };
+    assert!(matches!(rig.answer(package(10_000), Some(given.clone())), Reply::LaterStamp(..)));
+    given.stamp = Stamp(101);
+    assert!(matches!(rig.answer(package(10_000), Some(given)), Reply::Judged(Ok(_))));
 }
 
 /// A ladder ends others at its dearest rung, and is ended at its cheapest. So what ends it may pay less.

@@ -28,7 +28,10 @@ enum Act {
 #[derive(Debug)]
 struct Made {
     act: Act,
-    writer: u64,
+    /// That of its last try.
+    mark: Mark,
+    /// What its gateway had heard of.
+    heard: Vec<Mark>,
     is_acknowledged: bool,
     /// The disks that were lost before it.
     losses: u32,
@@ -39,6 +42,8 @@ struct World {
     nodes: [Rig; 3],
     /// The last call of each.
     gateways: [Mark; 2],
+    /// What each has heard from the nodes since its start.
+    heard: [Vec<Mark>; 2],
     late: Vec<(usize, Request, GivenStamp)>,
     backups: Vec<Vec<u8>>,
     made: Vec<Made>,
@@ -109,10 +114,11 @@ impl World {
     fn restart_gateway(&mut self, index: usize) {
         self.gateways[index] =
             Mark { writer: self.rng.random(), tick: self.rng.random_range(0..1 << 50) };
+        self.heard[index].clear();
     }
 
     fn call(&mut self, act: Act, gateway: usize) {
-        let (mut above, mut seen, mut copies) = (0, Vec::new(), 0);
+        let (mut above, mut seen, mut copies) = (0, self.heard[gateway].clone(), 0);
         let reach = [0.5, 0.8, 1.0].choose(&mut self.rng).copied().unwrap();
         for _ in 0..4 {
             self.gateways[gateway].tick += 1;
@@ -127,7 +133,7 @@ impl World {
                 }
                 match node.answer(act.request(), Some(given.clone())) {
                     Reply::LaterStamp(Stamp(stamp), marks) => {
-                        (above, is_overruled) = (above.max(stamp + 1), true);
+                        (above, is_overruled) = (above.max(stamp + 1).max(mark.tick + 2), true);
                         seen.extend(marks);
                     }
                     Reply::Judged(it) => copies += usize::from(it.is_ok()),
@@ -143,13 +149,18 @@ impl World {
             copies = 0;
         }
         let is_acknowledged = copies >= if act == Act::AbandonParent { 3 } else { 2 };
-        let writer = self.gateways[gateway].writer;
-        self.made.push(Made { act, writer, is_acknowledged, losses: self.losses });
+        let (mark, heard) = (self.gateways[gateway], self.heard[gateway].clone());
+        self.made.push(Made { act, mark, heard, is_acknowledged, losses: self.losses });
+    }
+
+    fn share_marks(&mut self, node: usize, gateway: usize) {
+        let news = [&[self.gateways[gateway]], &*self.heard[gateway]].concat();
+        self.heard[gateway].extend(self.nodes[node].saved.share_marks(&news));
     }
 
     fn fault(&mut self) {
         let index = self.rng.random_range(0..3);
-        match self.rng.random_range(0..8) {
+        match self.rng.random_range(0..12) {
             0 => self.restart_gateway(index % 2),
             1 => self.backups.extend(self.nodes[index].exports()),
             2 => _ = self.backups.choose(&mut self.rng).map(|it| self.nodes[index].import(it)),
@@ -159,6 +170,7 @@ impl World {
             }
             4 => self.nodes[index].restart(),
             5 => self.repair(),
+            choice @ 6..10 => self.share_marks(index, choice % 2),
             _ => {
                 self.late.shuffle(&mut self.rng);
                 if let Some((index, request, given)) = self.late.pop() {
@@ -209,7 +221,8 @@ impl World {
         let enders = self.made[at..].iter().filter(|later| later.act.ends(it.act));
         enders.filter(|later| later.is_acknowledged).any(|later| {
             let [was_sure, was_kept] = [it.is_acknowledged, it.losses == later.losses];
-            later.writer == it.writer
+            let reaches = |mark: &Mark| mark.writer == it.mark.writer && *mark >= it.mark;
+            later.heard.iter().chain([&later.mark]).any(reaches)
                 || if later.act == Act::AbandonParent { was_sure } else { was_sure && was_kept }
         })
     }
@@ -224,6 +237,7 @@ fn whatever_the_clocks_say_nothing_acknowledged_is_lost_and_nothing_ended_comes_
             rng: ChaCha8Rng::seed_from_u64(seed),
             nodes: [(); 3].map(|()| rig()),
             gateways: Default::default(),
+            heard: Default::default(),
             late: Vec::new(),
             backups: Vec::new(),
             made: Vec::new(),
@@ -234,7 +248,7 @@ fn whatever_the_clocks_say_nothing_acknowledged_is_lost_and_nothing_ended_comes_
         for step in 0..world.rng.random_range(2..9) {
             let (act, gateway) = (Act::draw(&mut world.rng, step), world.rng.random_bool(0.3));
             world.call(act, gateway.into());
-            (0..world.rng.random_range(0..4)).for_each(|_| world.fault());
+            (0..world.rng.random_range(0..6)).for_each(|_| world.fault());
         }
         world.repair();
         judged.iter_mut().zip(world.judge(seed)).for_each(|(sum, more)| *sum += more);

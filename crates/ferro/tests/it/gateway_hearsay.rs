@@ -1,0 +1,73 @@
+//! Calls that end a package which none of their nodes has, because they have heard of its call.
+
+use std::time::{Duration, Instant};
+
+use ferro_launcher::NodeEntry;
+use ferro_rpc::stamp::SPREAD;
+use serde_json::{Value, json};
+
+use crate::gateway::knows;
+use crate::harness::*;
+use crate::tap::Tap;
+
+/// An address at which `node` is given no package, and is asked for none.
+fn without_packages(node: &Node) -> NodeEntry {
+    Tap::new(node, "package", Duration::from_secs(600)).entry
+}
+
+fn only_record(node: &Node) -> Value {
+    node.call("listpackages", json!([]))["packages"][0].clone()
+}
+
+/// Waits until `node` has heard all that `other` has.
+fn until_told(node: &Node, other: &Node) {
+    let [heard, known] = [node, other].map(|it| move || it.call("sharemarks", json!([""])));
+    until("the news", || {
+        let (heard, known) = (heard().to_string(), known());
+        known.as_str().unwrap().split(',').all(|mark| heard.contains(mark))
+    });
+}
+
+#[test]
+fn a_bump_ends_a_package_that_an_earlier_gateway_left_in_doubt_on_another_node() {
+    let network = Network::start("--nodes 3 --builders 1");
+    let (nodes, [old, bumped]) = (&network[1..], [5_000, 9_000].map(|fee| rescue(0, 1, fee)));
+    let first = network.gateway_to(&[nodes[0].entry.clone(), without_packages(&nodes[1])], 2);
+    until("the first copy", || {
+        _ = first.try_call("submitpackage", json!([hexes(&old)]));
+        knows(&nodes[0], &old[1])
+    });
+    until_told(&nodes[1], &nodes[0]);
+    first.kill();
+    let record = only_record(&nodes[0]);
+
+    network.gateway_with_patience(&[nodes[1].entry.clone()], 1, 10_000).accept(&bumped);
+    assert_eq!(nodes[1].call("importpackage", json!([record]))["outcome"], "superseded");
+}
+
+#[test]
+fn an_abandonment_at_one_node_ends_the_copy_that_another_was_given_before() {
+    let network = Network::start("--nodes 3 --builders 1");
+    let (nodes, package) = (&network[1..], rescue(0, 1, 5_000));
+    let _gateway = network.gateway_to(&[without_packages(&nodes[0]), nodes[1].entry.clone()], 1);
+    nodes.iter().for_each(|node| drop(node.accept(&package)));
+    until_told(&nodes[1], &nodes[0]);
+    let start = Instant::now();
+    nodes[1].call("abandonpackage", json!([id(&package[1])]));
+    assert!(start.elapsed() >= SPREAD, "it would have missed a call that was just made");
+    nodes[1].call("importpackage", json!([only_record(&nodes[0])]));
+    assert!(!knows(&nodes[1], &package[1]));
+}
+
+#[test]
+fn a_call_is_in_doubt_no_sooner_than_other_gateways_can_have_heard_of_it() {
+    let network = Network::start("--nodes 3 --builders 1");
+    let gateway = network.gateway(1.., 2);
+    network[2].kill();
+    until("a call in doubt", || {
+        let start = Instant::now();
+        let answer = gateway.error("submitpackage", json!([hexes(&rescue(0, 1, 5_000))]));
+        assert!(answer.code != -20 || start.elapsed() >= SPREAD);
+        answer.code == -20
+    });
+}

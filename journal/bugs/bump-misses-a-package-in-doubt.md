@@ -1,0 +1,32 @@
+# bump-misses-a-package-in-doubt
+
+- **State:** fixed
+- **Rank:** 2
+- **Kind:** wrong answer
+- **Cases:** none
+- **Tests:** `a_bump_ends_a_package_that_an_earlier_gateway_left_in_doubt_on_another_node`, `a_call_is_in_doubt_no_sooner_than_other_gateways_can_have_heard_of_it`, `a_call_has_seen_what_was_heard_while_a_node_may_lack_it`, `a_call_that_has_only_heard_of_a_package_is_told_to_get_above_its_stamp`, `whatever_the_clocks_say_nothing_acknowledged_is_lost_and_nothing_ended_comes_back`
+
+## How it showed
+
+A package stayed open beside its acknowledged bump, in 7 of [12 runs](../runs/hearsay.md) of `ferro faults --gateway`. Nearly always it had got -20 or no answer, and was on one
+node or still on its way. The bump came through the other gateway, and was acknowledged by nodes that lacked it.
+
+## Cause
+
+A call [ends only what it has seen](clock-ends-an-acknowledged-package.md), and it learned of another writer's calls only from the records that it met.
+
+## Fix
+
+A writer that has given a tick has begun all its calls up to that one, so whoever has heard of the tick is later than those. No clock comes into that.
+Each gateway [trades the last ticks that it knows](../../crates/gateway/src/hearsay.rs) with each node 25 times a second, and once before it serves. A node adds its own, and those
+of the calls that reach it, since their gateway may be killed. A call has seen what its writer has heard of. A submission's -20 is held until 0.2 s after it was sent, so that
+the wallet's next call cannot outrun the news.
+
+Such a call is no longer refused for what it has not seen, which is how it used to get above a fast clock's stamp. So a node now refuses it once for a lower stamp alone.
+
+Counting on from a tick that was heard, by the time that has passed since, would need no news at all. It was rejected, because a machine that is suspended does not count that time.
+
+## Cost
+
+One new method, and 25 small calls a second from each gateway to each node. A record takes 17 bytes more for each other writer that has made a call in the last minute, and while a node
+is down for earlier ones too, up to 16. Nodes and gateways of earlier versions pass on nothing. [A corner](unseen-package-stays-open.md) is left.
